@@ -26,4 +26,4 @@ Now a measurement carries its age, and counts for a task only if it began after 
 
 The second fix has a cost that a tester found: a parent that polls its paused child, and sleeps in between, is never in a wait, so it lends nothing (`test_a_parent_that_polls_a_paused_child_lends_its_memory`). 0.4.0 did not lend it either. It was kept, as that parent runs, and may fill its reservation at any moment.
 
-Two more of a tester's finds are open, with no fix tried. `fits` in `stalls.rs` minds paused memory only for production, so a marked task still starts in it. And production that now waits for that memory is never handed to an idle node, where 0.4.0 ran it. Both are in `test_known_memory.py`.
+Two more of a tester's finds are in [620](620-waiting-for-a-paused-tasks-memory.md).

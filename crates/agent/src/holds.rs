@@ -13,7 +13,7 @@ use hopstep_runtime::view::owner::{self, OwnedState};
 use hopstep_runtime::view::requests;
 use hopstep_runtime::view::room::Children;
 use hopstep_runtime::view::saved::Purpose;
-use hopstep_runtime::{DebugRequest, Runtime};
+use hopstep_runtime::{DebugAttempt, DebugRequest, Runtime};
 
 use crate::pace::{NEGLIGIBLE, ZERO, stands_still};
 use crate::runtime::{Alarm, Host, Object, Request};
@@ -60,7 +60,7 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let Some(state) = &mut attempt.debug.record else { return };
     state.pause_share = (!state.pauses.is_empty()).then(|| rt.room.pauses.clone());
     let paused = pace_if(!state.pauses.is_empty(), Pace::Paused);
-    let is_kept_back = state.is_twin || state.caught_by.is_some() || state.cancelled;
+    let is_kept_back = state.is_twin || state.awaits_resume || state.caught_by.is_some() || state.cancelled;
     let held = paused.max(pace_if(is_kept_back, Pace::Stopped));
     let work = pace_if(state.setting_up, Pace::Stopped).max(state.tracing);
     let own = held.max(work);
@@ -86,6 +86,14 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     race::note_work_on(rt, ticket, work != Pace::Normal && held.max(awaited.pace) == Pace::Normal);
     reports::report_if_news(rt, ticket, is_owed);
     race::clock_settled(rt, ticket);
+}
+
+/// Nothing holds production's timers.
+pub(crate) fn on_awaiting_resume(rt: &mut Runtime<impl Host>, ticket: Ticket, does: bool) {
+    let does = does && rt.executor[&ticket].debug.lane().is_some();
+    if attempt_state(rt, ticket).is_some_and(|state| state.awaits_resume != does) {
+        change_attempt(rt, ticket, |state| state.awaits_resume = does);
+    }
 }
 
 pub(crate) fn on_started(rt: &mut Runtime<impl Host>, ticket: Ticket) {

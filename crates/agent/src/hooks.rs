@@ -207,6 +207,13 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     }
 
     #[inline]
+    fn awaits_resume(rt: &mut Runtime<H>, ticket: Ticket, does: bool) {
+        if !rt.agent.is_dormant() {
+            holds::on_awaiting_resume(rt, ticket, does)
+        }
+    }
+
+    #[inline]
     fn choosing_worker(rt: &mut Runtime<H>, ticket: Ticket) {
         preforks::end_preforks_unfit_for(rt, ticket)
     }

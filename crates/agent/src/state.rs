@@ -233,6 +233,8 @@ pub struct AttemptRecord {
     pub setting_up: bool,
     /// A `Guard` keeps it from starting.
     pub is_twin: bool,
+    /// It cannot start, as paused work uses the memory that it needs.
+    pub awaits_resume: bool,
     /// It is a retry, and has yet to reach a descendant that is paused.
     pub replaying: bool,
     pub children: Tally,
@@ -273,12 +275,13 @@ impl DebugAttempt for AttemptDebug {
     }
 
     #[inline]
+    fn has_pause(&self) -> bool {
+        self.is_paused() || self.record.as_ref().is_some_and(|state| state.hold.below == Pace::Paused)
+    }
+
+    #[inline]
     fn is_protected(&self) -> bool {
-        self.is_paused()
-            || self
-                .record
-                .as_ref()
-                .is_some_and(|state| state.step.is_some() || state.hold.below == Pace::Paused)
+        self.has_pause() || self.record.as_ref().is_some_and(|state| state.step.is_some())
     }
 }
 

@@ -254,6 +254,7 @@ pub enum Verdict {
     /// It never started, and this node has room for it.
     Bounced(Option<PeerId>),
     /// It never started and cannot here, for this reason. Another node may do better.
+    /// `OutOfMemory` says that it could here after a pause.
     Declined(Failure),
 }
 

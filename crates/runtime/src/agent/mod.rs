@@ -75,6 +75,8 @@ hooks! {
     fn prepared(rt: &mut Runtime<H>, ticket: Ticket);
     /// True keeps a session's attempt, and the others of its lane, in their queue for now.
     fn fences_start(rt: &mut Runtime<H>, ticket: Ticket) -> bool;
+    /// Whether a deferred attempt needs memory that paused work uses.
+    fn awaits_resume(rt: &mut Runtime<H>, ticket: Ticket, does: bool);
     /// A session's attempt is about to be given a worker.
     fn choosing_worker(rt: &mut Runtime<H>, ticket: Ticket);
     /// True takes the attempt out of its queue, until its arguments' arbiters have answered.
@@ -174,6 +176,8 @@ pub trait DebugAttempt: Default {
     fn lane(&self) -> Option<PeerId>;
     /// An engineer waits for it to start, so it does not queue for a slot.
     fn is_awaited(&self) -> bool;
+    /// It or a descendant is paused.
+    fn has_pause(&self) -> bool;
     /// It or a descendant is paused or stepping, so its worker must not be ended.
     fn is_protected(&self) -> bool;
 }

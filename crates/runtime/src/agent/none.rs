@@ -73,6 +73,11 @@ impl DebugAttempt for () {
     }
 
     #[inline]
+    fn has_pause(&self) -> bool {
+        false
+    }
+
+    #[inline]
     fn is_protected(&self) -> bool {
         false
     }

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use hopstep_protocol::peer::{Leeway, Verdict};
 use hopstep_protocol::{Failure, Function, JobId, PeerId, Spec, TaskId, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
 
@@ -18,7 +19,7 @@ use crate::agent::{DebugAttempt, Records};
 use crate::counts::count_down;
 use crate::lanes::LaneId;
 use crate::timers::Alarm;
-use crate::{Host, MemoryUse, Runtime};
+use crate::{Host, MemoryUse, Runtime, agent};
 
 /// What a waiting task costs: a thread of a shared worker, or a process.
 const THREAD: u32 = 1;
@@ -304,7 +305,27 @@ pub(super) fn readmit(rt: &mut Runtime<impl Host>) {
     }
 }
 
+/// A pause may last for hours, so a deferred attempt that needs its memory goes to another node if it can.
+#[cold]
+fn get_round_pauses(rt: &mut Runtime<impl Host>) {
+    let (admission, attempts) = (&rt.executor.admission, &rt.executor.attempts);
+    let paused = admission.reservations.used_by(|ticket| attempts[&ticket].debug.has_pause());
+    for ticket in admission.deferred.values().flatten().copied().collect::<Vec<_>>() {
+        let Some(attempt) = rt.executor.attempts.get(&ticket) else { continue };
+        let is_kept_out =
+            paused > 0 && !rt.executor.admission.reservations.has_room_beside(&attempt.spec, paused);
+        if is_kept_out && matches!(attempt.leeway, Leeway::Decline | Leeway::PassOn) {
+            attempts::give_up(rt, ticket, Some(Verdict::Declined(Failure::OutOfMemory)));
+        } else {
+            agent::awaits_resume(rt, ticket, is_kept_out);
+        }
+    }
+}
+
 pub fn admit_if_stalled(rt: &mut Runtime<impl Host>) {
+    if !rt.agent.is_dormant() {
+        get_round_pauses(rt);
+    }
     let deepest = rt.executor.admission.deferred.last_key_value().and_then(|(_, queue)| queue.first());
     let Some(&deepest) = deepest else { return };
     rt.timers.set(Alarm::Admission, rt.now + FORK_GAP);

@@ -68,12 +68,15 @@ impl Reservations {
         }
     }
 
-    /// Whether there would be room if only what these attempts have reserved and may be using counted.
-    pub fn has_room_beside(&self, spec: &Spec, counts: impl Fn(Ticket) -> bool) -> bool {
+    /// What these attempts have reserved and may be using.
+    pub fn used_by(&self, counts: impl Fn(Ticket) -> bool) -> u128 {
         let held = self.held.iter().filter(|(ticket, _)| counts(**ticket));
-        let held = held.map(|(_, it)| u128::from(it.bytes - it.unused));
+        held.map(|(_, it)| u128::from(it.bytes - it.unused)).sum()
+    }
+
+    pub fn has_room_beside(&self, spec: &Spec, used: u128) -> bool {
         let bytes = u128::from(bytes_of(spec));
-        bytes == 0 || self.limit.is_none_or(|limit| held.sum::<u128>() + bytes <= limit.into())
+        bytes == 0 || self.limit.is_none_or(|limit| used + bytes <= limit.into())
     }
 
     /// Work of low priority holds nobody back.

@@ -78,7 +78,10 @@ pub fn unschedule(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
         AttemptState::Preparing(_) => return true,
         AttemptState::Running(_) => return false,
         AttemptState::Queued { lane } => rt.lanes.remove(lane, ticket),
-        AttemptState::Deferred => rt.executor.admission.withdraw(&attempt.spec, ticket),
+        AttemptState::Deferred => {
+            rt.executor.admission.withdraw(&attempt.spec, ticket);
+            agent::awaits_resume(rt, ticket, false);
+        }
         AttemptState::Offered { worker, cell } if rt.host.take_back(worker, cell) => {
             running::leave_worker(rt, ticket)
         }

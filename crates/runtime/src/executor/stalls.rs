@@ -70,10 +70,15 @@ fn of_a_stalled_job(rt: &mut Runtime<impl Host>) -> Option<Ticket> {
     stalled.filter(|ticket| fits(rt, *ticket, is_running)).min()
 }
 
-/// Production would be ended if it started in memory that a paused task uses. That comes free after the resume.
+/// A task would be ended if it started in memory that a paused one uses. That comes free after the resume.
+/// A stepping task may be waiting for a marked one, so it keeps out only production.
 fn fits(rt: &Runtime<impl Host>, ticket: Ticket, counts: impl Fn(Ticket) -> bool) -> bool {
     let attempt = &rt.executor.attempts[&ticket];
-    let is_production = attempt.debug.lane().is_none() && !attempt.debug.is_awaited();
-    let counts = |other| counts(other) || is_production && rt.executor.attempts[&other].debug.is_protected();
-    rt.executor.admission.reservations.has_room_beside(&attempt.spec, counts)
+    let keeps_out = |other| {
+        let other = &rt.executor.attempts[&other].debug;
+        if attempt.debug.lane().is_none() { other.is_protected() } else { other.has_pause() }
+    };
+    let counts = |other| counts(other) || !attempt.debug.is_awaited() && keeps_out(other);
+    let reservations = &rt.executor.admission.reservations;
+    reservations.has_room_beside(&attempt.spec, reservations.used_by(counts))
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::peer::Leeway;
-use hopstep_protocol::{Member, PeerId};
+use hopstep_protocol::{Failure, Member, PeerId};
 
 use super::Owned;
 use crate::agent::DebugTask;
@@ -22,15 +22,17 @@ const MOST_UNREACHED: u32 = 32;
 #[derive(Default)]
 pub struct Avoided {
     declined: Vec<PeerId>,
+    /// Those that could start it only after a pause.
+    paused: Vec<PeerId>,
     failed: Vec<PeerId>,
     failed_starts: u32,
     unreached: u32,
 }
 
 impl Avoided {
-    pub fn note_declined(&mut self, node: PeerId, is_failed_start: bool) {
-        self.declined.push(node);
-        self.failed_starts += u32::from(is_failed_start);
+    pub fn note_declined(&mut self, node: PeerId, why: Failure) {
+        if why == Failure::OutOfMemory { &mut self.paused } else { &mut self.declined }.push(node);
+        self.failed_starts += u32::from(why == Failure::Crashed);
     }
 
     /// Those that declined it are asked again, or it would wait for the lost node on their old word.
@@ -38,6 +40,7 @@ impl Avoided {
         if is_lost {
             self.declined.clear();
         }
+        self.paused.clear();
         self.failed.retain(|other| *other != node);
         self.failed.push(node);
     }
@@ -49,7 +52,7 @@ impl Avoided {
     }
 
     pub fn has(&self, node: PeerId) -> bool {
-        self.declined.contains(&node) || self.failed.contains(&node)
+        self.declined.contains(&node) || self.paused.contains(&node) || self.failed.contains(&node)
     }
 }
 
@@ -90,6 +93,7 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
     if !is_last_call
         && fits(1)
         && avoided.declined.is_empty()
+        && avoided.paused.is_empty()
         && avoided.failed.iter().all(|it| rt.peers.is_gone(*it))
     {
         return Choice::Any;
@@ -107,7 +111,8 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
         let failed_last = avoided.failed.iter().position(|failed| failed == *peer);
         let is_far = !rt.peers.neighbours.contains(peer);
         let pressure = balance::pressure(rt, **peer, client);
-        (has_declined, node.quiet, node.is_draining, failed_last, is_dedicated, pressure, is_far)
+        let is_paused = avoided.paused.contains(peer);
+        (has_declined, node.quiet, node.is_draining, is_paused, failed_last, is_dedicated, pressure, is_far)
     };
     // A saved job's refusal is stored for good, and its owner may have started after the node that it needs had gone.
     let is_saved = owned.spec.job.client().is_none();
@@ -148,6 +153,8 @@ pub(super) fn leeway<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>, node: Pe
     match &owned.avoided {
         Some(it) if it.declined.contains(&node) || it.failed_starts >= MOST_FAILED_STARTS => Leeway::None,
         _ if may_put_off(rt, owned, node) => Leeway::PutOff,
+        // Every other node has been tried, so it waits here for the resume.
+        Some(it) if it.paused.contains(&node) => Leeway::None,
         _ if pin == Some(node) => Leeway::None,
         _ if rt.peers.live.len() == 1 && rt.peers.lately_lost(rt.now).next().is_none() => Leeway::None,
         Some(it) if !it.declined.is_empty() => Leeway::Decline,

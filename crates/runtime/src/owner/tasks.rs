@@ -326,9 +326,10 @@ fn act_on_verdict(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, verdi
         }
         Verdict::Bounced(idle) => placement::place_bounced(rt, task, from, idle),
         Verdict::Declined(failure) => {
-            rt.owner.tasks.entry(task).and_modify(|owned| {
-                owned.avoided.get_or_insert_default().note_declined(from, failure == Failure::Crashed)
-            });
+            rt.owner
+                .tasks
+                .entry(task)
+                .and_modify(|owned| owned.avoided.get_or_insert_default().note_declined(from, failure));
             await_arguments(rt, task);
         }
     }

@@ -1,0 +1,124 @@
+"""A task that needs a paused task's memory goes to another node, or waits for the resume."""
+
+import contextlib
+import time
+
+import pytest
+from debugging import result
+
+import hopstep
+from hopstep.debug import Session
+from hopstep.exceptions import RefusedError
+from support import PATIENCE, eventually, launch, stop_in
+from support.by_hand import NodesByHand
+from traces import lines, note
+
+RESERVED = 700 << 20
+
+
+def filled():
+    pass
+
+
+@hopstep.remote(memory=RESERVED, max_retries=0)
+def fill():
+    table = bytearray(b"x") * (650 << 20)
+    filled()
+    return len(table) >> 20
+
+
+@hopstep.remote(memory=RESERVED, max_retries=0)
+def where():
+    return hopstep.current().node
+
+
+def await_limit(node):
+    """A node admits anything until it has measured its memory."""
+
+    def refuses():
+        with contextlib.suppress(RefusedError):
+            return not result(where.options(node=node, memory=1 << 50).remote())
+        return True
+
+    eventually(refuses, PATIENCE, f"{node} to know its memory")
+
+
+def test_a_marked_task_waits_for_memory_that_a_paused_task_uses(make_cluster, tmp_path):
+    @hopstep.remote(memory=RESERVED, max_retries=0)
+    def sibling():
+        note(tmp_path / "began")
+        return len(bytearray(b"x") * (650 << 20)) >> 20
+
+    make_cluster(1, 2, memory="1G")
+    await_limit("n0")
+    with Session() as session:
+        ref, stop = stop_in(session, "filled", fill)
+        second = launch(session, sibling)
+        # Long enough for the node to count as stalled.
+        time.sleep(4)
+        assert not lines(tmp_path / "began")
+        stop.resume()
+        assert result([ref, second]) == [650, 650]
+
+
+def test_that_wait_does_not_count_against_a_timeout(make_cluster, tmp_path):
+    @hopstep.remote
+    def caller():
+        ref = where.remote()
+        note(tmp_path / "waits")
+        return hopstep.get(ref, timeout=5)
+
+    make_cluster(1, 2, memory="1G")
+    await_limit("n0")
+    with Session() as session:
+        ref, stop = stop_in(session, "filled", fill)
+        second = launch(session, caller)
+        eventually(lambda: lines(tmp_path / "waits"), PATIENCE)
+        time.sleep(6)
+        stop.resume()
+        assert result([ref, second]) == [650, "n0"]
+
+
+def test_a_step_over_a_wait_lets_the_child_start_in_its_parents_memory(make_cluster):
+    @hopstep.remote(memory=RESERVED, max_retries=0)
+    def parent():
+        table = bytearray(b"x") * (650 << 20)
+        node = hopstep.get(where.remote())
+        return len(table) >> 20, node
+
+    make_cluster(1, 2, memory="1G")
+    await_limit("n0")
+    with Session() as session:
+        ref, stop = stop_in(session, "parent", parent)
+        stop = stop.next(timeout=PATIENCE).next(timeout=PATIENCE)
+        assert stop.eval("node") == "'n0'"
+        stop.resume()
+        assert result(ref) == (650, "n0")
+
+
+@pytest.mark.parametrize("is_marked", [False, True], ids=["production", "marked"])
+def test_a_task_leaves_a_node_whose_memory_a_paused_task_uses(make_cluster, is_marked):
+    make_cluster(2, 2, memory="1G")
+    await_limit("n0")
+    with Session() as session:
+        ref, stop = stop_in(session, "filled", fill.options(node="n0"))
+        with session.marking() if is_marked else contextlib.nullcontext():
+            refs = [where.remote() for _ in range(8)]
+        pinned = where.options(node="n0").remote()
+        eventually(lambda: len(hopstep.wait(refs, num_returns=8, timeout=0)[0]) == 8, PATIENCE)
+        stop.resume()
+        assert result([ref, pinned, *refs]) == [650, "n0", *["n1"] * 8]
+
+
+def test_it_waits_there_if_no_other_node_is_large_enough(tmp_path):
+    with NodesByHand(tmp_path, "n0", "n1") as nodes:
+        nodes.start("n0", "--workers", 2, "--memory", "1G")
+        nodes.start("n1", "--workers", 2, "--memory", "512M")
+        with hopstep.init(nodes.file), Session() as session:
+            await_limit("n0")
+            await_limit("n1")
+            ref, stop = stop_in(session, "filled", fill)
+            refs = [where.remote() for _ in range(8)]
+            assert not hopstep.wait(refs, timeout=2)[0]
+            stop.resume()
+            assert result([ref, *refs]) == [650, *["n0"] * 8]
