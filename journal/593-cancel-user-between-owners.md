@@ -14,3 +14,7 @@ Having the leader list a user's jobs would mean reading every unfinished job's a
 **Cost.** An entry in the log from each node, for each such command.
 
 **Test.** `test_cancel_user_reaches_the_jobs_of_a_node_that_has_just_gone` in `tests/control/test_keys.py`.
+
+**It could count too few.** If the first round was not whole, the bar that it left on the jobs' client ended them as they were taken over, before the next round asked. With the owner and two of three voters frozen,
+the command ended ten jobs and said "Cancelled the remaining tasks". A node now remembers for 30 s the jobs that it took over under a bar, and names them in its next answer. The command counts each job once.
+Sparing those jobs until the next round was not built: they would run meanwhile, and for good if the command died. The test is `test_cancel_user_counts_the_jobs_of_a_node_that_is_evicted_late`.

@@ -13,6 +13,7 @@ They then tell it of theirs, so a rolling restart can take the nodes one by one.
 | Keep every trail at the nearest live ancestor | Each link of a chain of 10,000 tail calls would climb the whole chain. |
 
 **Not covered.** Two nodes that are next to each other on the way, lost together. `job(id).cancel()` needs no trail.
+The expected failure is `test_a_cancel_reaches_below_two_nodes_that_were_lost_together`. Telling an owner of two levels would only move the limit to three nodes, and was not built.
 
 **Cost.** One small message for each trail on another node whose parent ends before it is cleared.
 

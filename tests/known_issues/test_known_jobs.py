@@ -1,11 +1,13 @@
 """Open bugs of cancels and limits."""
 
+import json
 import time
 
 from open_bugs import expect, first_line, known, outcome, result
 
 import hopstep
 from hopstep.exceptions import TaskCancelledError, WorkerCrashedError
+from support import PATIENCE, eventually, run_hopstep
 from support.by_hand import NodesByHand
 from support.machines import connected
 from traces import lines, note, until
@@ -60,6 +62,40 @@ def test_a_tasks_cancel_is_not_lost_with_its_childs_node(make_cluster, tmp_path)
     cluster.freeze("n3")
     note(tmp_path / "frozen")
     assert result(ref) == "TaskCancelledError"
+    expect(until((tmp_path / "ended").exists, 3), True)
+
+
+@known("a trail's owner knows only the nearest trails below it on other nodes")
+def test_a_cancel_reaches_below_two_nodes_that_were_lost_together(make_cluster, tmp_path):
+    @hopstep.remote
+    def pass_on(way):
+        if way:
+            pass_on.options(node=way[0]).remote(way[1:])
+            return
+        try:
+            note(tmp_path / "began")
+            time.sleep(60)
+        finally:
+            note(tmp_path / "ended")
+
+    @hopstep.remote(node="n0")
+    def order():
+        hopstep.get(pass_on.options(node="n3").remote(["n4", "n1", "n2"]))
+        time.sleep(60)
+
+    def count_up():
+        rows = json.loads(run_hopstep("status", "--json", cluster=cluster).stdout)["nodes"]
+        return sum(row["state"] == "up" for row in rows)
+
+    cluster = make_cluster(5, 2, node="n0")
+    ref = order.remote()
+    first_line(tmp_path / "began")
+    # For the last ancestor's end to be heard of.
+    time.sleep(1)
+    cluster.kill("n3", "n4")
+    eventually(lambda: count_up() == 3, PATIENCE)
+    hopstep.cancel(ref)
+    assert outcome(lambda: result(ref), TaskCancelledError) == "TaskCancelledError"
     expect(until((tmp_path / "ended").exists, 3), True)
 
 

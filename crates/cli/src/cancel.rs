@@ -48,6 +48,7 @@ fn cancel_each(tool: &mut Tool, jobs: Vec<JobId>) -> Result<()> {
 
 fn cancel_all(tool: &mut Tool, name: &str, whose: Whose) -> Result<()> {
     let Sweep { jobs, had_tasks, has_all_saved, silent, forbidden } = tool.cancel_all(whose)?;
+    let jobs = jobs.len();
     if let Some(user) = forbidden {
         bail!("that work is {user}'s: cancelling it needs the oncall role");
     }

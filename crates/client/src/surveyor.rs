@@ -28,7 +28,7 @@ pub enum Cancellation {
 #[derive(Debug, Default)]
 pub struct Sweep {
     /// The jobs whose results were still to come.
-    pub jobs: usize,
+    pub jobs: BTreeSet<JobId>,
     /// Whether any task was running or queued on a node.
     pub had_tasks: bool,
     /// Whether it reached every saved job. One may be between owners while the voters have no leader.
@@ -181,7 +181,7 @@ pub trait Surveyor {
                         self.await_result(job, TRANSFER_WITHIN)? == Some(true)
                     }
                 };
-            sweep.jobs += usize::from(is_cancelled);
+            sweep.jobs.extend(is_cancelled.then_some(job));
         }
         Ok(answered)
     }

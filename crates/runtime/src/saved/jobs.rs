@@ -466,6 +466,9 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, t
     tenant.user = saved.user.as_str().into();
     // It was on its way to the store when the order came. For one that was between owners, the order comes again.
     let is_barred = takeovers == 0 && rt.cancelled_jobs.covers_tenant(tenant, rt.now);
+    if takeovers > 0 {
+        rt.cancelled_jobs.note_taken_over(job, tenant, rt.now);
+    }
     let is_cancelled = rt.cancelled_jobs.covers(job, &saved.user);
     let running = rt.saved.running.entry(job).or_default();
     running.submitter =

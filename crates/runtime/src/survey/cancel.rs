@@ -16,12 +16,16 @@ use crate::{Host, Runtime, executor, owner, saved};
 
 /// The order reaches the nodes at different times, and meanwhile a task can come to one that has had it.
 const REFUSES_LAUNCHES_FOR: Duration = Duration::from_secs(5);
+/// A command whose round was not answered by all has begun its next by then.
+const ORDER_REPEATS_WITHIN: Duration = Duration::from_secs(30);
 
 /// The jobs that were cancelled lately, and by whom. A node with none of a job's tasks cannot check the role until one comes.
 #[derive(Default)]
 pub struct CancelledJobs {
     jobs: FxHashMap<JobId, Vec<Identity>>,
     tenants: Vec<Bar>,
+    /// Saved jobs that were taken over under a bar, and when. It may end them before the order comes again.
+    uncounted: Vec<(JobId, Tenant, Duration)>,
 }
 
 /// Those whose jobs were all cancelled. A program that they start afterwards is not barred.
@@ -44,6 +48,20 @@ impl CancelledJobs {
         self.tenants.iter().any(|Bar { whose, clients, asker, .. }| {
             whose.includes(*client, user) && clients.contains(&PeerId(*client)) && permits(asker, user)
         })
+    }
+
+    pub fn note_taken_over(&mut self, job: JobId, tenant: &Tenant, now: Duration) {
+        self.uncounted.retain(|(.., at)| now < *at + ORDER_REPEATS_WITHIN);
+        if self.covers_tenant(tenant, now) {
+            self.uncounted.push((job, tenant.clone(), now));
+        }
+    }
+
+    fn take_uncounted(&mut self, asker: &Identity, whose: &Whose, now: Duration) -> BTreeSet<JobId> {
+        let theirs = self.uncounted.extract_if(.., |(_, Tenant { client, user, .. }, _)| {
+            whose.includes(*client, user) && permits(asker, user)
+        });
+        theirs.filter(|(.., at)| now < *at + ORDER_REPEATS_WITHIN).map(|(job, ..)| job).collect()
     }
 
     pub fn forget(&mut self, job: JobId) {
@@ -112,10 +130,10 @@ pub(super) fn cancel_results_of(
     if let Some(refusal) = tasks.first().and_then(|task| forbids(asker, &rt.owner[task].spec)) {
         return refusal;
     }
+    let mut jobs = rt.cancelled_jobs.take_uncounted(asker, &whose, rt.now);
     // A loop that was blocked by its own flood would otherwise start the next at once.
     bar(rt, asker, whose, clients);
     let tasks: Vec<_> = tasks.into_iter().map(|task| (task, rt.owner[&task].spec.job)).collect();
-    let mut jobs = BTreeSet::new();
     for (task, job) in tasks {
         if job.client() == Some(rt.me) {
             jobs.insert(job);
