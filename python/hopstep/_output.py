@@ -1,7 +1,11 @@
 """A task's printing: where it is taken in a worker, and where it is shown in a client."""
 
 import codecs
+import errno
 import io
+import os
+import posix
+import stat
 import sys
 from typing import Any, TextIO
 
@@ -63,6 +67,36 @@ class TaskStream(io.TextIOBase):
 
     def close(self) -> None:
         """Other tasks still need it."""
+
+
+class _Sync:
+    """Does nothing for a pipe to the node's log. A function would become a method in a class."""
+
+    def __init__(self, name: str, pipes: list[os.stat_result]) -> None:
+        self.__name__, self.__module__, self.__wrapped__ = name, "os", getattr(os, name)
+        self._pipes = pipes
+
+    def __call__(self, fd: Any) -> None:
+        try:
+            self.__wrapped__(fd)
+        except OSError as error:
+            if error.errno != errno.EINVAL:
+                raise
+            file = os.fstat(fd if isinstance(fd, int) else fd.fileno())
+            if not any(os.path.samestat(file, pipe) for pipe in self._pipes):
+                raise
+
+    def __reduce__(self) -> str:
+        return self.__name__
+
+
+def allow_syncs() -> None:
+    """The output ends in a file, and a program may sync it as one."""
+    if pipes := [it for it in map(os.fstat, (1, 2)) if stat.S_ISFIFO(it.st_mode)]:
+        for name in ("fsync", "fdatasync"):
+            setattr(os, name, sync := _Sync(name, pipes))
+            # That is where a client's pickle names it.
+            setattr(posix, name, sync)
 
 
 def show(name: str, text: str) -> None:

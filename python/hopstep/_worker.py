@@ -33,6 +33,7 @@ def main() -> None:
     _pools.install()
     # A library's logger keeps the stream that it finds as it is imported.
     sys.stdout, sys.stderr = _output.TaskStream(sys.stdout), _output.TaskStream(sys.stderr)
+    _output.allow_syncs()
     sys.breakpointhook = _core.breakpoint
     _threads.install()
     # A collection would write to every shared object, and so copy its page.

@@ -5,6 +5,8 @@ import subprocess
 import sys
 import time
 
+import pytest
+
 import hopstep
 from support import PATIENCE, eventually, run_hopstep
 from support.by_hand import NodesByHand
@@ -96,3 +98,23 @@ def test_a_task_that_unblocks_its_output_leaves_other_workers_alone(make_cluster
 
     make_cluster(nodes=1)
     assert hopstep.get(unblock.remote(), timeout=PATIENCE) == (True, True)
+
+
+def test_a_task_can_sync_its_output_and_no_other_pipe(make_cluster):
+    @hopstep.remote
+    def sync(clients):
+        class Journal:
+            sync = os.fsync
+
+        print("booked", flush=True)
+        os.fsync(sys.stdout.fileno())
+        os.fdatasync(sys.stderr)
+        Journal().sync(1)
+        clients(2)
+        _, other = os.pipe()
+        with pytest.raises(OSError, match="Invalid argument"):
+            os.fsync(fd=other)
+        return os.fsync
+
+    make_cluster(nodes=1)
+    assert hopstep.get(sync.remote(os.fsync), timeout=PATIENCE) is os.fsync
