@@ -54,3 +54,4 @@ pub use event::{Asker, Counters, Event};
 pub use listener::{Incoming, Listener};
 pub use net::Net;
 pub use stream::{Stream, StreamReader, StreamWriter, dial};
+pub use tcp::connect as connect_tcp;

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use tokio::net::TcpStream;
+use hopstep_net::connect_tcp;
 
 use super::Replica;
 use crate::command::{Command, LogId, Vote};
@@ -36,7 +36,7 @@ impl Replica {
         }
         // Heartbeats go only outwards, so nothing else would show that it can be given no work.
         if member.address != self.life.config.me.address
-            && let Err(why) = within(KNOCK_WITHIN, TcpStream::connect(&member.address)).await
+            && let Err(why) = within(KNOCK_WITHIN, connect_tcp(&member.address)).await
         {
             return Ok(Welcome::Unreachable(why.to_string()));
         }
