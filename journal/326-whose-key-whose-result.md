@@ -23,3 +23,6 @@ As replicas must agree, old entries replay under their old rules, and the new ru
 **Cost.** Services that shared a key under different users' credentials now each get a job. They need one user.
 
 **Tests.** The first two in `tests/control/test_keys.py`. `tests/stored` submits each release's keys again, finished and unfinished.
+
+**The first mask was the keys' own hash,** as a model found by testing. A key equal to its user's name cancelled out, so all such users shared one job, and ada's key "bob" was bob's key "ada". The mask is now a hash of its own.
+That changes the ids of keyed jobs, which no release has stored in this form. The test is `test_keys_that_are_users_names_are_each_users_own`.

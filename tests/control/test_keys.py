@@ -8,6 +8,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from started_nodes import started
@@ -144,13 +145,32 @@ def test_cancel_user_reaches_the_jobs_of_a_node_that_has_just_gone(make_cluster,
     os.kill(pid, number)
     eventually(lambda: not is_running(pid))
     said = run_hopstep("cancel", "--user", "operator", cluster=cluster, check=False).stdout
-    # After a slow eviction, the bar on their client can end some before they are counted.
-    assert said.endswith("Cancelled 10 jobs of operator.\n") or number == signal.SIGKILL
+    assert said.endswith("Cancelled 10 jobs of operator.\n")
     (tmp_path / "gate").touch()
     with hopstep.init(cluster.file):
         for job in jobs:
             with pytest.raises(TaskCancelledError):
                 hopstep.job(job).result(PATIENCE)
+
+
+def test_cancel_user_counts_the_jobs_of_a_node_that_is_evicted_late(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=4, workers=2, connect=False)
+    rows = json.loads(run_hopstep("status", "--json", cluster=cluster).stdout)["nodes"]
+    owner = next(row["name"] for row in rows if not row["voter"])
+    gateway, *others = (row["name"] for row in rows if row["voter"])
+    with hopstep.init(cluster.file, node=owner):
+        for index in range(10):
+            hopstep.submit(gated.options(node=gateway), tmp_path / "gate", index)
+        eventually((tmp_path / "gate.began").exists, PATIENCE)
+    with ThreadPoolExecutor() as pool:
+        for name in [*others, owner]:
+            cluster.freeze(name)
+        command = pool.submit(run_hopstep, "cancel", "--user", "operator", cluster=cluster)
+        # Its first round gives up on the voters after five seconds.
+        time.sleep(8)
+        for name in others:
+            cluster.thaw(name)
+        assert command.result().stdout.endswith("Cancelled 10 jobs of operator.\n")
 
 
 def test_cancel_user_bars_the_running_client_and_not_the_next(make_cluster, tmp_path):
@@ -299,3 +319,10 @@ def test_a_submit_that_a_shutdown_cuts_short_saves_no_job(write_script, tmp_path
     said = run_script(write_script(source), tmp_path).stdout
     assert said == "the client shut down before the job had its arguments\n"
     assert not (tmp_path / "booked").exists()
+
+
+def test_keys_that_are_users_names_are_each_users_own(cluster, tmp_path):
+    for user, key in [("ada", "ada"), ("cy", "cy"), ("ada", "cy"), ("cy", "ada")]:
+        with connected_as(cluster, tmp_path, user, "oncall"):
+            job = hopstep.submit(format, f"{user}'s {key}", key=key)
+            assert job.result(PATIENCE) == f"{user}'s {key}"

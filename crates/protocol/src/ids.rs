@@ -71,7 +71,9 @@ impl JobId {
 
     /// Turns a key's id into that of one user's job with the key, and back. Up to format 2, all users shared the first.
     pub fn for_user(self, user: &str) -> Self {
-        let mask = TaskId::from_bytes(BlobId::of(user.as_bytes()).0);
+        // Not by the keys' hash, or a key that is the user's name would cancel it out.
+        let hash = blake3::derive_key("hopstep: a user's keys", user.as_bytes());
+        let mask = TaskId::from_bytes(std::array::from_fn(|index| hash[index]));
         let origin = self.0.origin ^ mask.origin & !(GUEST | SAVED);
         Self(TaskId { origin, serial: self.0.serial ^ mask.serial })
     }
