@@ -27,3 +27,6 @@ Now they wait if a node of the new one answers on their join list, or under a na
 **Cost.** A moved cluster starts 3 s later. A script that relied on empty folders to recover must now give the option.
 
 **Tests.** `tests/control/test_recovery.py`: the survivor, the store that is refused and kept, the nodes that ran through a restore, and each block of `docs/recovery.md` as it is written.
+
+**One token acted on two survivors,** as a model found by testing. It named only the cluster and the last entry, so a second survivor with the same log and the same command line started a second cluster. It now names the node too.
+A copy of the named node's store from before the recovery still fits it. The test is `test_a_survivors_token_does_nothing_on_another_with_the_same_log`.

@@ -375,6 +375,20 @@ def test_a_node_joins_through_the_last_of_many_addresses(make_machines):
     machines.settle()
 
 
+def test_a_survivors_token_does_nothing_on_another_with_the_same_log(make_machines):
+    machines = make_machines(3)
+    machines.found()
+    machines.order("paid")
+    # For the last entry to reach all.
+    time.sleep(1)
+    machines.kill()
+    machines.start("n0")
+    accept = machines.hear("n0", TOKEN)[0]
+    machines.kill()
+    machines.start("n1", options=(accept,))
+    assert machines.hear("n1", f"is serving|{TOKEN}")[0] not in ("is serving", accept)
+
+
 def test_a_survivor_goes_on_only_when_told_and_only_once(make_machines):
     machines = make_machines(3)
     machines.found()

@@ -51,8 +51,10 @@ pub struct Answers<'a> {
 }
 
 /// What `--accept-data-loss` must say for this store. Any later entry changes it, so a forgotten option does nothing.
-fn token_of(disk: &Disk) -> u32 {
-    let named = postcard::to_stdvec(&(disk.cluster.id, disk.log)).expect("ids have an encoding");
+/// So does the node's name, as another survivor may have the same log.
+fn token_of(holder: &ReplicaStatus, disk: &Disk) -> u32 {
+    let named =
+        postcard::to_stdvec(&(&holder.name, disk.cluster.id, disk.log)).expect("ids have an encoding");
     u128::from_be_bytes(BlobId::of(&named).0) as u32
 }
 
@@ -75,7 +77,7 @@ impl Answers<'_> {
             return Verdict::NotMine;
         }
         let rank = |(it, disk): &(&ReplicaStatus, &Disk)| {
-            (disk.log, it.accepts_loss == Some(token_of(disk)), raft_id_of(&it.name), it.peer)
+            (disk.log, it.accepts_loss == Some(token_of(it, disk)), raft_id_of(&it.name), it.peer)
         };
         let Some((holder, newest)) = self.disks().filter(|(_, disk)| disk.log.is_some()).max_by_key(rank)
         else {
@@ -94,7 +96,7 @@ impl Answers<'_> {
             && self.has_all_that_was_seen(newest)
         {
             "every voter's store is a copy, and this is the newest"
-        } else if holder.accepts_loss == Some(token_of(newest)) {
+        } else if holder.accepts_loss == Some(token_of(holder, newest)) {
             "the operator has accepted the loss of what it lacks"
         } else {
             return self.wait(holder, newest);
@@ -181,7 +183,7 @@ impl Answers<'_> {
         } else {
             format!(
                 "start {name}, which has the newest log, with --accept-data-loss={:08x}",
-                token_of(newest)
+                token_of(holder, newest)
             )
         };
         let advice = format!(
