@@ -17,3 +17,6 @@ So was trusting a store because this same process had it open before: an operato
 
 **The fix first went too far.** Another tester deleted a store's folder under a running voter. The check's error had been what ended the replica and had it copied again. Now the voter ran on with unlinked files, as 0.4.0's does, and three such deletions lost every result.
 The check now looks for the store's two files, and their absence alone ends the replica: `test_stores_that_are_deleted_under_running_voters_are_copied_again`.
+
+**That went too far in its turn.** A model renamed three running voters' folders for 4 s. Each replica ended, found no store, and never looked again. The check now asks whether the open files have any link left.
+And a store whose folder stayed while its files went was never copied again: a missing file now counts as damage. The tests are `test_saving_goes_on_after_the_voters_folders_were_away` and the `empty` case of the one above.

@@ -99,15 +99,39 @@ def test_saving_goes_on_while_callers_take_every_descriptor(make_machines):
     assert "has failed" not in machines.said("n0")
 
 
-def test_stores_that_are_deleted_under_running_voters_are_copied_again(make_machines):
+def test_saving_goes_on_after_the_voters_folders_were_away(make_machines):
+    machines = make_machines(3)
+    machines.found()
+    result = machines.order("paid")
+    for name in machines.names:
+        (machines.dir / name).rename(machines.dir / f"{name}.away")
+    # Time for a check of the store, and for another try at opening it.
+    time.sleep(4)
+    for name in machines.names:
+        (machines.dir / f"{name}.away").rename(machines.dir / name)
+    assert not any("has failed" in machines.said(name) for name in machines.names)
+    assert machines.order("paid") == result
+
+
+def is_whole(store):
+    return (store / "log.redb").exists() and list(store.glob("mark-*"))
+
+
+def empty(folder):
+    for file in folder.iterdir():
+        file.unlink(missing_ok=True)
+
+
+@pytest.mark.parametrize("delete", [shutil.rmtree, empty])
+def test_stores_that_are_deleted_under_running_voters_are_copied_again(make_machines, delete):
     machines = make_machines(3)
     machines.found()
     result = machines.order("paid")
     for name in machines.names * 2:
         store = machines.store(name)
         eventually(lambda store=store: list(store.glob("mark-*")), PATIENCE)
-        shutil.rmtree(store)
-        eventually(lambda store=store: list(store.glob("mark-*")), PATIENCE, "a new, whole store")
+        delete(store)
+        eventually(lambda store=store: is_whole(store), PATIENCE, "a new, whole store")
     machines.kill()
     machines.start(*machines.names)
     assert machines.order("paid") == result

@@ -36,7 +36,10 @@ pub fn create(file: File, cache_bytes: usize, alarm: &Alarm) -> Result<Database,
 
 pub fn open(path: &Path, cache_bytes: usize, alarm: &Alarm) -> Fallible<Database> {
     let damaged = |why: &dyn std::fmt::Display| Damaged(format!("{}: {why}", path.display())).into();
-    let file = File::options().read(true).write(true).open(path)?;
+    let file = match File::options().read(true).write(true).open(path) {
+        Err(why) if why.kind() == io::ErrorKind::NotFound => return Err(damaged(&"the file is missing")),
+        opened => opened?,
+    };
     if file.metadata()?.len() == 0 {
         return Err(damaged(&"the file is empty"));
     }

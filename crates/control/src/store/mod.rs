@@ -54,6 +54,8 @@ pub struct Store {
     pub folder: PathBuf,
     seal: Arc<Mutex<Seal>>,
     alarm: Alarm,
+    /// The two that are open, whatever their paths now lead to.
+    files: Arc<[File; 2]>,
 }
 
 impl Store {
@@ -65,7 +67,15 @@ impl Store {
             let (log, state) = (file(LOG_FILE, LOG_CACHE_BYTES)?, file(STATE_FILE, STATE_CACHE_BYTES)?);
             let ((log, cluster), machine) = (Log::open(log)?, Machine::open(state)?);
             let seal = Arc::new(seal::check(folder, &log)?.into());
-            Ok(Self { cluster, log, machine, folder: folder.to_owned(), seal, alarm })
+            Ok(Self {
+                cluster,
+                log,
+                machine,
+                folder: folder.to_owned(),
+                seal,
+                alarm,
+                files: files_in(folder)?,
+            })
         };
         folder.try_exists()?.then(open).transpose().map_err(io::Error::other)
     }
@@ -111,6 +121,7 @@ impl Store {
         };
         let log = Log::create(file(LOG_FILE, LOG_CACHE_BYTES)?, cluster)?;
         let machine = Machine::open(file(STATE_FILE, STATE_CACHE_BYTES)?)?;
+        let files = files_in(&draft)?;
         File::open(&draft)?.sync_all()?;
         fs::rename(&draft, folder)?;
         sync_holders(folder)?;
@@ -121,6 +132,7 @@ impl Store {
             folder: folder.to_owned(),
             seal: Arc::new(Seal::Missing.into()),
             alarm,
+            files,
         })
     }
 
@@ -175,6 +187,10 @@ fn sync_holders(folder: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+fn files_in(folder: &Path) -> io::Result<Arc<[File; 2]>> {
+    Ok(Arc::new([File::open(folder.join(LOG_FILE))?, File::open(folder.join(STATE_FILE))?]))
 }
 
 fn draft_of(folder: &Path) -> PathBuf {

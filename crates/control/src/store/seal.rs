@@ -12,7 +12,7 @@ use openraft::{LogIdOptionExt, Membership};
 use serde::{Deserialize, Serialize};
 
 use super::log::Change;
-use super::{Fallible, LOG_FILE, Log, STATE_FILE, Store, blocking, encode, write_whole};
+use super::{Fallible, LOG_FILE, Log, Store, blocking, encode, write_whole};
 use crate::command::{Entry, LogId, RaftNode, Vote};
 
 /// An empty file that is never written. A copy over the store keeps the log's inode, but changes this one's ctime.
@@ -108,9 +108,10 @@ impl Store {
 
     /// An open store goes on working when its files are deleted, but would be gone at the next start.
     pub async fn is_deleted(&self) -> bool {
-        let folder = self.folder.clone();
-        let is_gone = move |name| matches!(folder.join(name).try_exists(), Ok(false));
-        blocking(move || Ok([LOG_FILE, STATE_FILE].into_iter().any(is_gone))).await.unwrap_or(false)
+        let files = self.files.clone();
+        // A folder that has been renamed may come back.
+        let is_gone = |file: &File| file.metadata().is_ok_and(|it| it.nlink() == 0);
+        blocking(move || Ok(files.iter().any(is_gone))).await.unwrap_or(false)
     }
 
     /// Leaves this mark as the only one.
