@@ -529,6 +529,8 @@ The numbers have gaps, and are not in order of time.
 - 612 [A failed attempt's child stopped beside its copy](612-a-late-report-of-a-failed-top.md)
 - 613 [A retry waited for a lost node beside an idle one](613-a-retry-waited-beside-an-idle-node.md)
 - 614 [A step's error named only the healthy end of a lost connection](614-a-step-blamed-the-healthy-end.md)
+- 620 [Tasks that needed a paused task's memory](620-waiting-for-a-paused-tasks-memory.md)
+- 621 [One dead name server stopped a cluster](621-a-dead-name-server.md)
 - 640 [A second attach undid a failure](640-a-second-attach-undid-a-failure.md)
 - 641 [A failed attempt's launch outdid the twin](641-a-failed-attempts-launch-outdid-the-twin.md)
 - 642 [An attach that had failed still stopped tasks](642-a-failed-attach-still-stopped-tasks.md)
