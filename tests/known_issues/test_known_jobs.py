@@ -65,7 +65,7 @@ def test_a_tasks_cancel_is_not_lost_with_its_childs_node(make_cluster, tmp_path)
     expect(until((tmp_path / "ended").exists, 3), True)
 
 
-@known("a trail's owner knows only the nearest trails below it on other nodes")
+@known("a trail's owner knows only the nearest trails below it on other nodes", always=False)
 def test_a_cancel_reaches_below_two_nodes_that_were_lost_together(make_cluster, tmp_path):
     @hopstep.remote
     def pass_on(way):
