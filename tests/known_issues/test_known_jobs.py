@@ -92,6 +92,8 @@ def test_a_cancel_reaches_below_two_nodes_that_were_lost_together(make_cluster, 
     first_line(tmp_path / "began")
     # For the last ancestor's end to be heard of.
     time.sleep(1)
+    # A node whose port refuses is evicted at once, and the other could then be asked.
+    cluster.freeze("n3", "n4")
     cluster.kill("n3", "n4")
     eventually(lambda: count_up() == 3, PATIENCE)
     hopstep.cancel(ref)
