@@ -504,6 +504,8 @@ The numbers have gaps, and are not in order of time.
 - 585 [Nested tasks drew the same numbers](585-nested-tasks-drew-alike.md)
 - 586 [mpmath, a class that bounds itself, and a random key](586-mpmath-a-bounded-class-and-a-key.md)
 - 587 [A cached getter's value had no true copy](587-a-getters-value-had-no-true-copy.md)
+- 588 [A cached getter's value came without its thread or its set-up](588-a-getters-thread-and-set-up.md)
+- 589 [A `closed` flag travelled without its connection](589-a-closed-flag-without-its-connection.md)
 - 590 [A crowded node shared a task that had no retries](590-a-crowded-node-shared-a-task-with-no-retries.md)
 - 591 [A captured ref that a module kept was lost](591-a-captured-ref-that-a-module-kept.md)
 - 592 [The only large node, away or draining](592-the-only-large-node.md)

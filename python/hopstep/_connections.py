@@ -141,8 +141,8 @@ def open_database(pages: bytes, getter: Callable[..., object], *args: object) ->
     """By the program's own code, which may also give it functions and settings."""
     try:
         ours = getter(*args)
-    # So it will in the tasks that call it.
-    except Exception:
+    # So it will in the tasks that call it, unless they have the client's value.
+    except (Exception, SystemExit):
         return
     if _is_a_database(ours):
         _fill_database(ours, pages)

@@ -9,7 +9,8 @@ import dis
 import gc
 import inspect
 import pickle
-from types import FunctionType
+import threading
+from types import FunctionType, MethodType
 from typing import Any
 
 from hopstep import _caches, _core, _generators
@@ -29,7 +30,8 @@ def values(cached: Any) -> list[object]:
 
 def _travels(value: object) -> bool:
     held = [it for it in contents(value) if _core.shape_of(it) in (Shape.OPAQUE, Shape.RECORD)]
-    return bool(held) and not any(map(has_no_true_copy, held))
+    is_served = not served_by_threads().isdisjoint(map(id, held))
+    return bool(held) and not is_served and not any(map(has_no_true_copy, held))
 
 
 def contents(value: object, most: int = _MOST_OBJECTS) -> list[object]:
@@ -67,10 +69,23 @@ class _Room:
             raise ValueError
 
 
-def has_no_true_copy(value: object) -> bool:
+def served_by_threads() -> set[int]:
+    """The ids of the objects that have started a thread on one of their methods."""
+    targets = [vars(it).get("_target") for it in threading.enumerate()]
+    return {id(it.__self__) for it in targets if type(it) is MethodType and _starts(it.__self__)}
+
+
+def _starts(value: object) -> bool:
+    methods = [it for cls in type(value).__mro__ for it in vars(cls).copy().values()]
+    return any("Thread" in it.__code__.co_names for it in methods if type(it) is FunctionType)
+
+
+def has_no_true_copy(value: Any) -> bool:
     """Though it can be pickled."""
     if type(value) in (dict, list, set) or type(value) in copyreg.dispatch_table:
         return False
+    if issubclass(type(value), threading.Thread):
+        return threading.Thread.is_alive(value)
     return _core.is_mapped(value) or _needs_arguments(type(value)) or _loses_attributes(value)
 
 

@@ -32,6 +32,7 @@ from hopstep import (
     _pickler,
     _reducers,
     _restore,
+    _set_ups,
     _sources,
     _variables,
 )
@@ -235,7 +236,13 @@ class _Untrue(BaseException):
 
 
 class _GettersTrial(Trial):
+    def __init__(self, snapshot: "Snapshot") -> None:
+        super().__init__(snapshot)
+        self._served = _getters.served_by_threads()
+
     def other(self, value: object, shape: Shape) -> Call | None:
+        if id(value) in self._served:
+            raise _Untrue
         if shape in (Shape.OPAQUE, Shape.RECORD) and _getters.has_no_true_copy(value):
             raise _Untrue
         return super().other(value, shape)
@@ -391,6 +398,13 @@ class Section(_Pickler):
                 return None
             if self.file.tell() + trial.file.tell() > _MOST_WITH_A_GETTER:
                 return None
+            # If its import has called it, so has the worker's.
+            origin, function = _core.origin_of(cached), cached.__wrapped__
+            if origin and origin.changes(cached):
+                if _set_ups.starts_a_thread(function):
+                    return None
+                if _set_ups.only_prepares_library(function):
+                    self.snapshot.databases.append(Call(_connections.open_database, b"", function))
         # A path may be that of a download, which each machine must make.
         return entries and [
             (key, Call(_caches.if_here, it) if _caches.is_a_path(it) else it) for key, it in entries

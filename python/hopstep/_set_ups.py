@@ -37,8 +37,9 @@ class _Effects:
     def __init__(self, function: FunctionType) -> None:
         self.changed: list[object] = []
         self.fills_database = self.is_on_libraries = self.has_answer = False
-        self.prepares_process = self.prepares_more_than_logging = False
-        self.empties_file = self.empties_log = self.names_library = False
+        self.prepares_process = self.prepares_more_than_logging = self.prepares_library = False
+        self.overwrites = False
+        self.empties_file = self.empties_log = self.names_library = self.starts_thread = False
         # Those of a method's own object that it assigns, or calls something of.
         self.attributes: set[str] = set()
         # The ids of the program's containers that it adds to, and of those that it clears or tests.
@@ -63,12 +64,14 @@ class _Effects:
         # A getter may open it.
         self._has_database |= ":memory:" in _sources.text_of(function)
         self._has_thread = not {"Thread", "Timer"}.isdisjoint(function.__code__.co_names)
+        self._joins = "join" in function.__code__.co_names
         self._imported = {it.asname or it.name for it in nodes if isinstance(it, ast.alias)}
         # An inner function may be a thread's.
         inner = [it for it in nodes if isinstance(it, ast.FunctionDef) and it is not definition]
         later = {each for it in inner for each in ast.walk(it)}
         for node in nodes:
             self._note_container(node)
+            self.overwrites |= self._overwrites(node)
             if isinstance(node, ast.Call):
                 self._note_preparation(node.func)
                 self.empties_file |= node not in later and _empties_file(node)
@@ -87,6 +90,19 @@ class _Effects:
                     self.is_on_libraries = True
                 case ast.Return(value) if is_first and value is not None:
                     self.has_answer |= ast.unparse(value) not in ("None", "True")
+
+    def _overwrites(self, node: ast.AST) -> bool:
+        """Whether it may undo a setting that travels, or act outside its process."""
+        match node:
+            case ast.Attribute(ctx=ast.Store()) | ast.Subscript(ctx=ast.Store()):
+                return _sources.root(node) not in self._locals - self._imported
+            case ast.Call(called, args) if _name(called) == "open":
+                return any(ast.unparse(it) in ("'a'", "'ab'") for it in args)
+            case ast.Call(called):
+                is_setter = _name(called).startswith("set") and _name(called) not in _OF_LOGGING
+                is_setter &= _is_of_a_library(self._holder(called))
+                return is_setter or _sources.root(called) == "atexit"
+        return False
 
     def _follow(self, function: FunctionType, call: ast.Call) -> None:
         pairs = [*zip(function.__code__.co_varnames, call.args, strict=False)]
@@ -151,9 +167,15 @@ class _Effects:
     def _note_preparation(self, called: ast.expr) -> None:
         name, holder = _name(called), self._holder(called)
         is_librarys = _is_of_a_library(holder) and not _is_own_function(holder)
-        if (is_librarys and name.startswith(_PREPARING)) or (self._has_thread and name == "start"):
+        starts_thread = self._has_thread and name == "start"
+        self.starts_thread |= starts_thread and not self._joins
+        if (is_librarys and name.startswith(_PREPARING)) or starts_thread:
             self.prepares_process = True
             self.prepares_more_than_logging |= name not in _OF_LOGGING
+            self.prepares_library |= name not in _OF_LOGGING and not starts_thread
+        elif issubclass(type(holder), type) and _core.shape_of(holder) != Shape.CLASS:
+            # As in `yaml.SafeLoader.add_constructor`.
+            self.prepares_library |= name.startswith(("add_", "register"))
 
     def _note_call(self, called: ast.expr) -> None:
         name = _name(called)
@@ -283,6 +305,20 @@ def must_run_again(function: object, error_of: Callable[[object], object]) -> bo
         return False
     is_seen = effects.changed or effects.has_answer
     return not effects.fills_database and (effects.is_on_libraries or not is_seen)
+
+
+def starts_a_thread(getter: FunctionType) -> bool:
+    """One that would serve the client's value, and not its copy."""
+    return _Effects(getter).starts_thread
+
+
+def only_prepares_library(getter: FunctionType) -> bool:
+    """Whether it sets one up, and a second run would change nothing else that can be seen."""
+    effects = _Effects(getter)
+    does_harm = (
+        effects.changed or effects.adds_rows() or effects.empties_file or effects.empties_log
+    )
+    return effects.prepares_library and not does_harm and not effects.overwrites
 
 
 def need_of(getter: FunctionType) -> Need:

@@ -7,6 +7,7 @@ Anything else gives way to a value that raises when it is used.
 import dis
 import functools
 import itertools
+import re
 import threading
 from collections import defaultdict
 from types import CellType, CodeType, FunctionType, ModuleType
@@ -16,6 +17,7 @@ from hopstep import _core, _sources
 
 _APPENDING = ("append", "appendleft", "extend", "add", "put", "put_nowait")
 _FILLING = {*_APPENDING, "setdefault"} - {"extend"}
+_OF_BEING_OPEN = re.compile(r"_*(is_)?closed|_*expir(es|es_at|y)")
 
 
 class Unshipped:
@@ -76,6 +78,8 @@ class Code:
             if name in stored and not self._is_told_more_by_client(function, name):
                 flags = {it for it in stored if _core.variables_of(holder).get(it) is True}
                 found |= {name} | (stored & loaded) | (flags & _set_to_true(function))
+                # These too say that it is open.
+                found |= set(filter(_OF_BEING_OPEN.fullmatch, stored))
         is_cached = hasattr(getattr(kind, name, None), "attrname")
         # As a queue's event loop is.
         is_librarys = name.startswith("_") and _core.is_library(kind.__module__) and not is_module

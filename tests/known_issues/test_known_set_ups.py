@@ -83,6 +83,40 @@ PROGRAMS = [
         """,
     ),
     program(
+        "getters library is not set up",
+        "a getter that gives a value runs again only if its set-up is plain",
+        """
+        import rules
+        rules.settings()
+        print(call(rules.is_quiet))
+        """,
+        rules="""
+        import functools, warnings
+        @functools.cache
+        def settings():
+            warnings.filterwarnings("ignore", "late")
+            return {"rate": 7}
+        def is_quiet(): return settings(), "late" in str(warnings.filters)
+        """,
+    ),
+    program(
+        "changed object loses an attribute",
+        "a changed object gives way to a copy, which has only what its pickle has",
+        """
+        import api
+        api.SESSION.auth = "ann"
+        print(call(api.look))
+        """,
+        api="""
+        import asyncio
+        # A library's class, as requests.Session is.
+        exec("class Session:\\n def __getstate__(self): return dict(auth=self.auth)", vars(asyncio))
+        SESSION = asyncio.Session()
+        SESSION.auth, SESSION.timeout = None, 5
+        def look(): return SESSION.auth, getattr(SESSION, "timeout", None)
+        """,
+    ),
+    program(
         "getters value fails to load",
         "it travels if it can be pickled, and the worker has nothing to fall back on",
         """

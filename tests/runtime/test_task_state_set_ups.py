@@ -86,6 +86,56 @@ SAME = [
         "get().fill(7), get().flush(), pathlib.Path(__file__ + '.map').read_bytes()",
         "import numpy",
     ),
+    made(
+        "of a getter that sets a library up",
+        "mimetypes.add_type('a/b', '.r')\nreturn {'rate': os.getenv('RATE')}",
+        "get(), mimetypes.guess_type('a.r')",
+        "import mimetypes",
+    ),
+    made(
+        "of such a getter that exits in a worker",
+        "rate = os.getenv('RATE') or sys.exit(2)\nmimetypes.init()\nreturn [rate]",
+        "get()",
+        "import mimetypes, sys",
+    ),
+    made(
+        "that a thread serves",
+        "work = queue.Queue()\nloop = lambda: [work.get().put(2) for _ in range(9)]\n"
+        "threading.Thread(target=loop, daemon=True).start()\nreturn work",
+        "get().put(it := queue.Queue()) or it.get(timeout=20)",
+        "import queue, threading",
+    ),
+    made(
+        "that holds a running thread",
+        "it = Service()\nit.start()\nreturn it",
+        "get().thread in threading.enumerate()",
+        "import threading\nclass Service:\n    def start(self):\n"
+        "        self.thread = threading.Thread(target=threading.Event().wait, daemon=True)\n"
+        "        self.thread.start()",
+    ),
+    made(
+        "whose constructor starts a thread",
+        "return Service()",
+        "get().work.put(it := queue.Queue()) or it.get(timeout=20)",
+        "import queue, threading\nclass Service:\n    def __init__(self):\n"
+        "        self.work = queue.Queue()\n"
+        "        threading.Thread(target=self.serve, daemon=True).start()\n"
+        "    def serve(self):\n        while True: self.work.get().put(2)",
+    ),
+    *(
+        program(
+            f"connection behind {test}",
+            "import m\nm.f()\nprint(call(m.f))",
+            m="import sqlite3, time\nclass Db:\n"
+            "    def __init__(self): self.it, self.closed, self.expires = None, True, 0\n"
+            f"    def open(self): self.it = sqlite3.connect(''); {mark}\nDB = Db()\n"
+            f"def f():\n    if {test}: DB.open()\n    return DB.it.total_changes",
+        )
+        for test, mark in [
+            ("DB.closed", "self.closed = False"),
+            ("DB.expires < time.time()", "self.expires = time.time() + 900"),
+        ]
+    ),
     made("that is too large to send", "return [bytes(270 << 20)]", "len(get()[0])"),
     made(
         "whose pickle cannot be loaded",
