@@ -25,3 +25,8 @@ silent voters is now 15 s, not 3, unless one of the majority never stopped. That
 **Changed check.** The Rust rig's `roll_back` copied every file, which is now recognised. It writes only the contents that a snapshot would change, so it is still the fault that cannot be seen.
 
 **Tests.** `tests/control/test_recovery.py`: the copy beside its original, the restored store (both ways), the `chmod`, and the rollback.
+
+**A backup by 0.4.0 has no stamp,** so copying it over an upgraded store left that store's stamp untouched, as a model found by testing. Three such voters of five went on with no token, and a confirmed key ran again.
+A log of an earlier format beside a stamp now counts as a copy. The stamp is removed before the log gets the new format, so a crash between the two changes nothing. The test is `an_earlier_releases_log_is_a_copy_only_beside_a_stamp`.
+That alone did not mend the tester's case, as the guess at its cause was half wrong: a store that 0.4.0 had sealed was never sealed again, so it never got a stamp, and no copy over an upgraded store was seen at all.
+A replica that has caught up now stamps it: `test_a_store_that_an_earlier_release_sealed_learns_to_tell_a_copy`.

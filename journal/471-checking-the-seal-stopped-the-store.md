@@ -20,3 +20,4 @@ The check now looks for the store's two files, and their absence alone ends the 
 
 **That went too far in its turn.** A model renamed three running voters' folders for 4 s. Each replica ended, found no store, and never looked again. The check now asks whether the open files have any link left.
 And a store whose folder stayed while its files went was never copied again: a missing file now counts as damage. The tests are `test_saving_goes_on_after_the_voters_folders_were_away` and the `empty` case of the one above.
+While the folder was away, jobs were also refused for a full disk, as its free room was asked for by that name. It is now asked of an open file.

@@ -349,6 +349,26 @@ def test_a_lone_node_serves_after_its_stopped_folder_was_touched(make_machines, 
         eventually(lambda before=before: not any(mark.exists() for mark in before))
 
 
+def test_a_store_that_an_earlier_release_sealed_learns_to_tell_a_copy(make_machines, tmp_path):
+    machines = make_machines(3)
+    machines.found()
+    machines.order("early")
+    store = machines.store("n0")
+    eventually(lambda: list(store.glob("mark-*")))
+    machines.kill("n0")
+    # Up to 0.4.0 a store had only its two files.
+    for file in store.iterdir():
+        if file.suffix != ".redb":
+            file.unlink()
+    machines.start("n0")
+    eventually((store / "stamp-time").exists, PATIENCE)
+    machines.kill()
+    shutil.copytree(store, tmp_path / "backup")
+    subprocess.run(["cp", "-a", f"{tmp_path}/backup/.", store], check=True)
+    machines.start("n0")
+    machines.hear("n0", "n0 has a copy")
+
+
 def test_a_lone_voters_backup_that_is_copied_over_its_store_needs_an_operator(
     make_machines, tmp_path
 ):

@@ -107,6 +107,7 @@ def test_saving_goes_on_after_the_voters_folders_were_away(make_machines):
         (machines.dir / name).rename(machines.dir / f"{name}.away")
     # Time for a check of the store, and for another try at opening it.
     time.sleep(4)
+    assert machines.order("meanwhile")
     for name in machines.names:
         (machines.dir / f"{name}.away").rename(machines.dir / name)
     assert not any("has failed" in machines.said(name) for name in machines.names)

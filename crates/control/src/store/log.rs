@@ -85,6 +85,10 @@ impl Log {
         Ok(Self::open(file)?.0)
     }
 
+    pub(super) fn is_of_earlier_format(file: &Database) -> Fallible<bool> {
+        Ok(fact(file, "format")?.is_some_and(|format: u32| format < FORMAT))
+    }
+
     pub(super) fn open(file: Database) -> Fallible<(Self, Lineage)> {
         let format: u32 = fact(&file, "format")?.ok_or("it is not a hopstep store")?;
         if format > FORMAT {

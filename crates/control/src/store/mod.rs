@@ -65,6 +65,9 @@ impl Store {
             let alarm = Alarm::default();
             let file = |name, cache| checked::open(&folder.join(name), cache, &alarm);
             let (log, state) = (file(LOG_FILE, LOG_CACHE_BYTES)?, file(STATE_FILE, STATE_CACHE_BYTES)?);
+            if Log::is_of_earlier_format(&log)? {
+                seal::unstamp(folder)?;
+            }
             let ((log, cluster), machine) = (Log::open(log)?, Machine::open(state)?);
             let seal = Arc::new(seal::check(folder, &log)?.into());
             Ok(Self {
@@ -155,12 +158,17 @@ impl Store {
     }
 
     pub fn free_bytes(&self) -> u64 {
-        free_bytes_in(&self.folder).unwrap_or(0)
+        // Not by the folder's name, which may lead nowhere just now.
+        rustix::fs::fstatvfs(&self.files[0]).map_or(0, free_bytes_of)
     }
 }
 
 pub fn free_bytes_in(folder: &Path) -> Option<u64> {
-    rustix::fs::statvfs(folder).ok().map(|disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+    rustix::fs::statvfs(folder).ok().map(free_bytes_of)
+}
+
+fn free_bytes_of(disk: rustix::fs::StatVfs) -> u64 {
+    disk.f_bavail.saturating_mul(disk.f_frsize)
 }
 
 pub fn full_disk(free: u64) -> String {

@@ -98,7 +98,9 @@ impl Store {
         let store = self.clone();
         blocking(move || {
             let is_same_file = store.log.sealed()? == Some(file_id(&store.folder)?);
-            if is_same_file && check(&store.folder, &store.log)? == Seal::Copied {
+            // A store that 0.4.0 sealed has none yet.
+            let has_stamp = store.folder.join(STAMP_TIME_FILE).try_exists()?;
+            if is_same_file && (!has_stamp || check(&store.folder, &store.log)? == Seal::Copied) {
                 stamp(&store.folder)?;
             }
             Ok(())
@@ -216,6 +218,16 @@ fn stamp(folder: &Path) -> io::Result<()> {
     file.write_all(time.as_bytes())?;
     file.set_len(time.len() as u64)?;
     file.sync_all()
+}
+
+/// A log of an earlier format has no stamp of its own. Beside one, it has been copied over a later store.
+pub(super) fn unstamp(folder: &Path) -> io::Result<()> {
+    if folder.join(STAMP_TIME_FILE).try_exists()? {
+        if_there(fs::remove_file(folder.join(STAMP_FILE)))?;
+        marks(folder)?.iter().try_for_each(fs::remove_file)?;
+        File::open(folder)?.sync_all()?;
+    }
+    Ok(())
 }
 
 fn facts_of(cluster: Lineage) -> io::Result<Vec<Change>> {

@@ -30,6 +30,30 @@ async fn the_store_passes_openrafts_suite() {
     Suite::test_all(Fresh).await.unwrap();
 }
 
+#[tokio::test]
+async fn an_earlier_releases_log_is_a_copy_only_beside_a_stamp() {
+    for (has_stamp, seal) in [(false, Seal::Whole), (true, Seal::Copied)] {
+        let folder = TempDir::new().unwrap();
+        let path = folder.path().join("store");
+        let store = Store::create(&path, CLUSTER).unwrap();
+        store.seal().await.unwrap();
+        store.mark("later").await.unwrap();
+        drop(store);
+        let file = Database::open(path.join(LOG_FILE)).unwrap();
+        let writing = file.begin_write().unwrap();
+        writing.open_table(log::FACTS).unwrap().insert("format", &encode(&2_u32).unwrap()[..]).unwrap();
+        writing.commit().unwrap();
+        drop(file);
+        let files = fs::read_dir(&path).unwrap().map(|it| it.unwrap().path());
+        files.filter(|it| !has_stamp && it.extension().is_none()).for_each(|it| fs::remove_file(it).unwrap());
+        // The second opening finds the new format.
+        for _ in 0..2 {
+            let store = Store::open(&path).unwrap().unwrap();
+            assert_eq!((store.seal_state(), store.may_be_restored().await.unwrap()), (seal, has_stamp));
+        }
+    }
+}
+
 #[test]
 fn a_later_format_is_refused_by_number() {
     let folder = TempDir::new().unwrap();
