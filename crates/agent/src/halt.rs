@@ -5,8 +5,8 @@ use hopstep_protocol::debug::{
 };
 use hopstep_protocol::{JobId, ObjectId, PeerId, Spec, TaskId, Ticket};
 use hopstep_runtime::Runtime;
-use hopstep_runtime::view::executor;
 use hopstep_runtime::view::owner::OwnedState;
+use hopstep_runtime::view::{executor, owner};
 
 use crate::fence::Release;
 use crate::runtime::Host;
@@ -118,11 +118,15 @@ fn answer_halt(rt: &mut Runtime<impl Host>, halt: Halt, refusal: Option<Refusal>
 
 pub(crate) fn halt_task(rt: &mut Runtime<impl Host>, id: ObjectId, halt: Halt) {
     let token = halt.token;
-    let object = rt.objects.get(&id);
-    let task = object.and_then(|object| object.task).unwrap_or(id.0);
+    let task = rt.objects.get(&id).and_then(|object| object.task).unwrap_or(id.0);
     if let Some(refusal) = rt.owner.get(&task).and_then(|it| forbids(token, &it.spec, it.debug.session())) {
         return answer_halt(rt, halt, Some(refusal));
     }
+    // A backup that has yet to be sent would be marked, and stop while the original runs.
+    if rt.owner.get(&task).is_some_and(|it| matches!(it.state, OwnedState::Needs(_) | OwnedState::Ready)) {
+        owner::withdraw_backup(rt, task);
+    }
+    let object = rt.objects.get(&id);
     let onward = match rt.owner.get(&task).map(|owned| owned.state) {
         Some(OwnedState::Sent(executor)) => {
             Some((executor, AgentMessage::HaltAttempt { task, halt: halt.clone() }))

@@ -1,6 +1,8 @@
 //! The owner of a job whose node falls silent, and the races between its two attempts and an attach.
 
-use hopstep_protocol::debug::{AgentMessage, Command, Debug, Hold, Pace};
+use hopstep_protocol::debug::{
+    Access, AgentMessage, Command, Debug, Halt, Hold, Pace, Reason, SessionRoute, StepId, Token,
+};
 use hopstep_protocol::peer::{Message, Transfer, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch};
 use hopstep_protocol::{Failure, JobId, Member, Mint, PeerId, TaskId, Ticket, WorkerId};
@@ -110,6 +112,21 @@ fn an_attach_withdraws_the_backup_and_marks_the_original() {
     assert_eq!(scene.attach(), [Sent::Abort(scene.other), Sent::Mark(scene.first)]);
     assert_eq!(scene.done(scene.other, 2, final_verdict()), []);
     assert_eq!(scene.client.stats().tasks_owned, 1);
+}
+
+#[test]
+fn a_step_withdraws_a_backup_that_has_not_been_sent() {
+    let mut scene = Scene::new(3);
+    scene.client.on_peer_quiet(scene.other, true);
+    assert_eq!(scene.quiet(true), []);
+    let route = SessionRoute { session: SESSION, via: NODE };
+    let token = Token { route, step: StepId(1), access: Access::Everybody };
+    let halt = Halt { token, reason: Reason::Into, origin: None };
+    let order = AgentMessage::HaltTask { object: scene.task.result(0), halt };
+    scene.client.on_message(scene.other, Message::Debug(Box::new(Debug::Agent(order))));
+    scene.client.on_peer_quiet(scene.other, false);
+    assert_eq!(scene.sent(), []);
+    assert!(!scene.client.owner.has_backup(scene.task));
 }
 
 #[test]
