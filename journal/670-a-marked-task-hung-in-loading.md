@@ -7,3 +7,6 @@
 **Fix.** Only one that has stopped or waited is excused. One that does so and then hangs in its loading still has no limit.
 
 **Test.** `tests/debugger/test_loading_limits.py`.
+
+**An unmarked task too.** A model then found that one whose argument waited for a paused task was timed out by that limit. Now any attempt that has waited for a paused task is excused, at the same cost.
+Setting the alarm again after the pause would keep a limit, but the node does not keep its length.

@@ -70,6 +70,7 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let waits =
         if state.time.is_working_beside_futures() { Paced::default() } else { state.waits.slowest_for(at) };
     let awaited = waits.max(state.launching.into());
+    state.has_awaited_pause |= awaited.pace == Pace::Paused;
     let result = awaited.max(if is_sleeping { Pace::Sleeping } else { own }.into());
     // A retry on its way back to a pause stops every timer, but its own clock runs.
     let replay = pace_if(state.replaying, Pace::Stopped);

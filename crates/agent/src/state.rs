@@ -251,6 +251,7 @@ pub struct AttemptRecord {
     pub time: AttemptTime,
     /// When it or a descendant was last paused.
     pub paused_at: Option<Duration>,
+    pub has_awaited_pause: bool,
 
     pub cancelled: bool,
     /// Its owner has gone, and it waits to be adopted.
@@ -277,6 +278,11 @@ impl DebugAttempt for AttemptDebug {
     #[inline]
     fn has_pause(&self) -> bool {
         self.is_paused() || self.record.as_ref().is_some_and(|state| state.hold.below == Pace::Paused)
+    }
+
+    #[inline]
+    fn has_awaited_pause(&self) -> bool {
+        self.record.as_ref().is_some_and(|state| state.has_awaited_pause)
     }
 
     #[inline]

@@ -178,6 +178,8 @@ pub trait DebugAttempt: Default {
     fn is_awaited(&self) -> bool;
     /// It or a descendant is paused.
     fn has_pause(&self) -> bool;
+    /// It has at some time waited for a paused task.
+    fn has_awaited_pause(&self) -> bool;
     /// It or a descendant is paused or stepping, so its worker must not be ended.
     fn is_protected(&self) -> bool;
 }

@@ -78,6 +78,11 @@ impl DebugAttempt for () {
     }
 
     #[inline]
+    fn has_awaited_pause(&self) -> bool {
+        false
+    }
+
+    #[inline]
     fn is_protected(&self) -> bool {
         false
     }

@@ -261,11 +261,14 @@ pub fn limit_loading(rt: &mut Runtime<impl Host>, ticket: Ticket, grace: Duratio
     }
 }
 
-/// A debugged attempt that has ever stopped or waited may have spent its time in a pause.
+/// A debugged attempt that has ever stopped or waited may have spent its time in a pause. So may any that has
+/// waited for a paused task.
 pub fn loading_timed_out<H: Host>(rt: &mut Runtime<H>, ticket: Ticket) {
     let attempt = rt.executor.attempts.get(&ticket);
     let is_excused = |it: &Attempt<H::Agent>| {
-        it.debug.is_protected() || it.debug.lane().is_some() && it.footprint.is_some()
+        it.debug.is_protected()
+            || it.debug.has_awaited_pause()
+            || it.debug.lane().is_some() && it.footprint.is_some()
     };
     let attempt = attempt.filter(|it| it.worker().is_some() && !is_excused(it));
     let Some(call) = attempt.map(|attempt| &attempt.spec.call) else { return };
