@@ -567,6 +567,7 @@ The numbers have gaps, and are not in order of time.
 - 671 [An uploading client was taken for dead](671-an-uploading-client-was-taken-for-dead.md)
 - 672 [A future that frees a slot (open)](672-a-future-that-frees-a-slot.md)
 - 686 [Where the promises end](686-where-the-promises-end.md)
+- 673 [A step marked a backup](673-a-step-marked-a-backup.md)
 - 700 [A name outage evicted sound nodes](700-a-name-outage-evicted-sound-nodes.md)
 - 701 [Shrinking under load refused a node](701-shrinking-under-load-refused-a-node.md)
 - 702 [A slow upload that loses its gateway is sent again and again (open)](702-a-slow-upload-that-loses-its-gateway.md)
