@@ -206,9 +206,20 @@ def test_tasks_print_and_write_what_plain_calls_do(make_cluster, tmp_path, scrip
     expect(run(), plain)
 
 
-def test_a_scripts_task_can_name_mpmaths_context(make_cluster, write_script, request):
-    pytest.importorskip("mpmath")
-    request.applymarker(known("a library's object goes by value, and this one cannot be loaded"))
-    script = write_script(f"{HEAD}from mpmath import mp\nprint(call(lambda: float(mp.sqrt(4))))")
+OF_LIBRARIES = {
+    "mpmath": "from mpmath import mp\nprint(call(lambda: int(mp.sqrt(4))))",
+    "marshmallow": "import marshmallow as m\nclass S(m.Schema):\n    a = m.fields.Int()\n"
+    "ONE = S()\nprint(call(lambda: len(ONE.dump({})) + 2))",
+    "cachetools": "import cachetools\n@cachetools.cached(cachetools.TTLCache(9, 600))\n"
+    "def two(): return 2\nprint(call(lambda: two()))",
+}
+
+
+@pytest.mark.parametrize("library", OF_LIBRARIES)
+def test_a_scripts_task_can_use_a_librarys_object(make_cluster, write_script, request, library):
+    pytest.importorskip(library)
+    request.applymarker(known("its own pickle does not work in a task"))
+    script = write_script(HEAD + OF_LIBRARIES[library])
+    assert run_script(script, "plain").stdout == "2\n"
     done = run_script(script, cluster=make_cluster(1, 1, connect=False), check=False)
-    expect(done.stdout, "2.0\n")
+    expect(done.stdout, "2\n")
