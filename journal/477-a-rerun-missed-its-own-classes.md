@@ -11,7 +11,11 @@
 | Make the id from the script's text | Not built. Two runs could then share one copy in a worker, though their enums differ. And any edit would bring the bug back |
 | Send a digest of the definition, and let only a client match it | Built, in `_namesakes.py` |
 
-The digest has the names of the class and its bases, their fields, an enum's members and the methods' code. It leaves out other attributes, since a run changes those, and the reader keeps its own, as it would in the first run.
+The digest has the names of the class and its bases, their fields, an enum's members, its numbers and strings as they were when it was first sent or looked for, and the methods' code. It leaves out other attributes, since a run changes those, and the reader keeps its own, as it would in the first run.
+
+**The first fix gave wrong answers,** which another model found within twenty minutes. I had taken "its module is `__main__`" to mean "the script's top level defines it". A factory such as `type("Tariff", ...)` or `create_model` gives many classes that
+name, in tasks too, and the digest had no data, so a plain `get` swapped one for another. Now only the class that the script has under the name gets a digest, only another run matches it, and it has the constants
+(`test_a_class_that_only_shares_a_name_with_the_scripts_stays_itself`).
 
 **Cost.** One digest for each class and process.
 

@@ -113,8 +113,8 @@ def reduce(cls: type) -> tuple[Any, ...]:
     # Nodes show the second argument as its name.
     args = type(cls), cls.__name__, cls.__qualname__, identity, make, bases, body
     fill = _fill_from_task if _turns.count else _fill
-    origin = is_clients, _subscript(cls), _namesakes.digest(cls)
-    return _find, (*args, *origin), _contents(cls), None, None, fill
+    more = is_clients, _subscript(cls), _namesakes.origin(cls)
+    return _find, (*args, *more), _contents(cls), None, None, fill
 
 
 def _subscript(cls: type) -> tuple[Any, ...]:
@@ -207,14 +207,14 @@ def _find(
     body: dict[str, Any],
     is_clients: bool = False,
     subscript: tuple[Any, ...] = (),
-    digest: str | None = None,
+    origin: _namesakes.Origin | None = None,
 ) -> type:
     """It looks before it makes one, as that can run an `__init_subclass__`."""
     found: type | None = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(identity)
     if found is None and subscript:
         found = _subscribe(*subscript)
-    if found is None and digest and not _core.installed_bundle():
-        found = _namesakes.own(qualname, digest)
+    if found is None and origin and not _core.installed_bundle():
+        found = _namesakes.own(qualname, origin)
     if found is None:
         is_entered = is_clients and _core.installed_bundle()
         new = _hooks.copy_clients_class if is_entered else _hooks.new_class
@@ -222,7 +222,7 @@ def _find(
         type.__setattr__(made, "__qualname__", qualname)
         _copies[made] = _Copy()
         _copies[made].is_clients = is_clients
-        _namesakes.note_copy(made, digest)
+        _namesakes.note_copy(made, origin)
         found = cloudpickle._lookup_class_or_track(identity, made)
     return found
 

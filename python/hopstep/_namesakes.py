@@ -6,36 +6,48 @@ reader uses its own, if that has the same name and definition.
 
 import enum
 import hashlib
+import os
 import sys
 import types
 import weakref
+from typing import Any
 
-from hopstep import _annotations
+from hopstep import _annotations, _constants
 
 _PLAIN = (str, float, bool, bytes, type(None))
 
-_digests: weakref.WeakKeyDictionary[type, str | None] = weakref.WeakKeyDictionary()
+# The run of the script that defined a class, and a digest of the definition.
+Origin = tuple[bytes, bytes]
+
+_RUN = os.urandom(8)
+_origins: weakref.WeakKeyDictionary[type, Origin | None] = weakref.WeakKeyDictionary()
 
 
-def digest(cls: type) -> str | None:
-    """`None` unless the script's top level defines it. Data is left out, as a run changes that."""
-    if cls not in _digests:
-        if cls.__module__ != "__main__" or "<locals>" in cls.__qualname__:
-            return None
+def origin(cls: type) -> Origin | None:
+    """`None` unless the script has it under its name. A factory gives many classes one name."""
+    if cls not in _origins and cls.__module__ == "__main__" and _named(cls.__qualname__) is cls:
         text = ascii([_definition(it) for it in cls.__mro__]).encode()
-        _digests[cls] = hashlib.blake2b(text, digest_size=12).hexdigest()
-    return _digests[cls]
+        _origins[cls] = _RUN, hashlib.blake2b(text, digest_size=12).digest()
+    return _origins.get(cls)
 
 
-def note_copy(cls: type, of_original: str | None) -> None:
-    _digests[cls] = of_original
+def note_copy(cls: type, of_original: Origin | None) -> None:
+    _origins[cls] = of_original
 
 
-def own(qualname: str, wanted: str) -> type | None:
+def own(qualname: str, wanted: Origin) -> type | None:
+    """Within one run, a class that has been defined again is another class."""
+    run, digest = wanted
+    found = _named(qualname)
+    is_same = run != _RUN and isinstance(found, type) and origin(found) == (_RUN, digest)
+    return found if is_same else None
+
+
+def _named(qualname: str) -> Any:
     found: object = sys.modules.get("__main__")
     for name in qualname.split("."):
         found = getattr(found, "__dict__", {}).get(name)
-    return found if isinstance(found, type) and digest(found) == wanted else None
+    return found
 
 
 def _definition(cls: type) -> object:
@@ -49,6 +61,7 @@ def _definition(cls: type) -> object:
         cls.__qualname__,
         isinstance(fields, dict) and list(fields),
         [(name, _constant(it._value_)) for name, it in members.items()],
+        sorted((name, _constant(it)) for name, it in _constants.among(names).items()),
         sorted((name, code) for name, code in methods.items() if code),
     )
 

@@ -151,10 +151,11 @@ class Status(enum.Enum):
 @dataclasses.dataclass
 class Quote:
     price: int
-    made = 0
+    made = []
+    FEE = 1
 
     def total(self):
-        return self.price + 1
+        return self.price + self.FEE
 
 class Lane(pydantic.BaseModel):
     name: str
@@ -170,13 +171,13 @@ def pay():
 def route():
     raise NoRoute("A7")
 
-Quote.made = int(sys.argv[2])
+Quote.made.append(sys.argv[2])
 status, quote, lane, leg = hopstep.submit(pay, key=sys.argv[1]).result()
 print(status is Status.PAID, quote == Quote(5), lane == Lane(name="A7"), type(leg) is Leg)
 try:
     hopstep.submit(route, key=sys.argv[1] + " route").result()
 except NoRoute:
-    print("caught", quote.total(), Quote.made)
+    print("caught", quote.total(), *Quote.made)
 """
 
 
@@ -189,4 +190,28 @@ def test_a_rerun_of_a_script_gets_its_own_classes_from_a_saved_result(cluster, w
     assert run(BOOKING, 1) == ["True True True True", "caught 6 1"]
     assert run("EDITED = True\n" + BOOKING, 2) == ["True True True True", "caught 6 2"]
     # Another definition is another class, and the result keeps the one that it was made with.
-    assert run(BOOKING.replace("+ 1", "+ 2"), 3) == ["True False True True", "caught 6 3"]
+    for edit in [("+ self.FEE", "- self.FEE"), ("FEE = 1", "FEE = 2")]:
+        assert run(BOOKING.replace(*edit), 3) == ["True False True True", "caught 6 3"]
+
+
+FACTORY = """
+import gc, sys
+import hopstep
+
+def tariff(rate):
+    return type("Tariff", (), {"rates": [rate]})
+
+Tariff = tariff(1)
+in_task = hopstep.submit(lambda: tariff(2)(), key=sys.argv[1] + " task").result()
+in_client = hopstep.submit(lambda it: it, tariff(3)(), key=sys.argv[1] + " client").result()
+earlier = hopstep.put(Tariff())
+Tariff = tariff(4)
+gc.collect()
+print(in_task.rates, in_client.rates, hopstep.get(earlier).rates)
+"""
+
+
+def test_a_class_that_only_shares_a_name_with_the_scripts_stays_itself(cluster, write_script):
+    script, key = write_script(FACTORY), uuid.uuid4()
+    for _ in range(2):
+        assert run_script(script, key, cluster=cluster).stdout == "[2] [3] [1]\n"
