@@ -24,6 +24,8 @@ All 22 do so before the fixes in [640](640-a-second-attach-undid-a-failure.md) t
 
 `known_seeds_still_break_a_rule` expects the open ones to fail. A change to any message can give a seed another run, so it asks only that some of each group still do.
 
+At 18104a88, 3 of another 100,000 fresh seeds broke a rule: a race (700061296), a late timeout (1600002699) and a false one with no fault (5600006055). All three do so before those fixes too, and none is traced.
+
 ## The run before
 
 Its 13 seeds are below as they were first listed. Six are mended: 1300121351 ([640](640-a-second-attach-undid-a-failure.md)), 1300114137 and 1300132317 ([641](641-a-failed-attempts-launch-outdid-the-twin.md)),

@@ -18,3 +18,5 @@ The expected failure is `test_a_cancel_reaches_below_two_nodes_that_were_lost_to
 **Cost.** One small message for each trail on another node whose parent ends before it is cleared.
 
 **Test.** `test_a_cancel_reaches_below_a_node_that_has_left` in `tests/runtime/test_task_leftovers.py`.
+
+A second model reviewed the change that freezes both nodes before the test kills them. It loosens nothing: the check is the same, and the two losses now come together.
