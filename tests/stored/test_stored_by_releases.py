@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import shutil
 import socket
 import subprocess
@@ -33,6 +34,8 @@ def node_on(folder):
             text.write_text(text.read_text().replace(recorded["address"], address))
         words = ["node", "--name=n0", "--data-dir", folder / "n0", "--retention=100years"]
         command = [*HOPSTEP, *words, "--workers=2"]
+        if (folder / "n0/control/store/stamp").exists():
+            command.append(token_for_a_copy(command, env=environment(file), cwd=folder))
         with subprocess.Popen(command, env=environment(file), cwd=folder) as node:
             try:
                 eventually(lambda: '"up"' in status(file), PATIENCE)
@@ -42,6 +45,16 @@ def node_on(folder):
                 hopstep.shutdown()
                 node.kill()
     shutil.rmtree(folder / "n0")
+
+
+def token_for_a_copy(command, **options):
+    """From format 3 a single node can tell that its folder is a copy, and asks for a token."""
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True, **options) as node:
+        try:
+            found = (re.search(r"--accept-data-loss=\w+", line) for line in node.stderr)
+            return next(it[0] for it in found if it)
+        finally:
+            node.kill()
 
 
 def status(file):
