@@ -21,3 +21,4 @@ The check now looks for the store's two files, and their absence alone ends the 
 **That went too far in its turn.** A model renamed three running voters' folders for 4 s. Each replica ended, found no store, and never looked again. The check now asks whether the open files have any link left.
 And a store whose folder stayed while its files went was never copied again: a missing file now counts as damage. The tests are `test_saving_goes_on_after_the_voters_folders_were_away` and the `empty` case of the one above.
 While the folder was away, jobs were also refused for a full disk, as its free room was asked for by that name. It is now asked of an open file.
+Counting links alone missed a store that was moved out of its data folder, as a model's next test showed. Such a voter would have had no store at its next start. So a log that is missing while the folder above the store is there counts too (`move_out`).

@@ -123,7 +123,11 @@ def empty(folder):
         file.unlink(missing_ok=True)
 
 
-@pytest.mark.parametrize("delete", [shutil.rmtree, empty])
+def move_out(folder):
+    folder.rename(folder.parent.with_name(f"aside-{time.monotonic_ns()}"))
+
+
+@pytest.mark.parametrize("delete", [shutil.rmtree, empty, move_out])
 def test_stores_that_are_deleted_under_running_voters_are_copied_again(make_machines, delete):
     machines = make_machines(3)
     machines.found()

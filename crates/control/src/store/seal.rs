@@ -110,10 +110,14 @@ impl Store {
 
     /// An open store goes on working when its files are deleted, but would be gone at the next start.
     pub async fn is_deleted(&self) -> bool {
-        let files = self.files.clone();
-        // A folder that has been renamed may come back.
+        let (files, folder) = (self.files.clone(), self.folder.clone());
         let is_gone = |file: &File| file.metadata().is_ok_and(|it| it.nlink() == 0);
-        blocking(move || Ok(files.iter().any(is_gone))).await.unwrap_or(false)
+        // A whole data folder that is away may come back, and no new store has a place meanwhile.
+        let is_moved_out = move || {
+            let is_at_home = || folder.parent().is_some_and(Path::exists);
+            is_at_home() && matches!(folder.join(LOG_FILE).try_exists(), Ok(false)) && is_at_home()
+        };
+        blocking(move || Ok(files.iter().any(is_gone) || is_moved_out())).await.unwrap_or(false)
     }
 
     /// Leaves this mark as the only one.
