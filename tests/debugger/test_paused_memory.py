@@ -11,7 +11,7 @@ from hopstep.debug import Session
 from hopstep.exceptions import RefusedError
 from support import PATIENCE, eventually, launch, stop_in
 from support.by_hand import NodesByHand
-from traces import lines, note
+from traces import lines, note, until
 
 RESERVED = 700 << 20
 
@@ -96,18 +96,40 @@ def test_a_step_over_a_wait_lets_the_child_start_in_its_parents_memory(make_clus
         assert result(ref) == (650, "n0")
 
 
-@pytest.mark.parametrize("is_marked", [False, True], ids=["production", "marked"])
-def test_a_task_leaves_a_node_whose_memory_a_paused_task_uses(make_cluster, is_marked):
+def test_production_leaves_a_node_whose_memory_a_paused_task_uses(make_cluster):
     make_cluster(2, 2, memory="1G")
     await_limit("n0")
     with Session() as session:
         ref, stop = stop_in(session, "filled", fill.options(node="n0"))
-        with session.marking() if is_marked else contextlib.nullcontext():
-            refs = [where.remote() for _ in range(8)]
+        refs = [where.remote() for _ in range(8)]
         pinned = where.options(node="n0").remote()
         eventually(lambda: len(hopstep.wait(refs, num_returns=8, timeout=0)[0]) == 8, PATIENCE)
         stop.resume()
         assert result([ref, pinned, *refs]) == [650, "n0", *["n1"] * 8]
+
+
+def test_it_comes_back_from_a_node_that_has_no_room_either(make_cluster, tmp_path):
+    @hopstep.remote(memory=RESERVED, node="n1")
+    def long():
+        note(tmp_path / "began")
+        until((tmp_path / "over").exists, 4 * PATIENCE)
+
+    make_cluster(2, 2, memory="1G")
+    await_limit("n0")
+    await_limit("n1")
+    holder = long.remote()
+    eventually(lambda: lines(tmp_path / "began"), PATIENCE)
+    with Session() as session:
+        ref, stop = stop_in(session, "filled", fill.options(node="n0"))
+        refs = [where.remote() for _ in range(16)]
+        # Those that went to n0 have left it by then.
+        time.sleep(3)
+        stop.resume()
+        assert result(ref) == 650
+    done = hopstep.wait(refs, timeout=PATIENCE)[0]
+    note(tmp_path / "over")
+    assert result(done) == ["n0"]
+    result([holder, *refs])
 
 
 def test_it_waits_there_if_no_other_node_is_large_enough(tmp_path):
@@ -119,6 +141,6 @@ def test_it_waits_there_if_no_other_node_is_large_enough(tmp_path):
             await_limit("n1")
             ref, stop = stop_in(session, "filled", fill)
             refs = [where.remote() for _ in range(8)]
-            assert not hopstep.wait(refs, timeout=2)[0]
+            assert not hopstep.wait(refs, timeout=5)[0]
             stop.resume()
             assert result([ref, *refs]) == [650, *["n0"] * 8]

@@ -164,6 +164,8 @@ pub enum Leeway {
     PassOn,
     /// It is draining, and no other node will do. It takes the task only if its own work may be waiting for that.
     PutOff,
+    /// As `Decline`. The task has left a node because of a pause, and goes back there unless it starts soon.
+    Detour,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -254,7 +256,7 @@ pub enum Verdict {
     /// It never started, and this node has room for it.
     Bounced(Option<PeerId>),
     /// It never started and cannot here, for this reason. Another node may do better.
-    /// `OutOfMemory` says that it could here after a pause.
+    /// `OutOfMemory` says that it could here later, and begins or ends a detour round a pause.
     Declined(Failure),
 }
 

@@ -39,6 +39,9 @@ const FREED_WITHIN: Duration = Duration::from_secs(5);
 /// A job with fewer waiting tasks is never what fills a node.
 const MANY_WAITING: usize = 16;
 
+/// A task waits this long beside a pause before it tries another node, and as long there before it comes back.
+const DETOUR_PATIENCE: Duration = Duration::from_secs(2);
+
 /// Tasks that take turns when the node is crowded.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct TaskClass {
@@ -88,6 +91,8 @@ pub struct Admission {
     by_job: FxHashMap<JobId, u32>,
     deferred: BTreeMap<TaskClass, BTreeSet<Ticket>>,
     deferred_by_client: FxHashMap<u64, u32>,
+    /// The attempts that came on a detour, and may have yet to start.
+    detours: Vec<Ticket>,
     /// Whether something has ended since the deferred were last looked at.
     has_changed: bool,
     pub(super) stalls: Stalls,
@@ -305,7 +310,7 @@ pub(super) fn readmit(rt: &mut Runtime<impl Host>) {
     }
 }
 
-/// A pause may last for hours, so a deferred attempt that needs its memory goes to another node if it can.
+/// A pause may last for hours, so production that needs its memory tries another node. Marked work is held.
 #[cold]
 fn get_round_pauses(rt: &mut Runtime<impl Host>) {
     let (admission, attempts) = (&rt.executor.admission, &rt.executor.attempts);
@@ -314,7 +319,9 @@ fn get_round_pauses(rt: &mut Runtime<impl Host>) {
         let Some(attempt) = rt.executor.attempts.get(&ticket) else { continue };
         let is_kept_out =
             paused > 0 && !rt.executor.admission.reservations.has_room_beside(&attempt.spec, paused);
-        if is_kept_out && matches!(attempt.leeway, Leeway::Decline | Leeway::PassOn) {
+        let may_go =
+            matches!(attempt.leeway, Leeway::Decline | Leeway::PassOn) && attempt.debug.lane().is_none();
+        if is_kept_out && may_go && rt.now >= attempt.arrived + DETOUR_PATIENCE {
             attempts::give_up(rt, ticket, Some(Verdict::Declined(Failure::OutOfMemory)));
         } else {
             agent::awaits_resume(rt, ticket, is_kept_out);
@@ -322,7 +329,29 @@ fn get_round_pauses(rt: &mut Runtime<impl Host>) {
     }
 }
 
+pub(super) fn note_detour(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    rt.executor.admission.detours.push(ticket);
+    rt.timers.set(Alarm::Admission, rt.now + FORK_GAP);
+}
+
+/// What keeps them waiting here may outlast the pause.
+fn end_detours(rt: &mut Runtime<impl Host>) {
+    for ticket in std::mem::take(&mut rt.executor.admission.detours) {
+        let Some(attempt) = rt.executor.attempts.get(&ticket) else { continue };
+        match attempt.state {
+            AttemptState::Running(_) => {}
+            AttemptState::Queued { .. } | AttemptState::Deferred
+                if rt.now >= attempt.arrived + DETOUR_PATIENCE && !attempt.debug.is_awaited() =>
+            {
+                attempts::give_up(rt, ticket, Some(Verdict::Declined(Failure::OutOfMemory)))
+            }
+            _ => note_detour(rt, ticket),
+        }
+    }
+}
+
 pub fn admit_if_stalled(rt: &mut Runtime<impl Host>) {
+    end_detours(rt);
     if !rt.agent.is_dormant() {
         get_round_pauses(rt);
     }

@@ -13,7 +13,7 @@ use hopstep_protocol::{
     Ticket, WorkerId,
 };
 
-use super::admission::{Footprint, Need};
+use super::admission::{self, Footprint, Need};
 use super::{drain, large_results, running, slots, trails};
 use crate::agent::{DebugAttempt, Records};
 use crate::cluster::outbox;
@@ -201,6 +201,9 @@ pub fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run, has_argu
         (AttemptState::Preparing(missing), run.leeway, run.loans);
     (attempt.awaits_start, attempt.coming_arguments) = (awaits_start, (!has_arguments).then(Box::default));
     rt.executor.attempts.insert(ticket, attempt);
+    if run.leeway == Leeway::Detour {
+        admission::note_detour(rt, ticket);
+    }
     #[cfg(feature = "debugger")]
     if let Some(marker) = run.marker {
         agent::marker_arrived(rt, ticket, *marker);

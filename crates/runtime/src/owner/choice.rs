@@ -22,8 +22,10 @@ const MOST_UNREACHED: u32 = 32;
 #[derive(Default)]
 pub struct Avoided {
     declined: Vec<PeerId>,
-    /// Those that could start it only after a pause.
-    paused: Vec<PeerId>,
+    /// The node that it has left because of a pause, while it tries another.
+    paused: Option<PeerId>,
+    /// That node, once the other has given it back.
+    returns_to: Option<PeerId>,
     failed: Vec<PeerId>,
     failed_starts: u32,
     unreached: u32,
@@ -31,8 +33,17 @@ pub struct Avoided {
 
 impl Avoided {
     pub fn note_declined(&mut self, node: PeerId, why: Failure) {
-        if why == Failure::OutOfMemory { &mut self.paused } else { &mut self.declined }.push(node);
-        self.failed_starts += u32::from(why == Failure::Crashed);
+        if why == Failure::OutOfMemory {
+            self.returns_to = self.paused.filter(|paused| *paused != node);
+            self.paused = self.returns_to.is_none().then_some(node);
+        } else {
+            self.declined.push(node);
+            self.failed_starts += u32::from(why == Failure::Crashed);
+        }
+    }
+
+    pub fn note_sent(&mut self) {
+        self.returns_to = None;
     }
 
     /// Those that declined it are asked again, or it would wait for the lost node on their old word.
@@ -40,7 +51,7 @@ impl Avoided {
         if is_lost {
             self.declined.clear();
         }
-        self.paused.clear();
+        self.paused = None;
         self.failed.retain(|other| *other != node);
         self.failed.push(node);
     }
@@ -52,7 +63,7 @@ impl Avoided {
     }
 
     pub fn has(&self, node: PeerId) -> bool {
-        self.declined.contains(&node) || self.paused.contains(&node) || self.failed.contains(&node)
+        self.declined.contains(&node) || self.paused == Some(node) || self.failed.contains(&node)
     }
 }
 
@@ -85,6 +96,10 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
     }
     let no_past = Avoided::default();
     let avoided = owned.avoided.as_deref().unwrap_or(&no_past);
+    let is_open = |peer: &PeerId| rt.peers.live.get(peer).is_some_and(|it| !it.quiet && !it.is_draining);
+    if let Some(node) = avoided.returns_to.filter(is_open) {
+        return Choice::Node(node);
+    }
     // Draining nodes take no new work, but cannot leave while a task of theirs waits for this one.
     let is_last_call = owned.is_needed
         && rt.peers.neighbours.is_empty()
@@ -93,7 +108,7 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
     if !is_last_call
         && fits(1)
         && avoided.declined.is_empty()
-        && avoided.paused.is_empty()
+        && avoided.paused.is_none()
         && avoided.failed.iter().all(|it| rt.peers.is_gone(*it))
     {
         return Choice::Any;
@@ -111,7 +126,7 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
         let failed_last = avoided.failed.iter().position(|failed| failed == *peer);
         let is_far = !rt.peers.neighbours.contains(peer);
         let pressure = balance::pressure(rt, **peer, client);
-        let is_paused = avoided.paused.contains(peer);
+        let is_paused = avoided.paused == Some(**peer);
         (has_declined, node.quiet, node.is_draining, is_paused, failed_last, is_dedicated, pressure, is_far)
     };
     // A saved job's refusal is stored for good, and its owner may have started after the node that it needs had gone.
@@ -153,10 +168,9 @@ pub(super) fn leeway<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>, node: Pe
     match &owned.avoided {
         Some(it) if it.declined.contains(&node) || it.failed_starts >= MOST_FAILED_STARTS => Leeway::None,
         _ if may_put_off(rt, owned, node) => Leeway::PutOff,
-        // Every other node has been tried, so it waits here for the resume.
-        Some(it) if it.paused.contains(&node) => Leeway::None,
         _ if pin == Some(node) => Leeway::None,
         _ if rt.peers.live.len() == 1 && rt.peers.lately_lost(rt.now).next().is_none() => Leeway::None,
+        Some(it) if it.paused.is_some_and(|paused| paused != node) => Leeway::Detour,
         Some(it) if !it.declined.is_empty() => Leeway::Decline,
         _ => Leeway::PassOn,
     }

@@ -216,6 +216,7 @@ fn dispatch(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
     let Some(leeway) = rt.owner.tasks.get(&task).map(|owned| choice::leeway(rt, owned, node)) else { return };
     let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
     owned.state = OwnedState::Sent(node);
+    owned.avoided.iter_mut().for_each(|avoided| avoided.note_sent());
     let mut run = Run {
         spec: owned.spec.clone(),
         attempt: owned.attempt,
