@@ -14,5 +14,5 @@
 Each worker now opens the pipe again after its fork: `test_a_task_that_unblocks_its_output_leaves_other_workers_alone`. Later tasks in the same worker, which are the same client's, still inherit the flag.
 
 **It made a second,** which a model found by reading: `os.fsync` of a task's output raised `EINVAL`, as it does for any pipe. Where the output is a pipe, a worker's `os.fsync` and `os.fdatasync` now pass over that error for that pipe alone.
-The first try replaced them only in `os`, and missed a module's `from os import fsync`, whose value comes from the client under the name `posix.fsync`. A subprocess's own `fsync` still fails.
+The first try replaced them only in `os`, and missed a module's `from os import fsync`, whose value comes from the client under the name `posix.fsync`. A subprocess's own `fsync` still fails (`test_a_tasks_subprocess_can_sync_its_output`, an expected failure). Only a file would mend that, and a file brings the first bug back.
 The test is `test_a_task_can_sync_its_output_and_no_other_pipe`.

@@ -74,7 +74,7 @@ class _Sync:
 
     def __init__(self, name: str, pipes: list[os.stat_result]) -> None:
         self.__name__, self.__module__, self.__wrapped__ = name, "os", getattr(os, name)
-        self._pipes = pipes
+        self.__qualname__, self._pipes = name, pipes
 
     def __call__(self, fd: Any) -> None:
         try:

@@ -111,6 +111,7 @@ def test_a_task_can_sync_its_output_and_no_other_pipe(make_cluster):
         os.fdatasync(sys.stderr)
         Journal().sync(1)
         clients(2)
+        assert os.fsync.__qualname__ == "fsync"
         _, other = os.pipe()
         with pytest.raises(OSError, match="Invalid argument"):
             os.fsync(fd=other)

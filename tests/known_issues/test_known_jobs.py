@@ -1,6 +1,8 @@
 """Open bugs of cancels and limits."""
 
 import json
+import subprocess
+import sys
 import time
 
 from open_bugs import expect, first_line, known, outcome, result
@@ -129,3 +131,14 @@ def test_a_returned_refs_value_with_no_room_harms_no_other_task(tmp_path):
         nodes.start("n1", "--workers", 3)
         with connected(nodes.file):
             expect(result(parent.remote()), "unharmed")
+
+
+@known("a worker's output is a pipe, and only its own Python passes over the error")
+def test_a_tasks_subprocess_can_sync_its_output(make_cluster):
+    @hopstep.remote
+    def run():
+        command = [sys.executable, "-c", "import os; os.fsync(1)"]
+        return subprocess.run(command, check=False).returncode
+
+    make_cluster(1, 1)
+    expect(result(run.remote()), 0)
