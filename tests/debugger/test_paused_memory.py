@@ -3,7 +3,6 @@
 import contextlib
 import time
 
-import pytest
 from debugging import result
 
 import hopstep
