@@ -4,6 +4,7 @@ Both go past the methods of its class, which have had their effect already.
 """
 
 import gc
+import itertools
 import queue
 import sys
 from collections import OrderedDict, defaultdict, deque
@@ -51,7 +52,8 @@ def read(holder: Any) -> Contents:
         pairs = list(base.items(holder))
         keys, items = [key for key, _ in pairs], [item for _, item in pairs]
     elif base:
-        items = list(base.__iter__(holder))
+        # No bytecode runs between making the iterator and draining it, so no other thread does.
+        items = list(itertools.chain.from_iterable(map(base.__iter__, [holder])))
     elif shape in (Shape.QUEUE, Shape.VARIABLE):
         items = _core.hidden_items(holder)
     fields = {name: _field(holder, name) for name in _field_names(holder, shape)}

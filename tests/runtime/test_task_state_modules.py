@@ -257,6 +257,21 @@ SAME = [
         m="import numpy\nLAYERS = [numpy.full(4 << 20, at, 'u1') for at in range(66)]\n"
         "def f(): return sum(int(it[0]) for it in LAYERS)",
     ),
+    *(
+        program(
+            f"busy thread that changes each {name}",
+            "import m, threading\ndef churn():\n    for at in range(1 << 60):\n"
+            f"        for it in m.ALL: {change}\n"
+            "sys.setswitchinterval(1e-5)\nthreading.Thread(target=churn, daemon=True).start()\n"
+            "print([call(m.f) for _ in range(3)])",
+            m=f"from collections import deque\nALL = [{made} for _ in range(200)]\n"
+            "def f(): return sum(len(it) > 0 for it in ALL)",
+        )
+        for name, made, change in [
+            ("deque", "deque([0], 2)", "it.append(at)"),
+            ("set", "{0}", "it ^= {1}"),
+        ]
+    ),
     program(
         "variables that an import sets",
         "import m\nos.environ['TARIFF'] = 'night'\nprint(call(m.f))",
