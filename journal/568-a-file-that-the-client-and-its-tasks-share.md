@@ -17,7 +17,7 @@ A header in a `TextIOWrapper` around the file was also written once for each wor
 | Make every file of the client's append | A worker's copy of a gzip file writes a trailer at its end, which the client would then keep. So it is only for plain files and CSV writers that tasks can reach, and logging's handlers |
 | `functools.partial` for `open` | From Python 3.14 that binds too |
 
-**Cost.** The client's file has `O_APPEND`, so `os.lseek` and `os.pwrite` on its descriptor do not choose the place.
+**It caused one**, which a model found: `os.pwrite` ignored its offset. Now neither side appends if the program's text has `pwrite` or `lseek`. Each process then writes at its own offset, in all such files.
 
 **A wrong guess.** Rows that the client wrote later, and did not flush, were expected to come after its tasks'. They are in order.
 

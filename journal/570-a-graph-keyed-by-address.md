@@ -11,6 +11,8 @@
 | Keep the client's keys too | Each node would be counted twice |
 | Translate every such number in the state | One that is passed as an argument would miss |
 
+**It caused one**, which a model found: a parameter with the table's name, or `if TABLE`, stopped the translation. Neither counts now. Another global or attribute of that name still does.
+
 **What is left.** In a table that is used both ways, a task's own `id()` misses.
 
 **Tests.** "addresses that are also kept as edges" and the next, in `tests/runtime/test_task_state_modules.py`.

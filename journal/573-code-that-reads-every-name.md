@@ -15,6 +15,8 @@
 | Only the stand-in | Django uses `DATABASES` for the first query |
 | Send every changed global | Unread secrets and large buffers would go with each state |
 
-**Cost.** `DATABASES` goes to the nodes and into saved jobs, with any password in it. A library that only asks for a stand-in's type passes it by.
+**Cost.** `DATABASES` goes to the nodes and into saved jobs, with any password in it.
+
+**It caused one**, which a model found: code that chose among `inspect.getmembers` by `isinstance` passed the stand-in by in silence. A library's stand-in now raises for that too, so such code is still refused.
 
 **Tests.** `test_tasks_use_a_library_as_plain_calls_do`, "task that is the first to import all of a module's names" and "contents that a library has listed".

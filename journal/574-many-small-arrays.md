@@ -4,9 +4,9 @@
 
 **Cause.** An unchanged array is only compared with the worker's if it is over 8 MiB, and each was weighed alone.
 
-**Fix.** If such pieces take over 160 MiB together, that limit falls to 16 KiB.
+**Fix.** If such pieces take over 256 MiB together, that limit falls to 16 KiB.
 
-A lower total would send less. But a piece that differs on the node then raises where today it travels, so only programs near the state's limit are changed.
+A lower total would send less. But a piece that differs on the node then raises where today it travels, so only programs that were refused are changed. The first fix had 160 MiB, and a model found that it refused 170 MiB of random arrays.
 
 **What is left.** Built-in data in small pieces, such as a string in each of many globals, still travels.
 

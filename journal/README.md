@@ -496,6 +496,7 @@ The numbers have gaps, and are not in order of time.
 - 572 [beartype's wrappers raised, and pyparsing gave stray tokens](572-two-habits-of-libraries.md)
 - 573 [Code that reads all of a module's names was refused](573-code-that-reads-every-name.md)
 - 574 [Many small arrays refused every launch](574-many-small-arrays.md)
+- 575 [A deque or a set that a thread was changing failed tasks](575-a-busy-deque-or-set.md)
 - 580 [A flagged set-up emptied the client's log](580-a-flagged-set-up-emptied-the-log.md)
 - 581 [A cached loader doubled its rows](581-a-cached-loader-doubled-its-rows.md)
 - 582 [A script's getter needed the client's file](582-a-scripts-getter-needed-the-clients-file.md)

@@ -23,6 +23,7 @@ from hopstep import _core
 File = tuple[str, int]
 
 _WRITING = re.compile(r"""["']w[bt]?["']""")
+_MOVING = "pwrite", "lseek"
 
 # In a client. It is read again only after an import, so the script's own files make no new state.
 _files: list[File] = []
@@ -81,8 +82,19 @@ def _raw(file: Any) -> io.FileIO | None:
 
 def _append_until_moved(raw: io.FileIO) -> None:
     """A program that chooses a place in the file means to write there."""
+    if _moves_descriptors():
+        _set_appending(raw, False)
+        return
     vars(raw).update(seek=functools.partial(_seek, raw), truncate=functools.partial(_truncate, raw))
     _set_appending(raw, True)
+
+
+def _moves_descriptors() -> bool:
+    """Whether the program may choose a place in a way that no file object sees."""
+    if bundle := _core.installed_bundle():
+        return any(bundle.mentions(it, True) for it in _MOVING)
+    texts = _core.imported_texts().values()
+    return any(it in text and re.search(rf"\b{it}\b", text) for text in texts for it in _MOVING)
 
 
 def _seek(raw: io.FileIO, offset: int, whence: int = os.SEEK_SET, /) -> int:

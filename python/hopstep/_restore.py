@@ -215,8 +215,8 @@ def _refuse(module: ModuleType, names: list[str]) -> None:
                     f"the client has changed {module.__name__}.{name}, which was not sent, as no "
                     "task's code mentions its name: mention it, or pass the value as an argument"
                 )
-                if _reads_every_name(sys._getframe().f_back):
-                    return Unshipped(problem)
+                if stand_in := _stand_in_for(sys._getframe().f_back):
+                    return stand_in(problem)
                 raise RuntimeError(problem)
             if value is Unset:
                 raise AttributeError(f"module {module.__name__!r} has no attribute {name!r}")
@@ -234,18 +234,25 @@ def _refuse(module: ModuleType, names: list[str]) -> None:
         module.__class__ = type("module", (type(module),), body | by_name)
 
 
-def _reads_every_name(frame: FrameType | None) -> bool:
-    """Whether it is at an `import *`, or is a library's that goes through `dir`."""
+class _Listed(Unshipped):
+    """Whoever lists a module may choose by type, and would pass a plain stand-in by in silence."""
+
+    __class__ = property(Unshipped._fail)  # type: ignore[assignment]
+    __reduce__ = Unshipped._fail
+
+
+def _stand_in_for(frame: FrameType | None) -> type[Unshipped] | None:
+    """If it is at an `import *`, or is a library's that goes through `dir`."""
     # A comprehension, or the like, is part of the function around it.
     while frame and frame.f_code.co_name.endswith(("comp>", "<genexpr>")):
         frame = frame.f_back
     if frame is None:
-        return False
+        return None
     code, home = frame.f_code, frame.f_globals.get("__name__")
     if opcode.opname[code.co_code[frame.f_lasti]] in ("IMPORT_STAR", "CALL_INTRINSIC_1"):
-        return True
+        return Unshipped
     is_imported = type(home) is str and home != "__main__" and home in sys.modules
-    return is_imported and "dir" in code.co_names and _is_a_librarys(str(home))
+    return _Listed if is_imported and "dir" in code.co_names and _is_a_librarys(str(home)) else None
 
 
 @contextlib.contextmanager

@@ -58,8 +58,8 @@ from hopstep._unshipped import Unshipped
 
 # Unless the worker's is likely to differ. This is for all such together.
 _MOST_SENT_DIFFERING = 96 << 20
-# If smaller islands take more than this together, all but the smallest count as large.
-_MOST_SENT_IN_PIECES, _SMALLEST_PIECE = 160 << 20, 16 << 10
+# If smaller islands together take more than a state may, all but the smallest count as large.
+_MOST_SENT_IN_PIECES, _SMALLEST_PIECE = 256 << 20, 16 << 10
 # The lengths from which these may be that large.
 _LEAST_LARGE: dict[type, int] = {str: 2 << 20, bytes: 8 << 20, tuple: 1000, frozenset: 1000}
 # A name, the module, its globals that are in reach, and the others that have changed.

@@ -169,8 +169,18 @@ def _uses_keys(text: str, name: str) -> bool:
                 | ast.Compare(ast.Call(ast.Name("id")), [ast.In() | ast.NotIn()], [it])
                 | ast.Call(ast.Attribute(it, "values" | "clear"))
                 | ast.Call(ast.Name("len"), [it])
+                | ast.If(it)
+                | ast.IfExp(it)
+                | ast.UnaryOp(ast.Not(), it)
             ):
                 harmless.add(it)
+            # If that parameter is ever the table, its caller has used the name.
+            case ast.FunctionDef() if name in [
+                getattr(it, "arg", "") for it in ast.walk(node.args)
+            ]:
+                harmless |= {
+                    it for line in node.body for it in ast.walk(line) if type(it) is ast.Name
+                }
     read = [it for it in nodes if isinstance(getattr(it, "ctx", None), ast.Load)]
     return any(_last_name(it) == name and it not in harmless for it in read)
 

@@ -67,6 +67,12 @@ SAME = [
         m=PROGRESS,
     ),
     program(
+        "both write at an offset",
+        "call(m.put, 2)\nm.put(0)\ncall(m.put, 1)",
+        m="OUT = open(PATH, 'wb')\nclose = OUT.close\n"
+        "def put(at): os.pwrite(OUT.fileno(), b'%d' % at, at)",
+    ),
+    program(
         "client makes room",
         "call(lambda: m.OUT.name)\nm.OUT.truncate(4)\nm.OUT.write(b'a')",
         m="OUT = open(PATH, 'wb', 0)\nclose = OUT.close",

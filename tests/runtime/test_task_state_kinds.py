@@ -322,6 +322,13 @@ def test_tasks_give_what_plain_calls_give(run, script, before, modules):
             id="contents that a library has listed",
         ),
         pytest.param(
+            "import m, inspect, pydoc\nm.LANES.append(1)\nis_list = lambda it: isinstance(it, list)\n"
+            "call(lambda: len(inspect.getmembers(pydoc.locate('m'), is_list)))",
+            "LANES = []",
+            "the client has changed m.LANES, which was not sent",
+            id="type that a library has listed",
+        ),
+        pytest.param(
             "import m\ncall(lambda: m.DB.execute('select 1'))",
             "import os, sqlite3\nRATE = os.environ.get('RATE', 1)\n"
             "DB = sqlite3.connect(f'file:{RATE}?mode=memory', uri=True)",

@@ -273,6 +273,12 @@ SAME = [
         ]
     ),
     program(
+        "many random arrays that fit in the state",
+        "import m\nprint(call(m.f) == m.f())",
+        m="import numpy\nLAYERS = [numpy.random.rand(1 << 19) for _ in range(42)]\n"
+        "def f(): return sum(it[0] for it in LAYERS)",
+    ),
+    program(
         "variables that an import sets",
         "import m\nos.environ['TARIFF'] = 'night'\nprint(call(m.f))",
         m="import os\nos.environ['TARIFF'] = 'day'\n"
@@ -534,6 +540,12 @@ SAME = [
             ("edges", "[(NODES[a], NODES[b]) for a, b in EDGES]"),
             ("ends", "[it for key, it in NODES.items() if key == EDGES[0][1]]"),
         ]
+    ),
+    program(
+        "keys that are addresses, and a parameter with their table's name",
+        LOOK,
+        m="ONE = []\nnames = {id(ONE): 'one'}\ndef join(names): return ' '.join(names)\n"
+        "def f(): return names.get(id(ONE)) if names else None",
     ),
     program(
         "cached files",
