@@ -131,6 +131,13 @@ PROGRAMS = [
         "ONE = []\nNAMES = {id(ONE): 'one'}",
     ),
     known(
+        "shared file in a program that writes at offsets",
+        "no file appends then, so the client writes over its task's row",
+        "call(m.f)\nm.f()\nprint(open(m.OUT.name).read())",
+        "from os import pwrite\nOUT = open(__file__ + '.out', 'w')\n"
+        "def f(): print('row', file=OUT, flush=True)",
+    ),
+    known(
         "object that a launch could reach",
         "the watch holds it until the next launch",
         "call(lambda: m.ONE is None)\nm.ONE = None\nprint('after', flush=True)",

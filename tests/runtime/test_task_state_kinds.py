@@ -322,9 +322,9 @@ def test_tasks_give_what_plain_calls_give(run, script, before, modules):
             id="contents that a library has listed",
         ),
         pytest.param(
-            "import m, inspect, pydoc\nm.LANES.append(1)\nis_list = lambda it: isinstance(it, list)\n"
-            "call(lambda: len(inspect.getmembers(pydoc.locate('m'), is_list)))",
-            "LANES = []",
+            "import m, inspect, pydoc\nm.LANES.clear()\nwanted = lambda it: isinstance(it, list)\n"
+            "call(lambda: len(inspect.getmembers(pydoc.locate('m'), wanted)))",
+            "LANES = [1]",
             "the client has changed m.LANES, which was not sent",
             id="type that a library has listed",
         ),
