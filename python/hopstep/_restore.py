@@ -237,7 +237,7 @@ def _refuse(module: ModuleType, names: list[str]) -> None:
 class _Listed(Unshipped):
     """Whoever lists a module may choose by type, and would pass a plain stand-in by in silence."""
 
-    __class__ = property(Unshipped._fail)  # type: ignore[assignment]
+    __class__ = property(Unshipped._fail)
     __reduce__ = Unshipped._fail
 
 
