@@ -15,3 +15,5 @@
 **Cost.** As in 0.4.0, a task's records come back as printing, and not through the file or the formatter that such a set-up gave the client.
 
 **Tests.** "flag beside" and "cache of a new log", in `tests/runtime/test_task_state_set_ups.py`.
+
+**What a model then found.** An audit log that such a set-up opens to append lacks tasks' records, and a set-up that opens `os.devnull` with `"w"` is skipped. Both are as in 0.4.0, where the rule before lost data that 0.4.0 kept. So the fix stands, and they are listed.

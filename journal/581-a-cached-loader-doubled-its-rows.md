@@ -11,3 +11,5 @@ To ignore all locals was the first idea. But `it = mimetypes.suffix_map` is a lo
 **What is left.** A cached method, and a loader that only fills a dict, are judged as before.
 
 **Tests.** "cache of", in `tests/runtime/test_task_state_set_ups.py`.
+
+**It was undone, and the bug is open.** A model showed that `conn.execute("pragma ...")` on a local, beside `APPLIED.append(...)`, no longer ran in the worker: a wrong answer from a program that 0.4.0 ran. Only the following of parameters and local names stays. The case is in `tests/known_issues/test_known_set_ups.py` again.

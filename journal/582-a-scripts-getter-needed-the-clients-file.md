@@ -11,3 +11,5 @@ To run it only if it plainly sets a library up would lose `warnings.filterwarnin
 **What is left.** It prints twice. One that reads the client's file and then sets a library up fails, with that file's error.
 
 **Tests.** "getter", in `tests/runtime/test_task_state_set_ups.py`.
+
+**One part was undone.** A model showed that a getter which adds a row may also change a library through a local, as 0.4.0 let it. One that adds rows runs again, and doubles them.

@@ -11,3 +11,5 @@
 **What is left.** Larger tables, and lists that a function appends to.
 
 **Tests.** "behind two computed names" and `test_dispatch_by_name_costs_no_process_for_rows_that_a_module_gathers`, in `tests/runtime/test_task_state_reach.py`.
+
+**The tables were taken out again, and that bug is open.** A model showed that an index travelled without the list that it points into, and a set of loaded keys without its large table. Both were wrong in silence, and right in 0.4.0. The rule for flags stays, as 0.4.0 ran that program too. It also drops a `DRY_RUN` that one function tests and sets, as 0.4.0 did, which is listed.

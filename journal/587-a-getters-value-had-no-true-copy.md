@@ -25,3 +25,6 @@
 **What is left.** A value whose load fails in another way, such as Pillow's default font.
 
 **Tests.** "value that" and "value whose", and `test_a_cached_download_is_made_where_it_is_missing`, in `tests/runtime/test_task_state_set_ups.py`.
+
+**The rule for paths was undone, with its test, and that bug is open.** A model showed that a run's folder and a file's name from `sys.argv` were computed anew in each worker, in silence. A missing download at least raises.
+It also showed that one mapped file loses the client's changes to all of the value, and that a `requests` response counts as losing an attribute, so its request is repeated. Both are as in 0.4.0, and without those rules its programs go wrong in silence. They are listed.

@@ -6,8 +6,6 @@ compute it again. But a new one that cannot change is no reason for a new state.
 
 import gc
 import operator
-import os
-import pathlib
 import sys
 from types import FunctionType
 from typing import Any
@@ -21,7 +19,6 @@ _MOST_ENTRIES = 256
 _DEEPEST, _LONGEST = 6, 64 << 10
 # In a larger one, a new entry is taken to be as the function made it.
 _MOST_SETTINGS = 8
-_LONGEST_PATH = 4096
 
 Arguments = tuple[tuple[Any, ...], tuple[tuple[str, Any], ...]]
 
@@ -127,17 +124,6 @@ def describe(cached: object) -> list[tuple[Arguments, object]] | None:
     watches.append(_Watch(cached, table[0]))
     entries = (_entries(cached) or {}).items()
     return [(key, it if _is_data(it) else Left) for key, it in entries if _is_fixed(key)]
-
-
-def is_a_path(value: Any) -> bool:
-    """One that exists. A bare word may be a folder's name by chance."""
-    if type(value) is str and len(value) < _LONGEST_PATH:
-        return os.path.exists(value) if "/" in value else os.path.isfile(value)
-    return issubclass(type(value), pathlib.Path) and os.path.exists(value)
-
-
-def if_here(path: Any) -> object:
-    return path if os.path.exists(path) else Left
 
 
 def fill(cached: Any, entries: list[tuple[Arguments, object]]) -> None:

@@ -7,9 +7,8 @@ import itertools
 import sys
 from collections.abc import Iterator
 from types import CodeType, ModuleType
-from typing import Any
 
-from hopstep import _core, _getters, _sources
+from hopstep import _core, _sources
 from hopstep._core import Shape
 
 # What these are given runs apart from any task, or gathers what the client itself does.
@@ -19,7 +18,6 @@ _REGISTERING = ("register", "listens_for", "receiver")
 _OF_OBJECTS = ("resolve_name", "import_string")
 _STEPS_IN_A_CALL = ("PUSH_NULL", "EXTENDED_ARG")
 _PLAIN = (str, int, float, bool, bytes, complex, type(None))
-_MOST_IN_A_TABLE, _LONGEST = 10_000, 1 << 20
 
 
 def handed_over(module: ModuleType, text: str) -> list[tuple[str | None, list[str]]]:
@@ -89,7 +87,7 @@ def settings(module: ModuleType, name: str, changed: list[str]) -> list[str]:
     A list of rows would be large, or change with each launch.
     """
     now = vars(module).copy()
-    found = [it for it in changed if type(now.get(it)) in _PLAIN or _is_a_table(it, now.get(it))]
+    found = [it for it in changed if type(now.get(it)) in _PLAIN]
     # Without the rows that it stands for, a flag would keep the worker from loading its own.
     flags = _flags(_core.imported_texts().get(name, "")) if found != changed else set()
     return [it for it in found if it not in flags]
@@ -118,26 +116,6 @@ def _flags(text: str) -> set[str]:
                 case ast.Assign([ast.Name(name)], ast.Constant(True)) if name in tested:
                     found.add(name)
     return found
-
-
-def _is_a_table(name: str, value: object) -> bool:
-    """Whether a module's function reads this small global, and none gathers rows in it."""
-    texts = [it for home, it in _core.imported_texts().items() if home != "__main__" and name in it]
-    uses = [_uses(it) for it in texts]
-    if not any(name in read for read, _ in uses) or any(name in grown for _, grown in uses):
-        return False
-    held: list[Any] = _getters.contents(value, _MOST_IN_A_TABLE)
-    return bool(held) and sum(len(it) for it in held if type(it) in (str, bytes)) <= _LONGEST
-
-
-@functools.lru_cache(4096)
-def _uses(text: str) -> tuple[set[str], set[str]]:
-    """The names in its functions, and those that they append to."""
-    kinds = ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda
-    functions = [it for it in ast.walk(_sources.tree(text)) if isinstance(it, kinds)]
-    steps = [it for each in functions for it in ast.walk(each) if isinstance(it, ast.Attribute)]
-    grown = [it.value for it in steps if it.attr in ("append", "extend")]
-    return _names(*functions), _names(*grown)
 
 
 def computes_import(code: CodeType, importers: list[str]) -> bool:

@@ -29,12 +29,12 @@ def values(cached: Any) -> list[object]:
 
 
 def _travels(value: object) -> bool:
-    held = [it for it in contents(value) if _core.shape_of(it) in (Shape.OPAQUE, Shape.RECORD)]
+    held = [it for it in _contents(value) if _core.shape_of(it) in (Shape.OPAQUE, Shape.RECORD)]
     is_served = not served_by_threads().isdisjoint(map(id, held))
     return bool(held) and not is_served and not any(map(has_no_true_copy, held))
 
 
-def contents(value: object, most: int = _MOST_OBJECTS) -> list[object]:
+def _contents(value: object) -> list[object]:
     """It and all that it holds. Empty if that is too much, or more than data."""
     found, seen, room = [value], set(), _Room()
     for it in found:
@@ -45,7 +45,7 @@ def contents(value: object, most: int = _MOST_OBJECTS) -> list[object]:
                 found += gc.get_referents(it)
             elif shape not in (Shape.VALUE, Shape.CLASS, Shape.MEMBER) and not room.takes(it):
                 return []
-        if len(found) > most:
+        if len(found) > _MOST_OBJECTS:
             return []
     return found
 

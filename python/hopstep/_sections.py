@@ -405,10 +405,7 @@ class Section(_Pickler):
                     return None
                 if _set_ups.only_prepares_library(function):
                     self.snapshot.databases.append(Call(_connections.open_database, b"", function))
-        # A path may be that of a download, which each machine must make.
-        return entries and [
-            (key, Call(_caches.if_here, it) if _caches.is_a_path(it) else it) for key, it in entries
-        ]
+        return entries
 
     def made(self, value: object, origin: _core.Origin) -> Call | None:
         if island := self.snapshot.island_for(value, origin):

@@ -24,8 +24,6 @@ _REPORTING = {"print", "debug", "info", "warning", "error", "exception"}
 _OF_LOGGING = {"addHandler", "basicConfig", "dictConfig", "fileConfig", "setFormatter", "setLevel"}
 _GROWING = {"append", "appendleft", "extend", "insert"}
 _EMPTYING = {"rmtree", "write_bytes", "write_text"}
-# These leave nothing in a library.
-_IDLE = {"makedirs", "mkdir", "next", "shuffle", "sleep"}
 _WRITING = re.compile(r"""["']w[bt+]*["']""")
 
 Need = Literal["must run", "may run", "must not run"]
@@ -39,7 +37,7 @@ class _Effects:
         self.fills_database = self.is_on_libraries = self.has_answer = False
         self.prepares_process = self.prepares_more_than_logging = self.prepares_library = False
         self.overwrites = False
-        self.empties_file = self.empties_log = self.names_library = self.starts_thread = False
+        self.empties_file = self.empties_log = self.starts_thread = False
         # Those of a method's own object that it assigns, or calls something of.
         self.attributes: set[str] = set()
         # The ids of the program's containers that it adds to, and of those that it clears or tests.
@@ -187,7 +185,6 @@ class _Effects:
         elif _core.shape_of(self._holder(called)) == Shape.CLASS:
             # Its method may do anything.
             self.is_on_libraries = True
-            self.names_library |= name not in _GROWING
         else:
             self._note_change(called, called)
 
@@ -200,21 +197,11 @@ class _Effects:
             self.changed.append(_core.variables_of(found).get(getattr(target, "attr", "")))
         elif issubclass(type(found), queue.Queue):
             # It feeds a thread, which is each process's own.
-            self.is_on_libraries = self.names_library = True
+            self.is_on_libraries = True
         elif _core.shape_of(found) == Shape.RECORD and not _core.is_untouched(found):
             self.changed.append(_contents.read(found))
         else:
             self.is_on_libraries = True
-            self.names_library |= self._names_library(target)
-
-    def _names_library(self, target: ast.expr) -> bool:
-        """A local that is changed may be a library's, but is more often a row or a file."""
-        name, root = _name(target), _sources.root(target)
-        if name in _IDLE or self._container(target):
-            return False
-        if root in self._locals - self._imported:
-            return name.startswith(_PREPARING) and name not in ("add", "setdefault")
-        return True
 
 
 def _name(node: ast.AST) -> str:
@@ -301,8 +288,6 @@ def must_run_again(function: object, error_of: Callable[[object], object]) -> bo
         return True
     if effects.prepares_process:
         return not effects.empties_log
-    if effects.adds_rows() and not effects.names_library:
-        return False
     is_seen = effects.changed or effects.has_answer
     return not effects.fills_database and (effects.is_on_libraries or not is_seen)
 
@@ -327,5 +312,4 @@ def need_of(getter: FunctionType) -> Need:
     effects = _Effects(getter)
     if effects.prepares_more_than_logging:
         return "must run"
-    does_harm = effects.empties_log or (effects.adds_rows() and not effects.names_library)
-    return "must not run" if does_harm else "may run"
+    return "must not run" if effects.empties_log else "may run"

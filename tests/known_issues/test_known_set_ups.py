@@ -45,6 +45,144 @@ PROGRAMS = [
         """,
     ),
     program(
+        "cached loader doubles its rows",
+        "a change to a local passes for a library's set-up",
+        """
+        import rules
+        rules.load()
+        print(call(rules.total))
+        """,
+        rules="""
+        import functools
+        RULES = []
+        @functools.cache
+        def load():
+            for zone in "north", "south":
+                rule = {"zone": zone, "fee": 5}
+                rule['fee'] = 7
+                RULES.append(rule)
+        def total(): load(); return sum(it["fee"] for it in RULES)
+        """,
+    ),
+    program(
+        "scripts getter doubles its rows",
+        "it runs again, as it may set a library up",
+        """
+        import functools
+        ROWS = []
+        @functools.cache
+        def settings():
+            ROWS.append(1)
+            return {}
+        settings()
+        print(call(lambda: (settings(), ROWS)))
+        """,
+    ),
+    program(
+        "computed plugin reads an old table",
+        "a computed name reaches only constants",
+        """
+        import importlib, plug
+        plug.RATES["north"] = 7
+        def by_name(module, name): return getattr(importlib.import_module(module), name)(2)
+        print(call(by_name, "plug", "price"))
+        """,
+        plug="""
+        RATES = {"north": 1}
+        def price(kg): return RATES["north"] * kg
+        """,
+    ),
+    program(
+        "computed plugin misses a flag",
+        "the flag may stand for rows that stay at home",
+        """
+        import importlib, billing
+        billing.go_dry()
+        def by_name(module, name): return getattr(importlib.import_module(module), name)()
+        print(call(by_name, "billing", "is_dry"))
+        """,
+        billing="""
+        DRY, HISTORY = False, []
+        def go_dry():
+            global DRY
+            if not DRY:
+                DRY = True
+                HISTORY.append("dry")
+        def is_dry(): return DRY
+        """,
+    ),
+    program(
+        "cached download is missing",
+        "the path travels, and the file does not",
+        """
+        import data
+        data.rate()
+        print(call(data.rate))
+        """,
+        data="""
+        import functools, os
+        @functools.cache
+        def fetch():
+            # Like a file on the client's machine, it is there only for who has made it.
+            return f"/proc/self/fd/{os.dup2(os.open(__file__, os.O_RDONLY), 700)}"
+        def rate(): return open(fetch()).read(7)
+        """,
+    ),
+    program(
+        "flagged log lacks tasks records",
+        "the flag travels, and the handler does not",
+        """
+        import audit
+        audit.charge(0)
+        call(audit.charge, 1)
+        """,
+        audit="""
+        import logging, os
+        LOG, _ready = logging.getLogger("audit"), False
+        def charge(order):
+            global _ready
+            if not _ready:
+                LOG.addHandler(logging.FileHandler(os.path.dirname(__file__) + "/out.log"))
+                _ready = True
+            LOG.warning("charged %s", order)
+        """,
+    ),
+    program(
+        "flagged setup that writes is skipped",
+        "a second run might empty the client's file",
+        """
+        import boot
+        boot.kind()
+        print(call(boot.kind))
+        """,
+        boot="""
+        import mimetypes, os
+        _ready = False
+        def kind():
+            global _ready
+            if not _ready:
+                with open(os.devnull, "w"): mimetypes.add_type("text/x-lane", ".lane")
+                _ready = True
+            return mimetypes.guess_type("a.lane")
+        """,
+    ),
+    program(
+        "getter of a mapped file loses a change",
+        "the worker makes all of such a value itself",
+        """
+        import model, numpy
+        numpy.save("w.npy", numpy.ones(1))
+        model.get()["scale"] = 100
+        print(call(model.scale))
+        """,
+        model="""
+        import functools, numpy, os
+        @functools.cache
+        def get(): return {"w": numpy.load(os.path.dirname(__file__) + "/w.npy", "r"), "scale": 1}
+        def scale(): return get()["scale"]
+        """,
+    ),
+    program(
         "cached method doubles its rows",
         "a change to its own object is not seen",
         """
@@ -133,21 +271,6 @@ PROGRAMS = [
         @functools.cache
         def default(): return Font(io.BytesIO(b"a"))
         def size(): return default().size
-        """,
-    ),
-    program(
-        "computed plugin reads old rows",
-        "a computed name does not reach what a function appends to",
-        """
-        import importlib, plug
-        plug.add(7)
-        def by_name(module, name): return getattr(importlib.import_module(module), name)()
-        print(call(by_name, "plug", "price"))
-        """,
-        plug="""
-        FEES = []
-        def add(fee): FEES.append(fee)
-        def price(): return sum(FEES)
         """,
     ),
     program(

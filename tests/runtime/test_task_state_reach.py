@@ -41,7 +41,12 @@ SAME = [
             m=module,
         )
         for name, change, module in [
-            ("table", "m.RATES['north'] = 7", "RATES = {'north': 1}\ndef f(): return RATES"),
+            (
+                "index and its rows",
+                "m.f()",
+                "AT, ROWS = {}, []\ndef f():\n    if 'a' not in AT:\n"
+                "        AT['a'] = len(ROWS)\n        ROWS.append(1)\n    return ROWS[AT['a']]",
+            ),
             (
                 "flag and its rows",
                 "m.f()",

@@ -15,7 +15,6 @@ import functools, json, logging, mimetypes, os, pathlib, threading, warnings
 RATES, ROWS, _ready, LOG = {}, [], False, os.path.dirname(__file__) + "/out.log"
 def fill(table): table.update(a=1)
 def add(rows): rows.append(1)
-def read(): return json.loads("[1]")
 """
 NEW_LOG = "logging.basicConfig(filename=LOG, filemode='w', force=True)"
 USE = """
@@ -169,9 +168,6 @@ SAME = [
         "mimetypes.guess_type('a.r')",
     ),
     cached("of a new log", NEW_LOG),
-    cached("of rows that it edits", "row = {}\nrow['fee'] = 7\nROWS.append(row)"),
-    cached("of a file's rows", "it = open('r.json')\nnext(it)\nROWS.append(1)\nit.close()"),
-    cached("of a helper's rows", "ROWS.extend(read())"),
     cached("of rows that a helper adds", "add(ROWS)"),
     cached(
         "of a library's table by another name",
@@ -186,7 +182,16 @@ SAME = [
     getter("of a file", "return json.load(open('r.json'))"),
     getter("that exits", "return [os.getenv('RATE') or sys.exit('no rate')]"),
     getter("of a new log", f"{NEW_LOG}\nreturn {{}}"),
-    getter("that adds rows", "ROWS.append(1)\nreturn {}", "ROWS"),
+    getter(
+        "that adds a row and changes a library by a local",
+        "it = mimetypes.suffix_map\nit['.q'] = '.r'\nROWS.append(1)\nreturn {}",
+        "'.q' in mimetypes.suffix_map",
+    ),
+    cached(
+        "that adds a row and changes a library by a local",
+        "it = mimetypes.suffix_map\nit['.q'] = '.r'\nROWS.append(1)",
+        "'.q' in mimetypes.suffix_map",
+    ),
     getter("of the pid", "return [os.getpid()]", "settings() == [os.getpid()]"),
     program(
         "thread that is kept beside its flag",
@@ -212,15 +217,6 @@ def test_tasks_give_what_plain_calls_give(run, script, before, modules):
 def test_a_thread_that_has_ended_is_not_started_again(run):
     script = "import m\nm.rows()\nprint(call(m.rows))"
     assert run(script, "", {"m": SERVICE.format("load")}) == "[1]\n"
-
-
-@pytest.mark.parametrize("parameter", ["", "name='rates'"])
-def test_a_cached_download_is_made_where_it_is_missing(run, parameter):
-    # Like a file on the client's machine, that path is there only for who has made it.
-    module = f"import functools, os\n@functools.cache\ndef fetch({parameter}):\n"
-    module += "    return f'/proc/self/fd/{os.dup2(os.open(__file__, os.O_RDONLY), 700)}'\n"
-    module += "def f(): return open(fetch()).read(6)"
-    assert run("import m\nm.f()\nprint(call(m.f))", "", {"m": module}) == "import\n"
 
 
 def test_a_getter_that_cannot_set_its_library_up_fails_the_task(run):
