@@ -19,3 +19,5 @@ another thread's wait, a future, a poll, a launch, a `submit`, or a wait for a r
 
 **A subprocess no longer does that in a client.** If the process has waited for one between two waits, the second goes by the real time, as on 0.4.0. `getrusage` shows that, at two calls for each wait of a client that has marked work.
 So a deadline after any `subprocess.run` is lenient again. A thread's work has no such sign, and neither has a task's subprocess: a task has one clock, which cannot return to the real time. The case is `after a subprocess`.
+
+A model counted the lenient deadline as a bug. It stays, as 0.4.0 has it and a false timeout is worse: nothing says when the subprocess began. `test_a_clients_deadline_after_a_subprocess_leaves_out_the_pause` is its expected failure.

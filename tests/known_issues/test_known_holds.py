@@ -122,3 +122,21 @@ def test_a_parent_that_polls_only_through_tasks_is_not_charged(cluster, tmp_path
     with pausing("child", 5) as s:
         got = outcome(lambda: result(launch(s, parent)), TaskTimeoutError)
     expect(got, "in time")
+
+
+@known("a subprocess returns a client to the real time", always=False)
+def test_a_clients_deadline_after_a_subprocess_leaves_out_the_pause(cluster):
+    @hopstep.remote(num_cpus=0)
+    def child():
+        pass
+
+    @hopstep.remote(num_cpus=0)
+    def slow():
+        time.sleep(3)
+
+    with pausing("child", 4) as s:
+        first, second = launch(s, child), launch(s, slow)
+        result(first)
+        subprocess.run(["true"], check=True)
+        got = outcome(lambda: hopstep.get(second, timeout=0.5), GetTimeoutError)
+    expect(got, "GetTimeoutError")

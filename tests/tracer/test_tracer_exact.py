@@ -191,11 +191,12 @@ def test_a_breakpoint_stops_on_a_modules_own_threads(shared_cluster, write_scrip
     assert run_script(script, cluster=shared_cluster).stdout == "rate 21\n42\n" * 2
 
 
-def test_a_pause_on_a_modules_event_loop_times_nothing_out(shared_cluster, write_script):
+def test_a_pause_on_a_modules_event_loop_times_nothing_out(write_script):
     write_script(Path(__file__).with_name("standing.py").read_text(), "standing.py")
     script = write_script("""
         import time, hopstep, standing
         from hopstep.debug import Session
+        hopstep.init("local", num_cpus=1)
         with Session() as session, session.marking():
             session.break_at("rate")
             ref = standing.on_loop_in_time.remote()
@@ -203,8 +204,10 @@ def test_a_pause_on_a_modules_event_loop_times_nothing_out(shared_cluster, write
             time.sleep(3.5)
             stop.resume()
             print(hopstep.get(ref))
+            # The next task finds the loop on time again.
+            assert hopstep.get(standing.loops_lag.remote()) < 1
     """)
-    assert run_script(script, cluster=shared_cluster).stdout == "42\n"
+    assert run_script(script).stdout == "42\n"
 
 
 def test_a_breakpoint_stops_on_a_thread_that_follows_a_modules_own(shared_cluster, write_script):

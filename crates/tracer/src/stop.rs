@@ -197,7 +197,8 @@ pub(crate) fn park(py: Python<'_>) -> PyResult<()> {
             outcome = outcome.and(guard::contained(py, || callback(py)));
         }
         host.retake_slot(py, ticket);
-        PARKED.set(PARKED.get() + began.elapsed());
+        let earlier = PARKED.get().filter(|(its, _)| *its == ticket).map_or(Duration::ZERO, |it| it.1);
+        PARKED.set(Some((ticket, earlier + began.elapsed())));
         outcome?;
         search::label_context(py)?;
     }
@@ -205,11 +206,11 @@ pub(crate) fn park(py: Python<'_>) -> PyResult<()> {
 }
 
 thread_local! {
-    static PARKED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static PARKED: Cell<Option<(Ticket, Duration)>> = const { Cell::new(None) };
 }
 
-/// How long the calling thread has stood at stops.
-pub fn time_parked() -> Duration {
+/// The last attempt in which the calling thread has stood at stops, and for how long.
+pub fn time_parked() -> Option<(Ticket, Duration)> {
     PARKED.get()
 }
 

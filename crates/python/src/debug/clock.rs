@@ -93,9 +93,10 @@ fn monotonic(py: Python<'_>) -> PyResult<f64> {
 
 fn read(py: Python<'_>, reading: impl FnOnce(&mut Clock, f64) -> f64) -> PyResult<f64> {
     let (now, ticket) = (real_time(py)?, attempts::of_this_thread().map_or(Ticket::CLIENT, |it| it.ticket));
-    // A module's own thread outlives its tasks, so it leaves out only its own stops.
-    let is_standing = Worker::get().is_some() && !is_own_thread();
-    let unclocked = if is_standing { now - hopstep_tracer::time_parked().as_secs_f64() } else { now };
+    // A module's own thread outlives its tasks, so it leaves out only its own stops, and only while their task lasts.
+    let is_live = |its| Worker::get().is_some_and(|worker| worker.attempt(its).is_some());
+    let parked = hopstep_tracer::time_parked().filter(|(its, _)| !is_own_thread() && is_live(*its));
+    let unclocked = now - parked.map_or(0.0, |(_, time)| time.as_secs_f64());
     let is_ours = |clock: &&mut Clock| clock.ticket == ticket && clock.process == std::process::id();
     Ok(CLOCKS.lock().iter_mut().find(is_ours).map_or(unclocked, |clock| reading(clock, now)))
 }
