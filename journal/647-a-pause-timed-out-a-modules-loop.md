@@ -11,4 +11,4 @@ The first version looked only for a thread with no task. One that an earlier tas
 **Test.** `test_a_pause_on_a_modules_event_loop_times_nothing_out`. Its first form passed without the fix, as its loop was started by the paused task's own import.
 
 **The sum first lasted for good.** A model then found that a later task's deadline from `LOOP.time()` came late by the earlier pauses, and that a pool's thread leapt forward by them at its next stop.
-The sum now ends with its task, so the loop returns to the real time between tasks. The test checks the next task too.
+The sum now ends with its task, so the loop returns to the real time between tasks. The test is `test_a_modules_event_loop_is_on_time_again_in_the_next_task`.

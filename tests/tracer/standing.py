@@ -3,7 +3,6 @@
 import _thread
 import asyncio
 import threading
-import time
 from multiprocessing.pool import ThreadPool
 
 import hopstep
@@ -38,15 +37,6 @@ async def fetch_rate_in_time(km):
 @hopstep.remote
 def on_loop_in_time():
     return asyncio.run_coroutine_threadsafe(fetch_rate_in_time(21), FREE_LOOP).result()
-
-
-@hopstep.remote
-def loops_lag():
-    async def read():
-        return FREE_LOOP.time()
-
-    before = time.monotonic()
-    return before - asyncio.run_coroutine_threadsafe(read(), FREE_LOOP).result()
 
 
 @hopstep.remote

@@ -191,12 +191,11 @@ def test_a_breakpoint_stops_on_a_modules_own_threads(shared_cluster, write_scrip
     assert run_script(script, cluster=shared_cluster).stdout == "rate 21\n42\n" * 2
 
 
-def test_a_pause_on_a_modules_event_loop_times_nothing_out(write_script):
+def test_a_pause_on_a_modules_event_loop_times_nothing_out(shared_cluster, write_script):
     write_script(Path(__file__).with_name("standing.py").read_text(), "standing.py")
     script = write_script("""
         import time, hopstep, standing
         from hopstep.debug import Session
-        hopstep.init("local", num_cpus=1)
         with Session() as session, session.marking():
             session.break_at("rate")
             ref = standing.on_loop_in_time.remote()
@@ -204,10 +203,45 @@ def test_a_pause_on_a_modules_event_loop_times_nothing_out(write_script):
             time.sleep(3.5)
             stop.resume()
             print(hopstep.get(ref))
-            # The next task finds the loop on time again.
-            assert hopstep.get(standing.loops_lag.remote()) < 1
     """)
-    assert run_script(script).stdout == "42\n"
+    assert run_script(script, cluster=shared_cluster).stdout == "42\n"
+
+
+def test_a_modules_event_loop_is_on_time_again_in_the_next_task(make_cluster, write_script):
+    pricing = """
+        import asyncio, threading, time
+        import hopstep
+
+        LOOP = asyncio.new_event_loop()
+        threading.Thread(target=LOOP.run_forever, daemon=True).start()
+
+        async def read_clock():
+            return LOOP.time()
+
+        @hopstep.remote
+        def loops_lag():
+            before = time.monotonic()
+            return before - asyncio.run_coroutine_threadsafe(read_clock(), LOOP).result()
+    """
+    write_script(pricing, "pricing.py")
+    script = write_script("""
+        import time, hopstep, pricing
+        from hopstep.debug import Session
+        # Later workers then import the module before their first task.
+        for _ in range(2):
+            hopstep.get(pricing.loops_lag.remote())
+        with Session() as session:
+            session.break_at("read_clock", temporary=True)
+            with session.marking():
+                ref = pricing.loops_lag.remote()
+                stop = session.wait(20)
+                time.sleep(2)
+                stop.resume()
+                hopstep.get(ref)
+                print(max(hopstep.get(pricing.loops_lag.remote()) for _ in range(3)))
+    """)
+    cluster = make_cluster(1, 1, connect=False)
+    assert float(run_script(script, cluster=cluster).stdout) < 1
 
 
 def test_a_breakpoint_stops_on_a_thread_that_follows_a_modules_own(shared_cluster, write_script):
