@@ -23,3 +23,5 @@ These were ruled out by reading, and none was built.
 **Cost.** A marked task that reserves more than it uses may wait for a resume, where it used to start within two seconds. While no node has room, a production task is sent again every 2 s, and goes to the back of each queue.
 
 **Tests.** `tests/debugger/test_paused_memory.py`. Two of its six failed before the first fix, and one before the second. The others guard against the first, second and fourth options.
+
+**It also held up a step,** as another model found. A stepping parent still counted against its own child once any other child was paused. It no longer does (`test_so_does_a_step_beside_another_child_that_is_paused`). After a `continue`, that child still waits for the other's resume.

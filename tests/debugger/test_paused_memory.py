@@ -95,6 +95,34 @@ def test_a_step_over_a_wait_lets_the_child_start_in_its_parents_memory(make_clus
         assert result(ref) == (650, "n0")
 
 
+def test_so_does_a_step_beside_another_child_that_is_paused(make_cluster, tmp_path):
+    @hopstep.remote
+    def small():
+        filled()
+
+    @hopstep.remote(memory=RESERVED, max_retries=0)
+    def parent():
+        table = bytearray(b"x") * (650 << 20)
+        first = small.remote()
+        until((tmp_path / "go").exists)
+        breakpoint()
+        node = hopstep.get(where.remote())
+        hopstep.get(first)
+        return len(table) >> 20, node
+
+    make_cluster(1, 2, memory="1G")
+    await_limit("n0")
+    with Session() as session:
+        ref, child = stop_in(session, "filled", parent)
+        note(tmp_path / "go")
+        stop = session.wait(PATIENCE)
+        while "node" not in stop.locals():
+            stop = stop.next(timeout=PATIENCE)
+        child.resume()
+        stop.resume()
+        assert result(ref) == (650, "n0")
+
+
 def test_production_leaves_a_node_whose_memory_a_paused_task_uses(make_cluster):
     make_cluster(2, 2, memory="1G")
     await_limit("n0")

@@ -277,7 +277,8 @@ impl DebugAttempt for AttemptDebug {
 
     #[inline]
     fn has_pause(&self) -> bool {
-        self.is_paused() || self.record.as_ref().is_some_and(|state| state.hold.below == Pace::Paused)
+        self.is_paused()
+            || self.record.as_ref().is_some_and(|it| it.hold.below == Pace::Paused && it.step.is_none())
     }
 
     #[inline]

@@ -176,7 +176,7 @@ pub trait DebugAttempt: Default {
     fn lane(&self) -> Option<PeerId>;
     /// An engineer waits for it to start, so it does not queue for a slot.
     fn is_awaited(&self) -> bool;
-    /// It or a descendant is paused.
+    /// It is paused. Or a descendant is, and it is not stepping.
     fn has_pause(&self) -> bool;
     /// It has at some time waited for a paused task.
     fn has_awaited_pause(&self) -> bool;
