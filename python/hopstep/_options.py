@@ -11,7 +11,6 @@ import os
 import pickle
 import sys
 import threading
-import warnings
 from collections.abc import Callable, Sequence
 from importlib.machinery import ModuleSpec
 from types import ModuleType
@@ -124,8 +123,7 @@ def _write(key: Key, value: Any) -> None:
         return
     if len(key) == 1:
         # The client has had any warning.
-        with warnings.catch_warnings(action="ignore"):
-            _KNOWN[key[0]].write(sys.modules[key[0]], value)
+        _core.quietly(lambda: _KNOWN[key[0]].write(sys.modules[key[0]], value))
     elif (holder := _holder(key)) is Unset or _is_elsewhere(value):
         pass
     elif key[-1].startswith("["):
@@ -148,14 +146,15 @@ _texts_read = 0
 
 def _search() -> None:
     global _set, _texts_read
-    _texts_read, texts = len(linecache.cache), _sources.texts()
+    count, texts = len(linecache.cache), _sources.texts()
     found = {
         (name,)
         for name, known in _KNOWN.items()
         if any(word in text for text in texts.values() for word in known.words)
     }
     assigned = {it for it in _sources.assigned_in_imported(texts) if it[0] not in _OWN}
-    _set = sorted(it for it in found | assigned if _core.is_library(it[0]))
+    # Only now, or another thread would take the search for done.
+    _set, _texts_read = sorted(it for it in found | assigned if _core.is_library(it[0])), count
 
 
 def _current() -> dict[Key, Any]:

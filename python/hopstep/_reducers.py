@@ -20,7 +20,8 @@ def reduce(value: Any) -> tuple[Any, ...] | None:
     if kind is itertools.count:
         # Python 3.14 has none.
         with contextlib.suppress(ValueError):
-            return kind, ast.literal_eval(f"({repr(value)[len('count(') : -1]},)")
+            arguments = f"({repr(value)[len('count(') : -1]},)"
+            return kind, ast.literal_eval(_core.parse(arguments, "eval"))
     if issubclass(kind, _IMMUTABLE) and _core.shape_of(value) != Shape.MEMBER:
         return _reduce_immutable(value)
     if issubclass(kind, getattr(sys.modules.get("unittest.mock"), "NonCallableMock", ())):

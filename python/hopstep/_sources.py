@@ -7,11 +7,10 @@ import copy
 import functools
 import linecache
 import re
-import warnings
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from types import FunctionType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 from hopstep import _core
 
@@ -626,9 +625,8 @@ def _entries_read(nodes: list[ast.AST]) -> set[str]:
 
 
 def tree(text: str) -> ast.Module:
-    # Its import has given any warning.
-    with warnings.catch_warnings(action="ignore"), contextlib.suppress(SyntaxError, RecursionError):
-        return ast.parse(text.removeprefix("\ufeff"))
+    with contextlib.suppress(SyntaxError, RecursionError):
+        return cast(ast.Module, _core.parse(text.removeprefix("\ufeff"), "exec"))
     return ast.Module([], [])
 
 

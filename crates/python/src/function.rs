@@ -3,6 +3,7 @@
 use std::hash::BuildHasher;
 use std::sync::{Arc, OnceLock};
 
+use hopstep_discreet::Uncollected;
 use hopstep_protocol::{Options, wire};
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyNotImplementedError, PyTypeError, PyValueError};
@@ -13,7 +14,6 @@ use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use crate::group::{self, Shipped};
 use crate::link::Link;
-use crate::pickling::Uncollected;
 use crate::{bundle, imported, launch, options, state};
 
 /// The most ways of passing arguments that are remembered to fit a function's signature.

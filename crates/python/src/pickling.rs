@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hopstep_discreet::Uncollected;
 use hopstep_plain::{LONG_BYTES, PROTOCOL};
 use hopstep_protocol::limits::{MAX_PICKLE_BYTES, MAX_VALUE_BYTES};
 use hopstep_protocol::{ObjectId, Payload, TaskId};
@@ -152,27 +153,9 @@ fn explain(py: Python<'_>, error: PyErr, what: &str) -> PyErr {
     explained
 }
 
-/// While this lives, Python's cycle collector waits.
-pub struct Uncollected<'py>(Python<'py>);
-
-impl<'py> Uncollected<'py> {
-    /// `None` if the collector is off already.
-    pub fn now(py: Python<'py>) -> Option<Self> {
-        // SAFETY: Python's lock is held.
-        (unsafe { pyo3::ffi::PyGC_Disable() } == 1).then(|| Self(py))
-    }
-
-    /// For loading this many bytes of pickles, if they are many. It would walk the growing value again and again.
-    pub fn over(py: Python<'py>, bytes: usize) -> Option<Self> {
-        (bytes >= LONG_BYTES).then(|| Self::now(py)).flatten()
-    }
-}
-
-impl Drop for Uncollected<'_> {
-    fn drop(&mut self) {
-        // SAFETY: `self.0` shows that Python's lock is held.
-        unsafe { pyo3::ffi::PyGC_Enable() };
-    }
+/// For loading this many bytes of pickles, if they are many. The collector would walk the growing value again and again.
+pub fn uncollected_over(py: Python<'_>, bytes: usize) -> Option<Uncollected<'_>> {
+    (bytes >= LONG_BYTES).then(|| Uncollected::now(py)).flatten()
 }
 
 /// A payload whose grants this process has taken over. They last while it does, or what it loaded.
@@ -213,7 +196,7 @@ impl Received {
         bytes: Bytes,
         buffers: Views<'py>,
     ) -> PyResult<Bound<'py, PyAny>> {
-        let _uncollected = Uncollected::over(py, bytes.len());
+        let _uncollected = uncollected_over(py, bytes.len());
         let granted = |id| Some(self.refs.get(&ObjectId(TaskId::from_bytes(id)))?.bind(py).as_any().clone());
         if let Some(value) = hopstep_plain::read(py, &bytes, granted) {
             return Ok(value);

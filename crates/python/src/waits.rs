@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 use crate::definitions::Definitions;
 use crate::link::{Caller, Port, Slot};
-use crate::pickling::{self, Received, Uncollected};
+use crate::pickling::{self, Received};
 use crate::refs::ObjectRef;
 use crate::worker::attempts;
 use crate::{errors, options};
@@ -160,7 +160,7 @@ fn await_in_parts(mut refs: &[Bound<'_, ObjectRef>]) -> PyResult<()> {
 fn open<'py>(py: Python<'py>, caller: &Caller, outcomes: Vec<Outcome>) -> PyResult<Few<Bound<'py, PyAny>>> {
     #[cfg(feature = "debugger")]
     let _unseen = hopstep_tracer::unseen();
-    let _uncollected = Uncollected::over(py, outcomes.iter().map(Outcome::size).sum());
+    let _uncollected = pickling::uncollected_over(py, outcomes.iter().map(Outcome::size).sum());
     // All grants are taken over first, so that an error in one value leaks none of the others'.
     let mut received = Few::with_capacity(outcomes.len());
     for outcome in outcomes {

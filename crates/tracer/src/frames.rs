@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use hopstep_discreet::Uncollected;
 use hopstep_protocol::debug::Frame;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
@@ -30,15 +31,9 @@ pub(crate) fn share(object: &Bound<'_, PyAny>) -> Shared {
 }
 
 /// On 3.11, making a frame object can run a finalizer. Its thread could then run on, and free what is being read.
-fn uncollected<T>(_py: Python<'_>, make: impl FnOnce() -> T) -> T {
-    // SAFETY: Python's lock is held.
-    let was_enabled = unsafe { ffi::PyGC_Disable() } == 1;
-    let made = make();
-    if was_enabled {
-        // SAFETY: as above.
-        unsafe { ffi::PyGC_Enable() };
-    }
-    made
+fn uncollected<T>(py: Python<'_>, make: impl FnOnce() -> T) -> T {
+    let _uncollected = Uncollected::now(py);
+    make()
 }
 
 pub(crate) fn address(object: &Bound<'_, PyAny>) -> usize {

@@ -30,7 +30,6 @@ mod mode;
 mod motion;
 mod names;
 mod pace;
-mod quiet;
 mod search;
 mod sites;
 mod source;

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+pub(crate) use hopstep_discreet::parse;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyList};
@@ -10,9 +11,6 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::guard::unseen;
 use crate::inspect::known::import;
-use crate::quiet::Quiet;
-
-const PYCF_ONLY_AST: u32 = 0x400;
 
 /// A process runs one version of the code, so a file is parsed once.
 static PARSED: Mutex<FxHashMap<String, Arc<Statements>>> = Mutex::new(FxHashMap::with_hasher(FxBuildHasher));
@@ -22,13 +20,6 @@ pub(crate) fn text(py: Python<'_>, file: &str, globals: Option<&Bound<'_, PyDict
     let _unseen = unseen();
     let lines: Vec<String> = import(py, "linecache")?.call_method1("getlines", (file, globals))?.extract()?;
     Ok(lines.concat().trim_start_matches('\u{feff}').to_owned())
-}
-
-/// The syntax tree of `text`. `mode` is as for Python's `compile`.
-pub(crate) fn parse<'py>(py: Python<'py>, text: &str, mode: &str) -> PyResult<Bound<'py, PyAny>> {
-    // Parsing warns, as of `'\d'`.
-    let _quiet = Quiet::begin(py)?;
-    import(py, "builtins")?.call_method1("compile", (text, "<expression>", mode, PYCF_ONLY_AST, true))
 }
 
 /// What the engineer calls "the line": simple statements that share lines, or a compound statement's header.

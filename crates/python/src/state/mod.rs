@@ -81,6 +81,8 @@ pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
         wrap_pyfunction!(bundle::is_library, module),
         wrap_pyfunction!(check_ref, module),
         wrap_pyfunction!(counters::set_count, module),
+        wrap_pyfunction!(parse, module),
+        wrap_pyfunction!(quietly, module),
         wrap_pyfunction!(reach::pickled_names, module),
         wrap_pyfunction!(crate::group::load_apart, module),
         wrap_pyfunction!(digest::is_mapped, module),
@@ -101,6 +103,19 @@ pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
         wrap_pyfunction!(steps::item_step, module),
     ];
     functions.into_iter().try_for_each(|function| module.add_function(function?))
+}
+
+/// Unlike `ast.parse`, it is safe beside other threads.
+#[pyfunction]
+fn parse<'py>(py: Python<'py>, text: &str, mode: &str) -> PyResult<Bound<'py, PyAny>> {
+    hopstep_discreet::parse(py, text, mode)
+}
+
+/// Ignores the call's warnings. Unlike `catch_warnings`, it is safe beside other threads.
+#[pyfunction]
+fn quietly<'py>(call: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+    let _quiet = hopstep_discreet::Quiet::begin(call.py())?;
+    call.call0()
 }
 
 pub fn invalidate() {

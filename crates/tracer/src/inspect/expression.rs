@@ -1,5 +1,6 @@
 //! Expressions. Simple ones over plain data are evaluated in place; the rest need the sandbox.
 
+use hopstep_discreet::Quiet;
 use hopstep_protocol::debug::Input;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
@@ -13,7 +14,6 @@ use super::syntax::Node;
 use crate::frames::Scope;
 use crate::guard::unseen;
 use crate::inspect::known::import;
-use crate::quiet::Quiet;
 use crate::source;
 
 pub(crate) struct Expression {

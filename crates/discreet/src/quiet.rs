@@ -1,4 +1,4 @@
-//! Keeps the tracer's own warnings from the job, which may be recording warnings or raising them.
+//! Keeps hopstep's own warnings from the program, which may be recording warnings or raising them.
 
 use std::cell::Cell;
 
@@ -7,7 +7,7 @@ use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyList, PyTuple};
 
-use crate::inspect::known::{import, loaded};
+use crate::{import, loaded};
 
 thread_local! {
     static DEPTH: Cell<u32> = const { Cell::new(0) };
@@ -26,7 +26,7 @@ impl OnQuietThread {
 }
 
 /// While this lives, the calling thread's warnings are ignored.
-pub(crate) struct Quiet<'py> {
+pub struct Quiet<'py> {
     filters: Bound<'py, PyList>,
     silence: Bound<'py, PyTuple>,
 }
