@@ -20,3 +20,5 @@
 **It caused one**, which a model found: code that chose among `inspect.getmembers` by `isinstance` passed the stand-in by in silence. A library's stand-in now raises for that too, so such code is still refused.
 
 **Tests.** `test_tasks_use_a_library_as_plain_calls_do`, "task that is the first to import all of a module's names" and "contents that a library has listed".
+
+**What is left.** `type(it) is list` cannot be made to raise, so such a choice still passes the stand-in by. To raise as the module is listed would refuse freezegun again. It is in `tests/known_issues/test_known_state.py`.

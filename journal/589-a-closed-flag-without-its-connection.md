@@ -9,3 +9,6 @@
 **Test.** "connection behind", in `tests/runtime/test_task_state_set_ups.py`.
 
 **Open beside it.** A module's `requests.Session` that the client has changed loses the program's attributes, as its pickle leaves them out. No fix was tried. The worker's own session would lack the client's cookies, and adding the attributes to every such pickle could make objects unfit to travel that do so today.
+
+**The fix was undone, and the bug is open.** A model showed that a ledger's own `closed = True` was false in a task, and that a task logged in again as the default user. Both were silent, where this bug raises. Its case is in `tests/known_issues/test_known_set_ups.py`.
+"closed flag beside a connection", in `tests/runtime/test_task_state_set_ups.py`, keeps the ledger right.

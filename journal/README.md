@@ -573,3 +573,7 @@ The numbers have gaps, and are not in order of time.
 - 701 [Shrinking under load refused a node](701-shrinking-under-load-refused-a-node.md)
 - 702 [A slow upload that loses its gateway is sent again and again (open)](702-a-slow-upload-that-loses-its-gateway.md)
 - 703 [Review of four scripts that fail on 0.5.0](703-review-of-the-recovery-scripts.md)
+- 710 [Rows were lost beside `pwrite` and `tofile`](710-rows-lost-beside-pwrite-and-tofile.md)
+- 711 [A cached set-up emptied the client's file](711-a-cached-set-up-emptied-the-clients-file.md)
+- 712 [A getter's second run dropped a table](712-a-getters-second-run-did-harm.md)
+- 713 [A getter that takes a lock gave an empty database](713-a-locked-getters-database.md)

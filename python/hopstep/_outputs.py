@@ -13,11 +13,12 @@ import io
 import logging
 import os
 import re
+import sys
 import threading
 from collections.abc import Iterator
 from typing import Any
 
-from hopstep import _core
+from hopstep import _caches, _core
 
 # A path, and its inode.
 File = tuple[str, int]
@@ -82,25 +83,31 @@ def _raw(file: Any) -> io.FileIO | None:
 
 def _append_until_moved(raw: io.FileIO) -> None:
     """A program that chooses a place in the file means to write there."""
-    if _moves_descriptors():
+    if _moves_descriptor(raw):
         _set_appending(raw, False)
         return
     vars(raw).update(seek=functools.partial(_seek, raw), truncate=functools.partial(_truncate, raw))
     _set_appending(raw, True)
 
 
-def _moves_descriptors() -> bool:
+def _moves_descriptor(raw: io.FileIO) -> bool:
     """Whether the program may choose a place in a way that no file object sees."""
+    return any(map(_is_named, _MOVING)) and (type(raw.name) is int or _is_named("fileno"))
+
+
+def _is_named(name: str) -> bool:
     if bundle := _core.installed_bundle():
-        return any(bundle.mentions(it, True) for it in _MOVING)
-    texts = _core.imported_texts().values()
-    return any(it in text and re.search(rf"\b{it}\b", text) for text in texts for it in _MOVING)
+        return bundle.mentions(name, True)
+    return any(
+        name in it and re.search(rf"\b{name}\b", it) for it in _core.imported_texts().values()
+    )
 
 
 def _seek(raw: io.FileIO, offset: int, whence: int = os.SEEK_SET, /) -> int:
     place = io.FileIO.seek(raw, offset, whence)
-    # Each flush seeks to where it is.
-    if (offset, whence) != (0, os.SEEK_CUR):
+    # Each flush seeks to where it is, and so does numpy's `tofile` once it has written.
+    names = caller.f_code.co_names if (caller := sys._getframe().f_back) else ()
+    if (offset, whence) != (0, os.SEEK_CUR) and ("tofile" not in names or "seek" in names):
         _set_appending(raw, (offset, whence) == (0, os.SEEK_END))
     return place
 
@@ -150,6 +157,27 @@ def _clients(file: Any) -> str | None:
         if (path, os.stat(path).st_ino) in getattr(_this_thread, "files", ()):
             return path
     return None
+
+
+def stands_for(number: int) -> str | None:
+    """The client's file for which an import was given a scratch file with this descriptor."""
+    opened = getattr(_this_thread, "opened", ())
+    return next((path for _, it, path in opened if not it.closed and it.fileno() == number), None)
+
+
+def file_at(expression: str, function: Any) -> tuple[str, str, int] | None:
+    """Which file that path is in this process, if it has any contents."""
+    with contextlib.suppress(Exception):
+        path = os.path.realpath(eval(expression, function.__globals__))
+        if (found := os.stat(path)).st_size:
+            return os.uname().nodename, path, found.st_ino
+    return None
+
+
+def spare_if_made(set_up: Any, entries: list[Any], expression: str, clients: object) -> None:
+    """Another machine needs a file of its own. On the client's, a second run would empty it."""
+    if hasattr(type(set_up), "cache_clear") and file_at(expression, set_up.__wrapped__) == clients:
+        _caches.fill(set_up, entries)
 
 
 @contextlib.contextmanager

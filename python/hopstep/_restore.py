@@ -467,7 +467,8 @@ def file_of(number: int) -> str | None:
 
 def descriptor(path: Path, theirs: int, file: str) -> object:
     ours = _find(path)
-    return ours if type(ours) is int and file_of(ours) == file else theirs
+    is_same = type(ours) is int and file in (file_of(ours), _outputs.stands_for(ours))
+    return ours if is_same else theirs
 
 
 def module(name: str) -> object:

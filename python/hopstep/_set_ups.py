@@ -11,7 +11,7 @@ import queue
 import re
 import threading
 from collections.abc import Callable
-from types import FunctionType, ModuleType
+from types import BuiltinFunctionType, FunctionType, ModuleType
 from typing import Any, Literal
 
 from hopstep import _connections, _contents, _core, _sources
@@ -24,6 +24,7 @@ _REPORTING = {"print", "debug", "info", "warning", "error", "exception"}
 _OF_LOGGING = {"addHandler", "basicConfig", "dictConfig", "fileConfig", "setFormatter", "setLevel"}
 _GROWING = {"append", "appendleft", "extend", "insert"}
 _EMPTYING = {"rmtree", "write_bytes", "write_text"}
+_DESTROYING = {"delete", "drop_all", "execute", "executemany", "executescript", "unlink"}
 _WRITING = re.compile(r"""["']w[bt+]*["']""")
 
 Need = Literal["must run", "may run", "must not run"]
@@ -62,7 +63,12 @@ class _Effects:
         # A getter may open it.
         self._has_database |= ":memory:" in _sources.text_of(function)
         self._has_thread = not {"Thread", "Timer"}.isdisjoint(function.__code__.co_names)
-        self._joins = "join" in function.__code__.co_names
+        self._joins = "join" in function.__code__.co_names and any(map(_may_join_thread, nodes))
+        # What another cached function gives has the client's changes already.
+        given_by_caches = [
+            it for it in nodes if isinstance(it, ast.Assign) and self._is_caches(it.value)
+        ]
+        self._borrowed = {_sources.root(each) for it in given_by_caches for each in it.targets}
         self._imported = {it.asname or it.name for it in nodes if isinstance(it, ast.alias)}
         # An inner function may be a thread's.
         inner = [it for it in nodes if isinstance(it, ast.FunctionDef) and it is not definition]
@@ -93,7 +99,11 @@ class _Effects:
         """Whether it may undo a setting that travels, or act outside its process."""
         match node:
             case ast.Attribute(ctx=ast.Store()) | ast.Subscript(ctx=ast.Store()):
-                return _sources.root(node) not in self._locals - self._imported
+                return _sources.root(node) not in self._locals - self._imported - self._borrowed
+            case ast.Expr(ast.Call(ast.Attribute(it, name) as called)):
+                is_shared = _sources.root(it) in self._borrowed or self._is_caches(it)
+                is_removal = name in _DESTROYING or ast.unparse(called) == "os.remove"
+                return is_removal or (is_shared and name in _GROWING)
             case ast.Call(called, args) if _name(called) == "open":
                 return any(ast.unparse(it) in ("'a'", "'ab'") for it in args)
             case ast.Call(called):
@@ -101,6 +111,12 @@ class _Effects:
                 is_setter &= _is_of_a_library(self._holder(called))
                 return is_setter or _sources.root(called) == "atexit"
         return False
+
+    def _is_caches(self, node: ast.AST) -> bool:
+        """Whether it is a cached function's value, or a part of one."""
+        while isinstance(node, ast.Attribute | ast.Subscript):
+            node = node.value
+        return isinstance(node, ast.Call) and hasattr(type(self._find(node.func)), "cache_clear")
 
     def _follow(self, function: FunctionType, call: ast.Call) -> None:
         pairs = [*zip(function.__code__.co_varnames, call.args, strict=False)]
@@ -174,6 +190,9 @@ class _Effects:
         elif issubclass(type(holder), type) and _core.shape_of(holder) != Shape.CLASS:
             # As in `yaml.SafeLoader.add_constructor`.
             self.prepares_library |= name.startswith(("add_", "register"))
+        elif type(holder) is BuiltinFunctionType:
+            # As in `csv.register_dialect`.
+            self.prepares_library |= name.startswith("register_")
 
     def _note_call(self, called: ast.expr) -> None:
         name = _name(called)
@@ -212,6 +231,12 @@ def _first_attribute(node: ast.AST) -> str:
     """`thread`, for `self.thread.start`."""
     steps = [it for it in ast.walk(node) if isinstance(it, ast.Attribute)]
     return next((it.attr for it in steps if isinstance(it.value, ast.Name)), "")
+
+
+def _may_join_thread(node: ast.AST) -> bool:
+    if not isinstance(node, ast.Attribute) or node.attr != "join":
+        return False
+    return not isinstance(node.value, ast.Constant) and _name(node.value) != "path"
 
 
 def _empties_file(call: ast.Call) -> bool:
@@ -304,6 +329,31 @@ def only_prepares_library(getter: FunctionType) -> bool:
         effects.changed or effects.adds_rows() or effects.empties_file or effects.empties_log
     )
     return effects.prepares_library and not does_harm and not effects.overwrites
+
+
+def file_made_by(set_up: object) -> str | None:
+    """The expression for a file's path, if writing that anew is all that it does."""
+    if type(set_up) is not FunctionType:
+        return None
+    paths = []
+    for step in getattr(_sources.definition(set_up), "body", ()):
+        match step:
+            case ast.With([ast.withitem(ast.Call(called, args) as call)]) if _empties_file(call):
+                paths += [called.value] if isinstance(called, ast.Attribute) else args[:1]
+            case ast.Expr(ast.Call(ast.Attribute(path, "write_text" | "write_bytes"))):
+                paths.append(path)
+            case ast.Expr(ast.Call(called)) if _name(called) in ("mkdir", "makedirs", *_REPORTING):
+                pass
+            case ast.Expr(ast.Constant()) | ast.Return(ast.Constant()):
+                pass
+            case _:
+                return None
+    # It is evaluated, so it must have no effects.
+    calls = {_name(it.func) for path in paths for it in ast.walk(path) if isinstance(it, ast.Call)}
+    effects = _Effects(set_up)
+    if len(paths) != 1 or calls - {"join", "Path"} or effects.changed or effects.prepares_process:
+        return None
+    return ast.unparse(paths[0])
 
 
 def need_of(getter: FunctionType) -> Need:

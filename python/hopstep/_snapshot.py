@@ -388,7 +388,11 @@ class Snapshot:
                 # As part of the import, so that the client's level comes after the getter's.
                 if _set_ups.is_a_logger(item):
                     self.databases.append(Call(_connections.open_database, b"", wrapper))
-            return None if is_own else [(((), ()), it) for it in items]
+            theirs: list[tuple[_caches.Arguments, object]] = [(((), ()), it) for it in items]
+            path = _set_ups.file_made_by(function) if is_own and items else None
+            if path and (file := _outputs.file_at(path, function)):
+                self.databases.append(Call(_outputs.spare_if_made, wrapper, theirs, path, file))
+            return None if is_own else theirs
         entries = _caches.describe(wrapper)
         if entries and self._is_set_up(function, [it for _, it in entries]):
             entries = [

@@ -4,10 +4,10 @@ A connection that the tasks' code opens on first use is left out, and a worker o
 Anything else gives way to a value that raises when it is used.
 """
 
+import ast
 import dis
 import functools
 import itertools
-import re
 import threading
 from collections import defaultdict
 from types import CellType, CodeType, FunctionType, ModuleType
@@ -17,7 +17,6 @@ from hopstep import _core, _sources
 
 _APPENDING = ("append", "appendleft", "extend", "add", "put", "put_nowait")
 _FILLING = {*_APPENDING, "setdefault"} - {"extend"}
-_OF_BEING_OPEN = re.compile(r"_*(is_)?closed|_*expir(es|es_at|y)")
 
 
 class Unshipped:
@@ -78,8 +77,6 @@ class Code:
             if name in stored and not self._is_told_more_by_client(function, name):
                 flags = {it for it in stored if _core.variables_of(holder).get(it) is True}
                 found |= {name} | (stored & loaded) | (flags & _set_to_true(function))
-                # These too say that it is open.
-                found |= set(filter(_OF_BEING_OPEN.fullmatch, stored))
         is_cached = hasattr(getattr(kind, name, None), "attrname")
         # As a queue's event loop is.
         is_librarys = name.startswith("_") and _core.is_library(kind.__module__) and not is_module
@@ -109,7 +106,7 @@ class Code:
             given = {it.argval for it, then in steps if then.opname == "RETURN_VALUE"}
             needed = function.__code__.co_argcount - len(function.__defaults__ or ())
             member = vars(type(holder)).get(function.__name__)
-            if name not in stored or given != {name}:
+            if name not in stored or {name} not in (given, _returned_names(function)):
                 continue
             if not needed and (not is_module or function.__globals__ is vars(holder)):
                 return (function,)
@@ -185,6 +182,12 @@ def _is_called(function: FunctionType, names: set[str]) -> bool:
     *holders, name = function.__code__.co_qualname.split(".")
     is_method = bool(holders) and holders[-1] != "<locals>"
     return not is_method or name in names or (name.startswith("__") and name != "__init__")
+
+
+def _returned_names(function: FunctionType) -> set[str | None]:
+    """By its text, as other steps come before a `return` in a `with` or a `try`."""
+    values = [it.value for it in ast.walk(_sources.definition(function)) if type(it) is ast.Return]
+    return {getattr(it, "attr", None) or getattr(it, "id", None) for it in values}
 
 
 def _names_in(code: CodeType) -> set[str]:

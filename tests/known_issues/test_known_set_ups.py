@@ -28,7 +28,7 @@ def program(name, reason, script, always=True, **modules):
 PROGRAMS = [
     program(
         "cached setup empties the clients file",
-        "it runs again, as the file may be one that each node needs",
+        "it runs again, as it does more than write the file",
         """
         import report
         report.begin()
@@ -40,7 +40,8 @@ PROGRAMS = [
         PATH = pathlib.Path(__file__).with_name("out.csv")
         @functools.cache
         def begin():
-            with open(PATH, "w") as file: file.write("header")
+            header = "order,price"
+            with open(PATH, "w") as file: file.write(header)
         def price(): begin()
         """,
     ),
@@ -252,6 +253,42 @@ PROGRAMS = [
         SESSION = asyncio.Session()
         SESSION.auth, SESSION.timeout = None, 5
         def look(): return SESSION.auth, getattr(SESSION, "timeout", None)
+        """,
+    ),
+    program(
+        "closed flag has no connection",
+        "the flag travels, and the connection cannot",
+        """
+        import db
+        db.count()
+        print(call(db.count))
+        """,
+        db="""
+        import sqlite3
+        class Db:
+            def __init__(self): self.it, self.closed = None, True
+            def open(self): self.it, self.closed = sqlite3.connect(""), False
+        DB = Db()
+        def count():
+            if DB.closed: DB.open()
+            return DB.it.total_changes
+        """,
+    ),
+    program(
+        "getter repeats its command",
+        "it runs again, as it sets a library up",
+        """
+        import boot
+        boot.settings()
+        call(lambda: boot.settings())
+        """,
+        boot="""
+        import functools, mimetypes, os
+        @functools.cache
+        def settings():
+            mimetypes.init()
+            os.system(f"echo started >> {os.path.dirname(__file__)}/out.log")
+            return {"rate": 7}
         """,
     ),
     program(

@@ -135,7 +135,21 @@ PROGRAMS = [
         "no file appends then, so the client writes over its task's row",
         "call(m.f)\nm.f()\nprint(open(m.OUT.name).read())",
         "from os import pwrite\nOUT = open(__file__ + '.out', 'w')\n"
-        "def f(): print('row', file=OUT, flush=True)",
+        "def f(): print('row', OUT.fileno() > 0, file=OUT, flush=True)",
+    ),
+    known(
+        "shared file after a seek",
+        "a process that has chosen a place no longer appends",
+        "m.f()\ncall(m.f)\nm.f()\nprint(open(m.OUT.name).read())",
+        "OUT = open(__file__ + '.out', 'w')\ndef f():\n    end = OUT.tell()\n"
+        "    OUT.seek(0), OUT.write('R'), OUT.seek(end)\n    print('row', file=OUT, flush=True)",
+    ),
+    known(
+        "listed global that is chosen by its exact type",
+        "no code names it, so the list has a stand-in",
+        "import inspect, pydoc\nm.LANES.append(2)\n"
+        "print(call(lambda: inspect.getmembers(pydoc.locate('m'), lambda it: type(it) is list)))",
+        "LANES = [1]",
     ),
     known(
         "object that a launch could reach",

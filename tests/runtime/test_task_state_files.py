@@ -73,6 +73,30 @@ SAME = [
         "def put(at): os.pwrite(OUT.fileno(), b'%d' % at, at)",
     ),
     program(
+        "offsets in another file",
+        "call(m.add, 1)\nm.add(2)\ncall(m.add, 3)",
+        m=REPORT + "def put(path): os.pwrite(os.open(path, os.O_WRONLY), b'x', 3)",
+    ),
+    program(
+        "descriptor from the import",
+        "call(m.put, 2)\nm.put(0)\ncall(m.put, 1)",
+        m="OUT = open(PATH, 'wb')\nFD, close = OUT.fileno(), OUT.close\n"
+        "def put(at): os.pwrite(FD, b'%d' % at, at)",
+    ),
+    *(
+        program(
+            name,
+            "for at in 3, 0, 4:\n    call(m.put, at)\n    m.put(at + 1)",
+            m="import numpy\nOUT = open(PATH, 'wb')\nclose = OUT.close\n"
+            f"def put(at):\n    it = numpy.full(2, at, 'u1')\n    {write}\n    OUT.flush()",
+        )
+        for name, write in [
+            ("arrays in turn", "it.tofile(OUT)"),
+            ("saved arrays in turn", "numpy.save(OUT, it)"),
+            ("arrays at offsets", "OUT.seek(2 * at), it.tofile(OUT)"),
+        ]
+    ),
+    program(
         "client makes room",
         "call(lambda: m.OUT.name)\nm.OUT.truncate(4)\nm.OUT.write(b'a')",
         m="OUT = open(PATH, 'wb', 0)\nclose = OUT.close",

@@ -61,6 +61,16 @@ def cached(name, body, look="ROWS"):
     return program(f"cache {name}", USE, HERE, m=f"{module}def f(): return set_up(), {look}")
 
 
+def report(name, body, path="LOG"):
+    """A cached set-up that writes a header. The client then adds a row."""
+    module = f"{HEAD}PID = os.getpid()\n@functools.cache\ndef begin():\n    {body}\n"
+    module += f"def f():\n    begin()\n    return open({path}).read()"
+    script = (
+        "import m\nm.begin()\nwith open(m.LOG, 'a') as file: file.write('row')\nprint(call(m.f))"
+    )
+    return program(f"cache {name}", script, m=module.replace("MINE", "f'{LOG}{PID}'"))
+
+
 def getter(name, body, look="0"):
     script = f"{HEAD}@functools.cache\ndef settings():\n{textwrap.indent(body, '    ')}\n"
     script += (
@@ -98,6 +108,38 @@ SAME = [
         "import mimetypes, sys",
     ),
     made(
+        "of a getter that calls a native library",
+        "csv.register_dialect('bars', delimiter='|')\nreturn {}",
+        "get(), [*csv.reader(['a|b'], 'bars')]",
+        "import csv",
+    ),
+    *(
+        made(
+            f"of a getter that changes another's {name}",
+            f"mimetypes.init()\n{change}\nreturn {{}}",
+            "get(), rows()",
+            "import mimetypes\n@functools.cache\ndef rows(): return [1]",
+        )
+        for name, change in [("list", "rows().append(2)"), ("item", "it = rows()\nit[0] *= 2")]
+    ),
+    program(
+        "getter that makes a table anew",
+        "import m, sqlite3\nm.get()\ndb = sqlite3.connect(m.DB, isolation_level=None)\n"
+        "db.execute('insert into t values (1)')\n"
+        "print(call(lambda: m.get()), db.execute('select * from t').fetchall())",
+        m=f"{HEAD}import sqlite3\nDB = LOG + '.db'\n@functools.cache\ndef get():\n"
+        "    mimetypes.init()\n"
+        "    sqlite3.connect(DB).executescript('drop table if exists t; create table t (a)')\n"
+        "    return {}",
+    ),
+    made(
+        "that a thread serves, beside a joined path",
+        "os.path.join('a')\nwork = queue.Queue()\n"
+        "threading.Thread(target=lambda: work.get().put(2), daemon=True).start()\nreturn work",
+        "get().put(it := queue.Queue()) or it.get(timeout=20)",
+        "import queue, threading",
+    ),
+    made(
         "that a thread serves",
         "work = queue.Queue()\nloop = lambda: [work.get().put(2) for _ in range(9)]\n"
         "threading.Thread(target=loop, daemon=True).start()\nreturn work",
@@ -121,19 +163,23 @@ SAME = [
         "        threading.Thread(target=self.serve, daemon=True).start()\n"
         "    def serve(self):\n        while True: self.work.get().put(2)",
     ),
-    *(
-        program(
-            f"connection behind {test}",
-            "import m\nm.f()\nprint(call(m.f))",
-            m="import sqlite3, time\nclass Db:\n"
-            "    def __init__(self): self.it, self.closed, self.expires = None, True, 0\n"
-            f"    def open(self): self.it = sqlite3.connect(''); {mark}\nDB = Db()\n"
-            f"def f():\n    if {test}: DB.open()\n    return DB.it.total_changes",
-        )
-        for test, mark in [
-            ("DB.closed", "self.closed = False"),
-            ("DB.expires < time.time()", "self.expires = time.time() + 900"),
-        ]
+    program(
+        "closed flag beside a connection",
+        "import m\nm.ONE.open()\nm.ONE.closed = True\nprint(call(m.f))",
+        m="import sqlite3\nclass Ledger:\n"
+        "    def __init__(self): self.it, self.closed = None, False\n"
+        "    def open(self):\n"
+        "        if not self.it: self.it, self.closed = sqlite3.connect(''), False\n"
+        "ONE = Ledger()\ndef f(): return ONE.closed, ONE.open()",
+    ),
+    program(
+        "database in memory behind a lock",
+        "import m\nm.db().execute('insert into t values (1)')\nm.db().commit()\nprint(call(m.f))",
+        m="import sqlite3, threading\n_lock, _db = threading.Lock(), None\n"
+        "def db():\n    global _db\n    with _lock:\n        if _db is None:\n"
+        "            _db = sqlite3.connect(':memory:')\n"
+        "            _db.execute('create table t (a)')\n        return _db\n"
+        "def f(): return db().execute('select * from t').fetchall()",
     ),
     made("that is too large to send", "return [bytes(270 << 20)]", "len(get()[0])"),
     made(
@@ -168,6 +214,11 @@ SAME = [
         "mimetypes.guess_type('a.r')",
     ),
     cached("of a new log", NEW_LOG),
+    report("of a new file", "with open(LOG, 'w') as file: file.write('head')"),
+    report("of a new path", "pathlib.Path(LOG).write_text('head')"),
+    report(
+        "of a file for each process", "with open(MINE, 'w') as file: file.write('head')", "MINE"
+    ),
     cached("of rows that a helper adds", "add(ROWS)"),
     cached(
         "of a library's table by another name",

@@ -1,0 +1,20 @@
+# A getter's second run dropped a table
+
+**Found by** models, testing [the run that sets a getter's library up in a worker](588-a-getters-thread-and-set-up.md).
+
+| how it showed | fix |
+|---|---|
+| It dropped the client's SQLite rows, or removed its file, though no task called it | It does not run if a statement calls `execute`, `unlink`, `os.remove` or the like |
+| It changed another getter's value twice | Nor if it assigns or appends to a cached function's value |
+| `csv.register_dialect` and `sqlite3.register_adapter` were missed | A native function whose name begins with `register_` counts as a set-up |
+| A task waited for ever for a getter's thread, as `os.path.join` passed for its `join` | A path's `join`, and a constant's, do not count |
+
+| option | verdict |
+|---|---|
+| Undo the run | Drafted. Every getter that configures a library, as a `get_logger` does, would be wrong in silence, and 0.4.0 runs those |
+| Run it only if each statement is known to be harmless | It loses the set-up beside any `close` or `mkdir` |
+| Count only a `join` with no argument | Drafted. `thread.join(5)` would pass for a running thread, and the client's changes to the value would be lost |
+
+**What is left.** Any other effect outside the process, such as a command, happens again in each worker: "getter repeats its command", in `tests/known_issues/test_known_set_ups.py`.
+
+**Tests.** "getter that" and "beside a joined path", in `tests/runtime/test_task_state_set_ups.py`.
