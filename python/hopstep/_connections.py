@@ -10,6 +10,7 @@ import gc
 import operator
 import re
 import sys
+import threading
 import weakref
 from collections.abc import Callable, MutableMapping
 from typing import Any, NamedTuple
@@ -107,9 +108,11 @@ def in_memory(connection: Any) -> bytes | None:
     if not _is_a_database(connection):
         return None
     sqlite3 = sys.modules["sqlite3"]
+    # Threads that run one text share its cached statement, and take each other's rows.
+    query = f"PRAGMA database_list /* {threading.get_ident()} */"
     # It may be closed, empty or another thread's.
     with contextlib.suppress(sqlite3.Error):
-        (_, _, file), *_ = sqlite3.Cursor(connection).execute("PRAGMA database_list")
+        (_, _, file), *_ = sqlite3.Cursor(connection).execute(query)
         pages = b"" if file else bytes(connection.serialize())
         return pages if len(pages) <= _LARGEST_DATABASE else None
     return None

@@ -7,10 +7,12 @@ import collections
 import functools
 import gc
 import hashlib
+import os
 import pickle
 import pkgutil
 import random
 import sys
+import threading
 import weakref
 from typing import Any
 
@@ -23,13 +25,16 @@ _SYSTEM_SEEDS = range(1 << 64, 1 << 128)
 # About half of the draws that are searched for a generator's place.
 _MOST_DRAWS = 1 << 21
 _MOST_GIVEN = 1024
+_NEVER_GIVEN = None, None, 0, False, False
 
 # By id. Nothing in their state tells them from seeded ones.
 _unseeded: weakref.WeakValueDictionary[int, random.Random] = weakref.WeakValueDictionary()
 _seeded: weakref.WeakValueDictionary[int, random.Random] = weakref.WeakValueDictionary()
 # By id: the latest that launches were given, each with its state then, how often that has
-# been repeated, and whether it is unseeded.
-_given: collections.OrderedDict[int, tuple[object, bytes, int, bool]] = collections.OrderedDict()
+# been repeated, whether it is unseeded, and whether nothing else held its seed.
+_given = collections.OrderedDict[int, tuple[object, bytes, int, bool, bool]]()
+_giving = threading.RLock()
+os.register_at_fork(after_in_child=_giving._at_fork_reinit)  # type: ignore[attr-defined]
 
 
 def watch_seeds() -> None:
@@ -99,7 +104,8 @@ def reduce(generator: Any, is_held_by_code: bool, is_argument: bool) -> object:
             return pkgutil.resolve_name, (f"{module}:{name}",)
     if is_held_by_code:
         return _anew(generator, None) if is_unseeded(generator) else NotImplemented
-    seed = _next_seed(generator) if is_argument else None
+    with _giving:
+        seed = _next_seed(generator) if is_argument else None
     if seed is not None:
         return _anew(generator, seed)
     if is_argument and type(generator) is random.Random and is_unseeded(generator):
@@ -131,11 +137,13 @@ def _next_seed(generator: Any) -> bytes | None:
         return None
     is_numpys = type(generator) is not random.Random
     state = pickle.dumps(generator._bit_generator.state if is_numpys else generator.getstate())
-    _, before, count, is_renewed = _given.pop(id(generator), (None, None, 0, False))
+    _, before, count, is_renewed, was_unheld = _given.pop(id(generator), _NEVER_GIVEN)
     count = count + 1 if state == before else 0
     # That can be slow to tell.
-    is_renewed = is_unseeded(generator) if count == 1 else count > 1 and is_renewed
-    _given[id(generator)] = generator, state, count, is_renewed
+    is_renewed = is_unseeded(generator, was_unheld) if count == 1 else count > 1 and is_renewed
+    # This launch's pickler may still hold the seed when another thread's launch comes.
+    is_unheld = is_numpys and not count and _count_holders(generator._bit_generator._seed_seq) == 0
+    _given[id(generator)] = generator, state, count, is_renewed, is_unheld
     if len(_given) > _MOST_GIVEN:
         _given.popitem(last=False)
     # The first launch's task has this state too, and may launch as well.
@@ -147,26 +155,29 @@ def _new_of_numpy(kind: type, bits: type, seed: bytes | None = None) -> object:
     return kind(bits(seed and int.from_bytes(seed)))
 
 
-def is_unseeded(generator: Any) -> bool:
+def is_unseeded(generator: Any, was_unheld: bool = False) -> bool:
     """False if that cannot be told."""
     if isinstance(generator, random.Random):
         return id(generator) in _unseeded or isinstance(generator, random.SystemRandom)
     bits = generator._bit_generator
     sequence = bits._seed_seq
-    entropy = getattr(sequence, "entropy", None)
-    if type(entropy) is not int or entropy not in _SYSTEM_SEEDS:
-        return False
-    # The program may have chosen so long a seed, and then it holds that too.
-    unheld = type(sequence)()
-    unheld_entropy = unheld.entropy
-    others = sys.getrefcount(entropy) - sys.getrefcount(unheld_entropy)
-    if others and others != _count_relatives(sequence):
+    others = 0 if was_unheld else _count_holders(sequence)
+    if others is None or (others and others != _count_relatives(sequence)):
         return False
     # It may have been given a state since. Drawing leaves a PCG's increment alone.
     now, first = bits.state["state"], type(bits)(sequence).state["state"]
     if "inc" in now:
         return bool(now["inc"] == first["inc"])
     return _comes_from(bits, type(bits)(sequence))
+
+
+def _count_holders(sequence: Any) -> int | None:
+    """Of its seed, if that may be the system's. A program that chose so long a one holds it too."""
+    # No local may hold it, as another launching thread would count that.
+    if type(getattr(sequence, "entropy", None)) is not int or sequence.entropy not in _SYSTEM_SEEDS:
+        return None
+    unheld = type(sequence)()
+    return sys.getrefcount(sequence.entropy) - sys.getrefcount(unheld.entropy)
 
 
 def _count_relatives(sequence: Any) -> int:

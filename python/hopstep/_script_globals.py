@@ -145,4 +145,5 @@ def _marker(name: str, serial: int) -> object:
 
 def _enter(key: tuple[str, int], marker: object) -> None:
     if _markers.setdefault(key, marker) is marker:
-        _keys[id(marker)] = key
+        # Another thread may have sent it under an earlier serial.
+        _keys.setdefault(id(marker), key)

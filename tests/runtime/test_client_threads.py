@@ -62,3 +62,94 @@ def test_first_launches_from_threads_succeed_and_keep_the_warning_filters(
         write_script(f"NAME = {name!r}\n{MODULE}", f"{name}.py")
     script = write_script(SCRIPT.format(modules=", ".join(names), set_up=set_up))
     assert run_script(script, cluster=shared_cluster).stdout == "True True True\n"
+
+
+def test_threads_launch_beside_a_modules_open_database(shared_cluster, write_script):
+    module = """
+        import sqlite3
+        VERSION, _db = 0, None
+        def version():
+            global _db
+            if _db is None:
+                _db = sqlite3.connect(__file__ + ".db", check_same_thread=False)
+            return _db.execute("select ?", [VERSION]).fetchone()[0]
+    """
+    script = """
+        from concurrent.futures import ThreadPoolExecutor
+        import hopstep, store
+        store.version()
+        version = hopstep.remote(store.version)
+        with ThreadPoolExecutor(8) as pool:
+            for store.VERSION in range(10):
+                refs = list(pool.map(lambda _: version.remote(), range(8)))
+        print(set(hopstep.get(refs)))
+    """
+    write_script(module, "store.py")
+    assert run_script(write_script(script), cluster=shared_cluster).stdout == "{9}\n"
+
+
+def test_a_marker_that_two_threads_send_first_is_one_object(shared_cluster, write_script):
+    script = """
+        import threading, time
+        from concurrent.futures import ThreadPoolExecutor
+        import hopstep
+        MISSING = object()
+        is_missing = hopstep.remote(lambda it: it is MISSING)
+        hopstep.init()
+
+        def dawdle(frame, event, _):
+            if event == "call" and frame.f_code.co_name == "_enter":
+                time.sleep(delays.pop() if delays else 0)
+
+        # Each finds it new, and the second names it once the first has sent it.
+        delays = [1, 0.3]
+        threading.setprofile(dawdle)
+        with ThreadPoolExecutor(2) as pool:
+            refs = list(pool.map(is_missing.remote, [MISSING] * 2))
+        print(hopstep.get([*refs, is_missing.remote(MISSING)]))
+    """
+    assert run_script(write_script(script), cluster=shared_cluster).stdout == "[True, True, True]\n"
+
+
+DRAWS = """
+import threading, time
+from concurrent.futures import ThreadPoolExecutor
+import hopstep, sim
+
+class Slow:
+    # As a data frame is to pickle.
+    def __reduce__(self):
+        time.sleep(0.2)
+        return int, ()
+
+def dawdle(frame, event, _):
+    # As the system may, when it is asked for a seed.
+    if event == "call" and frame.f_code.co_name == "getrandbits":
+        time.sleep(0.05)
+
+def launch(_):
+    together.wait()
+    return draw.remote({arguments})
+
+draw, together = hopstep.remote(max_calls=1)({function}), threading.Barrier(6)
+hopstep.init()
+threading.setprofile(dawdle)
+with ThreadPoolExecutor(6) as pool:
+    print(len(set(hopstep.get(list(pool.map(launch, range(6)))))))
+"""
+
+
+@pytest.mark.parametrize(
+    ("function", "arguments"),
+    [
+        pytest.param("sim.draw", "", id="module's"),
+        pytest.param("lambda it, _: it.random()", "sim.RNG, Slow()", id="argument"),
+    ],
+)
+def test_tasks_from_several_threads_draw_different_numbers(
+    shared_cluster, write_script, function, arguments
+):
+    module = "import numpy\nRNG = numpy.random.default_rng()\ndef draw(): return RNG.random()"
+    write_script(module, "sim.py")
+    script = write_script(DRAWS.format(function=function, arguments=arguments))
+    assert run_script(script, cluster=shared_cluster).stdout == "6\n"
