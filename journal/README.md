@@ -426,6 +426,7 @@ The numbers have gaps, and are not in order of time.
 - 475 [What the last repairs of module state broke](475-what-the-last-repairs-of-module-state-broke.md)
 - 476 [A daemon thread aborted a debugged script](476-a-daemon-thread-aborted-a-debugged-script.md)
 - 477 [A rerun missed its own classes in a saved result](477-a-rerun-missed-its-own-classes.md)
+- 478 [First launches from several threads raised, or silenced the client's warnings](478-first-launches-from-threads.md)
 - 500 [A library's options stayed at home](500-options-of-libraries.md)
 - 501 [The locale stayed at home](501-the-locale-stayed-at-home.md)
 - 502 [Clearing an empty container never arrived](502-clearing-an-empty-container.md)
@@ -567,8 +568,8 @@ The numbers have gaps, and are not in order of time.
 - 670 [A marked task that hung in loading never timed out](670-a-marked-task-hung-in-loading.md)
 - 671 [An uploading client was taken for dead](671-an-uploading-client-was-taken-for-dead.md)
 - 672 [A future that frees a slot (open)](672-a-future-that-frees-a-slot.md)
-- 686 [Where the promises end](686-where-the-promises-end.md)
 - 673 [A step marked a backup](673-a-step-marked-a-backup.md)
+- 686 [Where the promises end](686-where-the-promises-end.md)
 - 700 [A name outage evicted sound nodes](700-a-name-outage-evicted-sound-nodes.md)
 - 701 [Shrinking under load refused a node](701-shrinking-under-load-refused-a-node.md)
 - 702 [A slow upload that loses its gateway is sent again and again (open)](702-a-slow-upload-that-loses-its-gateway.md)
@@ -577,3 +578,7 @@ The numbers have gaps, and are not in order of time.
 - 711 [A cached set-up emptied the client's file](711-a-cached-set-up-emptied-the-clients-file.md)
 - 712 [A getter's second run dropped a table](712-a-getters-second-run-did-harm.md)
 - 713 [A getter that takes a lock gave an empty database](713-a-locked-getters-database.md)
+- 714 [Two more races of threads that launch](714-two-more-races-of-launching-threads.md)
+- 715 [Tasks from several threads drew the same numbers](715-launching-threads-gave-one-generators-numbers.md)
+- 750 [A pause times out the caller of a parent that polls (open)](750-the-caller-of-a-poll-was-charged.md)
+- 751 [Which open bugs are new in 0.5.0](751-what-040-did-not-have.md)
