@@ -57,6 +57,11 @@ def test_polling_finds_a_result(cluster, tmp_path, handle, is_running):
     (tmp_path / "go").touch()
     if not is_running:
         hopstep.get(hopstep.remote(lambda: job.result()).remote())
+        # A result is kept for a poll that has missed it, and now and then the answer overtakes one.
+        for _ in range(5):
+            if (found := poll(handle(job))) is None:
+                break
+            assert found == "done"
     assert eventually(lambda: poll(handle(job))) == "done"
     assert poll(handle(job)) == "done"
 
