@@ -13,3 +13,7 @@ Of 2,000 finished jobs, each polled four times on new handles, 1,999 gave miss, 
 | Have the test poll until one misses, and then assert as before | **Taken.** The manual now says that it is a poll that times out which leaves a fetch. |
 
 The test was wrong: it took for granted that the first poll misses.
+
+**Review,** by a model that did not write the change. Both old assertions stand, and the new loop also checks each early answer. A poll that never finds its result, or a kept result that the first read uses up, still fails.
+It is looser in one sequence, a hit and then a miss on a new `Job`, which 0.4.0's manual ruled out if read to the letter. So that sentence is a little narrower now, though no answer is wrong and no loop fails to end.
+Six clients on two cores polled 18,000 finished jobs five times each: two gave that sequence, and none missed twice. 0.4.0 gave it once in 9,000.

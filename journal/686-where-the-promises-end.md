@@ -19,8 +19,8 @@ A fix is named by its entry, which names its test. A limit with no entry is argu
 | W8 | What counts as read | **Fix** for a queued reader ([450](450-follow-says-that-a-queued-reader-has-read.md)). **None** for one that had moved, and for what an adopted task has passed on. A pool's or a future's read still lands in the right task |
 | W9 | What an attach misses | **Fix** for another branch's retry ([446](446-a-step-fails-for-a-task-in-another-branch.md)). **None** for branches with the same functions, and for an attach that raises and takes effect |
 | W10 | A second copy | **Fix** for each traced cause that had one ([409](409-a-marked-task-started-on-an-evicted-node.md), [415](415-an-evicted-node-started-unmarked-work.md), [599](599-an-earlier-attempts-job.md), [600](600-a-caught-backup.md), [601](601-an-evicted-owner-started-its-job.md), [602](602-a-leftover-retried-an-adopted-task.md), [603](603-a-copy-of-a-task-adopted-before-the-attach.md), [609](609-a-top-level-backups-job.md), [612](612-a-late-report-of-a-failed-top.md)). **Limit** for a copy that began before the pause, as it does with no debugger ([403](403-a-pause-ended-unrelated-work.md)). **Test** for the rest of [611](611-what-the-seeds-still-find.md): `known_seeds_still_break_a_rule` |
-| W11 | A caller times out in a pause | **Fix** through a retry ([412](412-a-retry-between-a-caller-and-a-pause.md)). **Limit** for a caller that is cut off or behind a lossy link: until the news comes it sees what it would with no pause, where the timeout must fire ([561](561-what-a-pause-still-decides.md)). **Test:** `test_a_client_does_not_time_out_in_a_pause_when_the_jobs_owner_is_lost` |
-| W12 | An ancestor's `timeout` counts on | **Fix** for the nearest eight ([414](414-an-ancestor-beyond-an-ended-parent.md)). **None** beyond them, or past a cancelled task |
+| W11 | A caller times out in a pause | **Fix** through a retry ([412](412-a-retry-between-a-caller-and-a-pause.md)). **Limit** for a caller that is cut off or behind a lossy link: until the news comes it sees what it would with no pause, where the timeout must fire ([561](561-what-a-pause-still-decides.md)). **Tests:** `test_a_client_does_not_time_out_in_a_pause_when_the_jobs_owner_is_lost`, and `test_the_caller_of_a_parent_that_polls_a_paused_child_is_not_charged` ([750](750-the-caller-of-a-poll-was-charged.md)) |
+| W12 | An ancestor's `timeout` counts on | **Fix** for the nearest eight ([414](414-an-ancestor-beyond-an-ended-parent.md)). **Test** beyond them: `test_a_ninth_ancestor_of_a_caught_task_does_not_time_out`. **None** past a cancelled task |
 | W13 | Other libraries' timeouts | **Fix** for `threading` and uvloop ([390](390-thread-timeouts-in-a-pause.md), [538](538-a-late-uvloop.md)). **Tests:** `test_a_tasks_thread_timeouts_leave_out_a_pause`, `test_a_clients_races_and_deadlines_leave_out_a_pause` |
 | W14 | Replaced work reads a paused task as failed | **None.** One seed showed it, and nobody read that work's result ([205](205-a-hold-with-no-gap.md)) |
 | W15 | A paused task is not adopted | **Fix** for a printed ref ([604](604-a-printed-ref.md)). A rerun for another value had gone with [132](132-an-orphans-refs.md). **Tests:** `test_a_paused_task_that_kept_a_refs_text_runs_once`, and `test_a_paused_task_that_passed_on_a_pending_ref_runs_once`, whose row also has values of over 256 MiB |
@@ -34,9 +34,9 @@ A fix is named by its entry, which names its test. A limit with no entry is argu
 | W23 | Retries run out; refs are lost | **Fix** ([282](282-refs-after-a-long-outage.md), [283](283-one-outage-used-up-all-retries.md), [284](284-refs-that-a-process-keeps.md), [289](289-a-shared-ref-followed-the-wrong-owner.md), [591](591-a-captured-ref-that-a-module-kept.md)). Running out of retries is the normal rule, and raises. **Limit** for the wait with no majority: the maker may be alive, and a rerun would give the ref two values ([88](88-one-value-for-a-returned-ref.md)) |
 | W24 | A retry waits for a majority | **Limit.** Without one, nobody can know that the paused task will not move. One seed still has a late report ([611](611-what-the-seeds-still-find.md)), and is in W10's **test** |
 | W25 | An old attempt runs on | **Fix** for a session on an island ([416](416-a-session-on-an-island.md)). **Limit** for a running attempt: its node cannot be told, and it is not paused. **None** for a resetting firewall, and a machine whose clock stands still ([94](94-orders-that-run-out.md)) |
-| W26 | A dead debugger with no majority | **None.** A node's own timer made second copies ([140](140-a-sessions-end-is-one-fact.md)). The step that never lands is W5 |
+| W26 | A dead debugger with no majority | **Test:** `test_a_dead_debuggers_task_resumes_with_no_majority`. A node's own timer made second copies ([140](140-a-sessions-end-is-one-fact.md)). The step that never lands is W5 |
 | W27 | Breakpoints are passed | **Fix** for `settrace` ([391](391-one-trace-function.md)). The other three are reported, as the promise allows. **Test:** `test_a_breakpoint_is_reached_or_reported_on_a_native_thread` |
-| W28 | State that does not travel | **Fix** ([345](345-a-process-serves-one-state.md), [350](350-settings-travel.md), [355](355-patches-to-libraries.md), [364](364-changes-inside-a-connection.md), [500](500-options-of-libraries.md), [501](501-the-locale-stayed-at-home.md)). **Tests** in the README's table on tasks, and `test_a_task_has_a_modules_hash_as_the_client_has_fed_it`. A later plain call also finds what an earlier one left. **None** for a preloaded library's pid and time |
+| W28 | State that does not travel | **Fix** ([345](345-a-process-serves-one-state.md), [350](350-settings-travel.md), [355](355-patches-to-libraries.md), [364](364-changes-inside-a-connection.md), [500](500-options-of-libraries.md), [501](501-the-locale-stayed-at-home.md)). **Tests** in the README's table on tasks, and `test_a_task_has_a_modules_hash_as_the_client_has_fed_it`. A later plain call also finds what an earlier one left. **Test** for a preloaded library: `test_a_preloaded_library_has_its_workers_pid` |
 | W29 | The collapse; neighbours' latency | **Fix** on one host ([294](294-memory-that-the-limit-missed.md), [295](295-the-collapse-under-many-tables.md)). **None** for 800 machines, which were not run again. The latency was an aim, and the benchmarks say that it is missed |
 | W30 | Tasks with no backup | **None.** They take about 3 s longer, with the right answer ([144](144-backup-attempts.md)) |
 | W31 | Scale | **None.** 0.5.0 has run on no real machines |

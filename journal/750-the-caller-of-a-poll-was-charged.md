@@ -8,3 +8,5 @@ It showed as the control of another test: eight timed ancestors should have been
 **Cause,** by reading `agent/src/race/uncharged.rs`. The parent is in its own code, so its clock runs. Its own timeout is spared that time, but its caller is [charged for the wait](567-a-poll-that-ran-a-task-at-each-turn.md), as for one on unrelated work.
 
 **No fix was built.** To spare every wait on an ancestor of a paused task would let a slow parent's caller meet a deadline that it would miss, as in [659](659-a-poll-that-gave-up-was-charged.md).
+
+**Test.** `test_the_caller_of_a_parent_that_polls_a_paused_child_is_not_charged`, an expected failure.
