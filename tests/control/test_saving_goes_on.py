@@ -128,10 +128,13 @@ def test_a_node_whose_port_is_closed_later_is_evicted(make_links, leads):
     began = time.monotonic()
     machines.hear(shut, f"declared {shut} lost")
     right = {name: "lost" if name == shut else "up" for name in machines.names}
-    # A leader knows of its own eviction before the others do.
+    # It may know before the others do.
     eventually(lambda: {it["name"]: it["state"] for it in machines.status(other)["nodes"]} == right)
     # Its turn comes within four seconds, and then it is tried five times, a second apart.
     assert time.monotonic() - began < 15
+    # A leader once restarted within a second, went on leading, and admitted itself.
+    time.sleep(2)
+    assert machines.said(shut).count("is serving") == 1
 
 
 def test_nobody_is_evicted_while_no_port_opens(make_links):

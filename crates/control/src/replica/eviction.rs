@@ -12,11 +12,11 @@ use hopstep_protocol::PeerId;
 use hopstep_protocol::timing::{GRACE, REPEAT_LAPSE_AFTER};
 use openraft::LogIdOptionExt;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Replica;
 use super::ports::knock;
-use crate::command::{Command, RaftMembership, RaftNodeId, is_majority};
+use crate::command::{Command, RaftMembership, RaftNodeId, is_majority, raft_id_of};
 use crate::links::Links;
 use crate::store::Seal;
 use crate::wire::{Backoff, Connection, Progress, Report, Service, within};
@@ -61,6 +61,18 @@ impl Replica {
             let live = roster.live().map(|record| &record.member);
             let (names, peers): (Vec<_>, Vec<_>) =
                 live.filter(|it| condemned.contains(&it.peer)).map(|it| (it.name.as_str(), it.peer)).unzip();
+            // A leader that evicted itself would restart in time to go on leading, and would admit itself.
+            if peers.contains(&self.life.config.me.peer) {
+                let is_staying = |voter: &_| names.iter().all(|name| raft_id_of(name) != *voter);
+                let applied = |voter| Some((reports.borrow().get(&voter)?.progress.applied, voter));
+                if let Some((_, successor)) =
+                    raft_membership.voter_ids().filter(is_staying).filter_map(applied).max()
+                {
+                    let _ = self.raft.trigger().transfer_leader(successor).await;
+                    // This task ends with the leadership.
+                    sleep(ANSWER_WITHIN).await;
+                }
+            }
             if !peers.is_empty() && self.commit(Command::Evict(peers)).await.is_ok() {
                 tracing::warn!("evicted {}: a majority of the voters lost touch", names.join(", "));
             }
