@@ -132,7 +132,10 @@ def test_down_ends_frozen_nodes_and_spares_other_clusters(make_cluster, shared_c
 
 def test_down_finds_nodes_whose_folder_was_removed(make_cluster):
     cluster = make_cluster(nodes=1, connect=False)
+    # Or it may write into a folder that has just been emptied.
+    cluster.freeze("n0")
     shutil.rmtree(cluster.dir)
+    cluster.thaw("n0")
     cluster.down()
     assert not is_running(cluster.pid("n0"))
 

@@ -388,6 +388,47 @@ def test_a_lone_voters_backup_that_is_copied_over_its_store_needs_an_operator(
     assert machines.order("paid") == result
 
 
+def test_a_backup_that_is_written_in_place_and_spares_the_stamp_is_a_copy(make_machines, tmp_path):
+    machines = make_machines(3)
+    machines.found()
+    store = machines.store("n0")
+    eventually(lambda: list(store.glob("mark-*")))
+    machines.kill("n0")
+    backup = shutil.copytree(store, tmp_path / "backup")
+    (mark,) = backup.glob("mark-*")
+    machines.start("n0")
+    eventually(lambda: not (store / mark.name).exists(), PATIENCE)
+    machines.kill()
+    # As `rsync --inplace` does.
+    for file in [mark, *backup.glob("*.redb")]:
+        shutil.copyfile(file, store / file.name)
+    machines.start("n0")
+    assert machines.hear("n0", "n0 has (a copy|its store)")[1] == "a copy"
+
+
+def test_a_store_that_is_put_back_under_a_running_node_is_kept(make_machines, tmp_path):
+    machines = make_machines(3)
+    machines.found()
+    eventually(lambda: all(list(machines.store(it).glob("mark-*")) for it in machines.names))
+    machines.kill("n2")
+    result = machines.order("paid", "n0")
+    machines.kill()
+    for name in "n0", "n1":
+        machines.store(name).rename(tmp_path / f"{name}.away")
+    machines.start(*machines.names)
+    accept = machines.hear("n2", f"n0 has no store.*n1 has no store.*({TOKEN})")[1]
+    machines.kill("n2")
+    for name in "n0", "n1":
+        (tmp_path / f"{name}.away").rename(machines.store(name))
+    machines.start("n2", options=(accept,))
+    for name in "n0", "n1":
+        machines.hear(name, "has failed: it belongs to another cluster")
+    machines.kill()
+    machines.wipe("n2")
+    machines.start("n0", "n1")
+    assert machines.order("paid") == result
+
+
 def test_a_node_joins_through_the_last_of_many_addresses(make_machines):
     machines = make_machines(21, listed=20)
     machines.start("n19", options=("--found", f"--join={machines.addresses['n19']}"))

@@ -1,6 +1,7 @@
 """A store outlives a shortage of descriptors or room, a slow successor, and several restarts."""
 
 import contextlib
+import os
 import shutil
 import socket
 import subprocess
@@ -114,8 +115,32 @@ def test_saving_goes_on_after_the_voters_folders_were_away(make_machines):
     assert machines.order("paid") == result
 
 
+def test_a_change_of_voters_makes_no_data_folder_that_is_away(make_machines):
+    machines = make_machines(6)
+    machines.found()
+    result = machines.order("paid")
+    leader = machines.leader()
+    lost = next(name for name in machines.voters() if name != leader)
+    voters = [name for name in machines.voters() if name != lost]
+    for name in voters:
+        (machines.dir / name).rename(machines.dir / f"{name}.away")
+    machines.kill(lost)
+    eventually(lambda: lost not in (machines.voters(leader) or [lost]), PATIENCE)
+    # Time for a check of the store.
+    time.sleep(2)
+    for name in voters:
+        assert not (machines.dir / name / "control").exists()
+        assert "has failed" not in machines.said(name)
+    assert machines.order("paid", leader) == result
+
+
 def is_whole(store):
     return (store / "log.redb").exists() and list(store.glob("mark-*"))
+
+
+def remove(folder):
+    # The node may write a new mark meanwhile, which then keeps the folder.
+    shutil.rmtree(folder, ignore_errors=True)
 
 
 def empty(folder):
@@ -127,7 +152,7 @@ def move_out(folder):
     folder.rename(folder.parent.with_name(f"aside-{time.monotonic_ns()}"))
 
 
-@pytest.mark.parametrize("delete", [shutil.rmtree, empty, move_out])
+@pytest.mark.parametrize("delete", [remove, empty, move_out])
 def test_stores_that_are_deleted_under_running_voters_are_copied_again(make_machines, delete):
     machines = make_machines(3)
     machines.found()
@@ -135,8 +160,11 @@ def test_stores_that_are_deleted_under_running_voters_are_copied_again(make_mach
     for name in machines.names * 2:
         store = machines.store(name)
         eventually(lambda store=store: list(store.glob("mark-*")), PATIENCE)
-        delete(store)
-        eventually(lambda store=store: is_whole(store), PATIENCE, "a new, whole store")
+        # Held open, so that a new log cannot have its inode.
+        with (store / "log.redb").open("rb") as log:
+            delete(store)
+            eventually(lambda store=store: is_whole(store), PATIENCE, "a new, whole store")
+            assert not os.path.samestat(os.fstat(log.fileno()), (store / "log.redb").stat())
     machines.kill()
     machines.start(*machines.names)
     assert machines.order("paid") == result

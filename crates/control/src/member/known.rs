@@ -44,7 +44,8 @@ pub async fn remember_voters(life: Arc<Life>) {
             written = text.clone();
             let (folder, path) = (life.path(""), life.path(VOTERS_FILE));
             let writing = blocking(move || {
-                std::fs::create_dir_all(&folder)?;
+                // Never the data folder itself, which may be away. Any real failure shows in the write.
+                drop(std::fs::create_dir(&folder));
                 Ok(write_whole(&path, &text)?)
             });
             if let Err(why) = writing.await {

@@ -264,7 +264,13 @@ async fn serve_term(life: &Arc<Life>, store: Option<Store>, founds: bool) -> io:
     let (folder, is_new) = (life.path(STORE), store.is_none());
     let mut store = match store {
         Some(store) => store,
-        None => blocking(move || Store::create(&folder, floor.cluster)).await?,
+        None => {
+            blocking(move || match folder.try_exists()? {
+                true => Err("one has been put there since the node looked, and will now be opened".into()),
+                false => Store::create(&folder, floor.cluster),
+            })
+            .await?
+        }
     };
     match source {
         _ if store.cluster.id == floor.cluster.id => {}

@@ -202,7 +202,9 @@ pub(super) fn check(folder: &Path, log: &Log) -> Fallible<Seal> {
         Some(recorded) => if_there(stamp_time(folder))?.is_some_and(|time| time.as_bytes() == recorded),
         None => true,
     };
-    Ok(if is_untouched && sealed == file_id(folder)? { Seal::Whole } else { Seal::Copied })
+    // `rsync --inplace` leaves the stamp and the inode as they are.
+    let is_original = is_untouched && marks(folder)?.len() <= 1 && sealed == file_id(folder)?;
+    Ok(if is_original { Seal::Whole } else { Seal::Copied })
 }
 
 fn if_there<T>(read: io::Result<T>) -> io::Result<Option<T>> {
