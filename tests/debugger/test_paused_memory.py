@@ -3,10 +3,11 @@
 import contextlib
 import time
 
+import pytest
 from debugging import result
 
 import hopstep
-from hopstep.debug import Session
+from hopstep.debug import Session, StillWaiting
 from hopstep.exceptions import RefusedError
 from support import PATIENCE, eventually, launch, stop_in
 from support.by_hand import NodesByHand
@@ -171,3 +172,93 @@ def test_it_waits_there_if_no_other_node_is_large_enough(tmp_path):
             assert not hopstep.wait(refs, timeout=5)[0]
             stop.resume()
             assert result([ref, *refs]) == [650, *["n0"] * 8]
+
+
+@hopstep.remote(memory=RESERVED, max_retries=0)
+def hold(folder):
+    note(folder / "began")
+    until((folder / "over").exists, 4 * PATIENCE)
+
+
+def test_a_step_waits_for_memory_that_production_has_reserved(make_cluster, tmp_path):
+    @hopstep.remote
+    def parent():
+        return hopstep.get(where.remote())
+
+    make_cluster(1, 4, memory="1G")
+    await_limit("n0")
+    holder = hold.remote(tmp_path)
+    eventually(lambda: lines(tmp_path / "began"), PATIENCE)
+    with Session() as session:
+        ref, stop = stop_in(session, "parent", parent)
+        with pytest.raises(StillWaiting):
+            stop.into(timeout=4)
+        note(tmp_path / "over")
+        stop = session.wait(PATIENCE)
+        assert stop.function == "where"
+        stop.resume()
+        assert result([ref, holder]) == ["n0", None]
+
+
+def test_a_step_that_waits_for_a_paused_child_lets_no_other_job_in(make_cluster, tmp_path):
+    @hopstep.remote
+    def small():
+        filled()
+
+    @hopstep.remote(memory=RESERVED, max_retries=0, node="n0")
+    def parent():
+        table = bytearray(b"x") * (650 << 20)
+        first = small.remote()
+        until((tmp_path / "go").exists)
+        breakpoint()
+        hopstep.get(first)
+        return len(table) >> 20
+
+    make_cluster(2, 2, memory="1G")
+    await_limit("n0")
+    with Session() as session:
+        ref, _ = stop_in(session, "filled", parent)
+        note(tmp_path / "go")
+        stop = session.wait(PATIENCE)
+        with contextlib.suppress(StillWaiting):
+            while True:
+                stop = stop.next(timeout=3)
+        marked = launch(session, where.options(node="n0"))
+        refs = [where.remote() for _ in range(8)]
+        eventually(lambda: len(hopstep.wait(refs, num_returns=8, timeout=0)[0]) == 8, PATIENCE)
+        assert not hopstep.wait([marked], timeout=0)[0]
+    assert result([ref, marked, *refs]) == [650, "n0", *["n1"] * 8]
+
+
+def test_a_task_that_waits_for_a_resume_holds_back_none_that_fits(make_cluster):
+    make_cluster(1, 4, memory="2G")
+    await_limit("n0")
+    with Session() as session:
+        ref, stop = stop_in(session, "filled", fill)
+        large = launch(session, where.options(memory=1800 << 20))
+        # For it to be first in the queue.
+        time.sleep(1)
+        small = where.remote()
+        eventually(lambda: hopstep.wait([small], timeout=0)[0], PATIENCE)
+        stop.resume()
+        assert result([ref, large, small]) == [650, "n0", "n0"]
+
+
+def test_detours_go_to_each_node_in_turn(make_cluster, tmp_path):
+    make_cluster(3, 2, memory="1G")
+    for node in "n0", "n1", "n2":
+        await_limit(node)
+    with Session() as session:
+        ref, stop = stop_in(session, "filled", fill.options(node="n0"))
+        for busy in "n1", "n2":
+            (folder := tmp_path / busy).mkdir()
+            # One at a time, until one goes to the paused task's node.
+            for _ in range(20):
+                if not hopstep.wait([last := where.remote()], timeout=1)[0]:
+                    break
+            holder = hold.options(node=busy).remote(folder)
+            eventually(lambda last=last: hopstep.wait([last], timeout=0)[0], PATIENCE)
+            note(folder / "over")
+            result(holder)
+        stop.resume()
+        assert result(ref) == 650

@@ -1,6 +1,7 @@
 """One client's work never keeps another's from starting for good."""
 
 import asyncio
+import contextlib
 import json
 import os
 import subprocess
@@ -11,6 +12,7 @@ import pytest
 from runtime_tasks import add, echo, gated
 
 import hopstep
+from hopstep.exceptions import RefusedError
 from support import PATIENCE, environment, eventually, run_hopstep
 
 MIB = 1 << 20
@@ -205,3 +207,22 @@ def test_a_neighbours_crash_on_a_crowded_node_fails_no_task(make_cluster, tmp_pa
     hopstep.get(crashes_at_first.remote(), timeout=PATIENCE)
     (tmp_path / "go").touch()
     assert hopstep.get([ref, held], timeout=PATIENCE) == ["paid", 400 << 20]
+
+
+def test_a_short_wait_lets_no_new_job_into_a_tasks_memory(make_cluster):
+    @hopstep.remote(memory=700 << 20, max_retries=0, node="n0")
+    def job():
+        began, table = time.monotonic(), bytearray(b"x") * (650 << 20)
+        time.sleep(1)
+        hopstep.get(hopstep.remote(time.sleep).options(node="n1").remote(0.3))
+        return began, time.monotonic(), len(table)
+
+    def knows_its_limit():
+        with contextlib.suppress(RefusedError):
+            return hopstep.get(echo.options(node="n0", memory=1 << 50).remote(False))
+        return True
+
+    make_cluster(2, 2, memory="1G")
+    eventually(knows_its_limit, PATIENCE)
+    first, second = sorted(hopstep.get([job.remote(), job.remote()], timeout=2 * PATIENCE))
+    assert second[0] > first[1]

@@ -277,8 +277,12 @@ impl DebugAttempt for AttemptDebug {
 
     #[inline]
     fn has_pause(&self) -> bool {
-        self.is_paused()
-            || self.record.as_ref().is_some_and(|it| it.hold.below == Pace::Paused && it.step.is_none())
+        self.is_paused() || self.record.as_ref().is_some_and(|state| state.hold.below == Pace::Paused)
+    }
+
+    #[inline]
+    fn is_stepping(&self) -> bool {
+        !self.is_paused() && self.record.as_ref().is_some_and(|state| state.step.is_some())
     }
 
     #[inline]
@@ -288,7 +292,7 @@ impl DebugAttempt for AttemptDebug {
 
     #[inline]
     fn is_protected(&self) -> bool {
-        self.has_pause() || self.record.as_ref().is_some_and(|state| state.step.is_some())
+        self.has_pause() || self.is_stepping()
     }
 }
 

@@ -176,8 +176,10 @@ pub trait DebugAttempt: Default {
     fn lane(&self) -> Option<PeerId>;
     /// An engineer waits for it to start, so it does not queue for a slot.
     fn is_awaited(&self) -> bool;
-    /// It is paused. Or a descendant is, and it is not stepping.
+    /// It or a descendant is paused.
     fn has_pause(&self) -> bool;
+    /// It has a step under way, and is not paused.
+    fn is_stepping(&self) -> bool;
     /// It has at some time waited for a paused task.
     fn has_awaited_pause(&self) -> bool;
     /// It or a descendant is paused or stepping, so its worker must not be ended.

@@ -78,6 +78,11 @@ impl DebugAttempt for () {
     }
 
     #[inline]
+    fn is_stepping(&self) -> bool {
+        false
+    }
+
+    #[inline]
     fn has_awaited_pause(&self) -> bool {
         false
     }

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use super::blocking_history::BlockingHistory;
 use super::reservations::Reservations;
 use super::stalls::Stalls;
-use super::{AttemptState, attempts, intake, running, slots, stalls};
+use super::{Attempt, AttemptState, attempts, intake, running, slots, stalls};
 use crate::agent::{DebugAttempt, Records};
 use crate::counts::count_down;
 use crate::lanes::LaneId;
@@ -203,7 +203,7 @@ pub(super) fn admit(
     let class = TaskClass::of(spec);
     let has_turn =
         attempt.need >= Need::Awaited || !history.may_block() || admission.has_turn(&class) && !is_paced;
-    if has_turn && has_memory || attempt.need == Need::Overdue || attempt.debug.is_awaited() {
+    if has_turn && has_memory || attempt.need == Need::Overdue || may_step_in(rt, ticket) {
         return true;
     }
     if !has_memory {
@@ -215,6 +215,14 @@ pub(super) fn admit(
     *rt.executor.admission.deferred_by_client.entry(class.client).or_default() += 1;
     rt.timers.set(Alarm::Admission, rt.now + FORK_GAP);
     false
+}
+
+/// A step waits for no turn. It does wait for memory that running tasks have reserved.
+fn may_step_in(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
+    let (attempts, reservations) = (&rt.executor.attempts, &rt.executor.admission.reservations);
+    let Attempt { spec, debug, .. } = &*attempts[&ticket];
+    let counts = |other| attempts[&other].is_runnable() && !attempts[&other].debug.is_protected();
+    debug.is_awaited() && reservations.has_room_beside(spec, reservations.used_by(counts))
 }
 
 fn is_paced(rt: &Runtime<impl Host>, lane: LaneId, ticket: Ticket) -> bool {
@@ -315,10 +323,14 @@ pub(super) fn readmit(rt: &mut Runtime<impl Host>) {
 fn get_round_pauses(rt: &mut Runtime<impl Host>) {
     let (admission, attempts) = (&rt.executor.admission, &rt.executor.attempts);
     let paused = admission.reservations.used_by(|ticket| attempts[&ticket].debug.has_pause());
-    for ticket in admission.deferred.values().flatten().copied().collect::<Vec<_>>() {
+    let deferred: Vec<_> = admission.deferred.values().flatten().copied().collect();
+    rt.executor.admission.reservations.paused = paused;
+    for ticket in deferred {
         let Some(attempt) = rt.executor.attempts.get(&ticket) else { continue };
-        let is_kept_out =
-            paused > 0 && !rt.executor.admission.reservations.has_room_beside(&attempt.spec, paused);
+        let reservations = &rt.executor.admission.reservations;
+        let lacks_room = |used| used > 0 && !reservations.has_room_beside(&attempt.spec, used);
+        let is_kept_out = lacks_room(paused)
+            && lacks_room(reservations.used_by(|holder| stalls::pause_keeps_out(rt, holder, ticket)));
         let may_go =
             matches!(attempt.leeway, Leeway::Decline | Leeway::PassOn) && attempt.debug.lane().is_none();
         if is_kept_out && may_go && rt.now >= attempt.arrived + DETOUR_PATIENCE {
@@ -352,6 +364,7 @@ fn end_detours(rt: &mut Runtime<impl Host>) {
 
 pub fn admit_if_stalled(rt: &mut Runtime<impl Host>) {
     end_detours(rt);
+    rt.executor.admission.reservations.paused = 0;
     if !rt.agent.is_dormant() {
         get_round_pauses(rt);
     }

@@ -26,6 +26,8 @@ pub struct Reservations {
     wanted: BTreeMap<Ticket, u64>,
     /// The most that may be reserved. `None` until the node has measured.
     pub limit: Option<u64>,
+    /// What paused work used at the last look. Whoever does not fit beside that holds nobody back.
+    pub paused: u128,
 }
 
 fn bytes_of(spec: &Spec) -> u64 {
@@ -49,7 +51,10 @@ impl Reservations {
             let is_of_earlier_job = || self.held.range(..first).any(|(_, it)| it.job == spec.job);
             ticket <= first || later + bytes + u128::from(its) <= limit || is_of_earlier_job()
         };
-        self.total + bytes <= limit && self.wanted.first_key_value().is_none_or(leaves_room)
+        let may_start = |(_, its): &(&Ticket, &u64)| {
+            self.limit.is_none_or(|it| self.paused + u128::from(**its) <= it.into())
+        };
+        self.total + bytes <= limit && self.wanted.iter().find(may_start).is_none_or(leaves_room)
     }
 
     /// The attempt has begun to wait, or with `None` goes on.

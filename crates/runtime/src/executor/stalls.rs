@@ -16,7 +16,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Stalls {
-    /// When an attempt last left its worker.
+    /// When an attempt last left its worker, or was seen to run.
     moved_at: Duration,
     next_look: Duration,
     /// The jobs that had nothing running at the last look, and of which nothing has ended since.
@@ -34,9 +34,14 @@ impl Stalls {
 
 /// The deferred attempt that is to start regardless, if one is due. `deepest` is the node's own choice.
 pub(super) fn overdue(rt: &mut Runtime<impl Host>, deepest: Ticket) -> Option<Ticket> {
-    let is_node_stalled = rt.lanes.busy().is_empty()
-        && rt.now >= rt.executor.admission.stalls.moved_at + PATIENCE
-        && fits(rt, deepest, |_| false);
+    if !rt.lanes.busy().is_empty() {
+        rt.executor.admission.stalls.moved_at = rt.now;
+    }
+    // Nothing here waits for a new job, so it has no claim to what waiting tasks use.
+    let attempt = &rt.executor.attempts[&deepest];
+    let is_new_job = attempt.spec.depth == 0 && attempt.need == Need::Ordinary;
+    let is_node_stalled =
+        rt.now >= rt.executor.admission.stalls.moved_at + PATIENCE && fits(rt, deepest, |_| is_new_job);
     let ticket = if is_node_stalled { deepest } else { of_a_stalled_job(rt)? };
     rt.executor.admission.stalls.note_moved(rt.executor.attempts[&ticket].spec.job, rt.now);
     Some(ticket)
@@ -70,13 +75,19 @@ fn of_a_stalled_job(rt: &mut Runtime<impl Host>) -> Option<Ticket> {
     stalled.filter(|ticket| fits(rt, *ticket, is_running)).min()
 }
 
+/// A stepping task may be waiting for a marked one of its own job, so a pause below it does not keep that out.
+pub(super) fn pause_keeps_out(rt: &Runtime<impl Host>, holder: Ticket, ticket: Ticket) -> bool {
+    let (holder, attempt) = (&rt.executor.attempts[&holder], &rt.executor.attempts[&ticket]);
+    let is_own = attempt.debug.lane().is_some() && attempt.spec.job == holder.spec.job;
+    holder.debug.has_pause() && !(is_own && holder.debug.is_stepping())
+}
+
 /// A task would be ended if it started in memory that a paused one uses. That comes free after the resume.
-/// A stepping task may be waiting for a marked one, so it keeps out only production.
 fn fits(rt: &Runtime<impl Host>, ticket: Ticket, counts: impl Fn(Ticket) -> bool) -> bool {
     let attempt = &rt.executor.attempts[&ticket];
-    let keeps_out = |other| {
-        let other = &rt.executor.attempts[&other].debug;
-        if attempt.debug.lane().is_none() { other.is_protected() } else { other.has_pause() }
+    let keeps_out = |other| match attempt.debug.lane() {
+        None => rt.executor.attempts[&other].debug.is_protected(),
+        Some(_) => pause_keeps_out(rt, other, ticket),
     };
     let counts = |other| counts(other) || !attempt.debug.is_awaited() && keeps_out(other);
     let reservations = &rt.executor.admission.reservations;

@@ -26,6 +26,8 @@ pub struct Avoided {
     paused: Option<PeerId>,
     /// That node, once the other has given it back.
     returns_to: Option<PeerId>,
+    /// Those that have given it back, the latest last.
+    detours: Vec<PeerId>,
     failed: Vec<PeerId>,
     failed_starts: u32,
     unreached: u32,
@@ -36,6 +38,8 @@ impl Avoided {
         if why == Failure::OutOfMemory {
             self.returns_to = self.paused.filter(|paused| *paused != node);
             self.paused = self.returns_to.is_none().then_some(node);
+            self.detours.retain(|other| *other != node);
+            self.detours.extend(self.returns_to.map(|_| node));
         } else {
             self.declined.push(node);
             self.failed_starts += u32::from(why == Failure::Crashed);
@@ -52,6 +56,7 @@ impl Avoided {
             self.declined.clear();
         }
         self.paused = None;
+        self.detours.clear();
         self.failed.retain(|other| *other != node);
         self.failed.push(node);
     }
@@ -115,7 +120,8 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
     }
     // An idle neighbour is as good as any node, and saves looking at them all.
     let is_idle = |peer: &&PeerId| {
-        fits(rt.peers.live[peer].slots) && !avoided.has(**peer) && balance::pressure(rt, **peer, client) == 0
+        let is_fresh = !avoided.has(**peer) && !avoided.detours.contains(peer);
+        fits(rt.peers.live[peer].slots) && is_fresh && balance::pressure(rt, **peer, client) == 0
     };
     if let Some(&node) = rt.peers.neighbours.iter().find(is_idle) {
         return Choice::Node(node);
@@ -127,7 +133,18 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
         let is_far = !rt.peers.neighbours.contains(peer);
         let pressure = balance::pressure(rt, **peer, client);
         let is_paused = avoided.paused == Some(**peer);
-        (has_declined, node.quiet, node.is_draining, is_paused, failed_last, is_dedicated, pressure, is_far)
+        let gave_back = avoided.detours.iter().position(|tried| tried == *peer);
+        (
+            has_declined,
+            node.quiet,
+            node.is_draining,
+            is_paused,
+            failed_last,
+            is_dedicated,
+            gave_back,
+            pressure,
+            is_far,
+        )
     };
     // A saved job's refusal is stored for good, and its owner may have started after the node that it needs had gone.
     let is_saved = owned.spec.job.client().is_none();
