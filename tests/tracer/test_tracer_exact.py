@@ -244,6 +244,44 @@ def test_a_modules_event_loop_is_on_time_again_in_the_next_task(make_cluster, wr
     assert float(run_script(script, cluster=cluster).stdout) < 1
 
 
+def test_so_is_a_loop_that_the_paused_tasks_own_import_started(make_cluster, write_script):
+    pricing = """
+        import asyncio, threading, time
+        import hopstep
+
+        LOOP = asyncio.new_event_loop()
+        threading.Thread(target=LOOP.run_forever, daemon=True).start()
+
+        async def read_clock():
+            return LOOP.time()
+
+        def here():
+            pass
+
+        @hopstep.remote
+        def loops_lag(stops):
+            if stops:
+                here()
+            before = time.monotonic()
+            return before - asyncio.run_coroutine_threadsafe(read_clock(), LOOP).result()
+    """
+    write_script(pricing, "pricing.py")
+    script = write_script("""
+        import time, hopstep, pricing
+        from hopstep.debug import Session
+        with Session() as session, session.marking():
+            session.break_at("here")
+            ref = pricing.loops_lag.remote(True)
+            stop = session.wait(20)
+            time.sleep(2)
+            stop.resume()
+            hopstep.get(ref)
+            print(max(hopstep.get([pricing.loops_lag.remote(False) for _ in range(8)])))
+    """)
+    cluster = make_cluster(1, 4, connect=False)
+    assert float(run_script(script, cluster=cluster).stdout) < 1
+
+
 def test_a_breakpoint_stops_on_a_thread_that_follows_a_modules_own(shared_cluster, write_script):
     pricing = """
         import threading, time

@@ -91,13 +91,23 @@ fn monotonic(py: Python<'_>) -> PyResult<f64> {
     })
 }
 
+/// The task's own thread has had `paced` since `pace_waits`, and would leap by the unused lag.
+#[pyfunction]
+fn for_futures(py: Python<'_>) -> PyResult<f64> {
+    if is_own_thread() { paced(py) } else { monotonic(py) }
+}
+
 fn read(py: Python<'_>, reading: impl FnOnce(&mut Clock, f64) -> f64) -> PyResult<f64> {
     let (now, ticket) = (real_time(py)?, attempts::of_this_thread().map_or(Ticket::CLIENT, |it| it.ticket));
     // A module's own thread outlives its tasks, so it leaves out only its own stops, and only while their task lasts.
     let is_live = |its| Worker::get().is_some_and(|worker| worker.attempt(its).is_some());
     let parked = hopstep_tracer::time_parked().filter(|(its, _)| !is_own_thread() && is_live(*its));
     let unclocked = now - parked.map_or(0.0, |(_, time)| time.as_secs_f64());
-    let is_ours = |clock: &&mut Clock| clock.ticket == ticket && clock.process == std::process::id();
+    let is_ours = |clock: &&mut Clock| {
+        clock.ticket == ticket
+            && clock.process == std::process::id()
+            && (ticket == Ticket::CLIENT || is_live(ticket))
+    };
     Ok(CLOCKS.lock().iter_mut().find(is_ours).map_or(unclocked, |clock| reading(clock, now)))
 }
 
@@ -121,9 +131,8 @@ pub fn pace_waits(py: Python<'_>) -> PyResult<()> {
 fn put_to_use(py: Python<'_>) -> PyResult<()> {
     let modules = import(py, "sys")?.getattr("modules")?;
     let (asyncio, futures) = (modules.get_item("asyncio")?, modules.get_item("concurrent.futures._base")?);
-    let monotonic = wrap_pyfunction!(monotonic, py)?;
-    asyncio.getattr("BaseEventLoop")?.setattr("time", &monotonic)?;
-    let names = [("monotonic", monotonic)].into_py_dict(py)?;
+    asyncio.getattr("BaseEventLoop")?.setattr("time", wrap_pyfunction!(monotonic, py)?)?;
+    let names = [("monotonic", wrap_pyfunction!(for_futures, py)?)].into_py_dict(py)?;
     futures.setattr("time", import(py, "types")?.getattr("SimpleNamespace")?.call((), Some(&names))?)
 }
 
