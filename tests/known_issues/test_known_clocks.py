@@ -217,3 +217,24 @@ def test_a_client_does_not_time_out_in_a_pause_when_the_jobs_owner_is_lost(make_
         got = answer.result() if answer.done() else "still waiting"
         cluster.thaw("n1")
     expect(got, "still waiting")
+
+
+@known("only refs' futures are put in order, and each thread's get ends by itself", always=False)
+def test_a_pause_decides_no_race_between_a_pools_gets(cluster):
+    @hopstep.remote(num_cpus=0)
+    def quick():
+        return "quick"
+
+    @hopstep.remote(num_cpus=0)
+    def slow():
+        time.sleep(2)
+
+    @hopstep.remote
+    def first():
+        with concurrent.futures.ThreadPoolExecutor(2) as pool:
+            futures = [pool.submit(hopstep.get, child.remote()) for child in (quick, slow)]
+            return next(concurrent.futures.as_completed(futures)).result()
+
+    with pausing("quick", 4) as s:
+        got = result(launch(s, first))
+    expect(got, "quick")

@@ -1,4 +1,4 @@
-"""Open bugs in lending the memory that paused work has reserved."""
+"""Open bugs in reserving memory, and in lending what paused work has reserved."""
 
 import time
 
@@ -8,7 +8,7 @@ from open_bugs import expect, known, new_session, outcome, result
 import hopstep
 from hopstep.exceptions import OutOfMemoryError
 from support import PATIENCE, eventually, stop_in
-from traces import lines, note
+from traces import lines, note, until
 
 
 @pytest.mark.debugger
@@ -55,3 +55,22 @@ def test_a_parent_that_polls_a_paused_child_lends_its_memory(make_cluster):
         stop.resume()
         assert result([ref, production]) == [None, 2]
     expect(is_done, True)
+
+
+@known("only tasks that wait for a slot are handed on", always=False)
+def test_tasks_that_wait_for_memory_move_to_an_idle_node(make_cluster, tmp_path):
+    @hopstep.remote(memory=700 << 20, node="n0")
+    def long():
+        note(tmp_path / "began")
+        until((tmp_path / "over").exists)
+
+    make_cluster(2, 4, memory="1G")
+    holder = long.remote()
+    eventually(lambda: lines(tmp_path / "began"), PATIENCE)
+    # For the node to measure its memory.
+    time.sleep(2)
+    refs = [hopstep.remote(memory=700 << 20)(abs).remote(0) for _ in range(8)]
+    done = len(hopstep.wait(refs, num_returns=8, timeout=5)[0])
+    note(tmp_path / "over")
+    result([holder, *refs])
+    expect(done, 8)

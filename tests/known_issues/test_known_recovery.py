@@ -3,16 +3,20 @@
 import contextlib
 import json
 import os
+import shutil
 import tarfile
 import time
+import uuid
+from functools import partial
 from pathlib import Path
 
 import pytest
 from open_bugs import expect, known, outcome
 
 import hopstep
-from support import PATIENCE, eventually, run_hopstep
-from support.machines import Machines
+from hopstep.exceptions import GetTimeoutError
+from support import PATIENCE, eventually, run_hopstep, run_script
+from support.machines import Machines, connected
 from support.relayed import RelayedNodes
 
 
@@ -103,3 +107,28 @@ def test_a_slow_upload_is_sent_only_once_more_when_its_gateway_is_lost(tmp_path)
         while waiting and upload.carried <= most and time.monotonic() < deadline:
             _, waiting = hopstep.wait(waiting, num_returns=len(waiting), timeout=0.5)
         expect(len(waiting), 0)
+
+
+@known("a client keeps a polled result for a minute, whatever the cluster does", always=False)
+def test_a_client_forgets_a_result_that_a_restore_gave_up(machines, tmp_path):
+    machines.found()
+    machines.kill()
+    for name in machines.names:
+        shutil.copytree(tmp_path / name, tmp_path / f"{name}.old")
+    machines.start(*machines.names)
+    machines.settle()
+    with connected(machines.file):
+        job = hopstep.submit(uuid.uuid4, key="paid").id
+        poll = partial(outcome, lambda: hopstep.job(job).result(0), GetTimeoutError)
+        eventually(lambda: poll() != "GetTimeoutError", PATIENCE)
+        machines.kill()
+        machines.wipe(*machines.names)
+        for name in machines.names:
+            (tmp_path / f"{name}.old").rename(tmp_path / name)
+        machines.start(*machines.names)
+        machines.settle()
+        (script := tmp_path / "order.py").write_text(
+            "import hopstep, uuid\nprint(hopstep.submit(uuid.uuid4, key='paid').result())"
+        )
+        now = run_script(script, cluster=machines.file).stdout.strip()
+        expect(str(hopstep.job(job).result(PATIENCE)), now)
