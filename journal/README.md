@@ -582,3 +582,16 @@ The numbers have gaps, and are not in order of time.
 - 715 [Tasks from several threads drew the same numbers](715-launching-threads-gave-one-generators-numbers.md)
 - 750 [A pause times out the caller of a parent that polls (open)](750-the-caller-of-a-poll-was-charged.md)
 - 751 [Which open bugs are new in 0.5.0](751-what-040-did-not-have.md)
+- 730 [An evicted leader admitted itself](730-an-evicted-leader-admitted-itself.md)
+- 731 [Tests that deleted a running node's files](731-tests-that-deleted-a-running-nodes-files.md)
+- 732 [A backup that `rsync --inplace` wrote counted as the voter's own](732-a-backup-that-rsync-wrote-in-place.md)
+- 733 [A store that was put back under a running node was deleted](733-a-store-that-was-put-back-was-deleted.md)
+- 734 [A data folder that was away was made anew](734-a-data-folder-that-was-away-was-made-anew.md)
+- 735 [A step took production's memory](735-a-step-took-productions-memory.md)
+- 736 [A step hid a pause from other jobs](736-a-step-hid-a-pause-from-other-jobs.md)
+- 737 [A task that waited for a resume held the queue](737-a-waiter-for-a-resume-held-the-queue.md)
+- 738 [Detours never tried the idle node](738-detours-never-tried-the-idle-node.md)
+- 739 [A short wait lost a reservation](739-a-short-wait-lost-a-reservation.md)
+- 740 [An ended task's clock ran on](740-an-ended-tasks-clock-ran-on.md)
+- 741 [`as_completed` leapt by an earlier pause](741-as-completed-leapt-by-an-earlier-pause.md)
+- 742 [Three open bugs: idle nodes, a pool's race and a polled result](742-three-open-bugs.md)
