@@ -264,7 +264,9 @@ def _replace(cls: type, contents: Contents, holder: Held | None) -> None:
     copy.holder = None
     attributes, of_members, virtual_subclasses, copy.sent = contents
     for name in before[0].keys() - attributes.keys():
-        delattr(cls, name)
+        # Another thread may be filling it too.
+        with contextlib.suppress(AttributeError):
+            delattr(cls, name)
     for name, value in attributes.items():
         if name not in vars(cls) or vars(cls)[name] is not value:
             # Copies that earlier tasks were given may have yet to be collected.

@@ -16,7 +16,7 @@ from collections.abc import Callable, MutableMapping
 from typing import Any, NamedTuple
 
 from hopstep import _core, _sources
-from hopstep._contents import Left, Unset
+from hopstep._contents import Left, Unset, listed
 from hopstep._fingerprint import fingerprint, is_small_data
 
 # Where a library's object, such as a web application or an HTTP client, keeps its user's settings.
@@ -85,7 +85,9 @@ def describe(value: Any, origin: _core.Origin, screen: Screen) -> Changes:
     items = None
     # A closure's is a library's cache, as in `singledispatch`.
     if issubclass(type(value), _WEAK) and origin.path[-1] != ".cell_contents":
-        items = list(value if issubclass(type(value), weakref.WeakSet) else value.items())
+        items = listed(
+            iter if issubclass(type(value), weakref.WeakSet) else type(value).items, value
+        )
         items = items if screen(None, "", items) is items else None
     connection = _connection_of(value)
     database = (

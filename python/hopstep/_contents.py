@@ -3,11 +3,13 @@
 Both go past the methods of its class, which have had their effect already.
 """
 
+import contextlib
 import gc
 import itertools
 import queue
 import sys
 from collections import OrderedDict, defaultdict, deque
+from collections.abc import Callable, Iterable
 from contextvars import ContextVar
 from types import MemberDescriptorType, ModuleType
 from typing import Any, NamedTuple
@@ -15,6 +17,7 @@ from typing import Any, NamedTuple
 from hopstep import _core
 from hopstep._core import Shape
 
+_MOST_TRIES = 20
 _CONTAINERS: tuple[Any, ...] = (OrderedDict, dict, list, set, deque)
 _FIELDS = {
     int(Shape.FUNCTION): ("__code__", "__defaults__", "__kwdefaults__"),
@@ -44,12 +47,20 @@ def base_of(kind: type) -> Any:
     return next((it for it in _CONTAINERS if issubclass(kind, it)), None)
 
 
+def listed(items: Callable[[Any], Iterable[Any]], holder: object) -> list[Any]:
+    """A key's `__hash__` or a finaliser can let another thread change it in the middle."""
+    for _ in range(_MOST_TRIES):
+        with contextlib.suppress(RuntimeError, KeyError):
+            return list(items(holder))
+    return list(items(holder))
+
+
 def read(holder: Any) -> Contents:
     """Each container is copied in one step, as another thread may be changing it."""
     keys = items = None
     shape, base = _core.shape_of(holder), base_of(type(holder))
     if base in (dict, OrderedDict):
-        pairs = list(base.items(holder))
+        pairs = listed(base.items, holder)
         keys, items = [key for key, _ in pairs], [item for _, item in pairs]
     elif base:
         # No bytecode runs between making the iterator and draining it, so no other thread does.

@@ -100,6 +100,8 @@ class _State:
         self.classes = _classes.Held()
         # A load has failed, so some module may lack its state.
         self.is_behind = False
+        # By outermost import: the thread that is to fill that module, as others wait for its lock.
+        self.importers: dict[str, int] = {}
 
 
 _state = _State()
@@ -168,6 +170,8 @@ def importing(module: ModuleType, name: str) -> Iterator[None]:
         if name in _state.imported and not getattr(_this_thread, "is_importing", False):
             if _state.settings and _state.settings.outputs:
                 stack.enter_context(_outputs.spared(_state.settings.outputs))
+            _state.importers[name] = threading.get_ident()
+            stack.callback(_state.importers.pop, name, None)
             stack.enter_context(_outermost())
         if name in _state.imported and _needs_guard(module):
             stack.enter_context(_guarded())
@@ -336,7 +340,8 @@ def _is_same(old: Contents, new: Contents) -> bool:
 
 def _is_due(name: str) -> bool:
     is_there = name == PATCHES or (_core.is_made(name) and name in sys.modules)
-    return is_there and name not in _state.shared
+    is_ours = _state.importers.get(name) in (None, threading.get_ident())
+    return is_there and is_ours and name not in _state.shared
 
 
 class _Unpickler(pickle.Unpickler):

@@ -138,6 +138,15 @@ PROGRAMS = [
         "def f(): print('row', OUT.fileno() > 0, file=OUT, flush=True)",
     ),
     known(
+        "later deque that a thread changes",
+        "it is pickled item by item, and the thread has its turn between two",
+        "m.RECENT['a'] = m.deque([m.Key(), m.Key()], 2)\n"
+        "try: print(call(lambda: len(m.RECENT['a'])))\nexcept RuntimeError: print('failed')",
+        "import threading\nfrom collections import deque\nRECENT = {}\nclass Key:\n"
+        "    def __getstate__(self):\n"
+        "        (it := threading.Thread(target=RECENT['a'].rotate)).start(), it.join()",
+    ),
+    known(
         "shared file after a seek",
         "a process that has chosen a place no longer appends",
         "m.f()\ncall(m.f)\nm.f()\nprint(open(m.OUT.name).read())",
@@ -211,6 +220,30 @@ def f():
     script = write_script(HEAD + "import slow\nprint(call(m.f))")
     done = run_script(script, cluster=make_cluster(1, 1, connect=False), timeout=60)
     assert done.stdout == "[1]\n"
+
+
+@pytest.mark.xfail(strict=True, reason="a nested import is filled as the outermost one ends")
+def test_a_thread_finds_the_state_of_a_module_that_another_imports(make_cluster, write_script):
+    write_script("DRY_RUN = False", "billing.py")
+    write_script("import billing, m\nfor it in m.MEETING:\n    it.wait()", "slow.py")
+    module = """
+import threading
+MEETING = []
+def load():
+    import slow
+def f():
+    MEETING.extend([threading.Barrier(2, timeout=30), threading.Barrier(2, timeout=30)])
+    threading.Thread(target=load).start()
+    MEETING[0].wait()
+    import billing
+    return billing.DRY_RUN, MEETING[1].wait()
+"""
+    write_script(module, "m.py")
+    script = write_script(
+        HEAD + "import billing, slow\nbilling.DRY_RUN = True\nprint(call(m.f)[0])"
+    )
+    done = run_script(script, cluster=make_cluster(1, 1, connect=False), timeout=90)
+    assert done.stdout == "True\n"
 
 
 @pytest.mark.xfail(strict=True, reason="all the variables that one function reads count together")

@@ -1,0 +1,83 @@
+"""State that is read or filled while another thread uses it."""
+
+import pytest
+from state_scripts import program, runner
+
+run = pytest.fixture(runner)
+
+BUSY = """
+import collections, sys, threading, weakref
+class Key:
+    def __hash__(self):
+        # Any Python code can give another thread its turn.
+        if sys.turns and sys._getframe(1).f_code.co_name != "use":
+            sys.turns -= 1
+            (other := threading.Thread(target=use)).start()
+            other.join()
+        return 1
+def use():
+    LRU[key := Key()] = 1
+    del LRU[key]
+sys.turns, LRU = 0, collections.OrderedDict()
+def f(): return [*dict.values(LRU)]
+"""
+ENUM = """
+import enum, threading, time
+from concurrent.futures import ThreadPoolExecutor
+class Zone(enum.Enum):
+    NORTH = 1
+def dawdle(frame, event, called):
+    if event == "c_call" and called is delattr:
+        time.sleep(0.1)
+def read(refs):
+    threading.setprofile(dawdle)
+    try:
+        with ThreadPoolExecutor(3) as pool:
+            return [*pool.map(lambda it: hopstep.get(it).name, refs)]
+    finally:
+        threading.setprofile(None)
+"""
+ROWS = """
+import time
+class Rate:
+    def __setstate__(self, state):
+        time.sleep(0.5)
+    def __getstate__(self): return 1
+RATES, ROWS = [], []
+"""
+IMPORTS = """
+import time, north, south
+from concurrent.futures import ThreadPoolExecutor
+north.RATES.append(north.Rate())
+def one():
+    import north
+    north.ROWS.append(len(north.RATES))
+    return north.ROWS
+def other():
+    time.sleep(0.2)
+    import south
+    south.ROWS.append(len(south.RATES))
+    return south.ROWS
+def both():
+    with ThreadPoolExecutor(2) as pool:
+        return [it.result() for it in [pool.submit(one), pool.submit(other)]]
+print(call(both))
+"""
+SAME = [
+    program(
+        "ordered dict that a thread changes",
+        "import m\nm.LRU.update({m.Key(): at for at in range(3)})\nsys.turns = 9\nprint(call(m.f))",
+        m=BUSY,
+    ),
+    program("modules that two threads import", IMPORTS, north=ROWS, south=ROWS),
+]
+
+
+@pytest.mark.parametrize(("script", "before", "modules"), SAME)
+def test_tasks_give_what_plain_calls_give(run, script, before, modules):
+    assert run(script, before, modules) == run(script, before, modules, "plain")
+
+
+def test_a_tasks_threads_read_members_of_one_enum(run):
+    script = ENUM + "print(call(read, [hopstep.put(Zone.NORTH) for _ in range(3)]))"
+    assert run(script, "", {}) == "['NORTH', 'NORTH', 'NORTH']\n"
