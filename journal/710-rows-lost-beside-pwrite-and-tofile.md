@@ -17,3 +17,5 @@
 **What is left.** A program that names both `fileno` and `pwrite` or `lseek`, and rows that a process writes after a seek to anywhere but `SEEK_END`. An error there would refuse programs that write at offsets and are right. Both are in `tests/known_issues/test_known_state.py`.
 
 **Tests.** "offsets in another file", "descriptor from the import" and those with "arrays", in `tests/runtime/test_task_state_files.py`.
+
+**A fourth.** A client's thread that wrote as the file was first shared passed for a seek, so the client never appended. Its place may now lie between the sizes before and after. The test is "row that comes as the file is shared".

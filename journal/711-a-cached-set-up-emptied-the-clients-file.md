@@ -15,3 +15,5 @@
 **What is left.** A set-up with any other statement, with parameters, or in the script. It is in `tests/known_issues/test_known_set_ups.py`.
 
 **Tests.** "cache of a new file", "of a new path" and "of a file for each process", in `tests/runtime/test_task_state_set_ups.py`.
+
+**It caused one**, which a model found: a `random.seed` inside the `with` was skipped too. Each statement there must now name a local. The test is "cache of a new file and a filter".

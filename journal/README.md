@@ -578,6 +578,9 @@ The numbers have gaps, and are not in order of time.
 - 711 [A cached set-up emptied the client's file](711-a-cached-set-up-emptied-the-clients-file.md)
 - 712 [A getter's second run dropped a table](712-a-getters-second-run-did-harm.md)
 - 713 [A getter that takes a lock gave an empty database](713-a-locked-getters-database.md)
+- 716 [State that another thread was using](716-state-beside-another-thread.md)
+- 717 [A table that the client loaded again failed every task](717-a-reloaded-table-failed-every-task.md)
+- 718 [A finaliser hangs the first launch (open)](718-a-finaliser-hangs-the-first-launch.md)
 - 714 [Two more races of threads that launch](714-two-more-races-of-launching-threads.md)
 - 715 [Tasks from several threads drew the same numbers](715-launching-threads-gave-one-generators-numbers.md)
 - 750 [A pause times out the caller of a parent that polls (open)](750-the-caller-of-a-poll-was-charged.md)

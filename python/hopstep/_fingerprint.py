@@ -61,6 +61,15 @@ class _Pickler(_pickler.Pickler):
         return None
 
 
+class _PlainPickler(_Pickler):
+    """It takes nothing else apart, as a seed that it held would seem to be the program's."""
+
+    def persistent_id(self, value: Any) -> object:
+        if type(value) not in _PLAIN and type(value) not in _CONTAINERS:
+            raise TypeError("it is not built-in data")
+        return super().persistent_id(value)
+
+
 def is_an_unused_proxy(value: object) -> bool:
     """Whether it is a library's lazy object, as its import left it. A pickle would load it."""
     if not (origin := _core.origin_of(value)) or _core.shape_of(value) != _core.Shape.OPAQUE:
@@ -79,9 +88,9 @@ def is_small_data(value: Any, depth: int = 4) -> bool:
     return all(is_small_data(it, depth - 1) for it in held)
 
 
-def fingerprint(value: object) -> Fingerprint | None:
+def fingerprint(value: object, must_be_plain: bool = False) -> Fingerprint | None:
     """`None` if it cannot be pickled."""
-    pickler = _Pickler(file := _Hash())
+    pickler = (_PlainPickler if must_be_plain else _Pickler)(file := _Hash())
     try:
         pickler.dump(value)
     except Exception:

@@ -65,7 +65,8 @@ def share(in_reach: list[Any]) -> None:
             if raw and raw.mode == "wb" and (it := _describe_one(raw.fileno())) and it in files:
                 _shared.add(it)
                 file.flush()
-                if raw.tell() == os.fstat(raw.fileno()).st_size:
+                # Another thread may be writing.
+                if os.fstat(raw.fileno()).st_size <= raw.tell() <= os.fstat(raw.fileno()).st_size:
                     _append_until_moved(raw)
 
 

@@ -47,7 +47,9 @@ class Screen:
         return Left if is_lazy else Unshipped(_unshipped.problem([*path, step], error))
 
     def error_of(self, value: object) -> Exception | None:
-        if type(value) in CONSTANTS or type(value) in (CodeType, Call) or _core.origin_of(value):
+        if type(value) in CONSTANTS or type(value) in (CodeType, Call):
+            return None
+        if self._snapshot.origin_of(value):
             return None
         for _ in range(3):
             try:

@@ -148,7 +148,7 @@ class _Pickler(_pickler.Pickler):
         if type(value) is _core.ObjectRef:
             _core.check_ref(value)
             return Call(_restore.ref, self.snapshot.number_of_ref(value))
-        shape, origin = _core.shape_of(value), _core.origin_of(value)
+        shape, origin = _core.shape_of(value), self.snapshot.origin_of(value)
         if shape == Shape.VALUE:
             # It is a module's, as `exec` leaves the built-ins' in the dict that it is given.
             if type(value) is dict:

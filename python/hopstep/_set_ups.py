@@ -339,6 +339,10 @@ def file_made_by(set_up: object) -> str | None:
     for step in getattr(_sources.definition(set_up), "body", ()):
         match step:
             case ast.With([ast.withitem(ast.Call(called, args) as call)]) if _empties_file(call):
+                # A statement with no local in it has nothing to do with the file.
+                own = set(set_up.__code__.co_varnames)
+                if any(own.isdisjoint(map(_name, ast.walk(it))) for it in step.body):
+                    return None
                 paths += [called.value] if isinstance(called, ast.Attribute) else args[:1]
             case ast.Expr(ast.Call(ast.Attribute(path, "write_text" | "write_bytes"))):
                 paths.append(path)

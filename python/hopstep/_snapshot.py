@@ -136,6 +136,11 @@ class Snapshot:
             if origin.changes(value) and not self.library_name(value, Shape.OPAQUE, origin):
                 self.island_for(value, origin)
 
+    def origin_of(self, value: object) -> _core.Origin | None:
+        """Lists and dicts are known by address, and one of ours may lie where an import's did."""
+        is_ours = type(value) in (list, dict) and id(value) not in self._objects
+        return None if is_ours else _core.origin_of(value)
+
     def names_of(self, value: object) -> tuple[int, str | None]:
         """Its number, and its name in a library."""
         name = self._libraries.name_of(value) if type(value) in CONSTANTS else None
@@ -320,7 +325,7 @@ class Snapshot:
             return
         key = id(value), f"{path} {_core.reloads()}"
         if key not in _fingerprints:
-            _fingerprints[key] = fingerprint(value)
+            _fingerprints[key] = fingerprint(value, must_be_plain=True)
         if (known := _fingerprints[key]) and known.is_plain and self.is_too_large(path, known.size):
             self.large[id(value)] = path, known.digest
             if kind in _LEAST_LARGE:

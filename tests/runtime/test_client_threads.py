@@ -112,7 +112,7 @@ def test_a_marker_that_two_threads_send_first_is_one_object(shared_cluster, writ
 
 
 DRAWS = """
-import threading, time
+import random, threading, time
 from concurrent.futures import ThreadPoolExecutor
 import hopstep, sim
 
@@ -126,6 +126,9 @@ def dawdle(frame, event, _):
     # As the system may, when it is asked for a seed.
     if event == "call" and frame.f_code.co_name == "getrandbits":
         time.sleep(0.05)
+    # Threads come to each step at different times.
+    elif event == "call" and frame.f_code.co_name in ("reader", "persistent_id"):
+        time.sleep(random.random() / 500)
 
 def launch(_):
     together.wait()
@@ -143,13 +146,40 @@ with ThreadPoolExecutor(6) as pool:
     ("function", "arguments"),
     [
         pytest.param("sim.draw", "", id="module's"),
+        pytest.param("sim.draw_from_list", "", id="in a list"),
         pytest.param("lambda it, _: it.random()", "sim.RNG, Slow()", id="argument"),
     ],
 )
 def test_tasks_from_several_threads_draw_different_numbers(
     shared_cluster, write_script, function, arguments
 ):
-    module = "import numpy\nRNG = numpy.random.default_rng()\ndef draw(): return RNG.random()"
+    module = """
+        import numpy
+        RNG, STREAMS = numpy.random.default_rng(), [numpy.random.default_rng()]
+        def draw(): return RNG.random()
+        def draw_from_list(): return STREAMS[0].random()
+    """
     write_script(module, "sim.py")
     script = write_script(DRAWS.format(function=function, arguments=arguments))
     assert run_script(script, cluster=shared_cluster).stdout == "6\n"
+
+
+def test_a_launch_holds_no_seed_while_another_thread_could_run(shared_cluster, write_script):
+    module = """
+        import numpy
+        STREAMS = [numpy.random.default_rng()]
+        def draw(): return STREAMS[0].random()
+    """
+    script = """
+        import sys, hopstep, sim
+        hopstep.init()
+        sequence, holders = sim.STREAMS[0].bit_generator.seed_seq, set()
+        def count(frame, event, _):
+            if event == "call":
+                holders.add(sys.getrefcount(sequence.entropy))
+        sys.setprofile(count)
+        hopstep.remote(sim.draw).remote()
+        print(len(holders))
+    """
+    write_script(module, "sim.py")
+    assert run_script(write_script(script), cluster=shared_cluster).stdout == "1\n"

@@ -97,6 +97,14 @@ SAME = [
         ]
     ),
     program(
+        "row that comes as the file is shared",
+        "def write(frame, event, called):\n"
+        "    if event == 'c_call' and called is os.fstat: m.OUT.write(' '), m.OUT.flush()\n"
+        "sys.setprofile(write)\ncall(m.add, 1)\nsys.setprofile(None)\nm.add(2)\nm.close()\n"
+        "print(open(m.PATH).read().split())\nsys.exit()",
+        m=REPORT,
+    ),
+    program(
         "client makes room",
         "call(lambda: m.OUT.name)\nm.OUT.truncate(4)\nm.OUT.write(b'a')",
         m="OUT = open(PATH, 'wb', 0)\nclose = OUT.close",

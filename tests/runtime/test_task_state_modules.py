@@ -272,6 +272,17 @@ SAME = [
             ("set", "{0}", "it ^= {1}"),
         ]
     ),
+    *(
+        program(
+            f"table of {count} {name} that the client loads again",
+            "import m\n'plain' in sys.argv or hopstep.init()\nhopstep.remote(m.f)\n"
+            f"m.TABLE = m.load({count}, 'new')\nprint(call(m.f))",
+            m=f"def load(count, tag): return {{at: {row} for at in range(count)}}\n"
+            "TABLE = load(1000, 'old')\ndef f(): return TABLE",
+        )
+        for name, row in [("lists", "[at, tag]"), ("dicts", "{'id': at, 'tags': [tag]}")]
+        for count in (50, 1000)
+    ),
     program(
         "many random arrays that fit in the state",
         "import m\nprint(call(m.f) == m.f())",

@@ -219,6 +219,12 @@ SAME = [
     report(
         "of a file for each process", "with open(MINE, 'w') as file: file.write('head')", "MINE"
     ),
+    cached(
+        "of a new file and a filter",
+        "with open(LOG, 'w') as it:\n    it.write('a')\n"
+        "    warnings.filterwarnings('ignore', 'late')",
+        "'late' in str(warnings.filters)",
+    ),
     cached("of rows that a helper adds", "add(ROWS)"),
     cached(
         "of a library's table by another name",

@@ -11,7 +11,7 @@ use std::sync::{Arc, LazyLock, Weak};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{
-    PyDict, PyFrozenSet, PyList, PyModule, PyTuple, PyType, PyWeakrefMethods, PyWeakrefReference,
+    PyDict, PyFrozenSet, PyInt, PyList, PyModule, PyTuple, PyType, PyWeakrefMethods, PyWeakrefReference,
 };
 use pyo3::{ffi, intern};
 use rustc_hash::{FxHashMap, FxHashSet, FxHasher};
@@ -220,7 +220,11 @@ impl Reading {
                 }
                 let weak = object.cast::<PyWeakrefReference>().ok().filter(|_| is_weak);
                 stack.extend(weak.and_then(|it| it.upgrade()));
+                let from = stack.len();
                 push_referents(&object, &mut stack);
+                if !is_container {
+                    take_integers(&mut stack[from..], &mut hasher)?;
+                }
             }
         }
         let proof = if is_flat { Proof::of_flat(root) } else { Proof::None };
@@ -231,6 +235,15 @@ impl Reading {
         };
         Ok(Self { value: hasher.finish(), code, proof, shared, entered })
     }
+}
+
+/// Another thread may run before their turn, and would take a generator's seed that is held here for the program's.
+fn take_integers(held: &mut [Bound<'_, PyAny>], hasher: &mut FxHasher) -> PyResult<()> {
+    for (at, it) in held.iter_mut().enumerate().filter(|(_, it)| it.is_exact_instance_of::<PyInt>()) {
+        (at, it.as_ptr().addr(), it.hash()?).hash(hasher);
+        *it = it.py().None().into_bound(it.py());
+    }
+    Ok(())
 }
 
 fn is_namespace(dict: &Bound<'_, PyDict>) -> bool {
