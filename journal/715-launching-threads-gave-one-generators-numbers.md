@@ -14,3 +14,4 @@ A lock alone was the first idea. It does not cover a pickler, which holds the se
 
 **The first fix was not enough.** The tester's generator behind a getter still drew alike in 11 of 30 runs. Stacks of the other threads showed two more holders: the native digest, which kept the seed on its stack while it ran Python, and the fingerprint of a list of generators. The digest now takes an object's integers at once, and a fingerprint that is only for built-in data stops at anything else. To count again after a short sleep also passed, but only makes it rarer.
 The test is `test_a_launch_holds_no_seed_while_another_thread_could_run`.
+It showed a third holder, the walk of what a library's object holds, which now stops at a `SeedSequence`.

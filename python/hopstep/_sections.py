@@ -547,5 +547,8 @@ def held_by(root: object, snapshot: "Snapshot", seen: dict[int, object]) -> Iter
             if snapshot.library_name(value, shape, origin):
                 continue
             yield value
+            # Another launching thread would take a seed that is held here for the program's.
+            if type(value).__name__ == "SeedSequence":
+                continue
             if shape not in (Shape.FUNCTION, Shape.CLASS) and (shape == Shape.OPAQUE or not origin):
                 stack.append(value)
