@@ -18,3 +18,5 @@
 **What is left.** Any other effect outside the process, such as a command, happens again in each worker: "getter repeats its command", in `tests/known_issues/test_known_set_ups.py`.
 
 **Tests.** "getter that" and "beside a joined path", in `tests/runtime/test_task_state_set_ups.py`.
+
+**A model then found three more.** A `SELECT` stopped the set-up, so a literal query is now exempt. `open(path, mode="a")` was missed, and doubled a row. Both have tests. A getter that starts an unrelated thread is run again without the client's changes, now also beside `os.path.join`. That is listed, as the other guess hangs a task.

@@ -16,3 +16,5 @@ The tester also tried leaving nested imports to their thread. That made the firs
 - A busy deque that was made after the import is pickled item by item, and fails tasks, as in 0.4.0. No fix was tried.
 
 **Tests.** `tests/runtime/test_task_threads_state.py`.
+
+**It caused one**, which a model found: a module that calls gevent's `patch_all` was never filled, as its thread's id changed during the import. The system's id is used instead. The test is `test_a_module_that_patches_threading_has_the_clients_state`.

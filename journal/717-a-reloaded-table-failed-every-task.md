@@ -9,3 +9,5 @@
 To keep the import's lists alive would hold each replaced table in memory for ever.
 
 **Test.** Those of "the client loads again", in `tests/runtime/test_task_state_modules.py`. Which of them fail without the fix depends on the allocator, and so on Python's version.
+
+**It caused one**, which a model found. The walk does not list what a library's object holds, so a dict that tasks reach only through a Flask app kept the import's contents, in silence. Those count too now. The test is "dict that is reached only through a library's object".

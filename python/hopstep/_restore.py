@@ -170,7 +170,8 @@ def importing(module: ModuleType, name: str) -> Iterator[None]:
         if name in _state.imported and not getattr(_this_thread, "is_importing", False):
             if _state.settings and _state.settings.outputs:
                 stack.enter_context(_outputs.spared(_state.settings.outputs))
-            _state.importers[name] = threading.get_ident()
+            # The import may patch `get_ident`, as gevent does.
+            _state.importers[name] = threading.get_native_id()
             stack.callback(_state.importers.pop, name, None)
             stack.enter_context(_outermost())
         if name in _state.imported and _needs_guard(module):
@@ -340,7 +341,7 @@ def _is_same(old: Contents, new: Contents) -> bool:
 
 def _is_due(name: str) -> bool:
     is_there = name == PATCHES or (_core.is_made(name) and name in sys.modules)
-    is_ours = _state.importers.get(name) in (None, threading.get_ident())
+    is_ours = _state.importers.get(name) in (None, threading.get_native_id())
     return is_there and is_ours and name not in _state.shared
 
 

@@ -25,6 +25,7 @@ _OF_LOGGING = {"addHandler", "basicConfig", "dictConfig", "fileConfig", "setForm
 _GROWING = {"append", "appendleft", "extend", "insert"}
 _EMPTYING = {"rmtree", "write_bytes", "write_text"}
 _DESTROYING = {"delete", "drop_all", "execute", "executemany", "executescript", "unlink"}
+_QUERY = re.compile(r"""f?["']+(\s|\\n)*(select|pragma)\b""", re.IGNORECASE)
 _WRITING = re.compile(r"""["']w[bt+]*["']""")
 
 Need = Literal["must run", "may run", "must not run"]
@@ -100,12 +101,15 @@ class _Effects:
         match node:
             case ast.Attribute(ctx=ast.Store()) | ast.Subscript(ctx=ast.Store()):
                 return _sources.root(node) not in self._locals - self._imported - self._borrowed
-            case ast.Expr(ast.Call(ast.Attribute(it, name) as called)):
+            case ast.Expr(ast.Call(ast.Attribute(it, name) as called, args)):
+                if name == "execute" and args and _QUERY.match(ast.unparse(args[0])):
+                    return False
                 is_shared = _sources.root(it) in self._borrowed or self._is_caches(it)
                 is_removal = name in _DESTROYING or ast.unparse(called) == "os.remove"
                 return is_removal or (is_shared and name in _GROWING)
-            case ast.Call(called, args) if _name(called) == "open":
-                return any(ast.unparse(it) in ("'a'", "'ab'") for it in args)
+            case ast.Call(called, args, keywords) if _name(called) == "open":
+                modes = [*args, *(it.value for it in keywords)]
+                return any(ast.unparse(it) in ("'a'", "'ab'") for it in modes)
             case ast.Call(called):
                 is_setter = _name(called).startswith("set") and _name(called) not in _OF_LOGGING
                 is_setter &= _is_of_a_library(self._holder(called))

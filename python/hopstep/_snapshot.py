@@ -11,6 +11,7 @@ Each module has a *section*, a pickle of its globals. What an import made is of 
 All else goes by value.
 """
 
+import functools
 import itertools
 import pickle
 import queue
@@ -138,8 +139,20 @@ class Snapshot:
 
     def origin_of(self, value: object) -> _core.Origin | None:
         """Lists and dicts are known by address, and one of ours may lie where an import's did."""
-        is_ours = type(value) in (list, dict) and id(value) not in self._objects
-        return None if is_ours else _core.origin_of(value)
+        origin = _core.origin_of(value)
+        if origin and type(value) in (list, dict) and id(value) not in self._objects:
+            return origin if id(value) in self._held_by_libraries else None
+        return origin
+
+    @functools.cached_property
+    def _held_by_libraries(self) -> dict[int, object]:
+        """By id: all below the library objects in reach, which `objects` leaves out."""
+        seen: dict[int, object] = {}
+        stack = [it for it in self._objects.values() if _core.shape_of(it) == Shape.OPAQUE]
+        while stack:
+            found = held_by(stack.pop(), self, seen)
+            stack += [it for it in found if _core.shape_of(it) == Shape.RECORD]
+        return seen
 
     def names_of(self, value: object) -> tuple[int, str | None]:
         """Its number, and its name in a library."""

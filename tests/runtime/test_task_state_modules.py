@@ -284,6 +284,13 @@ SAME = [
         for count in (50, 1000)
     ),
     program(
+        "dict that is reached only through a library's object",
+        "import m\nm.RATES['vat'] = 20\nprint(call(m.f))",
+        m="import sqlite3, string\nRATES, APP = {'vat': 5}, string.Template('$vat')\n"
+        "vars(APP).update(db=sqlite3.connect(''), table=RATES)\n"
+        "def f(): return APP.substitute(APP.table)",
+    ),
+    program(
         "many random arrays that fit in the state",
         "import m\nprint(call(m.f) == m.f())",
         m="import numpy\nLAYERS = [numpy.random.rand(1 << 19) for _ in range(42)]\n"

@@ -108,6 +108,20 @@ SAME = [
         "import mimetypes, sys",
     ),
     made(
+        "of a getter that reads a table and sets a library up",
+        "it = sqlite3.connect('').cursor()\nit.execute('SELECT 7')\n"
+        "mimetypes.add_type('a/b', '.s')\nreturn it.fetchall()",
+        "get(), mimetypes.guess_type('a.s')",
+        "import mimetypes, sqlite3",
+    ),
+    program(
+        "getter that appends to a file",
+        "import m\nopen(m.LOG, 'w').close()\nm.get()\n"
+        "call(lambda: m.get())\nprint(open(m.LOG).read())",
+        m=f"{HEAD}@functools.cache\ndef get():\n    mimetypes.init()\n"
+        "    with open(LOG, mode='a') as file: file.write('row')\n    return {}",
+    ),
+    made(
         "of a getter that calls a native library",
         "csv.register_dialect('bars', delimiter='|')\nreturn {}",
         "get(), [*csv.reader(['a|b'], 'bars')]",

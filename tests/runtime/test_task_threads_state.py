@@ -81,3 +81,9 @@ def test_tasks_give_what_plain_calls_give(run, script, before, modules):
 def test_a_tasks_threads_read_members_of_one_enum(run):
     script = ENUM + "print(call(read, [hopstep.put(Zone.NORTH) for _ in range(3)]))"
     assert run(script, "", {}) == "['NORTH', 'NORTH', 'NORTH']\n"
+
+
+def test_a_module_that_patches_threading_has_the_clients_state(run):
+    pytest.importorskip("gevent")
+    module = "from gevent import monkey\nmonkey.patch_all()\nDRY = False\ndef f(): return DRY"
+    assert run("import m\nm.DRY = True\nprint(call(m.f))", "", {"m": module}) == "True\n"
