@@ -20,3 +20,6 @@
 **Tests.** "getter that" and "beside a joined path", in `tests/runtime/test_task_state_set_ups.py`.
 
 **A model then found three more.** A `SELECT` stopped the set-up, so a literal query is now exempt. `open(path, mode="a")` was missed, and doubled a row. Both have tests. A getter that starts an unrelated thread is run again without the client's changes, now also beside `os.path.join`. That is listed, as the other guess hangs a task.
+
+**The rules for native functions and for `join` were undone, and those two bugs are open.** A model showed that a CSV loader with `register_dialect` ran again, and renamed files that it had not read. That was silent, where a missing dialect raises. The rule for `join` lost the client's changes beside an unrelated thread. Both cases are in `tests/known_issues/test_known_set_ups.py`.
+The rule for `execute` stays, as without it a worker drops the client's table. A getter that edits a copy of another's value, under the same local name, misses its set-up.

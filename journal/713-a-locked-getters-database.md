@@ -7,3 +7,5 @@
 **Fix.** The `return` statements in its text count too. The instructions still serve where there is no text.
 
 **Test.** "database in memory behind a lock", in `tests/runtime/test_task_state_set_ups.py`.
+
+**Cost.** A model showed that a task hangs if it first imports that module while it holds the getter's lock, as the import now calls the getter. The empty table was silent, so the fix stands.

@@ -11,7 +11,7 @@ import queue
 import re
 import threading
 from collections.abc import Callable
-from types import BuiltinFunctionType, FunctionType, ModuleType
+from types import FunctionType, ModuleType
 from typing import Any, Literal
 
 from hopstep import _connections, _contents, _core, _sources
@@ -64,7 +64,7 @@ class _Effects:
         # A getter may open it.
         self._has_database |= ":memory:" in _sources.text_of(function)
         self._has_thread = not {"Thread", "Timer"}.isdisjoint(function.__code__.co_names)
-        self._joins = "join" in function.__code__.co_names and any(map(_may_join_thread, nodes))
+        self._joins = "join" in function.__code__.co_names
         # What another cached function gives has the client's changes already.
         given_by_caches = [
             it for it in nodes if isinstance(it, ast.Assign) and self._is_caches(it.value)
@@ -194,9 +194,6 @@ class _Effects:
         elif issubclass(type(holder), type) and _core.shape_of(holder) != Shape.CLASS:
             # As in `yaml.SafeLoader.add_constructor`.
             self.prepares_library |= name.startswith(("add_", "register"))
-        elif type(holder) is BuiltinFunctionType:
-            # As in `csv.register_dialect`.
-            self.prepares_library |= name.startswith("register_")
 
     def _note_call(self, called: ast.expr) -> None:
         name = _name(called)
@@ -235,12 +232,6 @@ def _first_attribute(node: ast.AST) -> str:
     """`thread`, for `self.thread.start`."""
     steps = [it for it in ast.walk(node) if isinstance(it, ast.Attribute)]
     return next((it.attr for it in steps if isinstance(it.value, ast.Name)), "")
-
-
-def _may_join_thread(node: ast.AST) -> bool:
-    if not isinstance(node, ast.Attribute) or node.attr != "join":
-        return False
-    return not isinstance(node.value, ast.Constant) and _name(node.value) != "path"
 
 
 def _empties_file(call: ast.Call) -> bool:

@@ -275,6 +275,40 @@ PROGRAMS = [
         """,
     ),
     program(
+        "getters native library is not set up",
+        "a native function does not count as a set-up",
+        """
+        import feed
+        feed.settings()
+        print(call(feed.read))
+        """,
+        feed="""
+        import csv, functools
+        @functools.cache
+        def settings():
+            csv.register_dialect("bars", delimiter="|")
+            return {"dialect": "bars"}
+        def read(): return [*csv.reader(["a|b"], settings()["dialect"])]
+        """,
+    ),
+    program(
+        "getters thread is not started",
+        "a path's join passes for the thread's",
+        """
+        import service
+        service.work()
+        print(call(service.is_served))
+        """,
+        service="""
+        import functools, os, threading
+        @functools.cache
+        def work():
+            threading.Thread(target=threading.Event().wait, name="server", daemon=True).start()
+            return [os.path.join("a", "b")]
+        def is_served(): return work(), "server" in str(threading.enumerate())
+        """,
+    ),
+    program(
         "getter repeats its command",
         "it runs again, as it sets a library up",
         """

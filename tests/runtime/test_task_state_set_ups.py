@@ -121,12 +121,6 @@ SAME = [
         m=f"{HEAD}@functools.cache\ndef get():\n    mimetypes.init()\n"
         "    with open(LOG, mode='a') as file: file.write('row')\n    return {}",
     ),
-    made(
-        "of a getter that calls a native library",
-        "csv.register_dialect('bars', delimiter='|')\nreturn {}",
-        "get(), [*csv.reader(['a|b'], 'bars')]",
-        "import csv",
-    ),
     *(
         made(
             f"of a getter that changes another's {name}",
@@ -145,13 +139,6 @@ SAME = [
         "    mimetypes.init()\n"
         "    sqlite3.connect(DB).executescript('drop table if exists t; create table t (a)')\n"
         "    return {}",
-    ),
-    made(
-        "that a thread serves, beside a joined path",
-        "os.path.join('a')\nwork = queue.Queue()\n"
-        "threading.Thread(target=lambda: work.get().put(2), daemon=True).start()\nreturn work",
-        "get().put(it := queue.Queue()) or it.get(timeout=20)",
-        "import queue, threading",
     ),
     made(
         "that a thread serves",
