@@ -147,6 +147,16 @@ PROGRAMS = [
         "        (it := threading.Thread(target=RECENT['a'].rotate)).start(), it.join()",
     ),
     known(
+        "list that only a logger's filter holds",
+        "a logger goes by its name, and nothing leads through it to the list",
+        "m.MUTED.append('late')\nprint(call(m.f))",
+        "import logging\nMUTED, LOG = [], logging.getLogger('m')\nclass Mute(logging.Filter):\n"
+        "    def __init__(self, words): self.words = words\n"
+        "    def filter(self, record): return record.msg not in self.words\n"
+        "LOG.addFilter(Mute(MUTED))\n"
+        "def f(): return bool(LOG.filter(logging.makeLogRecord({'msg': 'late'})))",
+    ),
+    known(
         "shared file after a seek",
         "a process that has chosen a place no longer appends",
         "m.f()\ncall(m.f)\nm.f()\nprint(open(m.OUT.name).read())",
