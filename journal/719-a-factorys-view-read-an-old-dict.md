@@ -6,6 +6,6 @@
 
 **Fix.** It goes on through the closure of a function of the program's that has no path.
 
-**Not checked.** The tester also reported a list that only a `logging.Filter` holds, which 0.4.0 misses too.
+**Open.** The tester also found that a list which only a logger's filter holds keeps the import's contents, as in 0.4.0. A logger goes by its name, so the search stops there. No fix was tried. It is in `tests/known_issues/test_known_state.py`.
 
 **Test.** "dict in a closure that a library's object holds", in `tests/runtime/test_task_state_modules.py`.

@@ -581,6 +581,7 @@ The numbers have gaps, and are not in order of time.
 - 716 [State that another thread was using](716-state-beside-another-thread.md)
 - 717 [A table that the client loaded again failed every task](717-a-reloaded-table-failed-every-task.md)
 - 718 [A finaliser hangs the first launch (open)](718-a-finaliser-hangs-the-first-launch.md)
+- 719 [An app factory's view read an old dict](719-a-factorys-view-read-an-old-dict.md)
 - 714 [Two more races of threads that launch](714-two-more-races-of-launching-threads.md)
 - 715 [Tasks from several threads drew the same numbers](715-launching-threads-gave-one-generators-numbers.md)
 - 750 [A pause times out the caller of a parent that polls (open)](750-the-caller-of-a-poll-was-charged.md)
