@@ -74,3 +74,28 @@ def test_tasks_that_wait_for_memory_move_to_an_idle_node(make_cluster, tmp_path)
     note(tmp_path / "over")
     result([holder, *refs])
     expect(done, 8)
+
+
+@known("a task that waits may be waiting for the one that lacks memory", always=False)
+def test_another_jobs_child_stays_out_of_a_waiting_tasks_memory(make_cluster, tmp_path):
+    @hopstep.remote(memory=700 << 20, node="n0")
+    def holder():
+        note(tmp_path / "began")
+        for _ in range(20):
+            hopstep.get(hopstep.remote(time.sleep).options(node="n1").remote(0.3))
+        note(tmp_path / "ended")
+
+    @hopstep.remote(memory=700 << 20, node="n0")
+    def child():
+        return (tmp_path / "ended").exists()
+
+    @hopstep.remote(node="n1")
+    def parent():
+        return hopstep.get(child.remote())
+
+    make_cluster(2, 4, memory="1G")
+    first = holder.remote()
+    eventually(lambda: lines(tmp_path / "began"), PATIENCE)
+    # For the node to measure its memory.
+    time.sleep(2)
+    expect(result([first, parent.remote()])[1], True)
