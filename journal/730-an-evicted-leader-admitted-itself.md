@@ -15,3 +15,5 @@
 | Try its own port before admitting itself | A lone node behind NAT could never start |
 
 **Test.** The same one, with its limit unchanged. It now also checks that the node does not serve a second time.
+
+**It hands over only to a majority of the others.** A model shut the leader's port beside a dead voter. No successor could get a vote, and the leader stayed in the hand-over. Saving stops in that scene with or without this fix, as two of three voters are out of reach. It goes on once the port opens, which a script showed, and no test does.

@@ -7,3 +7,5 @@
 **Fix.** It holds only for marked tasks of its own job. Counting every stepping task against other jobs would have been shorter, but such a task may wait for another job's.
 
 **Test.** `test_a_step_that_waits_for_a_paused_child_lets_no_other_job_in`.
+
+**Cost.** A step over a wait for another job, which needs the parent's memory, now waits for the paused child's resume, as the manual's rule says.

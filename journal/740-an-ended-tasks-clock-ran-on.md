@@ -7,3 +7,5 @@
 **Fix.** Only a live attempt's clock is read.
 
 **Test.** `test_so_is_a_loop_that_the_paused_tasks_own_import_started`.
+
+**Still open,** as another model showed: the leap now comes as the paused task ends, so timers that outlive it fire early. No clock can both leave out the pause and be on time for later tasks without a leap. Later tasks' own timeouts matter more. The expected failure is `test_a_timer_that_outlives_a_paused_task_is_not_early`.

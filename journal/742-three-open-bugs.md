@@ -10,3 +10,4 @@ A model found each from outside. 0.4.0 has all three, and no fix was built.
 
 Two more finds lose nothing, and the manual now steers round them. They have no test. A second restore of one backup refuses the nodes that are not in it, as their cluster is a sibling of the new one.
 And after going back to 0.4.0 by copying over the folders, the next upgrade can ask for a token, as the stamps of 0.5.0 are still there.
+A third costs only time, and was not traced: after a detach with every node down, a saved job waited about 18 s once they were back.

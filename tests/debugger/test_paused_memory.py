@@ -1,7 +1,9 @@
 """A task that needs a paused task's memory goes to another node, or waits for the resume."""
 
 import contextlib
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from debugging import result
@@ -262,3 +264,50 @@ def test_detours_go_to_each_node_in_turn(make_cluster, tmp_path):
             result(holder)
         stop.resume()
         assert result(ref) == 650
+
+
+def test_a_caught_task_keeps_its_place_in_the_queue_for_memory(make_cluster, tmp_path):
+    @hopstep.remote(memory=RESERVED)
+    def price(gate):
+        note(tmp_path / "began")
+        until((tmp_path / gate).exists, 4 * PATIENCE)
+
+    make_cluster(1, 4, memory="1G")
+    await_limit("n0")
+    with Session() as session:
+        session.catch("price", "gate == 'second'")
+        refs = [price.remote("first")]
+        eventually(lambda: lines(tmp_path / "began"), PATIENCE)
+        refs += [price.remote("second"), price.remote("third")]
+        # For both to be in the queue.
+        time.sleep(1)
+        note(tmp_path / "first")
+        session.wait(PATIENCE)
+        note(tmp_path / "second")
+        note(tmp_path / "third")
+    result(refs)
+
+
+def test_later_production_does_not_keep_a_step_waiting(make_cluster):
+    @hopstep.remote(memory=450 << 20)
+    def parent():
+        return hopstep.get(where.remote())
+
+    def produce():
+        while not is_over.is_set():
+            hopstep.get(hopstep.remote(memory=450 << 20)(time.sleep).remote(0.5))
+
+    make_cluster(1, 4, memory="1G")
+    await_limit("n0")
+    is_over = threading.Event()
+    with ThreadPoolExecutor() as pool, Session() as session:
+        ref, stop = stop_in(session, "parent", parent)
+        try:
+            for _ in range(3):
+                pool.submit(produce)
+            # For production to borrow the parent's memory.
+            time.sleep(2)
+            assert stop.into(timeout=PATIENCE).function == "where"
+        finally:
+            is_over.set()
+    assert result(ref) == "n0"

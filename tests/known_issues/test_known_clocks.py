@@ -22,7 +22,7 @@ from open_bugs import (
 
 import hopstep
 from hopstep.exceptions import GetTimeoutError, TaskTimeoutError
-from support import PATIENCE, launch
+from support import PATIENCE, launch, run_script
 from traces import note, until
 
 pytestmark = pytest.mark.debugger
@@ -238,3 +238,43 @@ def test_a_pause_decides_no_race_between_a_pools_gets(cluster):
     with pausing("quick", 4) as s:
         got = result(launch(s, first))
     expect(got, "quick")
+
+
+@known("a module's thread returns to the real time as its task ends", always=False)
+def test_a_timer_that_outlives_a_paused_task_is_not_early(make_cluster, write_script):
+    uploads = """
+        import asyncio, threading, time
+        import hopstep
+
+        LOOP = asyncio.new_event_loop()
+        threading.Thread(target=LOOP.run_forever, daemon=True).start()
+
+        async def upload(path):
+            began = time.monotonic()
+            timer = LOOP.create_task(asyncio.sleep(2))
+            while not timer.done():
+                await asyncio.sleep(0.05)
+            path.with_suffix(".new").write_text(str(time.monotonic() - began > 1.5))
+            path.with_suffix(".new").rename(path)
+
+        @hopstep.remote
+        def hand_over(path):
+            asyncio.run_coroutine_threadsafe(upload(path), LOOP)
+            time.sleep(0.2)
+    """
+    write_script(uploads, "uploads.py")
+    script = write_script("""
+        import pathlib, time, hopstep, uploads
+        from hopstep.debug import Session
+        path = pathlib.Path(__file__).with_name("sent")
+        with Session() as session, session.marking():
+            session.break_at("hand_over")
+            ref = uploads.hand_over.remote(path)
+            stop = session.wait(20)
+            time.sleep(3)
+            stop.resume()
+            hopstep.get(ref)
+            time.sleep(3)
+            print(path.exists() and path.read_text())
+    """)
+    expect(run_script(script, cluster=make_cluster(1, 4, connect=False)).stdout, "True\n")

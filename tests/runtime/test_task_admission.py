@@ -226,3 +226,17 @@ def test_a_short_wait_lets_no_new_job_into_a_tasks_memory(make_cluster):
     eventually(knows_its_limit, PATIENCE)
     first, second = sorted(hopstep.get([job.remote(), job.remote()], timeout=2 * PATIENCE))
     assert second[0] > first[1]
+
+
+def test_a_parent_with_a_progress_loop_gets_its_child(make_cluster):
+    @hopstep.remote(memory=600 * MIB)
+    def parent():
+        # For the node to measure its memory.
+        time.sleep(2)
+        ref = echo.options(memory=600 * MIB).remote(7)
+        while not hopstep.wait([ref], timeout=0.02)[0]:
+            time.sleep(0.1)
+        return hopstep.get(ref)
+
+    make_cluster(1, 2, memory="1G")
+    assert hopstep.get(parent.remote(), timeout=PATIENCE) == 7

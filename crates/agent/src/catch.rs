@@ -126,6 +126,7 @@ pub(crate) fn note_matched(rt: &mut Runtime<impl Host>, ticket: Ticket, session:
     }
     executor::leave_worker(rt, ticket);
     rt.executor.prepare_again(ticket);
+    rt.executor.keep_place(ticket);
     offer_match(rt, ticket, session, catch);
 }
 

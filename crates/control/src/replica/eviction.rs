@@ -62,8 +62,13 @@ impl Replica {
             let (names, peers): (Vec<_>, Vec<_>) =
                 live.filter(|it| condemned.contains(&it.peer)).map(|it| (it.name.as_str(), it.peer)).unzip();
             // A leader that evicted itself would restart in time to go on leading, and would admit itself.
-            if peers.contains(&self.life.config.me.peer) {
-                let is_staying = |voter: &_| names.iter().all(|name| raft_id_of(name) != *voter);
+            // A successor cannot call this node, so it needs a majority of the others.
+            let is_staying = |voter: &_| {
+                names.iter().all(|name| raft_id_of(name) != *voter) && reports.borrow().contains_key(voter)
+            };
+            if peers.contains(&self.life.config.me.peer)
+                && is_majority(&raft_membership, |it| is_staying(&it))
+            {
                 let applied = |voter| Some((reports.borrow().get(&voter)?.progress.applied, voter));
                 if let Some((_, successor)) =
                     raft_membership.voter_ids().filter(is_staying).filter_map(applied).max()

@@ -294,7 +294,11 @@ fn refusal(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<String> {
 /// Production does not wait for what a paused task, or one above it, has reserved and does not use.
 fn has_memory(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
     let attempts = &rt.executor.attempts;
-    let may_borrow = !rt.agent.is_dormant() && attempts[&ticket].debug.lane().is_none();
+    // Borrowers could pass a step for ever, as it cannot borrow.
+    let first = || attempts.get(rt.executor.admission.reservations.first_wanted()?);
+    let may_borrow = !rt.agent.is_dormant()
+        && attempts[&ticket].debug.lane().is_none()
+        && first().is_none_or(|it| !it.debug.is_awaited());
     let lend = |other| may_borrow && attempts[&other].debug.is_protected();
     rt.executor.admission.reservations.has_room(ticket, &attempts[&ticket].spec, lend)
 }
@@ -310,8 +314,9 @@ pub(super) fn readmit(rt: &mut Runtime<impl Host>) {
     let open = admission.deferred.iter().filter(|(class, _)| {
         admission.has_turn(class) && (class.depth > 0 || !intake::has_jobs_enough(rt, class.client))
     });
-    let due =
-        open.flat_map(|(_, queue)| queue.iter().take(room).take_while(|ticket| has_memory(rt, **ticket)));
+    let due = open.flat_map(|(_, queue)| {
+        queue.iter().take(room).take_while(|it| has_memory(rt, **it) || may_step_in(rt, **it))
+    });
     for ticket in due.copied().collect::<Vec<_>>() {
         slots::unschedule(rt, ticket);
         slots::enqueue(rt, ticket, false);

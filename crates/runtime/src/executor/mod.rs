@@ -119,6 +119,15 @@ impl<A: Records> Executor<A> {
         self.attempts.entry(ticket).and_modify(|attempt| attempt.state = AttemptState::Preparing(1));
     }
 
+    /// An attempt that has just given up its memory is the next to get it.
+    pub fn keep_place(&mut self, ticket: Ticket) {
+        if let Some(attempt) =
+            self.attempts.get(&ticket).filter(|it| it.spec.call.options.process().memory > 0)
+        {
+            self.admission.reservations.note_wanted(ticket, &attempt.spec);
+        }
+    }
+
     /// An attempt that is preparing waits for one more `prerequisite_ready`.
     pub fn add_prerequisite(&mut self, ticket: Ticket) {
         if let Some(AttemptState::Preparing(missing)) = self.attempts.get_mut(&ticket).map(|it| &mut it.state)

@@ -84,6 +84,10 @@ impl Reservations {
         bytes == 0 || self.limit.is_none_or(|limit| used + bytes <= limit.into())
     }
 
+    pub fn first_wanted(&self) -> Option<&Ticket> {
+        self.wanted.keys().next()
+    }
+
     /// Work of low priority holds nobody back.
     pub fn note_wanted(&mut self, ticket: Ticket, spec: &Spec) {
         if !spec.call.options.tenant.is_low {

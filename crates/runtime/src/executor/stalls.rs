@@ -16,7 +16,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Stalls {
-    /// When an attempt last left its worker, or was seen to run.
+    /// When an attempt last left its worker.
     moved_at: Duration,
     next_look: Duration,
     /// The jobs that had nothing running at the last look, and of which nothing has ended since.
@@ -34,14 +34,12 @@ impl Stalls {
 
 /// The deferred attempt that is to start regardless, if one is due. `deepest` is the node's own choice.
 pub(super) fn overdue(rt: &mut Runtime<impl Host>, deepest: Ticket) -> Option<Ticket> {
-    if !rt.lanes.busy().is_empty() {
-        rt.executor.admission.stalls.moved_at = rt.now;
-    }
     // Nothing here waits for a new job, so it has no claim to what waiting tasks use.
     let attempt = &rt.executor.attempts[&deepest];
     let is_new_job = attempt.spec.depth == 0 && attempt.need == Need::Ordinary;
-    let is_node_stalled =
-        rt.now >= rt.executor.admission.stalls.moved_at + PATIENCE && fits(rt, deepest, |_| is_new_job);
+    let is_node_stalled = rt.lanes.busy().is_empty()
+        && rt.now >= rt.executor.admission.stalls.moved_at + PATIENCE
+        && fits(rt, deepest, |_| is_new_job);
     let ticket = if is_node_stalled { deepest } else { of_a_stalled_job(rt)? };
     rt.executor.admission.stalls.note_moved(rt.executor.attempts[&ticket].spec.job, rt.now);
     Some(ticket)
