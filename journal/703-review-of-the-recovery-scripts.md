@@ -21,3 +21,7 @@ This review is model-made, by a model that wrote neither the scripts nor their a
 
 The originals' own bugs are gone: the nodes say for whom they wait and how to go on, and after a restore the nodes that ran on hear of revocations.
 `tests/control/test_recovery.py` has each case.
+
+**A fifth, `captured_ref_lost_after_its_call.py`,** fails with `KeyError`, and so does its control. It needs two tasks to share a process, which nothing promises: the second
+function's first launch reaches more globals, and so begins a new state. With one earlier launch that names that function, and no other change, it passes in 2 runs of 2.
+`test_a_captured_ref_that_a_module_keeps_can_be_read_by_the_next_task` has the case. No second model has checked this adaptation.
