@@ -187,7 +187,12 @@ impl Store {
         changes.extend([Change::Fact("seal", Some(file)), Change::Fact("given up", None)]);
         self.log.write_all(changes).await?;
         let folder = self.folder.clone();
-        blocking(move || Ok(stamp(&folder)?)).await?;
+        blocking(move || {
+            marks(&folder)?.iter().skip(1).try_for_each(fs::remove_file)?;
+            File::open(&folder)?.sync_all()?;
+            Ok(stamp(&folder)?)
+        })
+        .await?;
         *self.seal.lock() = Seal::Whole;
         Ok(())
     }

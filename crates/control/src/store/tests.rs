@@ -54,6 +54,19 @@ async fn an_earlier_releases_log_is_a_copy_only_beside_a_stamp() {
     }
 }
 
+#[tokio::test]
+async fn a_seal_leaves_no_second_mark() {
+    let folder = TempDir::new().unwrap();
+    let path = folder.path().join("store");
+    let store = Store::create(&path, CLUSTER).unwrap();
+    for name in ["mark-own", "mark-copied"] {
+        fs::write(path.join(name), "").unwrap();
+    }
+    store.seal().await.unwrap();
+    drop(store);
+    assert_eq!(Store::open(&path).unwrap().unwrap().seal_state(), Seal::Whole);
+}
+
 #[test]
 fn a_later_format_is_refused_by_number() {
     let folder = TempDir::new().unwrap();
