@@ -552,6 +552,3 @@ def held_by(root: object, snapshot: "Snapshot", seen: dict[int, object]) -> Iter
                 continue
             if shape not in (Shape.FUNCTION, Shape.CLASS) and (shape == Shape.OPAQUE or not origin):
                 stack.append(value)
-            # No path leads to it, as to a factory's view, so only this fills what it closes over.
-            elif not origin and module_of(value) in snapshot.modules:
-                stack += value.__closure__ or ()

@@ -157,6 +157,15 @@ PROGRAMS = [
         "def f(): return bool(LOG.filter(logging.makeLogRecord({'msg': 'late'})))",
     ),
     known(
+        "dict in a closure that a library's object holds",
+        "the search below a library's object stops at functions",
+        "m.RATES['vat'] = 20\nprint(call(m.f))",
+        "import sqlite3, string\nRATES = {'vat': 5}\ndef create_app(table):\n"
+        "    app = string.Template('')\n"
+        "    vars(app).update(db=sqlite3.connect(''), view=lambda: table['vat'])\n"
+        "    return app\nAPP = create_app(RATES)\ndef f(): return APP.view()",
+    ),
+    known(
         "shared file after a seek",
         "a process that has chosen a place no longer appends",
         "m.f()\ncall(m.f)\nm.f()\nprint(open(m.OUT.name).read())",

@@ -291,14 +291,6 @@ SAME = [
         "def f(): return APP.substitute(APP.table)",
     ),
     program(
-        "dict in a closure that a library's object holds",
-        "import m\nm.RATES['vat'] = 20\nprint(call(m.f))",
-        m="import sqlite3, string\nRATES = {'vat': 5}\ndef create_app(table):\n"
-        "    app = string.Template('')\n"
-        "    vars(app).update(db=sqlite3.connect(''), view=lambda: table['vat'])\n"
-        "    return app\nAPP = create_app(RATES)\ndef f(): return APP.view()",
-    ),
-    program(
         "many random arrays that fit in the state",
         "import m\nprint(call(m.f) == m.f())",
         m="import numpy\nLAYERS = [numpy.random.rand(1 << 19) for _ in range(42)]\n"
