@@ -428,6 +428,7 @@ The numbers have gaps, and are not in order of time.
 - 477 [A rerun missed its own classes in a saved result](477-a-rerun-missed-its-own-classes.md)
 - 478 [First launches from several threads raised, or silenced the client's warnings](478-first-launches-from-threads.md)
 - 479 [An answer that overtakes its poll](479-an-answer-that-overtakes-its-poll.md)
+- 480 [Two waits for memory that stay open](480-two-waits-for-memory.md)
 - 500 [A library's options stayed at home](500-options-of-libraries.md)
 - 501 [The locale stayed at home](501-the-locale-stayed-at-home.md)
 - 502 [Clearing an empty container never arrived](502-clearing-an-empty-container.md)

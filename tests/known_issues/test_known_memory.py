@@ -1,5 +1,6 @@
 """Open bugs in reserving memory, and in lending what paused work has reserved."""
 
+import contextlib
 import time
 
 import pytest
@@ -99,3 +100,48 @@ def test_another_jobs_child_stays_out_of_a_waiting_tasks_memory(make_cluster, tm
     # For the node to measure its memory.
     time.sleep(2)
     expect(result([first, parent.remote()])[1], True)
+
+
+@known("a task that polls is not blocked, so its job does not count as stalled", always=False)
+def test_a_parent_that_polls_gets_a_child_that_does_not_fit_beside_it(make_cluster):
+    @hopstep.remote(memory=600 << 20)
+    def parent():
+        # For the node to measure its memory.
+        time.sleep(2)
+        ref = hopstep.remote(memory=600 << 20)(abs).remote(-2)
+        has_run = bool(until(lambda: hopstep.wait([ref], timeout=0)[0], 6))
+        assert hopstep.get(ref) == 2
+        return has_run
+
+    make_cluster(1, 4, memory="1G")
+    expect(result(parent.remote()), True)
+
+
+@pytest.mark.debugger
+@known("nothing is lent while a step waits, or borrowers would pass it for ever", always=False)
+def test_production_borrows_memory_while_a_step_waits_for_some(make_cluster, tmp_path):
+    from hopstep.debug import StillWaiting
+
+    @hopstep.remote(memory=400 << 20)
+    def parent():
+        return hopstep.get(hopstep.remote(memory=700 << 20)(lambda: 1).remote())
+
+    @hopstep.remote(memory=400 << 20)
+    def long():
+        note(tmp_path / "began")
+        until((tmp_path / "over").exists)
+
+    make_cluster(1, 4, memory="1G")
+    with new_session() as session:
+        ref, stop = stop_in(session, "parent", parent)
+        holder = long.remote()
+        eventually(lambda: lines(tmp_path / "began"), PATIENCE)
+        # For the node to measure its memory.
+        time.sleep(2)
+        with contextlib.suppress(StillWaiting):
+            stop.into(timeout=3)
+        production = hopstep.remote(memory=300 << 20)(abs).remote(-2)
+        is_done = bool(hopstep.wait([production], timeout=4)[0])
+        note(tmp_path / "over")
+    assert result([ref, holder, production]) == [1, None, 2]
+    expect(is_done, True)
