@@ -166,6 +166,13 @@ PROGRAMS = [
         "    return app\nAPP = create_app(RATES)\ndef f(): return APP.view()",
     ),
     known(
+        "dict that is only a context variable's default",
+        "a context variable's value travels, and its default is the worker's own",
+        "m.RATES['vat'] = 20\nprint(call(m.f))",
+        "import contextvars\nRATES = {'vat': 5}\n"
+        "NOW = contextvars.ContextVar('now', default=RATES)\ndef f(): return NOW.get()['vat']",
+    ),
+    known(
         "shared file after a seek",
         "a process that has chosen a place no longer appends",
         "m.f()\ncall(m.f)\nm.f()\nprint(open(m.OUT.name).read())",
