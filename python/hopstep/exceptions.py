@@ -49,6 +49,17 @@ class RefusedError(HopstepError):
     """The cluster cannot take the task or job: it is past a limit, or the store is full."""
 
 
+class StateError(HopstepError, RuntimeError):
+    """A task cannot have some state of its client's, or would destroy it.
+
+    The message names the place and the remedy.
+    """
+
+
+class VersionMismatchError(HopstepError):
+    """No node has the client's major and minor version of a package that the task imports."""
+
+
 RayError = HopstepError
 RayTaskError = TaskError
 OwnerDiedError = ObjectLostError
