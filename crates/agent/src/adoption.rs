@@ -3,6 +3,14 @@
 //! Invariant: an attempt answers to one launch at a time. It changes hands in one step, and only while its inputs
 //! are still those of the key that the session compared. So nothing is left to check when it ends.
 
+pub(crate) mod keys;
+pub(crate) mod launches;
+pub(crate) mod orphans;
+pub(crate) mod renaming;
+pub(crate) mod retries;
+pub(crate) mod siblings;
+pub(crate) mod twin_jobs;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -16,14 +24,15 @@ use hopstep_runtime::view::objects::lost_text;
 use hopstep_runtime::view::owner::cancelled;
 use hopstep_runtime::view::{executor, objects};
 
-use crate::keys::{Digests, Inputs};
-use crate::pace::ZERO;
+use self::keys::{Digests, Inputs};
+use self::renaming::rename_in;
+use crate::holds::pace::ZERO;
 use crate::race::Reading;
-use crate::renaming::rename_in;
 use crate::runtime::{Attempt, Host};
 use crate::send::{cancel_alarm, set_alarm, tell_agent};
 use crate::state::{attempt_state, change_attempt, route_of};
-use crate::{Alarm, halt, keys, launches, orphans, race, renaming, stepping};
+use crate::steps::{halt, stepping};
+use crate::{Alarm, race};
 
 /// A result that was probably delivered is kept only if it and its inputs are this small.
 const KEPT_BYTES: usize = 4 << 20;

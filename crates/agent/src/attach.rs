@@ -1,5 +1,10 @@
 //! Attaching: sending the marker down the tree of a job that is already running.
 
+pub(crate) mod catch;
+pub(crate) mod leave;
+pub(crate) mod recall;
+pub(crate) mod reservations;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -11,10 +16,12 @@ use hopstep_runtime::view::owner;
 use hopstep_runtime::view::owner::OwnedState;
 use hopstep_runtime::{DebugAttempt, Runtime};
 
+use crate::adoption::siblings;
+use crate::holds::parentless;
 use crate::runtime::{Host, Owned};
 use crate::send::{notify, relay, tell_agent};
 use crate::state::{attempts_where, change_attempt, change_task, tasks_where};
-use crate::{credit, marking, parentless, reservations, siblings, subscriptions};
+use crate::{credit, marking, subscriptions};
 
 /// Orders unmarked, passive and debugged work.
 pub(crate) fn reach(marker: Option<&Marker>) -> Option<bool> {

@@ -19,7 +19,7 @@ pub(crate) use self::owner::{
     take_head_start, time_failure, time_returned_refs,
 };
 use crate::holds::Timed;
-use crate::pace::{Clock, LONG_AGO, NEGLIGIBLE, Time, ZERO, time};
+use crate::holds::pace::{Clock, LONG_AGO, NEGLIGIBLE, Time, ZERO, time};
 use crate::race::Reader;
 use crate::runtime::Host;
 use crate::send::tell_agent;

@@ -6,6 +6,11 @@
 //!
 //! Waits can form a ring. So a pace comes with its `Trail`, and an attempt ignores one that has come back to it.
 
+pub(crate) mod pace;
+pub(crate) mod parentless;
+pub(crate) mod reports;
+pub(crate) mod showing;
+
 use hopstep_protocol::debug::{AgentMessage, AttemptAt, Elapsed, History, Hold, Pace, Paced};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 use hopstep_runtime::view::objects::{Waiter, is_lost};
@@ -15,11 +20,13 @@ use hopstep_runtime::view::room::Children;
 use hopstep_runtime::view::saved::Purpose;
 use hopstep_runtime::{DebugAttempt, DebugRequest, Runtime};
 
-use crate::pace::{NEGLIGIBLE, ZERO, stands_still};
+use self::pace::{NEGLIGIBLE, ZERO, stands_still};
+use crate::marking::preforks;
 use crate::runtime::{Alarm, Host, Object, Request};
 use crate::send::{report_waiting, tell_agent};
 use crate::state::{attempt_state, change_attempt, change_task, existing_watch};
-use crate::{credit, follow, parentless, preforks, race, reports, showing, stepping};
+use crate::steps::{follow, stepping};
+use crate::{credit, race};
 
 #[derive(Clone, Copy)]
 pub enum Timed {

@@ -14,13 +14,14 @@ use hopstep_runtime::view::room::Children;
 use hopstep_runtime::{Records, Runtime};
 use rustc_hash::FxHashSet;
 
+use crate::adoption::{launches, orphans, renaming, retries, siblings, twin_jobs};
+use crate::attach::{recall, reservations};
+use crate::marking::{origins, preforks, warm_nodes};
 use crate::runtime::{Host, Object, Owned, Request};
 use crate::state::{AttemptDebug, ObjectDebug, OwnedDebug, RequestDebug};
-use crate::{
-    Agent, Alarm, adoption, attach, claims, credit, fence, follow, holds, input, job_steps, launches, leases,
-    listing, marking, origins, orphans, preforks, race, recall, renaming, reservations, retries, siblings,
-    stops, stored, subscriptions, twin_jobs, warm_nodes,
-};
+use crate::steps::{claims, fence, follow, job_steps, stops, stored};
+use crate::subscriptions::leases;
+use crate::{Agent, Alarm, adoption, attach, credit, holds, input, listing, marking, race, subscriptions};
 
 impl Records for Agent {
     type Task = OwnedDebug;

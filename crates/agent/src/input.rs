@@ -5,16 +5,18 @@ use hopstep_protocol::{PeerId, WorkerId};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::requests;
 
-use crate::claims::Claimant;
+use crate::adoption::{launches, orphans, renaming, retries, twin_jobs};
+use crate::attach::{catch, leave, recall, reservations};
 use crate::credit::jobs::Submission;
+use crate::holds::{parentless, reports, showing};
+use crate::marking::{preforks, warm_nodes};
 use crate::runtime::Host;
 use crate::send::{notify, relay, route_to};
 use crate::state::change_attempt;
-use crate::{
-    Agent, Alarm, adoption, attach, catch, claims, credit, fence, follow, halt, holds, job_steps, launches,
-    leases, leave, listing, marking, needs, orphans, parentless, permits, preforks, race, recall, renaming,
-    reports, reservations, retries, scripts, showing, stops, stored, subscriptions, twin_jobs, warm_nodes,
-};
+use crate::steps::claims::Claimant;
+use crate::steps::{claims, fence, follow, halt, job_steps, needs, permits, stops, stored};
+use crate::subscriptions::{leases, scripts};
+use crate::{Agent, Alarm, adoption, attach, credit, holds, listing, marking, race, subscriptions};
 
 #[cold]
 pub(crate) fn on_debug(rt: &mut Runtime<impl Host>, from: PeerId, message: Debug) {

@@ -6,7 +6,7 @@ use hopstep_runtime::view::lanes::LaneId;
 use hopstep_runtime::{DebugAttempt, Runtime};
 
 use crate::runtime::Host;
-use crate::stepping;
+use crate::steps::stepping;
 
 /// For tests, after `Runtime::settle`. It visits every record.
 pub fn assert_invariants(rt: &Runtime<impl Host>) {

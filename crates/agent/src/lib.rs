@@ -17,49 +17,19 @@
 
 mod adoption;
 mod attach;
-mod catch;
-mod claims;
 mod credit;
-mod fence;
-mod follow;
-mod halt;
 mod holds;
 mod hooks;
 mod input;
 mod invariants;
-mod job_steps;
-mod keys;
-mod launches;
-mod leases;
-mod leave;
 mod listing;
 mod marking;
-mod needs;
-mod origins;
-mod orphans;
-mod pace;
-mod parentless;
-mod permits;
-mod preforks;
 mod race;
-mod recall;
-mod renaming;
-mod reports;
-mod reservations;
-mod retries;
 mod runtime;
-mod scripts;
 mod send;
-mod showing;
-mod siblings;
 mod state;
-mod stepping;
-mod stops;
-mod stored;
+mod steps;
 mod subscriptions;
-mod twin_jobs;
-mod unmarking;
-mod warm_nodes;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -74,16 +44,16 @@ pub use self::invariants::assert_invariants;
 #[derive(Default)]
 pub struct Agent {
     sessions: FxHashMap<PeerId, subscriptions::Subscription>,
-    leases: leases::Leases,
+    leases: subscriptions::leases::Leases,
     /// When each of the latest evictions was heard of, oldest first.
     evictions: VecDeque<(std::time::Duration, PeerId)>,
     /// Whatever may have changed its pace.
     unsettled: VecDeque<holds::Timed>,
     stalls: race::Stalls,
-    stepping: stepping::Stepping,
+    stepping: steps::stepping::Stepping,
     /// Pauses whose holds are still on their way up, oldest first.
     unshown: BTreeMap<u64, Paused>,
-    probes: Vec<showing::Probe>,
+    probes: Vec<holds::showing::Probe>,
     /// The objects that each `follow` has armed here.
     followed: FxHashMap<(PeerId, StepId), Vec<ObjectId>>,
     /// Steps that wait for `Armed`, and the workers that they come from.
@@ -96,13 +66,13 @@ pub struct Agent {
     warm: FxHashMap<WorkerId, FxHashSet<BlobId>>,
     /// The preforked workers that are still importing these modules.
     importing: FxHashMap<WorkerId, Vec<String>>,
-    stored: stored::Stored,
-    claims: FxHashMap<u64, claims::Claim>,
-    recalls: BTreeMap<u64, recall::Recall>,
+    stored: steps::stored::Stored,
+    claims: FxHashMap<u64, steps::claims::Claim>,
+    recalls: BTreeMap<u64, attach::recall::Recall>,
     adoptions: adoption::Adoptions,
-    catches: Vec<catch::Catching>,
-    guards: twin_jobs::Guards,
-    reservations: reservations::Reservations,
+    catches: Vec<attach::catch::Catching>,
+    guards: adoption::twin_jobs::Guards,
+    reservations: attach::reservations::Reservations,
     /// Each record on an attempt or a task holds a clone.
     records: Arc<()>,
     /// The jobs that were swept for lately, and each one's last sweep.

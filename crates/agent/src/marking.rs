@@ -1,5 +1,10 @@
 //! The marker on the call path: from a launch to its owner, to its executor, to a worker's tracer.
 
+pub(crate) mod origins;
+pub(crate) mod preforks;
+pub(crate) mod unmarking;
+pub(crate) mod warm_nodes;
+
 use std::sync::Arc;
 
 use hopstep_protocol::debug::{
@@ -12,14 +17,14 @@ use hopstep_protocol::{ObjectId, PeerId, Spec, TaskId, Ticket, WorkerId};
 use hopstep_runtime::view::{executor, workers};
 use hopstep_runtime::{DebugAttempt, Runtime};
 
+use crate::adoption::{launches, renaming, siblings, twin_jobs};
+use crate::attach::catch;
 use crate::holds::Timed;
 use crate::runtime::Host;
 use crate::send::tell_tracer;
 use crate::state::{OwnedDebug, attempt_state, change_attempt, change_task, route_of};
-use crate::{
-    catch, credit, follow, halt, holds, launches, preforks, race, renaming, siblings, subscriptions,
-    twin_jobs, warm_nodes,
-};
+use crate::steps::{follow, halt};
+use crate::{credit, holds, race, subscriptions};
 
 /// How many jobs above it a saved job remembers, as each can submit the next for ever.
 const MAX_SUBMITTERS: usize = 4;

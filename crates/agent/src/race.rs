@@ -47,7 +47,7 @@ use self::turns::{begin_turn, finish_turn, take_turn};
 pub(crate) use self::turns::{end_turns, expect_turn};
 use self::uncharged::{charge_wait, is_behind_a_pause, refund_turn};
 use crate::credit::Arrival;
-use crate::pace::{LONG_AGO, NEGLIGIBLE, TOLERANCE, Time, ZERO, duration, stands_still, time};
+use crate::holds::pace::{LONG_AGO, NEGLIGIBLE, TOLERANCE, Time, ZERO, duration, stands_still, time};
 use crate::runtime::{Host, Request};
 use crate::send::{cancel_alarm, set_alarm};
 use crate::state::{attempt_state, change_attempt, existing_watch};

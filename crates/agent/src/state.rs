@@ -12,14 +12,14 @@ use hopstep_runtime::{DebugAttempt, DebugObject, DebugRequest, DebugTask, Recipi
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use crate::adoption::launches::Inquiry;
+use crate::adoption::renaming::GivenRefs;
 use crate::credit::ResultTime;
 use crate::holds::Timed;
-use crate::launches::Inquiry;
-use crate::pace::{PacedTimer, Tally};
-use crate::parentless::Told;
+use crate::holds::pace::{PacedTimer, Tally};
+use crate::holds::parentless::Told;
+use crate::holds::reports::Report;
 use crate::race::{AttemptTime, Order};
-use crate::renaming::GivenRefs;
-use crate::reports::Report;
 use crate::runtime::Host;
 
 #[derive(Default)]

@@ -1,5 +1,8 @@
 //! The sessions that have work here: their breakpoints, and what happens when they end.
 
+pub(crate) mod leases;
+pub(crate) mod scripts;
+
 use std::collections::BTreeSet;
 use std::collections::hash_map::Entry;
 use std::time::Duration;
@@ -12,14 +15,15 @@ use hopstep_runtime::view::lanes::LaneId;
 use hopstep_runtime::view::{executor, workers};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::fence::{Fence, LAST_WORD};
+use crate::adoption::{launches, orphans, twin_jobs};
+use crate::attach::{catch, reservations};
+use crate::marking::preforks;
 use crate::runtime::Host;
 use crate::send::{notify, route_to, tell_agent, tell_tracer};
 use crate::state::{attempt_state, attempts_where, change_attempt, change_task, tasks_where};
-use crate::{
-    adoption, attach, catch, follow, halt, launches, marking, orphans, preforks, reservations, stepping,
-    twin_jobs,
-};
+use crate::steps::fence::{Fence, LAST_WORD};
+use crate::steps::{follow, halt, stepping};
+use crate::{adoption, attach, marking};
 
 /// Waking from a rest costs a task a round trip to its session, so a node that has had work this lately stays awake.
 const REST_AFTER: Duration = Duration::from_secs(20);
@@ -35,8 +39,8 @@ pub struct Subscription {
     rest_unheard: bool,
     /// When one of its tasks was last offered to a worker, or was announced.
     pub used_at: Option<Duration>,
-    pub expected: Option<crate::preforks::ExpectedStep>,
-    pub warm_nodes: crate::warm_nodes::WarmNodes,
+    pub expected: Option<crate::marking::preforks::ExpectedStep>,
+    pub warm_nodes: crate::marking::warm_nodes::WarmNodes,
     /// Attempts that must not start before the config is here.
     pub waiting: Vec<Ticket>,
     /// The tracers that know the session, and the version that each has confirmed.
@@ -46,7 +50,7 @@ pub struct Subscription {
     /// The saved jobs that were submitted here under its marker.
     pub submitted: FxHashSet<JobId>,
     pub fence: Fence,
-    pub unmarking: Option<crate::unmarking::Unmarking>,
+    pub unmarking: Option<crate::marking::unmarking::Unmarking>,
 }
 
 pub(crate) fn learn_route(rt: &mut Runtime<impl Host>, route: SessionRoute) {

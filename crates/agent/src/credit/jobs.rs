@@ -9,11 +9,12 @@ use hopstep_protocol::{JobId, ObjectId, Outcome, Ticket};
 use hopstep_runtime::Runtime;
 
 use super::{earliest_pending, history_of, time_result};
-use crate::pace::{Clock, NEGLIGIBLE, Tally, Time, ZERO, time};
+use crate::holds::pace::{Clock, NEGLIGIBLE, Tally, Time, ZERO, time};
 use crate::race::Reader;
 use crate::runtime::Host;
 use crate::state::change_task;
-use crate::{holds, race, stored};
+use crate::steps::stored;
+use crate::{holds, race};
 
 /// What a job's owner is told just ahead of the job.
 #[derive(Clone, Copy)]

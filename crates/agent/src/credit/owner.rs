@@ -11,7 +11,7 @@ use hopstep_runtime::Runtime;
 use hopstep_runtime::view::owner::AttemptEnd;
 
 use super::{ResultTime, earliest_pending, result_time, saved_job_of, set_result, time_result};
-use crate::pace::{LONG_AGO, NEGLIGIBLE, TOLERANCE, Time, ZERO, stands_still, time};
+use crate::holds::pace::{LONG_AGO, NEGLIGIBLE, TOLERANCE, Time, ZERO, stands_still, time};
 use crate::race;
 use crate::race::Reader;
 use crate::runtime::Host;

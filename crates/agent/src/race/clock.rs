@@ -19,7 +19,7 @@ use super::uncharged::Uncharged;
 use super::{begin_keeping_order, reader, release_futures, renew};
 use crate::credit;
 use crate::holds::Timed;
-use crate::pace::{Clock, NEGLIGIBLE, TOLERANCE, Tally, Time, ZERO, time};
+use crate::holds::pace::{Clock, NEGLIGIBLE, TOLERANCE, Tally, Time, ZERO, time};
 use crate::runtime::{Alarm, Host};
 use crate::send::tell_tracer;
 use crate::state::{attempt_state, change_attempt};

@@ -11,7 +11,7 @@ use hopstep_runtime::view::requests::Goal;
 
 use super::{arrival_for, bound_replay, holds_out, order_of, reader};
 use crate::credit;
-use crate::pace::{NEGLIGIBLE, TOLERANCE, ZERO};
+use crate::holds::pace::{NEGLIGIBLE, TOLERANCE, ZERO};
 use crate::runtime::{Alarm, Host, Request};
 use crate::state::attempt_state;
 

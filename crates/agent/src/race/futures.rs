@@ -14,7 +14,7 @@ use hopstep_runtime::view::requests::Goal;
 
 use super::{AttemptTime, Order, arrival_for, look_again, order_of, reader, wait_from_behind};
 use crate::credit;
-use crate::pace::{NEGLIGIBLE, Time, time};
+use crate::holds::pace::{NEGLIGIBLE, Time, time};
 use crate::runtime::{Host, Request};
 use crate::state::{AttemptRecord, attempt_state, change_attempt};
 

@@ -8,7 +8,7 @@ use hopstep_protocol::Ticket;
 use hopstep_protocol::debug::Pace;
 use hopstep_runtime::Runtime;
 
-use crate::pace::{Clock, TOLERANCE, Time, ZERO, time};
+use crate::holds::pace::{Clock, TOLERANCE, Time, ZERO, time};
 use crate::runtime::Host;
 
 /// A thread that wakes this soon after an answer was waiting for it.

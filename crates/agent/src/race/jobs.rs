@@ -16,7 +16,7 @@ use super::{
 use crate::credit;
 use crate::credit::Arrival;
 use crate::credit::jobs::Submission;
-use crate::pace::{LONG_AGO, NEGLIGIBLE, Time, ZERO, time};
+use crate::holds::pace::{LONG_AGO, NEGLIGIBLE, Time, ZERO, time};
 use crate::runtime::Host;
 use crate::send::tell_agent;
 use crate::state::{attempt_state, change_attempt};

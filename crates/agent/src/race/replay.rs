@@ -7,7 +7,7 @@ use hopstep_protocol::Ticket;
 use hopstep_runtime::Runtime;
 
 use super::{charge_wait, set_clock};
-use crate::pace::{LONG_AGO, time};
+use crate::holds::pace::{LONG_AGO, time};
 use crate::runtime::Host;
 
 /// Before anything reads the attempt's clock for good: a launch, the end of the replay, or the attempt's own end.

@@ -13,7 +13,7 @@ use hopstep_runtime::Runtime;
 
 use super::{clock_of, set_clock};
 use crate::Alarm;
-use crate::pace::{TOLERANCE, Time, ZERO, time};
+use crate::holds::pace::{TOLERANCE, Time, ZERO, time};
 use crate::runtime::Host;
 use crate::send::{cancel_alarm, set_alarm};
 use crate::state::{attempt_state, change_attempt};

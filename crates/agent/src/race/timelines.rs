@@ -12,7 +12,7 @@ use super::{arrival_of_own_job, set_clock, spend_timeout, wait_from_behind};
 use crate::credit;
 use crate::credit::{Arrival, saved_job_of};
 use crate::holds::Timed;
-use crate::pace::{LONG_AGO, Time, ZERO, time};
+use crate::holds::pace::{LONG_AGO, Time, ZERO, time};
 use crate::runtime::{Alarm, Host};
 use crate::send::tell_agent;
 use crate::state::{attempt_state, tasks_where};

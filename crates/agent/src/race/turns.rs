@@ -8,7 +8,7 @@ use hopstep_protocol::worker::RequestId;
 use hopstep_runtime::Runtime;
 
 use super::{arrival_for, reader};
-use crate::pace::{Time, ZERO};
+use crate::holds::pace::{Time, ZERO};
 use crate::runtime::Host;
 
 #[derive(Default)]

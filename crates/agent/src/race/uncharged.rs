@@ -11,7 +11,7 @@ use hopstep_runtime::Runtime;
 
 use super::spend_timeout;
 use crate::holds;
-use crate::pace::{Clock, Time, ZERO, stands_still};
+use crate::holds::pace::{Clock, Time, ZERO, stands_still};
 use crate::runtime::Host;
 
 /// How much further an attempt's clock has run than its timeout.

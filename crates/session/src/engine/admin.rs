@@ -7,8 +7,8 @@ use hopstep_protocol::peer::Message;
 use hopstep_protocol::timing::ACK_WITHIN;
 use hopstep_protocol::{Guest, GuestKind, Identity, PeerId, Role};
 
-use super::Engine;
-use super::peer_waits::{Expect, Gathered, Heard};
+use crate::engine::Engine;
+use crate::engine::peer_waits::{Expect, Gathered, Heard};
 use crate::limits::DETACH_WITHIN;
 use crate::{CallId, Error, EventKind, Reply, Result, SessionInfo, TaskInfo, Update};
 
@@ -18,7 +18,7 @@ impl Engine {
         self.end("the session has detached".into(), None);
     }
 
-    pub(super) fn end(&mut self, why: String, releaser: Option<PeerId>) {
+    pub(crate) fn end(&mut self, why: String, releaser: Option<PeerId>) {
         if self.ending.is_some() {
             return;
         }
@@ -46,7 +46,7 @@ impl Engine {
         });
     }
 
-    pub(super) fn on_admin(&mut self, from: PeerId, sender: Option<&Identity>, admin: Admin) {
+    pub(crate) fn on_admin(&mut self, from: PeerId, sender: Option<&Identity>, admin: Admin) {
         match admin {
             Admin::Record(_) => {}
             Admin::Describe => self.describe_self(from),
@@ -74,7 +74,7 @@ impl Engine {
     }
 
     /// Puts a line in the log of the node that this session connects through.
-    pub(super) fn record(&mut self, what: String) {
+    pub(crate) fn record(&mut self, what: String) {
         self.admin(self.peers.gateway, Admin::Record(what));
     }
 
@@ -93,7 +93,7 @@ impl Engine {
         });
     }
 
-    pub(super) fn list_sessions(&mut self, call: CallId) {
+    pub(crate) fn list_sessions(&mut self, call: CallId) {
         self.with_sessions(call, move |engine, sessions| {
             let others: Vec<_> =
                 sessions.iter().map(|guest| guest.peer).filter(|peer| *peer != engine.me).collect();
@@ -130,7 +130,7 @@ impl Engine {
         info
     }
 
-    pub(super) fn release(&mut self, call: CallId, session: PeerId) -> Result<()> {
+    pub(crate) fn release(&mut self, call: CallId, session: PeerId) -> Result<()> {
         if self.identity.role < Role::Operator {
             return Err(Error::Forbidden("releasing a session needs the operator role".into()));
         }

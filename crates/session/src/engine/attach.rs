@@ -1,5 +1,9 @@
 //! Finding a job's owner, and attaching to the job.
 
+pub(crate) mod catches;
+pub(crate) mod matches;
+pub(crate) mod sweeps;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -9,12 +13,12 @@ use hopstep_protocol::saved::{JobRequest, JobStatus};
 use hopstep_protocol::timing::ACK_WITHIN;
 use hopstep_protocol::{JobId, PeerId, Role, TaskId};
 
-use super::Engine;
-use super::peer_waits::{Expect, Gathered, Heard};
+use crate::engine::Engine;
+use crate::engine::peer_waits::{Expect, Gathered, Heard};
 use crate::{Error, EventKind, Result};
 
 /// Which hops of an attach have reported. A child's report may overtake the one that names it.
-pub(super) struct Coverage {
+pub(crate) struct Coverage {
     /// A peer that the session asked itself has no task.
     due: BTreeSet<(PeerId, Option<TaskId>)>,
     seen: BTreeSet<(PeerId, Option<TaskId>)>,
@@ -47,7 +51,7 @@ impl Coverage {
 }
 
 /// An attach that the job's owner has not refused.
-pub(super) struct Begun {
+pub(crate) struct Begun {
     target: SweepTarget,
     /// When it was asked for, if someone is waiting for its answer.
     began: Option<Duration>,
@@ -59,7 +63,7 @@ pub(super) struct Begun {
 
 impl Engine {
     /// Finds the peer that owns the task after which `job` is named: it minted the id, unless the job is saved.
-    pub(super) fn locate(
+    pub(crate) fn locate(
         &mut self,
         job: JobId,
         then: impl FnOnce(&mut Self, Result<PeerId>) + Send + 'static,
@@ -96,7 +100,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn attach(&mut self, job: JobId, then: impl FnOnce(&mut Self, Result<()>) + Send + 'static) {
+    pub(crate) fn attach(&mut self, job: JobId, then: impl FnOnce(&mut Self, Result<()>) + Send + 'static) {
         self.attach_at_owner(job, false, move |engine, begun| match begun {
             Ok(begun) => engine.finish_attach(begun, then),
             Err(error) => then(engine, Err(error)),
@@ -104,7 +108,7 @@ impl Engine {
     }
 
     /// The first half of an attach, which settles whose the job is and marks the tasks that still have a parent.
-    pub(super) fn attach_at_owner(
+    pub(crate) fn attach_at_owner(
         &mut self,
         job: JobId,
         passive: bool,
@@ -161,7 +165,7 @@ impl Engine {
     }
 
     /// A job lasts for as long as any of its tasks does, so the sweep can succeed where the owner had none.
-    pub(super) fn finish_attach(
+    pub(crate) fn finish_attach(
         &mut self,
         Begun { target, began, at_owner, .. }: Begun,
         then: impl FnOnce(&mut Self, Result<()>) + Send + 'static,
@@ -187,14 +191,14 @@ impl Engine {
         self.sweep(target, began, Box::new(judge));
     }
 
-    pub(super) fn note_attached(&mut self, job: JobId) {
+    pub(crate) fn note_attached(&mut self, job: JobId) {
         if self.attached.insert(job) {
             self.event(EventKind::Attached, Some(job.0), None, format!("attached to job {job}"));
         }
     }
 
     /// For a job that a `follow` has led into. `then` learns whether the session may not have it.
-    pub(super) fn attach_unasked(
+    pub(crate) fn attach_unasked(
         &mut self,
         job: JobId,
         then: impl FnOnce(&mut Self, Option<Error>) + Send + 'static,

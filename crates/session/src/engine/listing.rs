@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopstep_protocol::debug::{Notice, TaskRow, TaskState};
 use hopstep_protocol::{GuestKind, JobId, PeerId, TaskId};
 
-use super::Engine;
-use super::peer_waits::{Gathered, Heard};
+use crate::engine::Engine;
+use crate::engine::peer_waits::{Gathered, Heard};
 use crate::{CallId, Error, Reply, TaskInfo};
 
 /// What is known of each task so far.
@@ -63,12 +63,12 @@ impl Rows {
 }
 
 impl Engine {
-    pub(super) fn list_jobs(&mut self, call: CallId) {
+    pub(crate) fn list_jobs(&mut self, call: CallId) {
         self.with_jobs(call, move |engine, jobs| engine.reply(call, Ok(Reply::Tasks(jobs))));
     }
 
     /// If no node answers, the call fails: an empty list would be false.
-    pub(super) fn with_jobs(
+    pub(crate) fn with_jobs(
         &mut self,
         call: CallId,
         then: impl FnOnce(&mut Self, Vec<TaskInfo>) + Send + 'static,
@@ -96,7 +96,7 @@ impl Engine {
         );
     }
 
-    pub(super) fn list_tasks(&mut self, call: CallId, job: JobId) {
+    pub(crate) fn list_tasks(&mut self, call: CallId, job: JobId) {
         self.locate(job, move |engine, owner| match owner {
             Ok(owner) => engine.crawl(call, job, Rows::default(), BTreeSet::new(), BTreeSet::from([owner])),
             Err(Error::TaskFinished(_)) => {
@@ -135,7 +135,7 @@ impl Engine {
         });
     }
 
-    pub(super) fn refine(
+    pub(crate) fn refine(
         &mut self,
         from: PeerId,
         known: Vec<TaskRow>,

@@ -4,34 +4,15 @@
 //! and sleeps until more input comes or `next_wake` is due.
 
 mod admin;
-mod admission;
-mod ancestors;
-mod askers;
+mod adoption;
 mod attach;
-mod catches;
-mod failures;
-mod fates;
-mod inspect;
-mod launches;
 mod listing;
-mod losses;
-mod matches;
-mod orphans;
 mod peer_waits;
 mod peers;
-mod permits;
 mod points;
 mod recent;
-mod relatives;
-mod retries;
-mod rivals;
 mod steps;
 mod stops;
-mod sweeps;
-mod twin_jobs;
-mod twins;
-mod vouching;
-mod waiters;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -52,24 +33,24 @@ pub struct Engine {
     serial: u64,
     /// Why the session is ending, once it is.
     ending: Option<String>,
-    vouching: vouching::Vouching,
+    vouching: steps::vouching::Vouching,
     outputs: VecDeque<Output>,
     events: VecDeque<Event>,
     peer_waits: Vec<PeerWait>,
     peers: peers::Peers,
     points: points::Points,
-    catches: catches::Catches,
-    matches: matches::Matches,
-    guards: twin_jobs::Guards,
+    catches: attach::catches::Catches,
+    matches: attach::matches::Matches,
+    guards: adoption::twin_jobs::Guards,
     stops: stops::Stops,
     steps: BTreeMap<StepId, steps::Step>,
-    permits: permits::Permits,
-    waiters: waiters::Waiters,
-    retries: retries::Retries,
+    permits: steps::permits::Permits,
+    waiters: steps::waiters::Waiters,
+    retries: adoption::retries::Retries,
     attached: BTreeSet<JobId>,
     /// The job of each whole attach that waits for its owner.
     attaching: Vec<JobId>,
-    sweeps: sweeps::Sweeps,
+    sweeps: attach::sweeps::Sweeps,
 }
 
 impl Engine {
@@ -80,23 +61,23 @@ impl Engine {
             now: Duration::ZERO,
             serial: me.0 << 24 >> 1,
             ending: None,
-            vouching: vouching::Vouching::default(),
+            vouching: steps::vouching::Vouching::default(),
             outputs: VecDeque::new(),
             events: VecDeque::new(),
             peer_waits: Vec::new(),
             peers: peers::Peers::new(gateway),
             points: points::Points::default(),
-            catches: catches::Catches::default(),
-            matches: matches::Matches::default(),
-            guards: twin_jobs::Guards::default(),
+            catches: attach::catches::Catches::default(),
+            matches: attach::matches::Matches::default(),
+            guards: adoption::twin_jobs::Guards::default(),
             stops: stops::Stops::default(),
             steps: BTreeMap::new(),
-            permits: permits::Permits::default(),
-            waiters: waiters::Waiters::default(),
-            retries: retries::Retries::default(),
+            permits: steps::permits::Permits::default(),
+            waiters: steps::waiters::Waiters::default(),
+            retries: adoption::retries::Retries::default(),
             attached: BTreeSet::new(),
             attaching: Vec::new(),
-            sweeps: sweeps::Sweeps::default(),
+            sweeps: attach::sweeps::Sweeps::default(),
         }
     }
 
@@ -227,7 +208,10 @@ impl Engine {
             Notice::Remark(who, remark) => self.on_remark(&who, remark),
             Notice::Retrying { task, failed, on, fate, why, passive } => {
                 on.into_iter().for_each(|node| self.miss_caught(node, Some(task), &why));
-                self.on_retrying(from, &retries::Failure { task, attempt: failed, on, fate, why, passive });
+                self.on_retrying(
+                    from,
+                    &adoption::retries::Failure { task, attempt: failed, on, fate, why, passive },
+                );
             }
             Notice::GaveUp { task, why } => self.on_gave_up(task, &why),
             Notice::Launch(notice) => self.on_launch_notice(from, *notice),

@@ -8,15 +8,15 @@ use hopstep_protocol::saved::JobStatus;
 use hopstep_protocol::timing::{ACK_WITHIN, ATTACH_WITHIN, SHORTEST_ATTACH_WAIT};
 use hopstep_protocol::{Guest, JobId, PeerId, TaskId};
 
-use super::Engine;
-use super::attach::Coverage;
+use crate::engine::Engine;
+use crate::engine::attach::Coverage;
 use crate::{Output, StopKey};
 
 /// Listing this job costs a peer nothing, and shows that it has handled all that was sent before.
 const NO_JOB: JobId = JobId(TaskId { origin: 0, serial: 0 });
 
 #[derive(Clone, Debug)]
-pub(super) enum Heard {
+pub(crate) enum Heard {
     Notice(Notice),
     Job(JobId, JobStatus),
     Guests(Vec<Guest>),
@@ -25,7 +25,7 @@ pub(super) enum Heard {
     Lost(StopKey),
 }
 
-pub(super) enum Expect {
+pub(crate) enum Expect {
     Configured(u64),
     Ended,
     Guarded(u64),
@@ -108,7 +108,7 @@ impl Expect {
 
 /// How a wait ended.
 #[derive(Default)]
-pub(super) struct Gathered {
+pub(crate) struct Gathered {
     pub answers: Vec<(PeerId, Heard)>,
     /// Peers that were lost or went quiet before they answered.
     pub lost: Vec<PeerId>,
@@ -116,7 +116,7 @@ pub(super) struct Gathered {
 
 type Then = Box<dyn FnOnce(&mut Engine, Gathered) + Send>;
 
-pub(super) struct PeerWait {
+pub(crate) struct PeerWait {
     pub waiting: BTreeSet<PeerId>,
     pub deadline: Duration,
     expect: Expect,
@@ -126,7 +126,7 @@ pub(super) struct PeerWait {
 
 impl Engine {
     /// Calls `then` from `settle`, once each of `peers` has answered or is lost, or after `within`.
-    pub(super) fn gather(
+    pub(crate) fn gather(
         &mut self,
         peers: impl IntoIterator<Item = PeerId>,
         expect: Expect,
@@ -144,17 +144,17 @@ impl Engine {
     }
 
     /// What an attach has left for its next wait. The time that this process was frozen does not count.
-    pub(super) fn time_left(&self, longest: Duration, began: Option<Duration>) -> Duration {
+    pub(crate) fn time_left(&self, longest: Duration, began: Option<Duration>) -> Duration {
         let spent = began.map_or(Duration::ZERO, |began| self.now - began.max(self.peers.woke));
         ATTACH_WITHIN.saturating_sub(spent).clamp(SHORTEST_ATTACH_WAIT, longest)
     }
 
-    pub(super) fn after(&mut self, delay: Duration, then: impl FnOnce(&mut Self) + Send + 'static) {
+    pub(crate) fn after(&mut self, delay: Duration, then: impl FnOnce(&mut Self) + Send + 'static) {
         self.gather([self.me], Expect::Nothing, delay, |engine, _| then(engine));
     }
 
     /// Asks each peer for its part of a job, or for its top-level tasks.
-    pub(super) fn list(
+    pub(crate) fn list(
         &mut self,
         questions: BTreeSet<(PeerId, Option<JobId>)>,
         then: impl FnOnce(&mut Self, Gathered) + Send + 'static,
@@ -167,7 +167,7 @@ impl Engine {
     }
 
     /// Finds out whether the peers answer now, which having heard from them lately does not prove.
-    pub(super) fn probe(
+    pub(crate) fn probe(
         &mut self,
         peers: impl IntoIterator<Item = PeerId>,
         then: impl FnOnce(&mut Self, Gathered) + Send + 'static,
@@ -176,11 +176,11 @@ impl Engine {
     }
 
     /// `then` gets `None` if the directory did not come in time.
-    pub(super) fn with_guests(&mut self, then: impl FnOnce(&mut Self, Option<Vec<Guest>>) + Send + 'static) {
+    pub(crate) fn with_guests(&mut self, then: impl FnOnce(&mut Self, Option<Vec<Guest>>) + Send + 'static) {
         self.with_guests_within(ACK_WITHIN, then);
     }
 
-    pub(super) fn with_guests_within(
+    pub(crate) fn with_guests_within(
         &mut self,
         within: Duration,
         then: impl FnOnce(&mut Self, Option<Vec<Guest>>) + Send + 'static,
@@ -192,7 +192,7 @@ impl Engine {
         });
     }
 
-    pub(super) fn hear(&mut self, from: PeerId, heard: Heard) {
+    pub(crate) fn hear(&mut self, from: PeerId, heard: Heard) {
         for peer_wait in self.peer_waits.iter_mut().filter(|peer_wait| !peer_wait.waiting.is_empty()) {
             match peer_wait.expect.accept(from, &heard) {
                 Bearing::Unrelated => continue,
@@ -204,7 +204,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn stop_waiting_for(&mut self, peer: PeerId) {
+    pub(crate) fn stop_waiting_for(&mut self, peer: PeerId) {
         for peer_wait in &mut self.peer_waits {
             if peer_wait.waiting.remove(&peer) {
                 peer_wait.gathered.lost.push(peer);
@@ -222,7 +222,7 @@ impl Engine {
         is_covered || peer_wait.waiting.is_empty() || peer_wait.deadline <= self.now
     }
 
-    pub(super) fn finish_peer_waits(&mut self) {
+    pub(crate) fn finish_peer_waits(&mut self) {
         while let Some(index) = self.peer_waits.iter().position(|peer_wait| self.is_over(peer_wait)) {
             let peer_wait = self.peer_waits.remove(index);
             (peer_wait.then)(self, peer_wait.gathered);

@@ -6,10 +6,10 @@ use std::time::Duration;
 use hopstep_protocol::timing::{ACK_WITHIN, GRACE};
 use hopstep_protocol::{CLIENT_NAME, Member, PeerId};
 
-use super::Engine;
+use crate::engine::Engine;
 use crate::{EventKind, Output, Stop};
 
-pub(super) struct Peers {
+pub(crate) struct Peers {
     pub gateway: PeerId,
     /// The agents that run the session's work, and get its edits.
     pub subscribers: BTreeSet<PeerId>,
@@ -97,7 +97,7 @@ impl Engine {
     }
 
     /// Says which machines wait for this stop, or whether `only` does.
-    pub(super) fn report_drains(&mut self, stop: &Stop, only: Option<PeerId>) {
+    pub(crate) fn report_drains(&mut self, stop: &Stop, only: Option<PeerId>) {
         let waits = |node: &PeerId| {
             only.is_none_or(|it| it == *node)
                 && self.peers.draining.contains(node)
@@ -113,7 +113,7 @@ impl Engine {
     }
 
     /// An owner may know of it before the gateway does.
-    pub(super) fn on_evicted(&mut self, node: PeerId) {
+    pub(crate) fn on_evicted(&mut self, node: PeerId) {
         if self.peers.evicted.insert(node) {
             self.on_peer_lost(node);
         }
@@ -152,7 +152,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn expire(&mut self) {
+    pub(crate) fn expire(&mut self) {
         let grace = GRACE.as_secs();
         let why = format!(
             "the session expired: this debugger was frozen or out of reach for over {grace} s, so its tasks ran on"
@@ -185,7 +185,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn on_released(&mut self, from: PeerId, peer: PeerId) {
+    pub(crate) fn on_released(&mut self, from: PeerId, peer: PeerId) {
         let is_news = match from == peer {
             true => !self.peers.released.remove(&peer),
             false => !from.is_guest() && self.peers.released.insert(peer),
@@ -211,7 +211,7 @@ impl Engine {
         self.stop_waiting_for(peer);
     }
 
-    pub(super) fn refresh_watches(&mut self) {
+    pub(crate) fn refresh_watches(&mut self) {
         let needed: BTreeSet<_> = self.needed_peers().collect();
         let mut wanted = &self.peers.quiet | &needed;
         wanted.extend(self.peer_waits.iter().flat_map(|peer_wait| &peer_wait.waiting));
@@ -223,7 +223,7 @@ impl Engine {
         self.peers.near = needed;
     }
 
-    pub(super) fn ask_shortcut(&mut self, peer: PeerId) {
+    pub(crate) fn ask_shortcut(&mut self, peer: PeerId) {
         self.outputs.extend((!peer.is_guest()).then_some(Output::Shortcut(peer)));
     }
 }

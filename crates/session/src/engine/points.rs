@@ -9,13 +9,13 @@ use hopstep_protocol::debug::{
 use hopstep_protocol::timing::ACK_WITHIN;
 use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
 
-use super::peer_waits::Expect;
-use super::{Engine, check_length};
+use crate::engine::peer_waits::Expect;
+use crate::engine::{Engine, check_length};
 use crate::limits::{MAX_BREAKPOINTS, MAX_PAUSED};
 use crate::{CallId, Doubts, Error, EventKind, Point, PointSpec, Reply, Result, Stop, Update};
 
 #[derive(Default)]
-pub(super) struct Points {
+pub(crate) struct Points {
     all: BTreeMap<u32, Point>,
     last_id: u32,
     on_raise: bool,
@@ -65,7 +65,7 @@ impl Engine {
         self.points.all.values().cloned().collect()
     }
 
-    pub(super) fn set_point(
+    pub(crate) fn set_point(
         &mut self,
         call: CallId,
         id: Option<u32>,
@@ -112,7 +112,7 @@ impl Engine {
     }
 
     /// Removing one that has already gone, such as a temporary one, is no error.
-    pub(super) fn remove_point(&mut self, call: CallId, id: u32) -> Result<()> {
+    pub(crate) fn remove_point(&mut self, call: CallId, id: u32) -> Result<()> {
         if !(1..=self.points.last_id).contains(&id) {
             return Err(no_such_point(id));
         }
@@ -123,7 +123,7 @@ impl Engine {
         Ok(())
     }
 
-    pub(super) fn remove_temporary(&mut self, ids: &[u32]) {
+    pub(crate) fn remove_temporary(&mut self, ids: &[u32]) {
         let before = self.points.all.len();
         self.points.all.retain(|id, point| !(point.spec.temporary && ids.contains(id)));
         if self.points.all.len() < before {
@@ -131,12 +131,12 @@ impl Engine {
         }
     }
 
-    pub(super) fn stop_on_raise(&mut self, call: CallId, on: bool) {
+    pub(crate) fn stop_on_raise(&mut self, call: CallId, on: bool) {
         self.points.on_raise = on;
         self.push_config(move |engine| engine.reply(call, Ok(Reply::Done)));
     }
 
-    pub(super) fn expect_replay(&mut self, call: CallId, job: JobId, of: TaskId) {
+    pub(crate) fn expect_replay(&mut self, call: CallId, job: JobId, of: TaskId) {
         self.points.replays.insert(job);
         self.record(format!("replays task {of} as job {job}"));
         let detail = format!(
@@ -147,13 +147,13 @@ impl Engine {
     }
 
     /// Whether a task has stopped at its exception only because another job is a replay.
-    pub(super) fn is_beside_a_replay(&self, stop: &Stop) -> bool {
+    pub(crate) fn is_beside_a_replay(&self, stop: &Stop) -> bool {
         let Points { on_raise, replays, .. } = &self.points;
         let is_wanted = *on_raise || replays.is_empty() || replays.contains(&stop.job);
         !is_wanted && stop.at().ticket != Ticket::CLIENT
     }
 
-    pub(super) fn on_subscribe(&mut self, from: PeerId) {
+    pub(crate) fn on_subscribe(&mut self, from: PeerId) {
         self.ask_shortcut(from);
         if !self.peers.is_evicted(from) {
             self.peers.subscribers.insert(from);
@@ -162,18 +162,18 @@ impl Engine {
         }
     }
 
-    pub(super) fn on_resting(&mut self, from: PeerId) {
+    pub(crate) fn on_resting(&mut self, from: PeerId) {
         self.peers.resting.insert(from);
         self.retries.note_change();
         self.command(from, Command::Rest);
     }
 
     /// Sends a new version to every subscriber with work, and calls `then` once those that answer have it.
-    pub(super) fn push_config(&mut self, then: impl FnOnce(&mut Self) + Send + 'static) {
+    pub(crate) fn push_config(&mut self, then: impl FnOnce(&mut Self) + Send + 'static) {
         self.push_config_within(ACK_WITHIN, then);
     }
 
-    pub(super) fn push_config_within(
+    pub(crate) fn push_config_within(
         &mut self,
         within: Duration,
         then: impl FnOnce(&mut Self) + Send + 'static,
@@ -186,7 +186,7 @@ impl Engine {
         self.gather(subscribers, Expect::Configured(config.version), within, |engine, _| then(engine));
     }
 
-    pub(super) fn config_version(&self) -> u64 {
+    pub(crate) fn config_version(&self) -> u64 {
         self.points.version
     }
 
@@ -208,7 +208,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn on_remark(&mut self, who: &Who, remark: Remark) {
+    pub(crate) fn on_remark(&mut self, who: &Who, remark: Remark) {
         let (task, node) = (Some(who.task), Some(who.node.clone()));
         match remark {
             Remark::Logged { point, text } => {
@@ -243,7 +243,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn on_bad_condition(
+    pub(crate) fn on_bad_condition(
         &mut self,
         id: u32,
         error: String,

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-pub(super) struct Recent<T, const MAX: usize> {
+pub(crate) struct Recent<T, const MAX: usize> {
     all: BTreeSet<T>,
     order: VecDeque<T>,
 }

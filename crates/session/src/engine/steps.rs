@@ -1,5 +1,11 @@
 //! Steps. Each ends in exactly one landing or one error.
 
+pub(crate) mod askers;
+pub(crate) mod failures;
+pub(crate) mod permits;
+pub(crate) mod vouching;
+pub(crate) mod waiters;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,8 +16,8 @@ use hopstep_protocol::debug::{
 use hopstep_protocol::timing::ACK_WITHIN;
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
 
-use super::Engine;
-use super::peer_waits::Expect;
+use crate::engine::Engine;
+use crate::engine::peer_waits::Expect;
 use crate::limits::POLL_STEP_AFTER;
 use crate::{ArmedStep, CallId, Error, Reply, Result, Stop, StopKey};
 
@@ -20,7 +26,7 @@ const CANDIDATES_NAMED: usize = 10;
 /// And this many of the paused tasks that a step may be waiting behind.
 const PAUSES_NAMED: usize = 3;
 
-pub(super) struct Step {
+pub(crate) struct Step {
     /// The peers whose loss ends the step.
     pub depends: BTreeSet<PeerId>,
     pub waiting_for: String,
@@ -41,7 +47,7 @@ pub(super) struct Step {
 
 /// A step that has found its pause.
 #[derive(Clone)]
-pub(super) struct Landing {
+pub(crate) struct Landing {
     pub step: StepId,
     ambiguity: Option<(String, Vec<Candidate>)>,
 }
@@ -107,7 +113,7 @@ impl Engine {
     }
 
     /// What a step waits for, and the pauses that may be why. No `wait` gives up its order for a step.
-    pub(super) fn awaited_by(&self, step: &Step) -> String {
+    pub(crate) fn awaited_by(&self, step: &Step) -> String {
         let Some(origin) = step.origin() else { return step.waiting_for.clone() };
         let still = self.stops.held.values().filter(|held| held.moving.is_none()).map(|held| &held.stop);
         let mut paused: Vec<_> = still.filter(|stop| stop.key != origin.key).collect();
@@ -125,7 +131,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn step(
+    pub(crate) fn step(
         &mut self,
         call: CallId,
         from: StopKey,
@@ -141,10 +147,12 @@ impl Engine {
             Motion::Until(_) => "to get to a later line",
             Motion::Finish => "to return",
             Motion::Into(Target::Only | Target::Index(_)) => "to launch the child",
-            Motion::Into(Target::Name(name)) => super::check_length(name).map(|()| "to launch the child")?,
+            Motion::Into(Target::Name(name)) => {
+                crate::engine::check_length(name).map(|()| "to launch the child")?
+            }
             Motion::Follow(None) => "to return its result",
             Motion::Follow(Some(name)) => {
-                super::check_length(name).map(|()| "to read the ref or pass it on")?
+                crate::engine::check_length(name).map(|()| "to read the ref or pass it on")?
             }
         };
         let waiting_for = format!("{stop} {goal}: its own code is still running");
@@ -155,7 +163,7 @@ impl Engine {
     }
 
     /// Asks the task's owner about it, attaches to its job if that is not yet the session's, and stops it.
-    pub(super) fn pause(&mut self, call: CallId, task: TaskId, timeout: Option<Duration>) {
+    pub(crate) fn pause(&mut self, call: CallId, task: TaskId, timeout: Option<Duration>) {
         if let Some(stop) = self.stops().into_iter().find(|stop| stop.task == task) {
             self.waiters.unqueue(stop.key);
             return self.reply(call, Ok(Reply::Stop(stop)));
@@ -189,7 +197,7 @@ impl Engine {
     }
 
     /// A step can come to need another peer at any time, so this goes on until it ends.
-    pub(super) fn poll_steps(&mut self) {
+    pub(crate) fn poll_steps(&mut self) {
         let (now, mut due) = (self.now, Vec::new());
         let doomed = self.steps.iter().filter(|(_, step)| step.fails_at().is_some_and(|at| at <= now));
         doomed.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| self.meet_doom(id));
@@ -204,7 +212,7 @@ impl Engine {
         }
     }
 
-    pub(super) fn cancel_step(&mut self, call: CallId, which: Option<StepId>) {
+    pub(crate) fn cancel_step(&mut self, call: CallId, which: Option<StepId>) {
         let all = || self.steps.keys().copied();
         let mut ids: Vec<_> = match which {
             Some(id) => all().filter(|armed| *armed == id).collect(),
@@ -232,7 +240,7 @@ impl Engine {
     }
 
     /// A `Move` may still be on its way to a tracer, and until that has answered, its stop only looks usable.
-    pub(super) fn after_tracer(
+    pub(crate) fn after_tracer(
         &mut self,
         at: AttemptAt,
         then: impl FnOnce(&mut Self, bool) + Send + 'static,
@@ -243,7 +251,7 @@ impl Engine {
         });
     }
 
-    pub(super) fn on_progress(&mut self, from: PeerId, id: StepId, progress: Progress) {
+    pub(crate) fn on_progress(&mut self, from: PeerId, id: StepId, progress: Progress) {
         let Some(step) = self.steps.get_mut(&id) else {
             if matches!(progress, Progress::Waiting { .. } | Progress::Following(_)) {
                 self.command(from, Command::Disarm(id));
@@ -305,7 +313,7 @@ impl Engine {
     }
 
     /// Ends the step that this stop is the landing of, if it is one.
-    pub(super) fn claim_landing(&mut self, stop: &mut Stop) -> Option<Landing> {
+    pub(crate) fn claim_landing(&mut self, stop: &mut Stop) -> Option<Landing> {
         let id = stop.step?;
         let step = self.disarm(id, Some(stop))?;
         stop.from = step.origin().map(|from| from.key);
@@ -320,7 +328,7 @@ impl Engine {
         Some(Landing { step: id, ambiguity })
     }
 
-    pub(super) fn disarm(&mut self, id: StepId, landing: Option<&Stop>) -> Option<Step> {
+    pub(crate) fn disarm(&mut self, id: StepId, landing: Option<&Stop>) -> Option<Step> {
         let step = self.steps.remove(&id)?;
         if let Some(stop) = step.origin() {
             self.stops.call_off(stop.key, id);

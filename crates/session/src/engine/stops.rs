@@ -1,5 +1,10 @@
 //! The stops that the session holds, and how each is resumed.
 
+pub(crate) mod admission;
+pub(crate) mod ancestors;
+pub(crate) mod inspect;
+pub(crate) mod losses;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,12 +13,12 @@ use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{AttemptAt, Command, Hop, Motion, Reason, StepId, StopId, Stopped, Who};
 use hopstep_protocol::timing::ACK_WITHIN;
 
-use super::Engine;
-use super::peer_waits::{Expect, Heard};
+use crate::engine::Engine;
+use crate::engine::peer_waits::{Expect, Heard};
 use crate::{CallId, Error, EventKind, Reply, Result, Stop, StopGroup, StopKey, Update};
 
 #[derive(Default)]
-pub(super) struct Stops {
+pub(crate) struct Stops {
     /// Every pause that has neither resumed nor been lost for good.
     pub held: BTreeMap<StopKey, Held>,
     /// Why each lost stop is. One that is also held is on a silent machine, and may come back.
@@ -27,7 +32,7 @@ pub(super) struct Stops {
     pub passed: u64,
 }
 
-pub(super) struct Held {
+pub(crate) struct Held {
     pub stop: Arc<Stop>,
     /// The step whose `Move` is on its way.
     pub moving: Option<StepId>,
@@ -109,7 +114,7 @@ impl Engine {
         groups
     }
 
-    pub(super) fn start_moving(&mut self, stop: &Stop, motion: Motion) -> StepId {
+    pub(crate) fn start_moving(&mut self, stop: &Stop, motion: Motion) -> StepId {
         let step = StepId(self.next_serial());
         self.stops.held.entry(stop.key).and_modify(|held| held.moving = Some(step));
         self.waiters.unqueue(stop.key);
@@ -118,7 +123,7 @@ impl Engine {
         step
     }
 
-    pub(super) fn resume(&mut self, call: CallId, key: StopKey) -> Result<()> {
+    pub(crate) fn resume(&mut self, call: CallId, key: StopKey) -> Result<()> {
         let stop = self.stops.usable(key)?;
         let (peer, step) = (stop.at().peer, self.start_moving(&stop, Motion::Continue));
         self.gather([peer], Expect::Spent([key].into()), ACK_WITHIN, move |engine, _| {
@@ -138,13 +143,13 @@ impl Engine {
         Ok(())
     }
 
-    pub(super) fn resume_all(&mut self, call: CallId) {
+    pub(crate) fn resume_all(&mut self, call: CallId) {
         let stops = self.stops();
         let count = stops.len();
         self.resume_these(&stops, move |engine| engine.reply(call, Ok(Reply::Count(count))));
     }
 
-    pub(super) fn resume_these(
+    pub(crate) fn resume_these(
         &mut self,
         stops: &[Arc<Stop>],
         then: impl FnOnce(&mut Self) + Send + 'static,
@@ -157,7 +162,7 @@ impl Engine {
         self.gather(peers, Expect::Spent(keys), ACK_WITHIN, |engine, _| then(engine));
     }
 
-    pub(super) fn on_resumed(&mut self, from: PeerId, id: StopId) {
+    pub(crate) fn on_resumed(&mut self, from: PeerId, id: StopId) {
         self.stops.leaving.remove(&(from, id));
         for stop in self.stops.matching(|stop| stop.raw.paused.stop == id && stop.at().peer == from) {
             self.stops.held.remove(&stop.key);

@@ -1,0 +1,273 @@
+//! Holding back the saved job that a retry submits in place of one that is paused.
+//!
+//! The submitter need not be debugged, so nothing asks the session. Its `Guard` stands on every node instead.
+//! A job's owner decides whether the job is a twin, and does not send its top-level task. If that has gone already,
+//! executors hold back those of the job's tasks that would repeat a paused one.
+
+use std::collections::BTreeMap;
+
+use hopstep_protocol::debug::{Guard, GuardNotice, Leaves, Notice, Twins};
+use hopstep_protocol::{Call, JobId, Origin, PeerId, Spec, TaskId, Ticket};
+use hopstep_runtime::Runtime;
+use hopstep_runtime::view::executor;
+use hopstep_runtime::view::executor::AttemptState;
+
+use crate::adoption::keys;
+use crate::runtime::{Host, Owned};
+use crate::send::notify;
+use crate::state::{attempt_state, change_attempt, change_task, tasks_where};
+use crate::steps::halt;
+use crate::{listing, subscriptions};
+
+/// How many of one attempt's jobs are taken for twins when the calls cannot be compared.
+const MAX_UNCOMPARED: usize = 16;
+
+/// By session and guarded job.
+#[derive(Default)]
+pub struct Guards(BTreeMap<(PeerId, JobId), Guarded>);
+
+struct Guarded {
+    guard: Guard,
+    /// No candidate here outdoes another.
+    twins: Vec<Candidate>,
+    told: Twins,
+}
+
+/// A job of the guarded one's function, from a retry above its submitter.
+struct Candidate {
+    job: JobId,
+    /// Only the jobs of one retry compete, as each retry has a twin of its own.
+    retries: Vec<(PeerId, Ticket)>,
+    submitter: (PeerId, Ticket),
+    /// It came after as many other submits as the guarded job did.
+    is_in_turn: bool,
+    /// The guarded call's leaves that its own lacks, unless either's top-level task has ended.
+    lacks: Option<Leaves>,
+    has_started: bool,
+}
+
+impl Guards {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn has_any_of(&self, session: PeerId) -> bool {
+        self.0.keys().any(|(its, _)| *its == session)
+    }
+
+    pub fn holds_work_for(&self, session: PeerId) -> bool {
+        self.0.iter().any(|((its, _), guarded)| *its == session && guarded.told.waiting.is_some())
+    }
+}
+
+impl Candidate {
+    /// A twin lacks only what changes between attempts, and a sibling lacks that and more. Of one attempt's jobs that
+    /// cannot be told apart only one waits, so a stream of them is not held up.
+    fn outdoes(&self, other: &Self) -> bool {
+        match (&self.lacks, &other.lacks) {
+            _ if self.retries != other.retries => false,
+            (Some(own), Some(others)) if own == others => {
+                self.submitter == other.submitter && !other.is_in_turn
+            }
+            (Some(own), Some(others)) => own.is_subset(others),
+            _ => false,
+        }
+    }
+}
+
+impl Guarded {
+    fn consider(&mut self, job: JobId, origin: &Origin, leaves: Option<&Leaves>, has_started: bool) {
+        let turn = |origin: &Origin| Some(origin.submitters().next()?.submitted.as_ref()?.turn);
+        let Some(submitter) = origin.submitters().next() else { return };
+        let new = Candidate {
+            job,
+            retries: origin.retries().map(|it| it.attempt).collect(),
+            submitter: submitter.attempt,
+            is_in_turn: turn(origin) == turn(&self.guard.origin),
+            lacks: leaves.filter(|_| !self.guard.leaves.is_empty()).map(|leaves| &self.guard.leaves - leaves),
+            has_started,
+        };
+        let uncompared = self.twins.iter().filter(|it| it.lacks.is_none() && it.submitter == new.submitter);
+        let has_room = new.lacks.is_some() || new.is_in_turn || uncompared.count() < MAX_UNCOMPARED;
+        if has_room && !self.twins.iter().any(|old| old.job == job || old.outdoes(&new)) {
+            self.twins.retain(|old| !new.outdoes(old));
+            self.twins.push(new);
+        }
+    }
+
+    /// A retry that gives the same key has the guarded job again, and so no twin of it.
+    fn others(&self) -> impl Iterator<Item = &Candidate> {
+        self.twins.iter().filter(|it| it.job != self.guard.job)
+    }
+}
+
+pub(crate) fn set_guards(rt: &mut Runtime<impl Host>, session: PeerId, id: u64, guards: Vec<Guard>) {
+    if !guards.is_empty() {
+        subscriptions::welcome(rt, session);
+    }
+    let mut old: BTreeMap<_, _> = rt.agent.guards.0.extract_if(.., |key, _| key.0 == session).collect();
+    for guard in guards {
+        let key = (session, guard.job);
+        let (is_known, twins, told) = match old.remove(&key) {
+            Some(old) if old.guard.leaves == guard.leaves => (true, old.twins, old.told),
+            old => (false, Vec::new(), old.map(|it| it.told).unwrap_or_default()),
+        };
+        rt.agent.guards.0.insert(key, Guarded { guard, twins, told });
+        if !is_known {
+            consider_running_jobs(rt, key);
+        }
+    }
+    review_twins(rt);
+    subscriptions::answer_broadcast(rt, session, Notice::Guarded(id));
+}
+
+pub(crate) fn end_guards(rt: &mut Runtime<impl Host>, session: PeerId) {
+    if rt.agent.guards.has_any_of(session) {
+        rt.agent.guards.0.retain(|key, _| key.0 != session);
+        review_twins(rt);
+    }
+}
+
+fn consider_running_jobs(rt: &mut Runtime<impl Host>, key: (PeerId, JobId)) {
+    // A job that still runs has such a task: its top-level one, or one whose parent has ended.
+    let has_no_parent = |owned: &Owned| owned.launcher.is_none_or(|by| !rt.executor.is_working(by));
+    let tasks = tasks_where(rt, |it| it.spec.call.options.origin.is_some() && has_no_parent(it));
+    let specs = tasks.iter().map(|task| rt.owner[task].spec.clone());
+    let jobs: BTreeMap<_, _> = specs.map(|spec| (spec.job, spec)).collect();
+    for (job, spec) in jobs {
+        let is_kept_back = |top: &Owned| {
+            top.debug.record.as_ref().is_some_and(|it| it.is_twin || it.asking && top.attempt == 1)
+        };
+        let has_started = rt.owner.get(&job.0).is_none_or(|top| !is_kept_back(top));
+        if consider_job(rt, &[key], &spec, has_started) && !has_started {
+            change_task(rt, job.0, |state| state.is_twin = true);
+        }
+    }
+}
+
+/// `spec` is of any task of the job. Says whether any of these guards is concerned.
+fn consider_job(
+    rt: &mut Runtime<impl Host>,
+    guards: &[(PeerId, JobId)],
+    spec: &Spec,
+    has_started: bool,
+) -> bool {
+    let Some(origin) = spec.call.options.origin.as_deref().and_then(Origin::of_job) else { return false };
+    let is_concerned = |key: &&(PeerId, JobId)| {
+        let guarded = &rt.agent.guards.0[*key].guard.origin;
+        (origin.may_repeat(guarded) || origin.is_repeated_by(guarded)) && listing::may_see(rt, key.0, spec)
+    };
+    let concerned: Vec<_> = guards.iter().filter(is_concerned).collect();
+    let leaves = concerned.first().and_then(|_| leaves_of(rt, spec.job.0));
+    for key in &concerned {
+        let guarded = rt.agent.guards.0.entry(**key);
+        guarded.and_modify(|it| it.consider(spec.job, &origin, leaves.as_ref(), has_started));
+    }
+    !concerned.is_empty()
+}
+
+fn leaves_of(rt: &mut Runtime<impl Host>, task: TaskId) -> Option<Leaves> {
+    let key = keys::inputs_of_task(rt, task)?.key(&mut rt.agent.adoptions.digests);
+    let whole = u32::from_le_bytes(std::array::from_fn(|index| key.digest[index]));
+    Some(key.leaves.into_iter().chain([whole]).collect())
+}
+
+/// For a task that a session has just marked.
+pub(crate) fn tell_leaves_if_submitted(rt: &mut Runtime<impl Host>, session: PeerId, task: TaskId) {
+    let spec = &rt.owner[&task].spec;
+    if spec.job.0 == task
+        && spec.call.options.origin.is_some()
+        && let Some(leaves) = leaves_of(rt, task)
+    {
+        notify(rt, session, Notice::Guard(GuardNotice::Leaves(JobId(task), leaves)));
+    }
+}
+
+/// For a job that has just been assigned here.
+pub(crate) fn hold_job_if_twin(rt: &mut Runtime<impl Host>, job: JobId) {
+    if rt.agent.guards.is_empty() {
+        return;
+    }
+    let guards: Vec<_> = rt.agent.guards.0.keys().copied().collect();
+    if consider_job(rt, &guards, &rt.owner[&job.0].spec.clone(), false) {
+        change_task(rt, job.0, |state| state.is_twin = true);
+        review_twins(rt);
+    }
+}
+
+/// For a job that is being submitted here.
+pub(crate) fn note_submit(rt: &mut Runtime<impl Host>, call: &Call) {
+    let (job, Some(origin)) = (JobId(call.task), &call.options.origin) else { return };
+    let mut is_guarded = false;
+    for guarded in rt.agent.guards.0.values_mut().filter(|it| it.guard.job == job) {
+        guarded.twins.retain(|it| it.job != job);
+        guarded.consider(job, origin, Some(&guarded.guard.leaves.clone()), true);
+        is_guarded = true;
+    }
+    if is_guarded {
+        review_twins(rt);
+    }
+}
+
+/// For an attempt that has its code, without which its function's name is not known.
+#[inline]
+pub(crate) fn hold_attempt_if_twin(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
+    let waits = !rt.agent.guards.is_empty() && review_attempt(rt, ticket);
+    if waits {
+        review_twins(rt);
+    }
+    waits
+}
+
+fn is_barred_by(rt: &Runtime<impl Host>, session: PeerId, guard: &Guard, spec: &Spec) -> bool {
+    let is_its_task = |(depth, function): &(u32, String)| {
+        *depth == spec.depth && function == rt.blobs.function_name(&spec.call)
+    };
+    guard.started.contains(&spec.job)
+        && (spec.depth == 0 || guard.tasks.iter().any(is_its_task))
+        && listing::may_see(rt, session, spec)
+}
+
+/// Says whether the attempt waits.
+fn review_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
+    let Some(attempt) = rt.executor.get(&ticket) else { return false };
+    let mut guards = rt.agent.guards.0.iter();
+    let is_barred = guards.any(|(key, it)| is_barred_by(rt, key.0, &it.guard, &attempt.spec));
+    let waits = attempt_state(rt, ticket).is_some_and(|state| state.is_twin);
+    if is_barred == waits || is_barred && !executor::unschedule(rt, ticket) {
+        return waits;
+    }
+    change_attempt(rt, ticket, |state| state.is_twin = is_barred);
+    match rt.executor.get(&ticket).map(|attempt| attempt.state) {
+        Some(AttemptState::Preparing(_)) if is_barred => rt.executor.add_prerequisite(ticket),
+        _ => executor::prerequisite_ready(rt, ticket),
+    }
+    is_barred
+}
+
+/// Holds exactly what the guards call for, and tells their sessions.
+fn review_twins(rt: &mut Runtime<impl Host>) {
+    for task in tasks_where(rt, |owned| owned.debug.record.as_ref().is_some_and(|state| state.is_twin)) {
+        if !rt.agent.guards.0.values().flat_map(Guarded::others).any(|it| it.job.0 == task) {
+            halt::open_gates(rt, task, |state| state.is_twin = false);
+        }
+    }
+    let submitted = rt.executor.iter().filter(|(_, it)| it.spec.call.options.origin.is_some());
+    let mut held: Vec<_> = submitted.map(|(ticket, _)| *ticket).collect();
+    held.sort_unstable();
+    held.retain(|ticket| review_attempt(rt, *ticket));
+    for key @ (session, job) in rt.agent.guards.0.keys().copied().collect::<Vec<_>>() {
+        let guarded = &rt.agent.guards.0[&key];
+        let (started, waiting): (Vec<_>, Vec<_>) = guarded.others().partition(|it| it.has_started);
+        let specs = held.iter().filter_map(|ticket| Some(&rt.executor.get(ticket)?.spec));
+        let barred = specs.filter(|spec| is_barred_by(rt, session, &guarded.guard, spec));
+        let twins = Twins {
+            started: started.iter().map(|it| it.job).collect(),
+            waiting: waiting.iter().map(|it| it.job).chain(barred.map(|spec| spec.job)).next(),
+        };
+        if twins != guarded.told {
+            notify(rt, session, Notice::Guard(GuardNotice::Twins(job, twins.clone())));
+            rt.agent.guards.0.entry(key).and_modify(|it| it.told = twins);
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! Fencing: a paused thread moves only when this node is sure that its task has not been retried elsewhere.
+//!
+//! A node that wakes from a freeze finds old commands waiting. They wait on, until it has a lease again or the
+//! session answers a question that was asked after the wake. Ending a paused attempt counts as moving it, as the
+//! interrupt runs its `except` and `finally` blocks.
+//!
+//! Starting a marked attempt takes the same certainty, as its retry may be paused elsewhere by now.
+//!
+//! A session holds back a retry for as long as its word lasts. Once it has ended, the task's owner does.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use hopstep_protocol::debug::{Motion, Notice, StepId, StopId};
+use hopstep_protocol::timing::{ADRIFT_AFTER, ASSURANCE, GRACE, VOUCHES_AFTER_END};
+use hopstep_protocol::{PeerId, TaskId, Ticket};
+use hopstep_runtime::Runtime;
+
+use crate::adoption::orphans;
+use crate::holds::pace::stands_still;
+use crate::marking::unmarking;
+use crate::runtime::Host;
+use crate::send::{notify, set_alarm};
+use crate::state::{attempts_where, change_task, route_of};
+use crate::steps::permits::Permits;
+use crate::steps::{halt, permits, stops};
+use crate::{Alarm, credit, subscriptions};
+
+const NEXT_SLICE: Duration = Duration::from_micros(100);
+const LOOK_AGAIN: Duration = Duration::from_millis(50);
+/// How long after a session's end a thread can move on its word.
+pub const LAST_WORD: Duration = VOUCHES_AFTER_END.saturating_add(ASSURANCE);
+
+/// Whatever can let a paused thread run.
+pub enum Release {
+    Move {
+        stop: StopId,
+        motion: Motion,
+        step: StepId,
+    },
+    Armed(StepId),
+    Discard(Ticket),
+    /// The session is detaching, and still answers.
+    End,
+    /// It has gone.
+    Expired,
+}
+
+impl Release {
+    fn step(&self) -> Option<StepId> {
+        if let Self::Move { step, .. } | Self::Armed(step) = self { Some(*step) } else { None }
+    }
+}
+
+#[derive(Default)]
+pub struct Fence {
+    pub permits: Permits,
+    waiting: VecDeque<Release>,
+    asked: Option<(u64, Duration)>,
+    sure_until: Duration,
+}
+
+impl Fence {
+    /// The step has failed or been cancelled, so its thread stays where it is.
+    pub fn call_off(&mut self, failed: StepId) {
+        self.waiting.retain(|it| it.step() != Some(failed));
+        self.permits.end(failed);
+    }
+
+    /// A session refuses by silence, and an answer that is later than `ASSURANCE` would be of no use.
+    fn asks(&mut self, nonce: u64, clock: Duration) -> bool {
+        let may_ask = self.asked.is_none_or(|(_, at)| clock >= at + ASSURANCE);
+        if may_ask {
+            self.asked = Some((nonce, clock));
+        }
+        may_ask
+    }
+
+    fn push(&mut self, release: Release) {
+        if let Release::Discard(ticket) = release {
+            self.waiting.retain(|it| !matches!(it, Release::Move { stop, .. } if stop.ticket == ticket));
+            self.permits.end_those(|stop| stop.ticket == ticket);
+        }
+        self.waiting.push_back(release);
+    }
+
+    /// What the session's word is enough for. It is no use for an attempt that has been replaced, which the
+    /// session's end would wake too. And a session that has gone holds back no retry.
+    fn can_be_vouched_for(&self) -> impl Fn(&Release) -> bool + use<> {
+        let has_gone = self.waiting.iter().any(|release| matches!(release, Release::Expired));
+        let has_replaced = self.waiting.iter().any(|release| matches!(release, Release::Discard(_)));
+        move |release| match release {
+            Release::Move { .. } | Release::Armed(_) => !has_gone,
+            Release::End => !has_gone && !has_replaced,
+            Release::Discard(_) | Release::Expired => false,
+        }
+    }
+}
+
+pub(crate) fn pass_fence(rt: &mut Runtime<impl Host>, session: PeerId, release: Release) {
+    match rt.agent.sessions.get_mut(&session) {
+        Some(subscription) => subscription.fence.push(release),
+        None => return let_through(rt, session, release),
+    }
+    open_fence(rt, session);
+}
+
+pub(crate) fn fences_start(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
+    let Some(session) = route_of(rt, ticket).map(|route| route.session).filter(|_| !rt.host.has_lease())
+    else {
+        return false;
+    };
+    let (nonce, clock) = (rt.next_serial(), rt.host.clock());
+    let fence = rt.agent.sessions.get_mut(&session).map(|it| &mut it.fence);
+    let Some(fence) = fence.filter(|fence| clock >= fence.sure_until) else { return false };
+    if fence.asks(nonce, clock) {
+        ask_for_word(rt, session, nonce);
+    }
+    set_alarm(rt, Alarm::Fence(session), LOOK_AGAIN);
+    true
+}
+
+fn ask_for_word(rt: &mut Runtime<impl Host>, session: PeerId, nonce: u64) {
+    let is_adrift = rt.host.clock() > rt.agent.leases.held_at + ADRIFT_AFTER;
+    notify(rt, session, if is_adrift { Notice::Adrift(nonce) } else { Notice::Unsure(nonce) });
+}
+
+pub(crate) fn take_assurance(rt: &mut Runtime<impl Host>, session: PeerId, nonce: u64) {
+    let Some(fence) = rt.agent.sessions.get_mut(&session).map(|it| &mut it.fence) else { return };
+    if let Some((_, asked_at)) = fence.asked.take_if(|(asked, _)| *asked == nonce) {
+        fence.sure_until = asked_at + ASSURANCE;
+        open_fence(rt, session);
+    }
+}
+
+pub(crate) fn note_eviction(rt: &mut Runtime<impl Host>, peer: PeerId) {
+    let evictions = &mut rt.agent.evictions;
+    while evictions.pop_front_if(|(at, _)| *at + GRACE < rt.now).is_some() {}
+    evictions.extend(rt.peers.is_gone(peer).then_some((rt.now, peer)));
+}
+
+/// The session must not vouch for them once it has allowed a retry. A later owner does not know where the attempt ran.
+pub(crate) fn tell_evictions(rt: &mut Runtime<impl Host>, session: PeerId) {
+    let latest = rt.agent.evictions.iter().filter(|(at, _)| rt.now <= *at + GRACE);
+    let latest: Vec<_> = latest.map(|(_, peer)| *peer).collect();
+    if !latest.is_empty() {
+        notify(rt, session, Notice::Evicted(latest));
+    }
+}
+
+/// Whether a retry has to wait, as a session that has ended may not have known of the eviction.
+pub(crate) fn waits_out_last_word(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
+    let state = rt.owner.debug_mut(task).and_then(|owned| owned.debug.record.as_mut());
+    let Some(state) = state.filter(|state| state.was_evicted) else { return false };
+    let left = state.vouched_until.saturating_sub(rt.now);
+    if left.is_zero() {
+        state.was_evicted = false;
+    } else if state.marker.is_some() && stands_still(state.reported.result) {
+        // Another session has it now, and will say whether a pause is still below it.
+        set_alarm(rt, Alarm::LastWord(task), left);
+    } else {
+        // No pause is left, so the callers' timers run meanwhile.
+        change_task(rt, task, |state| state.reported = Default::default());
+        if rt.timers.set(crate::runtime::Alarm::Agent(Alarm::LastWord(task)), rt.now + left) {
+            credit::credit_delay(rt, task, left);
+        }
+    }
+    !left.is_zero()
+}
+
+pub(crate) fn open_fence(rt: &mut Runtime<impl Host>, session: PeerId) {
+    // A traced thread may have paused in this very instant.
+    let nothing_traced =
+        || attempts_where(rt, |state| state.is_marked_by(session) && state.traced).is_empty();
+    let is_sure = rt.host.has_lease() || nothing_traced();
+    let (nonce, clock) = (rt.next_serial(), rt.host.clock());
+    let Some(fence) = rt.agent.sessions.get_mut(&session).map(|it| &mut it.fence) else { return };
+    let (is_assured, can_be_vouched_for) = (clock < fence.sure_until, fence.can_be_vouched_for());
+    let is_fenced = |release: &Release| !(is_sure || is_assured && can_be_vouched_for(release));
+    let steps = fence.waiting.iter().filter_map(Release::step);
+    let mut overdue: Vec<_> = steps.filter(|step| fence.permits.is_overdue(*step, clock)).collect();
+    let must_wait = |it: &Release| is_fenced(it) || it.step().is_some_and(|step| overdue.contains(&step));
+    let (waiting, free): (_, VecDeque<_>) = fence.waiting.drain(..).partition(must_wait);
+    fence.waiting = waiting;
+    overdue.retain(|step| fence.permits.ask(*step));
+    if fence.waiting.iter().any(is_fenced) {
+        if fence.waiting.iter().any(|it| is_fenced(it) && can_be_vouched_for(it)) && fence.asks(nonce, clock)
+        {
+            ask_for_word(rt, session, nonce);
+        }
+        set_alarm(rt, Alarm::Fence(session), LOOK_AGAIN);
+    }
+    if !overdue.is_empty() {
+        permits::tell_time(rt, session);
+        overdue.into_iter().for_each(|step| notify(rt, session, Notice::Overdue(step)));
+    }
+    free.into_iter().for_each(|release| let_through(rt, session, release));
+}
+
+fn let_through(rt: &mut Runtime<impl Host>, session: PeerId, release: Release) {
+    match release {
+        Release::Move { stop, motion, step } => {
+            // Any other may have to be armed first, and keeps its permit for that.
+            if let Some(permits) = permits::permits(rt, session).filter(|_| motion == Motion::Continue) {
+                permits.end(step);
+            }
+            stops::move_thread(rt, session, stop, motion, step);
+        }
+        Release::Armed(step) => {
+            let may_move = permits::permits(rt, session).is_some_and(|permits| permits.has(step));
+            halt::tell_armed(rt, session, step, may_move);
+        }
+        Release::Discard(ticket) => orphans::discard(rt, session, ticket),
+        Release::End | Release::Expired if unmarking::unmark_slice(rt, session) => {
+            rt.agent.sessions.entry(session).and_modify(|subscription| subscription.fence.push(release));
+            set_alarm(rt, Alarm::Fence(session), NEXT_SLICE);
+        }
+        Release::Expired => subscriptions::end_session(rt, session),
+        Release::End => {
+            subscriptions::end_session(rt, session);
+            notify(rt, session, Notice::Ended);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! Failures of marked work. The session hears of each before the retry, as only it knows every pause below.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopstep_protocol::debug::{Command, Fate, Who};
+use hopstep_protocol::timing::LATELY_PAUSED;
+use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
+
+use crate::engine::Engine;
+use crate::engine::adoption::fates::Fates;
+use crate::engine::adoption::launches::Launches;
+use crate::engine::adoption::orphans::Orphans;
+use crate::engine::adoption::rivals::Rivals;
+use crate::engine::adoption::twins::Siblings;
+use crate::engine::steps::Step;
+use crate::limits::{MAX_LATELY_PAUSED, MAX_PAUSED, STEPPING_TWIN_PATIENCE, TWIN_PATIENCE};
+use crate::{EventKind, Stop};
+
+/// An attempt that is over, as its owner reports it.
+pub(crate) struct Failure {
+    pub task: TaskId,
+    pub attempt: u32,
+    pub fate: Fate,
+    pub on: Option<PeerId>,
+    pub why: String,
+    pub passive: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Retries {
+    pub fates: Fates,
+    pub orphans: Orphans,
+    pub launches: Launches,
+    pub siblings: Siblings,
+    pub rivals: Rivals,
+    /// A stop of each of the latest attempts in attached jobs, whose owners' markers may be passive.
+    pub taken: VecDeque<Arc<Stop>>,
+    /// Stops that have resumed, and when, oldest first.
+    lately: VecDeque<(Duration, Arc<Stop>)>,
+    /// The waiting launches are to be looked at again.
+    changed: bool,
+}
+
+impl Retries {
+    pub fn note_attach(&mut self, job: JobId) {
+        self.fates.note_attach(job.0);
+    }
+
+    pub fn note_top(&mut self, top: &Who) {
+        // An attach's report can come after word of the attempt's failure.
+        if top.at.ticket == Ticket::NONE || !self.orphans.has_had(top.at) {
+            self.fates.note_top(top);
+        }
+    }
+
+    pub fn note_change(&mut self) {
+        self.changed = true;
+    }
+
+    pub fn take_change(&mut self) -> bool {
+        std::mem::take(&mut self.changed)
+    }
+
+    pub fn note_resumed(&mut self, stop: &Arc<Stop>, now: Duration) {
+        self.changed = true;
+        self.lately.push_back((now, stop.clone()));
+        while self.lately.len() > MAX_LATELY_PAUSED || self.lately[0].0 + LATELY_PAUSED < now {
+            self.lately.pop_front();
+        }
+    }
+}
+
+impl Engine {
+    /// Those that are paused, or that a step began at.
+    pub(crate) fn stops_in_hand(&self) -> impl Iterator<Item = &Arc<Stop>> {
+        self.steps.values().filter_map(Step::origin).chain(self.stops.held())
+    }
+
+    /// The stops that are paused or may be again in a moment, and until when that holds if it runs out.
+    pub(crate) fn stops_in_play(&self) -> impl Iterator<Item = (&Arc<Stop>, Option<Duration>)> {
+        let stepping = self.steps.values().filter(|step| !step.is_following());
+        let stepping = stepping
+            .filter_map(|step| Some((step.origin()?, Some(step.began + STEPPING_TWIN_PATIENCE))))
+            .filter(|(_, until)| Some(self.now) < *until);
+        let lately = self.retries.lately.iter().rev().map(|(at, stop)| (stop, Some(*at + TWIN_PATIENCE)));
+        let lately = lately.take_while(|(_, until)| Some(self.now) < *until);
+        self.stops.held().map(|stop| (stop, None)).chain(stepping).chain(lately)
+    }
+
+    /// The stops whose tasks must not be run again. One that has resumed may have done so after its parent was lost.
+    pub(crate) fn guarded_stops(&self) -> impl Iterator<Item = &Arc<Stop>> {
+        let lately = self.retries.lately.iter().filter(|(resumed, _)| self.now <= *resumed + LATELY_PAUSED);
+        let all = lately.map(|(_, stop)| stop).chain(self.stops_in_hand());
+        all.filter(|stop| !self.peers.is_evicted(stop.at().peer))
+    }
+
+    pub(crate) fn note_held(&mut self, stop: &Arc<Stop>) {
+        self.retries.note_change();
+        if stop.raw.unattached || self.attached.contains(&stop.job) {
+            self.retries.taken.retain(|other| other.at() != stop.at());
+            self.retries.taken.truncate(MAX_PAUSED - 1);
+            self.retries.taken.push_front(stop.clone());
+        }
+        self.enter_orphans(std::slice::from_ref(stop), None);
+    }
+
+    /// For the stops at or below a task that has failed, or whose place in its job has changed.
+    pub(crate) fn enter_orphans_below(&mut self, task: TaskId, has_failed: bool) {
+        self.retries.note_change();
+        let fates = &self.retries.fates;
+        if !fates.is_empty() {
+            let is_below = |stop: &&Arc<Stop>| fates.ancestry(stop.chain()).any(|who| who.task == task);
+            let stops: Vec<_> = self.guarded_stops().filter(is_below).cloned().collect();
+            self.enter_orphans(&stops, has_failed.then_some(task));
+        }
+    }
+
+    pub(crate) fn forget_orphans(&mut self, peer: PeerId) {
+        self.retries.note_change();
+        self.retries.orphans.all.retain(|at, _| at.peer != peer);
+        self.forget_launches(|owner, _| owner == peer);
+    }
+
+    pub(crate) fn on_retrying(&mut self, owner: PeerId, failure: &Failure) {
+        let Failure { task, mut attempt, fate, on, ref why, passive } = *failure;
+        let is_takeover = (fate, on) == (Fate::Ownerless, None);
+        if self.peers.is_evicted(owner) || is_takeover && !self.retries.fates.note_takeover(task, attempt) {
+            return;
+        }
+        // A new owner has not heard of its predecessor's retries.
+        if fate == Fate::Ownerless {
+            let stops = self.guarded_stops().chain(self.retries.taken.iter());
+            let chains = stops.flat_map(|stop| self.retries.fates.ancestry(stop.chain()));
+            let seen = chains.filter(|who| who.task == task).map(|who| who.attempt);
+            let next = self.retries.fates.last_failed(task).map(|last| last.saturating_add(1));
+            attempt = seen.chain(next).fold(attempt, u32::max);
+        }
+        self.retries.fates.note_failure((task, attempt), fate, on);
+        let last = self.retries.fates.last_failed(task).unwrap_or(attempt);
+        let lost_on = on.filter(|_| fate == Fate::Lost);
+        lost_on.into_iter().for_each(|node| self.on_evicted(node));
+        let node = on.map(|peer| self.peers.name(peer));
+        self.event(EventKind::Retrying, Some(task), node.clone(), why.clone());
+        let is_it = |stop: &Arc<Stop>| {
+            self.retries.fates.ancestry(stop.chain()).next().is_some_and(|who| who.task == task)
+        };
+        if !passive || self.retries.taken.iter().any(is_it) {
+            let detail = "the next attempt stops at the same breakpoints".into();
+            self.event(EventKind::BreakpointsKept, Some(task), node, detail);
+        }
+        self.enter_orphans_below(task, true);
+        self.forget_closest();
+        let left = self.word_runs_out(lost_on).saturating_sub(self.now);
+        self.after(left, move |engine| engine.command(owner, Command::Retry(task, last)));
+    }
+
+    pub(crate) fn on_gave_up(&mut self, task: TaskId, why: &str) {
+        let detail = format!("the task has failed for good: {why}");
+        self.event(EventKind::BreakpointsDropped, Some(task), None, detail);
+        let is_below = |stop: &Stop| self.retries.fates.ancestry(stop.chain()).any(|who| who.task == task);
+        for stop in self.stops.matching(is_below) {
+            self.report_orphan(
+                &stop,
+                EventKind::Orphaned,
+                "has lost its caller, so nobody will read its result",
+            );
+        }
+        self.retries.note_change();
+        self.retries.orphans.all.values_mut().for_each(|orphan| _ = orphan.awaited_by.remove(&task));
+    }
+}

@@ -1,0 +1,125 @@
+//! The work that has begun below a retry, for judging stops whose ancestors nobody has confirmed.
+//!
+//! An attach finds a parentless task by a sweep, and cannot learn whether an attempt above it has been replaced.
+//!
+//! Invariant: of such a stop and a launch that may repeat it, the second to come gives way. A launch waits
+//! (`relatives`), and a stop is not shown (here).
+
+use hopstep_protocol::JobId;
+use hopstep_protocol::debug::{AttemptAt, Rival, Who};
+
+use crate::engine::Engine;
+use crate::engine::recent::Recent;
+use crate::limits::MAX_RIVALS;
+use crate::{Error, Stop};
+
+pub(crate) type ErrorKind = fn(String) -> Error;
+
+#[derive(Default)]
+pub(crate) struct Rivals(Recent<Rival, MAX_RIVALS>);
+
+fn rival(job: JobId, who: &Who, retry_above: Option<AttemptAt>, has_known_parent: bool) -> Rival {
+    Rival {
+        job,
+        depth: who.depth,
+        function: who.function.clone(),
+        callers: who.callers,
+        retry_above,
+        has_known_parent,
+    }
+}
+
+impl Rivals {
+    pub fn note_found(&mut self, rival: Rival) {
+        self.0.insert(rival);
+    }
+
+    /// The last of the chain has been let run.
+    pub fn note_launch(&mut self, job: JobId, chain: &[Who]) {
+        if let Some((own, above)) =
+            chain.split_last().filter(|(own, _)| own.attempt > 1 || own.retry_above.is_some())
+        {
+            let has_known_parent =
+                above.last().is_some_and(|parent| parent.depth.saturating_add(1) == own.depth);
+            self.0.insert(rival(job, own, own.retry_above, has_known_parent));
+        }
+    }
+
+    fn has_any_above(&self, job: JobId, depth: u32) -> bool {
+        let least = Rival {
+            job,
+            depth: 0,
+            function: String::new(),
+            callers: 0,
+            retry_above: None,
+            has_known_parent: false,
+        };
+        self.0.all().range(least..).next().is_some_and(|it| it.job == job && it.depth < depth)
+    }
+
+    /// A copy of the last of the chain has ancestors that are copies of its own, as far up as both are known.
+    fn may_repeat(&self, job: JobId, chain: &[&Who]) -> bool {
+        for who in chain.iter().rev() {
+            let later = self.0.all().range(rival(job, who, None, false)..);
+            let alike = later.take_while(|it| {
+                (it.job, it.depth, &it.function, it.callers) == (job, who.depth, &who.function, who.callers)
+            });
+            match alike
+                .filter(|it| it.retry_above.is_some() && it.retry_above != who.retry_above)
+                .map(|it| it.has_known_parent)
+                .min()
+            {
+                None => return false,
+                Some(true) if !who.fingerprint.is_parentless => {}
+                Some(_) => break,
+            }
+        }
+        true
+    }
+}
+
+/// Whether an attach has failed to come down to these attempts from the top of their job.
+pub(crate) fn is_unconfirmed(chain: &[&Who]) -> bool {
+    chain.first().is_some_and(|top| top.depth > 0) || chain.iter().any(|who| who.fingerprint.is_parentless)
+}
+
+impl Engine {
+    /// Whether only a node's silence speaks against the stop, so that its answer or its eviction would settle it.
+    pub(crate) fn is_doubted(&self, stop: &Stop) -> bool {
+        let (chain, job) = (self.retries.fates.chain(stop.chain()), stop.job);
+        is_unconfirmed(&chain)
+            && !self.retries.rivals.may_repeat(job, &chain)
+            && self.gap_in(job).is_none()
+            && self.unswept_node(job).is_some()
+            && self.retries.rivals.has_any_above(job, stop.raw.who.depth)
+    }
+
+    /// Only an attach that has failed has marked it, so the rest of its job is retried without asking.
+    fn is_unasked_for(&self, stop: &Stop) -> bool {
+        self.sweeps.refused.contains(&stop.job)
+            && !self.attached.contains(&stop.job)
+            && stop.step.is_none()
+            && !self.matches.has(stop.at())
+    }
+
+    /// Why the stop must not be shown, if a retry may be running the same call, and the error for its step.
+    pub(crate) fn rival_of(&self, stop: &Stop) -> Option<(ErrorKind, String)> {
+        let (chain, job) = (self.retries.fates.chain(stop.chain()), stop.job);
+        let is_retried = || self.retries.rivals.has_any_above(job, stop.raw.who.depth);
+        let (error, what): (ErrorKind, _) = if !is_unconfirmed(&chain) {
+            return None;
+        } else if self.retries.rivals.may_repeat(job, &chain) {
+            (Error::TaskFinished, "a retry may have made the same call".into())
+        } else if let Some(peer) = self.gap_in(job).or(self.unswept_node(job).filter(|_| is_retried())) {
+            (
+                Error::MachineLost,
+                format!("{} does not answer, and may have a retry of it", self.peers.title(peer)),
+            )
+        } else if self.is_shared(job) && is_retried() || self.is_unasked_for(stop) {
+            (Error::TaskFinished, "another session has part of its job, and may have a retry of it".into())
+        } else {
+            return None;
+        };
+        Some((error, format!("{stop} has outlived a task that launched it, and {what}")))
+    }
+}

@@ -1,0 +1,181 @@
+//! The guards on saved jobs that tasks have submitted. A retry of such a task makes a new job, which must wait.
+//!
+//! Invariant: a stop in such a job is shown only once every node has its guard or has been evicted, and is given back
+//! if that takes too long. A twin that had started by then runs on, but starts no task that repeats a paused one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hopstep_protocol::debug::{Command, Guard, GuardNotice, Leaves, Twins};
+use hopstep_protocol::timing::ACK_WITHIN;
+use hopstep_protocol::{JobId, Origin, PeerId};
+
+use crate::engine::Engine;
+use crate::engine::peer_waits::Expect;
+use crate::engine::steps::Landing;
+use crate::limits::{GUARD_WITHIN, MAX_PAUSED, REPORT_TWIN_AFTER};
+use crate::{Error, EventKind, Stop, StopKey};
+
+/// Past this many jobs' leaves, the older ones are dropped unless the job has a stop.
+const MAX_REMEMBERED: usize = 4 * MAX_PAUSED;
+
+#[derive(Default)]
+pub(crate) struct Guards {
+    /// As the nodes were last told.
+    sent: Vec<Guard>,
+    /// They have yet to answer that. The next order waits, so a catch of a thousand jobs does not send a thousand.
+    is_unanswered: bool,
+    /// The nodes that have not, however long ago it was sent, and its id.
+    silent: BTreeMap<PeerId, u64>,
+    /// The jobs whose guards every node has had.
+    confirmed: BTreeSet<JobId>,
+    /// Of the jobs that were marked, with the session's serial at that time.
+    leaves: BTreeMap<JobId, (u64, Leaves)>,
+    twins: BTreeMap<(JobId, PeerId), Twins>,
+    /// The guarded jobs of whose twins the user has heard.
+    reported: BTreeSet<JobId>,
+    /// Stops that wait for the nodes' answers, and since when.
+    unshown: Vec<(StopKey, Option<Landing>, Duration)>,
+    /// When a guard or a wait ends by the clock.
+    pub next_review: Option<Duration>,
+}
+
+impl Guards {
+    pub fn note_answer(&mut self, node: PeerId, id: u64) {
+        if self.silent.get(&node) == Some(&id) {
+            self.silent.remove(&node);
+        }
+    }
+}
+
+impl Engine {
+    /// The origin of the stop's job, if that needs a guard.
+    ///
+    /// While nothing has failed, work that was marked from its start needs none: its retries ask before they launch.
+    /// That keeps a question to every node out of a step into a saved job.
+    fn origin_to_guard(&self, stop: &Stop) -> Option<Origin> {
+        let origin = stop.raw.origin.as_ref()?.of_job()?;
+        let is_all_marked =
+            self.attached.is_empty() && origin.submitters().count() <= stop.raw.submitters.len();
+        let has_failed = !self.retries.fates.is_empty() || origin.retries().next().is_some();
+        (!is_all_marked || has_failed).then_some(origin)
+    }
+
+    pub(crate) fn show_when_guarded(&mut self, key: StopKey, landing: Option<Landing>) {
+        if self.stops.held.get(&key).is_some_and(|held| self.origin_to_guard(&held.stop).is_some()) {
+            self.guards.unshown.push((key, landing, self.now));
+        } else {
+            self.show_now(key, landing);
+        }
+    }
+
+    pub(crate) fn review_guards(&mut self) {
+        if self.ending.is_some() {
+            self.guards = Guards::default();
+            return;
+        }
+        let (guards, runs_out) = self.needed_guards();
+        if !self.guards.is_unanswered && guards != self.guards.sent {
+            self.push_guards(guards);
+        }
+        self.guards.silent.retain(|node, _| !self.peers.is_evicted(*node));
+        let silent = self.guards.silent.keys().next().copied();
+        if silent.is_none() {
+            self.guards.confirmed.extend(self.guards.sent.iter().map(|guard| guard.job));
+        }
+        let mut next_review = runs_out;
+        for (key, landing, since) in std::mem::take(&mut self.guards.unshown) {
+            let Some(stop) = self.stops.held.get(&key).map(|held| held.stop.clone()) else { continue };
+            let unguarded = silent.filter(|_| !self.guards.confirmed.contains(&stop.job));
+            let until = since + if unguarded.is_some() { ACK_WITHIN } else { 3 * GUARD_WITHIN };
+            if self.now < until && (self.guards.is_unanswered || unguarded.is_some()) {
+                next_review = next_review.into_iter().chain([until]).min();
+                self.guards.unshown.push((key, landing, since));
+            } else if let Some(node) = unguarded.filter(|_| !self.stops.lost.contains_key(&key)) {
+                let node = self.peers.title(node);
+                let why =
+                    format!("{node} does not answer, and could start the job of {stop} again, so it runs on");
+                self.give_back(key, Error::MachineLost, why);
+            } else {
+                self.show_now(key, landing);
+            }
+        }
+        self.guards.next_review = next_review;
+    }
+
+    fn needed_guards(&self) -> (Vec<Guard>, Option<Duration>) {
+        let (mut guards, mut runs_out) = (BTreeMap::new(), None);
+        for (stop, until) in self.stops_in_play() {
+            let (job, Some(origin)) = (stop.job, self.origin_to_guard(stop)) else { continue };
+            runs_out = runs_out.into_iter().chain(until).min();
+            let guard = guards.entry(job).or_insert_with(|| self.guard_of(job, origin));
+            if !guard.started.is_empty() {
+                guard.tasks.insert((stop.raw.who.depth, stop.raw.who.function.clone()));
+            }
+        }
+        (guards.into_values().collect(), runs_out)
+    }
+
+    fn guard_of(&self, job: JobId, origin: Origin) -> Guard {
+        let leaves = self.guards.leaves.get(&job).map(|(_, leaves)| leaves.clone());
+        let started = self.twins_of(job).flat_map(|twins| &twins.started).copied().collect();
+        Guard { job, origin, leaves: leaves.unwrap_or_default(), started, tasks: BTreeSet::new() }
+    }
+
+    fn twins_of(&self, job: JobId) -> impl Iterator<Item = &Twins> {
+        self.guards.twins.range((job, PeerId(0))..=(job, PeerId(u64::MAX))).map(|(_, twins)| twins)
+    }
+
+    fn push_guards(&mut self, guards: Vec<Guard>) {
+        let jobs: BTreeSet<_> = guards.iter().map(|guard| guard.job).collect();
+        self.guards.twins.retain(|(job, _), _| jobs.contains(job));
+        self.guards.reported.retain(|job| jobs.contains(job));
+        self.guards.confirmed.retain(|job| jobs.contains(job));
+        let (id, nodes) = (self.next_serial(), self.peers.live_nodes().collect::<Vec<_>>());
+        nodes.iter().for_each(|node| self.command(*node, Command::Guard { id, guards: guards.clone() }));
+        self.guards.silent = nodes.iter().map(|node| (*node, id)).collect();
+        (self.guards.sent, self.guards.is_unanswered) = (guards, true);
+        self.gather(nodes, Expect::Guarded(id), GUARD_WITHIN, |engine, _| {
+            engine.guards.is_unanswered = false
+        });
+    }
+
+    pub(crate) fn send_guards_to_newcomer(&mut self, node: PeerId) {
+        if !self.guards.sent.is_empty() {
+            self.command(node, Command::Guard { id: 0, guards: self.guards.sent.clone() });
+        }
+    }
+
+    pub(crate) fn on_guard_notice(&mut self, from: PeerId, notice: GuardNotice) {
+        match notice {
+            GuardNotice::Leaves(job, leaves) => {
+                if self.guards.leaves.len() >= MAX_REMEMBERED {
+                    let needed: BTreeSet<_> = self.stops_in_play().map(|(stop, _)| stop.job).collect();
+                    let oldest_kept = self.serial.saturating_sub(MAX_REMEMBERED as u64 / 2);
+                    self.guards.leaves.retain(|job, (heard, _)| *heard > oldest_kept || needed.contains(job));
+                }
+                let heard = self.next_serial();
+                self.guards.leaves.insert(job, (heard, leaves));
+            }
+            GuardNotice::Twins(job, twins) if self.guards.sent.iter().any(|guard| guard.job == job) => {
+                // A sibling is often let go a moment later, when the twin itself comes.
+                if twins.waiting.is_some() {
+                    self.after(REPORT_TWIN_AFTER, move |engine| engine.report_twin_job(job));
+                }
+                self.guards.twins.insert((job, from), twins);
+            }
+            GuardNotice::Twins(..) => {}
+        }
+    }
+
+    fn report_twin_job(&mut self, job: JobId) {
+        let twin = self.twins_of(job).find_map(|twins| twins.waiting);
+        let stop = self.stops_in_hand().find(|stop| stop.job == job).cloned();
+        if let Some((twin, stop)) = twin.zip(stop)
+            && self.guards.reported.insert(job)
+        {
+            let what = format!("keeps job {twin} waiting, which a retry of its submitter has submitted");
+            self.report_orphan(&stop, EventKind::Relaunched, &what);
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! Whether a retry's launch may be an orphan's call over again, with other arguments.
+//!
+//! It may, unless something shows that it is another call. A wrong yes delays a launch until a resume, and a wrong no starts a second copy.
+
+use std::collections::BTreeSet;
+
+use hopstep_protocol::debug::{AttemptAt, CallKey, Who};
+
+use crate::engine::recent::Recent;
+use crate::limits::MAX_SIBLING_DIGESTS;
+
+/// What is known of the calls that the parents of stops have made.
+#[derive(Default)]
+pub(crate) struct Siblings(Recent<(AttemptAt, u64), MAX_SIBLING_DIGESTS>);
+
+/// The two chains' attempts at each depth that both know.
+fn pairs<'a>(old: &'a [&Who], new: &'a [&Who]) -> impl Iterator<Item = (&'a Who, &'a Who)> {
+    new.iter().filter_map(|new| Some((*old.iter().find(|old| old.depth == new.depth)?, *new)))
+}
+
+/// From the deepest task that the two share.
+fn knows_each_depth(old: &[&Who], new: &[&Who]) -> bool {
+    let shared = pairs(old, new).filter(|(old, new)| old.task == new.task).last().map_or(0, |it| it.0.depth);
+    let known = pairs(old, new).filter(|it| it.0.depth >= shared).count();
+    new.last().is_some_and(|last| known > last.depth.saturating_sub(shared) as usize)
+}
+
+impl Siblings {
+    pub fn note(&mut self, parent: AttemptAt, digests: Vec<u64>) {
+        digests.into_iter().for_each(|digest| self.0.insert((parent, digest)));
+    }
+
+    /// Whether `new` is not the call that `old` is, but repeats another that its `parent` made.
+    pub fn repeats_sibling(&self, parent: Option<&Who>, old: &Who, new: &Who) -> bool {
+        let is_known = |digest: u64| {
+            old.fingerprint.earlier.contains(&digest)
+                || parent.is_some_and(|it| self.0.all().contains(&(it.at, digest)))
+        };
+        let digests_of =
+            |Who { fingerprint: it, .. }: &Who| [it.digest, it.exact, it.samples[0], it.samples[1]];
+        let mut digests = digests_of(old).into_iter().zip(digests_of(new));
+        old.task != new.task
+            && digests.any(|(own, other)| ![0, other].contains(&own) && other != 0 && is_known(other))
+    }
+
+    /// Whether an attempt in `new` repeats a call that was made beside the one in `old`.
+    pub fn are_apart(&self, old: &[&Who], new: &[&Who]) -> bool {
+        let parent_of = |who: &Who| old.iter().copied().find(|it| it.depth.saturating_add(1) == who.depth);
+        pairs(old, new).any(|(old, new)| self.repeats_sibling(parent_of(old), old, new))
+    }
+
+    /// Whether each launch in `new` came after as many others as the one in `old` did.
+    pub fn is_in_place(&self, old: &[&Who], new: &[&Who]) -> bool {
+        let is_same_task = new.last().is_some_and(|new| old.iter().any(|old| old.task == new.task));
+        is_same_task
+            || knows_each_depth(old, new)
+                && pairs(old, new).all(|(old, new)| is_in_turn(old, new))
+                && !self.are_apart(old, new)
+    }
+}
+
+fn is_in_turn(old: &Who, new: &Who) -> bool {
+    let turn = old.fingerprint.turn;
+    old.task == new.task || old.function == new.function && turn > 0 && turn == new.fingerprint.turn
+}
+
+/// The orphan's leaves that the launch lacks.
+pub(crate) fn missing(orphan: &CallKey, launch: &CallKey) -> BTreeSet<u32> {
+    &orphan.leaves - &launch.leaves
+}
+
+/// A twin lacks only what changes between attempts, and any other launch lacks that too. So a launch is no twin if
+/// another has lacked less. `closest` is the least that any has lacked.
+pub(crate) fn is_outdone(orphan: &CallKey, launch: &CallKey, closest: Option<&BTreeSet<u32>>) -> bool {
+    let lacks = missing(orphan, launch);
+    launch.has_all_values() && closest.is_some_and(|it| it.len() < lacks.len() && it.is_subset(&lacks))
+}
