@@ -57,8 +57,9 @@ fn kestrel_gets_its_answers_through_a_loss_on_a_hundred_nodes() {
     assert_eq!(hopstep_sim::fleet::run(100), None);
 }
 
-/// The expected failures of the README's known issue. Any change can give a seed another run, so some may pass.
+/// The expected failures of the README's known issue.
 #[test]
+#[ignore = "a seed names a run only at one commit, which docs/architecture.md gives"]
 fn known_seeds_still_break_a_rule() {
     let groups: [(&str, &[u64]); 4] = [
         ("duplicated", &[400094594, 500280412, 600146326, 600688507, 1300003243, 1500056780, 1500080328]),
