@@ -235,6 +235,8 @@ pub struct AttemptRecord {
     pub is_twin: bool,
     /// It cannot start, as paused work uses the memory that it needs.
     pub awaits_resume: bool,
+    /// Its pause is past the node's budget for paused work's memory, so the session refuses the stop.
+    pub is_over_budget: bool,
     /// It is a retry, and has yet to reach a descendant that is paused.
     pub replaying: bool,
     pub children: Tally,
@@ -276,8 +278,14 @@ impl DebugAttempt for AttemptDebug {
     }
 
     #[inline]
+    fn has_own_pause(&self) -> bool {
+        self.is_paused()
+    }
+
+    #[inline]
     fn has_pause(&self) -> bool {
-        self.is_paused() || self.record.as_ref().is_some_and(|state| state.hold.below == Pace::Paused)
+        self.is_paused()
+            || self.record.as_ref().is_some_and(|it| it.hold.below.max(it.hold.result) == Pace::Paused)
     }
 
     #[inline]

@@ -12,7 +12,7 @@ use hopstep_net::{self as net, Asker};
 use hopstep_protocol::worker::FromWorker;
 use hopstep_protocol::{Guest, PeerId, WorkerId, spool, wire};
 use hopstep_ring::{CoreClaim, Urgency};
-use hopstep_runtime::{MemoryUse, Runtime};
+use hopstep_runtime::Runtime;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, Sleep, sleep};
@@ -214,12 +214,12 @@ impl Driver {
     }
 
     fn drain_workers(&mut self, context: &mut Context) {
-        while let Ready(Some((began, memory))) = self.memory.poll_recv(context) {
+        while let Ready(Some(memory)) = self.memory.poll_recv(context) {
             // Values get up to half of the memory, and never the last of it.
             let files = &mut self.runtime.host.files;
             files.budget = (memory.limit / 2).min(files.in_memory() + memory.left / 2);
             spool::set_room(&files.folder, memory.left / 2);
-            self.runtime.on_memory(MemoryUse { age: began.elapsed(), ..memory });
+            self.runtime.on_memory(memory);
             self.runtime.host.workers.look_at_all();
         }
         for moved in self.runtime.host.files.written(context.waker()) {

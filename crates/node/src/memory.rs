@@ -28,15 +28,14 @@ const COPY_ENDS_WITHIN: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 pub type Pids = Arc<Mutex<FxHashMap<WorkerId, i32>>>;
 
-/// Each measurement comes with the time at which it began.
-pub type Measurements = mpsc::Receiver<(Instant, MemoryUse)>;
+pub type Measurements = mpsc::Receiver<MemoryUse>;
 
 /// The thread ends when the receiver is dropped.
 pub fn watch(pids: Pids, limit: Option<u64>) -> io::Result<Measurements> {
     let (sender, receiver) = mpsc::channel(1);
     let (mut system, mut sizes) = (System::new(), Sizes::default());
     // The first report is there before any task, which may ask for more than the limit.
-    let _ = sender.try_send((Instant::now(), measure(&mut system, &mut sizes, &[], limit)));
+    let _ = sender.try_send(measure(&mut system, &mut sizes, &[], limit));
     thread::Builder::new().name("hopstep-memory".into()).spawn(move || {
         loop {
             let (began, workers) = (Instant::now(), Vec::from_iter(pids.lock().clone()));
@@ -48,7 +47,7 @@ pub fn watch(pids: Pids, limit: Option<u64>) -> io::Result<Measurements> {
             }
             let gap = Duration::from_secs_f64(found.left as f64 / FILL_BYTES_PER_SECOND);
             let gap = gap.max(began.elapsed() * IDLE_TO_BUSY).clamp(SHORTEST_GAP, LONGEST_GAP);
-            if sender.blocking_send((began, found)).is_err() {
+            if sender.blocking_send(found).is_err() {
                 return;
             }
             thread::sleep(gap);
@@ -86,7 +85,7 @@ fn measure(
         let workers: Vec<_> = trees.iter().map(|(id, tree)| (*id, sum(tree))).collect();
         let used = workers.iter().map(|(_, bytes)| bytes).sum();
         let left = limit.saturating_sub(used).min(available.saturating_sub(total / KEPT_FREE));
-        MemoryUse { age: Duration::ZERO, limit, used, left, workers }
+        MemoryUse { limit, used, left, workers }
     };
     let rough = with(&|_, resident| resident);
     if rough.used < rough.left {

@@ -1,7 +1,7 @@
 //! Paused threads: counting them, moving them, asking about them, and what becomes of a step when its task ends.
 
 use hopstep_protocol::debug::{
-    Answer, Motion, Notice, Pace, Paused, Progress, Query, StepError, StepId, StopId, ToTracer, Token,
+    Answer, Motion, Notice, Pace, Paused, Progress, Query, Reason, StepError, StepId, StopId, ToTracer, Token,
 };
 use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::{Failure, PeerId, Ticket, WorkerId};
@@ -29,7 +29,11 @@ pub(crate) fn note_paused(rt: &mut Runtime<impl Host>, worker: WorkerId, paused:
     let (stop, ticket) = (paused.stop, paused.stop.ticket);
     if attempt_state(rt, ticket).is_none_or(|state| !state.pauses.contains(&stop)) {
         executor::begin_wait(rt, ticket);
-        change_attempt(rt, ticket, |state| state.pauses.push(stop));
+        let is_over_budget = is_new_paused_work(rt, &paused) && executor::is_over_pause_budget(rt, ticket);
+        change_attempt(rt, ticket, |state| {
+            state.pauses.push(stop);
+            state.is_over_budget = is_over_budget;
+        });
     }
     let mut others = Vec::new();
     change_attempt(rt, ticket, |state| {
@@ -55,6 +59,14 @@ pub(crate) fn note_paused(rt: &mut Runtime<impl Host>, worker: WorkerId, paused:
     } else {
         tell_tracer(rt, worker, ToTracer::Move { stop, motion: Motion::Continue, step: StepId(0) });
     }
+}
+
+/// A step within a task keeps the place that its stop had, and the caller of a paused task is counted already.
+fn is_new_paused_work(rt: &Runtime<impl Host>, paused: &Paused) -> bool {
+    let is_arrival = matches!(paused.reason, Reason::Into | Reason::Follow | Reason::Pause);
+    attempt_state(rt, paused.stop.ticket).is_some_and(|state| {
+        (paused.step.is_none() || is_arrival) && state.children.slowest().pace != Pace::Paused
+    })
 }
 
 pub(crate) fn note_resumed(rt: &mut Runtime<impl Host>, stop: StopId) {

@@ -254,6 +254,8 @@ pub struct Stopped {
     pub origin: Option<Arc<Origin>>,
     /// The job was not marked before this stop. The session must attach to it.
     pub unattached: bool,
+    /// Paused work would keep too much of the node's memory. The session must let the task run on.
+    pub is_over_budget: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

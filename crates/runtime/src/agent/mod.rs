@@ -176,7 +176,8 @@ pub trait DebugAttempt: Default {
     fn lane(&self) -> Option<PeerId>;
     /// An engineer waits for it to start, so it does not queue for a slot.
     fn is_awaited(&self) -> bool;
-    /// It or a descendant is paused.
+    fn has_own_pause(&self) -> bool;
+    /// It, a descendant or a task that it waits for is paused.
     fn has_pause(&self) -> bool;
     /// It has a step under way, and is not paused.
     fn is_stepping(&self) -> bool;

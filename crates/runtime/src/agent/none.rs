@@ -73,6 +73,11 @@ impl DebugAttempt for () {
     }
 
     #[inline]
+    fn has_own_pause(&self) -> bool {
+        false
+    }
+
+    #[inline]
     fn has_pause(&self) -> bool {
         false
     }

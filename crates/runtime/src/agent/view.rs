@@ -8,8 +8,8 @@ pub mod balance {
 pub mod executor {
     pub use crate::executor::{
         Attempt, AttemptMut, AttemptState, add_refs, attempt_timed_out, begin_wait, change_owner, end_wait,
-        enqueue, give_up, leave_worker, outcomes_of, prerequisite_ready, refs_in, remove_attempt,
-        send_verdict, unlist, unschedule,
+        enqueue, give_up, is_over_pause_budget, leave_worker, outcomes_of, prerequisite_ready, refs_in,
+        remove_attempt, send_verdict, unlist, unschedule,
     };
 }
 

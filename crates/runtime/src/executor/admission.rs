@@ -7,19 +7,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hopstep_protocol::peer::{Leeway, Verdict};
 use hopstep_protocol::{Failure, Function, JobId, PeerId, Spec, TaskId, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
 
 use super::blocking_history::BlockingHistory;
 use super::reservations::Reservations;
 use super::stalls::Stalls;
-use super::{Attempt, AttemptState, attempts, intake, running, slots, stalls};
+use super::{Attempt, AttemptState, attempts, intake, paused_memory, running, slots, stalls};
 use crate::agent::{DebugAttempt, Records};
 use crate::counts::count_down;
 use crate::lanes::LaneId;
 use crate::timers::Alarm;
-use crate::{Host, MemoryUse, Runtime, agent};
+use crate::{Host, MemoryUse, Runtime};
 
 /// What a waiting task costs: a thread of a shared worker, or a process.
 const THREAD: u32 = 1;
@@ -29,7 +28,7 @@ const CROWD: u32 = 512 * PROCESS;
 /// With this many of one class waiting for each slot, the next process for one of them is forked only so often. Thousands
 /// that wait for one thing would otherwise take the machine's CPU, and gain nothing by it.
 const WAITING_PER_SLOT: u32 = 16;
-const FORK_GAP: Duration = Duration::from_millis(40);
+pub(super) const FORK_GAP: Duration = Duration::from_millis(40);
 /// So many of one kind are queued again at a time.
 const READMITTED: usize = 32;
 /// One job may have this many processes on a node.
@@ -38,9 +37,6 @@ const MAX_PROCESSES: usize = 4096;
 const FREED_WITHIN: Duration = Duration::from_secs(5);
 /// A job with fewer waiting tasks is never what fills a node.
 const MANY_WAITING: usize = 16;
-
-/// A task waits this long beside a pause before it tries another node, and as long there before it comes back.
-const DETOUR_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Tasks that take turns when the node is crowded.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -92,7 +88,7 @@ pub struct Admission {
     deferred: BTreeMap<TaskClass, BTreeSet<Ticket>>,
     deferred_by_client: FxHashMap<u64, u32>,
     /// The attempts that came on a detour, and may have yet to start.
-    detours: Vec<Ticket>,
+    pub(super) detours: Vec<Ticket>,
     /// Whether something has ended since the deferred were last looked at.
     has_changed: bool,
     pub(super) stalls: Stalls,
@@ -110,8 +106,17 @@ impl Admission {
         self.deferred_by_client.iter().map(|(client, count)| (*client, *count))
     }
 
+    pub(super) fn deferred(&self) -> impl Iterator<Item = Ticket> {
+        self.deferred.values().flatten().copied()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.waiting == 0 && self.deferred.is_empty() && self.reservations.is_empty()
+    }
+
+    /// As last measured.
+    pub(super) fn size_of(&self, worker: WorkerId) -> u64 {
+        self.uses.get(&worker).map_or(0, |it| it.bytes)
     }
 
     fn is_full(&self) -> bool {
@@ -207,7 +212,10 @@ pub(super) fn admit(
         return true;
     }
     if !has_memory {
-        rt.executor.admission.reservations.note_wanted(ticket, spec);
+        if !rt.agent.is_dormant() && paused_memory::sends_away(rt, ticket) {
+            return false;
+        }
+        rt.executor.admission.reservations.note_wanted(ticket, &rt.executor.attempts[&ticket].spec);
     }
     rt.lanes.remove(lane, ticket);
     rt.executor.attempts.entry(ticket).and_modify(|attempt| attempt.state = AttemptState::Deferred);
@@ -217,12 +225,16 @@ pub(super) fn admit(
     false
 }
 
-/// A step waits for no turn. It does wait for memory that running tasks have reserved.
+/// A step waits for no turn. It does wait for memory that running or paused tasks have reserved.
 fn may_step_in(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
     let (attempts, reservations) = (&rt.executor.attempts, &rt.executor.admission.reservations);
     let Attempt { spec, debug, .. } = &*attempts[&ticket];
-    let counts = |other| attempts[&other].is_runnable() && !attempts[&other].debug.is_protected();
-    debug.is_awaited() && reservations.has_room_beside(spec, reservations.used_by(counts))
+    let counts = |other| {
+        let holder = &attempts[&other];
+        let is_stepping_here = holder.spec.job == spec.job && holder.debug.is_protected();
+        holder.is_runnable() && !is_stepping_here || paused_memory::keeps_out(rt, other, ticket)
+    };
+    debug.is_awaited() && reservations.has_room_beside(spec, reservations.held_by(counts))
 }
 
 fn is_paced(rt: &Runtime<impl Host>, lane: LaneId, ticket: Ticket) -> bool {
@@ -254,9 +266,7 @@ pub(super) fn note_memory(rt: &mut Runtime<impl Host>, memory: &MemoryUse) {
         (id, ProcessUse { bytes, by: running.or(lately) })
     };
     let uses: FxHashMap<_, _> = memory.workers.iter().map(use_of).collect();
-    let (admission, attempts) = (&mut rt.executor.admission, &rt.executor.attempts);
-    let used_by = |ticket| Some(uses.get(&attempts.get(&ticket)?.worker()?)?.bytes);
-    admission.reservations.note_measured(rt.now.saturating_sub(memory.age), used_by);
+    let admission = &mut rt.executor.admission;
     (admission.uses, admission.sixteenths) = (uses, 16 * memory.used / (memory.used + memory.left).max(1));
     (admission.reservations.limit, admission.has_changed) = (Some(memory.limit), true);
 }
@@ -291,16 +301,8 @@ fn refusal(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<String> {
     })
 }
 
-/// Production does not wait for what a paused task, or one above it, has reserved and does not use.
 fn has_memory(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
-    let attempts = &rt.executor.attempts;
-    // Borrowers could pass a step for ever, as it cannot borrow.
-    let first = || attempts.get(rt.executor.admission.reservations.first_wanted()?);
-    let may_borrow = !rt.agent.is_dormant()
-        && attempts[&ticket].debug.lane().is_none()
-        && first().is_none_or(|it| !it.debug.is_awaited());
-    let lend = |other| may_borrow && attempts[&other].debug.is_protected();
-    rt.executor.admission.reservations.has_room(ticket, &attempts[&ticket].spec, lend)
+    rt.executor.admission.reservations.has_room(ticket, &rt.executor.attempts[&ticket].spec)
 }
 
 /// Queues the deferred attempts whose turn has come.
@@ -323,55 +325,11 @@ pub(super) fn readmit(rt: &mut Runtime<impl Host>) {
     }
 }
 
-/// A pause may last for hours, so production that needs its memory tries another node. Marked work is held.
-#[cold]
-fn get_round_pauses(rt: &mut Runtime<impl Host>) {
-    let (admission, attempts) = (&rt.executor.admission, &rt.executor.attempts);
-    let paused = admission.reservations.used_by(|ticket| attempts[&ticket].debug.has_pause());
-    let deferred: Vec<_> = admission.deferred.values().flatten().copied().collect();
-    rt.executor.admission.reservations.paused = paused;
-    for ticket in deferred {
-        let Some(attempt) = rt.executor.attempts.get(&ticket) else { continue };
-        let reservations = &rt.executor.admission.reservations;
-        let lacks_room = |used| used > 0 && !reservations.has_room_beside(&attempt.spec, used);
-        let is_kept_out = lacks_room(paused)
-            && lacks_room(reservations.used_by(|holder| stalls::pause_keeps_out(rt, holder, ticket)));
-        let may_go =
-            matches!(attempt.leeway, Leeway::Decline | Leeway::PassOn) && attempt.debug.lane().is_none();
-        if is_kept_out && may_go && rt.now >= attempt.arrived + DETOUR_PATIENCE {
-            attempts::give_up(rt, ticket, Some(Verdict::Declined(Failure::OutOfMemory)));
-        } else {
-            agent::awaits_resume(rt, ticket, is_kept_out);
-        }
-    }
-}
-
-pub(super) fn note_detour(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    rt.executor.admission.detours.push(ticket);
-    rt.timers.set(Alarm::Admission, rt.now + FORK_GAP);
-}
-
-/// What keeps them waiting here may outlast the pause.
-fn end_detours(rt: &mut Runtime<impl Host>) {
-    for ticket in std::mem::take(&mut rt.executor.admission.detours) {
-        let Some(attempt) = rt.executor.attempts.get(&ticket) else { continue };
-        match attempt.state {
-            AttemptState::Running(_) => {}
-            AttemptState::Queued { .. } | AttemptState::Deferred
-                if rt.now >= attempt.arrived + DETOUR_PATIENCE && !attempt.debug.is_awaited() =>
-            {
-                attempts::give_up(rt, ticket, Some(Verdict::Declined(Failure::OutOfMemory)))
-            }
-            _ => note_detour(rt, ticket),
-        }
-    }
-}
-
 pub fn admit_if_stalled(rt: &mut Runtime<impl Host>) {
-    end_detours(rt);
+    paused_memory::end_detours(rt);
     rt.executor.admission.reservations.paused = 0;
     if !rt.agent.is_dormant() {
-        get_round_pauses(rt);
+        paused_memory::get_round_pauses(rt);
     }
     let deepest = rt.executor.admission.deferred.last_key_value().and_then(|(_, queue)| queue.first());
     let Some(&deepest) = deepest else { return };

@@ -13,8 +13,8 @@ use hopstep_protocol::{
     Ticket, WorkerId,
 };
 
-use super::admission::{self, Footprint, Need};
-use super::{drain, large_results, running, slots, trails};
+use super::admission::{Footprint, Need};
+use super::{drain, large_results, paused_memory, running, slots, trails};
 use crate::agent::{DebugAttempt, Records};
 use crate::cluster::outbox;
 use crate::lanes::LaneId;
@@ -202,7 +202,7 @@ pub fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run, has_argu
     (attempt.awaits_start, attempt.coming_arguments) = (awaits_start, (!has_arguments).then(Box::default));
     rt.executor.attempts.insert(ticket, attempt);
     if run.leeway == Leeway::Detour {
-        admission::note_detour(rt, ticket);
+        paused_memory::note_detour(rt, ticket);
     }
     #[cfg(feature = "debugger")]
     if let Some(marker) = run.marker {

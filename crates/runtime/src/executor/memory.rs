@@ -20,8 +20,6 @@ const LEAST_VICTIM_BYTES: u64 = 64 << 20;
 
 /// One measurement, in bytes.
 pub struct MemoryUse {
-    /// How long ago it began.
-    pub age: Duration,
     /// What tasks may reserve with `memory=`.
     pub limit: u64,
     /// By workers.

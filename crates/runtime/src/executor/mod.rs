@@ -11,6 +11,7 @@ mod invariants;
 mod large_arguments;
 mod large_results;
 mod memory;
+mod paused_memory;
 mod reservations;
 mod running;
 mod shares;
@@ -35,6 +36,7 @@ pub use self::fence::{fence_lost_peer, look_for_lease, take_in_touch};
 pub use self::invariants::assert_invariants;
 pub use self::large_arguments::take_arguments;
 pub use self::memory::{MemoryUse, on_memory};
+pub use self::paused_memory::is_over_pause_budget;
 pub use self::running::{attempts_on, begin_wait, end_wait, leave_worker, note_started, on_worker_exit};
 pub use self::slots::{
     busy_in_production, enqueue, fill_slots, has_light_client, is_stocked, is_ticking, take_offers_back,

@@ -3,17 +3,12 @@
 //! Later attempts may pass the oldest that waits, but only with what leaves it room once the earlier ones have ended.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use hopstep_protocol::{JobId, Spec, Ticket};
 
 struct Held {
     bytes: u64,
     job: JobId,
-    /// Since when the attempt has been paused or blocked.
-    still_since: Option<Duration>,
-    /// What its process has been measured not to use, since then.
-    unused: u64,
 }
 
 #[derive(Default)]
@@ -26,7 +21,7 @@ pub struct Reservations {
     wanted: BTreeMap<Ticket, u64>,
     /// The most that may be reserved. `None` until the node has measured.
     pub limit: Option<u64>,
-    /// What paused work used at the last look. Whoever does not fit beside that holds nobody back.
+    /// What paused work had reserved at the last look. Whoever does not fit beside that holds nobody back.
     pub paused: u128,
 }
 
@@ -39,12 +34,9 @@ impl Reservations {
         self.held.is_empty() && self.wanted.is_empty()
     }
 
-    /// It may have the unused part of the reservations of the attempts that `lend` theirs.
-    pub fn has_room(&self, ticket: Ticket, spec: &Spec, lend: impl Fn(Ticket) -> bool) -> bool {
+    pub fn has_room(&self, ticket: Ticket, spec: &Spec) -> bool {
         let bytes = u128::from(bytes_of(spec));
         let Some(limit) = self.limit.filter(|_| bytes > 0).map(u128::from) else { return true };
-        let lent = self.held.iter().filter(|(ticket, _)| lend(**ticket)).map(|(_, it)| u128::from(it.unused));
-        let limit = limit + lent.sum::<u128>();
         let leaves_room = |(&first, &its): (&Ticket, &u64)| {
             let later: u128 = self.held.range(first..).map(|(_, it)| u128::from(it.bytes)).sum();
             // An earlier one may be waiting for it.
@@ -57,35 +49,17 @@ impl Reservations {
         self.total + bytes <= limit && self.wanted.iter().find(may_start).is_none_or(leaves_room)
     }
 
-    /// The attempt has begun to wait, or with `None` goes on.
-    pub fn note_still(&mut self, ticket: Ticket, since: Option<Duration>) {
-        if let Some(held) = self.held.get_mut(&ticket) {
-            (held.still_since, held.unused) = (since, 0);
-        }
+    pub fn total(&self) -> u128 {
+        self.total
     }
 
-    /// A measurement that began before an attempt's wait may lack what it filled last.
-    pub fn note_measured(&mut self, began: Duration, used_by: impl Fn(Ticket) -> Option<u64>) {
-        for (ticket, held) in &mut self.held {
-            if held.still_since.is_some_and(|since| since <= began) {
-                held.unused = used_by(*ticket).map_or(0, |used| held.bytes.saturating_sub(used));
-            }
-        }
-    }
-
-    /// What these attempts have reserved and may be using.
-    pub fn used_by(&self, counts: impl Fn(Ticket) -> bool) -> u128 {
-        let held = self.held.iter().filter(|(ticket, _)| counts(**ticket));
-        held.map(|(_, it)| u128::from(it.bytes - it.unused)).sum()
+    pub fn held_by(&self, counts: impl Fn(Ticket) -> bool) -> u128 {
+        self.held.iter().filter(|(ticket, _)| counts(**ticket)).map(|(_, it)| u128::from(it.bytes)).sum()
     }
 
     pub fn has_room_beside(&self, spec: &Spec, used: u128) -> bool {
         let bytes = u128::from(bytes_of(spec));
         bytes == 0 || self.limit.is_none_or(|limit| used + bytes <= limit.into())
-    }
-
-    pub fn first_wanted(&self) -> Option<&Ticket> {
-        self.wanted.keys().next()
     }
 
     /// Work of low priority holds nobody back.
@@ -98,7 +72,7 @@ impl Reservations {
     pub fn reserve(&mut self, ticket: Ticket, spec: &Spec) {
         if let bytes @ 1.. = bytes_of(spec) {
             self.release(ticket);
-            self.held.insert(ticket, Held { bytes, job: spec.job, still_since: None, unused: 0 });
+            self.held.insert(ticket, Held { bytes, job: spec.job });
             self.total += u128::from(bytes);
         }
     }

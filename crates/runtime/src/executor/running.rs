@@ -42,7 +42,6 @@ pub fn begin_wait(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let Some(id) = attempt.worker() else { return };
     let worker = rt.workers.note_blocked(id, attempt.is_runnable(), rt.now, &mut rt.lanes);
     attempt.waits += 1;
-    rt.executor.admission.reservations.note_still(ticket, Some(rt.now));
     if ticket != Ticket::CLIENT && attempt.footprint.is_none() {
         rt.executor.blocking_history.note_blocked(attempt.spec.call.function);
         attempt.footprint = Some(rt.executor.admission.note_blocked(&attempt.spec, worker.profile.is_shared));
@@ -58,7 +57,6 @@ pub fn end_wait(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let Some(id) = attempt.worker() else { return };
     let (call, was_runnable) = (&attempt.spec.call, attempt.is_runnable());
     attempt.waits = attempt.waits.saturating_sub(1);
-    rt.executor.admission.reservations.note_still(ticket, (attempt.waits > 0).then_some(rt.now));
     let waking = Waking {
         was_runnable,
         is_runnable: attempt.is_runnable(),

@@ -7,8 +7,8 @@ use std::time::Duration;
 use hopstep_protocol::{JobId, Ticket};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::AttemptState;
 use super::admission::Need;
+use super::{AttemptState, paused_memory};
 use crate::agent::DebugAttempt;
 use crate::{Host, Runtime};
 
@@ -34,7 +34,7 @@ impl Stalls {
 
 /// The deferred attempt that is to start regardless, if one is due. `deepest` is the node's own choice.
 pub(super) fn overdue(rt: &mut Runtime<impl Host>, deepest: Ticket) -> Option<Ticket> {
-    // Nothing here waits for a new job, so it has no claim to what waiting tasks use.
+    // Nothing here waits for a new job, so it has no claim to what waiting tasks have reserved.
     let attempt = &rt.executor.attempts[&deepest];
     let is_new_job = attempt.spec.depth == 0 && attempt.need == Need::Ordinary;
     let is_node_stalled = rt.lanes.busy().is_empty()
@@ -73,21 +73,14 @@ fn of_a_stalled_job(rt: &mut Runtime<impl Host>) -> Option<Ticket> {
     stalled.filter(|ticket| fits(rt, *ticket, is_running)).min()
 }
 
-/// A stepping task may be waiting for a marked one of its own job, so a pause below it does not keep that out.
-pub(super) fn pause_keeps_out(rt: &Runtime<impl Host>, holder: Ticket, ticket: Ticket) -> bool {
-    let (holder, attempt) = (&rt.executor.attempts[&holder], &rt.executor.attempts[&ticket]);
-    let is_own = attempt.debug.lane().is_some() && attempt.spec.job == holder.spec.job;
-    holder.debug.has_pause() && !(is_own && holder.debug.is_stepping())
-}
-
-/// A task would be ended if it started in memory that a paused one uses. That comes free after the resume.
+/// A task would be ended if it started in memory that a paused one has reserved. That comes free after the resume.
 fn fits(rt: &Runtime<impl Host>, ticket: Ticket, counts: impl Fn(Ticket) -> bool) -> bool {
     let attempt = &rt.executor.attempts[&ticket];
     let keeps_out = |other| match attempt.debug.lane() {
         None => rt.executor.attempts[&other].debug.is_protected(),
-        Some(_) => pause_keeps_out(rt, other, ticket),
+        Some(_) => paused_memory::keeps_out(rt, other, ticket),
     };
-    let counts = |other| counts(other) || !attempt.debug.is_awaited() && keeps_out(other);
+    let counts = |other| counts(other) || keeps_out(other);
     let reservations = &rt.executor.admission.reservations;
-    reservations.has_room_beside(&attempt.spec, reservations.used_by(counts))
+    reservations.has_room_beside(&attempt.spec, reservations.held_by(counts))
 }

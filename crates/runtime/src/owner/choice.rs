@@ -188,7 +188,7 @@ pub(super) fn leeway<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>, node: Pe
         _ if pin == Some(node) => Leeway::None,
         _ if rt.peers.live.len() == 1 && rt.peers.lately_lost(rt.now).next().is_none() => Leeway::None,
         Some(it) if it.paused.is_some_and(|paused| paused != node) => Leeway::Detour,
-        Some(it) if !it.declined.is_empty() => Leeway::Decline,
+        Some(it) if !it.declined.is_empty() || !it.detours.is_empty() => Leeway::Decline,
         _ => Leeway::PassOn,
     }
 }

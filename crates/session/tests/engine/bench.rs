@@ -52,6 +52,7 @@ pub fn paused(chain: &[Who], serial: u32, reason: Reason, step: Option<StepId>) 
         submitters: Default::default(),
         origin: None,
         unattached: false,
+        is_over_budget: false,
     }))
 }
 

@@ -69,7 +69,7 @@ fn a_result_that_waits_ends_with_its_channel() {
 #[test]
 fn a_clients_deferred_tasks_take_no_room_from_another() {
     let (mut scene, mut mint) = (Scene::new(), Mint::new(CLIENT, WorkerId::CLIENT));
-    scene.node.on_memory(MemoryUse { age: Duration::ZERO, limit: 1, used: 0, left: 1, workers: Vec::new() });
+    scene.node.on_memory(MemoryUse { limit: 1, used: 0, left: 1, workers: Vec::new() });
     for task in std::iter::repeat_with(|| mint.task(1)).take(100) {
         let mut call = call(task);
         call.options.process = Some(Box::new(ProcessOptions { memory: 1, ..Default::default() }));
