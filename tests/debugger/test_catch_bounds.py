@@ -107,12 +107,9 @@ def test_a_dead_debuggers_catch_holds_only_its_first_match(make_cluster):
     assert time.monotonic() - began < 4
 
 
-def test_a_paused_task_keeps_no_reserved_memory_from_production(make_cluster):
-    make_cluster(1, 4, memory="4G")
+def test_a_paused_tasks_reservation_holds_up_no_production(make_cluster):
+    make_cluster(2, 4, memory="4G")
     heavy = price.options(memory=2500 << 20)
-    eventually(
-        lambda: is_refused(price.options(memory=1 << 50)), what="the node to know its memory"
-    )
     with Session() as s:
         ref, stop = stop_in(s, "price", heavy, 1)
         # They would start one a second at best.

@@ -9,7 +9,7 @@ import pytest
 from debugging import result
 
 import hopstep
-from hopstep.debug import Session, StillWaiting
+from hopstep.debug import Session, StillWaiting, TaskFinished
 from hopstep.exceptions import RefusedError
 from support import PATIENCE, eventually, launch, stop_in
 from support.by_hand import NodesByHand
@@ -246,24 +246,29 @@ def test_a_task_that_waits_for_a_resume_holds_back_none_that_fits(make_cluster):
         assert result([ref, large, small]) == [650, "n0", "n0"]
 
 
-def test_detours_go_to_each_node_in_turn(make_cluster, tmp_path):
+@pytest.mark.parametrize("freed", ["n1", "n2"])
+def test_detours_go_to_each_node_in_turn(make_cluster, tmp_path, freed):
+    @hopstep.remote(node="n0")
+    def caller():
+        # A child tries its parent's node first.
+        return hopstep.get(where.remote())
+
     make_cluster(3, 2, memory="1G")
-    for node in "n0", "n1", "n2":
-        await_limit(node)
+    holders = []
+    for node in "n1", "n2":
+        (tmp_path / node).mkdir()
+        holders.append(hold.options(node=node).remote(tmp_path / node))
+        eventually((tmp_path / node / "began").exists, PATIENCE)
     with Session() as session:
         ref, stop = stop_in(session, "filled", fill.options(node="n0"))
-        for busy in "n1", "n2":
-            (folder := tmp_path / busy).mkdir()
-            # One at a time, until one goes to the paused task's node.
-            for _ in range(20):
-                if not hopstep.wait([last := where.remote()], timeout=1)[0]:
-                    break
-            holder = hold.options(node=busy).remote(folder)
-            eventually(lambda last=last: hopstep.wait([last], timeout=0)[0], PATIENCE)
-            note(folder / "over")
-            result(holder)
-        stop.resume()
-        assert result(ref) == 650
+        production = caller.remote()
+        # It has been to both by then.
+        assert not hopstep.wait([production], timeout=7)[0]
+        note(tmp_path / freed / "over")
+        assert result(production) == freed
+    for node in "n1", "n2":
+        note(tmp_path / node / "over")
+    assert result([ref, *holders]) == [650, None, None]
 
 
 def test_a_caught_task_keeps_its_place_in_the_queue_for_memory(make_cluster, tmp_path):
@@ -305,9 +310,156 @@ def test_later_production_does_not_keep_a_step_waiting(make_cluster):
         try:
             for _ in range(3):
                 pool.submit(produce)
-            # For production to borrow the parent's memory.
+            # For production to fill what the parent leaves.
             time.sleep(2)
             assert stop.into(timeout=PATIENCE).function == "where"
         finally:
             is_over.set()
     assert result(ref) == "n0"
+
+
+@hopstep.remote(memory=RESERVED, max_retries=0)
+def fill_late(folder):
+    note(folder / "began")
+    filled()
+    table = bytearray(b"x") * (650 << 20)
+    # For the node to see it.
+    time.sleep(1)
+    return len(table) >> 20
+
+
+def test_a_resumed_task_has_the_memory_that_it_reserved(make_cluster, tmp_path):
+    make_cluster(1, 2, memory="1G")
+    with Session() as session:
+        ref, stop = stop_in(session, "filled", fill_late, tmp_path)
+        production = fill_late.remote(tmp_path)
+        # Long enough for the node to count as stalled.
+        time.sleep(3)
+        assert len(lines(tmp_path / "began")) == 1
+        stop.resume()
+        assert result([ref, production]) == [650, 650]
+
+
+def test_a_step_stays_out_of_the_memory_of_anothers_paused_task(make_cluster, tmp_path):
+    @hopstep.remote
+    def parent():
+        return hopstep.get(fill.remote())
+
+    make_cluster(1, 2, memory="1G")
+    with Session() as first, Session() as second:
+        ref, paused = stop_in(first, "filled", fill_late, tmp_path)
+        other, stop = stop_in(second, "parent", parent)
+        with pytest.raises(StillWaiting):
+            stop.into(timeout=3)
+        paused.resume()
+        assert second.wait(PATIENCE).function == "fill"
+    assert result([ref, other]) == [650, 650]
+
+
+@pytest.mark.parametrize("polls", [False, True])
+def test_production_leaves_a_task_that_waits_for_a_pause_elsewhere(make_cluster, tmp_path, polls):
+    @hopstep.remote(node="n1")
+    def child():
+        filled()
+
+    @hopstep.remote(memory=RESERVED, node="n0")
+    def waiter(refs):
+        refs = refs or [child.remote()]
+        note(tmp_path / "waits")
+        while not hopstep.wait(refs, timeout=0 if polls else None)[0]:
+            time.sleep(0.05)
+
+    make_cluster(2, 4, memory="1G")
+    with Session() as session:
+        if polls:
+            ref, _ = stop_in(session, "filled", waiter, [])
+        else:
+            ref = waiter.remote([stop_in(session, "filled", child)[0]])
+        eventually((tmp_path / "waits").exists, PATIENCE)
+        assert result([where.remote() for _ in range(8)]) == ["n1"] * 8
+    assert result(ref) is None
+
+
+def test_production_leaves_a_pause_at_once(make_cluster):
+    @hopstep.remote(node="n0")
+    def caller():
+        return {hopstep.get(where.remote()) for _ in range(100)}
+
+    make_cluster(2, 2, memory="1G")
+    with Session() as session:
+        ref, _ = stop_in(session, "filled", fill.options(node="n0"))
+        # A wait of even a second for each would not end in time.
+        assert result(caller.remote()) == {"n1"}
+    assert result(ref) == 650
+
+
+@hopstep.remote(memory=300 << 20, max_retries=0)
+def third(lane):
+    filled()
+    return lane
+
+
+def test_hits_past_a_nodes_budget_run_on_and_are_reported(make_cluster):
+    make_cluster(1, 4, memory="1G")
+    with Session() as session:
+        point = session.break_at("filled")
+        refs = [launch(session, third, lane) for lane in range(2)]
+        first, second = session.wait(PATIENCE), session.wait(PATIENCE)
+        assert result(launch(session, third, 2)) == 2
+        [event] = [event for event in session.events() if event.kind == "pause_limit"]
+        assert (event.node, point.info().passed) == ("n0", 1) and "memory" in event.detail
+        assert result(third.remote(3)) == 3
+
+        first.resume()
+        hopstep.wait(refs)
+        refs.append(launch(session, third, 4))
+        assert session.wait(PATIENCE).function == "filled"
+    assert result(refs) == [0, 1, 4]
+
+
+def test_the_budget_counts_memory_that_was_not_reserved(make_cluster):
+    @hopstep.remote
+    def load():
+        table = bytearray(b"x") * (390 << 20)
+        # For the node to see it.
+        time.sleep(2)
+        filled()
+        return len(table) >> 20
+
+    make_cluster(1, 4, memory="1G")
+    with Session() as session:
+        session.break_at("filled")
+        ref = launch(session, load)
+        session.wait(PATIENCE)
+        assert result(launch(session, load)) == 390
+    assert result(ref) == 390
+
+
+def test_a_step_or_a_catch_past_the_budget_is_refused(make_cluster):
+    @hopstep.remote
+    def parent():
+        return hopstep.get(third.remote(1))
+
+    make_cluster(1, 4, memory="1G")
+    with Session() as first, Session() as second:
+        ref, paused = stop_in(first, "third", third.options(memory=550 << 20), 0)
+        other, stop = stop_in(second, "parent", parent)
+        with pytest.raises(TaskFinished, match="three quarters of that node's memory"):
+            stop.into(timeout=PATIENCE)
+        assert result(other) == 1
+
+        second.catch("third")
+        assert result(third.remote(2)) == 2
+        paused.resume()
+        assert result(ref) == 0
+        last = third.remote(3)
+        assert second.wait(PATIENCE).eval("lane") == "3"
+    assert result(last) == 3
+
+
+def test_a_nodes_only_stop_may_be_larger_than_the_budget(make_cluster):
+    make_cluster(1, 4, memory="1G")
+    with Session() as session:
+        ref, stop = stop_in(session, "third", third.options(memory=1000 << 20), 7)
+        assert stop.next(timeout=PATIENCE).eval("lane") == "7"
+    assert result(ref) == 7
