@@ -460,6 +460,6 @@ def test_a_step_or_a_catch_past_the_budget_is_refused(make_cluster):
 def test_a_nodes_only_stop_may_be_larger_than_the_budget(make_cluster):
     make_cluster(1, 4, memory="1G")
     with Session() as session:
-        ref, stop = stop_in(session, "third", third.options(memory=1000 << 20), 7)
+        ref, stop = stop_in(session, "third", third.options(memory=900 << 20), 7)
         assert stop.next(timeout=PATIENCE).eval("lane") == "7"
     assert result(ref) == 7

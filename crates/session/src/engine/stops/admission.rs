@@ -14,6 +14,10 @@ use crate::engine::stops::Held;
 use crate::limits::{ATTACH_BEFORE_SHOWING, MAX_PAUSED, REVIEW_DOUBT_EVERY};
 use crate::{Error, EventKind, Stop, StopKey, Update};
 
+fn over_budget(stop: &Stop) -> String {
+    format!("with {stop}, paused tasks would keep over three quarters of that node's memory")
+}
+
 impl Engine {
     pub(crate) fn on_paused(&mut self, from: PeerId, mut stopped: Stopped) {
         if self.peers.is_evicted(from) {
@@ -54,7 +58,10 @@ impl Engine {
         }
         let can_wait = !self.matches.has(stop.at()) && self.is_doubted(&stop);
         if let Some((error, why)) = self.rival_of(&stop).filter(|_| !can_wait) {
-            return self.pass_repeated(&stop, error, why);
+            return self.refuse(&stop, error, why);
+        }
+        if stop.raw.is_over_budget && (stop.step.is_some() || self.matches.has(stop.at())) {
+            return self.refuse(&stop, Error::TaskFinished, over_budget(&stop));
         }
         let is_caught = self.note_caught(&stop);
         match (self.is_wanted(&stop, is_caught), stop.step) {
@@ -86,7 +93,7 @@ impl Engine {
         self.fail_landing(stop, error);
     }
 
-    fn pass_repeated(&mut self, stop: &Stop, error: ErrorKind, why: String) {
+    fn refuse(&mut self, stop: &Stop, error: ErrorKind, why: String) {
         self.miss_caught(stop.at().peer, Some(stop.task), &why);
         let why = format!("{why}, so it runs on");
         self.event(EventKind::BreakpointsDropped, Some(stop.task), Some(stop.node.clone()), why.clone());
@@ -114,7 +121,8 @@ impl Engine {
             // The landing of a step that has ended.
             Reason::Step | Reason::Into | Reason::Follow | Reason::Pause | Reason::Ambiguous(_) => false,
         };
-        if stop.step.is_none() && !is_caught && counts && self.stops.held.len() >= MAX_PAUSED {
+        let is_full = self.stops.held.len() >= MAX_PAUSED || stop.raw.is_over_budget;
+        if stop.step.is_none() && !is_caught && counts && is_full {
             self.points.pass(&hit);
             self.report_pause_limit(stop);
             return false;
@@ -127,8 +135,11 @@ impl Engine {
         self.stops.passed += 1;
         let passed = self.stops.passed;
         if passed == 10u64.pow(passed.ilog10()) {
-            let detail =
-                format!("{MAX_PAUSED} tasks are paused, the limit, so further hits run on: {passed} so far");
+            let why = match stop.raw.is_over_budget {
+                true => over_budget(stop),
+                false => format!("{MAX_PAUSED} tasks are paused, the limit"),
+            };
+            let detail = format!("{why}, so further hits run on: {passed} so far");
             self.event(EventKind::PauseLimit, Some(stop.task), Some(stop.node.clone()), detail);
         }
     }
