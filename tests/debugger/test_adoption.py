@@ -15,6 +15,7 @@ from debugging import assert_no_stop, at, event, kinds, line, result, running_ta
 import hopstep
 from hopstep.debug import MachineLost, Session, StillWaiting
 from support import PATIENCE, environment, eventually, launch, stop_in
+from support.tunnel import tunnel
 
 both_ways = pytest.mark.parametrize("harm", ["kill", "freeze"])
 
@@ -343,14 +344,22 @@ def test_a_paused_task_outlives_its_clients_long_absence(
 ):
     script = write_script(CLIENT)
     shutil.copy(debuggees.__file__, script.parent)
-    command = [sys.executable, script, cluster.file, gate, log, retries]
-    with subprocess.Popen(command, env=environment(), stdout=subprocess.PIPE, text=True) as client:
+    with (
+        tunnel(cluster, script.parent) as (file, hang_up),
+        subprocess.Popen(
+            [sys.executable, script, file, gate, log, retries],
+            env=environment(),
+            stdout=subprocess.PIPE,
+            text=True,
+        ) as client,
+    ):
         try:
             s.attach(running_task(s, "gated_noted").job_id)
             s.break_at(f"debuggees.py:{line('gated_noted')}")
             gate.touch()
             stop = s.wait(PATIENCE)
             client.send_signal(signal.SIGSTOP)
+            hang_up()
             # Past the 15 s after which the node ends its channel.
             time.sleep(18)
             client.send_signal(signal.SIGCONT)

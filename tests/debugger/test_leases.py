@@ -12,6 +12,7 @@ from debugging import at, event, result, running_task
 
 from hopstep.debug import Session
 from support import PATIENCE, environment, eventually, stop_in
+from support.tunnel import tunnel
 
 PAST_THE_GRACE_TIME = 22
 
@@ -56,10 +57,12 @@ CLIENT = """
 @pytest.mark.parametrize("retries", ["0", "3"])
 def test_a_frozen_client_causes_no_second_copy(make_cluster, write_script, log, retries):
     cluster = make_cluster(nodes=3)
-    with Session() as s:
+    with Session() as s, tunnel(cluster, log.parent) as (file, hang_up):
         s.catch("leaf")
-        with process(write_script(CLIENT), cluster.file, log, retries) as client:
+        with process(write_script(CLIENT), file, log, retries) as client:
             stop = s.wait(PATIENCE)
+            client.send_signal(signal.SIGSTOP)
+            hang_up()
             freeze(client, 40)
             event(s, "adopted")
             assert (stop.eval("1 + 1"), notes(log), client.poll()) == ("2", [], None)

@@ -12,6 +12,7 @@ from runtime_tasks import echo, gated, spin
 
 import hopstep
 from support import environment, eventually, is_running, run_script
+from support.tunnel import tunnel
 
 
 def test_init_twice_shutdown_and_init_again(cluster):
@@ -187,11 +188,15 @@ def written(path):
 
 
 def test_a_returned_ref_keeps_its_value_through_a_lost_channel(cluster, write_script, tmp_path):
-    words, env = [sys.executable, write_script(SLEEPER), tmp_path], environment(cluster)
-    with subprocess.Popen(words, env=env, stdout=subprocess.PIPE, text=True) as client:
+    words = [sys.executable, write_script(SLEEPER), tmp_path]
+    with (
+        tunnel(cluster, tmp_path) as (file, hang_up),
+        subprocess.Popen(words, env=environment(file), stdout=subprocess.PIPE, text=True) as client,
+    ):
         try:
             assert client.stdout.readline() == "ready\n"
             client.send_signal(signal.SIGSTOP)
+            hang_up()
             time.sleep(18)  # A silent channel ends after 15 s.
             (tmp_path / "go").touch()
             drawn = eventually(lambda: written(tmp_path / "drawn"))

@@ -37,7 +37,7 @@ class RelayedNodes:
         self._island, self._is_whole = set(), threading.Event()
         self._wires, self._sockets, self._clients = {}, [], {}
         self._arrivals, self._dialled, self._looking = set(), {}, threading.Lock()
-        self._cleanup = contextlib.ExitStack()
+        self._near_ends, self._cleanup = {}, contextlib.ExitStack()
 
     def __enter__(self):
         machines = self._machines
@@ -68,6 +68,11 @@ class RelayedNodes:
         """These reach only each other. Their connections to the rest stay open, and silent."""
         self._is_whole.clear()
         self._island = set(names)
+
+    def hang_up_on_client(self):
+        """Closes its ends of its connections. While it is cut off, new ones get no answer."""
+        for source in self._ends("client") & set(self._near_ends):
+            _hang_up(self._near_ends[source])
 
     def mend(self):
         self._island = set()
@@ -124,6 +129,7 @@ class RelayedNodes:
 
     def _serve(self, near, source, name, address):
         self._arrivals.add(source)
+        self._near_ends[source] = near
         with near, contextlib.suppress(OSError), socket.create_connection(address) as far:
             for end in near, far:
                 end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

@@ -5,12 +5,13 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use hopstep_net::{Event, Net};
 use hopstep_protocol::ObjectId;
 use hopstep_protocol::peer::Message;
+use hopstep_protocol::timing::GRACE;
 use hopstep_protocol::worker::{FromWorker, RequestId, ToWorker};
 use hopstep_protocol::{CLIENT_NAME, Identity, PeerId, WorkerId, wire};
 use hopstep_ring::Files;
@@ -115,6 +116,8 @@ pub(crate) struct Driver {
     thread: Waker,
     tokio: Handle,
     born: Instant,
+    /// By the wall clock, which runs on while the machine sleeps.
+    last_turn: SystemTime,
     alarm: Pin<Box<Sleep>>,
     /// Kept between turns for its capacity.
     messages: Vec<FromWorker>,
@@ -180,6 +183,7 @@ impl Driver {
             thread,
             tokio: Handle::current(),
             born,
+            last_turn: SystemTime::now(),
             alarm: Box::pin(sleep_until(born)),
             messages: Vec::new(),
             lingers_until: born,
@@ -202,6 +206,7 @@ impl Driver {
     fn turn(&mut self, asked: Option<RequestId>) {
         let now = Instant::now();
         self.runtime.wake(now - self.born);
+        self.notice_sleep();
         let has_news = self.drain_net(now);
         self.read_mailbox(now);
         for moved in self.runtime.host.files.written(&self.thread) {
@@ -224,6 +229,15 @@ impl Driver {
         // The net must be polled after a flush, to finish its writes and set its timers.
         if self.drain_net(now) || self.set_alarm(now).is_ready() {
             self.thread.wake_by_ref();
+        }
+    }
+
+    /// The net's ticks bring two turns a second. To the nodes, a client that has missed them was out of reach.
+    fn notice_sleep(&mut self) {
+        let before = std::mem::replace(&mut self.last_turn, SystemTime::now());
+        if self.last_turn > before + GRACE / 2 && self.outage.is_none() {
+            self.runtime.on_outage(true);
+            self.runtime.on_outage(false);
         }
     }
 

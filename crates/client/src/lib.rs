@@ -25,7 +25,7 @@ pub use surveyor::{Cancellation, NoSuchFailure, Surveyor, Sweep};
 pub use tool::Tool;
 
 /// A client that reaches no node for this long fails its waits, until it reaches one again.
-pub const GIVE_UP_AFTER: Duration = Duration::from_secs(60);
+pub const GIVE_UP_AFTER: Duration = hopstep_protocol::timing::CLIENT_MAY_BE_AWAY;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

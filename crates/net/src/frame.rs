@@ -71,7 +71,7 @@ pub(crate) enum Signal {
     Goodbye,
     /// From a node: this guest has said goodbye, or this node's address refuses or answers as another peer.
     Gone(PeerId),
-    /// From a guest's gateway, for a ping: it hears this guest, whose answer waits behind large values.
+    /// From a guest's gateway, for a ping: this guest's answer waits behind large values, or it is a client that may wake.
     Heard(PeerId),
     /// Between nodes: does this detour work?
     Echo,

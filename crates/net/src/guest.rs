@@ -361,6 +361,10 @@ impl Guest {
         if waited.is_none_or(|waited| waited >= GATEWAY_STALLED_AFTER) {
             shared.peers.gateway_stalled = now;
         }
+        let is_given_up = self.search.as_ref().is_some_and(|search| !search.optional);
+        if self.kind == GuestKind::Client && self.link.is_some() && is_given_up {
+            shared.peers.cut_off = Some(now);
+        }
         // All of a client's work waits for its gateway.
         let leave_after = if self.kind == GuestKind::Client && !is_full {
             shared.peers.patience()

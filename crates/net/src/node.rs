@@ -5,8 +5,8 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use hopstep_protocol::timing::GRACE;
-use hopstep_protocol::{Guest, Member, PeerId, Role};
+use hopstep_protocol::timing::{ANSWER_FOR_CLIENT, GRACE, KEEP_ALIVE_AFTER};
+use hopstep_protocol::{Guest, GuestKind, Member, PeerId, Role};
 use rustc_hash::FxHashMap;
 
 use crate::credential::Holder;
@@ -29,6 +29,13 @@ struct Visit {
     holder: Holder,
     wants_directory: bool,
     is_shortcut: bool,
+}
+
+impl Visit {
+    /// The kernel closes the connection of a client that is killed. One whose connection is open may come back.
+    fn is_answered_for(&self) -> bool {
+        self.guest.kind == GuestKind::Client && !self.is_shortcut
+    }
 }
 
 pub(crate) struct Node {
@@ -209,10 +216,7 @@ impl Node {
         } else if to.node == self.me {
             let Some(&link) = self.guests.get(&to.peer) else { return };
             links.send(link, &Frame::Packet(packet), body);
-            if is_ping
-                && !from.peer.is_guest()
-                && links.get(link).is_some_and(|it| it.is_congested(links.now))
-            {
+            if is_ping && !from.peer.is_guest() && self.answers_for(link, links) {
                 let heard = Packet::new(Endpoint::node(self.me), from, Signal::Heard(to.peer));
                 self.route(heard, &[], links, members);
             }
@@ -224,6 +228,14 @@ impl Node {
                 members,
             );
         }
+    }
+
+    /// Whether the guest on this link cannot answer a ping just now, and is not to be given up for that.
+    fn answers_for(&self, id: LinkId, links: &Links) -> bool {
+        links.get(id).zip(self.visits.get(&id)).is_some_and(|(link, visit)| {
+            link.is_congested(links.now)
+                || visit.is_answered_for() && links.now - link.heard >= KEEP_ALIVE_AFTER
+        })
     }
 
     fn shortcut_for(&self, packet: &Packet, body: &[u8], links: &mut Links) -> Option<LinkId> {
@@ -271,8 +283,9 @@ impl Node {
         let now = shared.links.now;
         let findings = shared.peers.on_tick(true);
         self.mesh.on_tick(&mut shared.links, &shared.members);
-        self.close_visits(shared, |_, links, link, _| {
-            links.get(link).is_none_or(|it| now - it.heard >= GRACE)
+        self.close_visits(shared, |_, links, link, visit| {
+            let patience = if visit.is_answered_for() { ANSWER_FOR_CLIENT } else { GRACE };
+            links.get(link).is_none_or(|it| now - it.heard >= patience)
         });
         for (link, _) in self.refused.extract_if(.., |(_, until)| now >= *until) {
             shared.links.close(link);

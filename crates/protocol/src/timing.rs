@@ -24,6 +24,10 @@ pub const VOUCHES_AFTER_END: Duration = Duration::from_secs(1);
 pub const MOVE_WITHIN: Duration = Duration::from_secs(1);
 /// A channel that is silent for this long ends. A session's does not, and its silence is reported to the voters.
 pub const GRACE: Duration = Duration::from_secs(15);
+/// The promise to a client that is suspended or cut off: its work is kept for this long, and its waits go on.
+pub const CLIENT_MAY_BE_AWAY: Duration = Duration::from_secs(60);
+/// A gateway answers pings for a silent client for this long, while its connection is open. The grace time follows.
+pub const ANSWER_FOR_CLIENT: Duration = Duration::from_secs(50);
 /// A node that has had no lease for this long may be cut off with a session that has expired.
 pub const ADRIFT_AFTER: Duration = Duration::from_secs(8);
 
@@ -94,6 +98,10 @@ const _: () = {
         "a session's bare word runs out before the session can expire"
     );
     assert!(is_shorter(&[KEEP_ALIVE_AFTER, IDLE_NET_TICK], GRACE), "a live channel does not end");
+    assert!(
+        is_shorter(&[CLIENT_MAY_BE_AWAY, KEEP_ALIVE_AFTER], ANSWER_FOR_CLIENT.saturating_add(GRACE)),
+        "a client that comes back in time finds its channels"
+    );
     assert!(is_shorter(&[KEEP_SHORTCUT_ALIVE_AFTER, CALM_NET_TICK], GRACE), "a live shortcut does not end");
     assert!(
         is_shorter(&[SUSPECT_AFTER, BENEFIT_OF_DOUBT, CALM_NET_TICK], ERROR_WITHIN),

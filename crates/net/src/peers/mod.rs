@@ -71,6 +71,8 @@ pub(crate) struct Peers {
     pub gateway_stalled: Duration,
     /// When a client's link was last too full for any node's silence to mean something.
     pub congested: Duration,
+    /// When a client's link was last open but silent, with no other gateway found. No node is to blame for that.
+    pub cut_off: Option<Duration>,
     /// When this peer last had reason to think that it is itself cut off.
     doubted_self: Duration,
     pub batches_sent: u64,
@@ -102,6 +104,7 @@ impl Peers {
             usual_wait: Duration::ZERO,
             gateway_stalled: Duration::ZERO,
             congested: Duration::ZERO,
+            cut_off: None,
             doubted_self: Duration::ZERO,
             batches_sent: 0,
             batches_received: 0,

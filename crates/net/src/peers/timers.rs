@@ -44,6 +44,7 @@ impl Peers {
         let ping_nodes_for = self.ping_nodes_for();
         let patience = self.patience();
         let is_gateway_sound = now - self.gateway_stalled >= PROBE_EVERY;
+        let in_touch_for = self.cut_off.map_or(Duration::MAX, |at| now - at);
         let mut findings = Findings { busy: !self.expected.is_empty(), ..Findings::default() };
         let (mut lost, mut strayed) = (Vec::new(), Vec::new());
         let (mut heard, mut silent, mut is_news) = (0, 0, false);
@@ -58,7 +59,7 @@ impl Peers {
             // A guest that we have never reached would not learn that it was given up, so be sure of it.
             let is_stranger = id.is_guest() && peer.channel.peer_epoch == 0;
             let is_overdue = is_overdue && !(is_stranger && now - self.doubted_self < GRACE);
-            if is_overdue && !peer.held_open && !self.is_session {
+            if is_overdue && !peer.held_open && !self.is_session && in_touch_for >= GRACE {
                 lost.push(id);
                 continue;
             }
@@ -107,7 +108,7 @@ impl Peers {
                 || is_expected && !has_unacked && waited + EXPECTED_WITHIN >= patience;
             let is_quiet =
                 has_unacked && waited >= QUIET_AFTER || is_late && unheard >= patience && is_gateway_sound;
-            if is_quiet && !std::mem::replace(&mut peer.quiet, true) {
+            if is_quiet && in_touch_for >= PROBE_EVERY && !std::mem::replace(&mut peer.quiet, true) {
                 self.events.push_back(Event::Quiet(id, true));
             }
         }

@@ -412,7 +412,11 @@ pub fn retry_tasks_on(rt: &mut Runtime<impl Host>, peer: PeerId) {
             await_arguments(rt, task);
             continue;
         }
-        let why = format!("task {task} was lost with machine {}", rt.peers.name_of(peer));
+        let why = if rt.peers.outage(rt.now).is_some() && !rt.peers.is_gone(peer) {
+            format!("task {task} was lost while its client was suspended, or reached no node")
+        } else {
+            format!("task {task} was lost with machine {}", rt.peers.name_of(peer))
+        };
         retry_or_fail(rt, task, AttemptEnd::MachineLost, Outcome::Failed(Failure::Crashed, why));
     }
 }

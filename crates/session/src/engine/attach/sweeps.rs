@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Command, Due, Notice, Refusal, SweepTarget};
-use hopstep_protocol::timing::{ACK_WITHIN, GRACE};
+use hopstep_protocol::timing::{ACK_WITHIN, ANSWER_FOR_CLIENT, GRACE};
 use hopstep_protocol::{JobId, PeerId};
 
 use crate::engine::Engine;
@@ -64,7 +64,8 @@ impl Engine {
 
     /// The work below a peer ends with its eviction. A client is not evicted, but its silence ends its channels.
     fn hides_work(&self, peer: PeerId, since: Duration) -> bool {
-        let has_ended = self.peers.is_evicted(peer) || peer.is_guest() && self.now > since + GRACE;
+        let has_ended =
+            self.peers.is_evicted(peer) || peer.is_guest() && self.now > since + ANSWER_FOR_CLIENT + GRACE;
         self.peers.is_lost(peer) && !has_ended
     }
 
