@@ -62,6 +62,7 @@ struct Watched {
     version: u64,
     /// `None` once the attempt has ended.
     inputs: Option<Inputs>,
+    is_partial: bool,
 }
 
 impl Adoptions {
@@ -100,16 +101,20 @@ fn send_orphan_key(rt: &mut Runtime<impl Host>, session: PeerId, ticket: Ticket)
     };
     inputs.iter().for_each(|inputs| keys::fetch_inputs(rt, inputs));
     let (version, is_running) = (rt.next_serial(), inputs.is_some());
-    rt.agent.adoptions.watched.insert(ticket, Watched { session, version, inputs });
+    rt.agent.adoptions.watched.insert(ticket, Watched { session, version, inputs, is_partial: key.is_partial });
+    if key.is_partial {
+        on_key_changed(rt);
+    }
     launches::tell_launch(rt, session, LaunchNotice::OrphanKey { ticket, version, key, is_running });
 }
 
 /// Says whether a watched attempt has a new key, or is over.
 fn renews_orphan_key(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
-    let Some(Watched { session, inputs: Some(sent), .. }) = rt.agent.adoptions.watched.get(&ticket) else {
+    let Some(Watched { session, inputs, is_partial, .. }) = rt.agent.adoptions.watched.get(&ticket) else {
         return false;
     };
-    let is_news = keys::inputs_of_attempt(rt, ticket).is_none_or(|inputs| !inputs.is_same(sent));
+    let has_changed = |sent| keys::inputs_of_attempt(rt, ticket).is_none_or(|inputs| !inputs.is_same(sent));
+    let is_news = *is_partial || inputs.as_ref().is_some_and(has_changed);
     if is_news {
         send_orphan_key(rt, *session, ticket);
     }

@@ -1,11 +1,10 @@
 //! The strict key of a call. It is worked out only after a failure, for a call that may adopt or be adopted.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopstep_protocol::debug::{CallKey, RefValue};
+use hopstep_protocol::debug::{CallKey, Leaves, RefValue};
 use hopstep_protocol::{JobId, ObjectId, Options, Outcome, Payload, PeerId, Spec, TaskId, Ticket, wire};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::objects;
@@ -17,10 +16,12 @@ use crate::state::attempt_state;
 
 /// A larger pickle is compared byte for byte, which takes about as long as copying it.
 const MAX_READ_BYTES: usize = 256 << 10;
-/// A pickle larger still is not read at all, which would hold up the node for seconds. A miss costs only a second run.
-const MAX_HASHED_BYTES: usize = 256 << 20;
+/// One larger still is hashed this much at a time, as the whole would hold up the node.
+const SLICE_BYTES: usize = 32 << 20;
 /// How many large values' digests are remembered, as many calls may take the same one.
 const REMEMBERED: usize = 16;
+/// And how many of those that take several slices. A key is whole only once all of its own are remembered.
+const REMEMBERED_SLICED: usize = 4096;
 /// Only this many of a call's values have their leaves listed.
 const MAX_LISTED_VALUES: usize = 16;
 /// Of the arguments that rebuild an exception: its type, its message and its pickles. The rest names machines.
@@ -42,49 +43,85 @@ pub struct Inputs {
 
 /// A ref counts by its index among `refs`.
 pub(crate) fn digest(pickle: &[u8], refs: &[ObjectId]) -> [u8; 32] {
+    if pickle.len() > MAX_READ_BYTES {
+        return Hashing::default().advance(pickle, refs, pickle.len());
+    }
     let indices: BTreeMap<_, u128> = refs.iter().map(|id| id.0.to_bytes()).zip(0..).collect();
-    if pickle.len() <= MAX_READ_BYTES {
-        return hopstep_pickled::digest(pickle, &|id| indices.get(id).map(|index| index.to_le_bytes()));
-    }
-    if pickle.len() > MAX_HASHED_BYTES {
-        // It equals no other.
-        return blake3::hash(&[(); 2].map(|()| RandomState::new().hash_one(()).to_le_bytes()).concat())
-            .into();
-    }
-    let (mut hasher, mut done) = (blake3::Hasher::new_derive_key("hopstep: a large pickle"), 0);
-    for found in search_for(refs).find_iter(pickle) {
-        hasher.update(&(found.start() - done).to_le_bytes()).update(&pickle[done..found.start()]);
-        hasher.update(&found.pattern().as_u32().to_le_bytes());
-        done = found.end();
-    }
-    hasher.update(&(pickle.len() - done).to_le_bytes()).update(&pickle[done..]).finalize().into()
+    hopstep_pickled::digest(pickle, &|id| indices.get(id).map(|index| index.to_le_bytes()))
 }
 
-/// The digests of the latest large values.
+/// The digest of a large pickle's first `done` bytes.
 #[derive(Default)]
-pub struct Digests(VecDeque<(ObjectId, [u8; 32])>);
+struct Hashing {
+    hasher: blake3::Hasher,
+    done: usize,
+}
+
+impl Hashing {
+    fn advance(&mut self, pickle: &[u8], refs: &[ObjectId], bytes: usize) -> [u8; 32] {
+        let (start, end) = (self.done, pickle.len().min(self.done + bytes));
+        // An id may lie across the slice's end.
+        for found in search_for(refs).find_iter(&pickle[start..pickle.len().min(end + size_of::<ObjectId>() - 1)]) {
+            self.take(&pickle[..start + found.start()]);
+            self.hasher.update(&found.pattern().as_u32().to_le_bytes());
+            self.done += found.len();
+        }
+        if self.done < end {
+            self.take(&pickle[..end]);
+        }
+        self.hasher.finalize().into()
+    }
+
+    fn take(&mut self, so_far: &[u8]) {
+        self.hasher.update(&so_far.len().to_le_bytes()).update(&so_far[self.done..]);
+        self.done = so_far.len();
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Pickle {
+    ValueOf(ObjectId),
+    ArgumentsOf(TaskId),
+}
+
+/// The digests of the latest large pickles.
+#[derive(Default)]
+pub struct Digests {
+    whole: VecDeque<(Pickle, Hashing)>,
+    sliced: VecDeque<(Pickle, Hashing)>,
+    /// One that the present key has asked for is not finished.
+    is_behind: bool,
+}
 
 impl Digests {
-    fn of(&mut self, id: ObjectId, value: &Payload) -> [u8; 32] {
-        // A saved job's key can come to name another job, and so its result's id another value.
-        if value.bytes.len() <= MAX_READ_BYTES || JobId(id.0).client().is_none() {
-            return digest(&value.bytes, &value.refs);
+    fn of(&mut self, name: Pickle, Payload { bytes, refs }: &Payload) -> [u8; 32] {
+        match name {
+            _ if bytes.len() <= MAX_READ_BYTES => return digest(bytes, refs),
+            // A saved job's key can come to name another job, and so its result's id another value.
+            Pickle::ValueOf(id) if JobId(id.0).client().is_none() => return digest(bytes, refs),
+            Pickle::ValueOf(id) if bytes.len() > SLICE_BYTES && is_a_clients(id) => {
+                return blake3::derive_key("hopstep: a client's ref", &id.0.to_bytes());
+            }
+            _ => {}
         }
-        if value.bytes.len() > MAX_HASHED_BYTES && is_a_clients(id) {
-            return blake3::derive_key("hopstep: a client's ref", &id.0.to_bytes());
-        }
-        self.0.iter().find(|(known, _)| *known == id).map(|(_, digest)| *digest).unwrap_or_else(|| {
-            let digest = digest(&value.bytes, &value.refs);
-            self.0.truncate(REMEMBERED - 1);
-            self.0.push_front((id, digest));
-            digest
-        })
+        let (latest, most) = match bytes.len() > SLICE_BYTES {
+            true => (&mut self.sliced, REMEMBERED_SLICED),
+            false => (&mut self.whole, REMEMBERED),
+        };
+        let index = latest.iter().position(|(known, _)| *known == name).unwrap_or_else(|| {
+            latest.truncate(most - 1);
+            latest.push_front((name, Hashing::default()));
+            0
+        });
+        let digest = latest[index].1.advance(bytes, refs, SLICE_BYTES);
+        self.is_behind |= latest[index].1.done < bytes.len();
+        digest
     }
 }
 
 fn value_of(id: ObjectId, outcome: &Outcome, digests: &mut Digests) -> RefValue {
     let digest = match outcome {
-        Outcome::Value(value) => digests.of(id, value),
+        Outcome::Value(value) => digests.of(Pickle::ValueOf(id), value),
         Outcome::Raised(error) => hopstep_pickled::digest_of_arguments(&error.bytes, &ERROR_PARTS),
         Outcome::Failed(failure, _) => [*failure as u8; 32],
     };
@@ -109,25 +146,22 @@ impl Inputs {
         self.refs == other.refs && self.values.iter().map(known).eq(other.values.iter().map(known))
     }
 
-    pub fn key(&self, digests: &mut Digests) -> CallKey {
-        let call = &self.spec.call;
+    fn function_digest(&self) -> [u8; 32] {
         // Numbers follow the pickle's `STOP`, and differ in each attempt. See `hopstep._editions`.
         let end =
             self.function.iter().rposition(|byte| *byte == b'.').map_or(self.function.len(), |at| at + 1);
-        let function = digest(&self.function[..end], &call.args.refs);
-        let arguments = || [&call.args].into_iter().chain(&self.deps);
+        digest(&self.function[..end], &self.spec.call.args.refs)
+    }
+
+    pub fn key(&self, digests: &mut Digests) -> CallKey {
+        let call = &self.spec.call;
         let mut hasher = blake3::Hasher::new();
         let options = Options { origin: None, ..call.options.clone() };
-        hasher.update(&wire::encode_one(&(call.code, function, call.function.index, options)));
-        hasher.update(&digest(&call.args.bytes, &call.args.refs));
-        call.deps.iter().zip(&self.deps).for_each(|(id, dep)| _ = hasher.update(&digests.of(*id, dep)));
-
-        let given = self.refs.iter().map(|id| self.values.get(id)?.as_ref()?.payload());
-        let listed = arguments().map(Some).chain(given).zip(0..).take(MAX_LISTED_VALUES);
-        let readable = listed
-            .filter_map(|(value, index)| Some((value.filter(|it| it.bytes.len() <= MAX_READ_BYTES)?, index)));
-        let leaves = readable.flat_map(|(value, index)| hopstep_pickled::leaves(&value.bytes, index));
-        let closure = u32::from_le_bytes(std::array::from_fn(|index| function[index]));
+        hasher.update(&wire::encode_one(&(call.code, self.function_digest(), call.function.index, options)));
+        hasher.update(&digests.of(Pickle::ArgumentsOf(call.task), &call.args));
+        for (id, dep) in call.deps.iter().zip(&self.deps) {
+            hasher.update(&digests.of(Pickle::ValueOf(*id), dep));
+        }
         let values = self
             .values
             .iter()
@@ -136,8 +170,19 @@ impl Inputs {
             digest: hasher.finalize().into(),
             refs: self.refs.clone(),
             values: values.collect(),
-            leaves: leaves.chain([closure]).collect(),
+            is_partial: std::mem::take(&mut digests.is_behind),
         }
+    }
+
+    pub fn leaves(&self, digests: &mut Digests) -> Leaves {
+        let given = self.refs.iter().map(|id| self.values.get(id)?.as_ref()?.payload());
+        let arguments = [&self.spec.call.args].into_iter().chain(&self.deps);
+        let listed = arguments.map(Some).chain(given).zip(0..).take(MAX_LISTED_VALUES);
+        let readable = listed
+            .filter_map(|(value, index)| Some((value.filter(|it| it.bytes.len() <= MAX_READ_BYTES)?, index)));
+        let leaves = readable.flat_map(|(value, index)| hopstep_pickled::leaves(&value.bytes, index));
+        let short = |digest: [u8; 32]| u32::from_le_bytes(std::array::from_fn(|index| digest[index]));
+        leaves.chain([self.function_digest(), self.key(digests).digest].map(short)).collect()
     }
 }
 

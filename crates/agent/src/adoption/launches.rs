@@ -142,8 +142,11 @@ fn send_launch_key(rt: &mut Runtime<impl Host>, session: PeerId, task: TaskId) -
         return 0;
     }
     let (key, size) = (inputs.key(&mut rt.agent.adoptions.digests), inputs.size());
+    change_task(rt, task, |state| state.inquiry = Inquiry::Keyed((!key.is_partial).then(|| Box::new(inputs))));
+    if key.is_partial {
+        adoption::on_key_changed(rt);
+    }
     tell_launch(rt, session, LaunchNotice::LaunchKey(task, key));
-    change_task(rt, task, |state| state.inquiry = Inquiry::Keyed(Some(Box::new(inputs))));
     size
 }
 

@@ -167,9 +167,7 @@ fn consider_job(
 }
 
 fn leaves_of(rt: &mut Runtime<impl Host>, task: TaskId) -> Option<Leaves> {
-    let key = keys::inputs_of_task(rt, task)?.key(&mut rt.agent.adoptions.digests);
-    let whole = u32::from_le_bytes(std::array::from_fn(|index| key.digest[index]));
-    Some(key.leaves.into_iter().chain([whole]).collect())
+    Some(keys::inputs_of_task(rt, task)?.leaves(&mut rt.agent.adoptions.digests))
 }
 
 /// For a task that a session has just marked.

@@ -15,6 +15,8 @@ use crate::state::{attempt_state, change_attempt};
 use crate::steps::{halt, needs, stored};
 use crate::{credit, subscriptions};
 
+const ORPHANED: &str = "the task's parent was lost, and no retry of it has taken the task over";
+
 pub(crate) fn follow(rt: &mut Runtime<impl Host>, ticket: Ticket, step: StepId, object: Option<ObjectId>) {
     let Some(token) = halt::begin_arming(rt, ticket, step) else { return };
     if let Some(id) = object {
@@ -25,8 +27,7 @@ pub(crate) fn follow(rt: &mut Runtime<impl Host>, ticket: Ticket, step: StepId, 
         return halt::take_armed(rt, token, halt::too_late("the script has no result to follow"));
     }
     if attempt_state(rt, ticket).is_some_and(|state| state.orphan) {
-        let why = "the task's parent was lost, and no retry of it has taken the task over";
-        fail_step(rt, token, StepError::MachineLost, why);
+        fail_step(rt, token, StepError::MachineLost, ORPHANED);
         return halt::tell_armed(rt, token.route.session, step, false);
     }
     let objects =
@@ -65,6 +66,14 @@ pub(crate) fn take_arm(
         && objects.first().is_some_and(|id| rt.objects.is_pending(*id) && rt.objects.outcome(*id).is_none())
     {
         let refusal = halt::too_late("the result may have been read, on a machine that was lost");
+        return tell_agent(rt, origin, AgentMessage::Armed { token, refusal });
+    }
+    // The user's code can drop a ref, but only the loss of its caller takes an unfinished task from its owner.
+    let is_let_go = |id: &ObjectId| {
+        !rt.owner.contains_key(&id.0) && rt.objects.get(id).is_none_or(|object| object.ref_count == 0)
+    };
+    if !has_value && !objects.is_empty() && objects.iter().all(is_let_go) {
+        let refusal = Some((StepError::MachineLost, ORPHANED.into()));
         return tell_agent(rt, origin, AgentMessage::Armed { token, refusal });
     }
     arm(rt, objects, token, origin);

@@ -37,8 +37,8 @@ pub struct CallKey {
     pub refs: Vec<ObjectId>,
     /// Each ref that those lead to, unless it has no value yet and nothing depends on what that will be.
     pub values: BTreeMap<ObjectId, RefValue>,
-    /// Hashes of the numbers and strings in all of these.
-    pub leaves: BTreeSet<u32>,
+    /// A very large value is still being hashed, so a later key will tell.
+    pub is_partial: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,6 +66,9 @@ impl CallKey {
     /// Whether the orphan with this key has done nothing but what the `launch` would do.
     pub fn compare(&self, launch: &Self) -> Comparison {
         let (mut renames, mut is_pending) = (Renames::new(), false);
+        if self.is_partial || launch.is_partial {
+            return Comparison::Pending;
+        }
         if self.digest != launch.digest || self.refs.len() != launch.refs.len() {
             return Comparison::Different;
         }
@@ -90,14 +93,6 @@ impl CallKey {
             return Comparison::Different;
         }
         if is_pending { Comparison::Pending } else { Comparison::Equal(renames) }
-    }
-
-    pub fn has_all_values(&self) -> bool {
-        let inner = self.values.values().flat_map(|value| match value {
-            RefValue::Known { refs, .. } => &refs[..],
-            RefValue::Unknown => &[],
-        });
-        inner.chain(&self.refs).all(|id| self.values.contains_key(id))
     }
 }
 

@@ -12,9 +12,8 @@ fn tell(bench: &mut Bench, who: &Who, notice: LaunchNotice) {
     bench.tell(who.at.peer, Notice::Launch(Box::new(notice)));
 }
 
-fn key(leaves: &[u32]) -> CallKey {
-    let digest = [leaves.iter().sum::<u32>() as u8; 32];
-    CallKey { digest, leaves: leaves.iter().copied().collect(), ..CallKey::default() }
+fn key(arguments: &[u32]) -> CallKey {
+    CallKey { digest: [arguments.iter().sum::<u32>() as u8; 32], ..CallKey::default() }
 }
 
 fn send_key(bench: &mut Bench, orphan: &Who, key: CallKey) {
@@ -26,13 +25,13 @@ fn send_key(bench: &mut Bench, orphan: &Who, key: CallKey) {
 }
 
 /// The parent's key is empty.
-fn orphaned(leaves: &[u32], fingerprint: Fingerprint) -> (Bench, [Who; 3]) {
+fn orphaned(arguments: &[u32], fingerprint: Fingerprint) -> (Bench, [Who; 3]) {
     let (mut bench, mut chain) = (Bench::new(), family());
     chain[2].fingerprint = fingerprint;
     bench.stop_at(&chain);
     bench.tell(N2, failed(&chain[0], Fate::Ended));
     send_key(&mut bench, &chain[1], key(&[]));
-    send_key(&mut bench, &chain[2], key(leaves));
+    send_key(&mut bench, &chain[2], key(arguments));
     bench.sent();
     (bench, chain)
 }
@@ -113,12 +112,15 @@ fn a_twin_waits_for_the_pause_and_then_for_five_seconds_at_most() {
 }
 
 #[test]
-fn a_sibling_is_let_go_when_a_closer_launch_comes() {
+fn an_unknown_sibling_waits_until_the_orphan_is_adopted() {
     let (mut bench, chain) = orphaned(&[1, 10], at_turn(1));
     let sibling = ask(&mut bench, &chain, at_turn(1), key(&[2, 20]));
+    let closer = ask(&mut bench, &chain, at_turn(2), key(&[1, 30]));
     assert_eq!(cleared(&mut bench), []);
-    ask(&mut bench, &chain, at_turn(2), key(&[1, 30]));
-    assert_eq!(cleared(&mut bench), [(sibling, None)]);
+    let equal = ask(&mut bench, &chain, at_turn(3), key(&[1, 10]));
+    assert_eq!(cleared(&mut bench), [(equal, Some(chain[2].at))]);
+    tell(&mut bench, &chain[2], LaunchNotice::Adopted(chain[2].at.ticket));
+    assert_eq!(cleared(&mut bench), [(sibling, None), (closer, None)]);
 }
 
 #[test]

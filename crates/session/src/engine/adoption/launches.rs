@@ -3,8 +3,8 @@
 //! | an orphan of the launch's function has | the launch |
 //! |---|---|
 //! | the same key | adopts it |
-//! | another key, and the launch may be its twin | waits while the orphan is paused, and a little longer |
-//! | neither | runs |
+//! | another key, and the launch repeats one of its known siblings | runs |
+//! | any other key, so the launch may be its twin | waits while the orphan is paused, and a little longer |
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,7 +17,6 @@ use hopstep_protocol::{JobId, PeerId, TaskId};
 
 use crate::engine::Engine;
 use crate::engine::adoption::orphans::{Disposition, Orphan, Promise};
-use crate::engine::adoption::twins;
 use crate::limits::{REPORT_TWIN_AFTER, TWIN_PATIENCE};
 use crate::{EventKind, Stop, StopKey};
 
@@ -44,15 +43,6 @@ struct Launch {
     key: Option<CallKey>,
     /// The user has heard that it waits for a relative.
     is_reported: bool,
-}
-
-impl Launch {
-    /// For one of its candidates, and that one's chain.
-    fn may_be_twin_of(&self, orphan: &Orphan, chain: &[&Who]) -> bool {
-        let (Some(key), Some((_, old_key))) = (&self.key, &orphan.key) else { return true };
-        chain.last().is_some_and(|own| own.task == self.task)
-            || !twins::is_outdone(old_key, key, orphan.closest.as_ref())
-    }
 }
 
 /// An orphan that a launch may stand for.
@@ -125,7 +115,6 @@ impl Engine {
     /// An orphan that was promised to one of them gets a new key, after which that launch cannot adopt it.
     pub(crate) fn forget_launches(&mut self, is_gone: impl Fn(PeerId, TaskId) -> bool) {
         self.retries.launches.waiting.retain(|it| !is_gone(it.owner, it.task));
-        self.forget_closest();
         self.revoke_promises(|_, it| it.chain.last().is_some_and(|who| is_gone(it.owner, who.task)));
     }
 
@@ -155,7 +144,6 @@ impl Engine {
         self.retries.launches.in_hand = self.keys_in_hand().collect();
         self.revoke_promises(|engine, promise| engine.judge(&promise.chain) == Disposition::Replaced);
         let in_hand = self.note_in_hand();
-        self.note_closest();
         let mut cleared = Vec::new();
         let mut waiting = std::mem::take(&mut self.retries.launches.waiting);
         // Of equal calls, the one that stands where the orphan stood has the first turn.
@@ -229,30 +217,6 @@ impl Engine {
         }
     }
 
-    /// The launch that came closest may be gone, and then another is the twin after all.
-    pub(crate) fn forget_closest(&mut self) {
-        self.retries.orphans.all.values_mut().for_each(|orphan| orphan.closest = None);
-    }
-
-    fn note_closest(&mut self) {
-        for index in 0..self.retries.launches.waiting.len() {
-            let launch = &self.retries.launches.waiting[index];
-            // A failed attempt's launch may have lacked less by chance, and its retry's is the twin.
-            let counts = || self.judge(&launch.question.chain) == Disposition::Counts;
-            let Some(key) = launch.key.as_ref().filter(|_| counts()) else { continue };
-            let candidates = self.candidates(launch, &self.retries.fates.chain(&launch.question.chain));
-            let lacks = |it: &Candidate| Some((it.at, twins::missing(&it.orphan.key.as_ref()?.1, key)));
-            for (at, lacks) in candidates.iter().filter_map(lacks).collect::<Vec<_>>() {
-                let orphan = self.retries.orphans.all.get_mut(&at);
-                if let Some(it) =
-                    orphan.filter(|it| it.closest.as_ref().is_none_or(|it| lacks.len() < it.len()))
-                {
-                    it.closest = Some(lacks);
-                }
-            }
-        }
-    }
-
     fn decide(&self, launch: &Launch, in_hand: &InHand, only_in_place: bool) -> Decision {
         match self.judge(&launch.question.chain) {
             Disposition::Counts => {}
@@ -294,7 +258,7 @@ impl Engine {
             };
             let is_taken = old.iter().any(|who| is_promised(who.at)) || self.has_promise_below(*at);
             let values_due = launch.asked_at + TWIN_PATIENCE;
-            let may_be_twin = match old_key.compare(key) {
+            match old_key.compare(key) {
                 Comparison::Equal(_)
                     if is_taken || only_in_place && !self.retries.siblings.is_in_place(old, &chain) =>
                 {
@@ -308,13 +272,12 @@ impl Engine {
                     wait = wait.or(Some(Some(values_due)));
                     continue;
                 }
-                Comparison::Equal(_) | Comparison::Pending => true,
-                Comparison::Different => launch.may_be_twin_of(orphan, old),
-            };
+                _ => {}
+            }
             // Once resumed it may finish, in case the launch was a sibling and its own call is yet to come.
             let until = orphan.in_hand_at.map(|at| at.saturating_add(TWIN_PATIENCE));
             let is_between = in_hand.above.contains(at) && !in_hand.own.contains(at);
-            if may_be_twin && orphan.is_running && !is_between && until.is_some_and(|until| self.now < until)
+            if orphan.is_running && !is_between && until.is_some_and(|until| self.now < until)
             {
                 twin = twin.or(Some(Decision::Twin(*at, until.filter(|until| *until < Duration::MAX))));
             }
@@ -358,7 +321,6 @@ impl Engine {
             }
             Decision::Abandon => {
                 self.close_chain(&launch.question.chain);
-                self.forget_closest();
                 return Some(Clearance::Abandon);
             }
             Decision::SendKey if !std::mem::replace(&mut launch.is_key_due, true) => {
@@ -400,12 +362,7 @@ impl Engine {
         let (fates, job) = (&self.retries.fates, launch.question.job);
         let chain = fates.chain(&launch.question.chain);
         let depth = chain.last().map_or(0, |who| who.depth);
-        let candidates = self.candidates(launch, &chain);
-        let twins: Vec<_> = candidates
-            .iter()
-            .filter(|it| launch.may_be_twin_of(it.orphan, &it.chain))
-            .map(|it| it.at)
-            .collect();
+        let twins: Vec<_> = self.candidates(launch, &chain).iter().map(|it| it.at).collect();
         self.retries.rivals.note_launch(job, &launch.question.chain);
         let (mut outwaited, mut was_held) = (Vec::new(), false);
         for (at, orphan) in self.retries.orphans.all.iter_mut().filter(|(_, it)| it.stop.job == job) {

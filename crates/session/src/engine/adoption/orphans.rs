@@ -48,8 +48,6 @@ pub(crate) struct Orphan {
     pub is_superseded: bool,
     /// The user has heard that a launch waits for it.
     pub is_relaunched: bool,
-    /// The least that a launch has lacked of its leaves.
-    pub closest: Option<BTreeSet<u32>>,
 }
 
 pub(crate) struct Promise {
@@ -77,7 +75,6 @@ impl Orphan {
             awaited_by: awaited_by.clone(),
             is_superseded: false,
             is_relaunched: false,
-            closest: None,
         }
     }
 
@@ -168,7 +165,7 @@ impl Engine {
     pub(crate) fn on_orphan_key(&mut self, at: AttemptAt, version: u64, key: CallKey, is_running: bool) {
         if let Some(orphan) = self.retries.orphans.all.get_mut(&at) {
             (orphan.key, orphan.is_running) = (Some((version, key)), is_running);
-            (orphan.promised, orphan.closest) = (None, None);
+            orphan.promised = None;
         }
     }
 

@@ -151,7 +151,6 @@ impl Engine {
             self.event(EventKind::BreakpointsKept, Some(task), node, detail);
         }
         self.enter_orphans_below(task, true);
-        self.forget_closest();
         let left = self.word_runs_out(lost_on).saturating_sub(self.now);
         self.after(left, move |engine| engine.command(owner, Command::Retry(task, last)));
     }

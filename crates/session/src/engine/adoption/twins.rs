@@ -1,10 +1,11 @@
 //! Whether a retry's launch may be an orphan's call over again, with other arguments.
 //!
-//! It may, unless something shows that it is another call. A wrong yes delays a launch until a resume, and a wrong no starts a second copy.
+//! It may, unless it repeats another call that the lost parent had made.
+//! A wrong yes delays a launch until a resume, and a wrong no starts a second copy.
 
 use std::collections::BTreeSet;
 
-use hopstep_protocol::debug::{AttemptAt, CallKey, Who};
+use hopstep_protocol::debug::{AttemptAt, Who};
 
 use crate::engine::recent::Recent;
 use crate::limits::MAX_SIBLING_DIGESTS;
@@ -62,16 +63,4 @@ impl Siblings {
 fn is_in_turn(old: &Who, new: &Who) -> bool {
     let turn = old.fingerprint.turn;
     old.task == new.task || old.function == new.function && turn > 0 && turn == new.fingerprint.turn
-}
-
-/// The orphan's leaves that the launch lacks.
-pub(crate) fn missing(orphan: &CallKey, launch: &CallKey) -> BTreeSet<u32> {
-    &orphan.leaves - &launch.leaves
-}
-
-/// A twin lacks only what changes between attempts, and any other launch lacks that too. So a launch is no twin if
-/// another has lacked less. `closest` is the least that any has lacked.
-pub(crate) fn is_outdone(orphan: &CallKey, launch: &CallKey, closest: Option<&BTreeSet<u32>>) -> bool {
-    let lacks = missing(orphan, launch);
-    launch.has_all_values() && closest.is_some_and(|it| it.len() < lacks.len() && it.is_subset(&lacks))
 }
