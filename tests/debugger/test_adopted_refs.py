@@ -1,7 +1,9 @@
 """An adopted task's result rests on the values that its new caller sees, as with no debugger."""
 
+import contextlib
 import os
 import signal
+import time
 import uuid
 
 import pytest
@@ -9,8 +11,8 @@ from debuggees import await_file, note, notes
 from debugging import at, event, result, running_task
 
 import hopstep
-from hopstep.debug import TaskFinished
-from support import PATIENCE, eventually, launch
+from hopstep.debug import MachineLost, Session, TaskFinished
+from support import PATIENCE, eventually, launch, stop_in
 
 
 @pytest.fixture
@@ -356,3 +358,46 @@ def test_an_id_that_was_seen_below_before_an_attach_is_not_replaced(
 
     mine, theirs = result(ref)
     assert mine == theirs
+
+
+@hopstep.remote(node="n2", max_retries=0)
+def looks_up(log, table):
+    note(log, "began")
+    return table[-1]  # @looks_up
+
+
+@hopstep.remote(node="n1")
+def makes_a_large_table(log, pids, is_put, differs):
+    note(pids, os.getpid())
+    table = bytes(260 << 20) + bytes([differs and hopstep.current().attempt])
+    return hopstep.get(looks_up.remote(log, hopstep.put(table) if is_put else table)) == table[-1]
+
+
+@pytest.mark.parametrize(("is_put", "differs"), [(True, False), (False, False), (True, True)])
+def test_a_very_large_value_is_compared_to_its_last_byte(s, log, tmp_path, is_put, differs):
+    point = s.break_at(at("looks_up", __file__))
+    ref = launch(s, makes_a_large_table, log, tmp_path / "pids", is_put, differs)
+    stop = s.wait(PATIENCE)
+    point.remove()
+    os.kill(int(notes(tmp_path / "pids")[0]), signal.SIGKILL)
+    event(s, "relaunched" if differs else "adopted")
+    stop.resume()
+    assert (result(ref), len(notes(log))) == (True, 1 + differs)
+
+
+@hopstep.remote(node="n0")
+def notes_its_pid(pids):
+    note(pids, os.getpid())
+    return hopstep.get(echoes.remote(1))
+
+
+def test_a_follow_as_the_parents_worker_dies_does_not_say_dropped(cluster, tmp_path):
+    for turn in range(10):
+        pids = tmp_path / str(turn)
+        with Session() as s:
+            ref, stop = stop_in(s, "echoes", notes_its_pid, pids)
+            os.kill(int(notes(pids)[0]), signal.SIGKILL)
+            time.sleep(turn / 2000)
+            with contextlib.suppress(MachineLost):
+                assert stop.follow(timeout=PATIENCE).attempt == 2
+        assert result(ref) == 1

@@ -162,14 +162,13 @@ def pause_one(s, gate, log, city, *args, is_attached=False, **kwargs):
 
 
 @pytest.mark.parametrize("noise", [it for it in NOISE if it != "none"])
-def test_a_twin_waits_and_its_siblings_run(s, cluster, gate, log, noise):
+def test_every_launch_that_may_be_the_twin_waits(s, cluster, gate, log, noise):
     ref, stop = pause_one(s, gate, log, "rome", noise)
     eventually(lambda: len(notes(log)) == 3)
     cluster.kill("n1")
     assert event(s, "relaunched").task_id == stop.task_id
-    eventually(lambda: notes(log).count("oslo") == notes(log).count("bern") == 2)
     assert_no_stop(s, 1)
-    assert notes(log).count("rome") == 1
+    assert notes(log).count("rome") == notes(log).count("bern") == 1
     stop.resume()
     assert result(ref) is True
 

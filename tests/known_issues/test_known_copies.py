@@ -101,28 +101,3 @@ def test_a_retrys_unrelated_job_is_not_held_by_a_pause(make_cluster, tmp_path):
         crash_first_attempt(tmp_path / "pids")
         until(lambda: len(lines(tmp_path / "priced")) == 2, 6)
         expect(sorted(lines(tmp_path / "priced")), ["Lisbon", "Prague"])
-
-
-@known("the owner lets the ref go before the task's node hears of the loss", always=False)
-def test_a_follow_as_the_parents_worker_dies_does_not_say_dropped(make_cluster, tmp_path):
-    from hopstep.debug import DebugError
-
-    @hopstep.remote(node="n1")
-    def leg():
-        return 1
-
-    @hopstep.remote(node="n0")
-    def route(pids):
-        note(pids, os.getpid())
-        return hopstep.get(leg.remote())
-
-    make_cluster(2)
-    for turn in range(10):
-        pids = tmp_path / str(turn)
-        with new_session() as s:
-            ref, stop = stop_in(s, "leg", route, pids)
-            os.kill(int(lines(pids)[0]), signal.SIGKILL)
-            time.sleep(turn / 2000)
-            said = outcome(lambda stop=stop: stop.follow(timeout=5), DebugError)
-        expect(said == "TaskFinished", False)
-        assert result(ref) == 1

@@ -3,8 +3,6 @@
 //! It may, unless it repeats another call that the lost parent had made.
 //! A wrong yes delays a launch until a resume, and a wrong no starts a second copy.
 
-use std::collections::BTreeSet;
-
 use hopstep_protocol::debug::{AttemptAt, Who};
 
 use crate::engine::recent::Recent;
