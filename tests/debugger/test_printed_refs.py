@@ -1,17 +1,18 @@
-"""Printing a ref does not keep a paused task from being adopted. Computing with its text does."""
+"""A paused task that has made text of a ref is adopted, and its new parent has the same text."""
 
 import contextlib
 import io
 import logging
 import os
 import signal
+import time
 
 import pytest
-from debugging import event, result
+from debugging import event, kinds, result
 
 import hopstep
-from support import stop_in
-from traces import lines, note
+from support import PATIENCE, eventually, stop_in
+from traces import lines, note, until
 
 log = logging.getLogger(__name__)
 
@@ -60,7 +61,7 @@ KEPT = [printed_to_a_file, redirected, kept_on_the_way, made_beside_a_print, ass
 
 
 @pytest.mark.parametrize("use", OUTPUT + KEPT)
-def test_only_text_that_a_task_keeps_makes_it_another_call(s, tmp_path, use):
+def test_a_paused_task_that_made_text_of_a_ref_runs_once(s, tmp_path, use):
     def book():
         note(tmp_path / "booked")
 
@@ -78,10 +79,141 @@ def test_only_text_that_a_task_keeps_makes_it_another_call(s, tmp_path, use):
 
     ref, stop = stop_in(s, "book", parent)
     os.kill(int(lines(tmp_path / "pids")[0]), signal.SIGKILL)
-    event(s, "adopted" if use in OUTPUT else "relaunched")
+    event(s, "adopted")
     stop.resume()
     theirs, mine = result(ref)
-    if use in OUTPUT:
-        assert len(lines(tmp_path / "booked")) == 1
-    else:
-        assert theirs == mine
+    assert (theirs, len(lines(tmp_path / "booked"))) == (None if use in OUTPUT else mine, 1)
+
+
+@hopstep.remote
+def leg(number, noise=0):
+    return number
+
+
+@hopstep.remote
+def broker(number):
+    return hopstep.put(number)
+
+
+def in_any_order():
+    numbers = range(8)[:: -1 if hopstep.current().attempt > 1 else 1]
+    return [ref for _, ref in sorted((it, leg.remote(it)) for it in numbers)]
+
+
+MAKERS = {
+    "reordered": in_any_order,
+    "returned": lambda: hopstep.get([broker.remote(it) for it in range(8)]),
+    "launched": lambda: [leg.remote(it, time.time()) for it in range(8)],
+}
+
+
+def view(refs, takes_text):
+    return hopstep.get(list(set(refs))), takes_text and str(refs)
+
+
+def confirm(folder):
+    note(folder / "booked")
+
+
+@hopstep.remote
+def views(folder, refs, takes_text):
+    seen = view(refs, takes_text)
+    confirm(folder)
+    return seen
+
+
+@hopstep.remote
+def own_id():
+    return hopstep.current().task_id
+
+
+@hopstep.remote
+def compares_views(folder, maker, takes_text):
+    note(folder / "ids", hopstep.get(own_id.remote()))
+    refs = MAKERS[maker]()
+    mine = view(refs, takes_text)
+    note(folder / "pids", os.getpid())
+    return hopstep.get(views.remote(folder, refs, bool(takes_text))), mine
+
+
+@pytest.mark.parametrize(("maker", "takes_text"), [("launched", True), ("returned", False)])
+def test_an_adopted_task_sees_refs_as_its_new_parent_does(s, tmp_path, maker, takes_text):
+    ref, stop = stop_in(s, "confirm", compares_views, tmp_path, maker, takes_text)
+    for crashes in (1, 2):
+        os.kill(int(lines(tmp_path / "pids")[-1]), signal.SIGKILL)
+        eventually(lambda crashes=crashes: kinds(s).count("adopted") == crashes)
+    stop.resume()
+    theirs, mine = result(ref)
+    assert (theirs, len(lines(tmp_path / "booked"))) == (mine, 1)
+    assert len(set(lines(tmp_path / "ids"))) == 3
+
+
+def test_text_is_repeated_below_two_lost_ancestors(s, tmp_path):
+    @hopstep.remote
+    def top():
+        note(tmp_path / "tops", os.getpid())
+        return hopstep.get(compares_views.remote(tmp_path, "launched", time.time()))
+
+    ref, stop = stop_in(s, "confirm", top)
+    for pids in ("tops", "pids"):
+        os.kill(int(lines(tmp_path / pids)[0]), signal.SIGKILL)
+    event(s, "adopted")
+    stop.resume()
+    theirs, mine = result(ref)
+    assert (theirs, len(lines(tmp_path / "booked"))) == (mine, 1)
+
+
+def test_a_task_whose_ref_has_a_repeated_text_is_found_by_its_id(s, tmp_path):
+    @hopstep.remote
+    def lingers():
+        note(tmp_path / "lingers", hopstep.current().task_id)
+        until((tmp_path / "go").exists, PATIENCE)
+
+    @hopstep.remote
+    def parent():
+        note(tmp_path / "pids", os.getpid())
+        hopstep.get(views.remote(tmp_path, [leg.remote(1)], True))
+        return str(last := lingers.remote()), hopstep.get(last)
+
+    ref, stop = stop_in(s, "confirm", parent)
+    os.kill(int(lines(tmp_path / "pids")[0]), signal.SIGKILL)
+    event(s, "adopted")
+    stop.resume()
+    [task_id] = eventually(lambda: lines(tmp_path / "lingers"))
+    assert s.pause(task_id).task_id == task_id
+    s.detach()
+    (tmp_path / "go").touch()
+    assert task_id not in result(ref)[0]
+
+
+def test_a_caught_task_that_kept_a_refs_text_runs_once(s, tmp_path):
+    s.catch("views")
+    ref = compares_views.remote(tmp_path, "launched", True)
+    s.wait(PATIENCE).next(timeout=PATIENCE)
+    os.kill(int(lines(tmp_path / "pids")[0]), signal.SIGKILL)
+    event(s, "adopted")
+    s.detach()
+    theirs, mine = result(ref)
+    assert (theirs, len(lines(tmp_path / "booked"))) == (mine, 1)
+
+
+@pytest.mark.parametrize("maker", ["reordered", "returned"])
+def test_a_result_has_no_text_but_that_of_its_callers_refs(s, tmp_path, maker):
+    ref, stop = stop_in(s, "confirm", compares_views, tmp_path, maker, True)
+    os.kill(int(lines(tmp_path / "pids")[0]), signal.SIGKILL)
+    event(s, "relaunched")
+    stop.resume()
+    theirs, mine = result(ref)
+    assert theirs == mine
+
+
+def test_a_retry_with_no_paused_task_below_it_repeats_no_text(s, tmp_path):
+    @hopstep.remote(retry_exceptions=True)
+    def fails_once():
+        note(tmp_path / "texts", str(leg.remote(1)))
+        assert hopstep.current().attempt > 1
+
+    with s.marking():
+        marked = fails_once.remote()
+    result([marked, fails_once.remote()])
+    assert len(set(lines(tmp_path / "texts"))) == 4

@@ -140,6 +140,19 @@ def test_a_retry_that_goes_on_to_other_jobs_has_only_one_held(s, log, fails):
     eventually(lambda: len(notes(log)) == 20)
 
 
+@hopstep.remote(node="n1", retry_exceptions=True)
+def dispatches_with_keys(log, fails):
+    for city in CITIES[1:] if is_retry() else CITIES[:1]:
+        hopstep.submit(ship, log, city, key=f"order-{city}")
+    raise_once(fails)
+
+
+def test_a_retrys_job_with_another_key_and_call_is_not_held(s, log, fails):
+    catch_oslo(s, dispatches_with_keys, log, fails)
+    fails.touch()
+    eventually(lambda: sorted(notes(log)) == ["bern", "rome"])
+
+
 def test_the_jobs_of_other_submitters_are_not_held(s, log, fails, tmp_path):
     catch_oslo(s, ships_all, log, fails)
     (tmp_path / "now").touch()

@@ -1,103 +1,52 @@
-"""Open bugs: after a fault, debugged work runs twice, or other work is taken for it."""
+"""Open bugs: after a fault, debugged work runs twice, or differs from its new caller's."""
 
 import os
-import signal
-import time
 
 import pytest
-from open_bugs import crash_first_attempt, expect, known, new_session, outcome, result
+from open_bugs import crash_first_attempt, expect, known, new_session, result
 
 import hopstep
-from support import PATIENCE, stop_in
-from traces import lines, note, until
+from support import PATIENCE, eventually, stop_in
+from traces import lines, note
 
 pytestmark = pytest.mark.debugger
 
 
-@known("an adopted task keeps the ids of the attempt that launched it")
-def test_an_adopted_task_has_the_ids_that_its_new_parent_has(make_cluster, tmp_path):
+def views_after_a_retry_in_another_order(folder, view):
     @hopstep.remote
     def leg(number):
         return number
 
-    @hopstep.remote
-    def child(refs):
-        return hopstep.current().task_id, hopstep.get(list(set(refs)))
-
-    @hopstep.remote
-    def parent():
-        refs = [leg.remote(number) for number in range(8)]
-        hopstep.wait(refs, num_returns=8)
-        ref = child.remote(refs)
-        note(tmp_path / "pids", os.getpid())
-        task_id, order = hopstep.get(ref)
-        return {
-            "same id": int(task_id.split("-")[1], 16) == int(ref.hex()[16:], 16),
-            "same order": order == hopstep.get(list(set(refs))),
-        }
-
-    make_cluster(2)
-    with new_session() as s:
-        ref, _ = stop_in(s, "child", parent)
-        crash_first_attempt(tmp_path / "pids")
-        assert until(lambda: "adopted" in [event.kind for event in s.events()], PATIENCE)
-    expect(result(ref), {"same id": True, "same order": True})
-
-
-@known("a ref's text has its id, which a retry changes, so a task that keeps it is not adopted")
-def test_a_paused_task_that_kept_a_refs_text_runs_once(make_cluster, tmp_path):
-    @hopstep.remote
-    def leg():
-        return 21
-
-    def book():
-        note(tmp_path / "booked")
+    def confirm(seen):
+        return seen
 
     @hopstep.remote
     def child(refs):
-        message = f"pricing {refs}"
-        print(message)
-        book()
-        return 2 * hopstep.get(refs[0])
+        note(folder / "booked")
+        return confirm(view(refs))
 
     @hopstep.remote
     def parent():
-        refs = [leg.remote()]
-        hopstep.wait(refs)
-        ref = child.remote(refs)
-        note(tmp_path / "pids", os.getpid())
-        return hopstep.get(ref)
+        way = 1 if hopstep.current().attempt == 1 else -1
+        refs = [leg.remote(number) for number in range(16)[::way]][::way]
+        note(folder / "pids", os.getpid())
+        return hopstep.get(child.remote(refs)), view(refs)
 
-    make_cluster(2)
     with new_session() as s:
-        ref, stop = stop_in(s, "book", parent)
-        crash_first_attempt(tmp_path / "pids")
-        time.sleep(2)
-        stop.resume()
-        assert result(ref) == 42
-        expect(len(lines(tmp_path / "booked")), 1)
+        ref, _ = stop_in(s, "confirm", parent)
+        crash_first_attempt(folder / "pids")
+        verdicts = {"adopted", "relaunched"}
+        eventually(lambda: verdicts & {e.kind for e in s.events()}, PATIENCE, "the verdict")
+    return result(ref)
 
 
-@known("a retry's closest saved job is held as the paused job's twin, however unlike it")
-def test_a_retrys_unrelated_job_is_not_held_by_a_pause(make_cluster, tmp_path):
-    @hopstep.remote
-    def price(city):
-        note(tmp_path / "priced", city)
+@known("a ref's text goes by its launch's turn")
+def test_a_task_that_kept_the_text_of_a_reordered_ref_runs_once(cluster, tmp_path):
+    theirs, mine = views_after_a_retry_in_another_order(tmp_path, str)
+    assert theirs == mine
+    expect(len(lines(tmp_path / "booked")), 1)
 
-    @hopstep.remote
-    def dispatcher():
-        # As if from a queue, so a retry goes on with the next orders.
-        for city in ["Oslo"] if hopstep.current().attempt == 1 else ["Lisbon", "Prague"]:
-            hopstep.submit(price, city, key=f"order-{city}")
-        note(tmp_path / "pids", os.getpid())
-        time.sleep(60)
 
-    make_cluster(3)
-    with new_session() as s:
-        s.catch("price", "city == 'Oslo'")
-        ref = dispatcher.remote()
-        s.wait(PATIENCE)
-        time.sleep(0.5)
-        crash_first_attempt(tmp_path / "pids")
-        until(lambda: len(lines(tmp_path / "priced")) == 2, 6)
-        expect(sorted(lines(tmp_path / "priced")), ["Lisbon", "Prague"])
+@known("a ref's hash goes by its launch's turn")
+def test_a_set_of_reordered_refs_has_one_order_in_an_adopted_task(cluster, tmp_path):
+    expect(*views_after_a_retry_in_another_order(tmp_path, lambda it: hopstep.get(list(set(it)))))

@@ -101,7 +101,10 @@ fn send_orphan_key(rt: &mut Runtime<impl Host>, session: PeerId, ticket: Ticket)
     };
     inputs.iter().for_each(|inputs| keys::fetch_inputs(rt, inputs));
     let (version, is_running) = (rt.next_serial(), inputs.is_some());
-    rt.agent.adoptions.watched.insert(ticket, Watched { session, version, inputs, is_partial: key.is_partial });
+    rt.agent
+        .adoptions
+        .watched
+        .insert(ticket, Watched { session, version, inputs, is_partial: key.is_partial });
     if key.is_partial {
         on_key_changed(rt);
     }

@@ -227,7 +227,8 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     #[inline]
     fn offering(rt: &mut Runtime<H>, worker: WorkerId, offer: &mut Offer) {
         if !rt.agent.is_dormant() {
-            offer.debug = marking::debug_offer(rt, worker, offer.ticket)
+            offer.debug = marking::debug_offer(rt, worker, offer.ticket);
+            offer.repeats = rt.executor[&offer.ticket].debug.marker().and_then(|marker| marker.repeats);
         }
     }
 

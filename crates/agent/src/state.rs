@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Hold, Marker, Pace, Paced, Reason, SessionRoute, StepId, StopId, Token};
+use hopstep_protocol::debug::{Hold, Look, Marker, Pace, Paced, Reason, SessionRoute, StepId, StopId, Token};
 use hopstep_protocol::peer::{Message, Resolved};
 use hopstep_protocol::worker::Waiting;
 use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId, Ticket};
@@ -32,8 +32,8 @@ pub struct ObjectDebug {
     pub(crate) loose_arguments: u32,
     /// It came without one, so only the sender can find out whether it has been read.
     pub(crate) is_loose_copy: bool,
-    /// A task here that was given the ref has looked at its id.
-    pub(crate) is_id_seen: bool,
+    /// The most that a task here which was given the ref has seen of its id.
+    pub(crate) look: Option<Look>,
     pub(crate) watch: Option<Box<Watch>>,
 }
 
@@ -200,7 +200,8 @@ pub struct Past {
     /// Of the launches that no session has been told of.
     pub digests: SmallVec<[u64; 16]>,
     /// The refs whose ids it or a descendant has seen. Its owner has been told of each.
-    pub seen_ids: FxHashSet<ObjectId>,
+    pub seen_ids: FxHashSet<(ObjectId, Look)>,
+    pub has_kept_text: bool,
 }
 
 #[derive(Default)]

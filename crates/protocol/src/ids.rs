@@ -7,6 +7,14 @@ use serde::{Deserialize, Serialize};
 
 const GUEST: u64 = 1 << 63;
 const SAVED: u64 = 1 << 62;
+/// In the serial of an id that an attempt has minted.
+const OF_ATTEMPT: u64 = 1 << 63;
+/// The bits of such an id's origin that a ref's text leaves out.
+const UNSHOWN: u64 = (1 << 30) - 1;
+/// The bits of a saved job's serial that are zero if it has no key.
+const KEYED: u64 = 0xff_ffff << 32;
+/// It is odd, so multiplying by it keeps numbers apart.
+const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// One life of a node, a client or a session. A process that restarts is a new peer.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -44,6 +52,22 @@ impl TaskId {
         ObjectId(Self { origin: self.origin, serial: self.serial.wrapping_add(index.into()) })
     }
 
+    /// Where it stands in its job, by its ancestors' turns and its own. Every retry repeats this.
+    pub fn place(self) -> u32 {
+        self.serial as u32
+    }
+
+    fn is_an_attempts(self) -> bool {
+        self.origin & (GUEST | SAVED) == 0 && self.serial & OF_ATTEMPT != 0
+    }
+
+    /// It is nearly always true of one node alone, unless the id repeats another attempt's `Series`.
+    pub fn may_be_minted_on(self, node: PeerId) -> bool {
+        let series = self.origin >> 30 << 31 | (self.serial & !OF_ATTEMPT) >> 32;
+        let ticket = series.wrapping_sub(Series::of(node, Ticket::NONE).0) & u64::MAX >> 1;
+        self.origin == node.0 || self.is_an_attempts() && (ticket < 1 << 44 || self.origin & UNSHOWN != 0)
+    }
+
     pub fn to_bytes(self) -> [u8; 16] {
         (u128::from(self.origin) << 64 | u128::from(self.serial)).to_be_bytes()
     }
@@ -58,6 +82,14 @@ impl TaskId {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ObjectId(pub TaskId);
 
+impl ObjectId {
+    /// What a ref's text shows. That is its id, unless its maker repeats another attempt's `Series`.
+    pub fn label(self) -> Self {
+        let TaskId { origin, serial } = self.0;
+        Self(TaskId { origin: if self.0.is_an_attempts() { origin & !UNSHOWN } else { origin }, serial })
+    }
+}
+
 /// A job, named after its top-level task.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct JobId(pub TaskId);
@@ -67,6 +99,16 @@ impl JobId {
     pub fn saved(key: &[u8]) -> Self {
         let TaskId { origin, serial } = TaskId::from_bytes(BlobId::of(key).0);
         Self(TaskId { origin: origin & !GUEST | SAVED, serial })
+    }
+
+    pub fn keyless(random: [u8; 32]) -> Self {
+        let Self(id) = Self::saved(&random);
+        Self(TaskId { serial: id.serial & !KEYED, ..id })
+    }
+
+    /// It is wrongly false for one key in 2^24.
+    pub fn has_key(self, user: &str) -> bool {
+        [self, self.for_user(user)].iter().all(|it| it.0.serial & KEYED != 0)
     }
 
     /// Turns a key's id into that of one user's job with the key, and back. Up to format 2, all users shared the first.
@@ -94,7 +136,17 @@ impl JobId {
     }
 }
 
-/// Mints the ids of one worker or client.
+/// The 63 bits that tell one attempt's labels from another's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Series(#[serde(with = "crate::wire::word")] u64);
+
+impl Series {
+    pub fn of(node: PeerId, ticket: Ticket) -> Self {
+        Self(node.0.wrapping_mul(SPREAD).wrapping_add(ticket.0) & u64::MAX >> 1)
+    }
+}
+
+/// Mints the ids of one client, worker or attempt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Mint(TaskId);
 
@@ -104,9 +156,21 @@ impl Mint {
         Self(TaskId { origin: peer.0, serial: u64::from(worker.0) << 40 | 1 })
     }
 
+    /// From a worker's mint, that of its attempt at `task`. See journal/870-ids-that-a-retry-can-repeat.md.
+    ///
+    /// The origin is half of a series and `UNSHOWN`. The serial is `OF_ATTEMPT`, the other half, and the place.
+    pub fn for_attempt(&self, ticket: Ticket, task: TaskId, depth: u32, repeats: Option<Series>) -> Self {
+        let own = Series::of(PeerId(self.0.origin), ticket);
+        let (Series(series), unshown) = repeats.map_or((own, 0), |lost| (lost, 1 + own.0 % UNSHOWN));
+        let above = if depth == 0 { task.origin ^ task.serial } else { task.place().into() };
+        let spread = above.wrapping_mul(SPREAD);
+        let first_place = (spread ^ spread >> 32).wrapping_mul(SPREAD) >> 33;
+        Self(TaskId { origin: series >> 31 << 30 | unshown, serial: OF_ATTEMPT | series << 32 | first_place })
+    }
+
     pub fn task(&mut self, returns: u32) -> TaskId {
         let id = self.0;
-        self.0.serial += u64::from(returns.max(1));
+        self.0 = id.result(returns.max(1)).0;
         id
     }
 
@@ -210,3 +274,31 @@ show!(TaskId, |id| "{:016x}-{:x}", id.origin, id.serial);
 show!(ObjectId, |id| "{}", id.0);
 show!(JobId, |id| "{}", id.0);
 show!(BlobId, |id| "{:032x}", u128::from_be_bytes(id.0));
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn a_retry_repeats_places_always_labels_when_told_and_ids_never() {
+        let task = Mint::new(PeerId::guest(7), WorkerId::CLIENT).task(1);
+        let first = |node, ticket, repeats| {
+            Mint::new(PeerId::node(node), WorkerId(1)).for_attempt(Ticket(ticket), task, 0, repeats).object()
+        };
+        let (lost, series) = (first(1, 2, None), Series::of(PeerId::node(1), Ticket(2)));
+        let mut ids = BTreeSet::from([lost]);
+        for (node, ticket) in [1, 2, u64::MAX].into_iter().flat_map(|it| (3..3000).map(move |n| (it, n))) {
+            let (plain, told) = (first(node, ticket, None), first(node, ticket, Some(series)));
+            assert!([plain, told].iter().all(|id| id.0.may_be_minted_on(PeerId::node(node))));
+            assert!(!plain.0.may_be_minted_on(PeerId::node(3)));
+            assert!(ids.insert(plain) && ids.insert(told));
+            assert_eq!((plain.label(), told.label()), (plain, lost));
+            assert_eq!([plain.0.place(), told.0.place()], [lost.0.place(); 2]);
+            assert_eq!((plain.0.origin | told.0.origin) & (GUEST | SAVED), 0);
+        }
+        let others = (0..9).map(|key| JobId::saved(&[key]).result()).chain([task.result(0)]);
+        others.for_each(|id| assert_eq!(id.label(), id));
+    }
+}

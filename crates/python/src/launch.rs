@@ -30,7 +30,7 @@ pub fn launch(
     let py = function.py();
     let caller = Caller::here(py)?;
     wait_for_room(py, &caller)?;
-    let task = caller.link.mint.lock().task(options.returns);
+    let task = caller.new_id(options.returns);
     let invocation = Invocation { function, options, args, kwargs };
     invocation.with_launch(&caller, task, |launch| {
         caller.attempt.iter().for_each(|attempt| attempt.ration.spend(&launch));
@@ -324,7 +324,7 @@ fn saved_id(key: Option<&Bound<'_, PyAny>>) -> PyResult<JobId> {
         // From the system, as a generator's state would be shared with forked processes.
         let mut random = [0; 32];
         getrandom::fill(&mut random).map_err(|error| PyOSError::new_err(error.to_string()))?;
-        return Ok(JobId::saved(&random));
+        return Ok(JobId::keyless(random));
     };
     let key = if let Ok(text) = key.cast::<PyString>() {
         text.to_str()?.as_bytes()

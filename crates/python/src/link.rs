@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use hopstep_protocol::worker::{FromWorker, Reply, RequestId};
-use hopstep_protocol::{Blob, BlobId, Mint, ObjectId, Ticket};
+use hopstep_protocol::{Blob, BlobId, Mint, ObjectId, TaskId, Ticket};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
@@ -178,6 +178,14 @@ impl Caller {
 
     pub fn ticket(&self) -> Ticket {
         self.attempt.as_ref().map_or(Ticket::CLIENT, |attempt| attempt.ticket)
+    }
+
+    /// For a task with this many results, or for a value.
+    pub fn new_id(&self, returns: u32) -> TaskId {
+        match &self.attempt {
+            Some(attempt) => attempt.new_id(&self.link.mint, returns),
+            None => self.link.mint.lock().task(returns),
+        }
     }
 
     pub fn new_request(&self) -> RequestId {

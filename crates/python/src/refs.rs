@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 #[cfg(feature = "debugger")]
-use hopstep_protocol::debug::FromTracer;
+use hopstep_protocol::debug::{FromTracer, Look};
 use hopstep_protocol::worker::FromWorker;
 use hopstep_protocol::{ObjectId, TaskId};
 use pyo3::exceptions::PyRuntimeError;
@@ -45,11 +45,15 @@ impl ObjectRef {
         self.holder.map_or(self.id, |ticket| names::first(ticket, self.id))
     }
 
-    /// The id for the user's code. Once a task has seen it, an adoption must not change it.
     fn seen_id(&self) -> ObjectId {
+        self.look(Look::Id)
+    }
+
+    /// An adoption must not change what a task has seen of an id.
+    fn look(&self, look: Look) -> ObjectId {
         let Some(ticket) = ticket_of_this_thread().or(self.holder) else { return self.id };
         let object = names::present(ticket, self.id);
-        self.link.note(FromWorker::Debug(Box::new(FromTracer::SawId { ticket, object })));
+        self.link.note(FromWorker::Debug(Box::new(FromTracer::SawId { ticket, object, look })));
         object
     }
 
@@ -57,7 +61,7 @@ impl ObjectRef {
     fn shown_id(&self, py: Python<'_>) -> PyResult<ObjectId> {
         let Some(ticket) = ticket_of_this_thread().or(self.holder) else { return Ok(self.id) };
         let is_output = imported!(py, "hopstep._printing", "is_only_output")?.call0()?.is_truthy()?;
-        Ok(if is_output { names::present(ticket, self.id) } else { self.seen_id() })
+        Ok(if is_output { names::present(ticket, self.id) } else { self.look(Look::Label) })
     }
 }
 
@@ -148,7 +152,8 @@ impl PartialEq for ObjectRef {
 
 impl std::hash::Hash for ObjectRef {
     fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
-        self.identity().hash(state);
+        // So that a set of refs has one order in an adopted task and in its new parent.
+        self.identity().0.place().hash(state);
     }
 }
 
@@ -172,7 +177,7 @@ impl ObjectRef {
     }
 
     fn __repr__(&self, py: Python<'_>) -> PyResult<String> {
-        Ok(format!("ObjectRef({})", self.shown_id(py)?))
+        Ok(format!("ObjectRef({})", self.shown_id(py)?.label()))
     }
 
     fn __copy__(slf: Py<Self>) -> Py<Self> {

@@ -310,7 +310,7 @@ pub fn put(value: &Bound<'_, PyAny>) -> PyResult<ObjectRef> {
     let (pickled, definitions) = Definitions::of(dump);
     let mut pickled = pickled?;
     let definitions = definitions.and(&pickled.refs);
-    let object = caller.link.mint.lock().object();
+    let object = caller.new_id(1).result(0);
     caller.link.note(FromWorker::Put {
         by: caller.live_ticket(value.py())?,
         object,

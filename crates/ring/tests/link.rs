@@ -62,7 +62,7 @@ fn offer(cell: OfferCell) -> ToWorker {
     let spec = std::sync::Arc::new(Spec { call, job: JobId(task), depth: 0, callers: 0 });
     // The marker's field exists only in some builds, and zeros decode as its absence.
     let mut bytes = Vec::new();
-    hopstep_protocol::wire::encode(&(Ticket(2), cell, spec, 1u32, [0u8; 2]), &mut bytes);
+    hopstep_protocol::wire::encode(&(Ticket(2), cell, spec, 1u32, [0u8; 3]), &mut bytes);
     ToWorker::Run(hopstep_protocol::wire::decode::<Offer>(&bytes).next().unwrap().unwrap())
 }
 

@@ -85,8 +85,9 @@ def own_state(job: Job, role: str):
 
 
 def name_of(ref: hopstep.ObjectRef) -> str:
-    """The id that a ref shows, which is its task's."""
-    return repr(ref).removeprefix("ObjectRef(").removesuffix(")")
+    """A ref's id, which is its task's."""
+    digits = ref.hex()
+    return f"{digits[:16]}-{int(digits[16:], 16):x}"
 
 
 def note_launches(job: Job, role: str, *refs: hopstep.ObjectRef) -> None:

@@ -1,10 +1,10 @@
 //! The strict key of a call. It is worked out only after a failure, for a call that may adopt or be adopted.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopstep_protocol::debug::{CallKey, Leaves, RefValue};
+use hopstep_protocol::debug::{CallKey, Leaves, Look, RefValue};
 use hopstep_protocol::{JobId, ObjectId, Options, Outcome, Payload, PeerId, Spec, TaskId, Ticket, wire};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::objects;
@@ -35,6 +35,7 @@ pub struct Inputs {
     refs: Vec<ObjectId>,
     /// As `CallKey::values`.
     values: BTreeMap<ObjectId, Option<Outcome>>,
+    texts: BTreeSet<ObjectId>,
     /// The refs whose values may still come.
     pending: Vec<ObjectId>,
     /// Those that the attempt or its children may have read.
@@ -61,7 +62,9 @@ impl Hashing {
     fn advance(&mut self, pickle: &[u8], refs: &[ObjectId], bytes: usize) -> [u8; 32] {
         let (start, end) = (self.done, pickle.len().min(self.done + bytes));
         // An id may lie across the slice's end.
-        for found in search_for(refs).find_iter(&pickle[start..pickle.len().min(end + size_of::<ObjectId>() - 1)]) {
+        for found in
+            search_for(refs).find_iter(&pickle[start..pickle.len().min(end + size_of::<ObjectId>() - 1)])
+        {
             self.take(&pickle[..start + found.start()]);
             self.hasher.update(&found.pattern().as_u32().to_le_bytes());
             self.done += found.len();
@@ -143,7 +146,8 @@ impl Inputs {
     /// Whether two takes of one call give the same key.
     pub fn is_same(&self, other: &Self) -> bool {
         let known = |(id, value): (&ObjectId, &Option<Outcome>)| (*id, value.is_some());
-        self.refs == other.refs && self.values.iter().map(known).eq(other.values.iter().map(known))
+        (&self.refs, &self.texts) == (&other.refs, &other.texts)
+            && self.values.iter().map(known).eq(other.values.iter().map(known))
     }
 
     fn function_digest(&self) -> [u8; 32] {
@@ -170,6 +174,7 @@ impl Inputs {
             digest: hasher.finalize().into(),
             refs: self.refs.clone(),
             values: values.collect(),
+            texts: self.texts.clone(),
             is_partial: std::mem::take(&mut digests.is_behind),
         }
     }
@@ -206,7 +211,7 @@ fn inputs(
     deps: Vec<Payload>,
     given: Option<&GivenRefs>,
 ) -> Option<Inputs> {
-    let is_id_seen = |id| given.is_some() && rt.objects.get(&id).is_some_and(|it| it.debug.is_id_seen);
+    let look = |id| given.and(rt.objects.get(&id)).and_then(|it| it.debug.look);
     let function = rt.blobs.get(spec.call.function.group)?.bytes.clone();
     let original = spec.call.args.refs.iter().chain(deps.iter().flat_map(|dep| &dep.refs));
     let refs: Vec<_> = original.map(|id| given.map_or(*id, |it| it.present_name(*id))).collect();
@@ -219,7 +224,7 @@ fn inputs(
         }
         seen.insert(id, used);
         match rt.objects.outcome(id).filter(|it| !is_lost(it) && !rt.objects.is_pending(id)) {
-            _ if is_a_clients(id) || is_id_seen(id) => _ = values.insert(id, None),
+            _ if is_a_clients(id) || look(id) == Some(Look::Id) => _ = values.insert(id, None),
             Some(outcome) => {
                 let inherited = used.filter(|it| *it == Use::PassedOn);
                 unvisited.extend(outcome.refs().iter().map(|inner| (*inner, inherited)));
@@ -231,8 +236,9 @@ fn inputs(
             }
         }
     }
+    let texts = seen.keys().copied().filter(|id| look(*id).is_some()).collect();
     let used = seen.into_iter().filter_map(|(id, used)| used.map(|_| id)).collect();
-    Some(Inputs { spec: spec.clone(), function, deps, refs, values, pending, used })
+    Some(Inputs { spec: spec.clone(), function, deps, refs, values, texts, pending, used })
 }
 
 /// Has `Alarm::Keys` ring when one of the missing values comes.

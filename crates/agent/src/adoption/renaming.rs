@@ -1,13 +1,13 @@
 //! The refs in an orphan's arguments, which must outlive the attempt that made them.
 //!
 //! From its adoption on, an attempt has its adopter's refs: their ids replace the old ones in all that its worker
-//! sends, and in all that its code sees. That is sound because the attempt has not looked at the old id, and each
+//! sends, and in all that its code sees. That is sound because it has seen nothing in which the ids differ, and each
 //! pair has equal values or else it has neither read the old ref nor passed it on. No id ever gets a second value.
 
 use std::time::Duration;
 
 use aho_corasick::AhoCorasick;
-use hopstep_protocol::debug::{AgentMessage, FromTracer, Pace, Renames, StepError, ToTracer};
+use hopstep_protocol::debug::{AgentMessage, FromTracer, Look, Pace, Renames, StepError, ToTracer};
 use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::timing::ADOPTION_PATIENCE;
 use hopstep_protocol::worker::{Ending, FromWorker, Launch};
@@ -126,39 +126,42 @@ pub(crate) fn on_reading(rt: &mut Runtime<impl Host>, by: Ticket, objects: &[Obj
     note_use(rt, by, objects.iter().copied(), Use::Read);
 }
 
-/// What the task computes may now depend on the id, so no other ref can stand for this one, here or in its callers.
+/// What the task computes may now depend on what it saw, so a ref that stands for this one must show the same, here and above.
 /// Unmarked work tells them too, as any of them may be attached and adopted later.
-pub(crate) fn note_seen_id(rt: &mut Runtime<impl Host>, by: Ticket, id: ObjectId) {
-    if given_refs(rt, by).is_some_and(|given| given.present_name(id) != id) {
+pub(crate) fn note_seen_id(rt: &mut Runtime<impl Host>, by: Ticket, seen: ObjectId, look: Look) {
+    let id = given_refs(rt, by).map_or(seen, |given| given.present_name(seen));
+    if id != seen && (look == Look::Id || id.label() != seen.label()) {
         // The look has crossed the adoption, or is that of a child which has the old ref.
         return end_once_resumed(rt, by, Verdict::Bystander);
     }
     let Some(object) = rt.objects.debug_mut(id).filter(|object| object.maker != Some(by)) else {
         return;
     };
-    object.debug.is_id_seen = true;
+    object.debug.look = object.debug.look.max(Some(look));
     // No adoption replaces a client's ref.
     let may_be_replaced = by != Ticket::CLIENT && !PeerId(id.0.origin).is_guest();
-    let attempt = rt.executor.debug_mut(by).filter(|_| may_be_replaced);
-    if attempt.is_some_and(|attempt| attempt.debug.past_mut().seen_ids.insert(id)) {
+    let Some(attempt) = rt.executor.debug_mut(by).filter(|_| may_be_replaced) else { return };
+    let past = attempt.debug.past_mut();
+    past.has_kept_text |= look == Look::Label;
+    if past.seen_ids.insert((id, look)) {
         let (owner, task) = (rt.executor[&by].owner, rt.executor[&by].known_as.0);
-        tell_agent(rt, owner, AgentMessage::SawId { task, object: id });
+        tell_agent(rt, owner, AgentMessage::SawId { task, object: id, look });
     }
 }
 
 /// The news goes where the task's results will: to its launcher, or to whoever that has returned them to.
-pub(crate) fn take_seen_id(rt: &mut Runtime<impl Host>, task: TaskId, id: ObjectId) {
+pub(crate) fn take_seen_id(rt: &mut Runtime<impl Host>, task: TaskId, id: ObjectId, look: Look) {
     let Some(owned) = rt.owner.get(&task) else { return };
     let waiters = owned.spec.call.results().filter_map(|id| rt.objects.get(&id)).flat_map(|it| &it.waiters);
     let later_owners = waiters.filter(|it| matches!(it, Waiter::LaterOwner(_))).filter_map(|it| it.peer());
     // A ref that has come back makes a ring of owners, which the news goes round only once.
     let later_owners: Vec<_> = later_owners.filter(|it| !owned.earlier_owners(rt.me).contains(it)).collect();
     if let Some(launcher) = owned.launcher {
-        note_seen_id(rt, launcher, id);
+        note_seen_id(rt, launcher, id, look);
     }
     later_owners
         .into_iter()
-        .for_each(|owner| tell_agent(rt, owner, AgentMessage::SawId { task, object: id }));
+        .for_each(|owner| tell_agent(rt, owner, AgentMessage::SawId { task, object: id, look }));
 }
 
 #[cold]
@@ -227,6 +230,11 @@ fn rename_cancelled(rt: &mut Runtime<impl Host>, worker: WorkerId, id: &mut Obje
 pub(crate) fn give_refs(rt: &mut Runtime<impl Host>, ticket: Ticket, renames: &Renames) {
     executor::add_refs(rt, ticket, renames.values().copied());
     change_attempt(rt, ticket, |state| state.refs.rename(renames));
+    for (old, new) in renames {
+        if let Some(look) = rt.objects.get(old).and_then(|object| object.debug.look) {
+            note_seen_id(rt, ticket, *new, look);
+        }
+    }
     let worker = rt.executor.get(&ticket).and_then(|attempt| attempt.worker());
     if let Some(worker) = worker.filter(|_| renames.iter().any(|(old, new)| old != new)) {
         tell_tracer(rt, worker, ToTracer::Renamed { ticket, renames: renames.clone() });

@@ -5,7 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Adoption, Elapsed, History, Marker, Paced, Reason, SessionRoute, Start, StepError, StepId, Time, Trail,
+    Adoption, Elapsed, History, Look, Marker, Paced, Reason, SessionRoute, Start, StepError, StepId, Time,
+    Trail,
 };
 use crate::{Identity, JobId, ObjectId, PeerId, Role, TaskId, Ticket};
 
@@ -281,6 +282,7 @@ pub enum AgentMessage {
     SawId {
         task: TaskId,
         object: ObjectId,
+        look: Look,
     },
     /// To an adopter: the attempt has its arguments, and has used the refs that it had in place of these.
     AdoptedReads {

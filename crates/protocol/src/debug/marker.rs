@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Fingerprint, LaunchFrame, Lineage, StepId, Submitters};
-use crate::{PeerId, TaskId, Ticket};
+use crate::{PeerId, Series, TaskId, Ticket};
 
 /// A session, and the node through which it could last be reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,8 @@ pub struct Marker {
     pub version: u64,
     /// A step or a catch came to this task before any attach did.
     pub unattached: bool,
+    /// Its refs are to have the text of a lost attempt's, as a paused task below that has kept some.
+    pub repeats: Option<Series>,
 }
 
 impl Marker {
@@ -50,8 +52,8 @@ impl Marker {
             passive: false,
             step: None,
             version: 0,
-
             unattached: false,
+            repeats: None,
         }
     }
 }
@@ -77,6 +79,10 @@ pub struct Who {
     /// The nearest retry above it in its job, which its lineage may lack. Two tasks with the same one are never copies.
     pub retry_above: Option<AttemptAt>,
     pub fingerprint: Fingerprint,
+    /// As `Marker::repeats`.
+    pub repeats: Option<Series>,
+    /// It or a task below it has kept the text of a ref that it was given.
+    pub has_kept_text: bool,
     pub node: String,
     pub function: String,
 }

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Answer, Breakpoints, Catch, LaunchFrame, Motion, Paused, Progress, Query, Reason, Remark, Renames,
+    Answer, Breakpoints, Catch, LaunchFrame, Look, Motion, Paused, Progress, Query, Reason, Remark, Renames,
     SessionRoute, StepId, StopId,
 };
 use crate::{ObjectId, PeerId, TaskId, Ticket};
@@ -112,6 +112,7 @@ pub enum FromTracer {
     SawId {
         ticket: Ticket,
         object: ObjectId,
+        look: Look,
     },
     /// Its next request is for a future, which it does not wait for yet.
     MakesFuture(Ticket),

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use hopstep_protocol::worker::Offer;
-use hopstep_protocol::{BadId, JobId, TaskId, Tenant, Ticket};
+use hopstep_protocol::{BadId, JobId, Mint, Series, TaskId, Tenant, Ticket};
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyKeyboardInterrupt, PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
@@ -37,6 +37,9 @@ pub struct Attempt {
     /// Shared with each thread or job that runs the task's own code, until that is over.
     side_work: OnceLock<Arc<()>>,
     pub ration: Ration,
+    repeats: Option<Series>,
+    /// Made at its first launch or `put`.
+    mint: Mutex<Option<Mint>>,
     pub unsent: Mutex<Unsent>,
     #[cfg(feature = "debugger")]
     pub threads: Mutex<crate::debug::Threads>,
@@ -68,10 +71,17 @@ impl Attempt {
             ended: AtomicBool::new(false),
             side_work: OnceLock::new(),
             ration: Ration::default(),
+            repeats: offer.repeats,
+            mint: Mutex::default(),
             unsent: Mutex::default(),
             #[cfg(feature = "debugger")]
             threads: Mutex::default(),
         }
+    }
+
+    pub fn new_id(&self, workers: &Mutex<Mint>, returns: u32) -> TaskId {
+        let own = || workers.lock().for_attempt(self.ticket, self.task, self.depth, self.repeats);
+        self.mint.lock().get_or_insert_with(own).task(returns)
     }
 
     pub fn is_interrupted(&self) -> bool {

@@ -334,6 +334,7 @@ pub(super) fn offer_to(
         deps: deps.cloned().collect(),
         #[cfg(feature = "debugger")]
         debug: None,
+        repeats: None,
     };
     if worker.runnable > 1 {
         keep_ticking(rt);

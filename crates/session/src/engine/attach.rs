@@ -76,8 +76,17 @@ impl Engine {
                 then(self, Ok(peer))
             }
             Some(peer) if !peer.is_guest() => {
-                let owner = self.peers.live_nodes().find(|node| *node == peer);
-                then(self, owner.ok_or_else(gone));
+                let nodes: Vec<_> =
+                    self.peers.live_nodes().filter(|node| job.0.may_be_minted_on(*node)).collect();
+                if nodes.len() <= 1 {
+                    return then(self, nodes.first().copied().ok_or_else(gone));
+                }
+                let (id, object) = (self.next_serial(), job.0.result(0));
+                nodes.iter().for_each(|node| self.command(*node, Command::Describe { id, object }));
+                self.gather(nodes, Expect::Owner(id), ACK_WITHIN, move |engine, gathered| {
+                    let owns = |heard: &Heard| matches!(heard, Heard::Notice(Notice::Object(_, Some(row))) if row.pending.is_some());
+                    then(engine, gathered.answers.iter().find(|it| owns(&it.1)).map(|it| it.0).ok_or_else(gone));
+                });
             }
             Some(peer) => self.probe([peer], move |engine, gathered| {
                 if !gathered.answers.is_empty() {

@@ -32,6 +32,8 @@ pub(crate) enum Expect {
     Tasks(u64),
     /// An `Answer` or an `Object`, from any peer, unless this stop is lost first.
     Answer(u64, Option<StopKey>),
+    /// An `Object` from each peer, or from one that has its task.
+    Owner(u64),
     Job(JobId),
     Guests,
     Description,
@@ -70,6 +72,13 @@ impl Expect {
                 Bearing::AllDone
             }
             (Self::Answer(_, Some(stop)), Heard::Lost(key)) if key == stop => Bearing::AllDone,
+            (Self::Owner(asked), Heard::Notice(Notice::Object(id, row))) if id == asked => {
+                if row.as_ref().is_some_and(|row| row.pending.is_some()) {
+                    Bearing::AllDone
+                } else {
+                    Bearing::SenderDone
+                }
+            }
             (Self::Job(asked), Heard::Job(job, _)) if job == asked => Bearing::AllDone,
             (Self::Guests, Heard::Guests(_)) => Bearing::AllDone,
             (Self::Attached(asked, _), Heard::Notice(Notice::AttachRefused(job, _))) if job == asked => {

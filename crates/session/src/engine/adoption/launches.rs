@@ -13,7 +13,7 @@ use std::time::Duration;
 use hopstep_protocol::debug::{
     AttemptAt, CallKey, Clearance, Comparison, LaunchCommand, LaunchNotice, Question, Renames, Who,
 };
-use hopstep_protocol::{JobId, PeerId, TaskId};
+use hopstep_protocol::{JobId, PeerId, Series, TaskId};
 
 use crate::engine::Engine;
 use crate::engine::adoption::orphans::{Disposition, Orphan, Promise};
@@ -277,8 +277,7 @@ impl Engine {
             // Once resumed it may finish, in case the launch was a sibling and its own call is yet to come.
             let until = orphan.in_hand_at.map(|at| at.saturating_add(TWIN_PATIENCE));
             let is_between = in_hand.above.contains(at) && !in_hand.own.contains(at);
-            if orphan.is_running && !is_between && until.is_some_and(|until| self.now < until)
-            {
+            if orphan.is_running && !is_between && until.is_some_and(|until| self.now < until) {
                 twin = twin.or(Some(Decision::Twin(*at, until.filter(|until| *until < Duration::MAX))));
             }
         }
@@ -386,7 +385,23 @@ impl Engine {
         }
         outwaited.into_iter().for_each(|at| self.close_orphan(at, true));
         let is_caught = self.stands_for_caught(&launch.question.chain) || was_held;
-        Clearance::Run { is_caught, version: 0 }
+        Clearance::Run { is_caught, version: 0, repeats: self.series_to_repeat(&launch.question) }
+    }
+
+    /// That of the attempt in the launch's place, if an orphan below it has kept a ref's text.
+    fn series_to_repeat(&self, question: &Question) -> Option<Series> {
+        let own = question.chain.last()?;
+        self.retries.orphans.all.iter().filter(|(_, it)| it.stop.job == question.job).find_map(
+            |(at, orphan)| {
+                let old = orphan.chain(*at, &self.retries.fates).into_iter();
+                let mut old =
+                    old.skip_while(|who| (who.depth, who.task.place()) != (own.depth, own.task.place()));
+                let lost = old.next()?;
+                old.chain(orphan.stop.chain())
+                    .any(|who| who.has_kept_text && who.depth > own.depth)
+                    .then(|| lost.repeats.unwrap_or(Series::of(lost.at.peer, lost.at.ticket)))
+            },
+        )
     }
 
     /// What an older attempt has left does not know that it has been replaced, and would launch without asking.
