@@ -12,23 +12,19 @@ from traces import lines, note, until
 pytestmark = pytest.mark.debugger
 
 
-@known("a pending ref that the task has passed on is equal only to itself")
-def test_a_paused_task_that_passed_on_a_pending_ref_runs_once(make_cluster, tmp_path):
+@known("a pending ref that the task has put in a value is equal only to itself")
+def test_a_paused_task_that_put_a_pending_ref_runs_once(make_cluster, tmp_path):
     @hopstep.remote
     def leg():
         until((tmp_path / "go").exists)
         return 21
-
-    @hopstep.remote
-    def audit(refs):
-        return len(refs)
 
     def confirm(count):
         return count
 
     @hopstep.remote
     def child(refs):
-        count = hopstep.get(audit.remote(refs))
+        count = len(hopstep.get(hopstep.put(refs)))
         note(tmp_path / "booked")
         return confirm(count)
 

@@ -5,6 +5,7 @@
 
 pub(crate) mod keys;
 pub(crate) mod launches;
+pub(crate) mod lent;
 pub(crate) mod orphans;
 pub(crate) mod renaming;
 pub(crate) mod retries;
@@ -159,6 +160,7 @@ pub(crate) fn keep_for_adoption(
         (session, &verdict)
     {
         launches::end_replay(rt, ticket);
+        lent::tell_unread(rt, ticket, result);
         let inputs = (orphans::may_be_adopted(rt, ticket) && !is_unwanted)
             .then(|| keys::inputs_of_attempt(rt, ticket));
         // The refs in a result pass to one later owner.

@@ -14,7 +14,7 @@ use hopstep_runtime::view::room::Children;
 use hopstep_runtime::{Records, Runtime};
 use rustc_hash::FxHashSet;
 
-use crate::adoption::{launches, orphans, renaming, retries, siblings, twin_jobs};
+use crate::adoption::{launches, lent, orphans, renaming, retries, siblings, twin_jobs};
 use crate::attach::{recall, reservations};
 use crate::marking::{origins, preforks, warm_nodes};
 use crate::runtime::{Host, Object, Owned, Request};
@@ -167,15 +167,18 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     }
 
     #[inline]
-    fn task_failing(rt: &mut Runtime<H>, task: TaskId, error: &Outcome) {
-        if !rt.agent.is_dormant() {
-            launches::on_failing(rt, task, error)
+    fn task_failing(rt: &mut Runtime<H>, task: TaskId, error: &Outcome) -> bool {
+        if rt.agent.is_dormant() {
+            return false;
         }
+        launches::on_failing(rt, task, error);
+        lent::puts_off_failure(rt, task, error)
     }
 
     #[inline]
     fn task_removed(rt: &mut Runtime<H>, owned: &Owned) {
         if !rt.agent.is_dormant() {
+            lent::on_child_ended(rt, owned);
             stops::on_disowned(rt, owned)
         }
     }

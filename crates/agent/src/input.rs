@@ -5,7 +5,7 @@ use hopstep_protocol::{PeerId, WorkerId};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::requests;
 
-use crate::adoption::{launches, orphans, renaming, retries, twin_jobs};
+use crate::adoption::{launches, lent, orphans, renaming, retries, twin_jobs};
 use crate::attach::{catch, leave, recall, reservations};
 use crate::credit::jobs::Submission;
 use crate::holds::{parentless, reports, showing};
@@ -121,6 +121,7 @@ fn on_agent_message(rt: &mut Runtime<impl Host>, from: PeerId, message: AgentMes
         AgentMessage::Unmark { session, task } => leave::take_unmark(rt, from, session, task),
         AgentMessage::HeadStart { task, by } => credit::take_head_start(rt, task, by),
         AgentMessage::Adopt(adoption) => adoption::adopt(rt, from, *adoption),
+        AgentMessage::LeftUnread { task, attempt, refs } => lent::take_unread(rt, task, attempt, refs),
         AgentMessage::AdoptedReads { task, refs } => claims::take_adopted_reads(rt, task, refs),
         AgentMessage::SawId { task, object, look } => renaming::take_seen_id(rt, task, object, look),
         AgentMessage::ShutDown => scripts::end_workers_of(rt, from),
@@ -186,6 +187,7 @@ pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
         Alarm::Orphan(ticket) => orphans::end_orphan(rt, ticket),
         Alarm::Kept(ticket) => adoption::drop_kept(rt, ticket),
         Alarm::Keys => adoption::renew_keys(rt),
+        Alarm::LostArgument(task) => lent::fail_unless_put_off(rt, task),
         Alarm::LostReads(ticket) => renaming::resume_lost_reads(rt, ticket),
         Alarm::Catches(session) => rt.agent.catches.retain(|catching| catching.session != session),
         Alarm::Untaken(ticket) => catch::give_up_on_taker(rt, ticket),

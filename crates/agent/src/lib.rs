@@ -93,6 +93,7 @@ pub enum Alarm {
     Kept(Ticket),
     Keys,
     LostReads(Ticket),
+    LostArgument(TaskId),
     Catches(PeerId),
     Untaken(Ticket),
     SweepTarget(JobId),

@@ -118,6 +118,8 @@ pub struct TaskRecord {
     /// It waits for the session: to allow its retry, or to answer its question.
     pub asking: bool,
     pub inquiry: Inquiry,
+    /// An attempt's number, and the refs that it says it has not read.
+    pub unread: (u32, FxHashSet<ObjectId>),
     /// It is the top-level task of a job that a `Guard` holds back.
     pub is_twin: bool,
     /// It has yet to pay for a retry that may adopt its last attempt, and fails with this if it cannot.

@@ -10,6 +10,7 @@ use hopstep_runtime::Runtime;
 use hopstep_runtime::view::objects;
 use hopstep_runtime::view::objects::{Waiter, is_lost};
 
+use crate::adoption::lent;
 use crate::adoption::renaming::{GivenRefs, Use, search_for};
 use crate::runtime::Host;
 use crate::state::attempt_state;
@@ -132,7 +133,7 @@ fn value_of(id: ObjectId, outcome: &Outcome, digests: &mut Digests) -> RefValue 
 }
 
 /// A client's refs are the same in every attempt, so their values need no comparing.
-fn is_a_clients(id: ObjectId) -> bool {
+pub(crate) fn is_a_clients(id: ObjectId) -> bool {
     PeerId(id.0.origin).is_guest()
 }
 
@@ -195,13 +196,19 @@ impl Inputs {
 pub(crate) fn inputs_of_task(rt: &Runtime<impl Host>, task: TaskId) -> Option<Inputs> {
     let spec = &rt.owner.get(&task)?.spec;
     let deps = spec.call.deps.iter().map(|id| rt.objects.outcome(*id)?.payload().cloned());
-    inputs(rt, spec, deps.collect::<Option<_>>()?, None)
+    inputs(rt, spec, deps.collect::<Option<_>>()?, None, &BTreeSet::new())
 }
 
 pub(crate) fn inputs_of_attempt(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<Inputs> {
     let attempt = rt.executor.get(&ticket)?;
     let deps = attempt.deps.iter().map(|dep| dep.as_ref()?.outcome.payload().cloned());
-    inputs(rt, &attempt.spec, deps.collect::<Option<_>>()?, Some(&attempt_state(rt, ticket)?.refs))
+    inputs(
+        rt,
+        &attempt.spec,
+        deps.collect::<Option<_>>()?,
+        Some(&attempt_state(rt, ticket)?.refs),
+        &lent::out_of_reach(rt, ticket),
+    )
 }
 
 /// `given` is `None` for a task that has not started.
@@ -210,6 +217,7 @@ fn inputs(
     spec: &Arc<Spec>,
     deps: Vec<Payload>,
     given: Option<&GivenRefs>,
+    lent: &BTreeSet<ObjectId>,
 ) -> Option<Inputs> {
     let look = |id| given.and(rt.objects.get(&id)).and_then(|it| it.debug.look);
     let function = rt.blobs.get(spec.call.function.group)?.bytes.clone();
@@ -218,7 +226,10 @@ fn inputs(
     let mut unvisited: Vec<_> = refs.iter().map(|id| (*id, None)).collect();
     let (mut seen, mut values, mut pending) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
     while let Some((id, inherited)) = unvisited.pop() {
-        let used = given.and_then(|it| it.use_of(id)).max(inherited);
+        let used = given
+            .and_then(|it| it.use_of(id))
+            .max(inherited)
+            .max(lent.contains(&id).then_some(Use::PassedOn));
         if seen.get(&id).is_some_and(|earlier| *earlier >= used) {
             continue;
         }

@@ -4,6 +4,7 @@
 //! sends, and in all that its code sees. That is sound because it has seen nothing in which the ids differ, and each
 //! pair has equal values or else it has neither read the old ref nor passed it on. No id ever gets a second value.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use aho_corasick::AhoCorasick;
@@ -17,7 +18,7 @@ use hopstep_runtime::view::{executor, objects, requests};
 use hopstep_runtime::{DebugRequest, Runtime};
 use rustc_hash::FxHashMap;
 
-use crate::adoption::orphans;
+use crate::adoption::{lent, orphans};
 use crate::holds::Timed;
 use crate::runtime::Host;
 use crate::send::{fail_step, set_alarm, tell_agent, tell_tracer};
@@ -25,7 +26,7 @@ use crate::state::{attempt_state, attempts_where, change_attempt};
 use crate::{Alarm, holds};
 
 /// How often a read of a lost ref looks whether an adoption can still come.
-const LOOK_AGAIN: Duration = Duration::from_secs(1);
+pub(crate) const LOOK_AGAIN: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Use {
@@ -41,6 +42,8 @@ pub struct GivenRefs {
     /// From the ids that its worker has.
     renamed: Renames,
     used: FxHashMap<ObjectId, Use>,
+    /// Its unfinished children that take refs. `used` has those only once they end.
+    pub borrowers: BTreeSet<TaskId>,
     /// Since when it has waited for a lost ref to be replaced, with no pause or adoption.
     stuck_since: Option<Duration>,
     /// It ends with this when it is no longer paused.
@@ -87,7 +90,7 @@ pub(crate) fn rename_in(value: &mut Payload, renames: &Renames) -> Vec<ObjectId>
     old
 }
 
-fn given_refs(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<&GivenRefs> {
+pub(crate) fn given_refs(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<&GivenRefs> {
     attempt_state(rt, ticket).map(|state| &state.refs).filter(|refs| refs.is_tracked)
 }
 
@@ -110,7 +113,12 @@ pub(crate) fn track_refs(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     });
 }
 
-fn note_use(rt: &mut Runtime<impl Host>, by: Ticket, refs: impl IntoIterator<Item = ObjectId>, how: Use) {
+pub(crate) fn note_use(
+    rt: &mut Runtime<impl Host>,
+    by: Ticket,
+    refs: impl IntoIterator<Item = ObjectId>,
+    how: Use,
+) {
     let state = rt.executor.debug_mut(by).and_then(|attempt| attempt.debug.record.as_mut());
     let Some(given) = state.map(|state| &mut state.refs).filter(|refs| refs.is_tracked) else { return };
     for id in refs {
@@ -167,7 +175,16 @@ pub(crate) fn take_seen_id(rt: &mut Runtime<impl Host>, task: TaskId, id: Object
 #[cold]
 pub(crate) fn with_refs_renamed(rt: &mut Runtime<impl Host>, worker: WorkerId, message: &mut FromWorker) {
     match message {
-        FromWorker::Launch(launch) | FromWorker::Submit { launch, .. } => rename_in_launch(rt, launch),
+        FromWorker::Launch(launch) => {
+            rename_in_launch(rt, launch);
+            if given_refs(rt, launch.by).is_some() && launch.call.refs().next().is_some() {
+                change_attempt(rt, launch.by, |state| _ = state.refs.borrowers.insert(launch.call.task));
+            }
+        }
+        FromWorker::Submit { launch, .. } => {
+            rename_in_launch(rt, launch);
+            note_use(rt, launch.by, launch.call.refs(), Use::PassedOn);
+        }
         FromWorker::Put { by, value, .. } => {
             given_refs(rt, *by).into_iter().for_each(|given| _ = rename_in(value, &given.renamed));
             note_use(rt, *by, value.refs.iter().copied(), Use::PassedOn);
@@ -209,7 +226,6 @@ fn rename_in_launch(rt: &mut Runtime<impl Host>, Launch { by, call, .. }: &mut L
     if function.is_some_and(|blob| search_for(&old).is_match(&blob.bytes)) {
         executor::give_up(rt, *by, Some(Verdict::Bystander));
     }
-    note_use(rt, *by, call.refs(), Use::PassedOn);
 }
 
 /// A cancellation does not say which of the worker's attempts it comes from.
@@ -244,6 +260,7 @@ pub(crate) fn give_refs(rt: &mut Runtime<impl Host>, ticket: Ticket, renames: &R
             rename_in_request(rt, key, renames);
         }
     }
+    lent::rename_in_children(rt, ticket, renames);
     // What it waits for may be paused, and only the lender knows.
     for &id in renames.values() {
         let pending = rt.objects.get(&id).filter(|it| it.outcome.is_none() && it.task.is_none());
@@ -343,7 +360,7 @@ fn set_clean_at(rt: &mut Runtime<impl Host>, key: u64, losses: u64) {
 }
 
 /// A step keeps an orphan alive and its twin waiting. Without this limit, a step into such a read would never end.
-fn is_stuck(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
+pub(crate) fn is_stuck(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
     let (now, Some(attempt)) = (rt.now, rt.executor.debug_mut(ticket)) else { return false };
     let is_paused = attempt.debug.is_paused();
     let Some(refs) = attempt.debug.record.as_mut().map(|state| &mut state.refs) else { return false };

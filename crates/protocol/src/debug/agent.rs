@@ -272,6 +272,12 @@ pub enum AgentMessage {
         session: PeerId,
         task: TaskId,
     },
+    /// Executor to owner, ahead of `Done`: nothing at or below the attempt has read these refs among its arguments.
+    LeftUnread {
+        task: TaskId,
+        attempt: u32,
+        refs: Vec<ObjectId>,
+    },
     /// To an adopter: the attempt had run for this long, its pauses and faults left out. That must not win it a race.
     HeadStart {
         task: TaskId,

@@ -63,7 +63,8 @@ hooks! {
     /// True makes the retry free for now. `cost` is the error to fail with if it cannot be paid for later.
     fn defers_retry(rt: &mut Runtime<H>, task: TaskId, end: AttemptEnd, cost: Option<&Outcome>) -> bool;
     fn attempt_failed(rt: &mut Runtime<H>, task: TaskId, end: AttemptEnd, error: &Outcome, will_retry: bool);
-    fn task_failing(rt: &mut Runtime<H>, task: TaskId, error: &Outcome);
+    /// True if the task is to wait instead.
+    fn task_failing(rt: &mut Runtime<H>, task: TaskId, error: &Outcome) -> bool;
     fn task_removed(rt: &mut Runtime<H>, owned: &Owned<H::Agent>);
     fn launcher_blocked(rt: &mut Runtime<H>, ticket: Ticket, by: Option<Children>);
 

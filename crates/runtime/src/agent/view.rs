@@ -27,8 +27,8 @@ pub mod objects {
 
 pub mod owner {
     pub use crate::owner::{
-        AttemptEnd, Owned, OwnedMut, OwnedState, abort_task, cancelled, fail, keep_only_attempt,
-        withdraw_backup,
+        AttemptEnd, Owned, OwnedMut, OwnedState, abort_task, await_other_arguments, cancelled, fail,
+        keep_only_attempt, replace_call, withdraw_backup,
     };
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hopstep_protocol::limits::MAX_DEPTH;
 use hopstep_protocol::peer::{Abort, CancelMode, Message, Resolved, Transfer, Verdict};
 use hopstep_protocol::worker::Launch;
-use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{Call, Failure, JobId, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId};
 use rustc_hash::FxBuildHasher;
 
 use super::choice::Avoided;
@@ -252,6 +252,26 @@ pub fn await_arguments(rt: &mut Runtime<impl Host>, task: TaskId) {
     set_missing(rt, task, missing);
 }
 
+/// The task waits for `replace_call`. An attempt that has ended with `error` costs it no retry.
+pub fn await_other_arguments(rt: &mut Runtime<impl Host>, task: TaskId, error: &Outcome) {
+    if let Some(failed) = rt.owner.tasks.get(&task).filter(|it| it.peer().is_some()).map(|it| it.attempt) {
+        agent::attempt_failed(rt, task, AttemptEnd::Bystander, error, true);
+        let next = rt.owner.backups.last_attempt(task, failed).saturating_add(1);
+        rt.owner.tasks.entry(task).and_modify(|owned| owned.attempt = next);
+    }
+    set_missing(rt, task, 1);
+}
+
+/// Changes the refs of a task that waits for its arguments.
+pub fn replace_call(rt: &mut Runtime<impl Host>, call: Call) {
+    let (task, old) = (call.task, rt.owner.tasks[&call.task].spec.clone());
+    old.call.deps.iter().for_each(|id| objects::stop_waiting(rt, *id, Waiter::Task(task)));
+    call.refs().for_each(|id| objects::retain(rt, id));
+    objects::release_all(rt, old.call.refs());
+    rt.owner.tasks.entry(task).and_modify(|owned| owned.spec = Arc::new(Spec { call, ..*old }));
+    await_arguments(rt, task);
+}
+
 pub fn argument_ready(rt: &mut Runtime<impl Host>, task: TaskId) {
     if let Some(OwnedState::Needs(missing)) = rt.owner.tasks.get(&task).map(|owned| owned.state) {
         set_missing(rt, task, missing - 1);
@@ -358,7 +378,9 @@ fn complete(rt: &mut Runtime<impl Host>, task: TaskId, outcomes: impl IntoIterat
 }
 
 pub fn fail(rt: &mut Runtime<impl Host>, task: TaskId, error: Outcome) {
-    agent::task_failing(rt, task, &error);
+    if agent::task_failing(rt, task, &error) {
+        return;
+    }
     objects::expect_reader_of_task(rt, task, &error);
     complete(rt, task, std::iter::repeat(error));
 }
