@@ -3,6 +3,7 @@
 import _thread
 import atexit
 import os
+import sys
 
 from hopstep import _core, _generators, exceptions
 from hopstep._context import get_runtime_context
@@ -73,6 +74,9 @@ def _after_fork() -> None:
 
 os.register_at_fork(after_in_child=_after_fork)
 _core.watch_imports()
+# A worker listens only once its client has written a file.
+if "hopstep._worker" not in sys.orig_argv:
+    _core.watch_files()
 _generators.watch_seeds()
 atexit.register(_core.release_state)
 atexit.register(shutdown)

@@ -22,6 +22,7 @@ from types import CodeType, ModuleType
 from typing import Any
 
 from hopstep import _core, _numba, _restore, _state, _variables
+from hopstep._files import worker as _files
 
 _bundle: _core.Bundle
 _read_lines_from_disk = linecache.updatecache
@@ -60,7 +61,8 @@ class _Loader(SourceFileLoader):
         return _bundle.code(path, lambda: self.source_to_code(self.get_data(self.path), path))
 
     def exec_module(self, module: ModuleType) -> None:
-        with _state.importing(self.name), _restore.importing(module, self.name):
+        name = self.name
+        with _files.importing(name), _state.importing(name), _restore.importing(module, name):
             super().exec_module(module)
 
     def get_resource_reader(self, name: str) -> Any:  # type: ignore[override]

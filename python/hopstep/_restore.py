@@ -124,6 +124,8 @@ def install(
     _state.sections, _state.islands, _state.refs = sections, islands, refs
     _state.imported, _state.at_home, _state.settings = set(imported), at_home, settings
     _state.early, _state.declarers = early, declarers
+    if settings and settings.outputs:
+        _outputs.spare(settings.outputs, imported)
     for index, island in enumerate(islands):
         for other in island.neighbours:
             _state.ties[index].add(other)
@@ -168,8 +170,6 @@ def importing(module: ModuleType, name: str) -> Iterator[None]:
     _prepare()
     with contextlib.ExitStack() as stack:
         if name in _state.imported and not getattr(_this_thread, "is_importing", False):
-            if _state.settings and _state.settings.outputs:
-                stack.enter_context(_outputs.spared(_state.settings.outputs))
             # The import may patch `get_ident`, as gevent does.
             _state.importers[name] = threading.get_native_id()
             stack.callback(_state.importers.pop, name, None)

@@ -28,7 +28,6 @@ from hopstep import (
     _getters,
     _hashes,
     _leaving,
-    _outputs,
     _pickler,
     _reducers,
     _restore,
@@ -414,7 +413,6 @@ class Section(_Pickler):
         if problem := self.snapshot.problems.get(id(value)):
             return Call(Unshipped, problem)
         held = list(held_by(value, self.snapshot, self._held))
-        self.snapshot.files += _outputs.files_in(value, held)
         nodes = [it for it in held if _core.origin_of(it) and _core.shape_of(it) != Shape.OPAQUE]
         home, step, *_ = origin.path
         variables = set[str]()

@@ -145,7 +145,7 @@ def describe() -> Settings | None:
         _locales.describe(),
         _options.describe(),
         {module: it for module, set_ in _set_before.copy().items() if (it := _since(set_, now))},
-        _outputs.describe(),
+        None,
         _precisions.copy(),
     )
     return settings if any(settings) else None

@@ -101,8 +101,6 @@ class Snapshot:
         # Each opens one in memory, or a logger, once its module has its contents.
         self.databases: list[Call] = []
         self.counters: list[_counters.Slot] = []
-        # Those that imports have opened, and tasks may write to.
-        self.files: list[object] = []
         # These are by id.
         self.island_of: dict[int, Island] = {}
         self.section_of: dict[int, Section] = {}
@@ -487,7 +485,6 @@ def pack(
             failures[failed.args[0]] = failed.args[1]
         else:
             break
-    _outputs.share(snapshot.files if snapshot else [])
     settings = _settings.describe()
     at_home = {name: changed for name, _, _, changed in modules if changed}
     moving = _counters.Moving(snapshot.counters if snapshot else [])

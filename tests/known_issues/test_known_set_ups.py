@@ -27,25 +27,6 @@ def program(name, reason, script, always=True, **modules):
 
 PROGRAMS = [
     program(
-        "cached setup empties the clients file",
-        "it runs again, as it does more than write the file",
-        """
-        import report
-        report.begin()
-        with open(report.PATH, "a") as file: file.write("row")
-        call(report.price)
-        """,
-        report="""
-        import functools, os, pathlib
-        PATH = pathlib.Path(__file__).with_name("out.csv")
-        @functools.cache
-        def begin():
-            header = "order,price"
-            with open(PATH, "w") as file: file.write(header)
-        def price(): begin()
-        """,
-    ),
-    program(
         "cached loader doubles its rows",
         "a change to a local passes for a library's set-up",
         """

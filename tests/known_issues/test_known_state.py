@@ -131,13 +131,6 @@ PROGRAMS = [
         "ONE = []\nNAMES = {id(ONE): 'one'}",
     ),
     known(
-        "shared file in a program that writes at offsets",
-        "no file appends then, so the client writes over its task's row",
-        "call(m.f)\nm.f()\nprint(open(m.OUT.name).read())",
-        "from os import pwrite\nOUT = open(__file__ + '.out', 'w')\n"
-        "def f(): print('row', OUT.fileno() > 0, file=OUT, flush=True)",
-    ),
-    known(
         "later deque that a thread changes",
         "it is pickled item by item, and the thread has its turn between two",
         "m.RECENT['a'] = m.deque([m.Key(), m.Key()], 2)\n"
@@ -171,13 +164,6 @@ PROGRAMS = [
         "m.RATES['vat'] = 20\nprint(call(m.f))",
         "import contextvars\nRATES = {'vat': 5}\n"
         "NOW = contextvars.ContextVar('now', default=RATES)\ndef f(): return NOW.get()['vat']",
-    ),
-    known(
-        "shared file after a seek",
-        "a process that has chosen a place no longer appends",
-        "m.f()\ncall(m.f)\nm.f()\nprint(open(m.OUT.name).read())",
-        "OUT = open(__file__ + '.out', 'w')\ndef f():\n    end = OUT.tell()\n"
-        "    OUT.seek(0), OUT.write('R'), OUT.seek(end)\n    print('row', file=OUT, flush=True)",
     ),
     known(
         "listed global that is chosen by its exact type",

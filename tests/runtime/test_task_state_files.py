@@ -1,4 +1,6 @@
-"""A file that a module opens to write as it is imported, which the client and its tasks share."""
+"""Files that a client and its tasks both write. No import or set-up in a worker loses a row."""
+
+import textwrap
 
 import pytest
 from state_scripts import program, runner
@@ -67,21 +69,20 @@ SAME = [
         m=PROGRESS,
     ),
     program(
-        "both write at an offset",
-        "call(m.put, 2)\nm.put(0)\ncall(m.put, 1)",
-        m="OUT = open(PATH, 'wb')\nclose = OUT.close\n"
-        "def put(at): os.pwrite(OUT.fileno(), b'%d' % at, at)",
+        "rows after a seek and back",
+        "m.f()\ncall(m.f)\nm.f()\ncall(m.f)",
+        m=PROGRESS + "def f():\n    end = OUT.tell()\n"
+        "    OUT.seek(0), OUT.write('R'), OUT.seek(end)\n    print('row', file=OUT, flush=True)",
+    ),
+    program(
+        "rows after a new start",
+        "call(m.add, 1)\nm.OUT.seek(0), m.OUT.truncate()\ncall(m.add, 2)\nm.add(3)",
+        m=REPORT,
     ),
     program(
         "offsets in another file",
         "call(m.add, 1)\nm.add(2)\ncall(m.add, 3)",
         m=REPORT + "def put(path): os.pwrite(os.open(path, os.O_WRONLY), b'x', 3)",
-    ),
-    program(
-        "descriptor from the import",
-        "call(m.put, 2)\nm.put(0)\ncall(m.put, 1)",
-        m="OUT = open(PATH, 'wb')\nFD, close = OUT.fileno(), OUT.close\n"
-        "def put(at): os.pwrite(FD, b'%d' % at, at)",
     ),
     *(
         program(
@@ -121,3 +122,126 @@ SAME = [
 def test_a_modules_file_has_what_plain_calls_write(run, script, before, modules):
     script, modules = f"import m\n{script}{SHOW}", modules | {"m": HEAD + modules["m"]}
     assert run(script, before, modules) == run(script, before, modules, "plain")
+
+
+def set_up(name, body, outcome, guard="cached"):
+    """The client runs it, adds a row, and launches a task that would not run it again."""
+    body = textwrap.indent(body, "    ")
+    module = {
+        "cached": f"@functools.cache\ndef begin():\n{body}",
+        "per process": "def begin():\n    if os.path.isdir(mark := f'{PATH}.{os.getpid()}'): return\n"
+        f"    os.mkdir(mark)\n{body}",
+        "import": f"if True:\n{body}\ndef begin(): pass",
+    }[guard]
+    return pytest.param(module, outcome, id=f"{guard}: {name}")
+
+
+HEADER = "with open(PATH, 'w') as file: file.write('head')"
+REPLACED = "pathlib.Path(PATH + '~').write_text('head')\nos.replace(PATH + '~', PATH)"
+REMOVED = f"if os.path.exists(PATH): os.remove(PATH)\n{HEADER}"
+SET_UPS = [
+    set_up("header", HEADER, "ran", "import"),
+    set_up("path", "pathlib.Path(PATH).write_text('head')", "ran", "import"),
+    set_up("header", HEADER, "StateError", "per process"),
+    set_up("never closed", "open(PATH, 'w').write('head')", "StateError"),
+    set_up("errors ignored", f"with contextlib.suppress(Exception):\n    {HEADER}", "StateError"),
+    set_up("kept open", "begin.out = open(PATH, 'wb', 0)\nbegin.out.write(b'head')", "StateError"),
+    set_up("last of many", f"for n in range(20): open(PATH + str(n), 'w')\n{HEADER}", "StateError"),
+    *(
+        set_up(name, body, "StateError", guard)
+        for guard in ("import", "per process")
+        for name, body in [
+            ("replaced", REPLACED),
+            ("removed first", REMOVED),
+            ("to read too", "with open(PATH, 'w+') as file: file.write('head')"),
+            ("descriptor", "os.write(os.open(PATH, os.O_CREAT | os.O_TRUNC | 1), b'head')"),
+        ]
+    ),
+]
+LIBRARIES = "import contextlib, functools, gzip, pathlib, shutil\n"
+TRIED = """
+def tried(function, *args):
+    try:
+        return call(function, *args) or 'ran'
+    except hopstep.exceptions.StateError as error:
+        assert m.PATH in str(error), error
+        return 'StateError'
+"""
+
+
+@pytest.mark.parametrize(("module", "outcome"), SET_UPS)
+def test_what_a_worker_runs_again_leaves_the_clients_rows(run, module, outcome):
+    script = f"import m\n{TRIED}m.begin()\nwith open(m.PATH, 'a') as file: file.write('+row')\n"
+    script += "print(tried(lambda: m.begin()), open(m.PATH).read())"
+    assert run(script, "", {"m": HEAD + LIBRARIES + module}) == f"{outcome} head+row\n"
+
+
+ADD = "\ndef add():\n    with open(PATH, 'a') as file: file.write('+row')\n"
+CLOSED = [
+    program("import before hopstep's", "m.add()\ncall(m.add)", "import m", m=HEADER + ADD),
+    program(
+        "import that imports hopstep", "call(m.add)", "import m", m=f"{HEADER}{ADD}import hopstep"
+    ),
+    program(
+        "child's import",
+        "m.add()\ndef child():\n    import m\n    m.add()\ncall(lambda: call(child))",
+        m=HEADER + ADD,
+    ),
+    program(
+        "set-up that writes the same",
+        "m.get()\nprint(call(lambda: m.get() and open(m.PATH).read()))",
+        m=f"import threading\n@functools.cache\ndef get():\n    {HEADER}\n    return threading.Lock()",
+    ),
+    program(
+        "function that always replaces it",
+        "m.save('first')\ncall(m.save, 'second')",
+        m="def save(text): pathlib.Path(PATH).write_text(text.upper() if text else '')",
+    ),
+    program(
+        "task that rewrites its input",
+        "open(m.PATH, 'w').write('input')\ncall(m.shout)",
+        m="def shout():\n    if text := open(PATH).read(): open(PATH, 'w').write(text.upper())",
+    ),
+    program(
+        "log that is opened on first use",
+        "m.note('a')\ncall(m.note, 'b')\nm.note('c')",
+        m="def note(it):\n    log = logging.getLogger('m')\n"
+        "    if not any(isinstance(it, logging.FileHandler) for it in log.handlers):\n"
+        "        log.addHandler(logging.FileHandler(PATH, 'w'))\n    log.error(it)",
+    ),
+]
+
+
+@pytest.mark.parametrize(("script", "before", "modules"), CLOSED)
+def test_a_file_that_both_sides_write_ends_as_after_plain_calls(run, script, before, modules):
+    script = f"import m\n{script}\nprint(open(m.PATH).read())"
+    modules = {"m": HEAD + LIBRARIES + modules["m"]}
+    assert run(script, before, modules) == run(script, before, modules, "plain")
+
+
+@pytest.mark.parametrize(
+    ("module", "read"),
+    [
+        ("OUT = open(PATH, 'wb')\ndef put(): os.pwrite(OUT.fileno(), b'row', 0)", "open"),
+        ("OUT = open(PATH, 'wb')\nFD = OUT.fileno()\ndef put(): os.pwrite(FD, b'row', 0)", "open"),
+        ("OUT = gzip.open(PATH, 'wb')\ndef put(): OUT.tell() or OUT.write(b'row')", "m.gzip.open"),
+    ],
+    ids=["offsets", "descriptor from the import", "archive"],
+)
+def test_an_open_file_that_cannot_be_shared_raises(run, module, read):
+    script = f"import m\n{TRIED}m.put()\nprint(tried(m.put))\nm.put()\nm.OUT.close()\n"
+    script += f"print({read}(m.PATH, 'rt').read())"
+    assert run(script, "", {"m": HEAD + LIBRARIES + module}) == "StateError\nrow\n"
+
+
+def test_an_import_does_not_clear_the_clients_folder(run):
+    module = "PATH += '/rows'\nshutil.rmtree(os.path.dirname(PATH), ignore_errors=True)\n"
+    module += "os.makedirs(os.path.dirname(PATH))"
+    script = f"import m\n{TRIED}m.add()\nprint(tried(m.add), open(m.PATH).read())"
+    assert run(script, "", {"m": HEAD + LIBRARIES + module + ADD}) == "StateError +row\n"
+
+
+def test_a_file_for_each_launch_needs_no_new_process(run):
+    script = "pids = set()\nfor n in range(40):\n    open(f'{__file__}.{n}', 'w').close()\n"
+    script += "    pids.add(call(os.getpid))\nprint(len(pids))"
+    assert int(run(script, "", {})) < 8

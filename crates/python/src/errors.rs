@@ -9,6 +9,7 @@ import_exception!(hopstep.exceptions, GetTimeoutError);
 import_exception!(hopstep.exceptions, ObjectLostError);
 import_exception!(hopstep.exceptions, OutOfMemoryError);
 import_exception!(hopstep.exceptions, RefusedError);
+import_exception!(hopstep.exceptions, StateError);
 import_exception!(hopstep.exceptions, TaskCancelledError);
 import_exception!(hopstep.exceptions, TaskTimeoutError);
 import_exception!(hopstep.exceptions, WorkerCrashedError);

@@ -12,12 +12,12 @@ use pyo3::prelude::*;
 use crate::captured_refs::CapturedRefs;
 use crate::classes::{self, Held};
 use crate::function::RemoteFunction;
-use crate::imported;
 use crate::link::{Defined, Link};
 use crate::pickling::{self, Pickled};
 use crate::refs::ObjectRef;
 use crate::state::stored::{self, State};
 use crate::state::{self, Scope, Watch};
+use crate::{files, imported};
 
 type Members = Vec<Py<RemoteFunction>>;
 
@@ -37,7 +37,7 @@ struct Pickle {
     bytes: Bytes,
     functions: Vec<String>,
     captured: Vec<Py<ObjectRef>>,
-    /// If it was made here: what it holds by value, and the count of reloads when it was made.
+    /// If it was made here: what it holds by value, and the `edition` when it was made.
     made_from: Option<(Watch, u64)>,
     scope: Option<Scope>,
 }
@@ -85,10 +85,11 @@ impl Shipped {
             imported!(root.py(), "hopstep._editions", "renew")?.call1((root,))?;
         }
         // First, so that a change that another thread makes meanwhile is never taken as sent.
-        let made_from = Some((state::watch_by_value(root)?, state::reloads()));
+        let made_from = Some((state::watch_by_value(root)?, edition()));
         let dump = || pickling::dump(root, || format!("the function {}", root.get().name()));
         let ((pickled, members), scope) = Scope::of(|| gather(dump));
         let Pickled { bytes, refs: captured } = pickled?;
+        let bytes = files::described(bytes);
         let functions = or_only(members, root).iter().map(|member| member.get().name().to_owned()).collect();
         let pickle = Arc::new(Pickle { bytes, functions, captured, made_from, scope: Some(scope) });
         Ok(Self { group: Group::new(link, pickle, None), index: 0 })
@@ -98,7 +99,7 @@ impl Shipped {
     pub fn is_current(&self, py: Python<'_>, link: &Arc<Link>) -> bool {
         let made_from = self.group.pickle.made_from.as_ref();
         Arc::ptr_eq(&self.group.link, link)
-            && made_from.is_none_or(|(watch, reloads)| *reloads == state::reloads() && !watch.has_changed(py))
+            && made_from.is_none_or(|(watch, then)| *then == edition() && !watch.has_changed(py))
     }
 
     /// `None` if the function holds a ref, whose value may have any of the client's code.
@@ -167,6 +168,9 @@ impl Received {
         link: &Arc<Link>,
         index: u32,
     ) -> PyResult<Option<Bound<'py, PyAny>>> {
+        if self.members.get().is_none() {
+            files::learn(py, &self.pickle)?;
+        }
         classes::begin_task(py)?;
         match &self.state {
             Some((id, bytes)) => stored::enter(py, link, *id, bytes)?,
@@ -201,6 +205,11 @@ impl Received {
         let _ = self.captured.set(watched);
         Ok(or_only(members, root.cast()?))
     }
+}
+
+/// It rises when every function must be pickled again.
+fn edition() -> u64 {
+    state::reloads() + files::edition()
 }
 
 /// Notes a function that is being pickled by value, or restored.

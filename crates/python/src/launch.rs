@@ -112,6 +112,9 @@ impl Invocation<'_, '_> {
         self.function.get().check_signature(self.args, self.kwargs)?;
         let (mut pickled, deps) = self.pickle_arguments(None)?;
         let has_refs = !(deps.is_empty() && pickled.refs.is_empty());
+        if matches!(caller.link.port, Port::Client(_)) {
+            crate::files::before_launch(py)?;
+        }
         let shipped = RemoteFunction::ship(self.function, &caller.link)?;
         let refs = deps.iter().chain(&pickled.refs).chain(shipped.captured_refs());
         if let Some(changes) = Definitions::default().and(refs).changes(py)? {

@@ -11,6 +11,7 @@ mod debug;
 mod decorated;
 mod definitions;
 mod errors;
+mod files;
 mod flat;
 mod function;
 mod group;
@@ -91,6 +92,7 @@ mod _core {
         bundle::{Installed, installed_bundle, watch_imports},
         client::{Connection, disown, init, is_initialized, shutdown},
         definitions::note_definition,
+        files::{open, settle_files_soon, watch_files},
         function::{_function, _with_options, RemoteFunction, WithOptions, remote},
         launch::{Job, job, submit},
         main,

@@ -297,6 +297,7 @@ impl Collector {
         if let Ok(text) = fs::read(file) {
             self.imported.insert(name.to_owned(), Source { path: file.into(), text: Some(text.into()) });
             self.named.scan_again(name);
+            crate::files::settle_files_soon();
             self.blob = None;
         }
     }

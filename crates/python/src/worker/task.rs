@@ -190,7 +190,7 @@ impl<'py> Task<'py> {
     fn call(&self, loaded: Loaded<'py>) -> PyResult<Returned<'py>> {
         let context = Context::new(self.py)?;
         let value = self.call_in(&context, loaded);
-        context.end().and(value)
+        context.end().and(crate::files::end_task(self.py)).and(value)
     }
 
     fn call_in(&self, context: &Context<'py>, loaded: Loaded<'py>) -> PyResult<Returned<'py>> {

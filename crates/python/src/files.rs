@@ -1,0 +1,215 @@
+//! Hears of each file that the program is about to write or destroy, and tells `hopstep._files`.
+//!
+//! The hooks are native, so they add no frame to a traceback, and a launch that follows no write runs no Python.
+
+use std::cell::Cell;
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::sync::Once;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use pyo3::exceptions::PyException;
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyDict, PyInt, PyTuple};
+use pyo3::{ffi, intern};
+
+use crate::errors::StateError;
+use crate::imported;
+use crate::worker::Worker;
+
+type AuditHook = unsafe extern "C" fn(*const c_char, *mut ffi::PyObject, *mut c_void) -> c_int;
+
+unsafe extern "C" {
+    /// Every CPython exports it, though the stable ABI does not list it.
+    fn PySys_AddAuditHook(hook: AuditHook, data: *mut c_void) -> c_int;
+}
+
+/// A function's pickle begins by pushing the description and popping it: these opcodes, a length in eight bytes,
+/// the description, and `POP`.
+const PUSH: &[u8] = b"\x80\x05\x8e";
+const POP: &[u8] = b"0";
+
+/// Of the files that the client has written.
+static DESCRIPTION: Mutex<Bytes> = Mutex::new(Bytes::new());
+static EDITION: AtomicU64 = AtomicU64::new(0);
+/// While these differ, Python has work to do at the next launch, or as the task ends.
+static ASKED: AtomicU64 = AtomicU64::new(0);
+static SETTLED: AtomicU64 = AtomicU64::new(0);
+static HAS_SHARED: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    static IS_IN_HOOK: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Called as `hopstep` is imported by a program that may become a client.
+#[pyfunction]
+pub fn watch_files(py: Python<'_>) -> PyResult<()> {
+    imported!(py, "hopstep._files.client", "begin")?.call0()?;
+    listen();
+    Ok(())
+}
+
+fn listen() {
+    static AUDIT: Once = Once::new();
+    // SAFETY: Python's lock is held, and the hook lives for good.
+    AUDIT.call_once(|| _ = unsafe { PySys_AddAuditHook(audit, std::ptr::null_mut()) });
+}
+
+#[pyfunction]
+pub fn settle_files_soon() {
+    ASKED.fetch_add(1, Relaxed);
+}
+
+/// It rises with each new description.
+pub fn edition() -> u64 {
+    EDITION.load(Relaxed)
+}
+
+fn describe(description: &[u8]) {
+    let mut known = DESCRIPTION.lock();
+    if *known != description {
+        *known = Bytes::copy_from_slice(description);
+        EDITION.fetch_add(1, Relaxed);
+    }
+}
+
+/// In a client. What it has written comes before its task's rows.
+pub fn before_launch(py: Python<'_>) -> PyResult<()> {
+    let shared = || imported!(py, "hopstep._files.client", "shared");
+    if HAS_SHARED.load(Relaxed) {
+        for file in shared()?.try_iter()? {
+            // It may be gone, closed, or in the middle of a write.
+            ignore_failure(py, file?.call0()?.call_method0(intern!(py, "flush")).map(drop))?;
+        }
+    }
+    let asked = ASKED.load(Relaxed);
+    if asked != SETTLED.load(Relaxed) {
+        describe(imported!(py, "hopstep._files.client", "describe")?.call0()?.extract()?);
+        HAS_SHARED.store(shared()?.is_truthy()?, Relaxed);
+        SETTLED.store(asked, Relaxed);
+    }
+    Ok(())
+}
+
+/// A group's pickle, with the description.
+pub fn described(pickle: Bytes) -> Bytes {
+    let description = DESCRIPTION.lock().clone();
+    if description.is_empty() {
+        return pickle;
+    }
+    [PUSH, &(description.len() as u64).to_le_bytes(), &description, POP, &pickle].concat().into()
+}
+
+/// In a worker, before any of the group's code runs.
+pub fn learn(py: Python<'_>, pickle: &[u8]) -> PyResult<()> {
+    let parts = pickle.strip_prefix(PUSH).and_then(<[u8]>::split_first_chunk);
+    let Some(description) = parts.and_then(|(length, rest)| rest.get(..u64::from_le_bytes(*length) as usize))
+    else {
+        return Ok(());
+    };
+    imported!(py, "hopstep._files.worker", "learn")?.call1((PyBytes::new(py, description),))?;
+    listen();
+    // For its tasks' children. A client's descriptions only grow.
+    if description.len() > DESCRIPTION.lock().len() {
+        describe(description);
+    }
+    Ok(())
+}
+
+/// In a worker. It raises if a set-up has tried to change a file of the client's.
+pub fn end_task(py: Python<'_>) -> PyResult<()> {
+    let asked = ASKED.load(Relaxed);
+    if asked == SETTLED.load(Relaxed) {
+        return Ok(());
+    }
+    SETTLED.store(asked, Relaxed);
+    in_hook(|| imported!(py, "hopstep._files.worker", "end_task")?.call0()).transpose().map(drop)
+}
+
+/// Python's `open`, which spares the files that the client has written.
+#[pyfunction]
+#[pyo3(signature = (*args, **kwargs))]
+pub fn open<'py>(
+    args: &Bound<'py, PyTuple>,
+    kwargs: Option<&Bound<'py, PyDict>>,
+) -> PyResult<Bound<'py, PyAny>> {
+    let py = args.py();
+    let mode = args.iter().nth(1).or_else(|| kwargs?.get_item(intern!(py, "mode")).ok()?);
+    if mode.is_some_and(|mode| mode.extract::<&str>().is_ok_and(|mode| mode.contains('w'))) {
+        match in_hook(|| imported!(py, "hopstep._files.worker", "open_instead")?.call(args, kwargs)) {
+            Some(Ok(file)) if !file.is_none() => return Ok(file),
+            Some(Err(error)) => ignore_failure(py, Err(error))?,
+            _ => {}
+        }
+    }
+    imported!(py, "hopstep._files.worker", "plain_open")?.call(args, kwargs)
+}
+
+/// `None` for what a hook itself does.
+fn in_hook<T>(work: impl FnOnce() -> T) -> Option<T> {
+    #[cfg(feature = "debugger")]
+    let _unseen = hopstep_tracer::unseen();
+    (!IS_IN_HOOK.replace(true)).then(work).inspect(|_| IS_IN_HOOK.set(false))
+}
+
+/// Bad arguments are left to the program's own call, which has the right error for them.
+fn ignore_failure(py: Python<'_>, outcome: PyResult<()>) -> PyResult<()> {
+    match outcome {
+        Err(error) if error.is_instance_of::<PyException>(py) && !error.is_instance_of::<StateError>(py) => {
+            Ok(())
+        }
+        outcome => outcome,
+    }
+}
+
+unsafe extern "C" fn audit(event: *const c_char, args: *mut ffi::PyObject, _: *mut c_void) -> c_int {
+    // SAFETY: CPython passes a C string and a tuple, and holds its lock.
+    let (event, args) = unsafe {
+        let event = CStr::from_ptr(event).to_bytes();
+        if !matches!(event, b"open" | b"os.rename" | b"os.remove" | b"os.truncate" | b"sqlite3.connect")
+            || ffi::Py_IsInitialized() == 0
+            || ffi::PyInterpreterState_GetID(ffi::PyInterpreterState_Get()) != 0
+        {
+            return 0;
+        }
+        (event, Bound::from_borrowed_ptr(Python::assume_attached(), args))
+    };
+    Python::attach(|py| {
+        let hear = if Worker::get().is_some() { hear_in_worker } else { hear_in_client };
+        let outcome = in_hook(|| hear(event, &args)).unwrap_or(Ok(()));
+        ignore_failure(py, outcome).map_err(|error| error.restore(py)).map_or(-1, |()| 0)
+    })
+}
+
+fn hear_in_client(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
+    let file = match event {
+        b"open" if args.get_item(2)?.extract::<c_int>()? & libc::O_ACCMODE != libc::O_RDONLY => {
+            args.get_item(0)?
+        }
+        b"sqlite3.connect" => args.get_item(0)?,
+        b"os.rename" => args.get_item(1)?,
+        _ => return Ok(()),
+    };
+    if !file.is_instance_of::<PyInt>() {
+        imported!(args.py(), "hopstep._files.client", "note")?.call1((file,))?;
+    }
+    Ok(())
+}
+
+fn hear_in_worker(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
+    let (check, file) = (imported!(args.py(), "hopstep._files.worker", "check")?, args.get_item(0)?);
+    match event {
+        _ if file.is_instance_of::<PyInt>() => return Ok(()),
+        b"open" if args.get_item(2)?.extract::<c_int>()? & libc::O_TRUNC != 0 => check.call1((file, -1)),
+        b"os.truncate" => check.call1((file, -1)),
+        b"os.remove" => check.call1((file, args.get_item(1)?)),
+        b"os.rename" => {
+            check.call1((&file, args.get_item(2)?))?;
+            check.call1((args.get_item(1)?, args.get_item(3)?, file))
+        }
+        _ => return Ok(()),
+    }
+    .map(drop)
+}

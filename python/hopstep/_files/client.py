@@ -1,0 +1,109 @@
+"""In a client: notes the files that the program writes, and which of its functions do."""
+
+import contextlib
+import fcntl
+import io
+import marshal
+import os
+import stat
+import time
+import weakref
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import Any
+
+from hopstep import _core
+from hopstep._files import appending, writers
+
+# Each file that is listed makes the next launch of each function pickle it again.
+_MOST_OF_A_FUNCTION = 8
+_MOST_FILES = 1024
+
+# Each launch flushes these.
+shared: list[weakref.ref[Any]] = []
+
+_paths_of = defaultdict[tuple[int, ...], set[str]](set)
+# Since the last launch: each path, its writers, and whether workers may append to it.
+_new: set[tuple[str, tuple[int, ...], bool]] = set()
+_files: dict[int, tuple[int, list[int]]] = {}
+_unlisted: set[int] = set()
+_began_ns = 0
+
+
+def begin() -> None:
+    """As hopstep is imported. Nothing has watched the imports that came before."""
+    global _began_ns
+    with open("/proc/self/stat", "rb") as status:
+        ticks = int(status.read().rpartition(b")")[2].split()[19])
+    booted_ns = time.time_ns() - time.clock_gettime_ns(time.CLOCK_BOOTTIME)
+    _began_ns = booted_ns + ticks * 10**9 // os.sysconf("SC_CLK_TCK")
+    if early := _imported():
+        _unlisted.update(early)
+        _new.update((path, (*early,), True) for _, path in _open_files())
+        _core.settle_files_soon()
+
+
+def _imported() -> list[int]:
+    return [writers.key(it) for it in _core.imported_texts() if it != "__main__"]
+
+
+def note(file: Any) -> None:
+    """The program is about to write it."""
+    if not (frames := writers.running()):
+        return
+    functions, path = tuple(map(writers.of_frame, frames)), os.path.abspath(os.fsdecode(file))
+    is_shared = any(map(writers.is_import, frames)) or writers.calling_package() == "logging"
+    paths = _paths_of[functions]
+    most = _MOST_FILES if is_shared else _MOST_OF_A_FUNCTION * (len(_files) < _MOST_FILES)
+    if path in paths or len(paths) < most:
+        paths.add(path)
+        _new.add((path, functions, is_shared))
+    elif _unlisted.issuperset(functions):
+        return
+    else:
+        _unlisted.update(functions)
+    _core.settle_files_soon()
+
+
+def describe() -> bytes:
+    """Before a launch that follows a `note`, an import or a seek. It is a `Written`, or empty."""
+    to_share = set()
+    for entry in list(_new):
+        file, functions, is_shared = entry
+        with contextlib.suppress(OSError, ValueError):
+            if stat.S_ISREG((found := os.stat(path := os.path.realpath(file))).st_mode):
+                inode, known = _files.get(writers.key(path), (found.st_ino, []))
+                _files[writers.key(path)] = inode, sorted({*known, *functions})
+                to_share |= {path} if is_shared else set()
+        _new.discard(entry)
+    if to_share:
+        _share([number for number, path in _open_files() if path in to_share])
+    appending.settle()
+    if not (_files or _unlisted):
+        return b""
+    imported = _imported() if shared else []
+    written = writers.Written(os.uname().nodename, _began_ns, _files, sorted(_unlisted), imported)
+    # Later versions' bytes depend on counts of references.
+    return marshal.dumps(tuple(written), 2)
+
+
+def _open_files() -> Iterator[tuple[int, str]]:
+    """Those that were opened with `"w"`, and do not append yet."""
+    for number in map(int, os.listdir("/proc/self/fd")):
+        with contextlib.suppress(OSError):
+            flags = fcntl.fcntl(number, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_APPEND)
+            if number > 2 and flags == os.O_WRONLY:
+                yield number, os.readlink(f"/proc/self/fd/{number}")
+
+
+def _share(numbers: list[int]) -> None:
+    files = appending.around(numbers)
+    for file in files:
+        # Another thread may have closed it, or this one be in the middle of a write.
+        with contextlib.suppress(OSError, RuntimeError, ValueError):
+            file.flush()
+    for file in files:
+        with contextlib.suppress(OSError, ValueError):
+            if type(file) is io.FileIO and not appending.moves_descriptor(file):
+                appending.share(file)
+    shared[:] = [it for it in shared if appending.raw_of(it())] + list(map(weakref.ref, files))

@@ -1,0 +1,240 @@
+"""In a worker: what becomes of code that is about to destroy a file of the client's."""
+
+import builtins
+import contextlib
+import dis
+import filecmp
+import functools
+import gc
+import io
+import marshal
+import os
+import stat
+import threading
+from collections.abc import Iterator
+from types import CodeType, FrameType
+from typing import Any, Literal, NamedTuple
+
+from hopstep import _core
+from hopstep._files import appending, writers
+from hopstep.exceptions import StateError
+
+_REPEATED = (
+    "Do that only in the client, or give tasks another path. To add rows, open the file with "
+    '"a". To replace them on purpose, open it with "r+" and call truncate()'
+)
+_ARCHIVE = "Processes cannot share an archive: open it in a function that only the client calls"
+_OFFSETS = 'To write at offsets, make the file in the client, and open it with "r+b"'
+
+
+class _StandIn(NamedTuple):
+    """A scratch file that the program has in place of the client's."""
+
+    path: str
+    raw: io.FileIO
+    # Why the import may not leave it open.
+    error: StateError | None
+
+
+class _Repeat(NamedTuple):
+    """What a set-up has written in place of the client's file. It must come to the same."""
+
+    path: str
+    raw: io.FileIO
+    scratch: int | None
+    error: StateError
+
+
+plain_open = io.open
+_written = writers.Written("", 0, {}, [], [])
+# The files that this worker has made.
+_own: set[str] = set()
+_repeats: list[_Repeat] = []
+_this_thread = threading.local()
+
+
+def learn(description: bytes) -> None:
+    """Functions come in any order, so nothing is forgotten."""
+    spare(writers.Written(*marshal.loads(description)))
+
+
+def spare(new: writers.Written) -> None:
+    global _written
+    for path, (inode, known) in _written.files.items():
+        new.files[path] = inode, list({*known, *new.files.get(path, (0, []))[1]})
+    _written = new._replace(
+        unlisted=list({*new.unlisted, *_written.unlisted}),
+        imported=list({*new.imported, *_written.imported}),
+    )
+    for holder in builtins, io:
+        if holder.open is plain_open:
+            holder.open = _core.open  # type: ignore[attr-defined]
+
+
+def _repeater(path: str) -> Literal["import", "set-up"] | None:
+    """What is running, if it may be doing again what the client has done to this file of its."""
+    if not (frames := writers.running()):
+        return None
+    theirs = _writers_of(path, frames)
+    imports = [writers.of_frame(it) for it in frames if writers.is_import(it)]
+    if theirs.intersection(imports) and hasattr(_this_thread, "stand_ins"):
+        return "import"
+    is_repeated = theirs.intersection(map(writers.of_frame, frames))
+    return "set-up" if (theirs and imports) or (is_repeated and _may_run_once(frames[0])) else None
+
+
+def _writers_of(path: str, frames: list[FrameType]) -> set[int]:
+    inode, listed = _written.files.get(writers.key(path), (None, []))
+    is_near = _written.host == os.uname().nodename
+    unlisted = {*map(writers.of_frame, frames)}.intersection(_written.unlisted if is_near else ())
+    if not (listed or unlisted):
+        return set()
+    try:
+        found = os.stat(path)
+    except OSError:
+        _own.add(path)
+        return set()
+    if not stat.S_ISREG(found.st_mode):
+        return set()
+    is_recent = found.st_mtime_ns >= _written.began_ns and path not in _own
+    return {*(listed if is_near or found.st_ino == inode else ()), *(unlisted if is_recent else ())}
+
+
+def _may_run_once(innermost: FrameType) -> bool:
+    """False if nothing could have made the client's own call of the task leave this line out."""
+    frame: FrameType | None = innermost
+    while frame and not frame.f_code.co_filename.startswith(writers.HOPSTEP):
+        if _may_skip(frame.f_code, frame.f_lasti):
+            return True
+        frame = frame.f_back
+    return False
+
+
+@functools.cache
+def _may_skip(code: CodeType, offset: int) -> bool:
+    for it in dis.get_instructions(code):
+        jumps_past = it.opcode in dis.hasjrel and it.opname != "FOR_ITER" and it.argval > offset
+        if it.offset < offset and (jumps_past or it.opname in ("RETURN_VALUE", "RETURN_CONST")):
+            return True
+    caches = (vars(it) for it in gc.get_objects() if type(it) is type(_may_skip))
+    is_cached = any(getattr(it.get("__wrapped__"), "__code__", None) is code for it in caches)
+    return is_cached or code.co_name in ("__getattr__", "__missing__")
+
+
+def _error(path: str, remedy: str = _REPEATED) -> StateError:
+    frame = writers.running()[0]
+    place = f"{frame.f_code.co_filename}:{frame.f_lineno}"
+    return StateError(
+        f"the client has written {path}, and {place} would destroy that, as each worker runs "
+        f"imports and set-ups again. {remedy}"
+    )
+
+
+def check(file: Any, folder: int, replacement: Any = None) -> None:
+    """Before it is emptied, removed or replaced in a way that has no stand-in."""
+    file = os.path.join(f"/proc/self/fd/{folder}" if folder >= 0 else "", os.fsdecode(file))
+    path = os.path.realpath(file)
+    # A log that rotates keeps its rows.
+    if _repeater(path) and os.path.getsize(path) and writers.calling_package() != "logging":
+        if replacement is None or not filecmp.cmp(path, replacement, shallow=False):
+            raise _error(path)
+
+
+def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
+    """For `open` with `"w"`. `None` leaves it to the plain one."""
+    if not isinstance(file, str | bytes | os.PathLike) or len(args) > 5 or options.get("opener"):
+        return None
+    if not (repeater := _repeater(path := os.path.realpath(os.fsdecode(file)))):
+        return None
+    package, is_empty = writers.calling_package(), not os.path.getsize(path)
+    if repeater == "set-up" and package == "logging":
+        return plain_open(file, mode.replace("w", "a"), *args, **options)
+    # It may be mapped, and so outlive its descriptor.
+    if "+" in mode:
+        raise _error(path)
+    # An empty one has nothing to lose yet, and may be a lock.
+    options["opener"] = _open_unemptied if is_empty else _open_scratch
+    opened = plain_open(file, mode, *args, **options)
+    raw = appending.raw_of(opened)
+    assert raw
+    if repeater == "set-up":
+        _repeats.append(
+            _Repeat(path, raw, None if is_empty else os.dup(raw.fileno()), _error(path))
+        )
+        _core.settle_files_soon()
+        return opened
+    is_librarys = not writers.is_programs(next(writers.callers()).f_code.co_filename)
+    is_archive = "b" in mode and is_librarys and package not in ("pathlib", "codecs")
+    remedy = _ARCHIVE if is_archive else _OFFSETS if appending.moves_descriptor(raw) else None
+    _this_thread.stand_ins.append(_StandIn(path, raw, _error(path, remedy) if remedy else None))
+    return opened
+
+
+def _open_unemptied(path: str, flags: int) -> int:
+    return os.open(path, flags & ~os.O_TRUNC, 0o666)
+
+
+def _open_scratch(*_: object) -> int:
+    import tempfile
+
+    with tempfile.TemporaryFile() as scratch:
+        return os.dup(scratch.fileno())
+
+
+def stands_for(number: int) -> str | None:
+    """The client's file for which an import was given a scratch file with this descriptor."""
+    return next((it.path for it in _open_stand_ins() if it.raw.fileno() == number), None)
+
+
+def _open_stand_ins() -> list[_StandIn]:
+    return [it for it in getattr(_this_thread, "stand_ins", ()) if not it.raw.closed]
+
+
+@contextlib.contextmanager
+def importing(name: str) -> Iterator[None]:
+    """The client's import has written the same, such as a header. Tasks' rows are appended."""
+    is_new = _written.imported and writers.key(name) not in _written.imported
+    if is_new or hasattr(_this_thread, "stand_ins"):
+        yield
+        return
+    _this_thread.stand_ins = []
+    try:
+        yield
+    finally:
+        stand_ins = _open_stand_ins()
+        del _this_thread.stand_ins
+        for file in appending.around(it.raw.fileno() for it in stand_ins):
+            file.flush()
+        for path, raw, error in stand_ins:
+            if error:
+                raw.close()
+                continue
+            with plain_open(path, "ab") as real:
+                os.dup2(real.fileno(), raw.fileno(), inheritable=False)
+            appending.share(raw)
+    for it in stand_ins:
+        if it.error:
+            raise it.error
+
+
+def end_task() -> None:
+    """An error from `close` could be lost, so a set-up's file is judged here."""
+    appending.settle()
+    due, _repeats[:] = _repeats[:], []
+    if errors := [it.error for it in due if not _is_harmless(it)]:
+        raise errors[0]
+
+
+def _is_harmless(repeat: _Repeat) -> bool:
+    was_closed = repeat.raw.closed
+    repeat.raw.close()
+    if repeat.scratch is None:
+        return was_closed
+    try:
+        scratch = f"/proc/self/fd/{repeat.scratch}"
+        filecmp.clear_cache()
+        return (
+            was_closed and os.path.exists(repeat.path) and filecmp.cmp(repeat.path, scratch, False)
+        )
+    finally:
+        os.close(repeat.scratch)

@@ -1,0 +1,69 @@
+"""What a client tells its workers about the files that it has written."""
+
+import os
+import sys
+import zlib
+from collections.abc import Iterator
+from types import FrameType
+from typing import NamedTuple
+
+HOPSTEP = os.path.dirname(os.path.dirname(__file__)) + os.sep
+_NOT_THE_PROGRAMS = os.path.dirname(os.__file__) + os.sep, HOPSTEP, "<frozen "
+
+
+class Written(NamedTuple):
+    """Paths and functions are given by their keys, so no name leaves the client."""
+
+    host: str
+    began_ns: int
+    # Each file's inode, and the functions that were running as it was opened.
+    files: dict[int, tuple[int, list[int]]]
+    # The functions whose files are too many to list, or were written before hopstep's import.
+    unlisted: list[int]
+    # The modules that the client has imported, if any of them may have written to an open file.
+    imported: list[int]
+
+
+def key(text: str) -> int:
+    data = os.fsencode(text)
+    return zlib.crc32(data) << 32 | zlib.crc32(data[::-1])
+
+
+def of_frame(frame: FrameType) -> int:
+    module, code = frame.f_globals.get("__name__"), frame.f_code
+    return key(
+        f"{module}" if is_import(frame) else f"{module}:{code.co_name}:{code.co_firstlineno}"
+    )
+
+
+def is_import(frame: FrameType) -> bool:
+    return frame.f_code.co_name == "<module>" and frame.f_globals.get("__name__") != "__main__"
+
+
+def is_programs(file: str) -> bool:
+    return not file.startswith(_NOT_THE_PROGRAMS) and "-packages/" not in file
+
+
+def callers() -> Iterator[FrameType]:
+    """From the frame that has called hopstep, outwards."""
+    frame: FrameType | None = sys._getframe()
+    while frame and frame.f_code.co_filename.startswith(HOPSTEP):
+        frame = frame.f_back
+    while frame:
+        yield frame
+        frame = frame.f_back
+
+
+def calling_package() -> str:
+    return next((str(it.f_globals.get("__name__")) for it in callers()), "").partition(".")[0]
+
+
+def running() -> list[FrameType]:
+    """The program's frames, the innermost first. What a library's import writes is its own."""
+    found = []
+    for frame in callers():
+        if is_programs(file := frame.f_code.co_filename):
+            found.append(frame)
+        elif not found and file.startswith("<frozen importlib"):
+            break
+    return found
