@@ -245,3 +245,19 @@ def test_a_file_for_each_launch_needs_no_new_process(run):
     script = "pids = set()\nfor n in range(40):\n    open(f'{__file__}.{n}', 'w').close()\n"
     script += "    pids.add(call(os.getpid))\nprint(len(pids))"
     assert int(run(script, "", {})) < 8
+
+
+def test_an_import_spares_what_the_client_writes_after_the_launch(run):
+    module = "import time\nwhile 'RATE' not in os.environ and not os.path.exists(PATH + '.go'):\n"
+    module += "    time.sleep(0.01)\nif os.path.exists(PATH): os.remove(PATH)"
+    script = f"import m\n{TRIED}ref, call = hopstep.remote(m.add).remote(), hopstep.get\n"
+    script += "m.add()\nos.mkdir(m.PATH + '.go')\nprint(tried(ref), open(m.PATH).read())"
+    assert run(script, "", {"m": HEAD + module + ADD}) == "StateError +row\n"
+
+
+@pytest.mark.debugger
+def test_an_import_ahead_of_a_debugged_task_spares_the_clients_file(run):
+    script = "import m\nfrom hopstep import debug\nm.add()\n"
+    script += "with debug.Session(node='n1') as s, s.marking():\n"
+    script += "    call(m.add)\nprint(open(m.PATH).read())"
+    assert run(script, "", {"m": HEAD + HEADER + ADD}) == "head+row+row\n"

@@ -118,6 +118,16 @@ pub fn learn(py: Python<'_>, pickle: &[u8]) -> PyResult<()> {
     Ok(())
 }
 
+/// In a worker that has had no description yet. It ends before `work` destroys any file.
+#[cfg(feature = "debugger")]
+pub fn ahead_of_task(py: Python<'_>, work: impl FnOnce() -> PyResult<()>) -> PyResult<()> {
+    let module = py.import("hopstep._files.worker")?;
+    listen();
+    module.setattr("is_ahead_of_task", true)?;
+    work()?;
+    module.setattr("is_ahead_of_task", false)
+}
+
 /// In a worker. It raises if a set-up has tried to change a file of the client's.
 pub fn end_task(py: Python<'_>) -> PyResult<()> {
     let asked = ASKED.load(Relaxed);

@@ -25,6 +25,7 @@ shared: list[weakref.ref[Any]] = []
 _paths_of = defaultdict[tuple[int, ...], set[str]](set)
 # Since the last launch: each path, its writers, and whether workers may append to it.
 _new: set[tuple[str, tuple[int, ...], bool]] = set()
+_listed: set[tuple[str, tuple[int, ...]]] = set()
 _files: dict[int, tuple[int, list[int]]] = {}
 _unlisted: set[int] = set()
 _began_ns = 0
@@ -38,7 +39,6 @@ def begin() -> None:
     booted_ns = time.time_ns() - time.clock_gettime_ns(time.CLOCK_BOOTTIME)
     _began_ns = booted_ns + ticks * 10**9 // os.sysconf("SC_CLK_TCK")
     if early := _imported():
-        _unlisted.update(early)
         _new.update((path, (*early,), True) for _, path in _open_files())
         _core.settle_files_soon()
 
@@ -53,6 +53,8 @@ def note(file: Any) -> None:
         return
     functions, path = tuple(map(writers.of_frame, frames)), os.path.abspath(os.fsdecode(file))
     is_shared = any(map(writers.is_import, frames)) or writers.calling_package() == "logging"
+    if not is_shared and (path, functions) in _listed:
+        return
     paths = _paths_of[functions]
     most = _MOST_FILES if is_shared else _MOST_OF_A_FUNCTION * (len(_files) < _MOST_FILES)
     if path in paths or len(paths) < most:
@@ -74,15 +76,18 @@ def describe() -> bytes:
             if stat.S_ISREG((found := os.stat(path := os.path.realpath(file))).st_mode):
                 inode, known = _files.get(writers.key(path), (found.st_ino, []))
                 _files[writers.key(path)] = inode, sorted({*known, *functions})
+                _listed.add((file, functions))
                 to_share |= {path} if is_shared else set()
         _new.discard(entry)
     if to_share:
         _share([number for number, path in _open_files() if path in to_share])
     appending.settle()
-    if not (_files or _unlisted):
+    # A worker's import can come after what the client writes next.
+    unlisted = sorted({*_unlisted, *(imported := _imported())})
+    if not (_files or unlisted):
         return b""
-    imported = _imported() if shared else []
-    written = writers.Written(os.uname().nodename, _began_ns, _files, sorted(_unlisted), imported)
+    host = os.uname().nodename
+    written = writers.Written(host, _began_ns, _files, unlisted, imported if shared else [])
     # Later versions' bytes depend on counts of references.
     return marshal.dumps(tuple(written), 2)
 

@@ -46,7 +46,9 @@ class _Repeat(NamedTuple):
 
 
 plain_open = io.open
+is_ahead_of_task = False
 _written = writers.Written("", 0, {}, [], [])
+_all_writers: set[int] = set()
 # The files that this worker has made.
 _own: set[str] = set()
 _repeats: list[_Repeat] = []
@@ -66,9 +68,17 @@ def spare(new: writers.Written) -> None:
         unlisted=list({*new.unlisted, *_written.unlisted}),
         imported=list({*new.imported, *_written.imported}),
     )
+    _all_writers.update(new.unlisted, *(known for _, known in new.files.values()))
     for holder in builtins, io:
         if holder.open is plain_open:
             holder.open = _core.open  # type: ignore[attr-defined]
+
+
+def _may_repeat() -> bool:
+    """False for an ordinary task's own files, which so cost no system call."""
+    return any(
+        writers.is_import(it) or writers.of_frame(it) in _all_writers for it in writers.running()
+    )
 
 
 def _repeater(path: str) -> Literal["import", "set-up"] | None:
@@ -132,8 +142,13 @@ def _error(path: str, remedy: str = _REPEATED) -> StateError:
 
 def check(file: Any, folder: int, replacement: Any = None) -> None:
     """Before it is emptied, removed or replaced in a way that has no stand-in."""
+    if not (is_ahead_of_task or _may_repeat()):
+        return
     file = os.path.join(f"/proc/self/fd/{folder}" if folder >= 0 else "", os.fsdecode(file))
     path = os.path.realpath(file)
+    if is_ahead_of_task and writers.running() and os.path.isfile(path):
+        # Only a task brings word of the client's files. It will get another worker.
+        os._exit(0)
     # A log that rotates keeps its rows.
     if _repeater(path) and os.path.getsize(path) and writers.calling_package() != "logging":
         if replacement is None or not filecmp.cmp(path, replacement, shallow=False):
@@ -143,6 +158,8 @@ def check(file: Any, folder: int, replacement: Any = None) -> None:
 def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     """For `open` with `"w"`. `None` leaves it to the plain one."""
     if not isinstance(file, str | bytes | os.PathLike) or len(args) > 5 or options.get("opener"):
+        return None
+    if not _may_repeat():
         return None
     if not (repeater := _repeater(path := os.path.realpath(os.fsdecode(file)))):
         return None

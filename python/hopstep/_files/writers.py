@@ -18,7 +18,7 @@ class Written(NamedTuple):
     began_ns: int
     # Each file's inode, and the functions that were running as it was opened.
     files: dict[int, tuple[int, list[int]]]
-    # The functions whose files are too many to list, or were written before hopstep's import.
+    # The imports, and the functions whose files are too many to list. Any recent file counts.
     unlisted: list[int]
     # The modules that the client has imported, if any of them may have written to an open file.
     imported: list[int]

@@ -17,7 +17,8 @@ impl Worker {
     /// On the thread that goes on to run the first task, which is where its imports would have run.
     pub(super) fn import_ahead(&self, py: Python<'_>, modules: &[String]) {
         IS_IMPORTING.store(true, Relaxed);
-        let has_failed = self.unfit.is_none() && modules.iter().any(|module| py.import(module).is_err());
+        let import = || modules.iter().try_for_each(|module| py.import(module).map(drop));
+        let has_failed = self.unfit.is_none() && crate::files::ahead_of_task(py, import).is_err();
         // With the link closed, this is a child that an import has forked.
         if has_failed || !self.link().is_open() {
             exit_now(0);
