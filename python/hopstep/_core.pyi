@@ -1,4 +1,4 @@
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Generator, Iterable, Sequence
 from concurrent.futures import Future
 from os import PathLike
 from types import GenericAlias
@@ -111,6 +111,7 @@ def init(
     *,
     priority: Literal["normal", "low"] = "normal",
     ignore_reinit_error: bool = False,
+    allow_versions: Iterable[str] | None = None,
     **others: object,
 ) -> Connection: ...
 def is_initialized() -> bool: ...

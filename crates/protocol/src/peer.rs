@@ -56,6 +56,8 @@ pub enum Message {
     DonePiece(Payload),
     /// Ahead of a `Done` that declines a task: this life ended lately, and is worth waiting for this much longer.
     Absent(PeerId, Duration),
+    /// Ahead of a `Done`: this node lacks the client's version of a package that the task imports.
+    Unfit(TaskId),
     /// How busy the sender is. It rides at the end of batches.
     Load(Load, Stamp),
     /// The sender has a queue: report once a slot is free.

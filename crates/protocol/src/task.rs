@@ -135,6 +135,8 @@ pub struct Spec {
 pub enum Stream {
     Stdout,
     Stderr,
+    /// A line of hopstep's own, which a client shows once.
+    Notice,
 }
 
 /// Text that a task printed.

@@ -315,6 +315,11 @@ pub enum Ending {
         retry: bool,
     },
     Interrupted,
+    /// It has asked for a package whose version is not the client's. The error counts if no other node is left.
+    Unfit {
+        error: Payload,
+        was_called: bool,
+    },
 }
 
 impl Waiting {

@@ -39,6 +39,7 @@ impl<H: Host> Runtime<H> {
             Message::AskInTouch => self.send(from, Message::InTouch),
             Message::InTouch => executor::take_in_touch(self, from),
             Message::Needed(task) => executor::take_needed(self, from, task),
+            Message::Unfit(task) => owner::note_unfit(self, from, task),
             Message::Absent(life, patience) => self.peers.note_witnessed(life, patience, self.now),
             Message::Load(load, stamp) => balance::note_load(self, from, load, stamp),
             Message::HasWork => self.balance.note_has_work(from),

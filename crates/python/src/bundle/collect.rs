@@ -2,7 +2,7 @@
 //!
 //! Each is read as soon as it is noticed, so that a later edit of its file changes nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
@@ -18,7 +18,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::named::{Named, Scope};
 use super::{
-    Bundle, Extras, MAIN, Modules, RuntimeEnv, Source, is_word, python_version, too_large, top_level,
+    Bundle, Extras, MAIN, Modules, RuntimeEnv, Source, Versions, is_word, python_version, too_large,
+    top_level,
 };
 use crate::worker::Worker;
 use crate::{imported, state};
@@ -40,6 +41,7 @@ struct Collector {
     imported: Modules,
     named: Named,
     env: RuntimeEnv,
+    versions: Versions,
     blob: Option<Arc<Blob>>,
 }
 
@@ -60,8 +62,8 @@ pub fn current(py: Python<'_>) -> PyResult<Arc<Blob>> {
     let entries = py.import("sys")?.getattr("path")?.try_iter()?.flatten();
     let folders = entries
         .filter_map(|entry| std::path::absolute(Path::new(".").join(entry.extract::<PathBuf>().ok()?)).ok());
-    let folders = folders.filter(|folder| !is_in_libraries(folder, stdlib)).collect();
-    COLLECTOR.lock().build(python_version(py), folders)
+    let (sites, own): (Vec<_>, _) = folders.partition(|folder| is_in_libraries(folder, stdlib));
+    COLLECTOR.lock().build(python_version(py), own, &sites)
 }
 
 /// Reads the files now, as they may be edited before the first launch, and imports what that will need.
@@ -72,10 +74,10 @@ pub fn read_ahead(py: Python<'_>) {
 }
 
 /// For a new client.
-pub fn configure(env: RuntimeEnv) {
+pub fn configure(env: RuntimeEnv, versions: Versions) {
     let mut collector = COLLECTOR.lock();
     collector.named.restart();
-    (collector.env, collector.blob) = (env, None);
+    (collector.env, collector.versions, collector.blob) = (env, versions, None);
     drop(collector);
     state::invalidate();
 }
@@ -302,8 +304,13 @@ impl Collector {
         }
     }
 
-    /// `search_path` is the client's own part of `sys.path`.
-    fn build(&mut self, python: (u8, u8), search_path: Vec<PathBuf>) -> PyResult<Arc<Blob>> {
+    /// `search_path` is the client's own part of `sys.path`, and `sites` is the rest.
+    fn build(
+        &mut self,
+        python: (u8, u8),
+        search_path: Vec<PathBuf>,
+        sites: &[PathBuf],
+    ) -> PyResult<Arc<Blob>> {
         let Self { env, named, libraries, .. } = self;
         let roots = [search_path, self.roots.clone()].concat();
         let is_excluded = |path: &Path| env.excludes(path, &roots);
@@ -320,10 +327,12 @@ impl Collector {
         }
         let is_library = |name: &&String| !self.standard.contains(*name) && !modules.contains_key(*name);
         let is_own_way = named.prepares_process || env.modules.keys().any(|name| libraries.contains(name));
-        let libraries = (!is_own_way).then(|| named.names.iter().filter(is_library).cloned().collect());
+        let names: BTreeSet<_> = named.names.iter().filter(is_library).cloned().collect();
+        let libraries = (!is_own_way).then(|| names.clone());
         let needs = Needs { env: extras.env_vars.clone(), libraries };
         let bundle = Bundle { python, modules, extras };
         let mut bytes = wire::encode_one(&bundle);
+        self.versions.append_to(&mut bytes, &names, sites);
         needs.append_to(&mut bytes);
         if bytes.len() > MAX_CODE_BYTES {
             let largest = bundle.files().max_by_key(|(_, data)| data.map(|data| data.len()));

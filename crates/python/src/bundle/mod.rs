@@ -6,7 +6,9 @@ mod hooks;
 mod installed;
 mod mirror;
 mod named;
+mod packages;
 mod runtime_env;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
@@ -23,6 +25,7 @@ pub use installed::{Installed, install, installed_bundle, is_bundled};
 use pyo3::prelude::*;
 pub use runtime_env::RuntimeEnv;
 use serde::{Deserialize, Serialize};
+pub use versions::{Versions, compare_versions};
 
 /// The script's name among the modules.
 pub const MAIN: &str = "__main__";

@@ -85,8 +85,10 @@ pub fn init(
     others: Option<&Bound<'_, PyDict>>,
 ) -> PyResult<Connection> {
     let (mut drops_printing, mut runtime_env) = (false, None);
+    let mut versions = bundle::Versions::default();
     for (key, value) in others.into_iter().flatten() {
         match key.extract()? {
+            "allow_versions" => versions = bundle::Versions::allowing(&value)?,
             "log_to_driver" => drops_printing = !value.is_none() && !value.is_truthy()?,
             "runtime_env" => runtime_env = Some(value).filter(|it| !it.is_none()),
             other => keywords::check(other, &value)?,
@@ -119,7 +121,7 @@ pub fn init(
     }
     if is_new {
         wanted.apply(port);
-        bundle::configure(runtime_env.unwrap_or_default());
+        bundle::configure(runtime_env.unwrap_or_default(), versions);
         // The working folder may change.
         let address = if wanted.names_a_file() { Some(port.cluster_file.clone()) } else { wanted.address };
         *LAST_INIT.lock() = Some(Wanted { address, ..wanted });
@@ -300,7 +302,7 @@ pub fn shutdown(py: Python<'_>) -> PyResult<()> {
     if !imported!(py, "threading", "main_thread")?.call0()?.call_method0("is_alive")?.is_truthy()? {
         IS_EXITING.store(true, SeqCst);
     } else if Link::current().is_none() && LAST_INIT.lock().take_if(|last| !last.names_a_file()).is_some() {
-        bundle::configure(RuntimeEnv::default());
+        bundle::configure(RuntimeEnv::default(), bundle::Versions::default());
     }
     disconnected
 }

@@ -7,11 +7,12 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock, Weak};
 
 use hopstep_client::{Client, Delivery};
+use hopstep_protocol::Stream;
 use hopstep_protocol::worker::{FromWorker, Reply, RequestId, ToWorker};
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyConnectionError, PyRuntimeError};
 use pyo3::prelude::*;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::printing::{Hurry, Printer};
 use super::ClientPort;
@@ -31,6 +32,8 @@ pub struct Replies {
     pub drops_printing: AtomicBool,
     /// The cluster is an embedded one that nobody asked for, and nothing would wait for its saved jobs.
     pub cannot_save: AtomicBool,
+    /// Those that have been shown.
+    notices: Mutex<FxHashSet<String>>,
     askers: Mutex<FxHashMap<RequestId, Asker>>,
     /// Why no more replies will come.
     ended: OnceLock<String>,
@@ -112,7 +115,11 @@ impl Replies {
         }
         messages.retain_mut(|message| {
             let ToWorker::Print(printed) = message else { return true };
-            !self.drops_printing.load(SeqCst) && self.printer.admit(printed)
+            let is_wanted = match printed.stream {
+                Stream::Notice => self.notices.lock().insert(printed.text.clone()),
+                Stream::Stdout | Stream::Stderr => !self.drops_printing.load(SeqCst),
+            };
+            is_wanted && self.printer.admit(printed)
         });
         if messages.is_empty() {
             return;

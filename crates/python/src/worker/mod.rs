@@ -18,6 +18,7 @@ mod prefork;
 mod slot;
 mod stats;
 mod task;
+mod versions;
 
 use std::io;
 use std::sync::atomic::AtomicBool;
@@ -71,6 +72,8 @@ pub struct Worker {
     callbacks: CallbackThread,
     /// Why no task can run here.
     unfit: Option<String>,
+    /// Some package's version is not the client's.
+    has_other_versions: bool,
 }
 
 struct MainThread {
@@ -104,7 +107,9 @@ pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
     let id = unsafe { libc::pthread_self() };
     let main = (!profile.is_shared).then(|| MainThread { sleeper: Inbox::new(), id });
     let (files, state) = bundle::split(&code.bytes);
+    let has_other_versions = bundle::compare_versions(py, &files, &node)?;
     let worker = WORKER.get_or_init(|| Worker {
+        has_other_versions,
         unfit: bundle::install(py, &files, &node).err(),
         node,
         code: code.id,

@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use super::attempts::Working;
 use super::context::Context;
 use super::stats::FunctionStats;
-use super::{Attempt, Worker, die, loading, output};
+use super::{Attempt, Worker, die, loading, output, versions};
 use crate::pickling::{self, Pickled, Received};
 use crate::{classes, group, imported};
 
@@ -106,13 +106,21 @@ pub fn run(py: Python<'_>, worker: &'static Worker, started: Started) -> Ticket 
     }
     #[cfg(feature = "debugger")]
     crate::debug::begin(py, &attempt);
+    let was_called = loaded.is_ok();
     let value = loaded.and_then(|loaded| attempt.interruptibly(py, || task.call(loaded)));
     if !worker.link().is_open() {
         die("a process that a task forked has returned from the task");
     }
     #[cfg(feature = "debugger")]
     let value = crate::debug::leave(py, &attempt, value);
-    let results = value.and_then(|value| attempt.interruptibly(py, || task.pickle_results(value)));
+    let mut results = value.and_then(|value| attempt.interruptibly(py, || task.pickle_results(value)));
+    let mut is_unfit = false;
+    if worker.has_other_versions
+        && let Some(error) =
+            versions::judge(py, worker, attempt.ticket, results.as_ref().err()).unwrap_or_else(Some)
+    {
+        (results, is_unfit) = (Err(error), true);
+    }
     let (mut pickles, retry) = match results {
         _ if attempt.is_interrupted() => (Results::new(), None),
         Ok(results) => (results, None),
@@ -124,6 +132,7 @@ pub fn run(py: Python<'_>, worker: &'static Worker, started: Started) -> Ticket 
     task.keep_captured_refs(&pickles);
     let ending = match retry {
         _ if attempt.is_interrupted() => Ending::Interrupted,
+        _ if is_unfit => Ending::Unfit { error: pickles[0].take_payload(), was_called },
         Some(retry) => Ending::Raised { error: pickles[0].take_payload(), retry },
         None => Ending::Returned(pickles.iter_mut().map(Pickled::take_payload).collect()),
     };
@@ -165,6 +174,9 @@ impl<'py> Task<'py> {
             loading::limit_function(worker, offer.ticket);
         }
         let function = functions.get(py, worker, offer.spec.call.function.index)?;
+        if worker.has_other_versions {
+            versions::check(&function)?;
+        }
         self.is_watched = functions.group.captured.get().is_some_and(|it| it.watch(py, &function));
         let _limit = is_timed.then(|| loading::Arguments::limit(worker, offer.ticket));
         let (mut args, kwargs, places): (Bound<PyTuple>, Bound<PyDict>, Bound<PyTuple>) =

@@ -315,8 +315,17 @@ pub fn finish(rt: &mut Runtime<impl Host>, ticket: Ticket, ending: Ending, micro
             Ending::Returned(values) => Verdict::Returned(values.into_iter().map(Outcome::Value).collect()),
             Ending::Raised { error, retry } => Verdict::Raised { error: Outcome::Raised(error), retry },
             Ending::Interrupted => Verdict::Bystander,
+            Ending::Unfit { error, was_called } => {
+                let (owner, task, retry) =
+                    (attempt.owner, attempt.known_as.0, attempt.leeway != Leeway::None);
+                rt.send(owner, Message::Unfit(task));
+                match retry && !was_called {
+                    true => Verdict::Declined(Failure::Refused),
+                    false => Verdict::Raised { error: Outcome::Raised(error), retry },
+                }
+            }
         };
-        rt.counters.tasks_finished += 1;
+        rt.counters.tasks_finished += u64::from(!matches!(verdict, Verdict::Declined(_)));
         failures::record_ending(rt, ticket, &verdict, Some(Duration::from_micros(micros)));
         conclude(rt, ticket, Some(verdict));
     }

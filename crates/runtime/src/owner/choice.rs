@@ -17,6 +17,8 @@ use crate::{Host, Runtime};
 /// So many nodes may fail to start a worker for one task. After that, its own imports are the likelier cause.
 const MOST_FAILED_STARTS: u32 = 8;
 const MOST_UNREACHED: u32 = 32;
+/// Once its function has found every node unfit, a task tries only so many. Its own imports may be others.
+const MOST_UNFIT: u32 = 3;
 
 /// A task's past on nodes.
 #[derive(Default)]
@@ -31,6 +33,9 @@ pub struct Avoided {
     failed: Vec<PeerId>,
     failed_starts: u32,
     unreached: u32,
+    /// How many lacked the client's version of a package.
+    unfit: u32,
+    is_owed_retry: bool,
 }
 
 impl Avoided {
@@ -47,7 +52,16 @@ impl Avoided {
     }
 
     pub fn note_sent(&mut self) {
-        self.returns_to = None;
+        (self.returns_to, self.is_owed_retry) = (None, false);
+    }
+
+    pub fn note_unfit(&mut self, node: PeerId) {
+        self.declined.push(node);
+        (self.unfit, self.is_owed_retry) = (self.unfit.saturating_add(1), true);
+    }
+
+    pub fn take_free_retry(&mut self) -> bool {
+        std::mem::take(&mut self.is_owed_retry)
     }
 
     /// Those that declined it are asked again, or it would wait for the lost node on their old word.
@@ -109,9 +123,11 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
     let is_last_call = owned.is_needed
         && rt.peers.neighbours.is_empty()
         && rt.peers.live.values().any(|node| node.is_draining);
+    let unfit = rt.owner.unfit.nodes(&owned.spec.call);
     // A node that was lost is no reason to look at every other.
     if !is_last_call
         && fits(1)
+        && unfit.is_empty()
         && avoided.declined.is_empty()
         && avoided.paused.is_none()
         && avoided.failed.iter().all(|it| rt.peers.is_gone(*it))
@@ -120,7 +136,7 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
     }
     // An idle neighbour is as good as any node, and saves looking at them all.
     let is_idle = |peer: &&PeerId| {
-        let is_fresh = !avoided.has(**peer) && !avoided.detours.contains(peer);
+        let is_fresh = !avoided.has(**peer) && !avoided.detours.contains(peer) && !unfit.contains(peer);
         fits(rt.peers.live[peer].slots) && is_fresh && balance::pressure(rt, **peer, client) == 0
     };
     if let Some(&node) = rt.peers.neighbours.iter().find(is_idle) {
@@ -136,6 +152,7 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
         let gave_back = avoided.detours.iter().position(|tried| tried == *peer);
         (
             has_declined,
+            unfit.contains(peer),
             node.quiet,
             node.is_draining,
             is_paused,
@@ -151,11 +168,11 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
     // A node is listed with no slots from when it begins to drain.
     let may_fit = |slots| fits(slots) || is_saved && slots == 0;
     let mut away = rt.peers.lately_lost(rt.now).filter(|it| may_fit(it.slots));
-    // How much memory a lost node has is not known.
+    // How much memory a lost node has, and which packages, is not known.
     let may_take_it = |it: &Absence| {
         avoided.failed.contains(&it.life)
             || (it.was_witnessed || is_saved)
-                && options.process().memory > 0
+                && (options.process().memory > 0 || avoided.unfit > 0 && !unfit.contains(&it.life))
                 && !avoided.declined.contains(&it.life)
     };
     match rt.peers.live.iter().filter(|(_, node)| fits(node.slots)).min_by_key(rank) {
@@ -180,10 +197,17 @@ pub(super) fn may_put_off<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>, nod
     is_new && node != rt.me && rt.peers.live.get(&node).is_some_and(|it| it.is_draining && it.slots > 0)
 }
 
+/// A node that is known to be unfit is chosen only when no other is left.
+fn is_unfit_everywhere<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>, chosen: PeerId) -> bool {
+    let unfit = rt.owner.unfit.nodes(&owned.spec.call);
+    unfit.contains(&chosen) && rt.peers.lately_lost(rt.now).all(|it| unfit.contains(&it.life))
+}
+
 pub(super) fn leeway<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>, node: PeerId) -> Leeway {
     let pin = owned.spec.call.options.node.as_ref().and_then(|name| rt.peers.named(name)?);
     match &owned.avoided {
         Some(it) if it.declined.contains(&node) || it.failed_starts >= MOST_FAILED_STARTS => Leeway::None,
+        Some(it) if it.unfit >= MOST_UNFIT && is_unfit_everywhere(rt, owned, node) => Leeway::None,
         _ if may_put_off(rt, owned, node) => Leeway::PutOff,
         _ if pin == Some(node) => Leeway::None,
         _ if rt.peers.live.len() == 1 && rt.peers.lately_lost(rt.now).next().is_none() => Leeway::None,

@@ -9,6 +9,7 @@ mod large_arguments;
 mod large_results;
 mod placement;
 mod tasks;
+mod unfit;
 
 use std::collections::VecDeque;
 
@@ -31,6 +32,7 @@ pub use self::tasks::{
     inherit_options, launch, note_needed, own_job, pass_cancel_mode_on, replace_call, retry_tasks_on,
     take_verdict,
 };
+pub use self::unfit::note_unfit;
 use crate::agent::Records;
 
 #[derive(Default)]
@@ -44,6 +46,7 @@ pub struct Owner<A: Records> {
     /// Those for which no node has room.
     backlog: backlog::Backlog,
     backups: backups::Backups,
+    unfit: unfit::Unfit,
     uploads: Vec<large_arguments::Upload>,
     downloads: FxHashMap<PeerId, large_results::Download>,
     /// Goes round the neighbours.

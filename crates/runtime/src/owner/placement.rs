@@ -38,6 +38,7 @@ pub fn place_tasks(rt: &mut Runtime<impl Host>) {
         return;
     }
     rt.peers.choose_neighbours(rt.me);
+    rt.owner.unfit.expire(rt.now);
     balance::refresh_own_load(rt);
     while let Some(task) = rt.owner.unblocked.pop_front() {
         place_unblocked(rt, task);
@@ -60,6 +61,11 @@ fn place_queue(rt: &mut Runtime<impl Host>, client: u64, queue: &mut DepthQueue<
                 continue;
             }
             let owned = &rt.owner.tasks[&task];
+            if !rt.owner.unfit.nodes(&owned.spec.call).is_empty() {
+                queue.pop();
+                rt.owner.unblock(task);
+                continue;
+            }
             let (depth, call) = (owned.spec.depth + u32::from(owned.is_needed), &owned.spec.call);
             let is_parent = rt.arrival_rate.is_batching() && rt.executor.may_block(call.function);
             let (spread, siblings) = (call.options.spread, if is_parent { &parents[..] } else { &[] });

@@ -394,6 +394,9 @@ pub(super) fn retry_or_fail(rt: &mut Runtime<impl Host>, task: TaskId, end: Atte
     // A task that was not to blame is retried free, but only once: a child that always crashes must not loop for
     // ever.
     let free = end == AttemptEnd::Bystander && !owned.solo && max_retries > 0
+        || end == AttemptEnd::Raised
+            && max_retries > 0
+            && owned.avoided.as_mut().is_some_and(|it| it.take_free_retry())
         || end == AttemptEnd::MachineLost && owned.has_paid_for(rt.peers.outage(rt.now));
     if let OwnedState::Sent(node) = owned.state
         && !matches!(end, AttemptEnd::Raised | AttemptEnd::Bystander)

@@ -105,7 +105,7 @@ impl Printer {
 fn write(py: Python<'_>, stream: Stream, text: String) -> PyResult<()> {
     let name = match stream {
         Stream::Stdout => "stdout",
-        Stream::Stderr => "stderr",
+        Stream::Stderr | Stream::Notice => "stderr",
     };
     imported!(py, "hopstep._output", "show")?.call1((name, text)).map(drop)
 }

@@ -1,0 +1,79 @@
+//! Reads which packages are installed, from the folders that installers leave beside them.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use super::top_level;
+
+/// Saved jobs store this.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Package {
+    /// What is imported. It has a dot only in a namespace, as `google.protobuf` is.
+    pub module: String,
+    /// What is installed.
+    pub name: String,
+    pub version: String,
+}
+
+/// A folder of `sys.path`.
+pub struct Site {
+    folder: PathBuf,
+    entries: Vec<String>,
+}
+
+/// Installers take `Scikit_Learn` and `scikit-learn` for one name.
+pub fn normalised(name: &str) -> String {
+    name.to_lowercase().replace(['_', '.'], "-")
+}
+
+impl Site {
+    pub fn list(folder: &Path) -> Self {
+        let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+        let mut entries: Vec<_> = entries.filter_map(|it| it.file_name().into_string().ok()).collect();
+        entries.sort_unstable();
+        Self { folder: folder.to_owned(), entries }
+    }
+
+    pub fn has(&self, top: &str) -> bool {
+        self.entries.iter().any(|it| top_level(it) == top)
+    }
+
+    /// Each one's entry, name and version.
+    fn installed(&self) -> impl Iterator<Item = (&str, &str, &str)> {
+        self.entries.iter().filter_map(|entry| {
+            let mut parts = entry.strip_suffix(".dist-info").or(entry.strip_suffix(".egg-info"))?.split('-');
+            Some((entry.as_str(), parts.next()?, parts.next()?))
+        })
+    }
+
+    /// An upgrade that was cut short leaves two.
+    pub fn versions_of(&self, name: &str) -> Vec<&str> {
+        let its = self.installed().filter(|(_, it, _)| it.len() == name.len() && normalised(it) == name);
+        its.map(|(.., version)| version).collect()
+    }
+
+    /// Most have the module's name, which saves reading every list of files.
+    pub fn providers(&self, top: &str) -> Vec<Package> {
+        let package =
+            |module, name, version: &str| Package { module, name: normalised(name), version: version.into() };
+        if let Some(version) = self.versions_of(&normalised(top)).pop() {
+            return vec![package(top.into(), top, version)];
+        }
+        let provider = |(entry, name, version)| {
+            let files = fs::read_to_string(self.folder.join(entry).join("RECORD")).ok()?;
+            Some(package(outermost_module(&files, top)?, name, version))
+        };
+        self.installed().filter_map(provider).collect()
+    }
+}
+
+fn outermost_module(files: &str, top: &str) -> Option<String> {
+    let is_its = |line: &&str| line.strip_prefix(top).is_some_and(|rest| rest.starts_with(['/', '.']));
+    let paths = files.lines().filter(is_its).filter_map(|line| line.split(',').next());
+    let modules = paths.filter(|it| it.ends_with(".py") || it.ends_with(".so")).map(top_level);
+    let modules = modules.map(|it| it.strip_suffix("/__init__").unwrap_or(it));
+    let outermost = modules.min_by_key(|it| (it.matches('/').count(), it.contains("/_")))?;
+    Some(outermost.replace('/', "."))
+}

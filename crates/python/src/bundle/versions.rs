@@ -1,0 +1,105 @@
+//! The client's versions of the packages that its code names. They follow the bundle, and a worker compares them once.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use hopstep_protocol::wire;
+use pyo3::exceptions::PyTypeError;
+use pyo3::prelude::*;
+
+use super::packages::{Package, Site, normalised};
+use super::top_level;
+use crate::imported;
+
+/// Follows the list and its length. Bundles up to 0.5.0 have none.
+const MARK: &[u8] = b"\0versions\0";
+/// Workers cannot do without these, and the handshake has compared hopstep's.
+const OURS: [&str; 2] = ["hopstep", "cloudpickle"];
+
+/// In a client.
+#[derive(Default)]
+pub struct Versions {
+    allowed: BTreeSet<String>,
+    /// By top-level name. Each is looked up once, as an upgrade does not change what has been imported.
+    found: BTreeMap<String, Vec<Package>>,
+}
+
+impl Versions {
+    /// From `init(allow_versions=)`.
+    pub fn allowing(given: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let names: Option<Vec<String>> = match given.extract::<Option<String>>() {
+            Ok(None) => Some(Vec::new()),
+            Ok(Some(text)) => (text == "*").then(|| vec![text]),
+            Err(_) => given.try_iter().and_then(|names| names.map(|it| it?.extract()).collect()).ok(),
+        };
+        let bad = || PyTypeError::new_err("allow_versions must be a list of packages' names, or \"*\"");
+        Ok(Self {
+            allowed: names.ok_or_else(bad)?.iter().map(|it| normalised(it)).collect(),
+            ..Self::default()
+        })
+    }
+
+    fn allows(&self, name: &str) -> bool {
+        self.allowed.contains("*") || self.allowed.contains(&normalised(name)) || OURS.contains(&name)
+    }
+
+    /// `folders` is the installed part of `sys.path`.
+    pub(super) fn append_to(&mut self, bundle: &mut Vec<u8>, names: &BTreeSet<String>, folders: &[PathBuf]) {
+        let mut sites = None::<Vec<_>>;
+        for top in names {
+            if !self.found.contains_key(top) && !self.allows(top) {
+                let sites = sites.get_or_insert_with(|| folders.iter().map(|it| Site::list(it)).collect());
+                let providers = sites.iter().find(|it| it.has(top)).map(|it| it.providers(top));
+                self.found.insert(top.clone(), providers.unwrap_or_default());
+            }
+        }
+        let packages = names.iter().filter_map(|top| self.found.get(top)).flatten();
+        let packages: Vec<_> =
+            packages.filter(|it| !self.allows(&it.name) && !self.allows(&it.module)).collect();
+        if !packages.is_empty() {
+            let encoded = wire::encode_one(&packages);
+            bundle.extend([&encoded, &(encoded.len() as u32).to_le_bytes()[..], MARK].concat());
+        }
+    }
+}
+
+fn of_client(bundle: &[u8]) -> Option<Vec<Package>> {
+    let mut needs = Vec::new();
+    hopstep_protocol::Needs::of(bundle).append_to(&mut needs);
+    let (rest, length) = bundle.strip_suffix(&*needs)?.strip_suffix(MARK)?.split_last_chunk()?;
+    wire::decode_one(&rest[rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..]).ok()
+}
+
+/// In a new worker. True if any package differs, and `hopstep._versions` watches for it.
+pub fn compare_versions(py: Python<'_>, bundle: &Bytes, node: &str) -> PyResult<bool> {
+    let Some(packages) = of_client(bundle) else { return Ok(false) };
+    let path: Vec<PathBuf> = py.import("sys")?.getattr("path")?.extract()?;
+    // The node's working folder is there too, and may be large.
+    let is_site = |folder: &&PathBuf| {
+        let has = |it: &Package| {
+            let place = folder.join(top_level(&it.module));
+            place.exists() || place.with_extension("py").exists()
+        };
+        folder.to_string_lossy().ends_with("-packages") || packages.iter().any(has)
+    };
+    let sites: Vec<_> = path.iter().filter(is_site).map(|it| Site::list(it)).collect();
+    let mut differs = false;
+    for Package { module, name, version } in &packages {
+        let site = sites.iter().find(|it| it.has(top_level(module)));
+        let ours = site.map(|it| it.versions_of(name)).unwrap_or_default();
+        if !ours.contains(&version.as_str()) {
+            let is_close = ours.last().is_some_and(|it| major_and_minor(it) == major_and_minor(version));
+            let difference = (module, name, version, ours.last(), node, is_close);
+            imported!(py, "hopstep._versions", "watch")?.call1(difference)?;
+            differs = true;
+        }
+    }
+    Ok(differs)
+}
+
+fn major_and_minor(version: &str) -> [Option<u64>; 2] {
+    let mut numbers =
+        version.split(|it: char| !it.is_ascii_digit() && it != '.').next().unwrap_or_default().split('.');
+    [(); 2].map(|()| numbers.next().unwrap_or("0").parse().ok())
+}

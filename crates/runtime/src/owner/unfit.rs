@@ -1,0 +1,55 @@
+//! The nodes on which a function has lately lacked the client's version of a package. Its tasks try them last.
+
+use std::time::Duration;
+
+use hopstep_protocol::{BlobId, Call, Function, PeerId, TaskId};
+
+use super::OwnedState;
+use crate::{Host, Runtime};
+
+/// After this a node is tried again, as its packages may have been changed.
+const KEPT_FOR: Duration = Duration::from_secs(60);
+const MOST_FUNCTIONS: usize = 64;
+
+/// The oldest first.
+#[derive(Default)]
+pub struct Unfit(Vec<Entry>);
+
+struct Entry {
+    of: (BlobId, Function),
+    nodes: Vec<PeerId>,
+    until: Duration,
+}
+
+impl Unfit {
+    #[inline]
+    pub fn nodes(&self, call: &Call) -> &[PeerId] {
+        self.0.iter().find(|it| it.of == (call.code, call.function)).map_or(&[], |it| &it.nodes)
+    }
+
+    #[inline]
+    pub fn expire(&mut self, now: Duration) {
+        self.0.retain(|it| now < it.until);
+    }
+
+    fn add(&mut self, call: &Call, node: PeerId, now: Duration) {
+        let of = (call.code, call.function);
+        match self.0.iter_mut().find(|it| it.of == of) {
+            Some(entry) if entry.nodes.contains(&node) => {}
+            Some(entry) => entry.nodes.push(node),
+            None => {
+                if self.0.len() == MOST_FUNCTIONS {
+                    self.0.remove(0);
+                }
+                self.0.push(Entry { of, nodes: vec![node], until: now + KEPT_FOR });
+            }
+        }
+    }
+}
+
+pub fn note_unfit(rt: &mut Runtime<impl Host>, node: PeerId, task: TaskId) {
+    if let Some(owned) = rt.owner.tasks.get_mut(&task).filter(|it| it.state == OwnedState::Sent(node)) {
+        owned.avoided.get_or_insert_default().note_unfit(node);
+        rt.owner.unfit.add(&owned.spec.call, node, rt.now);
+    }
+}
