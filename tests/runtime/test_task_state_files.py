@@ -188,6 +188,12 @@ CLOSED = [
         m=HEADER + ADD,
     ),
     program(
+        "import with scratch files",
+        "m.add()\ncall(m.add)",
+        m="import tempfile\nwith tempfile.NamedTemporaryFile('w', 1) as it: print('x', file=it)\n"
+        f"with tempfile.TemporaryDirectory() as it: os.system('echo x > %s/x' % it){ADD}",
+    ),
+    program(
         "set-up that writes the same",
         "m.get()\nprint(call(lambda: m.get() and open(m.PATH).read()))",
         m=f"import threading\n@functools.cache\ndef get():\n    {HEADER}\n    return threading.Lock()",
@@ -255,9 +261,29 @@ def test_an_import_spares_what_the_client_writes_after_the_launch(run):
     assert run(script, "", {"m": HEAD + module + ADD}) == "StateError +row\n"
 
 
+STEPPED = """
+import time, m
+from hopstep.debug import Session
+
+add = hopstep.remote(m.add)
+
+@hopstep.remote(scheduling_strategy="SPREAD")
+def parent():
+    return hopstep.get(add.options(scheduling_strategy="SPREAD").remote())
+
+m.add()
+with Session() as s:
+    s.break_at("parent")
+    with s.marking():
+        ref = parent.remote()
+    stop = s.wait()
+    time.sleep(0.5)
+    stop.into()
+hopstep.get(ref)
+print(open(m.PATH).read())
+"""
+
+
 @pytest.mark.debugger
 def test_an_import_ahead_of_a_debugged_task_spares_the_clients_file(run):
-    script = "import m\nfrom hopstep import debug\nm.add()\n"
-    script += "with debug.Session(node='n1') as s, s.marking():\n"
-    script += "    call(m.add)\nprint(open(m.PATH).read())"
-    assert run(script, "", {"m": HEAD + HEADER + ADD}) == "head+row+row\n"
+    assert run(STEPPED, "", {"m": HEAD + HEADER + ADD}) == "head+row+row\n"

@@ -178,7 +178,7 @@ unsafe extern "C" fn audit(event: *const c_char, args: *mut ffi::PyObject, _: *m
     // SAFETY: CPython passes a C string and a tuple, and holds its lock.
     let (event, args) = unsafe {
         let event = CStr::from_ptr(event).to_bytes();
-        if !matches!(event, b"open" | b"os.rename" | b"os.remove" | b"os.truncate" | b"sqlite3.connect")
+        if !matches!(event, b"open" | b"os.rename" | b"os.remove" | b"os.truncate" | b"sqlite3.connect" | b"tempfile.mkdtemp")
             || ffi::Py_IsInitialized() == 0
             || ffi::PyInterpreterState_GetID(ffi::PyInterpreterState_Get()) != 0
         {
@@ -213,6 +213,10 @@ fn hear_in_worker(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
     match event {
         _ if file.is_instance_of::<PyInt>() => return Ok(()),
         b"open" if args.get_item(2)?.extract::<c_int>()? & libc::O_TRUNC != 0 => check.call1((file, -1)),
+        b"open" if args.get_item(2)?.extract::<c_int>()? & libc::O_CREAT == 0 => return Ok(()),
+        b"open" | b"sqlite3.connect" | b"tempfile.mkdtemp" => {
+            imported!(args.py(), "hopstep._files.worker", "note_if_new")?.call1((file,))
+        }
         b"os.truncate" => check.call1((file, -1)),
         b"os.remove" => check.call1((file, args.get_item(1)?)),
         b"os.rename" => {

@@ -12,6 +12,7 @@ import os
 import stat
 import threading
 from collections.abc import Iterator
+from pathlib import PurePath
 from types import CodeType, FrameType
 from typing import Any, Literal, NamedTuple
 
@@ -49,7 +50,7 @@ plain_open = io.open
 is_ahead_of_task = False
 _written = writers.Written("", 0, {}, [], [])
 _all_writers: set[int] = set()
-# The files that this worker has made.
+# The files and temporary folders that this worker has made.
 _own: set[str] = set()
 _repeats: list[_Repeat] = []
 _this_thread = threading.local()
@@ -106,7 +107,8 @@ def _writers_of(path: str, frames: list[FrameType]) -> set[int]:
         return set()
     if not stat.S_ISREG(found.st_mode):
         return set()
-    is_recent = found.st_mtime_ns >= _written.began_ns and path not in _own
+    is_own = not _own.isdisjoint([path, *map(str, PurePath(path).parents)])
+    is_recent = found.st_mtime_ns >= _written.began_ns and not is_own
     return {*(listed if is_near or found.st_ino == inode else ()), *(unlisted if is_recent else ())}
 
 
@@ -138,6 +140,11 @@ def _error(path: str, remedy: str = _REPEATED) -> StateError:
         f"the client has written {path}, and {place} would destroy that, as each worker runs "
         f"imports and set-ups again. {remedy}"
     )
+
+
+def note_if_new(file: Any) -> None:
+    if _may_repeat() and not os.path.exists(file):
+        _own.add(os.path.realpath(os.fsdecode(file)))
 
 
 def check(file: Any, folder: int, replacement: Any = None) -> None:
