@@ -190,7 +190,8 @@ CLOSED = [
     program(
         "import with scratch files",
         "m.add()\ncall(m.add)",
-        m="import tempfile\nwith tempfile.NamedTemporaryFile('w', 1) as it: print('x', file=it)\n"
+        m=f"import tempfile\n{HEADER}\n"
+        "with tempfile.NamedTemporaryFile('w', 1) as it: print('x', file=it)\n"
         f"with tempfile.TemporaryDirectory() as it: os.system('echo x > %s/x' % it){ADD}",
     ),
     program(
@@ -261,21 +262,22 @@ def test_an_import_spares_what_the_client_writes_after_the_launch(run):
     assert run(script, "", {"m": HEAD + module + ADD}) == "StateError +row\n"
 
 
-STEPPED = """
-import time, m
-from hopstep.debug import Session
-
-add = hopstep.remote(m.add)
+PARENT = """
+import hopstep
 
 @hopstep.remote(scheduling_strategy="SPREAD")
 def parent():
-    return hopstep.get(add.options(scheduling_strategy="SPREAD").remote())
+    return hopstep.get(hopstep.remote(add).options(scheduling_strategy="SPREAD").remote())
+"""
+STEPPED = """
+import time, m
+from hopstep.debug import Session
 
 m.add()
 with Session() as s:
     s.break_at("parent")
     with s.marking():
-        ref = parent.remote()
+        ref = m.parent.remote()
     stop = s.wait()
     time.sleep(0.5)
     stop.into()
@@ -286,4 +288,4 @@ print(open(m.PATH).read())
 
 @pytest.mark.debugger
 def test_an_import_ahead_of_a_debugged_task_spares_the_clients_file(run):
-    assert run(STEPPED, "", {"m": HEAD + HEADER + ADD}) == "head+row+row\n"
+    assert run(STEPPED, "", {"m": HEAD + HEADER + ADD + PARENT}) == "head+row+row\n"
