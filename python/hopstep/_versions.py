@@ -7,8 +7,9 @@ import dis
 import functools
 import sys
 from importlib.machinery import ModuleSpec
+from importlib.util import find_spec
 from types import CodeType, ModuleType
-from typing import NoReturn
+from typing import Any, NoReturn
 
 from hopstep.exceptions import TaskError, VersionMismatchError
 
@@ -68,6 +69,19 @@ def check(function: object) -> None:
     if isinstance(code := getattr(function, "__code__", None), CodeType):
         for module in _far_imports(code):
             _refuse(module)
+        for module in _sure_imports(code):
+            if module in _absent and module not in sys.modules and not find_spec(module):
+                raise ModuleNotFoundError(f"No module named {module!r}", name=module)
+
+
+@functools.lru_cache(256)
+def _sure_imports(code: CodeType) -> list[str]:
+    """The top-level names that it imports before any branch or `try`."""
+    bytecode: Any = dis.Bytecode(code)
+    ends = [it.start for it in bytecode.exception_entries]
+    ends += [it.offset for it in bytecode if it.opcode in dis.hasjrel]
+    first = [it for it in bytecode if it.offset < min(ends, default=sys.maxsize)]
+    return [it.argval.partition(".")[0] for it in first if it.opname == "IMPORT_NAME"]
 
 
 @functools.lru_cache(256)

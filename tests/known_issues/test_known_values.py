@@ -201,3 +201,15 @@ def test_an_older_result_has_a_constant_and_a_table_of_one_moment(run):
         LANE, TABLE = 1, [1, 2]
         assert hopstep.get(hopstep.remote(lambda order: order.price()).remote(ref)) == 2
     """)
+
+
+@pytest.mark.xfail(strict=True, reason="only Python's own calls are seen")
+def test_an_imports_subprocess_leaves_the_clients_rows(run, write_script):
+    write_script("import os\nPATH = __file__ + '.csv'\nos.system(f'> {PATH}')", "report.py")
+    run("""
+        import pathlib, hopstep, report
+
+        pathlib.Path(report.PATH).write_text("row")
+        hopstep.wait([hopstep.remote(lambda: report.PATH).remote()])
+        assert pathlib.Path(report.PATH).read_text() == "row"
+    """)

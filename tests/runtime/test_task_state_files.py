@@ -129,7 +129,8 @@ def set_up(name, body, outcome, guard="cached"):
     body = textwrap.indent(body, "    ")
     module = {
         "cached": f"@functools.cache\ndef begin():\n{body}",
-        "per process": "def begin():\n    if os.path.isdir(mark := f'{PATH}.{os.getpid()}'): return\n"
+        "per process": "def begin():\n"
+        "    if os.path.isdir(mark := f'{PATH}.{os.getpid()}'): return\n"
         f"    os.mkdir(mark)\n{body}",
         "import": f"if True:\n{body}\ndef begin(): pass",
     }[guard]
@@ -197,7 +198,8 @@ CLOSED = [
     program(
         "set-up that writes the same",
         "m.get()\nprint(call(lambda: m.get() and open(m.PATH).read()))",
-        m=f"import threading\n@functools.cache\ndef get():\n    {HEADER}\n    return threading.Lock()",
+        m=f"import threading\n@functools.cache\ndef get():\n    {HEADER}\n"
+        "    return threading.Lock()",
     ),
     program(
         "function that always replaces it",

@@ -103,8 +103,9 @@ print({type(call(it, max_retries=-1)).__name__ for it in [at_once, by_helper] * 
 print(isinstance(call(at_once, node="n5"), ModuleNotFoundError))
 """
     assert run(script, "2.2.0").stdout.splitlines() == [
-        "the client has freight-tariffs 2.2.0, and node n1 has 1.0.0. Install freight-tariffs==2.2.0"
-        ' on the nodes, or call hopstep.init(allow_versions=["freight-tariffs"])',
+        "the client has freight-tariffs 2.2.0, and node n1 has 1.0.0. Install"
+        " freight-tariffs==2.2.0 on the nodes,"
+        ' or call hopstep.init(allow_versions=["freight-tariffs"])',
         "{'VersionMismatchError'} 0",
         "True",
     ]

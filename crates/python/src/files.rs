@@ -12,12 +12,26 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyDict, PyInt, PyTuple};
 use pyo3::{ffi, intern};
 
 use crate::errors::StateError;
 use crate::imported;
 use crate::worker::Worker;
+
+/// Not `imported!`, as a task may have replaced `__import__` by its first `open`.
+macro_rules! of_worker {
+    ($py:expr, $name:literal) => {
+        worker_module($py)?.getattr(intern!($py, $name))
+    };
+}
+
+fn worker_module(py: Python<'_>) -> PyResult<&Bound<'_, PyAny>> {
+    static MODULE: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    let import = || hopstep_discreet::import(py, "hopstep._files.worker").map(|it| it.into_any().unbind());
+    Ok(MODULE.get_or_try_init(py, import)?.bind(py))
+}
 
 type AuditHook = unsafe extern "C" fn(*const c_char, *mut ffi::PyObject, *mut c_void) -> c_int;
 
@@ -109,7 +123,7 @@ pub fn learn(py: Python<'_>, pickle: &[u8]) -> PyResult<()> {
     else {
         return Ok(());
     };
-    imported!(py, "hopstep._files.worker", "learn")?.call1((PyBytes::new(py, description),))?;
+    of_worker!(py, "learn")?.call1((PyBytes::new(py, description),))?;
     listen();
     // For its tasks' children. A client's descriptions only grow.
     if description.len() > DESCRIPTION.lock().len() {
@@ -121,7 +135,7 @@ pub fn learn(py: Python<'_>, pickle: &[u8]) -> PyResult<()> {
 /// In a worker that has had no description yet. It ends before `work` destroys any file.
 #[cfg(feature = "debugger")]
 pub fn ahead_of_task(py: Python<'_>, work: impl FnOnce() -> PyResult<()>) -> PyResult<()> {
-    let module = py.import("hopstep._files.worker")?;
+    let module = worker_module(py)?;
     listen();
     module.setattr("is_ahead_of_task", true)?;
     work()?;
@@ -135,7 +149,7 @@ pub fn end_task(py: Python<'_>) -> PyResult<()> {
         return Ok(());
     }
     SETTLED.store(asked, Relaxed);
-    in_hook(|| imported!(py, "hopstep._files.worker", "end_task")?.call0()).transpose().map(drop)
+    in_hook(|| of_worker!(py, "end_task")?.call0()).transpose().map(drop)
 }
 
 /// Python's `open`, which spares the files that the client has written.
@@ -148,13 +162,13 @@ pub fn open<'py>(
     let py = args.py();
     let mode = args.iter().nth(1).or_else(|| kwargs?.get_item(intern!(py, "mode")).ok()?);
     if mode.is_some_and(|mode| mode.extract::<&str>().is_ok_and(|mode| mode.contains('w'))) {
-        match in_hook(|| imported!(py, "hopstep._files.worker", "open_instead")?.call(args, kwargs)) {
+        match in_hook(|| of_worker!(py, "open_instead")?.call(args, kwargs)) {
             Some(Ok(file)) if !file.is_none() => return Ok(file),
             Some(Err(error)) => ignore_failure(py, Err(error))?,
             _ => {}
         }
     }
-    imported!(py, "hopstep._files.worker", "plain_open")?.call(args, kwargs)
+    of_worker!(py, "plain_open")?.call(args, kwargs)
 }
 
 /// `None` for what a hook itself does.
@@ -178,8 +192,10 @@ unsafe extern "C" fn audit(event: *const c_char, args: *mut ffi::PyObject, _: *m
     // SAFETY: CPython passes a C string and a tuple, and holds its lock.
     let (event, args) = unsafe {
         let event = CStr::from_ptr(event).to_bytes();
-        if !matches!(event, b"open" | b"os.rename" | b"os.remove" | b"os.truncate" | b"sqlite3.connect" | b"tempfile.mkdtemp")
-            || ffi::Py_IsInitialized() == 0
+        if !matches!(
+            event,
+            b"open" | b"os.rename" | b"os.remove" | b"os.truncate" | b"sqlite3.connect" | b"tempfile.mkdtemp"
+        ) || ffi::Py_IsInitialized() == 0
             || ffi::PyInterpreterState_GetID(ffi::PyInterpreterState_Get()) != 0
         {
             return 0;
@@ -203,19 +219,19 @@ fn hear_in_client(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
         _ => return Ok(()),
     };
     if !file.is_instance_of::<PyInt>() {
-        imported!(args.py(), "hopstep._files.client", "note")?.call1((file,))?;
+        hopstep_discreet::import(args.py(), "hopstep._files.client")?.call_method1("note", (file,))?;
     }
     Ok(())
 }
 
 fn hear_in_worker(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
-    let (check, file) = (imported!(args.py(), "hopstep._files.worker", "check")?, args.get_item(0)?);
+    let (check, file) = (of_worker!(args.py(), "check")?, args.get_item(0)?);
     match event {
         _ if file.is_instance_of::<PyInt>() => return Ok(()),
         b"open" if args.get_item(2)?.extract::<c_int>()? & libc::O_TRUNC != 0 => check.call1((file, -1)),
         b"open" if args.get_item(2)?.extract::<c_int>()? & libc::O_CREAT == 0 => return Ok(()),
         b"open" | b"sqlite3.connect" | b"tempfile.mkdtemp" => {
-            imported!(args.py(), "hopstep._files.worker", "note_if_new")?.call1((file,))
+            of_worker!(args.py(), "note_if_new")?.call1((file,))
         }
         b"os.truncate" => check.call1((file, -1)),
         b"os.remove" => check.call1((file, args.get_item(1)?)),

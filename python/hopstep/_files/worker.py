@@ -157,9 +157,10 @@ def check(file: Any, folder: int, replacement: Any = None) -> None:
         # Only a task brings word of the client's files. It will get another worker.
         os._exit(0)
     # A log that rotates keeps its rows.
-    if _repeater(path) and os.path.getsize(path) and writers.calling_package() != "logging":
-        if replacement is None or not filecmp.cmp(path, replacement, shallow=False):
-            raise _error(path)
+    if not _repeater(path) or not os.path.getsize(path) or writers.calling_package() == "logging":
+        return
+    if replacement is None or not filecmp.cmp(path, replacement, shallow=False):
+        raise _error(path)
 
 
 def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:

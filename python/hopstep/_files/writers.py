@@ -37,7 +37,9 @@ def of_frame(frame: FrameType) -> int:
 
 
 def is_import(frame: FrameType) -> bool:
-    return frame.f_code.co_name == "<module>" and frame.f_globals.get("__name__") != "__main__"
+    """Not the script, nor code that `exec` runs."""
+    caller = frame.f_back if frame.f_code.co_name == "<module>" else None
+    return bool(caller and caller.f_code.co_name in ("_call_with_frames_removed", "exec_module"))
 
 
 def is_programs(file: str) -> bool:
