@@ -1,5 +1,6 @@
 """Which log is the cluster's: stale, empty and copied disks never win over a confirmed result."""
 
+import contextlib
 import json
 import os
 import re
@@ -9,11 +10,13 @@ import shutil
 import signal
 import subprocess
 import time
+import uuid
 
 import pytest
 
 import hopstep
-from support import HOPSTEP, PATIENCE, eventually, examples, run_hopstep
+from hopstep.exceptions import GetTimeoutError
+from support import HOPSTEP, PATIENCE, eventually, examples, run_hopstep, run_script
 from support.machines import connected, order
 
 WAITS = "waiting for a majority of the voters with their own stores|no other node is left to ask"
@@ -105,6 +108,31 @@ def test_a_wiped_founder_with_no_join_list_hears_from_its_cluster(make_machines)
     assert machines.order("paid", "n0") == result
 
 
+def test_a_wiped_founder_with_no_join_list_waits_for_peers_that_are_down(make_machines):
+    machines = make_machines(3, listed=1)
+    machines.found()
+    result = machines.order("paid")
+    machines.kill()
+    machines.wipe("n0")
+    machines.start("n0", options=("--found",))
+    assert "serving" not in machines.hear("n0", "is serving|so it founds no cluster")[0]
+    machines.start("n1", "n2")
+    assert machines.order("paid", "n0") == result
+
+
+def test_a_lone_node_founds_anew_with_a_first_start_file(make_machines, tmp_path):
+    machines = make_machines(1)
+    machines.found()
+    machines.kill()
+    machines.wipe("n0")
+    machines.start("n0", options=("--found",))
+    file = tmp_path / machines.hear("n0", r"create the empty file (\S+),")[1]
+    machines.kill()
+    file.touch()
+    machines.found()
+    assert not file.exists()
+
+
 def test_nodes_that_all_have_found_start_one_cluster(make_machines):
     machines = make_machines(3)
     for _ in ("new credentials", "used ones"):
@@ -193,67 +221,9 @@ def test_disks_that_were_rolled_back_in_place_wait_for_a_late_voter(make_machine
     for file, old in snapshot.items():
         file.write_bytes(old)
     machines.start("n0", "n1")
-    assert (
-        "serving" not in machines.hear("n0", "is serving|waiting up to 15 s for the voters n2")[0]
-    )
+    assert "serving" not in machines.hear("n0", "is serving|saving waits for n2")[0]
     machines.start("n2")
     assert machines.order("paid") == result
-
-
-@pytest.mark.parametrize("is_frozen", [False, True], ids=["off", "frozen"])
-def test_a_late_voter_keeps_the_results_that_rolled_back_disks_left_out(make_machines, is_frozen):
-    machines = make_machines(3)
-    machines.found()
-    machines.kill()
-    files = [machines.dir / name / "control/voters" for name in ("n0", "n1")]
-    files += [file for name in ("n0", "n1") for file in machines.store(name).glob("*.redb")]
-    snapshot = {file: file.read_bytes() for file in files if file.exists()}
-    machines.start(*machines.names)
-    machines.settle()
-    machines.kill("n0")
-    result = machines.order("paid")
-    machines.signal(signal.SIGSTOP, "n2")
-    machines.kill("n1", *([] if is_frozen else ["n2"]))
-    for file, old in snapshot.items():
-        file.write_bytes(old)
-    machines.start("n0", "n1")
-    again = machines.order("paid", "n0")
-    if is_frozen:
-        machines.signal(signal.SIGCONT, "n2")
-    else:
-        machines.start("n2")
-    kept = machines.hear("n2", r"now in (\S+left-out-\d+)")[1]
-    machines.hear("n2", "(?s)left-out.*is serving")
-    machines.settle()
-    machines.kill("n0")
-    assert machines.order("paid", "n2") == again
-
-    machines.kill()
-    shutil.rmtree(machines.store("n2"))
-    os.rename(kept, machines.store("n2"))
-    (machines.dir / "n2/control/voters").unlink()
-    machines.start("n2")
-    accept = machines.hear("n2", TOKEN)[0]
-    machines.kill()
-    machines.start("n2", options=(accept,))
-    assert machines.order("paid") == result != again
-
-
-def test_a_late_voter_that_missed_nothing_keeps_its_store(make_machines):
-    machines = make_machines(3)
-    machines.found()
-    result = machines.order("paid")
-    machines.kill()
-    machines.start(*machines.names)
-    machines.settle()
-    machines.kill()
-    machines.start("n0", "n1")
-    later = machines.order("later")
-    machines.start("n2")
-    machines.settle()
-    machines.kill("n0")
-    assert [machines.order(key, "n2") for key in ("paid", "later")] == [result, later]
-    assert not list(machines.dir.glob("*/control/store.*"))
 
 
 def test_a_store_that_is_emptied_under_its_node_does_not_vote_at_once(make_machines):
@@ -425,7 +395,7 @@ def test_a_store_that_is_put_back_under_a_running_node_is_kept(make_machines, tm
         machines.hear(name, "has failed: it belongs to another cluster")
     machines.kill()
     machines.wipe("n2")
-    machines.start("n0", "n1")
+    machines.start("n0", "n1", "n2")
     assert machines.order("paid") == result
 
 
@@ -506,14 +476,16 @@ def test_a_store_with_results_that_were_given_up_is_refused_and_kept(make_machin
 def test_a_majority_that_was_given_up_stops_when_its_successor_is_back(make_machines):
     machines = make_machines(3)
     machines.found()
-    machines.kill()
+    machines.signal(signal.SIGSTOP, "n1", "n2")
+    machines.kill("n0")
     machines.start("n0")
     accept = machines.hear("n0", TOKEN)[0]
-    machines.kill()
+    machines.kill("n0")
     machines.start("n0", options=(accept,))
-    result = machines.order("paid")
-    machines.kill()
-    machines.start("n1", "n2")
+    result = machines.order("paid", "n0")
+    machines.kill("n0")
+    # They never stopped, so they wait for nobody.
+    machines.signal(signal.SIGCONT, "n1", "n2")
     assert machines.order("paid") != result
     machines.start("n0")
     for name in ("n1", "n2"):
@@ -545,6 +517,39 @@ def test_nodes_that_ran_through_a_restore_join_the_restored_cluster(make_machine
     machines.start("n0", options=(accept,))
     machines.hear("n1", "(?s)is serving.*is serving")
     assert machines.order("paid", "n1") == result
+
+
+@pytest.mark.parametrize("timeout", [PATIENCE, 0], ids=["waiting", "polling"])
+def test_a_client_forgets_a_result_that_a_restore_gave_up(make_machines, tmp_path, timeout):
+    machines = make_machines(3)
+    machines.found()
+    machines.kill()
+    for name in machines.names:
+        shutil.copytree(tmp_path / name, tmp_path / f"{name}.old")
+    machines.start(*machines.names)
+    machines.settle()
+
+    def read(timeout):
+        with contextlib.suppress(GetTimeoutError):
+            return str(hopstep.job(job).result(timeout))
+
+    with connected(machines.file):
+        job = hopstep.submit(uuid.uuid4, key="paid").id
+        eventually(lambda: read(0), PATIENCE)
+        machines.kill()
+        machines.wipe(*machines.names)
+        for name in machines.names:
+            (tmp_path / f"{name}.old").rename(tmp_path / name)
+        machines.start(*machines.names)
+        machines.settle()
+        (script := tmp_path / "order.py").write_text(
+            "import hopstep, uuid\nprint(hopstep.submit(uuid.uuid4, key='paid').result())"
+        )
+        now = run_script(script, cluster=machines.file).stdout.strip()
+        if not timeout:
+            # A poll knows only what its process has heard.
+            hopstep.get(hopstep.remote(abs).remote(0), timeout=PATIENCE)
+        assert eventually(lambda: read(timeout), PATIENCE) == now
 
 
 def test_a_copy_that_is_started_beside_its_original_leaves_that_alone(make_cluster, tmp_path):
@@ -614,6 +619,13 @@ def test_the_manuals_backup_and_restore(operator):
     assert order(operator.file, "before") == kept
     assert order(operator.file, "after") != lost
     assert len(operator.voters()) == 5
+
+
+def test_the_manuals_steps_for_a_voter_that_does_not_come_back(operator):
+    result = order(operator.file, "paid")
+    operator.follow("Save again")
+    assert order(operator.file, "paid") == result
+    assert len(operator.voters()) == 3
 
 
 def test_the_manuals_steps_for_a_lost_majority(operator):

@@ -117,8 +117,16 @@ def test_an_engineers_unfinished_jobs_keep_their_keys_and_their_packages_data(tm
         connect_as("ada")
         for key, job_id in record["jobs"].items():
             again = hopstep.submit(lambda: "another job", key=key)
-            assert (again.id, result(job_id)) == (job_id, "120")
+            assert again.id == job_id
+        assert result(record["jobs"]["from a client"]) == "120"
+        # Format 1 did not record whose task had submitted a job.
+        with pytest.raises(PermissionError):
+            result(record["jobs"]["from a task"])
         connect_as("bob")
         assert result(hopstep.submit(lambda: "his own", key="from a client").id) == "his own"
-        with pytest.raises(PermissionError):
-            result(record["jobs"]["from a client"])
+        for job_id in record["jobs"].values():
+            with pytest.raises(PermissionError):
+                result(job_id)
+        hopstep.shutdown()
+        hopstep.init(tmp_path / "cluster.json")
+        assert [result(job_id) for job_id in record["jobs"].values()] == ["120", "120"]

@@ -47,6 +47,8 @@ pub enum Command {
     Node(Box<NodeArgs>),
     /// Let a node finish its work and leave, and wait for that
     Drain(DrainArgs),
+    /// Go on saving without the voters that did not come back after a stop
+    Recover(crate::recover::RecoverArgs),
     /// Create a cluster's credentials, and issue or revoke an engineer's
     #[command(subcommand)]
     Credentials(CredentialsAction),
@@ -90,7 +92,7 @@ pub struct UpArgs {
     /// The folder for cluster.json, the credentials and each node's data [default: the cluster file's]
     #[arg(long)]
     pub dir: Option<PathBuf>,
-    /// Go on from the newest store, though most voters' stores are gone. The `up` that failed printed the token
+    /// Go on from the newest store, without the missing voters. The last `up` printed the token
     #[arg(long, value_name = "TOKEN", value_parser = token)]
     pub accept_data_loss: Option<u32>,
 }
@@ -129,7 +131,7 @@ pub struct NodeArgs {
     /// Start a new cluster. Give it to one node, on its first start only
     #[arg(long)]
     pub found: bool,
-    /// Go on from this node's store, though most voters' stores are gone. The waiting node's log has the token
+    /// Go on from the newest store, without the missing voters. A waiting node's log has the token
     #[arg(long, value_name = "TOKEN", value_parser = token)]
     pub accept_data_loss: Option<u32>,
     /// Task slots [default: one for each core]
@@ -205,7 +207,7 @@ pub enum UserRole {
     Operator,
 }
 
-fn token(text: &str) -> Result<u32, String> {
+pub fn token(text: &str) -> Result<u32, String> {
     let token = u32::from_str_radix(text, 16).ok().filter(|_| text.len() == 8);
     token.ok_or_else(|| "give the eight hex digits that the waiting node printed".into())
 }

@@ -10,6 +10,7 @@ mod folder;
 mod local;
 mod logging;
 mod node;
+mod recover;
 mod status;
 mod table;
 mod top;
@@ -62,6 +63,7 @@ fn run(cli: Cli, args: &[OsString], python: &Path) -> Result<u8> {
         Command::Cancel(cancel) => cancel::cancel(cancel, cluster)?,
         Command::Node(node) => block_on(node::node(*node, cluster, python, args))?,
         Command::Drain(drain) => block_on(drain::drain(drain, cluster))?,
+        Command::Recover(recover) => block_on(recover::recover(recover, cluster))?,
         Command::Credentials(action) => block_on(credentials::credentials(action, cluster))?,
         Command::Demo(rest) => return kestrel("demo", &rest.args, cluster, python),
         Command::Bench(rest) => return kestrel("bench", &rest.args, cluster, python),

@@ -37,11 +37,12 @@ pub async fn node(args: NodeArgs, cluster: Option<&Path>, python: &Path, words: 
 
 async fn member(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result<Ending> {
     let (detached, drain_for) = (args.detached, args.drain_for.into());
-    let first_start = credential_file(&args, cluster)?.with_file_name(FIRST_START_FILE);
+    let beside_credential = credential_file(&args, cluster)?.with_file_name(FIRST_START_FILE);
     let mut config = configure(args, cluster, python)?;
+    let first_starts = [beside_credential, config.data_dir.join(FIRST_START_FILE)];
     // A file that cannot be deleted would say the same after the next lost disk.
     config.is_first_start |=
-        first_start.exists() && access(first_start.with_file_name("."), Access::WRITE_OK).is_ok();
+        first_starts.iter().any(|it| it.exists() && access(it.with_file_name("."), Access::WRITE_OK).is_ok());
     let log = logging::start(&config.data_dir, !detached)?;
     config.output = Some(logging::pipe_to(log.try_clone()?)?);
     let (drain, stop) = on_signals(drain_for)?;
@@ -51,7 +52,7 @@ async fn member(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result
         rustix::stdio::dup2_stdout(&log)?;
         rustix::stdio::dup2_stderr(&log)?;
     }
-    node.run(drain, stop, || drop(fs::remove_file(first_start))).await
+    node.run(drain, stop, || first_starts.iter().for_each(|it| drop(fs::remove_file(it)))).await
 }
 
 async fn embedded(args: NodeArgs, python: &Path) -> Result<Ending> {

@@ -24,6 +24,14 @@ struct Status {
     nodes: Vec<Row>,
     /// `None` while the control group has no majority.
     leader: Option<String>,
+    saving_waits: Option<SavingWaits>,
+}
+
+#[derive(Serialize)]
+struct SavingWaits {
+    missing: Vec<String>,
+    command: String,
+    notice: String,
 }
 
 #[derive(Serialize)]
@@ -64,7 +72,12 @@ async fn gather(net: &mut Net) -> Result<Status> {
     let mut nodes: Vec<_> = net.members().map(row).collect();
     // Shorter names first, so that n2 comes before n10.
     nodes.sort_by_cached_key(|row| (row.name.len(), row.name.clone()));
-    Ok(Status { nodes, leader: group_status.leader.filter(|_| group_status.has_lease) })
+    let saving_waits = group_status.wait.map(|wait| SavingWaits {
+        missing: wait.missing,
+        command: format!("hopstep recover --accept-data-loss={:08x}", wait.token),
+        notice: wait.notice,
+    });
+    Ok(Status { nodes, saving_waits, leader: group_status.leader.filter(|_| group_status.has_lease) })
 }
 
 /// The members that do not answer.
@@ -95,6 +108,9 @@ fn text(status: &Status) -> String {
     let mut text = table(&["NAME", "STATE", "ADDRESS", "SLOTS", "CONTROL", "PID", "DATA"], rows);
     if status.leader.is_none() {
         text += "\nThe control group has no leader: tasks run on, but saved jobs and joins wait.";
+    }
+    if let Some(waits) = &status.saving_waits {
+        text += &format!("\nTasks and debugging work, but {}", waits.notice);
     }
     text
 }

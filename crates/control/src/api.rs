@@ -6,6 +6,7 @@ use std::time::Duration;
 use hopstep_net::Credential;
 use hopstep_protocol::saved::{Assigned, JobStatus};
 use hopstep_protocol::{JobId, Lapse, Member, PeerId};
+use serde::{Deserialize, Serialize};
 
 pub const DEFAULT_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
 pub const DEFAULT_STORE_LIMIT_BYTES: u64 = 8 << 30;
@@ -28,7 +29,7 @@ pub struct Config {
     pub is_first_start: bool,
     /// The cluster has no other nodes than this one and those on its join list.
     pub lists_all: bool,
-    /// Go on from this node's store without a majority. It acts only on the log that a waiting node printed it for.
+    /// Go on without the missing voters. It acts only on the log that a waiting node printed it for.
     pub accept_data_loss: Option<u32>,
     /// How long a result is kept. The leader's setting counts.
     pub retention: Duration,
@@ -58,6 +59,22 @@ pub enum Event {
     Revoked(Vec<String>),
     /// Each decision about a session, after any eviction that was decided before it. The latest come before `Joined`.
     Lapse(Lapse),
+    /// Why saved jobs wait for voters, or `None` once they no longer do.
+    SavingWaits(Option<String>),
+    /// Incarnations can be compared only within one era. The first comes before `Joined`.
+    Era(u64),
+}
+
+/// What the voters wait for, before they trust their stores.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wait {
+    pub voters: Vec<String>,
+    /// Those of them that do not answer.
+    pub missing: Vec<String>,
+    /// What `--accept-data-loss` must say.
+    pub token: u32,
+    /// All that, in words.
+    pub notice: String,
 }
 
 /// The control group, as this node last heard of it.
@@ -67,6 +84,8 @@ pub struct Group {
     pub voters: Vec<String>,
     /// As many voters as the live nodes call for are up and have caught up.
     pub complete: bool,
+    /// Saved jobs wait, while all else goes on.
+    pub wait: Option<Wait>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -77,8 +96,8 @@ pub enum Error {
     NameTaken { name: String, address: String },
     #[error("cannot join: {0}")]
     Refused(String),
-    #[error("cannot drain it: {0}")]
-    NotDrained(String),
+    #[error("{0}")]
+    NotDone(String),
     #[error("the control group has no leader: a majority of its voters must be up")]
     NoLeader,
     #[error("cannot start the control thread: {0}")]

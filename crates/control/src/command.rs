@@ -7,6 +7,8 @@ use hopstep_protocol::{Blob, BlobId, JobId, Lapse, Member, PeerId};
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
+use crate::interim::{Handover, Interim, InterimChange};
+
 openraft::declare_raft_types!(pub Types: D = Command, R = Vec<Effect>, Node = RaftNode);
 
 pub type Entry = alias::EntryOf<Types>;
@@ -72,6 +74,10 @@ pub enum Command {
         batch: u64,
         work: Work,
     },
+    /// Takes in the lives of the group before. Only an interim group's has the second part.
+    TakeOver(Box<Handover>, Option<Box<Interim>>),
+    /// Only in an interim group's log.
+    Interim(InterimChange),
 }
 
 impl fmt::Display for Command {

@@ -48,7 +48,7 @@ async fn beat(me: Arc<StandIn>, mut connection: Connection) -> std::io::Result<(
         tokio::select! {
             pulse = connection.recv() => match pulse? {
                 Pulse::News(news) => _ = me.seen.fetch_max(news.version, Relaxed),
-                Pulse::Leader(_) | Pulse::Guests(_) => {}
+                Pulse::Moved(..) | Pulse::Leader(_) | Pulse::Guests(_) => {}
                 Pulse::Ack { .. } => {
                     me.longest_wait_ms.fetch_max(sent_at.take().map_or(0, |at| at.elapsed().as_millis() as u64), Relaxed);
                     due = Instant::now() + BEAT_EVERY;
@@ -111,7 +111,7 @@ impl Crowd {
             let link = self.dial(
                 voter,
                 raft_node == 0 && index < WITH_SOCKETS,
-                Purpose::Replica(voter.life.raft_node, service),
+                Purpose::Replica(None, voter.life.raft_node, service),
             );
             tokio::spawn(beat(stand_in.clone(), link.await));
         }

@@ -8,6 +8,7 @@ mod api;
 mod command;
 #[cfg(test)]
 mod crowd;
+mod interim;
 mod life;
 mod links;
 mod member;
@@ -25,6 +26,7 @@ pub use api::*;
 use hopstep_net::Incoming;
 use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::{Guest, PeerId, Silence};
+use interim::InterimChange;
 use life::Life;
 pub use member::boot_time;
 use store::Store;
@@ -35,6 +37,8 @@ use wire::Order;
 
 /// The store's folder, in `control/`.
 const STORE: &str = "store";
+/// Holds the stores of interim groups.
+const INTERIM: &str = "interim";
 const LEAVE_WITHIN: Duration = Duration::from_millis(300);
 const DRAIN_WITHIN: Duration = Duration::from_secs(5);
 const REVOKE_WITHIN: Duration = Duration::from_secs(10);
@@ -54,6 +58,8 @@ impl Control {
     pub fn start(config: Config, incoming: Incoming) -> Result<(Self, Events), Error> {
         let (teller, events) = mpsc::unbounded_channel();
         let life = Arc::new(Life::new(config, teller));
+        // Mostly there is none.
+        let _ = std::fs::remove_dir_all(life.path(INTERIM));
         let path = life.path(STORE);
         let store =
             Store::open_sound(&path, life.has_fellow_voters()).map_err(|why| Error::Store { path, why })?;
@@ -87,11 +93,6 @@ impl Control {
         self.life.lease.is_held()
     }
 
-    /// The id of the cluster, once this life has joined. A restore makes a new one.
-    pub fn cluster(&self) -> u64 {
-        self.life.cluster().unwrap_or_default()
-    }
-
     /// Replaces the list of guests that are connected to this node.
     pub fn set_guests(&self, guests: Vec<Guest>) {
         self.life.guests.send_if_modified(|known| std::mem::replace(known, guests) != *known);
@@ -112,6 +113,11 @@ impl Control {
     /// Adds a user name or a credential's fingerprint to the revoked set. Ends once a majority has synced it.
     pub fn revoke(&self, name: String) -> impl Future<Output = Result<(), Error>> + Send + use<> {
         self.order(REVOKE_WITHIN, move || Order::Revoke(name.clone()))
+    }
+
+    /// Has the voters go on without those that saving waits for. Ends once the token is on its way to them.
+    pub fn accept_data_loss(&self, token: u32) -> impl Future<Output = Result<(), Error>> + Send + use<> {
+        self.order(REVOKE_WITHIN, move || Order::Interim(InterimChange::Accept(token)))
     }
 
     /// Marks a node as draining, for the rest of its life. Ends once a majority has synced that, however late.
@@ -151,7 +157,13 @@ impl Control {
             |raft_node| roster.raft_membership.get_node(&raft_node).map(|raft_node| raft_node.name.clone());
         let mut voters: Vec<_> = roster.raft_membership.voter_ids().filter_map(name).collect();
         voters.sort();
-        Group { leader: leader.and_then(name), voters, complete: roster.is_complete() }
+        let wait = roster.interim.as_ref().map(|interim| interim.wait.clone());
+        Group {
+            leader: leader.and_then(name),
+            voters: wait.as_ref().map_or(voters, |wait| wait.voters.clone()),
+            complete: roster.is_complete() && wait.is_none(),
+            wait,
+        }
     }
 
     /// If the majority rests on nodes that are leaving, ends this life, and keeps its vote until the others are done.
@@ -164,7 +176,7 @@ impl Control {
         let _ = self.order(DRAIN_WITHIN, move || Order::Leave(peer)).await;
         life.lease.end();
         let staying = self.runtime.spawn(async move {
-            if let Some(replica) = life.supervisor.replica() {
+            if let Some(replica) = life.supervisor_of(life.group()).and_then(|it| it.replica()) {
                 replica.stay_while_needed().await;
             }
         });
@@ -188,7 +200,7 @@ impl Control {
         let ordering = self.runtime.spawn(async move { timeout(limit, member::order(&life, order)).await });
         async {
             let receipt = ordering.await.ok().and_then(Result::ok).ok_or(Error::NoLeader)?;
-            receipt.refusal.map(Error::NotDrained).map_or(Ok(()), Err)
+            receipt.refusal.map(Error::NotDone).map_or(Ok(()), Err)
         }
     }
 }
@@ -217,7 +229,7 @@ async fn begin(
     tokio::spawn(serve::accept(life.clone(), incoming));
     let founds = may_found && life.supervisor.while_founding(replica::founds(&life)).await;
     let has_store = founds || store.is_some();
-    tokio::spawn(replica::hold_post(life.clone(), store, founds));
+    tokio::spawn(replica::hold_post(life.clone(), life.supervisor.clone(), store, founds));
     tokio::spawn(replica::keep_floor(life.clone()));
     tokio::spawn(member::run(life.clone(), has_store, asked));
 }

@@ -11,10 +11,11 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
 use crate::command::{RaftNode, RaftNodeId, Vote, raft_id_of};
+use crate::interim::GroupId;
 use crate::member::{Known, Lease, VOTERS_FILE};
-use crate::replica::Supervisor;
+use crate::replica::{Supervisor, run_interim};
 use crate::roster::Roster;
-use crate::store::{ClusterId, is_leap};
+use crate::store::ClusterId;
 use crate::wire::{Connection, Hello, Purpose, Service};
 use crate::{Config, Event, serve};
 
@@ -39,7 +40,10 @@ pub struct Life {
     /// The voter that was last asked for the whole cluster's guests, and the last answer.
     pub asked_for_guests: watch::Sender<RaftNodeId>,
     pub all_guests: watch::Sender<Vec<Guest>>,
-    pub supervisor: Supervisor,
+    /// For the real group.
+    pub supervisor: Arc<Supervisor>,
+    /// For the interim group that this life is in, or is founding.
+    pub interim: watch::Sender<Option<Arc<Supervisor>>>,
     /// The lives that answered on the join list as this node started its cluster again.
     pub invited: Mutex<Vec<PeerId>>,
     /// The replicas that have looked for a leader, and when each last did so with a sealed store.
@@ -62,7 +66,8 @@ impl Life {
             silences: Mutex::default(),
             asked_for_guests: watch::Sender::default(),
             all_guests: watch::Sender::default(),
-            supervisor: Supervisor::default(),
+            supervisor: Supervisor::new(None).into(),
+            interim: watch::Sender::default(),
             invited: Mutex::default(),
             sightings: Mutex::default(),
             events,
@@ -73,7 +78,7 @@ impl Life {
         self.config.data_dir.join(FOLDER).join(name)
     }
 
-    /// `None` on an empty disk, until this life joins. After that it never changes.
+    /// `None` on an empty disk, until this life joins. After that it changes only as an interim group ends.
     pub fn cluster(&self) -> Option<ClusterId> {
         *self.cluster.lock()
     }
@@ -86,7 +91,45 @@ impl Life {
     pub fn seen(&self) -> Option<u64> {
         let remembered = self.known.as_ref().and_then(|known| known.seen);
         let remembered = remembered.filter(|(cluster, _)| Some(*cluster) == self.cluster());
-        remembered.map(|(_, index)| index).max(self.has_joined().then(|| self.roster.borrow().version))
+        let is_real = self.has_joined() && self.group().is_none();
+        remembered.map(|(_, index)| index).max(is_real.then(|| self.roster.borrow().version))
+    }
+
+    pub fn group(&self) -> GroupId {
+        self.roster.borrow().group()
+    }
+
+    pub fn has_real_lease(&self) -> bool {
+        self.lease.is_held() && self.group().is_none()
+    }
+
+    /// Whether this life's interim group has closed or lost its majority, so that nobody should be sent there.
+    pub fn is_stranded(&self) -> bool {
+        self.roster.borrow().interim.as_ref().is_some_and(|it| it.is_closed || !self.lease.is_held())
+    }
+
+    pub fn supervisor_of(&self, group: GroupId) -> Option<Arc<Supervisor>> {
+        self.supervisors().find(|it| it.group == group)
+    }
+
+    /// The real group's comes first.
+    pub fn supervisors(&self) -> impl Iterator<Item = Arc<Supervisor>> + use<> {
+        [self.supervisor.clone()].into_iter().chain(self.interim.borrow().clone())
+    }
+
+    /// Gives up any post in another interim group than this supervisor's.
+    pub fn enter(self: &Arc<Self>, supervisor: Arc<Supervisor>) {
+        if supervisor.group.is_none() {
+            self.interim.send_replace(None);
+        } else if self.supervisor_of(supervisor.group).is_none() {
+            run_interim(self, supervisor, false);
+        }
+    }
+
+    pub fn end(&self) {
+        if self.lease.end() {
+            self.tell(Event::Evicted);
+        }
     }
 
     pub fn tell(&self, event: Event) {
@@ -96,7 +139,9 @@ impl Life {
 
     /// Whether the group had more than one replica when this node last heard.
     pub fn has_fellow_voters(&self) -> bool {
-        match self.roster.borrow().raft_membership.voter_ids().count() {
+        let roster = self.roster.borrow();
+        let voters = roster.raft_membership.voter_ids().count();
+        match roster.interim.as_ref().map_or(voters, |interim| interim.wait.voters.len()) {
             0 => self.known.as_ref().is_some_and(|known| known.addresses.len() > 1),
             voters => voters > 1,
         }
@@ -113,30 +158,62 @@ impl Life {
     /// Takes in committed changes, from whichever node has them.
     pub fn learn(&self, news: Roster) {
         self.roster.send_if_modified(|roster| {
-            // A node that ran through a restart of rolled-back voters has higher versions, of a log that was left out.
-            if news.version <= roster.version || is_leap(news.term, roster.term) {
-                return false;
-            }
-            if news.revoked != roster.revoked {
-                self.tell(Event::Revoked(news.revoked.iter().cloned().collect()));
-            }
-            let lapses = news.lapses_since(roster.version);
-            let (was_dedicated, changes) = (roster.dedicated(), roster.merge(news));
-            let me = &self.config.me;
-            if roster.living(&me.name).is_none_or(|record| record.member.peer != me.peer) && self.lease.end()
-            {
-                self.tell(Event::Evicted);
-            }
-            if !self.lease.has_ended() {
-                changes.into_iter().for_each(|member| self.tell(Event::Member(member)));
-                lapses.into_iter().for_each(|(_, lapse)| self.tell(Event::Lapse(lapse)));
-                let dedicated = roster.dedicated();
-                if dedicated != was_dedicated {
-                    self.tell(Event::Dedicated(dedicated));
-                }
-            }
-            true
+            let is_news =
+                news.version > roster.version && (roster.version == 0 || news.group() == roster.group());
+            is_news.then(|| self.merge(roster, news)).is_some()
         });
+    }
+
+    /// Goes on in the group that has taken over from this life's. `next` is its whole roster.
+    pub fn move_to(self: &Arc<Self>, cluster: ClusterId, next: Roster) {
+        let Some(took_over) = next.took_over.filter(|it| it.from == self.group()) else { return };
+        // An interim group follows the real one, which may since have followed it.
+        if self.has_real_lease() || (next.group().is_some() && self.roster.borrow().follows(next.group())) {
+            return;
+        }
+        if self.roster.borrow().version > took_over.version {
+            // This life has acted on changes that the next group knows nothing of.
+            if !next.is_closed() {
+                self.end();
+            }
+            return;
+        }
+        self.set_cluster(cluster);
+        self.enter(Supervisor::new(next.group()).into());
+        self.leader.send_replace(None);
+        self.roster.send_modify(|roster| {
+            (roster.version, roster.lapses) = (took_over.at, Vec::new());
+            self.merge(roster, next);
+        });
+    }
+
+    fn merge(&self, roster: &mut Roster, news: Roster) {
+        if roster.version == 0 || news.group() != roster.group() {
+            // An interim group that is not taken over takes its count of each name's lives with it.
+            let last_interim = news.group().or(news.took_over.and_then(|it| it.from));
+            self.tell(Event::Era(self.cluster().unwrap_or(0) ^ last_interim.unwrap_or(0)));
+        }
+        if news.revoked != roster.revoked {
+            self.tell(Event::Revoked(news.revoked.iter().cloned().collect()));
+        }
+        let notice = |roster: &Roster| roster.interim.as_ref().map(|interim| interim.wait.notice.clone());
+        if notice(&news) != notice(roster) {
+            self.tell(Event::SavingWaits(notice(&news)));
+        }
+        let lapses = news.lapses_since(roster.version);
+        let (was_dedicated, changes) = (roster.dedicated(), roster.merge(news));
+        let me = &self.config.me;
+        if roster.living(&me.name).is_none_or(|record| record.member.peer != me.peer) {
+            self.end();
+        }
+        if !self.lease.has_ended() {
+            changes.into_iter().for_each(|member| self.tell(Event::Member(member)));
+            lapses.into_iter().for_each(|(_, lapse)| self.tell(Event::Lapse(lapse)));
+            let dedicated = roster.dedicated();
+            if dedicated != was_dedicated {
+                self.tell(Event::Dedicated(dedicated));
+            }
+        }
     }
 
     pub fn note_leader(&self, vote: Vote) {
@@ -154,7 +231,7 @@ impl Life {
         let id = raft_id_of(&raft_node.name);
         let is_open =
             sightings.get(&id).and_then(|(_, at)| *at).is_none_or(|at| at.elapsed() > SIGHTING_LASTS);
-        if !self.lease.is_held() && (is_sealed || is_open) {
+        if !self.has_real_lease() && (is_sealed || is_open) {
             sightings.insert(id, (raft_node.address, when));
         }
     }
@@ -164,6 +241,8 @@ impl Life {
         let roster = self.roster.borrow();
         let mut addresses: Vec<_> =
             roster.raft_membership.nodes().map(|(_, it)| self.address_in(&roster, it)).collect();
+        let voters = roster.interim.iter().flat_map(|interim| &interim.wait.voters);
+        addresses.extend(voters.filter_map(|name| Some(roster.living(name)?.member.address.clone())));
         addresses.extend(self.known.iter().flat_map(|known| &known.addresses).cloned());
         addresses.extend(self.sightings.lock().values().map(|(address, _)| address.clone()));
         addresses
@@ -212,6 +291,6 @@ impl Life {
         service: Service,
     ) -> io::Result<Connection> {
         let address = self.address_of(raft_node).ok_or(io::ErrorKind::NotFound)?;
-        self.dial(&address, Purpose::Replica(raft_node, service)).await
+        self.dial(&address, Purpose::Replica(self.group(), raft_node, service)).await
     }
 }

@@ -7,6 +7,7 @@ use hopstep_protocol::{Lapse, Member, PeerId};
 use serde::{Deserialize, Serialize};
 
 use crate::command::RaftMembership;
+use crate::interim::{GroupId, Interim, TookOver};
 
 pub const MOST_VOTERS: usize = 5;
 const MAX_RECENT: usize = 1024;
@@ -40,8 +41,9 @@ pub struct Record {
 pub struct Roster {
     /// The log index of the last change.
     pub version: u64,
-    /// Of that change, or of a later entry. It is not stored.
-    pub term: u64,
+    /// `None` in the real group.
+    pub interim: Option<Interim>,
+    pub took_over: Option<TookOver>,
     pub records: BTreeMap<String, Record>,
     pub raft_membership: RaftMembership,
     /// The voters' lives that have caught up.
@@ -81,6 +83,19 @@ impl Roster {
             ready: self.ready.clone(),
             revoked: self.revoked.clone(),
         }
+    }
+
+    pub fn group(&self) -> GroupId {
+        self.interim.as_ref().map(|interim| interim.id)
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.interim.as_ref().is_some_and(|interim| interim.is_closed)
+    }
+
+    /// Whether it has taken over that group's lives.
+    pub fn follows(&self, group: GroupId) -> bool {
+        self.took_over.is_some_and(|it| it.from == group)
     }
 
     pub fn add_lapses(&mut self, lapses: impl IntoIterator<Item = (u64, Lapse)>) {
@@ -139,6 +154,19 @@ impl Roster {
         self.records.insert(record.member.name.clone(), record).map(|before| before.member.peer)
     }
 
+    /// Takes a name's life as another group had it, and returns the life that thereby ends.
+    pub fn take_over(&mut self, mut member: Member, index: u64) -> Option<PeerId> {
+        let before = self.records.get(&member.name);
+        let same = before.filter(|before| before.member.peer == member.peer);
+        member.up &= same.is_none_or(|same| same.member.up);
+        let inherited_at = same.map_or(0, |same| same.inherited_at);
+        let ended = before.filter(|_| same.is_none() || !member.up).map(|before| before.member.peer);
+        self.note_change(&member.name, index);
+        let record = Record { member, joined_at: index, changed_at: index, inherited_at };
+        self.records.insert(record.member.name.clone(), record);
+        ended
+    }
+
     /// Changes the records of those of `peers` that are up.
     pub fn change(&mut self, peers: &[PeerId], index: u64, change: impl Fn(&mut Record)) {
         let mut changed = Vec::new();
@@ -175,7 +203,8 @@ impl Roster {
         };
         Self {
             version: self.version,
-            term: self.term,
+            interim: self.interim.clone(),
+            took_over: self.took_over,
             records,
             recent: VecDeque::new(),
             live_count: OnceLock::new(),

@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use crate::command::{LogId, RaftMembership, RaftNode, RaftNodeId, Vote, Work, size_of};
+use crate::interim::{GroupId, InterimChange};
 use crate::roster::Roster;
-use crate::store::{ClusterId, Lineage, Pending, Restarts, Seal, blocking};
+use crate::store::{ClusterId, Lineage, Pending, Seal, blocking};
 
 /// Larger messages are encoded and decoded off the control thread, which must keep answering heartbeats.
 const INLINE_BYTES: u64 = 1 << 20;
@@ -31,12 +32,25 @@ pub struct Hello {
 pub enum Purpose {
     /// Answered by a `Welcome`.
     Join(Joiner),
-    /// From a founder, or a replica with no leader. Answered by a `ReplicaStatus`; a `Floor` may follow.
+    /// From a founder, or a replica with no leader. Answered by a `ReplicaStatus`; a `Floor` may follow,
+    /// with any `Handover`.
     Recover { asker: RaftNode, is_sealed: bool },
-    /// Answered by what any node's `Roster` holds past this version, or by `None` in another cluster.
-    News(u64),
-    /// For the replica with this id, and no other node.
-    Replica(RaftNodeId, Service),
+    /// From a life with this group and version of its roster, to any node. Answered by `News`.
+    News(GroupId, u64),
+    /// To a member of an interim group, which answers with that group's last `Roster`.
+    CloseInterim,
+    /// For the replica with this id in this group, and no other.
+    Replica(GroupId, RaftNodeId, Service),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum News {
+    Since(Box<Roster>),
+    /// The whole roster of the group that has taken over from the asker's, and its cluster.
+    Moved(ClusterId, Box<Roster>),
+    /// The node has a lease from a group that has not.
+    OtherGroup(GroupId),
+    OtherCluster,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -95,7 +109,6 @@ pub struct Floor {
     pub vote: Vote,
     /// It votes for no candidate whose log is older than this, itself included.
     pub log: Option<LogId>,
-    pub restarts: Restarts,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -111,10 +124,20 @@ pub struct ReplicaStatus {
     pub may_found: bool,
     /// The last log index that it knows to have been committed.
     pub seen: Option<u64>,
+    /// From the real group.
     pub has_lease: bool,
-    pub accepts_loss: Option<u32>,
+    pub interim: Option<InterimState>,
+    /// The tokens that an operator has given to it or to its interim group.
+    pub accepted: Vec<u32>,
     /// Where it knows or has heard of replicas.
     pub addresses: Vec<String>,
+}
+
+/// An interim group that can still say who its members are.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum InterimState {
+    Serving,
+    Closed,
 }
 
 impl ReplicaStatus {
@@ -133,9 +156,10 @@ pub struct Disk {
     pub seal: Seal,
     /// If it counts as a copy, that may be because it came from a backup.
     pub may_be_restored: bool,
-    pub restarts: Restarts,
     /// It has had a leader's floor since it was opened.
     pub is_running: bool,
+    /// Its process stalled while the group worked, and it has had no lease since.
+    pub has_slept: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -156,6 +180,8 @@ pub enum Pulse {
         vouches: bool,
     },
     News(Box<Roster>),
+    /// As `News::Moved`. Nothing follows it.
+    Moved(ClusterId, Box<Roster>),
     Leader(Vote),
     /// Those of the whole cluster.
     Guests(Vec<Guest>),
@@ -196,11 +222,12 @@ pub enum Order {
         peer: PeerId,
         may_refuse: bool,
     },
+    Interim(InterimChange),
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Receipt {
-    /// Why a drain was refused.
+    /// Why the order was not carried out.
     pub refusal: Option<String>,
     /// One for each request.
     pub answers: Vec<Answer>,

@@ -249,12 +249,14 @@ impl Guest {
         if self.wants_guests {
             self.ask_guests(shared);
         }
-        if shared.members.cluster != welcome.cluster {
-            // It was restored or founded anew, so all the lives that were known are over.
-            for member in Vec::from_iter(shared.members.iter().cloned()) {
+        if shared.members.era != welcome.era {
+            // The cluster counts lives anew, as after a restore. Those that it does not list are over.
+            let listed: rustc_hash::FxHashSet<_> = welcome.members.iter().map(|it| it.peer).collect();
+            let is_listed = |member: &Member| listed.contains(&member.peer);
+            for member in Vec::from_iter(shared.members.iter().filter(|it| !is_listed(it)).cloned()) {
                 self.on_member(&Member { up: false, ..member }, shared);
             }
-            shared.members.begin(welcome.cluster);
+            shared.members.begin(welcome.era, is_listed);
         }
         for member in &welcome.members {
             self.on_member(member, shared);

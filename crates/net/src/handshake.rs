@@ -49,7 +49,7 @@ pub(crate) struct Welcome {
     /// For a guest.
     pub members: Vec<Member>,
     pub dedicated: Vec<PeerId>,
-    pub cluster: u64,
+    pub era: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 #[derive(Default)]
 pub(crate) struct Members {
     /// Incarnations can be compared only within one.
-    pub cluster: u64,
+    pub era: u64,
     by_name: BTreeMap<String, Member>,
     /// Of those that are up.
     addresses: FxHashMap<PeerId, String>,
@@ -18,10 +18,10 @@ pub(crate) struct Members {
 }
 
 impl Members {
-    /// Forgets the lives of another cluster, which must all be down.
-    pub fn begin(&mut self, cluster: u64) {
-        self.cluster = cluster;
-        self.by_name.clear();
+    /// Forgets the lives that another era does not list, which must all be down.
+    pub fn begin(&mut self, era: u64, is_listed: impl Fn(&Member) -> bool) {
+        self.era = era;
+        self.by_name.retain(|_, member| is_listed(member));
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Member> {

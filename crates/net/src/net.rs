@@ -258,9 +258,9 @@ impl Net {
         self.shared.peers.hold_open(guest, on);
     }
 
-    /// For a node, before any member: the cluster's id, by which a guest knows that it was replaced.
-    pub fn set_cluster(&mut self, cluster: u64) {
-        self.shared.members.begin(cluster);
+    /// For a node: an id by which a guest knows that the cluster has begun to count lives anew.
+    pub fn set_era(&mut self, era: u64) {
+        self.shared.members.era = era;
     }
 
     /// For a node: a change of membership, its own included. Its guests are told.

@@ -94,8 +94,8 @@ impl Node {
         Accepted { socket, holder, hello }: Accepted,
         shared: &mut Shared,
     ) -> std::io::Result<()> {
-        let (dedicated, cluster) = (shared.members.dedicated.clone(), shared.members.cluster);
-        let welcome = |members| Ok(Welcome { node: self.me, members, dedicated, cluster });
+        let (dedicated, era) = (shared.members.dedicated.clone(), shared.members.era);
+        let welcome = |members| Ok(Welcome { node: self.me, members, dedicated, era });
         match hello {
             Hello::Node(node) => {
                 self.mesh.on_accepted(shared.links.accept(socket, &welcome(Vec::new()))?, node)

@@ -4,7 +4,7 @@ use std::pin::Pin;
 
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
-use hopstep_control::{Control, Group};
+use hopstep_control::{Control, Group, Wait};
 use hopstep_net::Net;
 use hopstep_protocol::{Identity, PeerId, Role, wire};
 use serde::de::DeserializeOwned;
@@ -19,6 +19,7 @@ enum Request {
     GroupStatus,
     Revoke(String),
     Drain(PeerId),
+    AcceptDataLoss(u32),
 }
 
 /// The control group, as one node sees it.
@@ -30,6 +31,8 @@ pub struct GroupStatus {
     pub complete: bool,
     /// False if the node has not lately heard from a majority, so its list of members may be stale.
     pub has_lease: bool,
+    /// Saved jobs wait for voters, while all else goes on.
+    pub wait: Option<Wait>,
 }
 
 /// Put a timeout on it.
@@ -45,6 +48,11 @@ pub async fn revoke(net: &mut Net, name: &str) -> Result<()> {
 /// Ends once a majority has synced that the node is to drain.
 pub async fn drain(net: &mut Net, node: PeerId) -> Result<()> {
     ask(net, &Request::Drain(node)).await
+}
+
+/// Has the voters go on without those that saving waits for. They do so a few seconds later.
+pub async fn accept_data_loss(net: &mut Net, token: u32) -> Result<()> {
+    ask(net, &Request::AcceptDataLoss(token)).await
 }
 
 async fn ask<T: DeserializeOwned>(net: &mut Net, request: &Request) -> Result<T> {
@@ -66,8 +74,14 @@ pub(crate) fn answer(
     let refusal = |why: &str| encode(&Err::<(), _>(why));
     let reply = match wire::decode_one(body) {
         Ok(Request::GroupStatus) => {
-            let Group { leader, voters, complete } = control.group();
-            encode(&Ok::<_, String>(GroupStatus { leader, voters, complete, has_lease: control.has_lease() }))
+            let Group { leader, voters, complete, wait } = control.group();
+            encode(&Ok::<_, String>(GroupStatus {
+                leader,
+                voters,
+                complete,
+                wait,
+                has_lease: control.has_lease(),
+            }))
         }
         Ok(Request::Revoke(_)) if asker.role < Role::Operator => {
             refusal("only an operator can revoke a credential")
@@ -85,6 +99,14 @@ pub(crate) fn answer(
             info!(target: hopstep_protocol::AUDIT, "{:?} drains {node}", asker.user);
             let draining = control.try_drain(node);
             return Box::pin(async move { encode(&draining.await.map_err(|error| error.to_string())) });
+        }
+        Ok(Request::AcceptDataLoss(_)) if asker.role < Role::Operator => {
+            refusal("only an operator can give up a voter's store")
+        }
+        Ok(Request::AcceptDataLoss(token)) => {
+            info!(target: hopstep_protocol::AUDIT, "{:?} accepts data loss, with token {token:08x}", asker.user);
+            let accepting = control.accept_data_loss(token);
+            return Box::pin(async move { encode(&accepting.await.map_err(|error| error.to_string())) });
         }
         Err(_) => refusal("the request is malformed"),
     };

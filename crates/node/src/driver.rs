@@ -162,6 +162,8 @@ impl Driver {
             control::Event::JobStatus(job, status) => self.runtime.on_job_status(job, status),
             control::Event::Lapse(lapse) => self.runtime.on_lapse(lapse),
             control::Event::Revoked(names) => self.runtime.host.net.set_revoked(names),
+            control::Event::Era(era) => self.runtime.host.net.set_era(era),
+            control::Event::SavingWaits(notice) => self.runtime.on_saving_waits(notice),
             control::Event::Joined | control::Event::Evicted | control::Event::Failed(_) => {}
         }
     }

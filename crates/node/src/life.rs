@@ -146,8 +146,7 @@ impl Node {
         let user = config.credential.identity().user.clone();
         let settings =
             Settings { me: me.peer, name: me.name.clone(), slots: me.slots, user, seed: rand::random() };
-        let mut net = Net::node(me.peer, listener);
-        net.set_cluster(control.cluster());
+        let net = Net::node(me.peer, listener);
         let host = NodeHost {
             workers,
             files: hopstep_ring::Files::new(config.data_dir.clone(), 0, true),

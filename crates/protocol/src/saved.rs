@@ -98,6 +98,14 @@ pub struct Assigned {
     pub takeovers: u32,
 }
 
+/// Stands for a user that an earlier format did not record. No user has this name.
+pub const UNKNOWN_USER: &str = "";
+
 pub fn forbidden_result(job: JobId, user: &str) -> String {
-    format!("job {job} is {user}'s: its result needs the oncall role")
+    match user {
+        UNKNOWN_USER => {
+            format!("an earlier release saved job {job} without its user: its result needs the oncall role")
+        }
+        _ => format!("job {job} is {user}'s: its result needs the oncall role"),
+    }
 }

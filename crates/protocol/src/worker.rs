@@ -198,6 +198,8 @@ pub enum FromWorker {
     },
     /// Grants a ref to `job.result()`.
     OpenJob(JobId),
+    /// The next `OpenJob` is not to find a small result that was kept for a poll.
+    DoubtAnswer(JobId),
     Put {
         by: Ticket,
         object: ObjectId,

@@ -216,6 +216,9 @@ impl Job {
 
     fn fetch<'py>(&self, py: Python<'py>, timeout: Option<f64>) -> PyResult<Bound<'py, PyAny>> {
         let link = Caller::here(py)?.link;
+        if timeout.is_none_or(|it| it >= POLL_SECONDS) {
+            link.note(FromWorker::DoubtAnswer(self.id));
+        }
         link.note(FromWorker::OpenJob(self.id));
         let result = Bound::new(py, ObjectRef::granted(&link, self.id.result()))?;
         let outcome = waits::get(&result, timeout);

@@ -94,6 +94,7 @@ impl<H: Host> Runtime<H> {
             FromWorker::Launch(launch) => owner::launch(self, worker, launch),
             FromWorker::AskRoom(ask) => room::ask_room(self, worker, ask),
             FromWorker::Submit { request, launch } => saved::submit_job(self, worker, request, launch),
+            FromWorker::DoubtAnswer(job) => saved::doubt_answer(self, job),
             FromWorker::OpenJob(job) => saved::open_job(self, worker, job),
             FromWorker::Put { by, object, value } => objects::put(self, worker, by, object, value),
             FromWorker::Get(waiting) => {
@@ -222,6 +223,11 @@ impl<H: Host> Runtime<H> {
         if !survey::has_inherited(self, job) {
             saved::on_job_status(self, job, status)
         }
+    }
+
+    /// Why saved jobs wait for voters, or `None` once they no longer do.
+    pub fn on_saving_waits(&mut self, notice: Option<String>) {
+        saved::on_saving_waits(self, notice)
     }
 
     /// What the control group has decided about a session.

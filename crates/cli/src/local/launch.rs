@@ -24,7 +24,7 @@ pub struct Launcher<'a> {
     dir: &'a Path,
     workers: u32,
     memory: Option<u64>,
-    accept_data_loss: Option<u32>,
+    pub accept_data_loss: Option<u32>,
 }
 
 impl<'a> Launcher<'a> {

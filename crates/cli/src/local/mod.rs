@@ -111,7 +111,7 @@ async fn bring_up(launcher: &Launcher<'_>, dir: &Path, count: u32, founded: bool
     let with_process = |node: NodeAddress| Some((*running.get(&node.name)?, node));
     let wanted: Vec<(Process, _)> =
         listed.into_iter().filter(|node| names.contains(&node.name)).filter_map(with_process).collect();
-    readiness::wait(dir, &wanted, are_all).await
+    readiness::wait(dir, &wanted, are_all, launcher.accept_data_loss).await
 }
 
 fn has_store(data_dir: &Path) -> bool {

@@ -38,21 +38,33 @@ impl NodeEnded {
 
 /// Waits until each node, asked itself, knows the present life of all of them and a full set of voters.
 /// Then work that names a node goes there, whichever node the client connects through.
-/// `are_all` is false if the folder has other nodes, which were not started.
-pub async fn wait(dir: &Path, nodes: &[(Process, NodeAddress)], are_all: bool) -> Result<()> {
+/// `are_all` is false if the folder has other nodes, which were not started. Saving may then wait for them.
+pub async fn wait(
+    dir: &Path,
+    nodes: &[(Process, NodeAddress)],
+    are_all: bool,
+    token: Option<u32>,
+) -> Result<()> {
     // No revocation can lock the nodes' own credential out.
     let credential = Credential::load(&dir.join(NODE_CREDENTIAL))?;
     let pids: HashSet<_> = nodes.iter().map(|(process, _)| process.pid.as_raw_pid() as u32).collect();
     let settled = async |node: &NodeAddress| {
         let only = Cluster { nodes: vec![node.clone()], credential: NODE_CREDENTIAL.into(), embedded: false };
-        while visit(&only, &credential, async |net| sees_all(net, &pids).await).await.is_err() {
-            sleep(ASK_EVERY).await;
+        loop {
+            match visit(&only, &credential, async |net| sees_all(net, nodes, &pids, token).await).await {
+                Ok(notice) => return notice,
+                Err(_) => sleep(ASK_EVERY).await,
+            }
         }
     };
     let all_settled = async {
         // One node is asked first, so that the others are spared the polling while they join.
-        settled(&nodes[0].1).await;
-        stream::iter(&nodes[1..]).for_each_concurrent(cores() as usize, |(_, node)| settled(node)).await;
+        let notice = settled(&nodes[0].1).await;
+        let others = stream::iter(&nodes[1..]);
+        others.for_each_concurrent(cores() as usize, async |(_, node)| drop(settled(node).await)).await;
+        if let Some(notice) = notice {
+            eprintln!("hopstep: {notice}");
+        }
     };
     tokio::select! {
         () = all_settled => Ok(()),
@@ -60,13 +72,30 @@ pub async fn wait(dir: &Path, nodes: &[(Process, NodeAddress)], are_all: bool) -
     }
 }
 
-async fn sees_all(net: &mut Net, pids: &HashSet<u32>) -> Result<()> {
+/// Gives the reason if saving waits for other nodes than these.
+async fn sees_all(
+    net: &mut Net,
+    nodes: &[(Process, NodeAddress)],
+    pids: &HashSet<u32>,
+    token: Option<u32>,
+) -> Result<Option<String>> {
+    let is_started = |name: &String| nodes.iter().any(|(_, node)| node.name == *name);
     loop {
         let group_status = admin::group_status(net).await?;
         while net.try_next().is_some() {}
         let seen = net.members().filter(|member| member.up && pids.contains(&member.pid)).count();
-        if seen >= pids.len() && group_status.complete && group_status.has_lease {
-            return Ok(());
+        match group_status.wait {
+            _ if seen < pids.len() || !group_status.has_lease => {}
+            None if group_status.complete => return Ok(None),
+            // Nodes that were running already have not been given it.
+            Some(wait) if Some(wait.token) == token => {
+                admin::accept_data_loss(net, wait.token).await?;
+                sleep(CHECK_PROCESSES_EVERY).await;
+            }
+            Some(wait) if !wait.missing.is_empty() && !wait.missing.iter().any(is_started) => {
+                return Ok(Some(wait.notice));
+            }
+            _ => {}
         }
         sleep(ASK_EVERY).await;
     }

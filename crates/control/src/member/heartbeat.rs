@@ -44,7 +44,11 @@ fn leeway(life: &Life) -> Duration {
 pub async fn keep_links(life: Arc<Life>) {
     let (mut links, mut changes) = (Links::default(), life.roster.subscribe());
     let schedule = Arc::new(Mutex::new(BeatSchedule::new(Instant::now())));
+    let mut group = life.group();
     loop {
+        if std::mem::replace(&mut group, life.group()) != group {
+            links = Links::default();
+        }
         let raft_nodes: Vec<_> =
             changes.borrow_and_update().raft_membership.nodes().map(|(raft_node, _)| *raft_node).collect();
         links.keep(raft_nodes.into_iter(), |raft_node| keep_link(life.clone(), raft_node, schedule.clone()));
@@ -73,7 +77,7 @@ async fn beat(
     schedule: &Mutex<BeatSchedule>,
     backoff: &mut Backoff,
 ) -> io::Result<()> {
-    let me = &life.config.me;
+    let (me, group) = (&life.config.me, life.group());
     let service = Service::Heartbeat { name: me.name.clone(), peer: me.peer };
     let mut connection = life.dial_replica(raft_node, service).await?;
     let (mut guests, mut asked) = (life.guests.subscribe(), life.asked_for_guests.subscribe());
@@ -84,7 +88,9 @@ async fn beat(
             // After a stall of this node's own, what has arrived counts before the timer does.
             biased;
             pulse = connection.recv() => match pulse? {
+                _ if life.group() != group => return Ok(()),
                 Pulse::News(news) => life.learn(*news),
+                Pulse::Moved(cluster, roster) => life.move_to(cluster, *roster),
                 Pulse::Leader(vote) => life.note_leader(vote),
                 Pulse::Guests(all) => drop(life.all_guests.send_replace(all)),
                 Pulse::Ack { vouches: true } => {

@@ -5,18 +5,17 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use parking_lot::Mutex;
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval_at, sleep, timeout};
 
+use crate::Error;
 use crate::life::Life;
-use crate::replica::Source;
+use crate::replica::{Source, Supervisor};
 use crate::serve::HOLD_JOIN_FOR;
 use crate::store::Seal;
 use crate::wire::{Backoff, Joiner, Purpose, Welcome, within};
-use crate::{Error, Event};
 
 /// This many addresses of each list are asked again and again. The others take turns, as many at a time.
 const FIRST_ADDRESSES: usize = 8;
@@ -28,7 +27,6 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 const REFUSED_FOR: Duration = Duration::from_millis(2500);
 /// The most that is added to a pause: after any answer, and after many timeouts in a row.
 const JITTER: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(32));
-const SEEK_EVERY: Duration = Duration::from_secs(2);
 
 /// When several contacts lead to one leader, it is asked once at a time.
 type Turns = Mutex<HashMap<String, Arc<tokio::sync::Mutex<()>>>>;
@@ -90,7 +88,7 @@ pub async fn join(life: &Arc<Life>, has_store: bool) -> Result<(), Error> {
     }
 }
 
-fn is_named(life: &Life, address: &String) -> bool {
+pub(super) fn is_named(life: &Life, address: &String) -> bool {
     life.config.join.contains(address) && *address != life.config.me.address
 }
 
@@ -113,8 +111,14 @@ async fn keep_asking(
         };
         let refusal = match answer {
             Ok(Welcome::Joined { floor, roster })
-                if life.supervisor.set_floor(life, opening, *floor, Source::Leader) =>
+                if let supervisor = life.supervisor_of(roster.group())
+                    && let supervisor = supervisor.unwrap_or_else(|| Supervisor::new(roster.group()).into())
+                    // An interim group's store is first opened once this life is in it.
+                    && let opening = roster.group().map_or(opening, |_| 0)
+                    && !life.has_joined()
+                    && supervisor.set_floor(life, opening, *floor, Source::Leader) =>
             {
+                life.enter(supervisor);
                 life.note_leader(floor.vote);
                 life.learn(*roster);
                 return Ok(true);
@@ -172,32 +176,5 @@ async fn ask(life: &Arc<Life>, contact: &String, turns: &Turns) -> io::Result<We
     match ask_at(contact).await? {
         Welcome::AskAt(leader) => ask_at(&leader).await,
         welcome => Ok(welcome),
-    }
-}
-
-/// Without a lease, asks any node for news: every voter that this one knows may have been replaced.
-pub async fn seek_news(life: Arc<Life>) {
-    loop {
-        sleep(SEEK_EVERY).await;
-        if life.lease.is_held() {
-            continue;
-        }
-        let (seen, member) = {
-            let roster = life.roster.borrow();
-            (roster.version, roster.live().map(|it| it.member.address.clone()).choose(&mut rand::rng()))
-        };
-        let named = life.config.join.iter().choose(&mut rand::rng()).cloned();
-        let ask = async |address: String| {
-            let asking = async { life.dial(&address, Purpose::News(seen)).await?.recv().await };
-            match within(SEEK_EVERY, asking).await {
-                Ok(Some(news)) => life.learn(news),
-                // The next life finds out whether that cluster was restarted from this one.
-                Ok(None) if is_named(&life, &address) && !life.lease.is_held() && life.lease.end() => {
-                    life.tell(Event::Evicted);
-                }
-                _ => {}
-            }
-        };
-        join_all(member.into_iter().chain(named).map(ask)).await;
     }
 }

@@ -40,7 +40,7 @@ pub async fn remember_voters(life: Arc<Life>) {
             let addresses: String = replicas.map(|(_, it)| life.address_in(&roster, it) + "\n").collect();
             format!("# cluster {cluster:016x}, entry {index}\n{addresses}")
         };
-        if text != written {
+        if text != written && life.group().is_none() {
             written = text.clone();
             let (folder, path) = (life.path(""), life.path(VOTERS_FILE));
             let writing = blocking(move || {

@@ -5,6 +5,7 @@ mod join;
 mod known;
 mod lease;
 mod line;
+mod news;
 mod orders;
 mod schedule;
 
@@ -14,6 +15,7 @@ use hopstep_protocol::saved::JobRequest;
 pub use known::{Known, VOTERS_FILE};
 pub use lease::{Lease, boot_time};
 pub use line::order;
+pub use news::{CLOSE_WITHIN, close_interim};
 pub use orders::list_guests;
 use tokio::sync::mpsc;
 
@@ -26,7 +28,7 @@ pub async fn run(life: Arc<Life>, has_store: bool, requests: mpsc::UnboundedRece
     }
     tokio::spawn(heartbeat::keep_links(life.clone()));
     tokio::spawn(known::remember_voters(life.clone()));
-    tokio::spawn(join::seek_news(life.clone()));
+    tokio::spawn(news::seek_news(life.clone()));
     life.lease.granted().await;
     life.tell(Event::Joined);
     orders::forward(life, requests).await;

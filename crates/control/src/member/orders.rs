@@ -46,7 +46,8 @@ pub async fn forward(life: Arc<Life>, mut requests: mpsc::UnboundedReceiver<JobR
         outbox.queue.extend(std::iter::from_fn(|| requests.try_recv().ok()));
         let inherited_at = changes.borrow_and_update().living(&life.config.me.name).map(|me| me.inherited_at);
         let inherited_at = inherited_at.filter(|at| *at > outbox.inherited_at);
-        if outbox.queue.is_empty() && outbox.claims.is_empty() && inherited_at.is_none() {
+        let is_idle = outbox.queue.is_empty() && outbox.claims.is_empty() && inherited_at.is_none();
+        if is_idle || life.group().is_some() {
             tokio::select! {
                 Some(request) = requests.recv() => outbox.queue.push_back(request),
                 _ = changes.changed() => {}
@@ -142,7 +143,7 @@ impl Outbox {
         self.inherited_at = inherited_at.filter(|_| !has_more).unwrap_or(self.inherited_at);
         let mut claimed = receipt.answers.split_off(receipt.answers.len() - self.claims.len()).into_iter();
         self.claims.retain(|_| matches!(claimed.next(), Some(Answer::Later)));
-        let (count, mut again) = (receipt.answers.len(), Vec::new());
+        let (count, mut again, mut ended) = (receipt.answers.len(), Vec::new(), Vec::new());
         let requests: Vec<_> = self.queue.drain(..count).collect();
         for (request, answer) in requests.into_iter().zip(receipt.answers) {
             let id = request.job();
@@ -170,12 +171,12 @@ impl Outbox {
                     continue;
                 }
             };
-            if matches!(status, JobStatus::Done(..)) {
-                self.running.remove(&id);
-            }
+            ended.extend(matches!(status, JobStatus::Done(..)).then_some(id));
             self.unanswered.remove(&id);
             life.tell(Event::JobStatus(id, status));
         }
+        // Only now, as a later answer in the batch may need the job's user.
+        ended.iter().for_each(|id| drop(self.running.remove(id)));
         let progressed = again.len() < count || receipt.inherited_to.is_some();
         // At the back, so that a result that waits for disk space holds up nothing else.
         self.queue.extend(again);

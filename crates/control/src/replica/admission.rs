@@ -26,9 +26,10 @@ impl Replica {
             Some(from) if !cluster.succeeds(from, log) => return Ok(Welcome::LeftBehind),
             _ => {}
         }
+        self.take_over().await?;
         let taken = |roster: &Roster| {
             let rival = roster.rival(&member)?;
-            let is_heard = self.life.supervisor.detector.has_just_heard(rival.peer);
+            let is_heard = self.supervisor.detector.has_just_heard(rival.peer);
             Some(Welcome::Taken { address: rival.address.clone(), is_heard })
         };
         if let Some(taken) = taken(&self.store.machine.roster()) {
@@ -42,17 +43,21 @@ impl Replica {
         }
         let floor = self.floor_at(self.commit(Command::Join(member.clone())).await?.log_id).into();
         let roster = self.store.machine.roster();
+        if roster.is_closed() {
+            return Err(io::Error::other("the interim group has ended"));
+        }
         Ok(taken(&roster).unwrap_or_else(|| Welcome::Joined { floor, roster: roster.since(0).into() }))
     }
 
     /// It takes a new entry, as the asker may have acknowledged one that is not yet committed.
     pub(super) async fn give_floor(&self, mut connection: Connection) -> io::Result<()> {
+        self.take_over().await?;
         let written = self.raft.write_blank().await.map_err(io::Error::other)?;
         connection.send(self.floor_at(written.log_id)).await
     }
 
     fn floor_at(&self, log: LogId) -> Floor {
         let vote = Vote { leader_id: log.leader_id, committed: true };
-        Floor { cluster: self.store.cluster, vote, log: Some(log), restarts: self.store.machine.restarts() }
+        Floor { cluster: self.store.cluster, vote, log: Some(log) }
     }
 }

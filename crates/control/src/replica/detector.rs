@@ -112,8 +112,10 @@ impl Detector {
         let (now, last_asked) = (*now, asked_at.replace(*now));
         let was_isolated = last_asked.is_none_or(|at| now > at + ISOLATED_AFTER);
         let (mut report, mut to_knock) = (Report::default(), Vec::new());
+        // Lives that come from an interim group have to find this one first.
+        let has_moved = roster.took_over.is_some_and(|it| it.from.is_some() && it.at > newcomers_after);
         for Record { member, joined_at, .. } in roster.live() {
-            let is_new = !was_isolated && *joined_at > newcomers_after;
+            let is_new = (has_moved || !was_isolated) && *joined_at > newcomers_after;
             let first_due = if is_new { now + FIRST_BEAT_GRACE } else { now };
             let file = files
                 .entry(member.peer)

@@ -15,7 +15,7 @@ const HOLDS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_
 impl Replica {
     /// Ends only when Raft has stopped.
     pub(super) async fn stand_when_eligible(&self) -> io::Result<()> {
-        let (mut openings, mut changes) = (self.life.supervisor.watch_opening(), self.raft.metrics());
+        let (mut openings, mut changes) = (self.supervisor.watch_opening(), self.raft.metrics());
         let (mut term, mut hold, mut held_until) = (self.metrics(|it| it.current_term), Duration::ZERO, None);
         let mut said = None;
         loop {
@@ -28,7 +28,7 @@ impl Replica {
                 (hold, held_until) = (Duration::ZERO, None);
             }
             // An old disk may name this node as the only voter, and then no other's refusal would stop it.
-            let is_eligible = self.life.supervisor.is_eligible(self.last_log());
+            let is_eligible = self.supervisor.is_eligible(self.last_log());
             let may_stand = is_eligible && held_until.is_none();
             // Saying it wakes Raft, which publishes its metrics, which wake this loop.
             if said.replace(may_stand) != Some(may_stand) {

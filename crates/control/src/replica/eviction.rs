@@ -78,7 +78,7 @@ impl Replica {
                     sleep(ANSWER_WITHIN).await;
                 }
             }
-            if !peers.is_empty() && self.commit(Command::Evict(peers)).await.is_ok() {
+            if !peers.is_empty() && !roster.is_closed() && self.commit(Command::Evict(peers)).await.is_ok() {
                 tracing::warn!("evicted {}: a majority of the voters lost touch", names.join(", "));
             }
 
@@ -130,13 +130,14 @@ impl Replica {
         loop {
             let (accused, shut): (Vec<PeerId>, Vec<PeerId>) = within(GRACE, connection.recv()).await?;
             let roster = self.store.machine.roster();
-            let floor = self.life.supervisor.floor().and_then(|floor| floor.log).map_or(0, |id| id.index);
-            let (report, to_knock) = self.life.supervisor.detector.report(&roster, floor, &accused, &shut);
+            let floor = self.supervisor.floor().and_then(|floor| floor.log).map_or(0, |id| id.index);
+            let (report, to_knock) = self.supervisor.detector.report(&roster, floor, &accused, &shut);
             for member in to_knock {
-                let (life, peer, address) = (self.life.clone(), member.peer, member.address.clone());
+                let (supervisor, peer, address) =
+                    (self.supervisor.clone(), member.peer, member.address.clone());
                 tokio::spawn(async move {
                     let Some(outcome) = knock(&address).await else { return };
-                    let detector = &life.supervisor.detector;
+                    let detector = &supervisor.detector;
                     detector.note_knock(peer, outcome.is_ok());
                     if outcome.is_err_and(|why| why.kind() == io::ErrorKind::ConnectionRefused) {
                         detector.note_gone(peer);

@@ -17,7 +17,7 @@ const PUSH_SPACING: Duration = Duration::from_millis(1);
 impl Replica {
     /// The leader pushes changes. The others send them only to a node whose beat shows it to be behind.
     pub(super) async fn feed(&self, name: &str, peer: PeerId, mut connection: Connection) -> io::Result<()> {
-        let listening = self.life.supervisor.detector.listen(peer);
+        let listening = self.supervisor.detector.listen(peer);
         let (mut rosters, mut leaders) = (self.store.machine.watch_roster(), self.leader.subscribe());
         leaders.mark_changed();
         let (mut sent, mut push_at, mut heard_at) = (None, Instant::now(), Instant::now());
@@ -37,9 +37,9 @@ impl Replica {
                     (sent, heard_at) = (sent.max(Some(seen)), Instant::now());
                     let roster = self.store.machine.roster();
                     let is_member = roster.living(name).is_some_and(|record| record.member.peer == peer);
-                    let may_be_member = is_member || seen > roster.version;
+                    let may_be_member = (is_member || seen > roster.version) && !roster.is_closed();
                     let vouches = listening.hear(guests, silences) && may_be_member && self.has_caught_up();
-                    pulses.extend(wants_guests.then(|| Pulse::Guests(self.life.supervisor.detector.guests(&roster))));
+                    pulses.extend(wants_guests.then(|| Pulse::Guests(self.supervisor.detector.guests(&roster))));
                     Some(Pulse::Ack { vouches })
                 }
                 _ = leaders.changed() => {

@@ -19,6 +19,14 @@ const LISTENS_FOR: Duration = Duration::from_secs(3);
 pub async fn founds(life: &Arc<Life>) -> bool {
     let config = &life.config;
     let mut silent: Vec<_> = config.join.iter().filter(|at| **at != config.me.address).cloned().collect();
+    if silent.is_empty() && !config.is_first_start {
+        tracing::warn!(
+            "this node lists no other and has no first-start file, so it founds no cluster: it may have lost its \
+             disk while its cluster is down. If no node holds a store, create the empty file {}, and start it again",
+            config.data_dir.join("first-start").display()
+        );
+        return false;
+    }
     let (began, mut backoff, mut notice_after) = (Instant::now(), Backoff::default(), NOTICES.0);
     loop {
         let asking = stream::iter(std::mem::take(&mut silent))

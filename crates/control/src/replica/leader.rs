@@ -51,11 +51,28 @@ impl Replica {
         }
         loop {
             let receipt = match connection.recv().await? {
+                Order::Work { .. } if self.is_interim() || self.is_regrowing() => {
+                    return Err(io::Error::other("saving waits"));
+                }
                 Order::Work { work, batch, inherited_after } => {
                     self.work(work, batch, inherited_after).await?
                 }
                 Order::Revoke(name) => {
-                    self.commit(Command::Revoke(name)).await.map(|_| Receipt::default())?
+                    self.commit(Command::Revoke(name)).await?;
+                    let roster = self.store.machine.roster();
+                    if roster.is_closed() {
+                        return Err(io::Error::other("the interim group has ended"));
+                    }
+                    let refusal = roster.interim.as_ref().map(|interim| {
+                        format!(
+                            "it is revoked, but the cluster forgets that if it restarts while {}",
+                            interim.wait.notice
+                        )
+                    });
+                    Receipt { refusal, ..Receipt::default() }
+                }
+                Order::Interim(change) => {
+                    Receipt { refusal: self.change_interim(change).await?, ..Receipt::default() }
                 }
                 Order::Drain { peer, may_refuse } => {
                     Receipt { refusal: self.drain(peer, may_refuse).await?, ..Receipt::default() }

@@ -34,13 +34,20 @@ impl Replica {
             // Once this is applied, so is every earlier drain. It fails unless this replica leads.
             self.raft.write_blank().await.map_err(io::Error::other)?;
             let roster = self.store.machine.roster();
+            if let Some(interim) = &roster.interim
+                && roster
+                    .live()
+                    .any(|it| it.member.peer == peer && interim.wait.voters.contains(&it.member.name))
+            {
+                return Ok(Some(format!("cannot drain a voter while {}", interim.wait.notice)));
+            }
             let voters =
                 roster.raft_membership.get_joint_config().iter().map(|set| set.len()).max().unwrap_or(0);
             // Each of them is a voter, or can become one.
             let left = staying(&roster).filter(|record| record.member.peer != peer).count();
             if left > 0 && left * 2 <= voters && staying(&roster).any(|record| record.member.peer == peer) {
                 return Ok(Some(format!(
-                    "that would leave {left} of the {voters} voters, and nothing could be saved or read. \
+                    "cannot drain it: that would leave {left} of the {voters} voters, and nothing could be saved or read. \
                      Start another node first. To stop the whole cluster, send every node SIGTERM"
                 )));
             }

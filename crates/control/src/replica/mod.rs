@@ -9,6 +9,7 @@ mod eviction;
 mod feed;
 mod founding;
 mod health;
+mod interim;
 mod leader;
 mod leaving;
 mod ports;
@@ -27,6 +28,7 @@ use std::sync::atomic::AtomicU64;
 
 pub use founding::founds;
 use hopstep_protocol::PeerId;
+pub use interim::run_interim;
 pub use leaving::needs_leavers;
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::ClientWriteResponse;
@@ -35,14 +37,16 @@ use parking_lot::Mutex;
 pub use recovery::{answer_recovery, keep_floor};
 pub use supervisor::{Source, Supervisor, hold_post};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::command::{Command, LogId, RaftMembership, RaftNode, RaftNodeId, Types, Vote};
 use crate::life::Life;
 use crate::store::{Machine, Store};
-use crate::wire::{Connection, Progress, Purpose, Service};
+use crate::wire::{Backoff, Connection, Progress, Purpose, Service};
 
 pub struct Replica {
     life: Arc<Life>,
+    supervisor: Arc<Supervisor>,
     pub store: Store,
     pub raft: Raft<Types, Machine>,
     /// The vote of the leader that this replica follows, or is.
@@ -59,6 +63,7 @@ pub struct Replica {
     /// Jobs that have been let in but are not yet applied.
     admitted_bytes: AtomicU64,
     clock: clock::Clock,
+    began: Instant,
     stopped: watch::Sender<bool>,
 }
 
@@ -81,6 +86,11 @@ impl Replica {
         }
     }
 
+    async fn stop(&self) -> io::Result<()> {
+        self.stopped.send_replace(true);
+        self.raft.shutdown().await.map_err(io::Error::other)
+    }
+
     fn metrics<T>(&self, read: impl FnOnce(&RaftMetrics<Types>) -> T) -> T {
         read(&self.raft.metrics().borrow_watched())
     }
@@ -96,7 +106,7 @@ impl Replica {
 
     /// Whether it holds all that was committed before its store was opened.
     fn has_caught_up(&self) -> bool {
-        self.life.supervisor.floor().is_some_and(|floor| self.store.machine.applied() >= floor.log)
+        self.supervisor.floor().is_some_and(|floor| self.store.machine.applied() >= floor.log)
     }
 
     fn address_of(&self, raft_node: &RaftNode) -> String {
@@ -113,7 +123,7 @@ impl Replica {
     async fn dial(&self, raft_node: RaftNodeId, service: Service) -> io::Result<Connection> {
         let address =
             self.address_of(self.raft_membership().get_node(&raft_node).ok_or(io::ErrorKind::NotFound)?);
-        self.life.dial(&address, Purpose::Replica(raft_node, service)).await
+        self.life.dial(&address, Purpose::Replica(self.supervisor.group, raft_node, service)).await
     }
 
     /// Ends once a majority has synced the command and this replica has applied it.
@@ -128,6 +138,10 @@ impl Replica {
             let leads =
                 leaders.borrow_and_update().is_some_and(|vote| vote.leader_id.node_id == self.life.raft_node);
             let duties = async {
+                let mut backoff = Backoff::default();
+                while self.take_over().await.is_err() {
+                    backoff.pause().await;
+                }
                 tokio::join!(
                     self.evict_the_silent(),
                     self.find_shut_ports(),

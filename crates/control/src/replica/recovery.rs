@@ -9,41 +9,33 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use openraft::LogIdOptionExt;
 use rand::seq::IteratorRandom;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::supervisor::Source;
+use super::interim::found_interim;
+use super::supervisor::{Source, Supervisor};
 use super::verdict::{Answers, Verdict};
-use crate::command::RaftNode;
+use crate::command::{Command, RaftNode};
+use crate::interim::{Handover, InterimChange};
 use crate::life::Life;
+use crate::roster::Roster;
 use crate::store::Seal;
-use crate::wire::{Backoff, Connection, Purpose, ReplicaStatus, Service, within};
+use crate::wire::{Backoff, Connection, Floor, InterimState, Order, Purpose, ReplicaStatus, Service, within};
+use crate::{Wait, member};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// Of the addresses where no store is known, a round asks this many.
 pub(super) const ASKED_AT_ONCE: usize = 32;
 const FLOOR_WITHIN: Duration = Duration::from_secs(5);
 const CHECK_EVERY: Duration = Duration::from_secs(1);
+/// Machines that boot together mostly answer within this, and an interim group elects a new leader in less.
+const INTERIM_AFTER: Duration = Duration::from_secs(5);
 /// A reason to wait is logged once it has lasted for the first of these, and then after each of the second.
 pub(super) const NOTICES: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(30));
 
 /// Gets a floor for each opening of this node's store.
 pub async fn keep_floor(life: Arc<Life>) {
-    let from_leader = async {
-        let mut backoff = Backoff::default();
-        drop(life.roster.subscribe().wait_for(|roster| roster.version > 0).await);
-        loop {
-            let opening = life.supervisor.until_floor_is_wanted().await;
-            let asking = async {
-                let leader = life.leader_id().ok_or(io::ErrorKind::NotConnected)?;
-                life.dial_replica(leader, Service::Floor).await?.recv().await
-            };
-            if let Ok(floor) = within(FLOOR_WITHIN, asking).await {
-                life.supervisor.set_floor(&life, opening, floor, Source::Leader);
-            }
-            backoff.pause().await;
-        }
-    };
     let from_peers = async {
         loop {
             recover(&life).await;
@@ -53,13 +45,33 @@ pub async fn keep_floor(life: Arc<Life>) {
             }
         }
     };
-    tokio::join!(from_leader, from_peers);
+    tokio::join!(ask_leader_for_floors(&life, &life.supervisor), from_peers);
+}
+
+pub(super) async fn ask_leader_for_floors(life: &Arc<Life>, supervisor: &Supervisor) {
+    let mut backoff = Backoff::default();
+    loop {
+        let opening = supervisor.until_floor_is_wanted().await;
+        let is_member = |roster: &Roster| roster.version > 0 && roster.group() == supervisor.group;
+        drop(life.roster.subscribe().wait_for(is_member).await);
+        let asking = async {
+            let leader = life.leader_id().ok_or(io::ErrorKind::NotConnected)?;
+            life.dial_replica(leader, Service::Floor).await?.recv().await
+        };
+        // Joining brings one.
+        if !supervisor.has_leaders_floor()
+            && let Ok(floor) = within(FLOOR_WITHIN, asking).await
+        {
+            supervisor.set_floor(life, opening, floor, Source::Leader);
+        }
+        backoff.pause().await;
+    }
 }
 
 /// Runs while this node has a store and is out of touch with a leader.
 async fn recover(life: &Arc<Life>) {
     let (mut answers, mut hints) = (BTreeMap::<String, ReplicaStatus>::new(), BTreeSet::new());
-    let (mut backoff, mut since, mut notice_at) = (Backoff::default(), None, Instant::now());
+    let (mut backoff, mut since, mut notices) = (Backoff::default(), None, Notices::default());
     while let (opening, Ok(me)) = (life.supervisor.opening(), status(life))
         && let Some(disk) = &me.disk
         && !(me.has_lease && life.supervisor.has_leaders_floor())
@@ -96,43 +108,106 @@ async fn recover(life: &Arc<Life>) {
 
         let (listed, lists_all) = (&life.config.join, life.config.lists_all);
         let verdict = Answers { me: &me, disk, all: &answers, listed, lists_all }.verdict();
-        let kind = std::mem::discriminant(&verdict);
-        if since.is_none_or(|(before, _)| before != kind) {
-            (since, notice_at) = (Some((kind, Instant::now())), Instant::now() + NOTICES.0);
-        }
-        let lasted = since.map_or(Duration::ZERO, |(_, since)| since.elapsed());
+        let is_served =
+            answers.values().any(|it| it.interim == Some(InterimState::Serving) && it.cluster == me.cluster);
+        let needs_interim =
+            matches!(verdict, Verdict::Wait { may_serve: true, is_mine: true, .. }) && !is_served;
+        let kind = (std::mem::discriminant(&verdict), needs_interim);
+        since = since.filter(|(before, _)| *before == kind).or(Some((kind, Instant::now())));
+        let lasted = since.map_or(Duration::ZERO, |(_, since): (_, Instant)| since.elapsed());
         match verdict {
-            Verdict::CarryOn { floor, patience, .. } if lasted >= patience => {
+            Verdict::CarryOn { floor, patience } if lasted >= patience => {
+                let handover = end_interim(life, &answers, floor).await;
                 for mut connection in connections {
                     // One that misses it gets the next round's.
-                    let _ = within(ANSWER_WITHIN, connection.send(floor)).await;
+                    let _ = within(ANSWER_WITHIN, connection.send((floor, handover.clone()))).await;
                 }
             }
-            Verdict::Restart { floor, patience, why }
-                if lasted >= patience && life.supervisor.set_floor(life, opening, floor, Source::Alone) =>
-            {
-                let listed = life.config.join.iter().filter_map(|address| answers.get(address));
-                *life.invited.lock() = listed.map(|status| status.peer).collect();
-                tracing::warn!("the control group starts again from this node's store: {why}");
+            Verdict::Restart { floor, patience, why } if lasted >= patience => {
+                if life.group().is_some() && life.supervisor.floor().is_some() {
+                    // Its replica is running. Its next life finds the token in the interim group.
+                    life.end();
+                } else if take_floor(life, opening, floor, end_interim(life, &answers, floor).await, Source::Alone) {
+                    let listed = life.config.join.iter().filter_map(|address| answers.get(address));
+                    *life.invited.lock() = listed.map(|status| status.peer).collect();
+                    tracing::warn!("the control group starts again from this node's store: {why}");
+                } else if life.has_joined() {
+                    notices.give(format!(
+                        "restart every node, and the control group starts again from this one's store: {why}"
+                    ));
+                }
             }
-            Verdict::Restart { why, .. } if life.has_joined() && Instant::now() >= notice_at => {
-                tracing::warn!(
-                    "restart every node, and the control group starts again from this one's store: {why}"
-                );
-                notice_at += NOTICES.1;
+            Verdict::Wait { wait, .. } if needs_interim && lasted >= INTERIM_AFTER => {
+                begin_interim(life, wait).await;
+                since = None;
             }
-            Verdict::CarryOn { notice: Some(notice), .. }
-            | Verdict::Wait(notice)
-            | Verdict::Stuck(notice)
-                if Instant::now() >= notice_at =>
-            {
-                tracing::warn!("{notice}");
-                notice_at += NOTICES.1;
+            Verdict::Wait { wait, is_mine, .. } => {
+                notices.give(wait.notice.clone());
+                if is_mine && life.roster.borrow().interim.as_ref().is_some_and(|it| it.wait != wait) {
+                    let telling = member::order(life, || Order::Interim(InterimChange::Wait(wait.clone())));
+                    let _ = timeout(ANSWER_WITHIN, telling).await;
+                }
+                if is_served {
+                    // This can last for days, and a voter that comes back with its store asks at once.
+                    sleep(CHECK_EVERY).await;
+                }
             }
-            _ => {}
+            Verdict::Superseded(address) => notices.give(format!(
+                "the cluster has been started again at {address}. This node can follow only if its join list leads \
+                 there, and its store holds nothing later"
+            )),
+            _ => notices = Notices::default(),
         }
         backoff.pause().await;
     }
+}
+
+/// The present reason to wait, and when it is next logged.
+#[derive(Default)]
+struct Notices(Option<(String, Instant)>);
+
+impl Notices {
+    fn give(&mut self, notice: String) {
+        match &mut self.0 {
+            Some((known, due)) if *known == notice && Instant::now() >= *due => {
+                tracing::warn!("{notice}");
+                *due = Instant::now() + NOTICES.1;
+            }
+            Some((known, _)) if *known == notice => {}
+            other => *other = Some((notice, Instant::now() + NOTICES.0)),
+        }
+    }
+}
+
+async fn begin_interim(life: &Arc<Life>, wait: Wait) {
+    if life.group().is_some() && !life.roster.borrow().is_closed() {
+        // That group has lost its majority, so nobody knows whom it had evicted. The next life founds another.
+        life.end();
+    } else if let Err(why) = found_interim(life, wait).await {
+        tracing::warn!("tasks wait too, as the store's list of nodes cannot be read: {why}");
+    }
+}
+
+/// `None` if there is no interim group, or it does not answer. Its lives then end, and join again.
+async fn end_interim(
+    life: &Arc<Life>,
+    answers: &BTreeMap<String, ReplicaStatus>,
+    floor: Floor,
+) -> Option<Handover> {
+    let members = answers.iter().filter(|(_, it)| it.interim.is_some() && it.cluster == life.cluster());
+    // The answers of nodes with stores are the freshest.
+    let (address, _) = members.max_by_key(|(_, it)| (it.disk.is_some(), it.interim))?;
+    let closing = async { life.dial(address, Purpose::CloseInterim).await?.recv().await };
+    let roster: Roster = within(member::CLOSE_WITHIN, closing).await.ok()?;
+    Some(Handover::of(&roster, floor.log.index()?))
+}
+
+fn take_floor(life: &Life, opening: u64, floor: Floor, handover: Option<Handover>, source: Source) -> bool {
+    let fits = life.supervisor.set_floor(life, opening, floor, source);
+    if let Some(handover) = handover.filter(|_| fits && !life.has_real_lease()) {
+        life.supervisor.set_first_command(Command::TakeOver(handover.into(), None));
+    }
+    fits
 }
 
 pub(super) async fn ask(
@@ -152,6 +227,7 @@ fn status(life: &Life) -> io::Result<ReplicaStatus> {
     let disk = life.supervisor.disk()?;
     let lineage =
         life.supervisor.floor().map(|floor| floor.cluster).or(disk.as_ref().map(|disk| disk.cluster));
+    let interim = life.roster.borrow().interim.clone();
     Ok(ReplicaStatus {
         name: life.config.me.name.clone(),
         peer: life.config.me.peer,
@@ -161,8 +237,17 @@ fn status(life: &Life) -> io::Result<ReplicaStatus> {
         has_been_member: life.known.is_some(),
         may_found: life.supervisor.is_founding(),
         seen: life.seen(),
-        has_lease: life.lease.is_held(),
-        accepts_loss: life.config.accept_data_loss,
+        has_lease: life.has_real_lease(),
+        interim: interim.as_ref().and_then(|it| match it.is_closed {
+            true => Some(InterimState::Closed),
+            false => life.lease.is_held().then_some(InterimState::Serving),
+        }),
+        accepted: life
+            .config
+            .accept_data_loss
+            .into_iter()
+            .chain(interim.and_then(|it| it.accepted))
+            .collect(),
         addresses: life.known_addresses(),
     })
 }
@@ -170,7 +255,8 @@ fn status(life: &Life) -> io::Result<ReplicaStatus> {
 /// The floor comes on the same connection, so it was decided with this answer in hand.
 pub async fn answer_recovery(life: &Life, mut connection: Connection) -> io::Result<()> {
     let opening = life.supervisor.opening();
-    let floor = within(ANSWER_WITHIN * 2, connection.call(status(life)?)).await?;
-    life.supervisor.set_floor(life, opening, floor, Source::Peers);
+    let (floor, handover) =
+        within(ANSWER_WITHIN * 2 + member::CLOSE_WITHIN, connection.call(status(life)?)).await?;
+    take_floor(life, opening, floor, handover, Source::Peers);
     Ok(())
 }

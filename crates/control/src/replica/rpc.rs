@@ -16,8 +16,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
-use crate::Event;
 use crate::command::{LogId, RaftNode, RaftNodeId, Types, Vote, size_of};
+use crate::interim::GroupId;
 use crate::life::Life;
 use crate::store::{Chunk, Image, Machine, Spool, blocking};
 use crate::wire::{Connection, Purpose, Service, within};
@@ -56,15 +56,6 @@ impl Replica {
     pub(super) async fn answer_raft(&self, mut connection: Connection) -> io::Result<()> {
         loop {
             match connection.recv_aloud().await? {
-                Call::Append(AppendEntriesRequest { vote, .. }) | Call::Snapshot(vote, _)
-                    if self.life.supervisor.has_missed_restart(vote.leader_id.term) =>
-                {
-                    // Its roster may be from a log that was left out too.
-                    if self.life.lease.end() {
-                        self.life.tell(Event::Evicted);
-                    }
-                    return Ok(());
-                }
                 Call::Append(request) => {
                     let answer = match self.raft.append_entries(request).await.map_err(io::Error::other)? {
                         Ok(last) => Appended::UpTo(last),
@@ -76,7 +67,7 @@ impl Replica {
                     connection.send(answer).await?;
                 }
                 Call::PreVote(request) | Call::Vote(request)
-                    if !self.life.supervisor.is_eligible(request.last_log_id) =>
+                    if !self.supervisor.is_eligible(request.last_log_id) =>
                 {
                     return Ok(());
                 }
@@ -125,6 +116,7 @@ impl Replica {
 #[derive(Clone)]
 pub struct Dialer {
     pub life: Arc<Life>,
+    pub group: GroupId,
     pub machine: Machine,
 }
 
@@ -157,9 +149,9 @@ impl Caller {
         if let Some(connection) = self.connection.take() {
             return Ok(connection);
         }
-        let Dialer { life, machine } = &self.dialer;
+        let Dialer { life, group, machine } = &self.dialer;
         let address = life.address_in(&machine.roster(), &self.raft_node);
-        within(ANSWER_WITHIN, life.dial(&address, Purpose::Replica(self.target, Service::Raft))).await
+        within(ANSWER_WITHIN, life.dial(&address, Purpose::Replica(*group, self.target, Service::Raft))).await
     }
 
     async fn call<R: DeserializeOwned + Send + 'static>(&mut self, call: Call) -> Result<R, RPCError<Types>> {

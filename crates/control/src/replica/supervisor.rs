@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,14 +16,17 @@ use super::Replica;
 use super::detector::Detector;
 use super::rpc::Dialer;
 use super::successor::find_successor;
-use crate::command::{LogId, RaftNode, Vote};
+use crate::command::{Command, LogId, RaftNode, Vote};
+use crate::interim::GroupId;
 use crate::life::Life;
-use crate::store::{Lineage, Restarts, Seal, Store, blocking, is_leap};
+use crate::store::{Lineage, Seal, Store, blocking};
 use crate::wire::{Disk, Floor, Service};
-use crate::{Error, Event, STORE};
+use crate::{Error, Event, INTERIM, STORE, boot_time};
 
 const REOPEN_AFTER: Duration = Duration::from_secs(2);
 const CHECK_SEAL_EVERY: Duration = Duration::from_secs(1);
+/// A voter whose process has stalled for this long may have slept through the others' stop.
+const STALL: Duration = Duration::from_secs(1);
 
 /// A follower stands for election after 0.9 to 1.2 s of silence: the longer timeout, and then a random one.
 fn raft_config(may_stand: bool) -> openraft::Config {
@@ -55,7 +59,7 @@ enum State {
     /// There is no store, and Raft has called for one.
     Called,
     /// There is a store, and no floor yet.
-    Waiting(Box<Disk>),
+    Waiting(Box<(Disk, Store)>),
     Running(Arc<Replica>),
     Failed(String),
 }
@@ -83,15 +87,40 @@ impl Opening {
     }
 }
 
-/// A node's place in the Raft group, which most nodes never take up.
+/// A node's place in a Raft group, which most nodes never take up.
 #[derive(Default)]
 pub struct Supervisor {
+    pub group: GroupId,
+    /// What this node commits before all else, should it be the first to lead.
+    pub(super) first_command: Mutex<Option<Command>>,
+    /// When its process last woke from a stall that had begun with a lease, unless it has had a new one since.
+    woke_at: Mutex<Option<Duration>>,
     state: watch::Sender<State>,
     opening: watch::Sender<Opening>,
     pub(super) detector: Detector,
 }
 
 impl Supervisor {
+    pub fn new(group: GroupId) -> Self {
+        Self { group, ..Self::default() }
+    }
+
+    pub(super) fn folder(&self, life: &Life) -> PathBuf {
+        self.group.map_or_else(|| life.path(STORE), |id| life.path(INTERIM).join(format!("{id:016x}")))
+    }
+
+    pub(super) fn store(&self) -> Option<Store> {
+        match &*self.state.borrow() {
+            State::Waiting(waiting) => Some(waiting.1.clone()),
+            State::Running(replica) => Some(replica.store.clone()),
+            _ => None,
+        }
+    }
+
+    pub(super) fn set_first_command(&self, command: Command) {
+        *self.first_command.lock() = Some(command);
+    }
+
     pub fn replica(&self) -> Option<Arc<Replica>> {
         match &*self.state.borrow() {
             State::Running(replica) => Some(replica.clone()),
@@ -126,7 +155,7 @@ impl Supervisor {
         match self.state.borrow().clone() {
             State::Unread => Err(io::ErrorKind::WouldBlock.into()),
             State::Empty | State::Founding | State::Called | State::Failed(_) => Ok(None),
-            State::Waiting(disk) => Ok(Some(*disk)),
+            State::Waiting(waiting) => Ok(Some(waiting.0)),
             State::Running(replica) => Ok(Some(Disk {
                 cluster: replica.store.cluster,
                 vote: replica.store.log.vote(),
@@ -134,7 +163,7 @@ impl Supervisor {
                 raft_membership: (*replica.raft_membership()).clone(),
                 seal: replica.store.seal_state(),
                 may_be_restored: true,
-                restarts: replica.store.machine.restarts(),
+                has_slept: self.woke_at.lock().is_some(),
                 is_running: self.has_leaders_floor(),
             })),
         }
@@ -166,11 +195,6 @@ impl Supervisor {
         self.opening.borrow().has_leaders_floor()
     }
 
-    /// Whether the group has restarted without this replica while it ran. Only its next opening shows what was left out.
-    pub(super) fn has_missed_restart(&self, term: u64) -> bool {
-        self.has_leaders_floor() && self.floor().is_some_and(|floor| is_leap(floor.vote.leader_id.term, term))
-    }
-
     /// Ends with the opening that it is wanted for.
     pub(super) async fn until_floor_is_wanted(&self) -> u64 {
         drop(self.opening.subscribe().wait_for(|opening| !opening.has_leaders_floor()).await);
@@ -193,7 +217,10 @@ impl Supervisor {
         let fits = match source {
             _ if life.cluster() == Some(floor.cluster.id) => true,
             Source::Peers => false,
-            Source::Leader | Source::Alone => now.floor.is_none() && !life.has_joined(),
+            Source::Leader | Source::Alone => {
+                let is_free = !life.has_joined() || (source == Source::Alone && life.group().is_some());
+                is_free && now.floor.is_none() && life.supervisor.floor().is_none()
+            }
         };
         let is_settled = now.has_leaders_floor()
             || (source == Source::Peers && matches!(now.floor, Some((_, Source::Alone))));
@@ -214,24 +241,28 @@ impl Supervisor {
     }
 }
 
-pub async fn hold_post(life: Arc<Life>, mut store: Option<Store>, mut founds: bool) {
-    let supervisor = &life.supervisor;
-    if founds {
+pub async fn hold_post(
+    life: Arc<Life>,
+    supervisor: Arc<Supervisor>,
+    mut store: Option<Store>,
+    mut founds: bool,
+) {
+    let path = supervisor.folder(&life);
+    if founds && supervisor.floor().is_none() {
         let cluster = store.as_ref().map_or(Lineage::first(rand::random()), |store| store.cluster);
-        let floor =
-            Floor { cluster, vote: Vote::new(0, life.raft_node), log: None, restarts: Restarts::default() };
+        let floor = Floor { cluster, vote: Vote::new(0, life.raft_node), log: None };
         supervisor.set_floor(&life, supervisor.opening(), floor, Source::Alone);
     }
     loop {
-        let ending = serve_term(&life, store.take(), founds).await;
+        let ending = serve_term(&life, &supervisor, store.take(), founds).await;
         supervisor.forget_floor();
         match ending {
             Ok(()) => drop(supervisor.state.send_replace(State::Empty)),
             Err(why) if founds && !life.has_joined() => {
-                return life.tell(Event::Failed(Error::Store { path: life.path(STORE), why }));
+                return life.tell(Event::Failed(Error::Store { path, why }));
             }
             Err(why) => {
-                tracing::error!("the store in {} has failed: {why}", life.path(STORE).display());
+                tracing::error!("the store in {} has failed: {why}", path.display());
                 supervisor.state.send_replace(State::Failed(why.to_string()));
                 tokio::time::sleep(REOPEN_AFTER).await;
             }
@@ -241,27 +272,30 @@ pub async fn hold_post(life: Arc<Life>, mut store: Option<Store>, mut founds: bo
 }
 
 /// Runs a replica until it is dismissed or its disk fails.
-async fn serve_term(life: &Arc<Life>, store: Option<Store>, founds: bool) -> io::Result<()> {
-    let supervisor = &life.supervisor;
-    let (folder, has_peers) = (life.path(STORE), life.has_fellow_voters());
+async fn serve_term(
+    life: &Arc<Life>,
+    supervisor: &Arc<Supervisor>,
+    store: Option<Store>,
+    founds: bool,
+) -> io::Result<()> {
+    let (folder, has_peers) = (supervisor.folder(life), life.has_fellow_voters());
     let store =
         blocking(move || Ok(store.map_or_else(|| Store::open_sound(&folder, has_peers), |it| Ok(Some(it)))?))
             .await?;
-    let (mut log, mut last_saved) = (None, None);
+    let mut log = None;
     if let Some(store) = &store {
-        let disk;
-        (disk, last_saved) = read_disk(store.clone()).await?;
+        let disk = read_disk(store.clone()).await?;
         log = disk.log;
         if !life.has_joined() && supervisor.floor().is_none() {
             life.set_cluster(store.cluster.id);
         }
-        supervisor.state.send_replace(State::Waiting(disk.into()));
+        supervisor.state.send_replace(State::Waiting((disk, store.clone()).into()));
     } else if !founds {
         supervisor.state.send_replace(State::Empty);
         drop(supervisor.state.subscribe().wait_for(|state| matches!(state, State::Called)).await);
     }
-    let (floor, source) = until_floor(life, store.as_ref()).await?;
-    let (folder, is_new) = (life.path(STORE), store.is_none());
+    let (floor, source) = until_floor(life, supervisor, store.as_ref()).await?;
+    let (folder, is_new) = (supervisor.folder(life), store.is_none());
     let mut store = match store {
         Some(store) => store,
         None => {
@@ -282,39 +316,49 @@ async fn serve_term(life: &Arc<Life>, store: Option<Store>, founds: bool) -> io:
         }
         Source::Leader | Source::Peers => store.follow(floor.cluster).await?,
     }
-    if last_saved.is_some_and(|entry| floor.restarts.left_out(entry)) {
-        store = replace(store).await?;
-    }
 
-    let replica = start(life, store, floor, founds).await?;
+    let replica = start(life, supervisor, store, floor, founds).await?;
     supervisor.state.send_replace(State::Running(replica.clone()));
-    let duties = async { tokio::join!(replica.lead(), replica.compact(), supervisor.detector.keep_time()).0 };
+    let duties = async {
+        tokio::join!(
+            replica.lead(),
+            replica.compact(),
+            supervisor.detector.keep_time(),
+            replica.note_stalls()
+        )
+        .0
+    };
     let ending = tokio::select! {
         why = replica.follow_leader() => Err(why),
         why = replica.store.damage() => Err(why),
         Err(why) = replica.keep_sealed() => Err(why),
-        address = find_successor(life) => replica.store.give_up().await.and(Err(io::Error::other(format!(
+        address = find_successor(life), if !replica.is_interim() => replica.store.give_up().await.and(Err(io::Error::other(format!(
             "it was given up, and the cluster has been started again at {address}. Both may have saved results since"
         )))),
         () = duties => Ok(()),
         Err(why) = replica.stand_when_eligible() => Err(why),
         () = replica.dismissed(!is_new) => Ok(()),
     };
-    replica.stopped.send_replace(true);
-    replica.raft.shutdown().await.map_err(io::Error::other)?;
+    replica.stop().await?;
     ending?;
-    let folder = life.path(STORE);
+    let folder = supervisor.folder(life);
     blocking(move || Ok(Store::remove(&folder)?)).await
 }
 
-async fn until_floor(life: &Arc<Life>, store: Option<&Store>) -> io::Result<(Floor, Source)> {
-    let mut openings = life.supervisor.opening.subscribe();
+async fn until_floor(
+    life: &Arc<Life>,
+    supervisor: &Supervisor,
+    store: Option<&Store>,
+) -> io::Result<(Floor, Source)> {
+    let mut openings = supervisor.opening.subscribe();
     let giving_up = async {
-        if let Some(store) = store.filter(|store| store.seal_state() == Seal::Whole) {
+        if let Some(store) =
+            store.filter(|store| store.seal_state() == Seal::Whole && supervisor.group.is_none())
+        {
             find_successor(life).await;
-            life.supervisor.state.send_modify(|state| {
-                if let State::Waiting(disk) = state {
-                    disk.seal = Seal::GivenUp;
+            supervisor.state.send_modify(|state| {
+                if let State::Waiting(waiting) = state {
+                    waiting.0.seal = Seal::GivenUp;
                 }
             });
             store.give_up().await?;
@@ -329,25 +373,8 @@ async fn until_floor(life: &Arc<Life>, store: Option<&Store>) -> io::Result<(Flo
     }
 }
 
-/// Raft would overwrite the entries that the group lacks. Nothing shows whether they were confirmed.
-async fn replace(store: Store) -> io::Result<Store> {
-    blocking(move || {
-        let aside = Store::set_aside(&store.folder, "left-out")?;
-        tracing::error!(
-            "the cluster restarted without this node, and lacks the last saved jobs or results in its store, which is \
-             now in {}. If the other voters' disks were rolled back, that may be the only copy of confirmed results: \
-             see docs/recovery.md. Otherwise they were never confirmed, and it can be deleted",
-            aside.display()
-        );
-        Store::create(&store.folder, store.cluster)
-    })
-    .await
-}
-
-/// With its last entry that a client may have been told of.
-async fn read_disk(store: Store) -> io::Result<(Disk, Option<LogId>)> {
+async fn read_disk(store: Store) -> io::Result<Disk> {
     let (seal, may_be_restored) = (store.seal_state(), store.may_be_restored().await?);
-    let (restarts, last_saved) = store.history().await?;
     let Store { cluster, mut log, mut machine, .. } = store;
     let state = log.get_log_state().await?;
     if state.last_purged_log_id > machine.applied() {
@@ -360,29 +387,32 @@ async fn read_disk(store: Store) -> io::Result<(Disk, Option<LogId>)> {
     let (last, raft_membership) =
         (state.last_log_id.max(machine.applied()), (**raft_nodes.effective()).clone());
     let vote = log.vote();
-    Ok((
-        Disk {
-            cluster,
-            vote,
-            log: last,
-            raft_membership,
-            seal,
-            may_be_restored,
-            restarts,
-            is_running: false,
-        },
-        last_saved,
-    ))
+    Ok(Disk {
+        cluster,
+        vote,
+        log: last,
+        raft_membership,
+        seal,
+        may_be_restored,
+        is_running: false,
+        has_slept: false,
+    })
 }
 
-async fn start(life: &Arc<Life>, mut store: Store, floor: Floor, founds: bool) -> io::Result<Arc<Replica>> {
+async fn start(
+    life: &Arc<Life>,
+    supervisor: &Arc<Supervisor>,
+    mut store: Store,
+    floor: Floor,
+    founds: bool,
+) -> io::Result<Arc<Replica>> {
     let promise = Vote { committed: false, ..floor.vote };
     if !founds && store.log.vote() < Some(promise) {
         store.log.save_vote(&promise).await?;
     }
     let may_stand = store.log.get_log_state().await?.last_log_id >= floor.log;
     let config = raft_config(may_stand).validate().map_err(io::Error::other)?;
-    let dialer = Dialer { life: life.clone(), machine: store.machine.clone() };
+    let dialer = Dialer { life: life.clone(), group: supervisor.group, machine: store.machine.clone() };
     let raft = Raft::new(life.raft_node, config.into(), dialer, store.log.clone(), store.machine.clone());
     let raft = raft.await.map_err(io::Error::other)?;
     if founds {
@@ -392,6 +422,7 @@ async fn start(life: &Arc<Life>, mut store: Store, floor: Floor, founds: bool) -
     }
     Ok(Arc::new(Replica {
         life: life.clone(),
+        supervisor: supervisor.clone(),
         store,
         raft,
         leader: watch::Sender::default(),
@@ -402,6 +433,7 @@ async fn start(life: &Arc<Life>, mut store: Store, floor: Floor, founds: bool) -
         drains: Default::default(),
         admitted_bytes: 0.into(),
         clock: Default::default(),
+        began: tokio::time::Instant::now(),
         stopped: watch::Sender::default(),
     }))
 }
@@ -412,14 +444,26 @@ impl Replica {
     async fn dismissed(&self, mut was_replica: bool) {
         let mut changes = self.life.roster.subscribe();
         let gone = changes.wait_for(|roster| {
+            if roster.group() != self.supervisor.group {
+                return false;
+            }
             let is_replica = roster.raft_membership.get_node(&self.life.raft_node).is_some();
             was_replica |= is_replica;
-            let changed_at = roster.raft_membership.log_id();
-            let is_current = changed_at >= self.raft_membership().log_id()
-                && !changed_at.is_some_and(|id| self.life.supervisor.has_missed_restart(id.leader_id.term));
+            let is_current = roster.raft_membership.log_id() >= self.raft_membership().log_id();
             roster.version > 0 && was_replica && !is_replica && is_current && roster.is_complete()
         });
         drop(gone.await);
+    }
+
+    async fn note_stalls(&self) {
+        loop {
+            let (before, had_lease) = (boot_time(), self.life.has_real_lease());
+            self.supervisor.woke_at.lock().take_if(|at| had_lease && self.life.lease.is_renewed_since(*at));
+            tokio::time::sleep(STALL / 4).await;
+            if had_lease && boot_time() > before + STALL {
+                *self.supervisor.woke_at.lock() = Some(boot_time());
+            }
+        }
     }
 
     /// From when it has caught up.

@@ -1,7 +1,11 @@
 //! Which log is the cluster's, by what the nodes that answer hold.
 //!
 //! Only a sealed store is a witness. An empty disk may be that of a voter that has handed on its vote, and a copy may
-//! be of any age, so neither shows that no later entry was acknowledged.
+//! be of any age, so neither shows that no later entry was acknowledged. A disk that was rolled back in place
+//! still looks sealed, so once every voter has stopped, every voter must answer.
+
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,32 +15,28 @@ use openraft::LogIdOptionExt;
 
 use crate::command::{RaftNodeId, Vote, is_majority, raft_id_of};
 use crate::roster::MOST_VOTERS;
-use crate::store::{Seal, leap_from};
+use crate::store::Seal;
 use crate::wire::{Disk, Floor, ReplicaStatus};
-use crate::{NEEDS_OPERATOR, NEEDS_VOTERS};
+use crate::{NEEDS_OPERATOR, NEEDS_VOTERS, Wait};
 
 /// How long those who could carry on wait for nodes that they do not know to hold a store.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// The same for a voter, after all have restarted. A disk that was rolled back in place still looks sealed.
-const PATIENCE_FOR_VOTERS: Duration = Duration::from_secs(15);
 
 /// Each is acted on only once it has held for its `patience`.
 pub enum Verdict {
     /// Every acknowledged entry is on a majority of the disks, and a sealed majority has answered.
-    CarryOn {
-        floor: Floor,
-        patience: Duration,
-        notice: Option<String>,
-    },
+    CarryOn { floor: Floor, patience: Duration },
     /// This node is to be the only voter of a new cluster with its log.
-    Restart {
-        floor: Floor,
-        patience: Duration,
-        why: &'static str,
+    Restart { floor: Floor, patience: Duration, why: &'static str },
+    Wait {
+        wait: Wait,
+        /// This node has the newest log, and so speaks for all.
+        is_mine: bool,
+        /// A sealed majority has answered, so the real group cannot be running, and an interim one may.
+        may_serve: bool,
     },
-    Wait(String),
-    /// Everybody has answered, and it is not enough.
-    Stuck(String),
+    /// The cluster has been started again at this address.
+    Superseded(String),
     /// A leader, or another node, will settle it.
     NotMine,
 }
@@ -58,6 +58,14 @@ fn token_of(holder: &ReplicaStatus, disk: &Disk) -> u32 {
     u128::from_be_bytes(BlobId::of(&named).0) as u32
 }
 
+fn names_of_voters(disk: &Disk, is_wanted: impl Fn(RaftNodeId) -> bool) -> Vec<String> {
+    let wanted = disk.raft_membership.voter_ids().filter(|voter| is_wanted(*voter));
+    let mut names: Vec<_> =
+        wanted.filter_map(|voter| Some(disk.raft_membership.get_node(&voter)?.name.clone())).collect();
+    names.sort();
+    names
+}
+
 impl Answers<'_> {
     pub fn verdict(&self) -> Verdict {
         let is_twin = |it: &ReplicaStatus| it.name == self.me.name && it.peer != self.me.peer && it.has_lease;
@@ -65,19 +73,19 @@ impl Answers<'_> {
             return Verdict::NotMine;
         }
         if let Some(address) = self.successor() {
-            return Verdict::Wait(format!(
-                "the cluster has been started again at {address}. This node can follow only if its join list leads \
-                 there, and its store holds nothing later"
-            ));
+            return Verdict::Superseded(address.clone());
         }
-        if let Some(verdict) = self.carry_on() {
-            return verdict;
+        let majority = self.newest_of_sealed_majority();
+        if let Some(verdict) = majority.and_then(|newest| self.carry_on(newest)) {
+            // A node whose token has been given may be about to go on alone, so the others must not go on without it.
+            let chosen = self.disks().filter(|(it, disk)| self.is_accepted(it, disk)).map(|(it, _)| it.peer);
+            return if chosen.max().is_none_or(|it| it == self.me.peer) { verdict } else { Verdict::NotMine };
         }
         if self.ours().any(|it| it.has_lease) {
             return Verdict::NotMine;
         }
         let rank = |(it, disk): &(&ReplicaStatus, &Disk)| {
-            (disk.log, it.accepts_loss == Some(token_of(it, disk)), raft_id_of(&it.name), it.peer)
+            (disk.log, self.is_accepted(it, disk), raft_id_of(&it.name), it.peer)
         };
         let Some((holder, newest)) = self.disks().filter(|(_, disk)| disk.log.is_some()).max_by_key(rank)
         else {
@@ -96,17 +104,17 @@ impl Answers<'_> {
             && self.has_all_that_was_seen(newest)
         {
             "every voter's store is a copy, and this is the newest"
-        } else if holder.accepts_loss == Some(token_of(holder, newest)) {
+        } else if self.is_accepted(holder, newest) {
             "the operator has accepted the loss of what it lacks"
         } else {
-            return self.wait(holder, newest);
+            return self.wait(holder, newest, majority);
         };
         match newest.log {
             Some(last) if holder.peer == self.me.peer => {
                 let cluster = newest.cluster.restarted_at(last);
                 let term = self.newest_vote().leader_id.term.max(last.leader_id.term) + 1;
                 let vote = Vote::new(term, raft_id_of(&holder.name));
-                let floor = Floor { cluster, vote, log: newest.log, restarts: newest.restarts };
+                let floor = Floor { cluster, vote, log: newest.log };
                 Verdict::Restart { floor, patience: PATIENCE, why }
             }
             _ => Verdict::NotMine,
@@ -124,36 +132,51 @@ impl Answers<'_> {
     }
 
     /// Voters that were replaced cannot pass this: a majority of them holds the change, or has no store.
-    fn carry_on(&self) -> Option<Verdict> {
+    fn newest_of_sealed_majority(&self) -> Option<&Disk> {
         let sealed = || self.disks().filter(|(_, disk)| disk.seal == Seal::Whole);
         let voters = &sealed().max_by_key(|(_, disk)| disk.log)?.1.raft_membership;
         let sealed_of = |voter| self.disks_of(voter).filter(|disk| disk.seal == Seal::Whole);
         let newest = voters.voter_ids().flat_map(sealed_of).max_by_key(|disk| disk.log)?;
-        if !is_majority(voters, |voter| sealed_of(voter).next().is_some())
-            || !self.has_all_that_was_seen(newest)
-        {
-            return None;
-        }
-        let silent = self.silent_voters(newest);
-        let has_survivor = voters.voter_ids().flat_map(sealed_of).any(|disk| disk.is_running);
-        let mut vote = self.newest_vote();
-        let (patience, notice) = if !silent.is_empty() && !has_survivor {
-            vote = Vote::new(leap_from(vote.leader_id.term), raft_id_of(&self.me.name));
-            let (seconds, silent) = (PATIENCE_FOR_VOTERS.as_secs(), silent.join(", "));
-            (PATIENCE_FOR_VOTERS, Some(format!("waiting up to {seconds} s for the voters {silent}")))
-        } else if silent.is_empty()
-            // A disk from when there were fewer voters must not settle it alone.
-            && (voters.voter_ids().count() >= MOST_VOTERS || self.silent_addresses().is_empty())
-        {
-            (Duration::ZERO, None)
-        } else {
-            (PATIENCE, None)
-        };
-        let floor = Floor { cluster: newest.cluster, vote, log: newest.log, restarts: newest.restarts };
-        Some(Verdict::CarryOn { floor, patience, notice })
+        let has_majority = is_majority(voters, |voter| sealed_of(voter).next().is_some());
+        (has_majority && self.has_all_that_was_seen(newest)).then_some(newest)
     }
 
-    fn wait(&self, holder: &ReplicaStatus, newest: &Disk) -> Verdict {
+    fn carry_on(&self, newest: &Disk) -> Option<Verdict> {
+        let voters = &newest.raft_membership;
+        let running = |voter| self.disks_of(voter).filter(|disk| disk.seal == Seal::Whole && disk.is_running);
+        let has_run_on = voters.voter_ids().flat_map(running).any(|disk| !disk.has_slept)
+            || is_majority(voters, |voter| running(voter).next().is_some());
+        let have_all_answered = self.silent_voters(newest).is_empty();
+        // A disk from when there were fewer voters must not settle it alone.
+        let is_everybody = voters.voter_ids().count() >= MOST_VOTERS || self.silent_addresses().is_empty();
+        let patience = if have_all_answered && is_everybody { Duration::ZERO } else { PATIENCE };
+        let floor = Floor { cluster: newest.cluster, vote: self.newest_vote(), log: newest.log };
+        (have_all_answered || has_run_on).then_some(Verdict::CarryOn { floor, patience })
+    }
+
+    fn is_accepted(&self, holder: &ReplicaStatus, disk: &Disk) -> bool {
+        let token = token_of(holder, disk);
+        self.ours().any(|it| it.accepted.contains(&token))
+    }
+
+    fn wait(&self, holder: &ReplicaStatus, newest: &Disk, majority: Option<&Disk>) -> Verdict {
+        let (token, disk) = (token_of(holder, newest), majority.unwrap_or(newest));
+        let (voters, missing) = (names_of_voters(disk, |_| true), self.silent_voters(disk));
+        let notice = match majority {
+            None => self.explain(holder, newest),
+            Some(_) => format!(
+                "saving waits for {0}, as every voter had stopped and the others' disks may be old. Start {0}, with \
+                 an empty data folder where a disk is lost. Or go on without, and give up any result that is \
+                 nowhere else: hopstep recover --accept-data-loss={token:08x}",
+                missing.join(" and ")
+            ),
+        };
+        let wait = Wait { voters, missing, token, notice };
+        Verdict::Wait { wait, is_mine: holder.peer == self.me.peer, may_serve: majority.is_some() }
+    }
+
+    /// Why there is no sealed majority.
+    fn explain(&self, holder: &ReplicaStatus, newest: &Disk) -> String {
         let state_of = |voter| match self.disks_of(voter).map(|disk| disk.seal).next() {
             Some(Seal::Whole) => "has its store",
             Some(Seal::Copied) => "has a copy",
@@ -190,9 +213,9 @@ impl Answers<'_> {
             "If the missing stores are gone for good, {how}. Results that only they hold are then lost"
         );
         if silent.is_empty() && self.silent_voters(newest).is_empty() {
-            Verdict::Stuck(format!("{NEEDS_OPERATOR}: {states}. {advice}"))
+            format!("{NEEDS_OPERATOR}: {states}. {advice}")
         } else {
-            Verdict::Wait(format!("{NEEDS_VOTERS}: {states}. {advice}"))
+            format!("{NEEDS_VOTERS}: {states}. {advice}")
         }
     }
 
@@ -215,9 +238,8 @@ impl Answers<'_> {
         self.ours().any(|it| raft_id_of(&it.name) == voter)
     }
 
-    fn silent_voters<'d>(&self, disk: &'d Disk) -> Vec<&'d str> {
-        let silent = disk.raft_membership.voter_ids().filter(|voter| !self.has_answered(*voter));
-        silent.filter_map(|voter| Some(disk.raft_membership.get_node(&voter)?.name.as_str())).collect()
+    fn silent_voters(&self, disk: &Disk) -> Vec<String> {
+        names_of_voters(disk, |voter| !self.has_answered(voter))
     }
 
     fn silent_addresses(&self) -> Vec<&String> {

@@ -11,7 +11,7 @@ use std::path::Path;
 
 use parking_lot::Mutex;
 use redb::backends::FileBackend;
-use redb::{BackendError, Database, DatabaseError, StorageBackend, StorageError};
+use redb::{BackendError, Database, DatabaseError, StorageBackend, StorageError, WriteTransaction};
 use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -54,8 +54,17 @@ pub fn open(path: &Path, cache_bytes: usize, alarm: &Alarm) -> Fallible<Database
         Err(_) => Err(damaged(&"its pages make no sense")),
         Ok(Err(DatabaseError::Storage(StorageError::Corrupted(why)))) => Err(damaged(&why)),
         Ok(Err(DatabaseError::Storage(StorageError::Io(why)))) if is_bad_data(&why) => Err(damaged(&why)),
+        // No release wrote an earlier version of redb's format.
+        Ok(Err(why @ DatabaseError::UpgradeRequired(_))) => Err(damaged(&why)),
         Ok(opened) => Ok(opened?),
     }
+}
+
+/// redb keeps its last two commits, and goes back to the older with no word if the newer is damaged, or if one bit of
+/// its header is. So both must hold all that was synced (journal/801).
+pub fn commit_twice(file: &Database, writing: WriteTransaction) -> Fallible<()> {
+    writing.commit()?;
+    Ok(file.begin_write()?.commit()?)
 }
 
 #[derive(Debug)]

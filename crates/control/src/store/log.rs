@@ -1,4 +1,4 @@
-//! The Raft log and vote. One task writes them in order, with one sync for all that has queued.
+//! The Raft log and vote. One task writes them in order, with one commit for all that has queued.
 
 use std::collections::BTreeMap;
 use std::fmt::Debug;
@@ -10,9 +10,10 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::de::DeserializeOwned;
 
+use super::checked::commit_twice;
 use super::seal::FileId;
 use super::{FORMAT, Fallible, Lineage, blocking, decode, encode};
 use crate::command::{Entry, LogId, Types, Vote, size_of};
@@ -75,18 +76,18 @@ pub struct Log {
 
 impl Log {
     pub(super) fn create(file: Database, cluster: Lineage) -> Fallible<Self> {
-        let writing = begin_write(&file)?;
+        let writing = file.begin_write()?;
         writing.open_table(ENTRIES)?;
         let lineage = cluster.facts()?.into_iter().filter_map(|(name, fact)| Some((name, fact?)));
         for (name, fact) in lineage.chain([("format", encode(&FORMAT)?)]) {
             writing.open_table(FACTS)?.insert(name, &fact[..])?;
         }
-        writing.commit()?;
+        commit_twice(&file, writing)?;
         Ok(Self::open(file)?.0)
     }
 
-    pub(super) fn is_of_earlier_format(file: &Database) -> Fallible<bool> {
-        Ok(fact(file, "format")?.is_some_and(|format: u32| format < FORMAT))
+    pub(super) fn is_from_before_stamps(file: &Database) -> Fallible<bool> {
+        Ok(fact(file, "format")?.is_some_and(|format: u32| format < 3))
     }
 
     pub(super) fn open(file: Database) -> Fallible<(Self, Lineage)> {
@@ -98,9 +99,9 @@ impl Log {
         }
         if format < FORMAT {
             // Every earlier record is one of this format, but an earlier release could not read what follows.
-            let writing = begin_write(&file)?;
+            let writing = file.begin_write()?;
             writing.open_table(FACTS)?.insert("format", &encode(&FORMAT)?[..])?;
-            writing.commit()?;
+            commit_twice(&file, writing)?;
         }
         let id = fact(&file, "cluster")?.ok_or("it names no cluster")?;
         let earlier = fact(&file, "earlier origins")?.unwrap_or_default();
@@ -170,7 +171,7 @@ impl Log {
     }
 
     fn sync(&self, changes: &[Change]) -> Fallible<()> {
-        let writing = begin_write(&self.file)?;
+        let writing = self.file.begin_write()?;
         let (mut entries, mut facts) = (writing.open_table(ENTRIES)?, writing.open_table(FACTS)?);
         for change in changes {
             match change {
@@ -190,7 +191,7 @@ impl Log {
             }
         }
         drop((entries, facts));
-        writing.commit()?;
+        commit_twice(&self.file, writing)?;
         let mut memory = self.memory.lock();
         changes.iter().for_each(|change| memory.note_synced(change));
         memory.forget_synced(RECENT_BYTES);
@@ -229,13 +230,6 @@ impl Log {
         }
         Ok(entries)
     }
-}
-
-/// With one phase, redb would take damage to the last commit for a crash, and roll it back with no word.
-fn begin_write(file: &Database) -> Fallible<WriteTransaction> {
-    let mut writing = file.begin_write()?;
-    writing.set_two_phase_commit(true);
-    Ok(writing)
 }
 
 fn fact<T: DeserializeOwned>(file: &Database, name: &str) -> Fallible<Option<T>> {

@@ -9,21 +9,25 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, SnapshotMeta};
 use parking_lot::{Mutex, MutexGuard, RwLock};
-use redb::{Database, ReadableDatabase, WriteTransaction};
+use redb::backends::InMemoryBackend;
+use redb::{Database, ReadableDatabase};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use super::checked::commit_twice;
 use super::jobs::{self, Jobs, Lookup, Tally};
 use super::rows::{Rows, STATE};
 use super::subtable::Subtable;
-use super::{Fallible, Image, Restarts, blocking};
+use super::{Fallible, Image, blocking};
 use crate::command::{Command, Effect, Entry, LogId, RaftMembership, Types, size_of};
+use crate::interim::{Handover, Interim, TookOver};
 use crate::roster::{Roster, RosterRow};
 
 const HEAD: Subtable<Head> = Subtable::tagged(b'H');
 const ROSTER: Subtable<RosterRow> = Subtable::tagged(b'R');
 const LAPSES: Subtable<Vec<(u64, Lapse)>> = Subtable::tagged(b'L');
-const RESTARTS: Subtable<Restarts> = Subtable::tagged(b'S');
+/// From format 4. Format 3 may have left a row under `S`, which nothing reads.
+const GROUP: Subtable<(Option<TookOver>, Option<Interim>)> = Subtable::tagged(b'F');
 
 /// A lost node's jobs go to at most this many others. Every node is told of each successor.
 const MAX_SUCCESSORS: usize = 32;
@@ -36,15 +40,6 @@ struct Head {
     tally: Tally,
     /// Lives that are over and still own jobs.
     departed: Vec<PeerId>,
-    /// They have a row of their own, which formats 1 and 2 lack.
-    #[serde(skip)]
-    restarts: Restarts,
-}
-
-impl Head {
-    fn term(&self) -> u64 {
-        self.applied.map_or(0, |id| id.leader_id.term)
-    }
 }
 
 #[derive(Clone)]
@@ -72,6 +67,13 @@ impl Machine {
         })
     }
 
+    /// One with these members and no jobs.
+    pub(super) fn in_memory(roster: Arc<Roster>) -> Fallible<Self> {
+        let machine = Self::open(Database::builder().create_with_backend(InMemoryBackend::new())?)?;
+        machine.roster.send_replace(roster);
+        Ok(machine)
+    }
+
     pub fn roster(&self) -> Arc<Roster> {
         self.roster.borrow().clone()
     }
@@ -82,10 +84,6 @@ impl Machine {
 
     pub fn applied(&self) -> Option<LogId> {
         self.head.lock().applied
-    }
-
-    pub fn restarts(&self) -> Restarts {
-        self.head.lock().restarts
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -111,9 +109,7 @@ impl Machine {
         let (mut head, mut roster) = (self.head.lock().clone(), self.roster());
         let mut effects = Vec::with_capacity(entries.len());
         for entry in entries {
-            if head.restarts.note(head.applied.replace(entry.log_id), entry.log_id) {
-                RESTARTS.put(&mut rows, 0, &head.restarts)?;
-            }
+            head.applied = Some(entry.log_id);
             let jobs = Jobs { rows: &mut rows, tally: &mut head.tally };
             let step = Step { jobs, roster: &mut roster, departed: &mut head.departed, id: entry.log_id };
             effects.push(step.apply(entry)?);
@@ -121,7 +117,7 @@ impl Machine {
         HEAD.put(&mut rows, 0, &head)?;
         let roster_changed = !Arc::ptr_eq(&roster, &self.roster());
         if roster_changed {
-            Arc::make_mut(&mut roster).term = head.term();
+            GROUP.put(&mut rows, 0, &(roster.took_over, roster.interim.clone()))?;
             ROSTER.put(&mut rows, 0, &roster.row())?;
             LAPSES.put(&mut rows, 0, &roster.lapses)?;
         }
@@ -171,22 +167,13 @@ impl Machine {
         let meta = SnapshotMeta { last_log_id: head.applied, last_membership: roster.raft_membership };
         Ok(Snapshot { meta, snapshot: Image::of(self.file.read().begin_read()?.open_table(STATE)?) })
     }
-
-    /// Its commit is synced, and spares the next start a walk of the whole file.
-    fn begin_checkpoint(&self) -> Fallible<WriteTransaction> {
-        let mut writing = self.file.read().begin_write()?;
-        writing.set_quick_repair(true);
-        Ok(writing)
-    }
 }
 
 fn summary(rows: &Rows) -> Fallible<(Head, Roster)> {
     let (row, lapses) = (ROSTER.get(rows, 0)?.unwrap_or_default(), LAPSES.get(rows, 0)?.unwrap_or_default());
-    let restarts = RESTARTS.get(rows, 0)?.unwrap_or_default();
-    let head = Head { restarts, ..HEAD.get(rows, 0)?.unwrap_or_default() };
     let mut roster = Roster::from_row(row, lapses);
-    roster.term = head.term();
-    Ok((head, roster))
+    (roster.took_over, roster.interim) = GROUP.get(rows, 0)?.unwrap_or_default();
+    Ok((HEAD.get(rows, 0)?.unwrap_or_default(), roster))
 }
 
 /// The applying of one entry.
@@ -200,6 +187,7 @@ struct Step<'a> {
 impl Step<'_> {
     fn apply(mut self, entry: Entry) -> Fallible<Vec<Effect>> {
         match entry.payload {
+            _ if self.roster.is_closed() => {}
             EntryPayload::Blank => {}
             EntryPayload::Membership(raft_nodes) => {
                 self.edit().raft_membership = RaftMembership::new(Some(entry.log_id), raft_nodes)
@@ -232,6 +220,12 @@ impl Step<'_> {
                 self.edit().add_lapses(lapses.into_iter().map(|lapse| (index, lapse)));
             }
             Command::Revoke(name) => drop(self.edit().revoked.insert(name)),
+            Command::TakeOver(handover, interim) => self.take_over(*handover, interim)?,
+            Command::Interim(change) => {
+                if let Some(interim) = &mut self.edit().interim {
+                    interim.apply(change);
+                }
+            }
             Command::StartClock => self.jobs.start_clock()?,
             Command::Sweep { now_ms, retention_ms } => {
                 self.jobs.sweep(now_ms, retention_ms)?;
@@ -252,6 +246,24 @@ impl Step<'_> {
             }
         }
         Ok(Vec::new())
+    }
+
+    fn take_over(&mut self, handover: Handover, interim: Option<Box<Interim>>) -> Fallible<()> {
+        let (Handover { from, version, members, revoked, after }, at) = (handover, self.id.index);
+        if self.roster.follows(from) || self.roster.records.values().any(|it| it.changed_at > after) {
+            return Ok(());
+        }
+        let roster = self.edit();
+        (roster.took_over, roster.interim) = (Some(TookOver { from, version, at }), interim.map(|it| *it));
+        roster.revoked.extend(revoked);
+        roster.ready.clear();
+        for member in members {
+            if let Some(ended) = self.edit().take_over(member, at) {
+                self.jobs.forget_batches(ended)?;
+                self.note_departed(ended)?;
+            }
+        }
+        self.find_owners()
     }
 
     fn is_member(&self, peer: PeerId) -> bool {
@@ -309,7 +321,8 @@ impl RaftSnapshotBuilder<Types> for Machine {
         blocking(move || {
             // In this order, all that the snapshot covers is on disk before the log may drop it.
             let snapshot = machine.snapshot()?;
-            machine.begin_checkpoint()?.commit()?;
+            let file = machine.file.read();
+            commit_twice(&file, file.begin_write()?)?;
             Ok(snapshot)
         })
         .await
@@ -358,11 +371,12 @@ impl RaftStateMachine<Types> for Machine {
         let machine = self.clone();
         blocking(move || {
             let (_writer, mut rows) = (machine.writer.lock(), machine.rows.write());
-            let writing = machine.begin_checkpoint()?;
+            let file = machine.file.read();
+            let writing = file.begin_write()?;
             writing.delete_table(STATE)?;
             image.copy_to(&mut writing.open_table(STATE)?)?;
-            writing.commit()?;
-            *rows = Rows::open(&machine.file.read())?;
+            commit_twice(&file, writing)?;
+            *rows = Rows::open(&file)?;
             let (head, roster) = summary(&rows)?;
             *machine.head.lock() = head;
             machine.roster.send_replace(roster.into());

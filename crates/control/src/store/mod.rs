@@ -5,7 +5,6 @@ mod image;
 mod jobs;
 mod log;
 mod machine;
-mod restarts;
 mod rows;
 mod seal;
 mod subtable;
@@ -24,14 +23,17 @@ pub use image::{Chunk, Image, Spool};
 pub use jobs::{Lookup, Pending};
 pub use log::Log;
 pub use machine::Machine;
+use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 use parking_lot::Mutex;
-pub use restarts::{Restarts, is_leap, leap_from};
 pub use seal::{ClusterId, Lineage, Seal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::command::Command;
+use crate::roster::Roster;
+
 /// The version of the stored format. A release opens every earlier one.
-pub const FORMAT: u32 = 3;
+pub const FORMAT: u32 = 4;
 
 /// The disk that one stored byte can take: the log and the state, each rounded up to a power of two.
 pub const DISK_PER_BYTE: u64 = 4;
@@ -65,7 +67,7 @@ impl Store {
             let alarm = Alarm::default();
             let file = |name, cache| checked::open(&folder.join(name), cache, &alarm);
             let (log, state) = (file(LOG_FILE, LOG_CACHE_BYTES)?, file(STATE_FILE, STATE_CACHE_BYTES)?);
-            if Log::is_of_earlier_format(&log)? {
+            if Log::is_from_before_stamps(&log)? {
                 seal::unstamp(folder)?;
             }
             let ((log, cluster), machine) = (Log::open(log)?, Machine::open(state)?);
@@ -87,7 +89,7 @@ impl Store {
     pub fn open_sound(folder: &Path, has_peers: bool) -> io::Result<Option<Self>> {
         match Self::open(folder) {
             Err(why) if has_peers && why.get_ref().is_some_and(|why| why.is::<Damaged>()) => {
-                let aside = Self::set_aside(folder, "damaged")?;
+                let aside = Self::set_aside(folder)?;
                 tracing::error!(
                     "the store is now in {}, and will be fetched anew from the other voters, as {why}",
                     aside.display()
@@ -99,9 +101,9 @@ impl Store {
     }
 
     /// Gives the folder a name under which nothing uses or deletes it.
-    pub fn set_aside(folder: &Path, why: &str) -> io::Result<PathBuf> {
+    fn set_aside(folder: &Path) -> io::Result<PathBuf> {
         let aside =
-            folder.with_extension(format!("{why}-{}", UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()));
+            folder.with_extension(format!("damaged-{}", UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()));
         fs::rename(folder, &aside)?;
         sync_holders(folder)?;
         Ok(aside)
@@ -150,6 +152,24 @@ impl Store {
             fs::remove_dir_all(&draft)?;
         }
         Ok(())
+    }
+
+    /// The roster as the end of the log has it, committed or not. The store stays as it is.
+    pub async fn latest_roster(&self) -> io::Result<Arc<Roster>> {
+        let (mut log, mut last, roster) = (self.log.clone(), self.machine.applied(), self.machine.roster());
+        let mut scratch = blocking(move || Machine::in_memory(roster)).await?;
+        loop {
+            let mut entries = log.limited_get_log_entries(last.next_index(), u64::MAX).await?;
+            let Some(end) = entries.last() else { return Ok(scratch.roster()) };
+            last = Some(end.log_id);
+            entries.retain(|it| {
+                !matches!(
+                    it.payload,
+                    EntryPayload::Normal(Command::Work { .. } | Command::UncheckedWork { .. })
+                )
+            });
+            scratch = blocking(move || scratch.apply_all(entries).map(|_| scratch)).await?;
+        }
     }
 
     /// The disk that the state takes, with the pages that redb keeps for later.

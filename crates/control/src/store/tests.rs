@@ -1,3 +1,5 @@
+mod flips;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -31,8 +33,10 @@ async fn the_store_passes_openrafts_suite() {
 }
 
 #[tokio::test]
-async fn an_earlier_releases_log_is_a_copy_only_beside_a_stamp() {
-    for (has_stamp, seal) in [(false, Seal::Whole), (true, Seal::Copied)] {
+async fn an_earlier_releases_log_is_a_copy_only_beside_a_later_releases_stamp() {
+    for (format, has_stamp, seal) in
+        [(2_u32, false, Seal::Whole), (2, true, Seal::Copied), (3, true, Seal::Whole)]
+    {
         let folder = TempDir::new().unwrap();
         let path = folder.path().join("store");
         let store = Store::create(&path, CLUSTER).unwrap();
@@ -41,7 +45,7 @@ async fn an_earlier_releases_log_is_a_copy_only_beside_a_stamp() {
         drop(store);
         let file = Database::open(path.join(LOG_FILE)).unwrap();
         let writing = file.begin_write().unwrap();
-        writing.open_table(log::FACTS).unwrap().insert("format", &encode(&2_u32).unwrap()[..]).unwrap();
+        writing.open_table(log::FACTS).unwrap().insert("format", &encode(&format).unwrap()[..]).unwrap();
         writing.commit().unwrap();
         drop(file);
         let files = fs::read_dir(&path).unwrap().map(|it| it.unwrap().path());
@@ -49,7 +53,10 @@ async fn an_earlier_releases_log_is_a_copy_only_beside_a_stamp() {
         // The second opening finds the new format.
         for _ in 0..2 {
             let store = Store::open(&path).unwrap().unwrap();
-            assert_eq!((store.seal_state(), store.may_be_restored().await.unwrap()), (seal, has_stamp));
+            assert_eq!(
+                (store.seal_state(), store.may_be_restored().await.unwrap()),
+                (seal, seal == Seal::Copied)
+            );
         }
     }
 }
@@ -78,7 +85,7 @@ fn a_later_format_is_refused_by_number() {
     writing.commit().unwrap();
     drop(file);
     let why = Store::open(&path).err().unwrap().to_string();
-    assert_eq!(why, "it has format 99, and this release knows 3: upgrade hopstep");
+    assert_eq!(why, "it has format 99, and this release knows 4: upgrade hopstep");
 }
 
 #[test]

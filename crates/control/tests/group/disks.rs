@@ -8,7 +8,7 @@ use rand::prelude::*;
 
 use crate::rig::{Rig, block_on, copy, done, find, finish, id, job, save};
 
-/// Longer than restarted voters wait for the absent.
+/// Longer than restarted voters wait for anything.
 const PAST_PATIENCE: Duration = Duration::from_secs(18);
 
 /// All are down. `fresh` is on the disks of n2, n3 and n4 alone, and n2 and n3 have backups from before it.
@@ -18,7 +18,9 @@ fn with_a_result_on_three_disks() -> Rig {
     rig.nodes.clear();
     rig.back_up(2);
     rig.back_up(3);
-    (2..5).for_each(|index| rig.start(index));
+    rig.start_all();
+    rig.kill(0);
+    rig.kill(1);
     rig.complete(4, "fresh");
     rig.nodes.clear();
     rig
@@ -28,6 +30,10 @@ fn with_a_result_on_three_disks() -> Rig {
 fn a_result_outlasts_two_lost_machines_and_a_restart_of_the_rest() {
     let mut rig = with_a_result_on_three_disks();
     [0, 1, 4].into_iter().for_each(|index| rig.start(index));
+    rig.until(|rig| rig.nodes.values().all(|node| node.joined));
+    let wait = rig.nodes[&0].control.group().wait.unwrap();
+    assert_eq!(wait.missing, ["n2", "n3"]);
+    block_on(rig.nodes[&0].control.accept_data_loss(wait.token)).unwrap();
     rig.assert_complete("early");
     rig.assert_complete("fresh");
 }

@@ -55,6 +55,7 @@ impl Node {
                 Event::JobStatus(job, status) => drop(self.statuses.insert(job, status)),
                 Event::Lapse(lapse) => self.lapses.push(lapse),
                 Event::Revoked(names) => self.revoked = names,
+                Event::SavingWaits(_) | Event::Era(_) => {}
             }
         }
     }

@@ -5,10 +5,13 @@ use std::time::Duration;
 use hopstep_protocol::limits::MAX_SAVED_BYTES;
 use hopstep_protocol::peer::{Abort, Message};
 use hopstep_protocol::saved::{
-    Assigned, JobRequest, JobStatus, Keeping, SavedJob, SavedResult, Submitted, forbidden_result,
+    Assigned, JobRequest, JobStatus, Keeping, SavedJob, SavedResult, Submitted, UNKNOWN_USER,
+    forbidden_result,
 };
 use hopstep_protocol::worker::{Launch, Reply, RequestId};
-use hopstep_protocol::{Blob, BlobId, Failure, JobId, ObjectId, Outcome, PeerId, Spec, WorkerId};
+use hopstep_protocol::{
+    Blob, BlobId, Failure, JobId, ObjectId, Outcome, PeerId, Printed, Spec, Stream, WorkerId,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::gathering;
@@ -24,6 +27,8 @@ const ASK_AGAIN: Duration = Duration::from_millis(50);
 const STORE_AGAIN: Duration = Duration::from_secs(1);
 /// How long a result that nobody waits for any more is kept for the next poll.
 const KEPT_FOR_POLLS: Duration = Duration::from_secs(60);
+/// A larger result may take longer to fetch than each call of a loop waits.
+const DOUBTED_BYTES: usize = 64 << 10;
 const JUST_CANCELLED: &str = "all jobs of this client were cancelled a moment ago";
 /// Nodes get an order to cancel at about one time, and so forget it within this of each other.
 const CANCEL_SKEW: Duration = Duration::from_secs(1);
@@ -46,6 +51,8 @@ pub struct Saved<A: Records> {
     /// A job leaves out its code bundle if the last one on its channel had the same. These are the two ends of that.
     code_sent: Option<(PeerId, BlobId)>,
     code_received: FxHashMap<PeerId, Blob>,
+    /// Why the control group answers nothing just now, and the guests that have been told.
+    wait: Option<(String, FxHashSet<PeerId>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -234,6 +241,18 @@ pub fn open_job(rt: &mut Runtime<impl Host>, worker: WorkerId, job: JobId) {
     }
 }
 
+/// A call that can wait asks again, as this process may have slept through a restore.
+pub fn doubt_answer(rt: &mut Runtime<impl Host>, job: JobId) {
+    if let Some((Freshness::Until(end), _)) = rt.saved.answers.get_mut(&job)
+        && rt
+            .objects
+            .outcome(job.result())
+            .is_some_and(|it| it.size() <= DOUBTED_BYTES && it.refs().is_empty())
+    {
+        *end = rt.now;
+    }
+}
+
 fn drop_if_stale(rt: &mut Runtime<impl Host>, job: JobId) {
     match rt.saved.answers.get_mut(&job) {
         Some((once @ Freshness::Once, _)) => *once = Freshness::Until(rt.now),
@@ -331,7 +350,12 @@ pub fn take_job_status(rt: &mut Runtime<impl Host>, from: PeerId, job: JobId, st
         JobStatus::Done(SavedResult { outcome, objects }, Keeping { user, lasts }) => {
             let is_refusal = matches!(outcome, Outcome::Failed(Failure::Forbidden, _));
             let until = Freshness::Until(rt.now.saturating_add(lasts));
-            note_answer(rt, job, if is_refusal { Freshness::Once } else { until }, user);
+            note_answer(
+                rt,
+                job,
+                if is_refusal { Freshness::Once } else { until },
+                user.or(Some(UNKNOWN_USER.into())),
+            );
             objects::load_stored(rt, objects);
             outcome
         }
@@ -352,6 +376,15 @@ pub fn jobs_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
     let saved = &mut rt.saved;
     saved.code_sent.take_if(|(gateway, _)| *gateway == peer);
     saved.code_received.remove(&peer);
+    saved.wait.iter_mut().for_each(|(_, told)| _ = told.remove(&peer));
+    // Whatever gives results up, as a restore does, also ends the voters' lives.
+    if !peer.is_guest() {
+        for (freshness, _) in saved.answers.values_mut() {
+            if let Freshness::Until(end) = freshness {
+                *end = rt.now;
+            }
+        }
+    }
     let asked = saved.submitting.values_mut().map(|it| &mut it.asked).chain(saved.opened.values_mut());
     if asked.filter_map(|asked| asked.take_if(|asked| *asked == peer)).count() > 0 {
         rt.timers.set(Alarm::Jobs, rt.now);
@@ -416,7 +449,31 @@ pub fn relay_job_request(rt: &mut Runtime<impl Host>, peer: PeerId, mut request:
         JobRequest::Finish(..) | JobRequest::Mark(..) | JobRequest::Inherit(_) => return,
     };
     rt.saved.askers.entry(request.job()).or_default().push(Asker { peer, saving });
+    explain_wait(rt, peer, request.job());
     rt.host.ask_control(request);
+}
+
+pub fn on_saving_waits(rt: &mut Runtime<impl Host>, notice: Option<String>) {
+    match &notice {
+        Some(notice) => tracing::warn!("{notice}"),
+        None => tracing::info!("saving goes on"),
+    }
+    rt.saved.wait = notice.map(|notice| (notice, FxHashSet::default()));
+    let askers = rt.saved.askers.iter().flat_map(|(job, askers)| askers.iter().map(|it| (it.peer, *job)));
+    for (peer, job) in askers.collect::<Vec<_>>() {
+        explain_wait(rt, peer, job);
+    }
+}
+
+fn explain_wait(rt: &mut Runtime<impl Host>, peer: PeerId, job: JobId) {
+    if let Some((notice, told)) = &mut rt.saved.wait
+        && peer.is_guest()
+        && told.insert(peer)
+    {
+        let text = format!("hopstep: {notice}\n");
+        let printed = Printed { task: job.0, node: rt.name.clone(), stream: Stream::Stderr, text };
+        rt.send(peer, Message::Output { job, below: job.0, printed });
+    }
 }
 
 /// What a guest gets in place of a result that its role does not allow it.
@@ -431,12 +488,8 @@ fn refusal(rt: &Runtime<impl Host>, peer: PeerId, job: JobId, user: &str) -> Opt
 }
 
 pub fn watch_job(rt: &mut Runtime<impl Host>, peer: PeerId, job: JobId) {
-    if let Some(refusal) = rt
-        .saved
-        .running(job)
-        .filter(|it| it.is_user_known)
-        .and_then(|running| refusal(rt, peer, job, &running.user))
-    {
+    let user = rt.saved.running(job).map(|it| if it.is_user_known { &it.user[..] } else { UNKNOWN_USER });
+    if let Some(refusal) = user.and_then(|user| refusal(rt, peer, job, user)) {
         return rt.send(peer, refusal);
     }
     let Some(running) = rt.saved.running.get_mut(&job) else {
@@ -532,7 +585,8 @@ pub fn on_job_status(rt: &mut Runtime<impl Host>, job: JobId, status: JobStatus)
             JobStatus::Done(..) if saving => Message::JobSaved(job, Ok(Submitted::Ended)),
             JobStatus::Shared if saving => Message::JobSaved(job, Ok(Submitted::Shared)),
             JobStatus::Refused(_) | JobStatus::Shared => return true,
-            JobStatus::Done(_, Keeping { user: Some(user), .. }) => {
+            JobStatus::Done(_, Keeping { user, .. }) => {
+                let user = user.as_deref().unwrap_or(UNKNOWN_USER);
                 refusal(rt, peer, job, user).unwrap_or_else(|| Message::JobStatus(job, status.clone()))
             }
             _ => Message::JobStatus(job, status.clone()),

@@ -1,0 +1,92 @@
+//! Founding an interim group, and this node's replica in one.
+
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use super::Replica;
+use super::recovery::ask_leader_for_floors;
+use super::supervisor::{Source, Supervisor, hold_post};
+use crate::Wait;
+use crate::command::{Command, Vote};
+use crate::interim::{Handover, Interim, InterimChange};
+use crate::life::Life;
+use crate::roster::voters_for;
+use crate::store::blocking;
+use crate::wire::Floor;
+
+const REGROW_WITHIN: Duration = Duration::from_secs(15);
+
+/// Its first members are the lives in this node's real store, as nodes with no vote may have run on.
+pub(super) async fn found_interim(life: &Arc<Life>, wait: Wait) -> io::Result<()> {
+    let store = life.supervisor.store().ok_or(io::ErrorKind::NotFound)?;
+    let stored = store.latest_roster().await?;
+    let handover = match &*life.roster.borrow() {
+        closed if closed.is_closed() => Handover::of(closed, 0),
+        _ => Handover::of(&stored, 0),
+    };
+    let interim = Interim { id: rand::random(), wait, accepted: None, is_closed: false };
+    let supervisor = Arc::new(Supervisor::new(Some(interim.id)));
+    supervisor.set_first_command(Command::TakeOver(handover.into(), Some(interim.into())));
+    let floor = Floor { cluster: store.cluster, vote: Vote::new(0, life.raft_node), log: None };
+    if supervisor.set_floor(life, 0, floor, Source::Alone) {
+        run_interim(life, supervisor, true);
+    }
+    Ok(())
+}
+
+/// Holds this node's post in an interim group until the node has another group.
+pub fn run_interim(life: &Arc<Life>, supervisor: Arc<Supervisor>, founds: bool) {
+    life.interim.send_replace(Some(supervisor.clone()));
+    let (life, mut changes) = (life.clone(), life.interim.subscribe());
+    tokio::spawn(async move {
+        tokio::select! {
+            () = hold_post(life.clone(), supervisor.clone(), None, founds) => {}
+            () = ask_leader_for_floors(&life, &supervisor) => {}
+            _ = changes.changed() => {}
+        }
+        if let Some(replica) = supervisor.replica() {
+            // It may have stopped already.
+            let _ = replica.stop().await;
+        }
+        supervisor.vacate();
+        let folder = supervisor.folder(&life);
+        // Most nodes have none, and the next start removes what is left.
+        let _ = blocking(move || Ok(fs::remove_dir_all(folder)?)).await;
+    });
+}
+
+impl Replica {
+    pub fn is_interim(&self) -> bool {
+        self.supervisor.group.is_some()
+    }
+
+    /// A token leaves one voter at first, and the jobs that have waited must not be confirmed by its disk alone.
+    pub(super) fn is_regrowing(&self) -> bool {
+        let roster = self.store.machine.roster();
+        roster.took_over.is_some()
+            && self.began.elapsed() < REGROW_WITHIN
+            && roster.raft_membership.voter_ids().count() < voters_for(roster.live_count())
+    }
+
+    /// Gives the reason if it refuses.
+    pub(super) async fn change_interim(&self, change: InterimChange) -> io::Result<Option<String>> {
+        Ok(match (&self.store.machine.roster().interim, &change) {
+            (None, _) => Some("saving waits for no voter".into()),
+            (Some(interim), InterimChange::Accept(token)) if *token != interim.wait.token => {
+                Some(format!("that is not the token. Just now, {}", interim.wait.notice))
+            }
+            _ => self.commit(Command::Interim(change)).await.map(|_| None)?,
+        })
+    }
+
+    /// A leader does this before it changes the roster. A second try changes nothing.
+    pub(super) async fn take_over(&self) -> io::Result<()> {
+        let first = self.supervisor.first_command.lock().clone();
+        if let Some(command) = first {
+            self.commit(command).await?;
+            self.supervisor.first_command.lock().take();
+        }
+        Ok(())
+    }
+}

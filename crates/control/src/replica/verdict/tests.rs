@@ -1,0 +1,164 @@
+//! Every way in which one, three or five voters can come back, and each one's verdict.
+
+use hopstep_protocol::PeerId;
+use openraft::Membership;
+
+use super::*;
+use crate::command::{LogId, RaftMembership, RaftNode};
+use crate::store::Lineage;
+
+const CLUSTER: Lineage = Lineage::first(1);
+const OLD: u64 = 10;
+const NEW: u64 = 20;
+
+/// With the last index of its log.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Voter {
+    Silent,
+    Empty,
+    /// It is in a cluster that was restarted from this one.
+    MovedOn,
+    Stopped(Seal, u64),
+    RanOn(u64),
+    Slept(u64),
+}
+use Voter::*;
+
+const STATES: [Voter; 12] = [
+    Silent,
+    Empty,
+    MovedOn,
+    Stopped(Seal::Whole, OLD),
+    Stopped(Seal::Whole, NEW),
+    Stopped(Seal::Copied, NEW),
+    RanOn(OLD),
+    Slept(OLD),
+    RanOn(NEW),
+    Stopped(Seal::Copied, OLD),
+    Stopped(Seal::Missing, NEW),
+    Stopped(Seal::GivenUp, NEW),
+];
+
+impl Voter {
+    fn store(self) -> Option<(Seal, u64)> {
+        match self {
+            Silent | Empty | MovedOn => None,
+            Stopped(seal, log) => Some((seal, log)),
+            RanOn(log) | Slept(log) => Some((Seal::Whole, log)),
+        }
+    }
+
+    fn status(self, place: usize, raft_membership: &RaftMembership) -> ReplicaStatus {
+        let disk = self.store().map(|(seal, log)| Disk {
+            cluster: CLUSTER,
+            vote: Some(Vote::new(log, 1)),
+            log: Some(LogId::new(Vote::new(log, 1).leader_id, log)),
+            raft_membership: raft_membership.clone(),
+            seal,
+            may_be_restored: true,
+            is_running: matches!(self, RanOn(_) | Slept(_)),
+            has_slept: matches!(self, Slept(_)),
+        });
+        ReplicaStatus {
+            name: name(place),
+            peer: PeerId(place as u64),
+            cluster: (self != Empty).then_some(CLUSTER.id + u64::from(self == MovedOn)),
+            disk,
+            origins: Vec::from_iter((self == MovedOn).then_some(CLUSTER.id)),
+            has_been_member: self != Empty,
+            may_found: false,
+            seen: None,
+            has_lease: false,
+            interim: None,
+            accepted: Vec::new(),
+            addresses: Vec::new(),
+        }
+    }
+}
+
+/// It is the address too.
+fn name(place: usize) -> String {
+    format!("n{place}")
+}
+
+fn verdicts(all: &BTreeMap<String, ReplicaStatus>, listed: &[String]) -> Vec<Verdict> {
+    let verdict = |me: &ReplicaStatus| {
+        Some(Answers { me, disk: me.disk.as_ref()?, all, listed, lists_all: true }.verdict())
+    };
+    all.values().filter_map(verdict).collect()
+}
+
+fn check(voters: &[Voter], raft_membership: &RaftMembership) {
+    let listed = Vec::from_iter((0..voters.len()).map(name));
+    let places = |is_silent| (0..voters.len()).filter(move |place| (voters[*place] == Silent) == is_silent);
+    let mut all: BTreeMap<_, _> =
+        places(false).map(|at| (name(at), voters[at].status(at, raft_membership))).collect();
+    let silent = Vec::from_iter(places(true).map(name));
+
+    let stores = || voters.iter().filter_map(|voter| voter.store());
+    let sealed = || stores().filter(|(seal, _)| *seal == Seal::Whole).map(|(_, log)| log);
+    let (newest, has_majority) = (stores().map(|(_, log)| log).max(), sealed().count() * 2 > voters.len());
+    let running = voters.iter().filter(|voter| matches!(voter, RanOn(_) | Slept(_))).count();
+    let has_run_on = voters.iter().any(|voter| matches!(voter, RanOn(_))) || running * 2 > voters.len();
+    let carries_on = has_majority && (silent.is_empty() || has_run_on);
+    let is_restored = voters.iter().all(|voter| matches!(voter, Stopped(Seal::Copied, _)));
+    let one_restarts = |verdicts: Vec<Verdict>| {
+        let acting = Vec::from_iter(verdicts.into_iter().filter(|it| !matches!(it, Verdict::NotMine)));
+        matches!(acting[..], [Verdict::Restart { floor, .. }] if floor.log.index() == newest && floor.cluster.id != CLUSTER.id)
+    };
+
+    let found = verdicts(&all, &listed);
+    if voters.contains(&MovedOn) {
+        assert!(found.iter().all(|it| matches!(it, Verdict::Superseded(_))), "{voters:?}");
+    } else if carries_on {
+        let is_right =
+            |floor: &Floor| floor.log.index() == sealed().max() && Some(floor.vote.leader_id.term) == newest;
+        assert!(
+            found.iter().all(|it| matches!(it, Verdict::CarryOn { floor, .. } if is_right(floor))),
+            "{voters:?}"
+        );
+        // The last voter has come just as a token was given.
+        let (chosen, disk) = all.values().find_map(|it| Some((it, it.disk.as_ref()?))).unwrap();
+        let token = token_of(chosen, disk);
+        all.last_entry().unwrap().get_mut().accepted = vec![token];
+        let found = verdicts(&all, &listed);
+        assert!(matches!(&found[0], Verdict::CarryOn { floor, .. } if is_right(floor)), "{voters:?}");
+        assert!(found[1..].iter().all(|it| matches!(it, Verdict::NotMine)), "{voters:?}");
+    } else if is_restored {
+        assert!(one_restarts(found), "{voters:?}");
+    } else if let Some(first) = found.first() {
+        let Verdict::Wait { wait: said, .. } = first else { panic!("{voters:?}") };
+        let agrees = |it: &Verdict| matches!(it, Verdict::Wait { wait, may_serve, .. } if wait == said && *may_serve == has_majority);
+        let speakers = found.iter().filter(|it| matches!(it, Verdict::Wait { is_mine: true, .. })).count();
+        assert!(found.iter().all(agrees) && speakers == 1 && said.missing == silent, "{voters:?}");
+
+        all.first_entry().unwrap().get_mut().accepted = vec![said.token ^ 1];
+        assert!(verdicts(&all, &listed).iter().all(agrees), "{voters:?}");
+        all.first_entry().unwrap().get_mut().accepted = vec![said.token];
+        assert!(one_restarts(verdicts(&all, &listed)), "{voters:?}");
+    }
+}
+
+fn check_all(count: u32, states: &[Voter]) {
+    let raft_node = |name: String| (raft_id_of(&name), RaftNode { address: name.clone(), name });
+    let raft_nodes: BTreeMap<_, _> = (0..count as usize).map(name).map(raft_node).collect();
+    let membership = Membership::new(vec![raft_nodes.keys().copied().collect()], raft_nodes).unwrap();
+    let raft_membership = RaftMembership::new(None, membership);
+    for case in 0..states.len().pow(count) {
+        let voters =
+            Vec::from_iter((0..count).map(|place| states[case / states.len().pow(place) % states.len()]));
+        check(&voters, &raft_membership);
+    }
+}
+
+#[test]
+fn of_one_voter_and_of_three() {
+    check_all(1, &STATES);
+    check_all(3, &STATES);
+}
+
+/// Each of the last four states counts as one of the others does.
+#[test]
+fn of_five_voters() {
+    check_all(5, &STATES[..8]);
+}
