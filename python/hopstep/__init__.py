@@ -29,6 +29,8 @@ from hopstep._core import (
     submit,
     wait,
 )
+from hopstep._declared import per_worker, share
+from hopstep._explain import explain
 
 __all__ = [
     "Connection",
@@ -42,14 +44,17 @@ __all__ = [
     "cluster_resources",
     "current",
     "exceptions",
+    "explain",
     "get",
     "get_runtime_context",
     "init",
     "is_initialized",
     "job",
     "nodes",
+    "per_worker",
     "put",
     "remote",
+    "share",
     "shutdown",
     "submit",
     "wait",

@@ -27,8 +27,8 @@ _WEAK = (weakref.WeakSet, weakref.WeakKeyDictionary, weakref.WeakValueDictionary
 
 # What tells whether the worker's is the same, and what takes its place if not.
 Entry = tuple[object, object]
-# From a holder, a step and the value there: the value, a stand-in, or `Left`.
-Screen = Callable[[object, str, object], object]
+# From a step and the value there: the value, a stand-in, or `Left`.
+Screen = Callable[[str, object], object]
 
 # In a worker. Whatever holds them in the client may not have travelled.
 _weakly_held: list[object] = []
@@ -74,21 +74,21 @@ def _attribute(value: object, dotted: str) -> tuple[Any, str, object]:
 
 def describe(value: Any, origin: _core.Origin, screen: Screen) -> Changes:
     settings = {
-        name: {key: (_summary(it), screen(None, f"[{key!r}]", it)) for key, it in [*found.items()]}
+        name: {key: (_summary(it), screen(f"[{key!r}]", it)) for key, it in [*found.items()]}
         for name, found in _settings(value).items()
     }
     attributes = {}
     for dotted in _sources.assigned_below(origin.path[-1].strip(".[]'")):
-        holder, name, now = _attribute(value, dotted)
+        _, name, now = _attribute(value, dotted)
         if now is not Unset:
-            attributes[dotted] = _summary(now), screen(holder, f".{name}", now)
+            attributes[dotted] = _summary(now), screen(f".{name}", now)
     items = None
     # A closure's is a library's cache, as in `singledispatch`.
     if issubclass(type(value), _WEAK) and origin.path[-1] != ".cell_contents":
         items = listed(
             iter if issubclass(type(value), weakref.WeakSet) else type(value).items, value
         )
-        items = items if screen(None, "", items) is items else None
+        items = items if screen("", items) is items else None
     connection = _connection_of(value)
     database = (
         in_memory(connection) if _is_a_database(connection) and origin.changes(value) else None

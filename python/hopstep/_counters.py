@@ -4,15 +4,18 @@ A new state, and so a new process, for each launch would cost too much. Once one
 move, it is no longer watched, and each launch carries its value with its function.
 """
 
+import functools
 import itertools
 import pickle
 import random
 import re
 import sys
+from collections import defaultdict
 from contextvars import ContextVar
+from types import CodeType, FunctionType
 from typing import Any, NamedTuple
 
-from hopstep import _contents, _core, _sources
+from hopstep import _bytecode, _contents, _core, _sources
 from hopstep._contents import Unset
 from hopstep._fingerprint import is_small_data
 
@@ -56,6 +59,29 @@ def _write(slot: Slot, value: Any) -> None:
         holder.set(value)
     elif _is_numpys(holder):
         holder.bit_generator.state = value
+
+
+class Counts:
+    def __init__(self, functions: list[FunctionType]) -> None:
+        self._functions, self._of_script = functions, set(_core.pickled_names())
+
+    @functools.cached_property
+    def _users(self) -> dict[str, list[CodeType]]:
+        users = defaultdict(list)
+        for code in [each for it in self._functions for each in _bytecode.nested(it.__code__)]:
+            for name in code.co_names:
+                users[name].append(code)
+        return users
+
+    def only_counts(self, name: str) -> bool:
+        """Whether all code in reach that uses this number adds to it, and so keeps none of it."""
+        users = self._users.get(name, [])
+        return name not in self._of_script and all(_adds_to(it, name) for it in users)
+
+
+def _adds_to(code: CodeType, name: str) -> bool:
+    stores = [it for it in _bytecode.steps(code) if it.verb.startswith("set") and it.name == name]
+    return any(each.verb == "in place" for it in stores for each in it.inputs[0])
 
 
 # In a client, by path: the pickle of each one's latest value, or `None` once that has changed.

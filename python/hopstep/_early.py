@@ -35,9 +35,10 @@ def launching(imported: list[str]) -> set[str]:
     return _launching
 
 
-def found_by(module: str, is_connecting: bool) -> list[Change]:
-    """A connection may be made from any, by way of a function."""
-    return [change for change, is_named in before.get(module, ()) if is_named or is_connecting]
+def found_by(module: str, is_connecting: bool, left: set[str]) -> list[Change]:
+    """A connection may be made from any, by way of a function. `left` are the worker's own."""
+    found = [change for change, is_named in before.get(module, ()) if is_named or is_connecting]
+    return [it for it in found if left.isdisjoint((at := "".join(it[0]), f"{at}.{it[1]}"))]
 
 
 def note(name: str, file: str, earlier: list[tuple[str, ModuleType]]) -> None:

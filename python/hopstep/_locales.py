@@ -2,6 +2,7 @@
 
 import _locale
 import contextlib
+import functools
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -20,8 +21,7 @@ def now() -> Locale:
     return tuple(map(_locale.setlocale, _CATEGORIES))
 
 
-def glance() -> str:
-    return _locale.setlocale(_locale.LC_ALL)
+glance = functools.partial(_locale.setlocale, _locale.LC_ALL)
 
 
 def note_import(name: str) -> None:

@@ -6,7 +6,7 @@ A worker sets each as it imports the library, which it may never need.
 
 import contextlib
 import functools
-import linecache
+import operator
 import os
 import pickle
 import sys
@@ -28,6 +28,8 @@ _OWN = {"builtins", "hopstep", "logging", "multiprocessing", "sys", "tempfile", 
 
 # A library's module, and the steps to what is assigned there. With none, it is one of `_KNOWN`.
 Key = tuple[str, ...]
+# Calls, each of which is given what the last gave; and what they gave, or `Unset` for an error.
+Probe = tuple[list[Callable[..., Any]], object]
 
 
 class _Known(NamedTuple):
@@ -35,6 +37,8 @@ class _Known(NamedTuple):
     words: tuple[str, ...]
     read: Callable[[Any], Any]
     write: Callable[[Any, Any], object]
+    # Like `read`, but native, or the library's own.
+    look: Callable[[Any], Any]
     is_each_threads: bool = False
 
 
@@ -60,26 +64,31 @@ def _read_numpy(numpy: Any) -> dict[str, object]:
 
 
 def _pair(getter: str, setter: str) -> _Known:
-    return _Known(
-        (setter,), lambda it: getattr(it, getter)(), lambda it, value: getattr(it, setter)(value)
-    )
+    read = operator.methodcaller(getter)
+    return _Known((setter,), read, lambda it, value: getattr(it, setter)(value), read)
 
 
 _KNOWN = {
     "calendar": _pair("firstweekday", "setfirstweekday"),
     "csv": _pair("field_size_limit", "field_size_limit"),
     "numpy": _Known(
-        ("printoptions",), _read_numpy, lambda it, value: it.set_printoptions(**value), True
+        ("printoptions",),
+        _read_numpy,
+        lambda it, value: it.set_printoptions(**value),
+        operator.methodcaller("get_printoptions"),
+        True,
     ),
     "pandas": _Known(
         ("set_option", "option_context", "pd.options.", "pandas.options."),
         _read_pandas,
         _write_pandas,
+        operator.attrgetter("_config.config._global_config"),
     ),
     "sklearn": _Known(
         ("set_config", "config_context"),
         lambda it: it.get_config(),
         lambda it, value: it.set_config(**value),
+        operator.methodcaller("get_config"),
         True,
     ),
     "socket": _pair("getdefaulttimeout", "setdefaulttimeout"),
@@ -139,22 +148,20 @@ def _is_elsewhere(value: object) -> bool:
     return not os.path.isdir(os.path.dirname(value))
 
 
-# In a client: what its text sets, and how many of a notebook's cells there may have been then.
+# In a client: what its text sets.
 _set: list[Key] = []
-_texts_read = 0
 
 
 def _search() -> None:
-    global _set, _texts_read
-    count, texts = len(linecache.cache), _sources.texts()
+    global _set
+    texts = _sources.texts()
     found = {
         (name,)
         for name, known in _KNOWN.items()
         if any(word in text for text in texts.values() for word in known.words)
     }
     assigned = {it for it in _sources.assigned_in_imported(texts) if it[0] not in _OWN}
-    # Only now, or another thread would take the search for done.
-    _set, _texts_read = sorted(it for it in found | assigned if _core.is_library(it[0])), count
+    _set = sorted(it for it in found | assigned if _core.is_library(it[0]))
 
 
 def _current() -> dict[Key, Any]:
@@ -169,9 +176,40 @@ def _from_last_module(key: Key) -> Key:
 
 
 def glance() -> str:
-    if _texts_read != len(linecache.cache):
-        _search()
     return repr(_current()) if _set else "{}"
+
+
+def probe(*calls: Callable[..., Any]) -> Probe:
+    try:
+        return [*calls], _copy(functools.reduce(lambda it, call: call(it), calls[1:], calls[0]()))
+    except Exception:
+        return [*calls], Unset
+
+
+def _copy(value: Any, depth: int = 5) -> object:
+    if type(value) is dict and depth:
+        return {key: _copy(it, depth - 1) for key, it in value.copy().items()}
+    is_container = type(value) in (list, set, tuple) and depth
+    return type(value)(_copy(it, depth - 1) for it in [*value]) if is_container else value
+
+
+def probes() -> list[Probe]:
+    _search()
+    found = []
+    for key in [_from_last_module(it) for it in _set if it[0] in sys.modules]:
+        holder: Any = sys.modules[key[0]]
+        calls = [_KNOWN[key[0]].look] if len(key) == 1 else []
+        with contextlib.suppress(Exception):
+            for step in key[1:] if _holder(key) is not Unset else ():
+                if issubclass(type(holder), ModuleType):
+                    calls += vars, operator.itemgetter(step)
+                elif step.startswith("["):
+                    calls.append(operator.methodcaller("get", step[1:]))
+                else:
+                    calls.append(operator.attrgetter(step))
+                holder = _step(holder, step)
+        found.append(probe(functools.partial(sys.modules.get, key[0]), *calls))
+    return found
 
 
 def describe() -> dict[Key, bytes]:

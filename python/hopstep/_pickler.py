@@ -18,6 +18,7 @@ import cloudpickle
 
 from hopstep import (
     _annotations,
+    _caches,
     _classes,
     _constants,
     _core,
@@ -25,7 +26,6 @@ from hopstep import (
     _exception_parts,
     _finalisers,
     _generators,
-    _getters,
     _markers,
     _script_globals,
 )
@@ -61,11 +61,16 @@ def _fill_cache(cached: Any, function: Callable[..., object]) -> None:
     functools.update_wrapper(cached, function)
 
 
-def _reduce_getter(cached: Any, value: object) -> tuple[object, ...]:
-    from hopstep import _set_ups
+def _reduce_shared(cached: Any) -> tuple[object, ...]:
+    state = cached.__wrapped__, _caches.entries(cached)
+    return _new_cache, (cached.cache_parameters(),), state, None, None, _fill_shared
 
-    state = cached.__wrapped__, (value, _set_ups.need_of(cached.__wrapped__))
-    return _new_cache, (cached.cache_parameters(),), state, None, None, _fill_getter
+
+def _fill_shared(cached: Any, state: tuple[Callable[..., object], _caches.Entries]) -> None:
+    cached.__wrapped__ = lambda: None
+    _caches.fill(cached, state[1])
+    _fill_cache(cached, state[0])
+    _caches.shared.add(cached)
 
 
 def _fill_getter(cached: Any, state: tuple[Callable[..., object], object]) -> None:
@@ -187,8 +192,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if issubclass(kind, _CODE):
             return self._reduce_code(value)
         if kind is CACHED and value.__module__ == "__main__":
-            held = _getters.values(value) if self._is_clients and not self.is_of_module else []
-            return _reduce_getter(value, *held) if held else _reduce_cached(value)
+            return _reduce_shared(value) if _caches.is_shared(value) else _reduce_cached(value)
         # A decorator's wrapper goes by its name, as a function does.
         is_wrapper = callable(value) and kind is not _core.RemoteFunction
         if is_wrapper and "__qualname__" in _core.variables_of(value):

@@ -8,7 +8,6 @@ import functools
 import gc
 import importlib
 import io
-import opcode
 import os
 import pickle
 import sys
@@ -17,7 +16,7 @@ from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
 from pathlib import PurePath
-from types import CellType, CodeType, FrameType, FunctionType, MappingProxyType, ModuleType
+from types import CellType, CodeType, FunctionType, MappingProxyType, ModuleType
 from typing import Any, NamedTuple
 
 from hopstep import (
@@ -27,6 +26,7 @@ from hopstep import (
     _contents,
     _core,
     _early,
+    _guards,
     _hashes,
     _leaving,
     _outputs,
@@ -38,6 +38,7 @@ from hopstep._contents import Contents, Left, Unset
 from hopstep._core import Shape
 from hopstep._fingerprint import fingerprint, is_small_data
 from hopstep._unshipped import Unshipped
+from hopstep.exceptions import StateError
 
 Path = list[str]
 
@@ -84,6 +85,11 @@ class _State:
         # By id: the module and the name of those of the worker's own objects that are globals.
         self.names: dict[int, tuple[str, str]] = {}
         self.is_prepared = False
+        # A job that 0.5.0 saved has none, and nobody to mend it if it were refused.
+        self.has_rule = False
+        # Why no task may run, and the pickle of a hook that has yet to.
+        self.refusal: str | None = None
+        self.hook: bytes | None = None
         # For each section that has been loaded, what later ones hold too.
         self.shared: dict[str, tuple[object, ...]] = {}
         self.parts: dict[int, tuple[object, ...]] = {}
@@ -105,7 +111,8 @@ class _State:
 
 
 _state = _State()
-_this_thread = threading.local()
+_this_thread = _guards.this_thread
+_setting_up = threading.Lock()
 
 
 def install(
@@ -119,8 +126,11 @@ def install(
     settings: _settings.Settings | None,
     _generation: int,
     inherited: dict[str, int] | None = None,
+    set_ups: list[_variables.SetUp] | None = None,
 ) -> None:
     _state.inherited = inherited or {}
+    _state.has_rule = set_ups is not None
+    _variables.guard(set_ups or [], _state.inherited)
     _state.sections, _state.islands, _state.refs = sections, islands, refs
     _state.imported, _state.at_home, _state.settings = set(imported), at_home, settings
     _state.early, _state.declarers = early, declarers
@@ -132,6 +142,22 @@ def install(
             _state.ties[other].add(index)
 
 
+def refuse_tasks(why: str) -> None:
+    _state.refusal = why
+
+
+def set_hook(pickled: bytes) -> None:
+    _state.hook = pickled
+
+
+def _run_hook() -> None:
+    """If it raises, so does the task, and the next one tries again."""
+    with _setting_up:
+        if pickled := _state.hook:
+            _core.load_apart(lambda: pickle.loads(pickled))()
+            _state.hook = None
+
+
 def _prepare() -> None:
     if _state.settings and not _state.is_prepared:
         _state.is_prepared = True
@@ -140,6 +166,8 @@ def _prepare() -> None:
 
 def begin_task() -> Callable[[str, bool], None] | None:
     """Gives what is to be told as each import begins and ends, if anything is."""
+    if _state.refusal:
+        raise StateError(_state.refusal)
     _prepare()
     if _state.is_behind or (PATCHES in _state.sections and PATCHES not in _state.shared):
         with _outermost():
@@ -148,6 +176,8 @@ def begin_task() -> Callable[[str, bool], None] | None:
         _state.classes.restore()
     if _state.settings:
         _settings.apply_to_thread(_state.settings)
+    if _state.hook:
+        _run_hook()
     return _note_import if _state.settings and _state.settings.may_fail_imports() else None
 
 
@@ -156,12 +186,8 @@ def _note_import(name: str, is_beginning: bool) -> None:
     under_way = vars(_this_thread).setdefault("libraries", {})
     if not is_beginning:
         under_way.pop(name, contextlib.ExitStack()).close()
-    elif _state.settings and not under_way and _is_a_librarys(name):
+    elif _state.settings and not under_way and _guards.is_a_librarys(name):
         under_way[name] = _settings.lenient(_state.settings, name)
-
-
-def _is_a_librarys(name: str) -> bool:
-    return not ((bundle := _core.installed_bundle()) and bundle.module(name))
 
 
 @contextlib.contextmanager
@@ -183,7 +209,7 @@ def importing(module: ModuleType, name: str) -> Iterator[None]:
             yield
         _core.note_made(name, module)
         _compare_islands(name)
-        _refuse(module, _state.at_home.get(name, []))
+        _guards.refuse(module, _state.at_home.get(name, []), _state.has_rule)
 
 
 def _needs_guard(module: ModuleType) -> bool:
@@ -205,59 +231,6 @@ def _change_early(path: Path, name: str | None, pickled: bytes) -> None:
         _contents.set_variables(holder, {name: value})
     elif type(holder) is type(value):
         _contents.write(holder, _contents.read(value))
-
-
-def _refuse(module: ModuleType, names: list[str]) -> None:
-    """Makes it an error to read these from the module, until a task sets them."""
-
-    def guard(name: str) -> property:
-        ours = vars(module).get(name, Unset)
-
-        def read(_: object) -> object:
-            value = vars(module).get(name, Unset)
-            if value is ours and not getattr(_this_thread, "is_importing", False):
-                problem = (
-                    f"the client has changed {module.__name__}.{name}, which was not sent, as no "
-                    "task's code mentions its name: mention it, or pass the value as an argument"
-                )
-                if stand_in := _stand_in_for(sys._getframe().f_back):
-                    return stand_in(problem)
-                raise RuntimeError(problem)
-            if value is Unset:
-                raise AttributeError(f"module {module.__name__!r} has no attribute {name!r}")
-            return value
-
-        def write(_: object, value: object) -> None:
-            nonlocal ours
-            vars(module)[name], ours = value, object()
-
-        return property(read, write, lambda _: _contents.set_variables(module, {name: Unset}))
-
-    if names:
-        body = {name: guard(name) for name in names if not name.startswith("__")}
-        by_name = {"__reduce__": lambda it: (importlib.import_module, (it.__name__,))}
-        module.__class__ = type("module", (type(module),), body | by_name)
-
-
-class _Listed(Unshipped):
-    """Whoever lists a module may choose by type, and would pass a plain stand-in by in silence."""
-
-    __class__ = property(Unshipped._fail)
-    __reduce__ = Unshipped._fail
-
-
-def _stand_in_for(frame: FrameType | None) -> type[Unshipped] | None:
-    """If it is at an `import *`, or is a library's that goes through `dir`."""
-    # A comprehension, or the like, is part of the function around it.
-    while frame and frame.f_code.co_name.endswith(("comp>", "<genexpr>")):
-        frame = frame.f_back
-    if frame is None:
-        return None
-    code, home = frame.f_code, frame.f_globals.get("__name__")
-    if opcode.opname[code.co_code[frame.f_lasti]] in ("IMPORT_STAR", "CALL_INTRINSIC_1"):
-        return Unshipped
-    is_imported = type(home) is str and home != "__main__" and home in sys.modules
-    return _Listed if is_imported and "dir" in code.co_names and _is_a_librarys(str(home)) else None
 
 
 @contextlib.contextmanager
@@ -704,6 +677,9 @@ def _steps_from_inherited(holder: object, theirs: Contents) -> list[str]:
     """The same for a global's entries and attributes. One made from both is the worker's."""
     if not (name := _state.names.get(id(holder))):
         return []
+    if theirs.keys is None and _differs(_contents.read(holder).items, theirs.items):
+        differing, used = _differing_variables(), _sources.variables_behind(*name)
+        return [""] if used & differing and not used & _variables.fixed else []
     ours = _by_step(_contents.read(holder))
     steps = [step for step, it in _by_step(theirs).items() if _differs(ours.get(step), it)]
     differing = _differing_variables() if steps else set()
@@ -718,7 +694,7 @@ def _by_step(contents: Contents) -> dict[str, object]:
 
 
 def _differs(ours: object, theirs: object) -> bool:
-    is_plain = all(is_small_data(it, 0) or issubclass(type(it), PurePath) for it in (ours, theirs))
+    is_plain = all(is_small_data(it) or issubclass(type(it), PurePath) for it in (ours, theirs))
     return is_plain and ours != theirs
 
 
@@ -825,7 +801,21 @@ def _copy(ours: list[Any], island: Island) -> tuple[object, ...]:
             return tuple(ours)
         name = "".join(island.paths[0])
         return (Unshipped(f"the client's {name} cannot be loaded in a task ({error!r})"),)
+    for own, copy in zip(ours, parts, strict=False):
+        _mark_lost(own, copy, "".join(island.paths[0]))
     return (ours[0],) if len(parts) == 1 and _fill_array(ours[0], parts[0]) else parts
+
+
+def _mark_lost(own: object, copy: object, label: str) -> None:
+    """A library's pickle may leave out attributes that the program has given its object."""
+    now = _core.variables_of(copy)
+    lost = _core.variables_of(own).keys() - now.keys() if type(own) is type(copy) else set()
+    bundle, lost = _core.installed_bundle(), lost - set(dir(type(own))) if lost else lost
+    for name in [it for it in lost if it[0] != "_" and bundle and bundle.mentions(it, False)]:
+        now[name] = Unshipped(
+            f"a task has a copy of {label}, whose pickle leaves out its {name}. Set that in the "
+            f'task, or call hopstep.per_worker("{label}") to let each worker have its own'
+        )
 
 
 def _fill_array(ours: Any, theirs: Any) -> bool:

@@ -1,23 +1,13 @@
 """In a client: finds the values that cannot be pickled, and puts something in their place."""
 
-import queue
-import threading
-from collections import deque
 from types import CodeType
 from typing import TYPE_CHECKING, Any
 
-from hopstep import (
-    _connections,
-    _core,
-    _restore,
-    _set_ups,
-    _sources,
-    _unshipped,
-)
-from hopstep._contents import Contents, Left, Unset
+from hopstep import _core, _restore, _unshipped
+from hopstep._contents import CONSTANTS, Contents, Left
 from hopstep._core import Shape
 from hopstep._fingerprint import fingerprint
-from hopstep._sections import CONSTANTS, Call, Trial
+from hopstep._sections import Call, Trial
 from hopstep._unshipped import Unshipped
 
 if TYPE_CHECKING:
@@ -32,18 +22,17 @@ class TooDeep(BaseException):
 
 
 class Screen:
-    def __init__(self, snapshot: "Snapshot", code: _unshipped.Code) -> None:
-        self._snapshot, self.code = snapshot, code
+    def __init__(self, snapshot: "Snapshot") -> None:
+        self._snapshot = snapshot
 
-    def setting(self, path: list[str], holder: object, step: str, value: object) -> object:
+    def setting(self, owner: object, path: list[str], step: str, value: object) -> object:
         """For a value in a library's object that cannot travel."""
         if not (error := self.error_of(value)):
             known = None if _core.origin_of(value) else fingerprint(value)
             if not known or known.size <= MOST_SENT_UNCHANGED:
                 return value
             error = ValueError("it is too large")
-        code = self.code
-        is_lazy = code.fills(path) if holder is None else code.set_on_first_use(holder, step[1:])
+        is_lazy = id(owner) in self._snapshot.verdict.connections
         return Left if is_lazy else Unshipped(_unshipped.problem([*path, step], error))
 
     def error_of(self, value: object) -> Exception | None:
@@ -67,56 +56,16 @@ class Screen:
     def attributes(
         self, holder: object, attributes: dict[str, Any], path: list[str], changes: dict[str, bool]
     ) -> None:
-        self._leave_counts(holder, attributes, changes)
-        for name in [it[1:] for it in changes if attributes.get(it[1:]) is True]:
-            guarded = self.code.run_once_by(holder, name)
-            if any(
-                _set_ups.prepares_process(it, name, attributes, self.error_of) for it in guarded
-            ):
-                attributes[name] = Left
-        for name in [name for name, it in attributes.items() if _is_a_queue(it)]:
-            # What waits there is for the client's own thread.
-            if (
-                self.code.only_feeds(name)
-                and _core.origin_of(attributes[name])
-                and _sources.is_served(name)
-            ):
-                attributes[name] = Left
         for name, value in list(attributes.items()):
-            if attributes[name] is Left or not (error := self.error_of(value)):
+            if value is Left or not (error := self.error_of(value)):
                 continue
-            was_empty, lazy = changes.get(f".{name}"), set()
-            if _unshipped.is_passing(error):
-                pass
-            elif (
-                was_empty is None
-                and _core.origin_of(holder)
-                and _core.shape_of(value) == Shape.FIXED
-            ):
-                lazy = {name}
-            elif was_empty or issubclass(type(holder), threading.local):
-                lazy = self.code.set_on_first_use(holder, name)
-            if lazy and (pages := _connections.in_memory(value)):
-                self._snapshot.note_database(self.code.getter_of(holder, name), pages)
             stand_in = Unshipped(_unshipped.problem([*path, f".{name}"], error))
-            if name in ("__defaults__", "__kwdefaults__", "__annotations__") and not lazy:
+            if not _unshipped.is_passing(error) and _is_made_there(holder, name, value, changes):
+                attributes[name] = Left
+            elif name in ("__defaults__", "__kwdefaults__", "__annotations__"):
                 attributes[name] = self._with_stand_ins(value, stand_in)
-                continue
-            attributes |= (
-                dict.fromkeys(lazy & attributes.keys(), Left) if lazy else {name: stand_in}
-            )
-
-    def _leave_counts(
-        self, holder: object, attributes: dict[str, Any], changes: dict[str, bool]
-    ) -> None:
-        """A pool's connections stay at home, and so must its count of them."""
-        counts = {it[1:] for it in changes if type(attributes.get(it[1:])) in (int, bool)}
-        for name, value in list(attributes.items()) if counts else ():
-            held = _core.variables_of(value).get("queue", value)
-            if type(held) in (list, set, deque) and _core.origin_of(held):
-                tied = counts & self.code.set_beside(holder, name)
-                if tied and self.error_of(list(held)[:1]):
-                    attributes |= dict.fromkeys(tied, Left)
+            else:
+                attributes[name] = stand_in
 
     def _with_stand_ins(self, values: Any, stand_in: Unshipped) -> object:
         if isinstance(values, dict):
@@ -131,11 +80,7 @@ class Screen:
         first = next(filter(None, errors), None)
         if first is None:
             return keys, items
-        is_lazy = not _unshipped.is_passing(first) and self.code.fills(path)
-        was_empty = all(changes.get(f"[{index}]") for index in range(len(items)))
-        if not _unshipped.is_passing(first) and (
-            not changes or (keys is None and is_lazy and was_empty)
-        ):
+        if not _unshipped.is_passing(first) and not changes:
             return None, None
         for index, error in enumerate(errors):
             if error is None:
@@ -144,11 +89,15 @@ class Screen:
             items[index] = Unshipped(_unshipped.problem([*path, step], error))
             if keys and changes.get(step, True) and not _unshipped.is_passing(error):
                 # Another module's import may have added it, and so the worker's too.
-                items[index] = _restore.OwnElse(Unset if is_lazy else items[index])
+                items[index] = _restore.OwnElse(items[index])
             if keys and self.error_of(keys[index]):
                 keys[index] = object()
         return keys, items
 
 
-def _is_a_queue(value: object) -> bool:
-    return issubclass(type(value), queue.Queue | queue.SimpleQueue)
+def _is_made_there(holder: object, name: str, value: object, changes: dict[str, bool]) -> bool:
+    """By the worker's import; or by the holder's library, as a queue's event loop is."""
+    if f".{name}" not in changes:
+        return bool(_core.origin_of(holder)) and _core.shape_of(value) == Shape.FIXED
+    is_librarys = _core.shape_of(holder) == Shape.RECORD and not _core.is_own(type(holder))
+    return is_librarys and name.startswith("_") and changes[f".{name}"]

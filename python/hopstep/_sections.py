@@ -2,7 +2,6 @@
 
 import _thread
 import abc
-import contextlib
 import gc
 import io
 import logging
@@ -25,16 +24,15 @@ from hopstep import (
     _core,
     _counters,
     _generators,
-    _getters,
     _hashes,
     _leaving,
     _pickler,
     _reducers,
     _restore,
-    _set_ups,
     _sources,
     _variables,
 )
+from hopstep._contents import CONSTANTS
 from hopstep._core import Shape
 from hopstep._fingerprint import fingerprint, is_an_unused_proxy
 from hopstep._unshipped import Unshipped
@@ -43,9 +41,6 @@ if TYPE_CHECKING:
     from hopstep._snapshot import Snapshot
 
 _MOST_NESTED = 20
-# A state of over 256 MiB refuses the launch.
-_MOST_WITH_A_GETTER = 224 << 20
-CONSTANTS = {str, int, float, bool, bytes, complex, type(None)}
 _NODES = (
     *(Shape.CLASS, Shape.FUNCTION, Shape.CELL, Shape.RECORD),
     *(Shape.MEMBER, Shape.LOCAL, Shape.EVENT, Shape.QUEUE, Shape.VARIABLE),
@@ -166,6 +161,8 @@ class _Pickler(_pickler.Pickler):
             return None
         if name := self.snapshot.library_name(value, shape, origin):
             return Call(pkgutil.resolve_name, name)
+        if origin and (id(value), None) in self.snapshot.left:
+            return Call(_restore.own, origin.path, type(value).__name__, {})
         if (shape in _NODES and origin) or _needs_no_path(value, shape, self.snapshot.is_deep):
             return self.node(value)
         if shape == Shape.WRAPPER and origin:
@@ -228,23 +225,6 @@ class Trial(_Pickler):
 
     def made(self, value: object, origin: _core.Origin) -> Call:
         return Call(int)
-
-
-class _Untrue(BaseException):
-    pass
-
-
-class _GettersTrial(Trial):
-    def __init__(self, snapshot: "Snapshot") -> None:
-        super().__init__(snapshot)
-        self._served = _getters.served_by_threads()
-
-    def other(self, value: object, shape: Shape) -> Call | None:
-        if id(value) in self._served:
-            raise _Untrue
-        if shape in (Shape.OPAQUE, Shape.RECORD) and _getters.has_no_true_copy(value):
-            raise _Untrue
-        return super().other(value, shape)
 
 
 class Island(_Pickler):
@@ -333,8 +313,8 @@ class Section(_Pickler):
 
     def close(self) -> None:
         self.finish()
-        while self.snapshot.databases:
-            self.dump(self.snapshot.databases.pop())
+        while self.snapshot.along:
+            self.dump(self.snapshot.along.pop())
             self.finish()
         self.dump(Call(_leaving.note, self.snapshot.buffers, self.snapshot.copies))
         self.snapshot.buffers, self.snapshot.copies = [], []
@@ -356,7 +336,7 @@ class Section(_Pickler):
 
     def generated(self, value: type, origin: _core.Origin) -> Call:
         changes = _connections.describe(
-            value, origin, partial(self.snapshot.screen.setting, origin.path)
+            value, origin, partial(self.snapshot.screen.setting, value, origin.path)
         )
         return super().generated(value, origin).then(_restore.configure, (changes, ()))
 
@@ -382,29 +362,10 @@ class Section(_Pickler):
 
     def wrapper(self, value: Any, origin: _core.Origin) -> Call | None:
         call = Call(_restore.wrapper, origin.path, value.__wrapped__)
-        return self._from_earlier(value) or call.then(_restore.fill_cache, (self._entries(value),))
-
-    def _entries(self, cached: Any) -> list[tuple[_caches.Arguments, object]] | None:
-        """Less those that the worker had better make itself."""
-        entries = self.snapshot.cached(cached)
-        if entries and _core.hidden_items(cached):
-            trial = _GettersTrial(self.snapshot)
-            try:
-                # It has been screened, so only a thread's change can fail it.
-                with contextlib.suppress(Exception):
-                    trial.attempt(entries)
-            except _Untrue:
-                return None
-            if self.file.tell() + trial.file.tell() > _MOST_WITH_A_GETTER:
-                return None
-            # If its import has called it, so has the worker's.
-            origin, function = _core.origin_of(cached), cached.__wrapped__
-            if origin and origin.changes(cached):
-                if _set_ups.starts_a_thread(function):
-                    return None
-                if _set_ups.only_prepares_library(function):
-                    self.snapshot.databases.append(Call(_connections.open_database, b"", function))
-        return entries
+        if not _caches.is_shared(value):
+            return call
+        entries = self.snapshot.entries(value, origin.path)
+        return self._from_earlier(value) or call.then(_caches.fill, entries)
 
     def made(self, value: object, origin: _core.Origin) -> Call | None:
         if island := self.snapshot.island_for(value, origin):
@@ -420,7 +381,7 @@ class Section(_Pickler):
             self.snapshot.connecting.add(home)
             variables = _sources.variables_behind(home, step[1:])
         changes = _connections.describe(
-            value, origin, partial(self.snapshot.screen.setting, origin.path)
+            value, origin, partial(self.snapshot.screen.setting, value, origin.path)
         )
         call = Call(_restore.own, origin.path, type(value).__name__, _variables.checks(variables))
         return call.then(_restore.configure, (changes, nodes))
@@ -550,3 +511,5 @@ def held_by(root: object, snapshot: "Snapshot", seen: dict[int, object]) -> Iter
                 continue
             if shape not in (Shape.FUNCTION, Shape.CLASS) and (shape == Shape.OPAQUE or not origin):
                 stack.append(value)
+            elif shape == Shape.FUNCTION and not origin and _core.is_own(value):
+                stack.append((value.__closure__, value.__defaults__))

@@ -2,7 +2,10 @@
 
 import abc
 import contextlib
+import functools
+import linecache
 import logging
+import operator
 import os
 import re
 import sys
@@ -12,7 +15,7 @@ import warnings
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
-from hopstep import _caches, _core, _locales, _logging, _options, _outputs, _variables
+from hopstep import _core, _locales, _logging, _options, _outputs, _variables
 
 _DEFAULT_DECIMAL = (28, "ROUND_HALF_EVEN", -999999, 999999, 1, 0)
 _DEFAULT_TRAPS = ["DivisionByZero", "InvalidOperation", "Overflow"]
@@ -101,9 +104,29 @@ def stores() -> list[object]:
 
 def glance() -> tuple[object, ...]:
     """It differs after a change to any of the rest."""
-    limit, registrations = sys.getrecursionlimit(), (abc.get_cache_token(), _caches.changes())
+    limit, registrations = sys.getrecursionlimit(), abc.get_cache_token()
     of_libraries = _decimal(), _numpy_errors(), _locales.glance(), _options.glance()
     return _folder(), limit, registrations, warnings.filters[:], of_libraries
+
+
+def probes() -> list[_options.Probe]:
+    """While each gives what it gave, so would `glance`. They run none of our Python."""
+    found = [
+        _options.probe(os.getcwd),
+        _options.probe(sys.getrecursionlimit),
+        _options.probe(abc.get_cache_token),
+        _options.probe(functools.partial(getattr, warnings, "filters")),
+        _options.probe(_locales.glance),
+        _options.probe(sys.modules.__len__),
+        _options.probe(linecache.cache.__len__),
+    ]
+    if decimal := _decimal():
+        read = operator.attrgetter("prec", "rounding", "Emin", "Emax", "capitals", "clamp", "traps")
+        context = sys.modules["decimal"].getcontext
+        found.append(([context, read], (*decimal[0], decimal[1])))
+    if _numpy_errors():
+        found.append(_options.probe(sys.modules["numpy"].geterr))
+    return found + _options.probes()
 
 
 def _decimal() -> tuple[Any, ...] | None:

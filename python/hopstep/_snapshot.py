@@ -12,38 +12,37 @@ All else goes by value.
 """
 
 import functools
+import gc
 import itertools
 import pickle
 import queue
 import sys
-from collections import deque
+from collections import defaultdict, deque
 from contextvars import ContextVar
 from types import CellType, FunctionType, ModuleType
 from typing import Any
 
 from hopstep import (
     _caches,
-    _connections,
     _contents,
     _core,
     _counters,
+    _declared,
     _early,
     _hashes,
     _markers,
-    _outputs,
     _restore,
-    _set_ups,
     _settings,
     _sources,
     _unshipped,
     _variables,
 )
-from hopstep._contents import Contents, Left, Unset
+from hopstep._contents import CONSTANTS, Contents, Left, Unset
 from hopstep._core import Shape
 from hopstep._fingerprint import Fingerprint, fingerprint
+from hopstep._rule import Verdict
 from hopstep._screening import MOST_SENT_UNCHANGED, Screen, TooDeep
 from hopstep._sections import (
-    CONSTANTS,
     Call,
     Island,
     Section,
@@ -80,8 +79,13 @@ class Snapshot:
         patches: list[Patch],
         objects: list[Any],
         names: set[str],
+        verdict: Verdict,
         is_deep: bool,
     ) -> None:
+        self.verdict, self.left = verdict, {it.key for it in verdict.left}
+        self._left_in = defaultdict[int, list[str]](list)
+        for holder, name in verdict.left:
+            self._left_in[id(holder)] += [name] if name else []
         self.modules = {name for name, *_ in modules}
         # Then each of the program's objects is a node, which can wait its turn.
         self.is_deep = is_deep
@@ -94,12 +98,12 @@ class Snapshot:
         # The modules whose imports have made something that cannot travel.
         self.connecting: set[str] = set()
         # Those that a later import may have changed.
-        self.altered: set[str] = set()
+        self.altered = {_home(it.holder) for it in verdict.left}
         # These are since the last section. A worker's exit handlers must not finish them.
         self.buffers: list[object] = []
         self.copies: list[object] = []
-        # Each opens one in memory, or a logger, once its module has its contents.
-        self.databases: list[Call] = []
+        # Nodes that the worker's own objects hold, and so no pickle leads to.
+        self.along: list[object] = []
         self.counters: list[_counters.Slot] = []
         # These are by id.
         self.island_of: dict[int, Island] = {}
@@ -116,10 +120,8 @@ class Snapshot:
         self._classes = [it for it in objects if _core.shape_of(it) == Shape.CLASS]
         self.by_address = {str(id(it)): it for it in self._classes if _core.origin_of(it)}
         self._names, self._objects = names, {id(it): it for it in objects}
-        self._code = _unshipped.Code(
-            [it for it in objects if type(it) is FunctionType], names, set(_core.pickled_names())
-        )
-        self.screen = Screen(self, self._code)
+        self._counts = _counters.Counts([it for it in objects if type(it) is FunctionType])
+        self.screen = Screen(self)
         self._buffer_names = _sources.buffers()
         self._pin()
         # The values that have a name, and so may be compared with `is`. Each stays one object.
@@ -139,7 +141,8 @@ class Snapshot:
         """Lists and dicts are known by address, and one of ours may lie where an import's did."""
         origin = _core.origin_of(value)
         if origin and type(value) in (list, dict) and id(value) not in self._objects:
-            return origin if id(value) in self._held_by_libraries else None
+            is_known = (id(value), None) in self.left or id(value) in self._held_by_libraries
+            return origin if is_known else None
         return origin
 
     @functools.cached_property
@@ -242,6 +245,7 @@ class Snapshot:
         changes = origin.changes(module) if origin else {}
         gone = [it[1:] for it in changes if it[1:] in self._names and it[1:] not in now]
         variables = dict.fromkeys(gone, Unset) | {name: now[name] for name in names if name in now}
+        variables = {k: it for k, it in variables.items() if (id(module), k) not in self.left}
         for name, value in list(variables.items()):
             is_module = issubclass(type(value), ModuleType)
             if (
@@ -268,10 +272,6 @@ class Snapshot:
         self.screen.attributes(module, variables, [module.__name__], changes)
         return variables, list(changes), self._subclasses(module)
 
-    def note_database(self, getter: tuple[object, ...] | None, pages: bytes | None) -> None:
-        if getter and pages:
-            self.databases.append(Call(_connections.open_database, pages, *getter))
-
     def note_counter(self, holder: object, path: list[str], name: str | None = None) -> None:
         if _counters.has_moved(path, slot := _counters.Slot(holder, name)):
             self.counters.append(slot)
@@ -280,7 +280,7 @@ class Snapshot:
         self, holder: object, variables: dict[str, Any], path: list[str], changes: dict[str, bool]
     ) -> None:
         for name in [it[1:] for it in changes if type(variables.get(it[1:])) in (int, float)]:
-            if self._code.only_counts(name):
+            if self._counts.only_counts(name):
                 self.note_counter(holder, path, name)
 
     def _note_buffers(self, attributes: dict[str, Any]) -> None:
@@ -345,6 +345,8 @@ class Snapshot:
     def filling(self, holder: Any) -> tuple[object, ...]:
         """Its contents, less what cannot travel, and the steps that have changed."""
         keys, items, variables, fields = _contents.read(holder)
+        for name in self._left_in.get(id(holder), ()):
+            (fields if name in fields else variables)[name] = Left
         origin = _core.origin_of(holder)
         changes = origin.changes(holder) if origin else {}
         path = origin.path if origin else [_name_of(holder)]
@@ -355,6 +357,7 @@ class Snapshot:
             self._note_counters(holder, variables, path, changes)
         elif origin and type(holder) is ContextVar:
             self.note_counter(holder, path)
+            self.along += [it for it in gc.get_referents(holder) if _is_a_node(it)]
         self._note_buffers(variables | fields)
         if issubclass(type(holder), queue.Queue) and "unfinished_tasks" in variables:
             # The client's threads will never report to this copy.
@@ -392,35 +395,19 @@ class Snapshot:
         if is_one and _sources.is_keyed_by_address(name):
             keys[:] = [Call(id, self._objects[it]) if it in self._objects else it for it in keys]
 
-    def cached(self, wrapper: Any) -> list[tuple[_caches.Arguments, object]] | None:
-        """Its entries, less any connection. `None` if the worker's own stand."""
-        function = wrapper.__wrapped__
-        # A getter's value travels whatever it is.
-        if (items := _core.hidden_items(wrapper)) is not None:
-            is_own = any(map(_set_ups.is_a_logger, items)) or self._is_set_up(function, items)
-            is_own = is_own or bool(self.screen.error_of(items))
-            for item in items:
-                self.note_database((wrapper,), _connections.in_memory(item))
-                # As part of the import, so that the client's level comes after the getter's.
-                if _set_ups.is_a_logger(item):
-                    self.databases.append(Call(_connections.open_database, b"", wrapper))
-            theirs: list[tuple[_caches.Arguments, object]] = [(((), ()), it) for it in items]
-            path = _set_ups.file_made_by(function) if is_own and items else None
-            if path and (file := _outputs.file_at(path, function)):
-                self.databases.append(Call(_outputs.spare_if_made, wrapper, theirs, path, file))
-            return None if is_own else theirs
-        entries = _caches.describe(wrapper)
-        if entries and self._is_set_up(function, [it for _, it in entries]):
-            entries = [
-                (key, Left if _set_ups.may_be_one(function, it) else it) for key, it in entries
-            ]
-        return entries and [it for it in entries if not self.screen.error_of(it)]
+    def entries(self, cached: object, path: list[str]) -> _caches.Entries:
+        """Those of a cache that the program shares."""
+        found = [(key, it, self.screen.error_of((key, it))) for key, it in _caches.entries(cached)]
+        return [(k, Unshipped(_unshipped.failure(path, e)) if e else it) for k, it, e in found]
 
-    def _is_set_up(self, function: object, values: list[object]) -> bool:
-        may_be = any(
-            _set_ups.may_be_one(function, it) for it in {id(it): it for it in values}.values()
-        )
-        return may_be and _set_ups.must_run_again(function, self.screen.error_of)
+
+def _is_a_node(value: object) -> bool:
+    return _core.shape_of(value) == Shape.RECORD and bool(_core.origin_of(value))
+
+
+def _home(value: object) -> str:
+    origin = _core.origin_of(value)
+    return origin.path[0] if origin else ""
 
 
 def _name_of(holder: Any) -> str:
@@ -467,17 +454,19 @@ def pack(
     names: set[str],
     named: set[str],
     generation: int,
-) -> tuple[Call | None, _counters.Moving]:
+    verdict: Verdict,
+) -> tuple[object, _counters.Moving]:
     """`modules` are all that the client has imported. `objects` are in reach, and its code mentions
     `names`, and leads by name to the modules `named`.
     `patches` are what the program has put in libraries, under names that are in reach."""
+    if verdict.errors:
+        return Call(_restore.refuse_tasks, verdict.errors[0]), _counters.Moving([])
     _sources.read_again(_core.imported_texts())
     snapshot, sections = None, list[Section]()
     is_deep, failures = False, dict[tuple[str, str], Exception]()
     while patches or any(it[2] is not None for it in modules):
-        _caches.watches.clear()
         try:
-            snapshot = Snapshot(modules, patches, objects, names, is_deep)
+            snapshot = Snapshot(modules, patches, objects, names, verdict, is_deep)
             sections = _write(snapshot, modules, patches, failures)
         except TooDeep:
             is_deep = True
@@ -489,7 +478,7 @@ def pack(
     at_home = {name: changed for name, _, _, changed in modules if changed}
     moving = _counters.Moving(snapshot.counters if snapshot else [])
     if not (snapshot or settings or at_home):
-        return None, moving
+        return of_hook(), moving
     order, reached = [it[0] for it in modules], [it[0] for it in modules if it[2] is not None]
     declarers = (
         _sources.declarers(
@@ -500,6 +489,7 @@ def pack(
     )
     imported = {*reached, *(it for later in declarers.values() for it in later)}
     connecting = snapshot.connecting if snapshot else set()
+    left = {it.label for it in verdict.left}
     state = Call(
         _restore.install,
         {it.name: it.file.getvalue() for it in sections},
@@ -508,12 +498,18 @@ def pack(
         order,
         declarers,
         at_home,
-        {it: _early.found_by(it, it in connecting) for it in sorted(imported | connecting)},
+        {it: _early.found_by(it, it in connecting, left) for it in sorted(imported | connecting)},
         settings,
         generation,
-        _variables.checks(_sources.quoted_words() & _settings.inherited() if snapshot else ()),
+        _variables.checks(_sources.variables() & _settings.inherited() if snapshot else ()),
+        verdict.set_ups,
     )
-    return state, moving
+    return (state, of_hook()), moving
+
+
+def of_hook() -> Call | None:
+    """All the state that there is with `module_state="fresh"`."""
+    return _declared.hook and Call(_restore.set_hook, _declared.hook[1])
 
 
 class _Failed(Exception):
@@ -542,6 +538,7 @@ def _write(
                     section.finish()
                 except Exception as error:
                     raise _Failed((name, key), error) from error
+        snapshot.along += [it for it in snapshot.verdict.along if _home(it) == name]
         section.dump(Call(_restore.fill_module, name, variables, changes, subclasses))
         section.close()
     if patches:

@@ -9,7 +9,6 @@ import linecache
 import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from types import FunctionType
 from typing import Any, NamedTuple, cast
 
 from hopstep import _core
@@ -184,14 +183,16 @@ def _uses_keys(text: str, name: str) -> bool:
     return any(_last_name(it) == name and it not in harmless for it in read)
 
 
-def quoted_words() -> set[str]:
-    return {it for text in _program.texts.values() for it in _quoted_words(text)}
+def variables() -> set[str]:
+    """The environment variables that it may read."""
+    return {it for text in texts().values() for it in _variables(text)}
 
 
 @functools.lru_cache(4096)
-def _quoted_words(text: str) -> set[str]:
+def _variables(text: str) -> set[str]:
     reads = "environ" in text or "getenv" in text
-    return set(re.findall(r"[\"'](\w+)[\"']", text) if reads else ())
+    fields = [it.variables for it in _parse(text)] if "BaseSettings" in text else []
+    return set(re.findall(r"[\"'](\w+)[\"']", text) if reads else ()).union(*fields)
 
 
 def may_differ(module: str, name: str) -> bool:
@@ -262,41 +263,51 @@ def seeds_again() -> bool:
     return any(".state =" in text for text in _core.imported_texts().values())
 
 
-def is_served(queue: str) -> bool:
-    """Whether a module that starts a thread takes from a queue of this name."""
-    return any("Thread" in it and f"{queue}.get" in it for it in _core.imported_texts().values())
-
-
 def declarers(
     altered: set[str], reached: list[str], order: list[str], launching: set[str]
 ) -> dict[str, list[str]]:
     """For each of `altered`: those of the modules that `reached` import whose imports may have
     changed it. One that launches tasks is left out, as their workers would import it too.
     So is one that opens a file to write, which would empty the client's."""
-    texts, by_last = _core.imported_texts() if altered else {}, defaultdict(list)
-    for name in order:
-        by_last[name.rpartition(".")[2]].append(name)
-    imports = {
-        name: {it for word in _imported(texts.get(name, "")) for it in by_last.get(word, ())}
-        for name in order
-    }
+    texts = _core.imported_texts() if altered else {}
+    imports = _imports(texts, order)
     importers = {name: set[str]() for name in order}
     for name, imported in imports.items():
         for it in imported:
             importers[it].add(name)
     # A function's imports are in `reached` if a task can call it.
-    certain = {
-        name: {it for word in _imported(texts.get(name, ""), "") for it in by_last.get(word, ())}
-        for name in order
-    }
+    certain = _imports(texts, order, "")
     writing = [it for it in order if _OPENS_OUTPUT.search(texts.get(it, ""))]
     needed = _closure(reached, certain) - _closure([*launching, *writing], importers)
-    own = frozenset(by_last)
+    own = frozenset(it.rpartition(".")[2] for it in order)
     found = {name: _closure([name], importers) & needed - {name} for name in sorted(altered)}
     return {
         name: [it for it in order if it in later and runs_own_code(texts.get(it, ""), own)]
         for name, later in found.items()
     }
+
+
+def imported_by(modules: set[str]) -> set[str]:
+    """These, and those of the program's that their imports are sure to import."""
+    found = _core.imported_texts()
+    packages = {name[:at] for name in modules for at, it in enumerate(name) if it == "."}
+    return _closure([*modules, *packages], _imports(found, list(found), ""))
+
+
+def unimported() -> set[str]:
+    """Those that only a library has imported, as a test runner does."""
+    found = texts()
+    return set(found).difference(*_imports(found, list(found)).values())
+
+
+def _imports(
+    texts: dict[str, str], order: list[str], indent: str = r"[ \t]*"
+) -> dict[str, set[str]]:
+    by_last = defaultdict(list)
+    for name in order:
+        by_last[name.rpartition(".")[2]].append(name)
+    words = {name: _imported(texts.get(name, ""), indent) for name in order}
+    return {name: {it for word in words[name] for it in by_last.get(word, ())} for name in order}
 
 
 def _closure(names: list[str], edges: dict[str, set[str]]) -> set[str]:
@@ -346,89 +357,6 @@ def root(node: object) -> str | None:
     while isinstance(node, ast.Expr | ast.Attribute | ast.Subscript | ast.Call):
         node = node.func if isinstance(node, ast.Call) else node.value
     return node.id if isinstance(node, ast.Name) else None
-
-
-def text_of(function: FunctionType) -> str:
-    return _program.texts.get(function.__module__, "")
-
-
-def definition(function: FunctionType) -> ast.AST:
-    """An empty one if the text does not have it."""
-    text, code = text_of(function), function.__code__
-    return _definitions(text).get((code.co_name, code.co_firstlineno), ast.Pass())
-
-
-@functools.lru_cache(256)
-def _definitions(text: str) -> dict[tuple[str, int], ast.AST]:
-    functions = [it for it in ast.walk(tree(text)) if isinstance(it, ast.FunctionDef)]
-    return {
-        (it.name, min([it.lineno, *(each.lineno for each in it.decorator_list)])): it
-        for it in functions
-    }
-
-
-def callers_with_arguments(name: str, function: FunctionType, stored: str) -> set[tuple[str, str]]:
-    """The modules and functions that override a default from which it makes `stored`.
-
-    A top level has no function's name.
-    """
-    if not isinstance(node := definition(function), ast.FunctionDef):
-        return set()
-    given = node.args
-    positional = [it.arg for it in given.posonlyargs + given.args if it.arg not in ("self", "cls")]
-    defaults = dict(zip(positional[::-1], given.defaults[::-1], strict=False))
-    defaults |= {k.arg: it for k, it in zip(given.kwonlyargs, given.kw_defaults, strict=True) if it}
-    usual = {it: _gist(defaults[it]) for it in defaults.keys() & _made_from(node, stored)}
-
-    def overrides(call: ast.Call) -> bool:
-        pairs = [
-            *zip(positional, call.args, strict=False),
-            *((it.arg, it.value) for it in call.keywords),
-        ]
-        return any(it in usual and _gist(value) != usual[it] for it, value in pairs)
-
-    return {
-        (module, caller)
-        for module, text in (texts() if usual else {}).items()
-        for caller, call in (_calls_of(text, name) if f"{name}(" in text else ())
-        if overrides(call)
-    }
-
-
-def _made_from(function: ast.FunctionDef, stored: str) -> set[str]:
-    """The names that go into what it assigns to or in that one, by way of any others."""
-    edges = defaultdict[str, set[str]](set)
-    for node in [it for it in ast.walk(function) if isinstance(it, ast.Assign)]:
-        for name in {_last_name(it) for each in node.targets for it in ast.walk(each)} - {
-            "",
-            "self",
-            "cls",
-        }:
-            edges[name] |= set(map(_last_name, ast.walk(node.value)))
-    return _closure([stored], edges)
-
-
-@functools.lru_cache(1024)
-def _calls_of(text: str, name: str) -> list[tuple[str, ast.Call]]:
-    calls, stack = [], [(it, "") for it in list[ast.AST](tree(text).body)]
-    while stack:
-        node, caller = stack.pop()
-        if isinstance(node, ast.Call) and _last_name(node.func) == name and _may_be_own(node):
-            calls.append((caller, node))
-        if not caller and isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef | ast.Lambda):
-            caller = getattr(node, "name", "<lambda>")
-        stack += [(it, caller) for it in ast.iter_child_nodes(node)]
-    return calls
-
-
-def _may_be_own(call: ast.Call) -> bool:
-    """`sqlite3.connect` is not the program's `connect`, nor is `options.get` its `get`."""
-    holder = _last_name(getattr(call.func, "value", None))
-    return isinstance(call.func, ast.Name) or _program.has_module(holder)
-
-
-def _gist(node: ast.expr) -> str:
-    return _last_name(node) or ast.unparse(node)
 
 
 def hash_calls(module: str) -> list[str]:
@@ -550,10 +478,14 @@ def _with_loaders_inlined(body: list[ast.stmt]) -> Iterator[ast.stmt]:
             returned.pop(name, None)
         match node:
             case ast.FunctionDef(name, given, [ast.Return(ast.Dict() | ast.Call() as value)], []):
-                returned |= {} if ast.unparse(given) else {name: value}
-            case ast.Assign(value=ast.Call(ast.Name(name), [], [])) if name in returned:
-                node.value = copy.deepcopy(returned[name])
+                returned |= {name: value} if _are_constants(given.defaults) else {}
+            case ast.Assign(value=ast.Call(ast.Name(name), args, [])) if name in returned:
+                node.value = copy.deepcopy(returned[name]) if _are_constants(args) else node.value
         yield node
+
+
+def _are_constants(nodes: list[ast.expr]) -> bool:
+    return all(isinstance(it, ast.Constant) for it in nodes)
 
 
 def _is_a_record(cls: ast.ClassDef) -> bool:

@@ -23,54 +23,6 @@ def known(name, reason, script, module, **more):
 
 PROGRAMS = [
     known(
-        "reset with no trace",
-        "assigning the object that is there is no change, so the worker keeps its own",
-        "for _ in range(2):\n    m.SEEN = None\n    print(call(m.f))",
-        "SEEN = None\ndef f():\n    global SEEN\n    SEEN = (SEEN or 0) + 1\n    return SEEN",
-    ),
-    known(
-        "inside a library's object",
-        "of a library's object that cannot be pickled, only settings and assignments travel",
-        "m.DB.create_function('abs', 1, lambda it: 7)\nprint(call(m.f))",
-        "import sqlite3\nDB = sqlite3.connect('')\n"
-        "def f(): return DB.execute('select abs(1)').fetchone()",
-    ),
-    known(
-        "cached array",
-        "of a cache with parameters, only entries that are plain data travel",
-        "m.rates('north')\nm.RATE = 9\nprint(call(lambda: m.rates('north')))",
-        "import functools, numpy\nRATE = 1\n"
-        "@functools.cache\ndef rates(lane): return numpy.array([RATE])",
-    ),
-    known(
-        "cache of 300 entries",
-        "a cache of over 256 is taken for one that only saves time",
-        "[*map(m.rate, range(300))]\nm.RATE = 9\nprint(call(lambda: m.rate(1)))",
-        "import functools\nRATE = 1\n@functools.cache\ndef rate(km): return km * RATE",
-    ),
-    known(
-        "changed tenth entry",
-        "past 8 entries, a new one is taken to be as the function made it",
-        "f = lambda: m.rate(9)\n[*map(m.rate, range(9))]\ncall(f)\n"
-        "m.rate(9)['km'] = 2\nprint(call(f))",
-        "import functools\n@functools.cache\ndef rate(lane): return {'km': 1}",
-    ),
-    known(
-        "database in memory behind an engine",
-        "its pages are looked for only in a connection or a cursor of sqlite3",
-        "m.run('insert into t values (1)')\nprint(call(lambda: m.run('select x from t')))",
-        "import sqlalchemy\nENGINE = sqlalchemy.create_engine('sqlite://')\ndef run(text):\n"
-        "    with ENGINE.begin() as it:\n        rows = it.exec_driver_sql(text)\n"
-        "        return rows.returns_rows and len(rows.all())\nrun('create table t (x)')",
-    ),
-    known(
-        "code that a task unpickles",
-        "no code in reach names it, so the globals that it reads stay at home",
-        "import pickle\nm.RATE = 9\nsaved = pickle.dumps(m.rate)\n"
-        "print(call(lambda: pickle.loads(saved)()))",
-        "RATE = 1\ndef rate(): return RATE",
-    ),
-    known(
         "variable that is first set after an import",
         "a worker's import has each variable that the client had not set by then",
         "os.environ['TABLE'] = 'south'\n"
@@ -79,50 +31,10 @@ PROGRAMS = [
         "DB.execute(f'create table {name} (x)')",
     ),
     known(
-        "cached set-up with two effects",
-        "one that sets a library up runs again, and adds its row twice",
-        "m.f()\nprint(call(m.f))",
-        "import functools, mimetypes\nROWS = []\n@functools.cache\n"
-        "def set_up(): ROWS.append(1); mimetypes.add_type('a/b', '.r')\n"
-        "def f(): return set_up(), ROWS, mimetypes.guess_type('a.r')",
-    ),
-    known(
-        "module that is only looked for",
-        "a worker has imported only what its tasks have needed",
-        "print(call(lambda name='m': name in sys.modules))",
-        "",
-    ),
-    known(
         "key that is an address",
         "an id() travels as the number that it is in the client, unless it is plainly a key",
         "print(call(lambda: m.NAMES.get((id(m.ONE), 'name'))))",
         "ONE = []\nNAMES = {(id(ONE), 'name'): 'one'}",
-    ),
-    known(
-        "library's own state",
-        "of what a library's functions set, only a fixed list of settings travels",
-        "import mimetypes\nmimetypes.add_type('text/rate', '.rate')\n"
-        "print(call(lambda: mimetypes.guess_type('a.rate')))",
-        "",
-    ),
-    known(
-        "computed name in a module's dict",
-        "only a module's attributes refuse a global that has not travelled",
-        "m.RATE = 9\nprint(call(lambda: m.f.__globals__['rate'.upper()]))",
-        "RATE = 1\ndef f(): pass",
-    ),
-    known(
-        "import values beside env_vars",
-        "once an import reads one of the env_vars, what is no plain value is the worker's",
-        "print(call(lambda: m.RATES, runtime_env={'env_vars': {'MODE': 'a'}}))",
-        "import os\nMODE = os.environ.get('MODE')\nRATES = os.environ.get('RATE', '').split()",
-    ),
-    known(
-        "loaded values beside env_vars",
-        "all the variables that one function reads count together, so its values are the worker's",
-        "print(call(lambda: m.ALL['rate'], runtime_env={'env_vars': {'MODE': 'a'}}))",
-        "from os import getenv\ndef load(rate):\n"
-        "    return {'mode': getenv('MODE'), 'rate': getenv('RATE', rate)}\nALL = load('1')",
     ),
     known(
         "table that is used by address and by its keys",
@@ -138,39 +50,6 @@ PROGRAMS = [
         "import threading\nfrom collections import deque\nRECENT = {}\nclass Key:\n"
         "    def __getstate__(self):\n"
         "        (it := threading.Thread(target=RECENT['a'].rotate)).start(), it.join()",
-    ),
-    known(
-        "list that only a logger's filter holds",
-        "a logger goes by its name, and nothing leads through it to the list",
-        "m.MUTED.append('late')\nprint(call(m.f))",
-        "import logging\nMUTED, LOG = [], logging.getLogger('m')\nclass Mute(logging.Filter):\n"
-        "    def __init__(self, words): self.words = words\n"
-        "    def filter(self, record): return record.msg not in self.words\n"
-        "LOG.addFilter(Mute(MUTED))\n"
-        "def f(): return bool(LOG.filter(logging.makeLogRecord({'msg': 'late'})))",
-    ),
-    known(
-        "dict in a closure that a library's object holds",
-        "the search below a library's object stops at functions",
-        "m.RATES['vat'] = 20\nprint(call(m.f))",
-        "import sqlite3, string\nRATES = {'vat': 5}\ndef create_app(table):\n"
-        "    app = string.Template('')\n"
-        "    vars(app).update(db=sqlite3.connect(''), view=lambda: table['vat'])\n"
-        "    return app\nAPP = create_app(RATES)\ndef f(): return APP.view()",
-    ),
-    known(
-        "dict that is only a context variable's default",
-        "a context variable's value travels, and its default is the worker's own",
-        "m.RATES['vat'] = 20\nprint(call(m.f))",
-        "import contextvars\nRATES = {'vat': 5}\n"
-        "NOW = contextvars.ContextVar('now', default=RATES)\ndef f(): return NOW.get()['vat']",
-    ),
-    known(
-        "listed global that is chosen by its exact type",
-        "no code names it, so the list has a stand-in",
-        "import inspect, pydoc\nm.LANES.append(2)\n"
-        "print(call(lambda: inspect.getmembers(pydoc.locate('m'), lambda it: type(it) is list)))",
-        "LANES = [1]",
     ),
     known(
         "object that a launch could reach",
@@ -258,28 +137,6 @@ def f():
     assert done.stdout == "True\n"
 
 
-@pytest.mark.xfail(strict=True, reason="all the variables that one function reads count together")
-def test_an_unrelated_variable_refuses_no_connection(make_cluster, write_script):
-    module = "import os, sqlite3\ndef load(path): return {'path': path, 'r': os.getenv('RATE')}\n"
-    write_script(module + "ALL = load('')\nDB = sqlite3.connect(ALL['path'])", "m.py")
-    script = write_script(HEAD + "print(call(lambda: m.DB.execute('select 1').fetchone()))")
-    cluster = make_cluster(1, 1, connect=False)
-    assert run_script(script, cluster=cluster, env={"RATE": "7"}, check=False).stdout == "(1,)\n"
-
-
-@pytest.mark.xfail(strict=True, reason="whatever is given a module may read any of its globals")
-def test_a_module_that_is_used_as_a_value_leaves_unread_globals_at_home(make_cluster, write_script):
-    write_script("RATE, PASSWORD = 1, None\ndef fee(): return RATE", "m.py")
-    script = """
-from operator import attrgetter
-m.RATE, m.PASSWORD = 2, "made up"
-look = hopstep.remote(lambda name: (m.fee(), attrgetter("__dict__")(m)[name]))
-print(hopstep.get(look.remote("PASSWORD")))
-"""
-    done = run_script(write_script(HEAD + script), cluster=make_cluster(1, 1, connect=False))
-    assert done.stdout == "(2, None)\n"
-
-
 @pytest.mark.xfail(strict=True, reason="no path of steps leads to a set's member or a dict's key")
 def test_a_set_of_shipped_files_is_in_the_nodes_copy(make_cluster, write_script):
     write_script("import os\nHERE = os.path.dirname(__file__)\nALL = {HERE + '/a.csv'}", "m.py")
@@ -298,17 +155,6 @@ def test_a_worker_imports_only_what_its_task_needs(make_cluster, write_script):
     )
     done = run_script(write_script(HEAD + script), cluster=make_cluster(1, 1, connect=False))
     assert done.stdout == "([1], False)\n"
-
-
-@pytest.mark.xfail(strict=True, reason="the thread that loads the module opens it, to fill it")
-def test_a_getters_database_in_memory_serves_another_thread(make_cluster, write_script):
-    module = "import functools, sqlite3\n@functools.cache\n"
-    module += "def db(): return sqlite3.connect(':memory:')\n"
-    write_script(module + "def f(): return db().execute('select 1').fetchone()", "m.py")
-    script = "import asyncio\nm.db().execute('create table t (x)')\n"
-    script += "print(call(lambda: asyncio.run(asyncio.to_thread(m.f))))"
-    cluster = make_cluster(1, 1, connect=False)
-    assert run_script(write_script(HEAD + script), cluster=cluster, check=False).stdout == "(1,)\n"
 
 
 @pytest.mark.xfail(strict=False, reason="it waits for a look-up that its own thread has under way")

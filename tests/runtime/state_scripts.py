@@ -1,4 +1,7 @@
-"""Runs a script with tasks, or with plain calls in their place."""
+"""Runs a script with tasks, or with plain calls in their place, and compares the two."""
+
+import re
+from typing import NamedTuple
 
 import pytest
 
@@ -15,19 +18,82 @@ def call(function, *args):
         return function(*args)
     return hopstep.get(hopstep.remote(function).options(node="n0").remote(*args))
 """
+# What the rule calls the worker's own: the program does what it does with fresh modules.
+AS_IN_RAY = "as in Ray"
+
+
+class Refused(NamedTuple):
+    """A `StateError` with these words. After the remedy, the program does what plain calls do."""
+
+    words: str
+    remedy: str = ""
+    # What it prints first, if that is not the start of what plain calls print.
+    printed: str | None = None
+
+
+class Prints(NamedTuple):
+    """A set-up of the worker's own, which reads a setting of the client's."""
+
+    text: str
+
+
+def needs(verb, *names):
+    calls = [f'hopstep.{verb}("{it}")' for it in names]
+    return Refused(calls[0], "; ".join(calls))
+
+
+def after_import(script, statement):
+    return re.sub(r"(?m)^import hopstep.*", lambda it: f"{it[0]}; {statement}", script, count=1)
+
+
+def judge(run, outcome=None):
+    """`run` takes a statement and arguments, and gives the process and what it has written."""
+
+    def ending(statement, *args):
+        done, written = run(statement, *args)
+        errors = re.findall(r"(?m)^\S*(?:Error|Exit): .*", done.stderr) or [done.stderr]
+        return done.stdout, written, done.returncode and errors[-1]
+
+    plain, got = ending("", "plain"), ending("")
+    assert plain[2] == 0 and (plain[0] or plain[1])
+    match outcome:
+        case None:
+            assert got == plain
+        case Prints(text):
+            assert got == (text, plain[1], 0)
+        case Refused(words, remedy, printed):
+            assert "StateError: " in str(got[2]) and words in got[2]
+            assert got[0] == (printed or plain[0][: len(got[0])])
+            assert not remedy or ending(remedy) == plain
+        case _:
+            assert plain != got == ending('hopstep.init(module_state="fresh")')
 
 
 def program(name, script, before="", **modules):
     return pytest.param(script, before, modules, id=name)
 
 
+def _run(cluster, write_script, text, modules, args, **options):
+    for name, source in modules.items():
+        write_script(source + "\n", f"{name}.py")
+    # Workers do not have it.
+    return run_script(write_script(text), *args, cluster=cluster, env={"RATE": "7"}, **options)
+
+
 def runner(shared_cluster, write_script):
     def run(script, before, modules, *args):
-        for name, source in modules.items():
-            write_script(source + "\n", f"{name}.py")
-        path = write_script(HEAD.format(before=before) + script)
-        # Workers do not have it.
-        env = {"RATE": "7"}
-        return run_script(path, *args, cluster=shared_cluster, env=env).stdout
+        text = HEAD.format(before=before) + script
+        return _run(shared_cluster, write_script, text, modules, args).stdout
 
     return run
+
+
+def checker(shared_cluster, write_script):
+    def check(script, before, modules, outcome):
+        def run(statement, *args):
+            text = after_import(HEAD.format(before=before), statement) + script
+            return _run(shared_cluster, write_script, text, modules, args, check=False), None
+
+        judge(run, outcome)
+
+    return check

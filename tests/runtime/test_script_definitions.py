@@ -791,7 +791,7 @@ def test_a_task_can_pickle_the_scripts_objects_itself(run):
     """)
 
 
-def test_a_scripts_cached_settings_are_the_clients_and_its_connections_the_workers(run):
+def test_a_scripts_shared_settings_are_the_clients_and_its_connections_the_workers(run):
     run("""
         import functools, logging, os, sqlite3, types, hopstep, pydantic
 
@@ -816,7 +816,7 @@ def test_a_scripts_cached_settings_are_the_clients_and_its_connections_the_worke
             assert store().pid == log().pid == os.getpid()
             return settings().dry_run, settings().key.get_secret_value()
 
-        store(), log()
+        store(), log(), hopstep.share("__main__.settings")
         assert hopstep.get(look.remote()) == (False, "key")
         for settings().dry_run in True, False, True:
             assert hopstep.get(look.remote()) == (settings().dry_run, "key")
@@ -867,9 +867,13 @@ def test_a_scripts_cached_getter_still_sets_a_library_up(run):
                 settings.cache_clear()
             return settings()["name"], mimetypes.guess_type("a.rate")[0]
 
+        settings()
+        assert hopstep.get(look.remote(False)) == ("old", "text/x-rate")
         settings()["name"] = "new"
-        assert hopstep.get(look.remote(False)) == ("new", "text/x-rate")
-        settings()["name"] = "newer"
+        try:
+            raise SystemExit(hopstep.get(look.remote(False)))
+        except hopstep.exceptions.StateError:
+            hopstep.per_worker("__main__.settings")
         assert hopstep.get(look.remote(True)) == ("old", "text/x-rate")
     """)
 

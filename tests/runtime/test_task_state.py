@@ -52,6 +52,8 @@ def db():
     return R.db
 """
 PEEK = """
+import hopstep
+hopstep.share("app.R")
 def peek(queue):
     items = [queue.get_nowait() for _ in range(queue.qsize())]
     for item in items:

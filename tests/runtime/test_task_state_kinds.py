@@ -1,13 +1,13 @@
 """Programs that print the same with tasks as with plain calls, or get an error that says why."""
 
 import pytest
-from state_scripts import program, runner
+from state_scripts import checker, needs, program, runner
 
 from support import run_script
 
-run = pytest.fixture(runner)
+run, check = pytest.fixture(runner), pytest.fixture(checker)
 
-SAME = [
+PROGRAMS = [
     program(
         "tables made from a set",
         "import m\nprint(call(m.f))",
@@ -288,13 +288,16 @@ SAME = [
         "def f(): return log.level",
     ),
 ]
+# The rest give what plain calls give.
+OTHERWISE = {
+    "settings behind cache": needs("share", "m.settings"),
+    "settings behind lru_cache": needs("share", "m.settings"),
+}
 
 
-@pytest.mark.parametrize(("script", "before", "modules"), SAME)
-def test_tasks_give_what_plain_calls_give(run, script, before, modules):
-    plain = run(script, before, modules, "plain")
-    assert plain
-    assert run(script, before, modules) == plain
+@pytest.mark.parametrize(("script", "before", "modules"), PROGRAMS)
+def test_tasks_follow_the_rule(check, request, script, before, modules):
+    check(script, before, modules, OTHERWISE.get(request.node.callspec.id))
 
 
 @pytest.mark.parametrize(
@@ -340,7 +343,7 @@ def test_tasks_give_what_plain_calls_give(run, script, before, modules):
             "import sqlite3\n_db = None\ndef db(path=''):\n    global _db\n"
             "    if _db is None:\n        _db = sqlite3.connect(path)\n    return _db\n"
             "def f(): return db().total_changes",
-            "the client has changed m._db",
+            "the client has set m._db",
             id="connection that the client opened with an argument",
         ),
         pytest.param(

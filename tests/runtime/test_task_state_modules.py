@@ -1,9 +1,9 @@
 """Ordinary modules, whose tasks print what plain calls do."""
 
 import pytest
-from state_scripts import program, runner
+from state_scripts import AS_IN_RAY, Prints, Refused, checker, needs, program, runner
 
-run = pytest.fixture(runner)
+run, check = pytest.fixture(runner), pytest.fixture(checker)
 
 LOOK = "import m\nprint(call(m.f))"
 STOP = (
@@ -11,7 +11,7 @@ STOP = (
     "    def __hash__(self): return hash(self.name)\n"
     "    def __eq__(self, other): return self.name == other.name\n"
 )
-SAME = [
+PROGRAMS = [
     program(
         "constants that are told by identity",
         LOOK,
@@ -611,13 +611,34 @@ SAME = [
         "    return Order.made, repr(IDS), R.getstate()[1][-1], REQUEST.get()",
     ),
 ]
+# The rest give what plain calls give.
+OTHERWISE = {
+    **dict.fromkeys(
+        ["cache with parameters", "lru_cache(typed=True) with parameters"],
+        needs("share", "m.rate")._replace(printed="({'km': 9}, {'km': 9})\n"),
+    ),
+    "queue of a writer's thread": needs("share", "m.ROWS"),
+    "module that is handed on": needs("share", "c.RATE"),
+    "cached set-up that gives a word": needs("share", "m.ALL", "m.set_up"),
+    "cached set-up that sets defaults": needs("share", "m.ALL", "m.set_up"),
+    "cached set-up that also sets a library": Refused("the client has set m.ALL"),
+    "cached predicate": needs("share", "m.is_live", "m.has"),
+    "database in memory that a function opens": Refused("the client has set m._db"),
+    "database in memory that a cached function opens": Refused("the client has set m.db"),
+    "database in memory that a method opens": Refused("the client has set m.ONE.it"),
+    "connection that is opened with str()": needs("per_worker", "m._db"),
+    "cached logger": AS_IN_RAY,
+    "cached number of numpy's": Prints("9.0\n"),
+    "setting that is set like such a flag": AS_IN_RAY,
+    "set-up with a flag that also sets defaults": needs("share", "m.ALL", "m.done"),
+    "task that connects on first use": needs("per_worker", "m._db"),
+    "counters": needs("share", "m.Order.made"),
+}
 
 
-@pytest.mark.parametrize(("script", "before", "modules"), SAME)
-def test_tasks_give_what_plain_calls_give(run, script, before, modules):
-    plain = run(script, before, modules, "plain")
-    assert plain
-    assert run(script, before, modules) == plain
+@pytest.mark.parametrize(("script", "before", "modules"), PROGRAMS)
+def test_tasks_follow_the_rule(check, request, script, before, modules):
+    check(script, before, modules, OTHERWISE.get(request.node.callspec.id))
 
 
 def test_a_counter_that_moves_needs_no_new_process(run):
@@ -684,7 +705,7 @@ atexit.register(lambda: json.dump(ROWS, open(PATH, "w")))
 def f(): return ROWS.append("task"), PATH
 def look(): return open(PATH).read()"""
     (tmp_path / "table.json").write_text('["old"]')
-    script = ENDING.format("m.ROWS.append('client')")
+    script = ENDING.format("m.ROWS.append('client'); hopstep.share('m.ROWS')")
     before = f"os.chdir({str(tmp_path)!r})"
     assert run(script, before, {"m": module}) == '["old", "client", "task"]\n'
 

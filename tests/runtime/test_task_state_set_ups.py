@@ -1,12 +1,11 @@
 """Set-ups that the client has run, which a worker must repeat or must not."""
 
-import sys
 import textwrap
 
 import pytest
-from state_scripts import program, runner
+from state_scripts import AS_IN_RAY, Refused, checker, needs, program, runner
 
-run = pytest.fixture(runner)
+run, check = pytest.fixture(runner), pytest.fixture(checker)
 
 # Before hopstep's import, so workers stay in another folder.
 HERE = "os.chdir(os.path.dirname(__file__))\nwith open('r.json', 'w') as it: it.write('{\"a\": 7}')"
@@ -88,7 +87,7 @@ def made(name, body, use, top=""):
     return program(f"value {name}", "import m\nm.get()\nprint(call(m.f))", HERE, m=module)
 
 
-SAME = [
+PROGRAMS = [
     made(
         "that is a mapped file",
         "mode = 'r+' if os.path.exists(path := __file__ + '.map') else 'w+'\n"
@@ -258,21 +257,32 @@ SAME = [
         m=SERVICE.format("serve"),
     ),
 ]
+# The rest give what plain calls give.
+OTHERWISE = {
+    "value that is a mapped file": Refused("would destroy that"),
+    "value of a getter that sets a library up": Refused(
+        "variable RATE", "hopstep.init(runtime_env={'env_vars': {'RATE': '7'}})"
+    ),
+    "value of such a getter that exits in a worker": needs("share", "m.get"),
+    "getter that appends to a file": AS_IN_RAY,
+    "getter that makes a table anew": needs("share", "m.get"),
+    "closed flag beside a connection": Refused("the client has set m.ONE.closed"),
+    "database in memory behind a lock": Refused("the client has set m._db"),
+    "flag beside a level from a file": AS_IN_RAY,
+    "flag beside a new file": Refused("would destroy that", 'hopstep.share("m._ready")'),
+    "flag beside a table that a helper fills": needs("share", "m.RATES", "m._ready"),
+    "cache of a new file": Refused("would destroy that", 'hopstep.share("m.begin")'),
+    "cache of a new path": Refused("would destroy that", 'hopstep.share("m.begin")'),
+    "getter of a file": AS_IN_RAY,
+    "getter that exits": AS_IN_RAY,
+}
 
 
-@pytest.mark.parametrize(("script", "before", "modules"), SAME)
-def test_tasks_give_what_plain_calls_give(run, script, before, modules):
-    plain = run(script, before, modules, "plain")
-    assert plain
-    assert run(script, before, modules) == plain
+@pytest.mark.parametrize(("script", "before", "modules"), PROGRAMS)
+def test_tasks_follow_the_rule(check, request, script, before, modules):
+    check(script, before, modules, OTHERWISE.get(request.node.callspec.id))
 
 
-@pytest.mark.xfail(
-    sys.version_info >= (3, 13),
-    reason="a thread cannot be pickled, so its flag stays at home too",
-    raises=AssertionError,
-    strict=True,
-)
 def test_a_thread_that_has_ended_is_not_started_again(run):
     script = "import m\nm.rows()\nprint(call(m.rows))"
     assert run(script, "", {"m": SERVICE.format("load")}) == "[1]\n"

@@ -39,7 +39,7 @@ struct Pickle {
     captured: Vec<Py<ObjectRef>>,
     /// If it was made here: what it holds by value, and the `edition` when it was made.
     made_from: Option<(Watch, u64)>,
-    scope: Option<Scope>,
+    scope: Scope,
 }
 
 /// A pickle, with any state that 0.4.0 stored.
@@ -91,7 +91,7 @@ impl Shipped {
         let Pickled { bytes, refs: captured } = pickled?;
         let bytes = files::described(bytes);
         let functions = or_only(members, root).iter().map(|member| member.get().name().to_owned()).collect();
-        let pickle = Arc::new(Pickle { bytes, functions, captured, made_from, scope: Some(scope) });
+        let pickle = Arc::new(Pickle { bytes, functions, captured, made_from, scope });
         Ok(Self { group: Group::new(link, pickle, None), index: 0 })
     }
 
@@ -102,9 +102,8 @@ impl Shipped {
             && made_from.is_none_or(|(watch, then)| *then == edition() && !watch.has_changed(py))
     }
 
-    /// `None` if the function holds a ref, whose value may have any of the client's code.
-    pub fn scope(&self) -> Option<&Scope> {
-        self.group.pickle.scope.as_ref().filter(|_| self.group.pickle.captured.is_empty())
+    pub fn scope(&self) -> &Scope {
+        &self.group.pickle.scope
     }
 
     /// The same function with this state, or `None` if it has that.
@@ -193,7 +192,8 @@ impl Received {
         let (root, captured) = loaded?;
         let watched = CapturedRefs::find(py, vec![root.clone()], &captured)?;
         let (bytes, functions) = (self.pickle.clone(), self.blob.functions.clone());
-        let pickle = Arc::new(Pickle { bytes, functions, captured, made_from: None, scope: None });
+        let pickle =
+            Arc::new(Pickle { bytes, functions, captured, made_from: None, scope: Scope::default() });
         let applied = stored::current();
         let captured = applied.iter().flat_map(|it| &it.captured).map(|held| held.clone_ref(py)).collect();
         let (link, state, blob) = (link.clone(), self.state.as_ref().map(|(id, _)| *id), self.blob.clone());

@@ -124,8 +124,8 @@ impl Invocation<'_, '_> {
         // Last, as pickling can import modules, and shows what the task can reach.
         let (code, stored, _alive) = match &caller.link.port {
             Port::Client(client) => {
-                // A ref's value may have any of the client's code.
-                let (code, counters) = state::code(py, shipped.scope().filter(|_| !has_refs))?;
+                let has_refs = has_refs || !shipped.captured_refs().is_empty();
+                let (code, counters) = state::code(self.function, shipped.scope(), has_refs)?;
                 args.refs.extend(pickling::ids(&code.captured));
                 (code.blob.id, counters, Some((client.code(&caller.link, &code.blob), code)))
             }

@@ -108,6 +108,17 @@ pub fn words_of(name: &str) -> (FxHashSet<String>, Vec<String>) {
     (words, modules)
 }
 
+/// The text of such a module, and whether it is a package.
+#[pyfunction]
+pub fn shipped_source(name: &str) -> Option<(String, bool)> {
+    let collector = COLLECTOR.lock();
+    let source = collector.named.modules.get(name).or_else(|| collector.env.modules.get(name))?;
+    Some((
+        String::from_utf8_lossy(source.text.as_deref().unwrap_or_default()).into(),
+        source.package().is_some(),
+    ))
+}
+
 /// Those of the script, and of the client's own modules that it has imported.
 #[pyfunction]
 pub fn imported_texts() -> BTreeMap<String, String> {
@@ -155,6 +166,7 @@ pub fn notice_replaced(py: Python<'_>, name: &str) -> PyResult<()> {
     }
 }
 
+#[pyfunction]
 pub fn notice_imports(py: Python<'_>) -> PyResult<()> {
     let modules = modules(py)?;
     let count = modules.len();

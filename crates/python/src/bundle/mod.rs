@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 pub use collect::{
     configure, current, imported_text, imported_texts, is_installed, is_library, is_shipped, name_imports,
-    notice_definition, notice_replaced, read_ahead, words_of,
+    notice_definition, notice_imports, notice_replaced, read_ahead, shipped_source, words_of,
 };
 pub use hooks::watch_imports;
 use hopstep_protocol::{Blob, BlobId, Needs, wire};

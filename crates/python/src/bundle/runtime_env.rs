@@ -35,6 +35,7 @@ impl RuntimeEnv {
                 "env_vars" => {
                     env.extras.env_vars = checked(value.extract().map_err(|_| bad("a dict of strings"))?)?;
                 }
+                crate::state::HOOK => {}
                 "excludes" => env.excludes = Some(patterns(value.extract().map_err(|_| bad("a list"))?)?),
                 "working_dir" => working_dir = Some(existing(value.extract().map_err(|_| bad("a path"))?)?),
                 "py_modules" => {
@@ -43,8 +44,8 @@ impl RuntimeEnv {
                 }
                 _ => {
                     return Err(PyTypeError::new_err(format!(
-                        "runtime_env's {key:?} is not supported, only env_vars, working_dir, py_modules and \
-                         excludes: install packages on the nodes"
+                        "runtime_env's {key:?} is not supported, only env_vars, working_dir, py_modules, \
+                         excludes and worker_process_setup_hook: install packages on the nodes"
                     )));
                 }
             }

@@ -74,13 +74,15 @@ impl Connection {
 
 /// Connects to the cluster that `address` or `$HOPSTEP_CLUSTER` names, or else starts an embedded one.
 #[pyfunction]
-#[pyo3(signature = (address=None, node=None, num_cpus=None, *, priority="normal", ignore_reinit_error=false, **others))]
+#[pyo3(signature = (address=None, node=None, num_cpus=None, *, priority="normal", module_state="client", ignore_reinit_error=false, **others))]
+#[expect(clippy::too_many_arguments)]
 pub fn init(
     py: Python<'_>,
     address: Option<PathBuf>,
     node: Option<String>,
     num_cpus: Option<i64>,
     priority: &str,
+    module_state: &str,
     ignore_reinit_error: bool,
     others: Option<&Bound<'_, PyDict>>,
 ) -> PyResult<Connection> {
@@ -110,7 +112,9 @@ pub fn init(
     let num_cpus = num_cpus.map(|count| count as u32);
     let wanted = Wanted { address, node, num_cpus, has_low_priority: priority == "low", drops_printing };
     let runtime_env = runtime_env.filter(|_| Worker::get().is_none());
-    let runtime_env = runtime_env.as_ref().map(RuntimeEnv::parse).transpose()?;
+    let (given, runtime_env) =
+        (runtime_env.clone(), runtime_env.as_ref().map(RuntimeEnv::parse).transpose()?);
+    let state = crate::state::Choices::parse(py, module_state, given.as_ref())?;
     let (link, is_new) = connect_once(py, &wanted)?;
     // A module that calls `init` as it is imported must still be importable in a task.
     let Port::Client(port) = &link.port else { return Ok(Connection { address: None }) };
@@ -121,6 +125,7 @@ pub fn init(
     }
     if is_new {
         wanted.apply(port);
+        state.apply()?;
         bundle::configure(runtime_env.unwrap_or_default(), versions);
         // The working folder may change.
         let address = if wanted.names_a_file() { Some(port.cluster_file.clone()) } else { wanted.address };

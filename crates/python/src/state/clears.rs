@@ -23,7 +23,7 @@ const METHODS: [(&str, &str, &str, ffi::PyCFunction); 6] = [
 ];
 
 static ORIGINALS: [OnceLock<ffi::PyCFunction>; METHODS.len()] = [const { OnceLock::new() }; METHODS.len()];
-/// That of the latest state. No Python runs under this lock.
+/// That of the latest states. No Python runs under this lock.
 static WATCHED: LazyLock<Mutex<Watched>> = LazyLock::new(Mutex::default);
 static IS_CLEARED: AtomicBool = AtomicBool::new(false);
 
@@ -76,11 +76,17 @@ pub fn take() -> bool {
     IS_CLEARED.swap(false, Relaxed)
 }
 
-pub fn watch(py: Python<'_>, watched: Watched) -> PyResult<()> {
+/// Beside those of the other states, unless it `is_alone`.
+pub fn watch(py: Python<'_>, watched: Watched, is_alone: bool) -> PyResult<()> {
     if !watched.objects.is_empty() {
         wrap_methods(py)?;
     }
-    *WATCHED.lock() = watched;
+    let mut all = WATCHED.lock();
+    if is_alone {
+        *all = Watched::default();
+    }
+    all.objects.extend(watched.objects);
+    all.code.extend(watched.code);
     Ok(())
 }
 

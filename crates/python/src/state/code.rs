@@ -12,6 +12,7 @@ use crate::bundle::MAIN;
 use crate::imported;
 
 const IMPORTERS: [&str; 4] = ["import_module", "__import__", "resolve_name", "import_string"];
+const OPENERS: [&str; 6] = ["getattr", "hasattr", "vars", "dir", "__dict__", "getmembers"];
 const MAX_REMEMBERED: usize = 1024;
 
 /// By the address of the code, which each entry keeps alive. A function that is an argument is pickled at every launch.
@@ -23,14 +24,16 @@ type Scanned = (Py<PyAny>, Arc<Mentions>);
 pub struct Mentions {
     /// Its globals, attributes and the like.
     pub names: Vec<String>,
-    /// The globals that it uses as values, and not just for an attribute.
-    pub whole: Vec<String>,
+    /// The last names of what it lists, or looks into by a computed name.
+    pub opened: Vec<String>,
     /// Its strings that could be names.
     pub words: Vec<String>,
     /// The modules in its imports, without leading dots.
     pub imports: Vec<String>,
     /// It gives one of the `IMPORTERS` something other than a module's name as a constant.
     pub computes_import: bool,
+    /// Of the code.
+    pub hash: u64,
 }
 
 impl Mentions {
@@ -53,7 +56,7 @@ impl Mentions {
 
     fn scan(code: &Bound<'_, PyAny>) -> PyResult<Self> {
         let py = code.py();
-        let mut mentions = Self::default();
+        let mut mentions = Self { hash: code.hash()? as u64, ..Self::default() };
         let mut constants = vec![code.clone()];
         let code_type = imported!(py, "types", "CodeType")?;
         while let Some(constant) = constants.pop() {
@@ -90,20 +93,11 @@ impl Mentions {
             |name: &Bound<'_, PyString>| imported!(py, "opcode", "opmap")?.get_item(name)?.extract::<u8>();
         let (import, extension) = (opcode(intern!(py, "IMPORT_NAME"))?, opcode(intern!(py, "EXTENDED_ARG"))?);
         let names: Vec<String> = code.getattr(intern!(py, "co_names"))?.extract()?;
-        let global = opcode(intern!(py, "LOAD_GLOBAL"))?;
-        let of_attributes = ["LOAD_ATTR", "LOAD_METHOD", "STORE_ATTR", "DELETE_ATTR"];
-        let of_attributes: Vec<_> =
-            of_attributes.iter().filter_map(|it| opcode(&PyString::intern(py, it)).ok()).collect();
-        let (mut argument, mut loaded) = (0, None::<&String>);
+        let mut argument = 0;
         for pair in code.getattr(intern!(py, "co_code"))?.cast::<PyBytes>()?.as_bytes().chunks_exact(2) {
             argument = argument << 8 | usize::from(pair[1]);
             if pair[0] == import {
                 self.imports.extend(names.get(argument).cloned());
-            }
-            // Zero is a cache's place.
-            if pair[0] != extension && pair[0] != 0 {
-                self.whole.extend(loaded.take().filter(|_| !of_attributes.contains(&pair[0])).cloned());
-                loaded = names.get(argument >> 1).filter(|_| pair[0] == global);
             }
             if pair[0] != extension {
                 argument = 0;
@@ -112,6 +106,10 @@ impl Mentions {
         if names.iter().any(|it| IMPORTERS.contains(&it.as_str())) {
             let computes = imported!(py, "hopstep._callbacks", "computes_import")?;
             self.computes_import |= computes.call1((code, IMPORTERS))?.is_truthy()?;
+        }
+        if names.iter().any(|it| OPENERS.contains(&it.as_str())) {
+            let opened = imported!(py, "hopstep._callbacks", "looked_into")?.call1((code,))?;
+            self.opened.extend(opened.extract::<Vec<String>>()?);
         }
         self.names.extend(names);
         Ok(())

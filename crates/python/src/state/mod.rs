@@ -8,32 +8,32 @@ mod code;
 mod counters;
 mod digest;
 mod graphs;
+mod latest;
 mod libraries;
 mod made;
 mod origins;
 mod part;
 mod reach;
 mod scope;
+mod settings;
 mod shape;
 mod steps;
 pub mod stored;
 mod unreached;
+mod verdict;
 mod version;
 mod watch;
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 pub use code::{importable_as, is_function};
-use counters::Counters;
-use hopstep_protocol::{Blob, BlobId, ObjectId};
+use hopstep_protocol::ObjectId;
+pub use latest::{code, release_state};
 pub use origins::{note_import_began, record, record_late, reloads};
-use parking_lot::Mutex;
 use pyo3::prelude::*;
-use pyo3::sync::PyOnceLock;
-use reach::Watches;
 pub use reach::{Scope, note_pickled, watch_by_value};
 pub use watch::Watch;
 
@@ -41,34 +41,43 @@ use crate::link::Link;
 use crate::refs::ObjectRef;
 use crate::{bundle, imported, pickling};
 
-const OLDEST_GENERATION: u8 = 2;
+/// The key of `runtime_env` for a function that each worker runs first.
+pub const HOOK: &str = "worker_process_setup_hook";
 
 /// Rises whenever more comes within the reach of tasks, or a module is imported.
 static EPOCH: AtomicU64 = AtomicU64::new(0);
 /// Rises with each change in reach. A reset to an equal value must not meet what earlier tasks have made of that.
 static GENERATION: AtomicU64 = AtomicU64::new(0);
-static LATEST: Mutex<Option<Arc<Latest>>> = Mutex::new(None);
-static COLLECTS: PyOnceLock<()> = PyOnceLock::new();
+/// With `module_state="fresh"`.
+static IS_FRESH: AtomicBool = AtomicBool::new(false);
 /// In a worker whose client's settings could fail an import.
 static IMPORTS_LISTENER: OnceLock<Py<PyAny>> = OnceLock::new();
 /// In a worker: the refs in its state.
 static INSTALLED: OnceLock<Vec<Py<ObjectRef>>> = OnceLock::new();
 
-/// A bundle with a state.
-pub struct Code {
-    pub blob: Arc<Blob>,
-    /// The refs in the state. Every call lists them.
-    pub captured: Vec<Py<ObjectRef>>,
+/// What `init` was told about the state, once that has been checked.
+pub struct Choices<'py>(bool, Bound<'py, PyAny>);
+
+impl<'py> Choices<'py> {
+    pub fn parse(
+        py: Python<'py>,
+        module_state: &str,
+        runtime_env: Option<&Bound<'py, PyAny>>,
+    ) -> PyResult<Self> {
+        let hook = runtime_env.and_then(|it| it.get_item(HOOK).ok());
+        let (is_fresh, hook) =
+            imported!(py, "hopstep._declared", "checked")?.call1((module_state, hook))?.extract()?;
+        Ok(Self(is_fresh, hook))
+    }
+
+    pub fn apply(self) -> PyResult<()> {
+        IS_FRESH.store(self.0, Relaxed);
+        imported!(self.1.py(), "hopstep._declared", "configure")?.call1((self.0, &self.1)).map(drop)
+    }
 }
 
-/// It holds for as long as the epoch, the bundle and the settings are the same, and the copies show no change.
-struct Latest {
-    epoch: u64,
-    bundle: BlobId,
-    settings: Py<PyAny>,
-    watches: Watches,
-    counters: Counters,
-    code: Arc<Code>,
+fn is_fresh() -> bool {
+    IS_FRESH.load(Relaxed)
 }
 
 /// Adds what the package's Python code calls.
@@ -79,6 +88,13 @@ pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     let functions = [
         wrap_pyfunction!(bundle::imported_texts, module),
         wrap_pyfunction!(bundle::is_library, module),
+        wrap_pyfunction!(bundle::notice_imports, module),
+        wrap_pyfunction!(bundle::shipped_source, module),
+        wrap_pyfunction!(digest::code_in, module),
+        wrap_pyfunction!(reach::note_declaration, module),
+        wrap_pyfunction!(shape::is_own, module),
+        wrap_pyfunction!(steps::steps, module),
+        wrap_pyfunction!(verdict::survey_state, module),
         wrap_pyfunction!(check_ref, module),
         wrap_pyfunction!(counters::set_count, module),
         wrap_pyfunction!(parse, module),
@@ -133,82 +149,6 @@ fn note_reset(object: &Bound<'_, PyAny>) {
 fn reset() {
     GENERATION.fetch_add(1, Relaxed);
     invalidate();
-}
-
-/// The code and the state for a client's launch, and its counters' values. Given a scope, it may be out of date in what that cannot reach.
-pub fn code(py: Python<'_>, scope: Option<&Scope>) -> PyResult<(Arc<Code>, Option<Arc<stored::State>>)> {
-    if clears::take() {
-        reset();
-    }
-    let settings = imported!(py, "hopstep._settings", "glance")?.call0()?;
-    let bundle = bundle::current(py)?.id;
-    let latest = LATEST.lock().clone();
-    if let Some(latest) = latest.filter(|it| (it.epoch, it.bundle) == (EPOCH.load(Relaxed), bundle))
-        && settings.eq(&latest.settings)?
-        && !latest.watches.show_change(py, scope.filter(|_| latest.code.captured.is_empty()))?
-        && let Ok(counters) = latest.counters.read(py)?
-    {
-        return Ok((latest.code.clone(), counters));
-    }
-    let earlier = LATEST.lock().take();
-    if earlier.is_some_and(|it| it.watches.show_assignment(py)) {
-        GENERATION.fetch_add(1, Relaxed);
-    }
-    origins::release(py, false);
-    loop {
-        let (bundle, epoch) = (bundle::current(py)?, EPOCH.load(Relaxed));
-        // The copies come before the pickle, so that they show what another thread changes meanwhile.
-        let mut reached = reach::explore(py)?;
-        let (packed, moving): (Bound<'_, PyAny>, _) = imported!(py, "hopstep._snapshot", "pack")?
-            .call1(reached.for_snapshot(py, GENERATION.load(Relaxed))?)?
-            .extract()?;
-        let counters = Counters::take(moving, &mut reached)?;
-        let pickled = (!packed.is_none())
-            .then(|| pickling::dump(&packed, || "the module globals that tasks can read".into()))
-            .transpose()?;
-        // Pickling can show more code, which reads more globals, and can import modules.
-        if (bundle.id, epoch) == (bundle::current(py)?.id, EPOCH.load(Relaxed))
-            && let Ok(values) = counters.read(py)?
-        {
-            let code = Arc::new(match pickled {
-                Some(state) => {
-                    Code { blob: Arc::new(bundle::with_state(&bundle, &state.bytes)), captured: state.refs }
-                }
-                None => Code { blob: bundle.clone(), captured: Vec::new() },
-            });
-            COLLECTS.get_or_try_init(py, || {
-                let callback = wrap_pyfunction!(release_outdated, py)?;
-                imported!(py, "gc", "callbacks")?.call_method1("append", (callback,)).map(drop)
-            })?;
-            clears::watch(py, reached.watched())?;
-            let watches = reached.into_watches();
-            let (bundle, settings) = (bundle.id, settings.unbind());
-            let latest = Latest { epoch, bundle, settings, watches, counters, code: code.clone() };
-            let earlier = LATEST.lock().replace(Arc::new(latest));
-            drop(earlier);
-            return Ok((code, values));
-        }
-    }
-}
-
-/// For `gc.callbacks`. An outdated state's watches hold what the program has let go of.
-#[pyfunction]
-fn release_outdated(py: Python<'_>, phase: &str, details: &Bound<'_, PyAny>) -> PyResult<()> {
-    if phase == "start" && details.get_item("generation")?.eq(OLDEST_GENERATION)? {
-        let outdated = LATEST.lock().take_if(|it| it.watches.show_rebinding(py));
-        if outdated.is_some() {
-            reset();
-        }
-    }
-    Ok(())
-}
-
-/// As the client exits, so that its objects are finalised as they would be without hopstep.
-#[pyfunction]
-pub fn release_state(py: Python<'_>) {
-    let latest = LATEST.lock().take();
-    drop(latest);
-    origins::release(py, true);
 }
 
 /// In a new worker. Each module gets its contents as it is imported.

@@ -113,6 +113,11 @@ pub fn reloads() -> u64 {
     ORIGINS.lock().reloads
 }
 
+/// Has each function pickled again, as after a reload.
+pub fn outdate_pickles() {
+    ORIGINS.lock().reloads += 1;
+}
+
 /// The client's own modules that it has imported, in that order.
 pub fn modules(py: Python<'_>) -> Vec<(String, Bound<'_, PyModule>)> {
     let all = ORIGINS.lock().modules.clone();

@@ -168,10 +168,11 @@ fn copy(object: &Bound<'_, PyAny>, has_digests: bool) -> PyResult<Vec<Part>> {
         Shape::Cell => parts.push(fields(&["cell_contents"])?),
         Shape::Wrapper => {
             parts.push(fields(&["__wrapped__"])?);
-            if is_getter(object) {
+            // A step leads to what an import has put in a getter, but a cache is watched only if it is shared.
+            if !has_digests && is_getter(object) {
                 parts.extend(Part::container(object, Kind::Sequence, 1));
             } else if has_digests && !object.is_instance_of::<RemoteFunction>() {
-                let values = imported!(py, "hopstep._caches", "changeable")?.call1((object,))?;
+                let values = imported!(py, "hopstep._caches", "watched")?.call1((object,))?;
                 parts.push(Part::links(object, members(&values, usize::MAX).into_iter()));
             }
         }
@@ -202,8 +203,12 @@ fn copy(object: &Bound<'_, PyAny>, has_digests: bool) -> PyResult<Vec<Part>> {
         Shape::Event => parts.extend(
             dict_of(object).map(|dict| Part::globals(&dict, |name| ["_flag", "_value"].contains(&name))),
         ),
-        Shape::Queue | Shape::Variable => {
-            parts.extend(Part::container(object, Kind::Sequence, usize::MAX - 1))
+        shape @ (Shape::Queue | Shape::Variable) => {
+            parts.extend(Part::container(object, Kind::Sequence, usize::MAX - 1));
+            // For its default.
+            parts.extend(
+                (shape == Shape::Variable).then(|| Part::links(object, referents(object).into_iter())),
+            );
         }
         Shape::Opaque => parts.extend(whole()?),
     }
@@ -456,6 +461,7 @@ impl Part {
                         })
                 }
                 Kind::Fields => entries.all(|(name, old)| match field(store, name) {
+                    _ if self.ignores(name) => true,
                     Some(value) => value.is(old),
                     None => unset(py).is_ok_and(|unset| unset.is(old)),
                 }),
@@ -473,12 +479,12 @@ impl Part {
 
     /// Lets the attribute or the global of this name change.
     pub fn ignore(&mut self, name: &Bound<'_, PyAny>) {
-        let keys = self.keys.iter().filter(|_| matches!(self.kind, Kind::Globals | Kind::Vars { .. }));
+        let keys = self.keys.iter().filter(|_| self.kind != Kind::Items);
         self.ignored
             .extend(keys.filter(|key| name.eq(key).unwrap_or(false)).map(|key| key.clone_ref(name.py())));
     }
 
-    fn ignores(&self, key: &Py<PyAny>) -> bool {
+    pub fn ignores(&self, key: &Py<PyAny>) -> bool {
         self.ignored.iter().any(|it| it.is(key))
     }
 

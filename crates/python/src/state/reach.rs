@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
 use std::iter::zip;
 use std::sync::{Arc, LazyLock};
 
@@ -13,7 +14,7 @@ use pyo3::exceptions::PyRuntimeError;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyList, PyModule, PyTuple, PyType};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::clears::Watched;
 use super::code::{Mentions, home, importable_as, is_function};
@@ -23,6 +24,7 @@ use super::part::{Kind, Part, hidden_items, is_program_global, parts};
 use super::scope::Objects;
 use super::shape::{Shape, is_constant, is_own, owner_of_globals, shape_of};
 use super::unreached::{self, Unchanged};
+use super::verdict::Left;
 use super::watch::Watch;
 use crate::bundle::{self, MAIN};
 use crate::function::RemoteFunction;
@@ -43,28 +45,52 @@ thread_local! {
 }
 
 /// What the pickle of one function mentions.
+#[derive(Clone, Default)]
 pub struct Scope {
     reach: Reach,
-    /// The same for all that mention the same.
+    /// The same for all that have the same code, and mention the same.
     pub id: u128,
 }
 
 impl Scope {
     pub fn of<T>(pickle: impl FnOnce() -> T) -> (T, Self) {
-        let outer = GATHERED.replace(Some(Reach::default()));
+        Self::gather(Reach::default(), pickle)
+    }
+
+    /// For a pickle that is never sent, and so brings nothing within the reach of tasks.
+    pub fn of_trial<T>(pickle: impl FnOnce() -> T) -> (T, Self) {
+        Self::gather(Reach { is_trial: true, ..Reach::default() }, pickle)
+    }
+
+    fn gather<T>(reach: Reach, pickle: impl FnOnce() -> T) -> (T, Self) {
+        let outer = GATHERED.replace(Some(reach));
         let pickled = pickle();
         let reach = GATHERED.replace(outer).unwrap_or_default();
         let hash = |seed| move |name: &String| xxhash_rust::xxh3::xxh3_128_with_seed(name.as_bytes(), seed);
         let hashes = reach.names.iter().map(hash(0)).chain(reach.modules.iter().map(hash(1)));
+        let hashes = hashes.chain(reach.code.iter().map(|it| u128::from(*it) << 64));
         let id = hashes.chain(reach.open.iter().map(hash(2))).fold(reach.imports as u128, u128::wrapping_add);
         (pickled, Self { reach, id })
     }
 
-    /// Of the objects that the function can reach, if it is given no ref.
-    pub fn addresses(&self, py: Python<'_>) -> PyResult<FxHashSet<usize>> {
+    /// What the function can reach, if it is given no ref.
+    pub fn explore<'py>(&self, py: Python<'py>, left: &Left<'py>) -> PyResult<Reached<'py>> {
         let mut reach = PASSED.lock().clone();
         reach.add(&self.reach);
-        Ok(explore_from(py, reach)?.objects.iter().map(|(object, _)| object.as_ptr() as usize).collect())
+        explore_from(py, reach, left)
+    }
+
+    /// Those of the objects in that, and the names that their code mentions.
+    pub fn addresses(
+        &self,
+        py: Python<'_>,
+        left: &Left<'_>,
+    ) -> PyResult<(FxHashSet<usize>, FxHashSet<String>)> {
+        let found = self.explore(py, left)?;
+        Ok((
+            found.objects.iter().map(|(it, _)| it.as_ptr().addr()).chain(found.left).collect(),
+            found.reach.names,
+        ))
     }
 }
 
@@ -76,6 +102,9 @@ struct Reach {
     /// Modules whose globals some code looks up by a computed name.
     open: FxHashSet<String>,
     imports: Imports,
+    /// Hashes of the functions, as two that mention the same may not write the same.
+    code: FxHashSet<u64>,
+    is_trial: bool,
 }
 
 /// What some code may come to by a computed name.
@@ -126,16 +155,14 @@ impl Reach {
             imported.extend(packages.map(|it| format!("{it}.{name}").trim_end_matches('.').to_owned()));
             imported.extend(name.split('.').take(1).chain([name.as_str()]).map(str::to_owned));
         }
-        if mentions.has_any(&["getattr", "vars", "dir", "__dict__", "getmembers"]) {
-            let values = mentions.names.iter().filter_map(|name| globals.get_item(name).ok()?);
-            for module in values.filter_map(|value| module_name(&value)).chain(imported.clone()) {
-                self.open.extend(mentions.names.iter().map(|name| format!("{module}.{name}")));
-                self.open.insert(module);
+        let module_in = |name: &String| module_name(&globals.get_item(name).ok()??);
+        for name in &mentions.opened {
+            self.open.extend(module_in(name));
+            for module in mentions.names.iter().filter_map(module_in).chain(imported.clone()) {
+                self.open.insert(format!("{module}.{name}"));
+                self.open.extend((module.rsplit('.').next() == Some(name)).then_some(module));
             }
         }
-        // Whatever is given a module may read any of its globals, as Flask's `from_object` does.
-        self.open
-            .extend(mentions.whole.iter().filter_map(|name| module_name(&globals.get_item(name).ok()??)));
         if mentions.has_any(&["globals", "eval", "exec", "modules"]) {
             self.open.insert(home.to_owned());
         }
@@ -175,16 +202,30 @@ pub fn note_pickled(object: &Bound<'_, PyAny>) -> PyResult<()> {
         if !bundle::is_shipped(&module) {
             return Ok(());
         }
+        more.code.insert(FxBuildHasher.hash_one((&module, &path)));
         more.names.extend(path.split('.').map(str::to_owned));
         more.modules.insert(module);
     } else if let Some(home) = home(object).filter(|_| is_function(object)) {
         let mentions = more.add_function(object, &home)?;
+        more.code.insert(mentions.hash);
         if home == MAIN {
             bundle::name_imports(&mentions.imports);
         }
     }
     note(&more);
+    if GATHERED.with_borrow(Option::is_none) && !object.is_instance_of::<PyModule>() {
+        super::verdict::note_passed(object, more.code.iter().next().copied())?;
+    }
     Ok(())
+}
+
+/// For `share`, with the parts of the name that it was given; and with none, for `per_worker`.
+#[pyfunction]
+pub fn note_declaration(steps: Vec<String>) {
+    let modules = (1..steps.len()).map(|end| steps[..end].join(".")).collect();
+    note(&Reach { modules, names: steps.into_iter().collect(), ..Reach::default() });
+    super::origins::outdate_pickles();
+    super::invalidate();
 }
 
 /// What the script's own functions mention, and the names by which others have been pickled.
@@ -194,19 +235,26 @@ pub fn pickled_names() -> Vec<String> {
 }
 
 fn note(more: &Reach) {
-    let is_gathered = GATHERED.with_borrow_mut(|reach| reach.as_mut().map(|it| it.add(more)).is_some());
-    let passes_more = !is_gathered && PASSED.lock().add(more);
-    if PICKLED.lock().add(more) || passes_more {
+    let is_trial = GATHERED.with_borrow_mut(|reach| {
+        let reach = reach.as_mut()?;
+        reach.add(more);
+        reach.code.extend(&more.code);
+        Some(reach.is_trial)
+    });
+    let passes_more = is_trial.is_none() && PASSED.lock().add(more);
+    if is_trial != Some(true) && PICKLED.lock().add(more) || passes_more {
         super::invalidate();
     }
 }
 
 /// The module and the name under which a client's own module has this object, if a copy would not be as good.
 fn find_global<'py>(object: &Bound<'py, PyAny>) -> PyResult<Option<(String, Bound<'py, PyModule>, String)>> {
-    if matches!(
-        shape_of(object)?,
-        Shape::Value | Shape::Fixed | Shape::Function | Shape::Class | Shape::Wrapper
-    ) {
+    if super::is_fresh()
+        || matches!(
+            shape_of(object)?,
+            Shape::Value | Shape::Fixed | Shape::Function | Shape::Class | Shape::Wrapper
+        )
+    {
         return Ok(None);
     }
     for (home, module) in origins::modules(object.py()) {
@@ -257,6 +305,8 @@ pub struct Reached<'py> {
     /// Those of each module's globals that are in reach.
     globals: BTreeMap<String, Part>,
     objects: Vec<(Bound<'py, PyAny>, Vec<Part>)>,
+    /// The addresses of the objects that were met, and are the worker's own.
+    left: Vec<usize>,
     /// The same for libraries, where the program may have put its own.
     libraries: BTreeMap<String, Part>,
     /// What the settings are read from.
@@ -293,7 +343,12 @@ impl Watches {
 
 impl<'py> Reached<'py> {
     /// The arguments of `hopstep._snapshot.pack`.
-    pub fn for_snapshot(&self, py: Python<'py>, generation: u64) -> PyResult<Bound<'py, PyTuple>> {
+    pub fn for_snapshot(
+        &self,
+        py: Python<'py>,
+        generation: u64,
+        verdict: &Bound<'py, PyAny>,
+    ) -> PyResult<Bound<'py, PyTuple>> {
         let names = |name| self.globals.get(name).map(|part| &part.keys);
         let all = self.imported.iter().zip(&self.unreached);
         let modules: Vec<_> =
@@ -305,7 +360,7 @@ impl<'py> Reached<'py> {
                 .filter(|(name, it)| is_patch(module, name.bind(py), it.bind(py)));
             patches.extend(patched.map(|(name, value)| (module, name, value)));
         }
-        (modules, patches, objects, &self.reach.names, &self.named, generation).into_pyobject(py)
+        (modules, patches, objects, &self.reach.names, &self.named, generation, verdict).into_pyobject(py)
     }
 
     /// Stops watching a number of this name in `holder`, or with `None` for a name, `holder` itself.
@@ -328,9 +383,20 @@ impl<'py> Reached<'py> {
             path.rsplit_once('.').is_none_or(is_called).then(|| code.as_ptr().addr())
         };
         Watched {
-            objects: objects.clone().map(|it| it.as_ptr().addr()).collect(),
+            objects: objects.clone().map(|it| it.as_ptr().addr()).chain(self.left.iter().copied()).collect(),
             code: objects.filter(|it| is_function(it)).filter_map(code_of_tasks).collect(),
         }
+    }
+
+    /// Notes the changed globals that are out of reach.
+    pub fn sort_unreached(&mut self, left: &Left<'py>) -> PyResult<()> {
+        for (name, module) in &self.imported {
+            let is_reached = |global: &str| {
+                self.globals.contains_key(name) && self.reach.has(name, global) || left.has(module, global)
+            };
+            self.unreached.push(unreached::sort(module, is_reached)?);
+        }
+        Ok(())
     }
 
     pub fn into_watches(self) -> Watches {
@@ -347,30 +413,37 @@ impl<'py> Reached<'py> {
     }
 }
 
-pub fn explore(py: Python<'_>) -> PyResult<Reached<'_>> {
+pub fn explore<'py>(py: Python<'py>, left: &Left<'py>) -> PyResult<Reached<'py>> {
     let reach = PICKLED.lock().clone();
-    let mut found = explore_from(py, reach)?;
+    let mut found = explore_from(py, reach, left)?;
     for store in imported!(py, "hopstep._settings", "stores")?.call0()?.try_iter()? {
         let store = store?;
         let kind = if store.is_instance_of::<PyDict>() { Kind::Items } else { Kind::Sequence };
         found.settings.extend(Part::container(&store, kind, usize::MAX - 1));
     }
-    for (name, module) in &found.imported {
-        let is_reached = |global: &str| found.globals.contains_key(name) && found.reach.has(name, global);
-        found.unreached.push(unreached::sort(module, is_reached)?);
-    }
+    found.sort_unreached(left)?;
     Ok(found)
 }
 
-fn explore_from(py: Python<'_>, reach: Reach) -> PyResult<Reached<'_>> {
+fn explore_from<'py>(py: Python<'py>, reach: Reach, left: &Left<'py>) -> PyResult<Reached<'py>> {
     let imported = origins::modules(py);
     let by_name: FxHashMap<_, _> = imported.iter().cloned().collect();
     let (globals, objects, libraries, settings, unreached) = Default::default();
-    let mut found =
-        Reached { reach, named: None, imported, globals, objects, libraries, settings, unreached };
+    let mut found = Reached {
+        reach,
+        named: None,
+        imported,
+        globals,
+        objects,
+        left: Vec::new(),
+        libraries,
+        settings,
+        unreached,
+    };
     let (mut seen, mut read, mut has_subclasses) =
         (FxHashSet::default(), FxHashSet::default(), FxHashSet::default());
-    let (mut graphs, mut asked, mut callbacks) = (Graphs::default(), FxHashSet::default(), Vec::new());
+    let (mut graphs, mut asked) = (Graphs::default(), FxHashSet::default());
+    let mut callbacks: Vec<_> = left.along.iter().map(|it| (it.clone(), true)).collect();
     let mut handed: Vec<(Option<String>, Vec<String>)> = Vec::new();
     loop {
         let before = found.reach.size();
@@ -384,7 +457,9 @@ fn explore_from(py: Python<'_>, reach: Reach) -> PyResult<Reached<'_>> {
                         handed
                             .extend(ask.call1((module, bundle::imported_text(&name)))?.extract::<Vec<_>>()?);
                     }
-                    let globals = Part::globals(&module.dict(), |global| found.reach.has(&name, global));
+                    let globals = Part::globals(&module.dict(), |global| {
+                        found.reach.has(&name, global) && !left.has(module, global)
+                    });
                     stack.extend(globals.values.iter().map(|value| (value.bind(py).clone(), true)));
                     found.globals.insert(name, globals);
                 }
@@ -422,6 +497,11 @@ fn explore_from(py: Python<'_>, reach: Reach) -> PyResult<Reached<'_>> {
             if is_constant(&object) || !seen.insert(object.as_ptr()) {
                 continue;
             }
+            if left.has_whole(&object) {
+                found.left.push(object.as_ptr().addr());
+                stack.push((object.get_type().into_any(), true));
+                continue;
+            }
             found.reach.modules.extend(module_name(&object));
             if let Some(name) = owner_of_globals(&object).filter(|it| by_name.contains_key(it)) {
                 found.reach.modules.insert(name.clone());
@@ -444,9 +524,13 @@ fn explore_from(py: Python<'_>, reach: Reach) -> PyResult<Reached<'_>> {
                 continue;
             }
             let is_graph = is_watched && shape_of(&object)? == Shape::Opaque;
-            let copies = if is_graph { graphs.parts(&object)? } else { parts(&object)? };
-            for part in &copies {
+            let mut copies = if is_graph { graphs.parts(&object)? } else { parts(&object)? };
+            for part in &mut copies {
+                left.names_in(&object).iter().for_each(|name| part.ignore(name));
                 for (index, value) in part.held().map(|value| value.bind(py).clone()).enumerate() {
+                    if part.keys.get(index).is_some_and(|key| part.ignores(key)) {
+                        continue;
+                    }
                     let name = part.keys.get(index).filter(|_| part.kind == Kind::Globals);
                     if is_watched && !name.is_some_and(|name| is_generated(name.bind(py))) {
                         stack.push((value, true));

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::part::Part;
 use super::reach::Scope;
+use super::verdict::Left;
 use super::watch::{SLIGHT, any_changed};
 
 /// Copies of the objects that any of the client's tasks can reach.
@@ -41,7 +42,7 @@ impl Objects {
         let indexes = match known {
             Some(indexes) => indexes,
             None => {
-                let reached = scope.addresses(py)?;
+                let (reached, _) = scope.addresses(py, &Left::default())?;
                 let indexes: Arc<[_]> =
                     (0..self.parts.len()).filter(|&it| reached.contains(&self.parts[it].0)).collect();
                 self.by_scope.lock().insert(scope.id, indexes.clone());

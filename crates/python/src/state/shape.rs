@@ -177,6 +177,7 @@ pub fn is_value_class(class: &Bound<'_, PyType>) -> bool {
 }
 
 /// Whether a function or a class is defined by the client's own code.
+#[pyfunction]
 pub fn is_own(object: &Bound<'_, PyAny>) -> bool {
     home(object).is_some_and(|home| home == MAIN || bundle::is_shipped(&home) || bundle::is_bundled(&home))
 }

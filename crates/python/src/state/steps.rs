@@ -16,6 +16,7 @@ pub const MOST_WALKED_AGAIN: usize = 100;
 pub type Steps<'py> = Vec<(String, Bound<'py, PyAny>)>;
 
 /// No step leads into a set, a large container or a library's object.
+#[pyfunction]
 pub fn steps<'py>(object: &Bound<'py, PyAny>) -> PyResult<Steps<'py>> {
     let py = object.py();
     let parts = match object.cast::<PyModule>() {

@@ -34,6 +34,10 @@ impl Watch {
         Self { used, parts, is_slight }
     }
 
+    pub fn used(&self) -> &[Part] {
+        &self.used
+    }
+
     /// For Python's collector.
     pub fn references(&self) -> impl Iterator<Item = &Py<PyAny>> {
         self.used.iter().chain(&self.parts).flat_map(Part::references)
