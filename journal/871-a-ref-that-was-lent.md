@@ -27,6 +27,9 @@ There are two ways to show it (`agent/src/adoption/lent.rs`).
 
 Marked work pays one message for each task that leaves a ref unread. Unmarked work sends none.
 
+With [870](870-ids-that-a-retry-can-repeat.md) and [872](872-no-closest-launch.md), the agent grew by 257 lines and the session shrank by 27. None of 9,000 fresh seeds broke a rule.
+The simulated workers mint ids in the old way and take no text, so only tests on real processes cover 870.
+
 ## What is left
 
 The ref is still equal only to itself while it has no value, if the task has put it in a value, a closure or a saved job, has passed it to a child that returned a ref, or had launched anything before an attach.
