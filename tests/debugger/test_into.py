@@ -3,7 +3,7 @@
 import asyncio
 import os
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import debuggees
@@ -346,8 +346,10 @@ def test_a_coroutine_that_awaits_is_paused_with_its_launches_held(s, task, mark)
 @dataclass
 class Leg:
     km: object
-    _secret: int = 0
+    _secret: int = field(default=0, repr=False)
 
+
+class Masked(Leg):
     def __repr__(self):
         raise AssertionError("user code ran")
 
@@ -366,7 +368,7 @@ def take(value):
 def fan_objects():
     loop = Leg(None)
     loop.km = loop
-    values = [Leg(np.int64(7)), Hub("Leeds", 3), np.float32(0.5), loop, object()]
+    values = [Leg(np.int64(7)), Hub("Leeds", 3), np.float32(0.5), loop, object(), Masked(7)]
     return hopstep.get([take.remote(value) for value in values])  # @fan_objects
 
 
@@ -380,5 +382,6 @@ def test_candidates_and_stops_are_told_apart_by_their_objects_fields(s):
         "0.5",
         "Leg(km=Leg(km=Leg(km=<Leg object>)))",
         "<object object>",
+        "<Masked object>",
     ]
     assert stop.into(0).args == "value=Leg(km=7)"

@@ -109,7 +109,7 @@ def test_awkward_values_are_short(session):
 def test_a_repr_that_ends_its_process_hides_no_other_value(session):
     stop, _ = stop_at(session, "wrecking", inspected.wrecking)
     shown = stop.locals()
-    assert shown["fatal"].startswith("Unprintable(action=") and shown["plain"] == "[1]"
+    assert shown["fatal"] == "<Unprintable object>" and shown["plain"] == "[1]"
 
 
 def test_looking_at_a_value_does_not_keep_it_alive(session):

@@ -64,7 +64,8 @@ pub fn modules(pickle: &[u8]) -> Vec<String> {
     names.map(|name| String::from_utf8_lossy(name).into_owned()).collect()
 }
 
-/// The value much as `repr` would show it, in at most `width` characters.
+/// A value or a task's error, in at most `width` characters. Every listing, record and page takes its text from
+/// here or from `arguments`, which show no part of an object that its own `repr` might hide.
 pub fn summary(pickle: &[u8], width: usize) -> String {
     show::text(pickle, width, |text, root| text.value(root))
 }

@@ -1,14 +1,12 @@
-//! Objects of common libraries, whose pickles look nothing like the value that people know.
+//! The types whose contents may be shown, as their own `repr` hides nothing.
 
 use crate::value::{Graph, Id, Kind, Object, Value};
 
 /// The whole text for such an object.
 pub fn shown(graph: &Graph, object: &Object) -> Option<String> {
-    let (module, name) = graph.global(object.maker)?;
-    let package = module.split(|letter| *letter == b'.').next()?;
     let args = graph.items(object.args, Kind::Tuple)?;
     let bytes = |id: &Id| if let Value::Bytes(bytes) = graph[*id] { Some(bytes) } else { None };
-    Some(match (package, name) {
+    Some(match maker_of(graph, object)? {
         (b"datetime", b"date" | b"datetime") => {
             let (&[high, low, month, day], time) = bytes(args.first()?)?.split_first_chunk()?;
             // The month's top bit is `fold`.
@@ -17,6 +15,19 @@ pub fn shown(graph: &Graph, object: &Object) -> Option<String> {
                 [hour, minute, second, ..] => format!("datetime({date}, {hour}, {minute}, {second})"),
                 _ => format!("date({date})"),
             }
+        }
+        (b"datetime", b"time") => {
+            let [hour, minute, second] = bytes(args.first()?)?.first_chunk()?;
+            format!("time({}, {minute}, {second})", hour & 0x7f)
+        }
+        (b"uuid", b"UUID") => {
+            let number = match graph[*graph.items(object.state?, Kind::Dict)?.get(1)?] {
+                Value::Int(number) => number.cast_unsigned(),
+                Value::BigInt(bytes) => u128::from_le_bytes(*bytes.first_chunk()?),
+                _ => return None,
+            };
+            let hex = format!("{number:032x}");
+            format!("UUID('{}')", [&hex[..8], &hex[8..12], &hex[12..16], &hex[16..20], &hex[20..]].join("-"))
         }
         (b"numpy", b"scalar") => {
             let Value::Object(dtype) = &graph[*args.first()?] else { return None };
@@ -40,13 +51,47 @@ pub fn shown(graph: &Graph, object: &Object) -> Option<String> {
     })
 }
 
-/// An object's fields, as names and values in turn, from its state.
-pub fn fields<'a>(graph: &'a Graph, state: Id) -> Option<&'a [Id]> {
-    let fields = match graph.items(state, Kind::Tuple) {
-        Some(&[_, slots]) => graph.items(slots, Kind::Dict),
-        _ => graph.items(state, Kind::Dict),
-    }?;
-    // A pydantic model has them one level down, beside its bookkeeping.
-    let inner = fields.as_chunks().0.iter().find(|[name, _]| graph.str(*name) == Some(b"__dict__"));
-    inner.and_then(|[_, inner]| graph.items(*inner, Kind::Dict)).or(Some(fields))
+/// The top-level package and the name of what is called to rebuild an object.
+pub fn maker_of<'a>(graph: &Graph<'a>, object: &Object) -> Option<(&'a [u8], &'a [u8])> {
+    let (module, name) = graph.global(object.maker)?;
+    Some((module.split(|letter| *letter == b'.').next()?, name))
+}
+
+/// Whether it is exactly one of the standard types whose pickles read like their reprs.
+pub fn is_plain(graph: &Graph, object: &Object) -> bool {
+    matches!(
+        maker_of(graph, object),
+        Some(
+            (b"builtins", b"complex" | b"range" | b"slice")
+                | (b"collections", b"Counter" | b"OrderedDict" | b"defaultdict" | b"deque")
+                | (b"datetime", b"timedelta" | b"timezone")
+                | (b"decimal", b"Decimal")
+                | (b"fractions", b"Fraction")
+                | (b"pathlib", b"PosixPath" | b"PurePosixPath" | b"PureWindowsPath")
+                | (b"types", b"SimpleNamespace")
+        )
+    )
+}
+
+/// An object's class, or else the function that rebuilds it.
+pub fn class_of(graph: &Graph, object: &Object) -> Id {
+    match (maker_of(graph, object), graph.items(object.args, Kind::Tuple)) {
+        (
+            Some((b"copyreg", b"_reconstructor") | (b"builtins", b"getattr") | (b"hopstep", b"assemble")),
+            Some([class, ..]),
+        ) if name_of(graph, *class).is_some() => *class,
+        _ => object.maker,
+    }
+}
+
+/// Of a class or a function. A script's own classes travel as calls that hold the name.
+pub fn name_of<'a>(graph: &Graph<'a>, id: Id) -> Option<&'a [u8]> {
+    let Value::Object(call) = &graph[id] else { return Some(graph.global(id)?.1) };
+    match graph.global(call.maker)? {
+        (b"hopstep._classes", b"_find")
+        | (b"cloudpickle.cloudpickle", b"_make_skeleton_class" | b"_make_skeleton_enum") => {
+            graph.str(*graph.items(call.args, Kind::Tuple)?.get(1)?)
+        }
+        _ => None,
+    }
 }

@@ -1,4 +1,7 @@
 //! Short text for a value. It holds no control codes, and the work done is bounded by its width.
+//!
+//! No `repr` has run, and a pickle holds what one would hide. So it shows built-in data and the types in `library`,
+//! and only the type of anything else (journal/820).
 
 use crate::library;
 use crate::read::read_within;
@@ -90,9 +93,9 @@ impl<'a> Text<'a> {
             Value::Bytes(bytes) => self.between("b'", "'", |it| it.ascii(bytes)),
             Value::ByteArray(bytes) => self.between("bytearray(b'", "')", |it| it.ascii(bytes)),
             Value::Items(kind, items) => self.items(*kind, items),
-            Value::Global { .. } => self.between("<", ">", |it| it.escaped(it.name(id), None)),
             Value::Persistent(_) => self.put("<ref>"),
-            Value::Object(object) => self.object(object),
+            Value::Object(object) if library::name_of(self.graph, id).is_none() => self.object(object),
+            Value::Global { .. } | Value::Object(_) => self.between("<", ">", |it| it.name(id)),
         }?;
         self.open.pop().map(drop)
     }
@@ -119,7 +122,6 @@ impl<'a> Text<'a> {
     fn object(&mut self, object: &Object) -> Option<()> {
         let graph = self.graph;
         let args = graph.items(object.args, Kind::Tuple).unwrap_or_default();
-        let fields = object.state.and_then(|state| library::fields(graph, state));
         if let Some(shown) = library::shown(graph, object) {
             return self.put(&shown);
         }
@@ -130,12 +132,22 @@ impl<'a> Text<'a> {
             {
                 return self.put("<ref>");
             }
+            // The message is what the error's own `str` gave.
+            (Some((b"hopstep._errors", b"_unpack")), [kind, message, ..]) => {
+                let [kind, message] = [kind, message].map(|id| graph.str(*id).unwrap_or_default());
+                self.escaped(kind, None)?;
+                return self.between(": ", "", |text| text.escaped(message, None));
+            }
             (Some((module, b"_frombuffer")), [_, _, shape, ..]) if module.starts_with(b"numpy") => {
                 return self.between("<array of shape ", ">", |text| text.value(*shape));
             }
             _ => {}
         }
-        self.escaped(self.name(object.maker), None)?;
+        if !library::is_plain(graph, object) {
+            return self.between("<", " object>", |text| text.name(library::class_of(graph, object)));
+        }
+        let fields = object.state.and_then(|state| graph.items(state, Kind::Dict));
+        self.name(object.maker)?;
         self.between("(", ")", |text| match (&object.appended[..], &object.assigned[..]) {
             ([], []) => text.arguments(args, fields.unwrap_or_default(), &[]),
             (items, []) => text.items(Kind::List, items),
@@ -143,14 +155,8 @@ impl<'a> Text<'a> {
         })
     }
 
-    /// Of a class or a function. cloudpickle ships a script's own classes as calls that hold the name.
-    fn name(&self, id: Id) -> &'a [u8] {
-        let graph = self.graph;
-        let shipped = || {
-            let Value::Object(class) = &graph[id] else { return None };
-            graph.str(*graph.items(class.args, Kind::Tuple)?.get(1)?)
-        };
-        graph.global(id).map(|(_, name)| name).or_else(shipped).unwrap_or(b"object")
+    fn name(&mut self, id: Id) -> Option<()> {
+        self.escaped(library::name_of(self.graph, id).unwrap_or(b"unnamed"), None)
     }
 
     fn escaped(&mut self, text: &[u8], quote: Option<char>) -> Option<()> {

@@ -7,7 +7,18 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
 const PRELUDE: &str = r#"
-import collections as c, dataclasses, decimal, pickle, sys
+import collections as c, dataclasses, decimal, enum, pickle, sys, types
+from collections import deque
+from datetime import time
+from decimal import Decimal
+from fractions import Fraction
+from uuid import UUID
+class Masked(str): pass
+class Headers(dict): pass
+class Tokens(list): pass
+class Amount(Decimal): pass
+class Key(enum.Enum): LIVE = "secret"
+Pair = c.namedtuple("Pair", "user password")
 @dataclasses.dataclass
 class Leg:
     km: object
@@ -99,10 +110,12 @@ fn values_are_shown_as_python_shows_them() {
     let reprs = [
         "[None, True, -3, 70000, 18446744073709551616, 2.0, 0.1]",
         r"{'é\n\x1b': (b'\x00a',), 2: set(), 3: frozenset({1})}",
-        "Leg(km=12.5, lane=Leg(km=(), lane={4}))",
+        "[Decimal('0.1'), Fraction(1, 3), range(1, 9, 2), time(8, 30, 5), deque([(), {4}])]",
+        "UUID('fedcba98-1234-5678-1234-567812345678')",
+        "UUID('01234567-1234-5678-1234-567812345678')",
     ];
     for (repr, pickle) in reprs.iter().zip(pickles(5, &reprs)) {
-        assert_eq!(summary(&pickle, 80), *repr);
+        assert_eq!(summary(&pickle, 100), *repr);
     }
     let all = pickles(
         5,
@@ -112,6 +125,27 @@ fn values_are_shown_as_python_shows_them() {
     assert_eq!(summary(&all[1], 8), "'xxxx...");
     assert_eq!(summary(&all[2], 500).len(), 500);
     assert_eq!(arguments(&all[3], 80), "1, <ref>, lane=<ref>, km=None");
+}
+
+#[test]
+fn any_other_object_shows_only_its_type() {
+    let cases = [
+        ("Leg('secret')", "<Leg object>"),
+        ("Set('secret')", "<Set object>"),
+        ("Masked('secret')", "<Masked object>"),
+        ("Headers(key='secret')", "<Headers object>"),
+        ("Tokens(['secret'])", "<Tokens object>"),
+        ("Amount(7)", "<Amount object>"),
+        ("Key.LIVE", "<Key object>"),
+        ("Pair('ann', 'secret')", "<Pair object>"),
+        ("{Masked('secret'): deque([Leg('secret')])}", "{<Masked object>: deque([<Leg object>])}"),
+        ("types.SimpleNamespace(a=1, b=Masked('secret'))", "SimpleNamespace(a=1, b=<Masked object>)"),
+    ];
+    for protocol in 2..=5 {
+        for ((_, shown), pickle) in cases.iter().zip(pickles(protocol, &cases.map(|case| case.0))) {
+            assert_eq!(summary(&pickle, 80), *shown);
+        }
+    }
 }
 
 #[test]

@@ -5,10 +5,11 @@ use std::time::{Duration, Instant};
 use hopstep_protocol::debug::Variable;
 use pyo3::exceptions::PyBaseException;
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PySlice, PyString, PyTuple, PyType};
+use pyo3::types::{PyDict, PySlice, PyString, PyTuple};
 
 use super::known::{Scalar, is_table};
 use super::plain::{Shape, shape};
+use super::reprs::{self, Known};
 use super::{members, sandbox};
 use crate::frames::unwrapped;
 use crate::guard::unseen;
@@ -16,9 +17,8 @@ use crate::host::object_id;
 use crate::interrupts;
 
 const MAX_DEPTH: usize = 50;
-/// How deep in a value an object's stored fields are shown, and how many.
+/// How deep in a value an object's fields are shown.
 const MAX_FIELD_DEPTH: usize = 3;
-const MAX_FIELDS: usize = 40;
 /// Python refuses to print an integer of much more than this.
 const MAX_INT_BITS: u64 = 14_000;
 
@@ -41,7 +41,7 @@ impl Width {
 pub(crate) enum Reprs {
     /// Give up, so that the caller can try in the sandbox.
     Refuse,
-    /// Show its type and the fields that it stores.
+    /// Show only its type, unless `reprs` knows what its own repr would show.
     Stored,
     /// In the sandbox: call its `__repr__`, for this long in all.
     Call(Duration),
@@ -113,8 +113,8 @@ impl Writer {
             return self.put(close.trim_start_matches(','));
         }
         self.open.push(address);
-        let is_dict = value.is_exact_instance_of::<PyDict>();
-        let items = if is_dict { value.call_method0("items")? } else { value.clone() };
+        let (is_dict, dict) = (value.is_instance_of::<PyDict>(), value.py().get_type::<PyDict>());
+        let items = if is_dict { dict.call_method1("items", (value,))? } else { value.clone() };
         for (index, item) in items.try_iter()?.enumerate() {
             let item = item?;
             self.put(if index == 0 { "" } else { ", " })?;
@@ -161,13 +161,13 @@ impl Writer {
         } else if let Some(function) = unwrapped(value) {
             return self.value(&function);
         }
-        let is_namespace = value.is_instance_of::<PyModule>() || value.is_instance_of::<PyType>();
-        let is_skipped = is_namespace || self.open.len() >= MAX_FIELD_DEPTH;
-        let mut fields = if is_skipped { Vec::new() } else { members::stored(value, 0, MAX_FIELDS)? };
-        fields.retain(|(field, _)| !field.starts_with('_'));
-        if fields.is_empty() {
-            return self.put(&format!("<{name} object>"));
-        }
+        let fields = match reprs::known(value).filter(|_| self.open.len() < MAX_FIELD_DEPTH) {
+            None => return self.put(&format!("<{name} object>")),
+            Some(Known::Whole) => return self.put_repr(value),
+            Some(Known::Items) => return self.container(value, &format!("{name}(["), "])"),
+            Some(Known::Entries) => return self.container(value, &format!("{name}({{"), "})"),
+            Some(Known::Fields(fields)) => fields,
+        };
         self.put(&format!("{name}("))?;
         self.open.push(value.as_ptr() as usize);
         for (index, (field, item)) in fields.iter().enumerate() {
@@ -239,7 +239,7 @@ pub(crate) fn arguments<'py>(arguments: impl Iterator<Item = (Option<String>, Bo
     text
 }
 
-/// An exception's type and arguments. No user code runs.
+/// An exception's type, and its arguments unless it hides them. No user code runs.
 pub(crate) fn exception(py: Python<'_>, error: &PyErr) -> String {
     let value = error.value(py);
     let arguments = || -> PyResult<Bound<'_, PyTuple>> {
@@ -250,7 +250,7 @@ pub(crate) fn exception(py: Python<'_>, error: &PyErr) -> String {
             .cast_into()?)
     };
     let name = type_name(value);
-    let Ok(given) = arguments() else { return name };
+    let Some(given) = arguments().ok().filter(|_| reprs::shows_arguments(value)) else { return name };
     match given.get_item(0).map(Bound::cast_into_exact::<PyString>) {
         Err(_) => name,
         Ok(Ok(message)) if name != "KeyError" && (given.len() == 1 || name == "SyntaxError") => {

@@ -11,6 +11,7 @@ pub(crate) mod known;
 mod members;
 mod plain;
 pub(crate) mod question;
+mod reprs;
 pub(crate) mod sandbox;
 pub(crate) mod statements;
 mod syntax;
