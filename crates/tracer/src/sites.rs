@@ -148,7 +148,10 @@ impl Layout {
         let start = operations.iter().position(|op| *op == "RESUME").unwrap_or(0);
         let mut stretches: Vec<Stretch> = Vec::new();
         let spans = code.0.call_method0("co_positions")?.try_iter()?.take(operations.len());
-        for (index, span) in spans.enumerate().skip(start + 1) {
+        // From Python 3.15 `RESUME` has a cache entry, which is on the `def` line too.
+        for (index, span) in
+            spans.enumerate().skip(start + 1).skip_while(|(at, _)| operations[*at] == "CACHE")
+        {
             let span @ [Some(line), ..]: Span = span?.extract()? else { continue };
             let is_handler = operations[index - 1] == "PUSH_EXC_INFO";
             let enters = matches!(operations[index], "BEFORE_WITH" | "BEFORE_ASYNC_WITH" | "LOAD_SPECIAL");
