@@ -78,9 +78,9 @@ pub(crate) fn mark_launch(
         return;
     }
     credit::inherit_lag(rt, by, task);
-    let (marking, frames, held) =
-        launch.map(|launch| (launch.marking, launch.frames, launch.held)).unwrap_or_default();
-    let marker = marking.map(Marker::new).or_else(|| child_marker(rt, by, frames));
+    let LaunchDebug { marking, edits, frames, held } = launch.map(|launch| *launch).unwrap_or_default();
+    let marker = marking.map(|route| Marker { edits, ..Marker::new(route) });
+    let marker = marker.or_else(|| child_marker(rt, by, frames));
     let Some(marker) = marker.filter(|marker| subscriptions::subscribe(rt, marker.route)) else { return };
     let (spec, turn) = (rt.owner[&task].spec.clone(), rt.owner[&task].debug.turn);
     let fingerprint = siblings::fingerprint(rt, by, &spec.call, turn);
@@ -108,8 +108,10 @@ pub(crate) fn submitted_marker(
     Launch { by, call, debug }: &Launch,
     route: SessionRoute,
 ) -> Marker {
+    let edits = debug.as_ref().map_or(0, |debug| debug.edits);
+    let fresh = with_known_edits(rt, Marker { edits, ..Marker::new(route) });
     let Some(parent) = child_marker(rt, *by, Vec::new()).filter(|_| *by != Ticket::CLIENT) else {
-        return Marker::new(route);
+        return fresh;
     };
     let chain: Vec<_> = parent.lineage.iter().map(|hop| hop.who.clone()).collect();
     let earlier = &parent.submitters[parent.submitters.len().saturating_sub(MAX_SUBMITTERS - 1)..];
@@ -118,8 +120,14 @@ pub(crate) fn submitted_marker(
         passive: parent.passive && !is_chosen,
         submitters: earlier.iter().cloned().chain([chain]).collect(),
         fingerprint: siblings::fingerprint(rt, *by, call, 0),
-        ..Marker::new(route)
+        ..fresh
     }
+}
+
+/// An edit that has come this far also holds for what is sent on from here (journal/821).
+fn with_known_edits(rt: &Runtime<impl Host>, marker: Marker) -> Marker {
+    let known = subscriptions::config_version(rt, marker.route.session).unwrap_or(0);
+    Marker { edits: marker.edits.max(known), ..marker }
 }
 
 /// From now on, reads of the task's results are claimed here.
@@ -287,7 +295,7 @@ pub(crate) fn debug_task(rt: &mut Runtime<impl Host>, by: Ticket) -> OwnedDebug 
 /// Gives a task that is about to be sent its marker, and says whether it has one.
 pub(crate) fn mark_run(rt: &mut Runtime<impl Host>, run: &mut Run, node: PeerId) -> bool {
     let task = run.spec.call.task;
-    run.marker = rt.owner[&task].debug.marker().cloned().map(Box::new);
+    run.marker = rt.owner[&task].debug.marker().map(|marker| Box::new(with_known_edits(rt, marker.clone())));
     if run.marker.is_some() {
         marked_task_sent(rt, task, node);
     }

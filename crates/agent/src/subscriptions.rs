@@ -94,16 +94,18 @@ pub(crate) fn welcome(rt: &mut Runtime<impl Host>, session: PeerId) -> SessionRo
     route
 }
 
-fn config_version(rt: &Runtime<impl Host>, session: PeerId) -> Option<u64> {
+pub(crate) fn config_version(rt: &Runtime<impl Host>, session: PeerId) -> Option<u64> {
     Some(rt.agent.sessions.get(&session)?.config.as_ref()?.version)
 }
 
 pub(crate) fn lacks_config(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
     let marker = rt.executor.get(&ticket).and_then(|attempt| attempt.debug.marker());
-    marker.is_some_and(|&Marker { route: SessionRoute { session, .. }, version, .. }| {
-        // A released runtime stops nothing, so it needs no breakpoints.
-        let needs_none = version == 0 && rt.agent.leases.is_released(session);
-        !needs_none && config_version(rt, session) < Some(version)
+    marker.is_some_and(|&Marker { route: SessionRoute { session, .. }, version, edits, passive, .. }| {
+        match passive || rt.agent.leases.is_released(session) {
+            // Neither stops anything, so neither needs breakpoints.
+            true => version > 0 && config_version(rt, session) < Some(version),
+            false => config_version(rt, session) < Some(version.max(edits)),
+        }
     })
 }
 

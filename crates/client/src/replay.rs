@@ -94,9 +94,9 @@ impl Replay {
     }
 
     /// What launches it as work of this session. The client is granted its results.
-    pub fn messages(self, session: SessionRoute) -> impl Iterator<Item = FromWorker> {
+    pub fn messages(self, session: SessionRoute, edits: u64) -> impl Iterator<Item = FromWorker> {
         let releases: Vec<_> = self.objects.iter().map(|(id, _)| FromWorker::Release(*id)).collect();
-        let debug = Some(Box::new(LaunchDebug { marking: Some(session), frames: Vec::new(), held: false }));
+        let debug = Some(Box::new(LaunchDebug { marking: Some(session), edits, ..Default::default() }));
         let launch = Launch { by: Ticket::CLIENT, call: self.call, debug };
         [FromWorker::Restore(self.objects), FromWorker::Launch(launch)].into_iter().chain(releases)
     }

@@ -1,9 +1,11 @@
 //! Uses the interpreter without disturbing the program whose threads share it.
 
+mod attach;
 mod modules;
 mod quiet;
 mod uncollected;
 
+pub use attach::{attach, guard_tracemalloc};
 pub use modules::{import, loaded};
 use pyo3::prelude::*;
 pub use quiet::Quiet;

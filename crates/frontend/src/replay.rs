@@ -31,7 +31,7 @@ pub(crate) fn start(
     let job = replay.job();
     session.expect_replay(job, task).wait()?;
     replay.blobs.iter().for_each(|blob| tool.client().send(FromWorker::Define(blob.clone())));
-    replay.messages(session.route()).for_each(|message| tool.client().send(message));
+    replay.messages(session.route(), session.edits()).for_each(|message| tool.client().send(message));
     let reading = thread::spawn(move || {
         let result = job.0.result(0);
         let get = |request| FromWorker::Get(Waiting::aside(Ticket::CLIENT, request, result, None));

@@ -212,7 +212,7 @@ fn act(world: &mut World, me: PeerId, (worker, by): (WorkerId, Ticket), deed: De
     Some(match deed {
         Deed::Launch(call, marking) => {
             let task = world.mint(me, call.options.returns);
-            let debug = marking.map(|_| LaunchDebug { marking, frames: Vec::new(), held: false }.into());
+            let debug = marking.map(|_| LaunchDebug { marking, ..Default::default() }.into());
             let args = Payload { refs: call.args.refs, ..Payload::default() };
             FromWorker::Launch(Launch { by, call: Call { task, args, ..*call }, debug })
         }

@@ -18,7 +18,9 @@ impl CallbackThread {
             let (sender, callbacks) = mpsc::channel::<Callback>();
             let spawned = thread::Builder::new().name("hopstep-calls".into()).spawn(move || {
                 for callback in callbacks {
-                    Python::try_attach(|py| callback(py).unwrap_or_else(|e| e.write_unraisable(py, None)));
+                    hopstep_discreet::attach(|py| {
+                        callback(py).unwrap_or_else(|e| e.write_unraisable(py, None))
+                    });
                 }
             });
             spawned.expect("cannot start a thread");

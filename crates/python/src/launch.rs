@@ -150,7 +150,9 @@ impl Invocation<'_, '_> {
         {
             let (function, args, kwargs) = (self.function.get().name(), self.args, self.kwargs);
             let callable = &crate::decorated::known_as(self.function.get().function(py)?);
-            let launching = hopstep_tracer::Launching { task, function, callable, args, kwargs, marking };
+            let edits = marking.map_or(0, |route| crate::session::edits_of(route.session));
+            let launching =
+                hopstep_tracer::Launching { task, function, callable, args, kwargs, marking, edits };
             return hopstep_tracer::launch(launching, |debug| {
                 send(Launch { by: caller.live_ticket(py)?, call, debug })
             })?;

@@ -29,17 +29,19 @@ pub struct Options {
     pub sources: Vec<PathBuf>,
 }
 
-/// Each says why a condition could never be met.
-pub struct ConditionChecks {
+pub struct PythonChecks {
+    /// Says why nothing can be debugged on this Python.
+    pub version: fn() -> std::result::Result<(), String>,
+    /// Says why a condition could never be met.
     pub syntax: fn(&str) -> std::result::Result<(), String>,
     /// A catch's condition may only look at plain data, too.
     pub catch: fn(&str) -> std::result::Result<(), String>,
 }
 
-static CHECKS: OnceLock<ConditionChecks> = OnceLock::new();
+static CHECKS: OnceLock<PythonChecks> = OnceLock::new();
 
-/// Conditions are Python, which this crate cannot parse. The process that hosts it says how, once.
-pub fn check_conditions_with(checks: ConditionChecks) {
+/// This crate has no Python. The process that hosts it says how to ask, once.
+pub fn check_python_with(checks: PythonChecks) {
     CHECKS.get_or_init(|| checks);
 }
 
@@ -88,6 +90,9 @@ macro_rules! expect {
 
 impl Session {
     pub fn connect(options: Options) -> Result<Self> {
+        if let Some(checks) = CHECKS.get().filter(|_| !options.tool) {
+            (checks.version)().map_err(Error::Connect)?;
+        }
         let sources = options.sources.clone();
         let (shared, thread) = driver::start(options)?;
         Ok(Self(Arc::new(Running {
@@ -102,6 +107,11 @@ impl Session {
     /// What marks work as this session's.
     pub fn route(&self) -> SessionRoute {
         self.read(Engine::route)
+    }
+
+    /// The version of the breakpoints. A task that is launched with it waits until its node has them.
+    pub fn edits(&self) -> u64 {
+        self.read(Engine::config_version)
     }
 
     /// Everything that happens from now on. It takes nothing away from `wait` or `events`.

@@ -20,7 +20,7 @@ mod view;
 
 pub use engine::Engine;
 pub use error::{Error, Result};
-pub use handle::{ConditionChecks, Options, Session, check_conditions_with};
+pub use handle::{Options, PythonChecks, Session, check_python_with};
 pub use hopstep_protocol::debug::{
     Candidate, Input, Location, Motion, Outcome, Reason, SessionRoute, StepId, Target, TaskState, Variable,
 };

@@ -19,5 +19,5 @@ pub(crate) fn after(delay: Duration, work: impl FnOnce() + Send + 'static) {
 
 /// Takes Python's lock for `work`, unless the interpreter is ending.
 pub(crate) fn attached<T: Default>(work: impl FnOnce(Python<'_>) -> PyResult<T>) -> T {
-    Python::try_attach(|py| contained(py, || work(py)).unwrap_or_default()).unwrap_or_default()
+    hopstep_discreet::attach(|py| contained(py, || work(py)).unwrap_or_default()).unwrap_or_default()
 }

@@ -36,6 +36,8 @@ pub fn handle(py: Python<'_>, message: ToTracer) {
 
 fn act(py: Python<'_>, message: ToTracer) -> PyResult<()> {
     match message {
+        ToTracer::Trace { ticket, .. } if refuses(py, ticket, None) => {}
+        ToTracer::Pause { ticket, step, .. } if refuses(py, ticket, Some(step)) => {}
         ToTracer::Configure { session, version, breakpoints } => {
             let points = Arc::new(Points::new(py, breakpoints));
             state::with(|state| state.configure(session, points));
@@ -67,6 +69,14 @@ fn act(py: Python<'_>, message: ToTracer) -> PyResult<()> {
     Ok(())
 }
 
+/// Tells the session if this Python cannot be debugged, which its own may be. The attempt then runs on.
+pub(crate) fn refuses(py: Python<'_>, ticket: Ticket, step: Option<StepId>) -> bool {
+    let Err(why) = crate::check_python(py) else { return false };
+    step.inspect(|step| fail(ticket, *step, StepError::Invalid, &why));
+    state::cannot_stop(ticket, why);
+    true
+}
+
 /// Traces an attempt that has already started, if it has not ended.
 pub(crate) fn trace(py: Python<'_>, ticket: Ticket, session: Option<PeerId>) {
     let threads = host().map_or_else(Vec::new, |host| host.threads(py, ticket));
@@ -93,19 +103,6 @@ pub(crate) fn trace_standing_threads(py: Python<'_>, ticket: Ticket) {
             new.iter().for_each(|thread| _ = state.with_meter(*thread, Meter::stand_by));
         }
     });
-}
-
-impl State {
-    /// For the calling thread, which `threading` may not know: a native library's, as it calls back. Only from
-    /// Python 3.12 has such a thread any events.
-    pub fn adopt(&mut self, me: ThreadHandle) -> bool {
-        // Our own threads have names.
-        let is_tasks =
-            std::thread::current().name().is_none() && host().is_some_and(|host| host.runs_one_task());
-        let Some(ticket) = self.attempts.keys().next().copied().filter(|_| is_tasks) else { return false };
-        self.trace(ticket, None, &[me]);
-        true
-    }
 }
 
 /// Pauses an attempt at its next line, or where it is if that does not come soon.

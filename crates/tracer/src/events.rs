@@ -64,7 +64,7 @@ impl State {
         let may_have_site = self.may_have_site(code, event);
         let Some(thread) = self.threads.get_mut(&me) else {
             // An untraced thread binds too, so that it can switch the event off.
-            return may_have_site && (self.adopt(me) || self.unbound(code).is_some());
+            return may_have_site && (self.is_stray() || self.unbound(code).is_some());
         };
         let is_stepped = matches!(event, Event::Line(_) | Event::Return) && thread.mode.watches(code);
         let matters = may_have_site || is_stepped || thread.stop.is_some();
@@ -104,7 +104,16 @@ pub(crate) fn dispatch(
             return Ok(());
         };
         breakpoints::bind(&frame)?;
-        if is_unseen() || !frame.is_shown()? { Ok(()) } else { attend(py, &frame, event, value) }
+        if is_unseen() || !frame.is_shown()? {
+            return Ok(());
+        }
+        let me = ThreadHandle::current(py);
+        state::with(|state| {
+            if !state.threads.contains_key(&me) && state.is_stray() {
+                state.adopt(me, state.may_have_site(code, event));
+            }
+        });
+        attend(py, &frame, event, value)
     })
 }
 

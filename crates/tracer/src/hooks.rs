@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{FromTracer, LaunchDebug, Reason, Remark, SessionRoute, StepError, StepId};
+use hopstep_protocol::debug::{FromTracer, LaunchDebug, Reason, SessionRoute, StepError, StepId};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
@@ -55,6 +55,9 @@ fn begin(
     stop: Option<(Option<StepId>, Reason)>,
     code: Option<Shared>,
 ) {
+    if control::refuses(py, ticket, stop.as_ref().and_then(|(step, _)| *step)) {
+        return;
+    }
     let is_known = |state: &mut State| state.sessions.contains_key(&session);
     if !state::with(is_known) && !py.detach(|| state::await_session(session, CONFIGURE_PATIENCE)) {
         return;
@@ -216,6 +219,7 @@ pub struct Launching<'a, 'py> {
     pub kwargs: Option<&'a Bound<'py, PyDict>>,
     /// Set on a client's thread inside `marking()`.
     pub marking: Option<SessionRoute>,
+    pub edits: u64,
 }
 
 /// Wraps the sending of a launch, whose arguments are already pickled. `send` gets `Launch::debug`.
@@ -238,12 +242,12 @@ pub fn launch<T>(
 }
 
 fn before_launch(launching: &Launching<'_, '_>) -> PyResult<Option<Box<LaunchDebug>>> {
-    let Launching { task, function, callable, args, kwargs, marking } = *launching;
+    let Launching { task, function, callable, args, kwargs, marking, edits } = *launching;
     let py = args.py();
     let me = ThreadHandle::current(py);
     if !state::with(|state| state.threads.contains_key(&me)) {
         // A backtrace ends at the job's top task, so a client's own frames stay in the client.
-        return Ok(marking.map(|_| Box::new(LaunchDebug { marking, frames: Vec::new(), held: false })));
+        return Ok(marking.map(|_| Box::new(LaunchDebug { marking, edits, ..Default::default() })));
     }
     let frames =
         contained(py, || pace::metered(py, || inspect::snapshot(py, &stack_from(Live::current(py))?)))?;
@@ -266,7 +270,7 @@ fn before_launch(launching: &Launching<'_, '_>) -> PyResult<Option<Box<LaunchDeb
                 .is_some_and(|search| search.launching(searcher, task, function, names, args))
         }))
     })?;
-    Ok(Some(Box::new(LaunchDebug { marking, frames, held })))
+    Ok(Some(Box::new(LaunchDebug { marking, edits, frames, held })))
 }
 
 fn after_launch(py: Python<'_>) -> PyResult<()> {
@@ -362,7 +366,9 @@ pub fn before_subprocess(py: Python<'_>) {
         let me = ThreadHandle::current(py);
         state::with(|state| {
             if state.session_of(me).is_some_and(|session| !session.points.all.is_empty()) {
-                send(FromTracer::Remark { ticket: state.threads[&me].ticket, remark: Remark::Subprocess });
+                let why = "a subprocess has started, and breakpoints do not stop there: \
+                           call its code directly to debug it";
+                state::cannot_stop(state.threads[&me].ticket, why);
             }
         });
     }

@@ -35,6 +35,8 @@ mod sites;
 mod source;
 mod state;
 mod stop;
+mod strays;
+mod versions;
 
 pub use control::{handle, interrupt};
 pub use failures::raised;
@@ -47,3 +49,4 @@ pub use host::{Host, ThreadHandle, install};
 pub use inspect::catch::{check_catch_condition, check_syntax, test_catches};
 pub use inspect::known::import;
 pub use stop::time_parked;
+pub use versions::check_python;

@@ -8,7 +8,7 @@ use std::sync::mpsc::Sender;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use hopstep_protocol::debug::{FromTracer, Pace, Progress, Reason, StepError, StepId};
+use hopstep_protocol::debug::{FromTracer, Pace, Progress, Reason, Remark, StepError, StepId};
 use hopstep_protocol::{PeerId, Ticket};
 use parking_lot::{Condvar, Mutex};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -51,6 +51,8 @@ pub(crate) struct Session {
     pub lined: Vec<Shared>,
     /// The breakpoints whose `Bound` has been sent.
     pub reported: FxHashSet<u32>,
+    /// It has been told that a stray has passed one of these breakpoints.
+    pub knows_of_stray: bool,
 }
 
 pub(crate) struct Attempt {
@@ -107,6 +109,10 @@ pub(crate) fn await_session(session: PeerId, limit: Duration) -> bool {
     state.sessions.contains_key(&session)
 }
 
+pub(crate) fn cannot_stop(ticket: Ticket, why: impl Into<String>) {
+    send(FromTracer::Remark { ticket, remark: Remark::CannotStop(why.into()) });
+}
+
 pub(crate) fn fail(ticket: Ticket, step: StepId, error: StepError, why: impl Into<String>) {
     send(FromTracer::Progress { ticket, step, progress: Progress::Failed(error, why.into()) });
 }
@@ -127,6 +133,7 @@ impl State {
             prune_at: 0,
             lined: Vec::new(),
             reported: FxHashSet::default(),
+            knows_of_stray: false,
         };
         let old = self.sessions.insert(session, fresh);
         self.discard(old);

@@ -54,8 +54,8 @@ pub enum Remark {
         point: u32,
         needs: String,
     },
-    /// The task starts a process of Python, in which its breakpoints cannot stop it.
-    Subprocess,
+    /// Why breakpoints cannot stop some of the task's code, such as a subprocess's.
+    CannotStop(String),
     /// This step has run off the end of the task, which returned this.
     Returned {
         step: StepId,

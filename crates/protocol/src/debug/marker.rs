@@ -31,6 +31,8 @@ pub struct Marker {
     pub step: Option<StepId>,
     /// It starts only with this version of the session's `Config`.
     pub version: u64,
+    /// The same, for the edits of breakpoints that came before its launch. A released node does without those.
+    pub edits: u64,
     /// A step or a catch came to this task before any attach did.
     pub unattached: bool,
     /// Its refs are to have the text of a lost attempt's, as a paused task below that has kept some.
@@ -52,6 +54,7 @@ impl Marker {
             passive: false,
             step: None,
             version: 0,
+            edits: 0,
             unattached: false,
             repeats: None,
         }

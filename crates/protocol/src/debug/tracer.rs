@@ -21,10 +21,12 @@ pub enum OfferDebug {
 }
 
 /// Comes with a launch by a traced task, or by a client's thread inside `marking()`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LaunchDebug {
     /// Only from `marking()`. A traced task's children get its marker anyway.
     pub marking: Option<SessionRoute>,
+    /// For `Marker::edits`, straight from that session, which may be out of touch with the cluster.
+    pub edits: u64,
     pub frames: Vec<LaunchFrame>,
     /// Keep the child from starting until `Free`.
     pub held: bool,

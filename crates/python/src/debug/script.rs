@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use hopstep_protocol::Ticket;
 use hopstep_protocol::debug::SessionRoute;
-use pyo3::exceptions::{PyException, PyValueError};
+use pyo3::exceptions::{PyException, PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
 
 static ENLISTED: AtomicBool = AtomicBool::new(false);
@@ -16,6 +16,8 @@ static ENLISTED: AtomicBool = AtomicBool::new(false);
 #[pyfunction]
 pub fn run_enlisted(route: &str, own_cluster: Option<PathBuf>, script: &Bound<'_, PyAny>) -> PyResult<()> {
     let py = script.py();
+    hopstep_tracer::check_python(py).map_err(PyRuntimeError::new_err)?;
+    hopstep_discreet::guard_tracemalloc(py)?;
     let route = route
         .split_once(':')
         .and_then(|(session, via)| {

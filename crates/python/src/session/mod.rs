@@ -8,6 +8,7 @@ mod stop;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
+use hopstep_protocol::PeerId;
 use hopstep_session::{CatchSpec, Hits, Options, PointSpec, Session, SessionRoute};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
@@ -21,20 +22,27 @@ use crate::debug::MarkingSession;
 pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<SessionHandle>()?;
     crate::debug::look_up_early(module.py())?;
-    hopstep_session::check_conditions_with(hopstep_session::ConditionChecks {
+    hopstep_session::check_python_with(hopstep_session::PythonChecks {
+        version: || Python::attach(hopstep_tracer::check_python),
         syntax: |text| Python::attach(|py| hopstep_tracer::check_syntax(py, text)),
         catch: |text| Python::attach(|py| hopstep_tracer::check_catch_condition(py, text)),
     });
     module.py().import("atexit")?.call_method1("register", (wrap_pyfunction!(detach_all, module)?,)).map(drop)
 }
 
-static OPEN: Mutex<Vec<Weak<OpenSession>>> = Mutex::new(Vec::new());
+static OPEN: Mutex<Vec<(PeerId, Weak<OpenSession>)>> = Mutex::new(Vec::new());
+
+/// As `Session::edits`, for one of this process's sessions.
+pub(crate) fn edits_of(session: PeerId) -> u64 {
+    let open = OPEN.lock().iter().find(|(id, _)| *id == session).and_then(|(_, open)| open.upgrade());
+    open.map_or(0, |open| open.session.edits())
+}
 
 /// Python need not free a session as it exits, and then its tasks would stay paused for the grace time.
 #[pyfunction]
 fn detach_all(py: Python<'_>) {
     let open = std::mem::take(&mut *OPEN.lock());
-    py.detach(|| open.iter().filter_map(Weak::upgrade).for_each(|handle| handle.session.detach()));
+    py.detach(|| open.iter().filter_map(|(_, it)| it.upgrade()).for_each(|handle| handle.session.detach()));
 }
 
 #[pyclass(frozen, module = "hopstep._core")]
@@ -72,6 +80,7 @@ impl SessionHandle {
         node: Option<String>,
         sources: Vec<PathBuf>,
     ) -> PyResult<Self> {
+        hopstep_tracer::check_python(py).map_err(pyo3::exceptions::PyRuntimeError::new_err)?;
         let (cluster, node) = match address {
             Some(address) => (address, node),
             None => (crate::cluster_file(py)?, node.or_else(crate::preferred_node)),
@@ -81,8 +90,8 @@ impl SessionHandle {
         let session = py.detach(|| Session::connect(options)).map_err(|error| calls::raise(py, error))?;
         let handle = Arc::new(OpenSession::new(session));
         let mut open = OPEN.lock();
-        open.retain(|handle| handle.strong_count() > 0);
-        open.push(Arc::downgrade(&handle));
+        open.retain(|(_, handle)| handle.strong_count() > 0);
+        open.push((handle.session.route().session, Arc::downgrade(&handle)));
         Ok(Self(handle, Mutex::default(), cluster))
     }
 

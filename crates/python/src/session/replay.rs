@@ -27,7 +27,7 @@ pub(super) fn replay(py: Python<'_>, open: &OpenSession, task: TaskId) -> PyResu
     open.call(py, |session| session.expect_replay(replay.job(), task))?;
     let _defined: Vec<_> = replay.blobs.iter().map(|blob| link.define(blob)).collect();
     let results: Vec<_> = replay.call.results().collect();
-    replay.messages(open.session.route()).for_each(|message| link.send(message));
+    replay.messages(open.session.route(), open.session.edits()).for_each(|message| link.send(message));
     let mut results: Vec<_> = results.into_iter().map(|id| ObjectRef::granted(&link, id)).collect();
     Ok(results.swap_remove(0))
 }

@@ -136,7 +136,7 @@ impl Attempt {
     pub fn interrupt(&self, main: Option<libc::pthread_t>) {
         self.interrupted.store(true, SeqCst);
         main.into_iter().for_each(super::ending::interrupt);
-        Python::attach(|py| {
+        hopstep_discreet::attach(|py| {
             let exception = py.get_type::<PyKeyboardInterrupt>();
             let thread = self.interruptible.load(SeqCst);
             if main.is_none() && self.awaits_interrupt() {

@@ -89,6 +89,7 @@ struct Incoming {
 /// Runs the fork server. Each worker that it forks calls `prepare`, and then runs tasks until it ends.
 #[pyfunction]
 pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
+    hopstep_discreet::guard_tracemalloc(py)?;
     let WorkerEnd { sender, mut receiver, signals } = hopstep_ring::serve(interpreter::Interpreter::new(py))?;
     let first = loop {
         let seen = signals.rings();
@@ -371,7 +372,7 @@ impl Worker {
             me.core_pin.untie();
         };
         let builder = std::thread::Builder::new().name("hopstep-task".into()).stack_size(STACK_BYTES);
-        if let Err(error) = builder.spawn(move || Python::attach(pool_thread)) {
+        if let Err(error) = builder.spawn(move || hopstep_discreet::attach(pool_thread)) {
             die(format_args!("cannot start a thread: {error}"));
         }
     }
@@ -402,7 +403,9 @@ impl Worker {
                 #[cfg(feature = "debugger")]
                 ToWorker::Import(modules) => self.schedule.lock().import_ahead(modules),
                 #[cfg(feature = "debugger")]
-                ToWorker::Debug(message) => Python::attach(|py| crate::debug::handle(py, self, *message)),
+                ToWorker::Debug(message) => {
+                    _ = hopstep_discreet::attach(|py| crate::debug::handle(py, self, *message))
+                }
                 ToWorker::Setup { .. } | ToWorker::Print(_) => {}
             }
         }

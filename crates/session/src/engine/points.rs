@@ -14,6 +14,8 @@ use crate::engine::{Engine, check_length};
 use crate::limits::{MAX_BREAKPOINTS, MAX_PAUSED};
 use crate::{CallId, Doubts, Error, EventKind, Point, PointSpec, Reply, Result, Stop, Update};
 
+const REASONS_REMEMBERED: usize = 8;
+
 #[derive(Default)]
 pub(crate) struct Points {
     all: BTreeMap<u32, Point>,
@@ -26,8 +28,8 @@ pub(crate) struct Points {
     errors: BTreeMap<u32, String>,
     /// Those that have been reported as forking.
     slow: BTreeSet<u32>,
-    /// The last breakpoint that there was when a subprocess was reported.
-    told_of_subprocess: Option<u32>,
+    /// The last breakpoint that there was when each of the latest reasons not to stop was reported.
+    told: VecDeque<(u32, String)>,
     /// What the tasks returned that the latest steps ran off the end of.
     returned: VecDeque<(StepId, Variable)>,
 }
@@ -93,7 +95,7 @@ impl Engine {
         self.points.errors.remove(&point.id);
         self.points.slow.remove(&point.id);
         self.points.all.insert(point.id, point.clone());
-        self.push_config(move |engine| {
+        self.push_edit(point.spec.enabled.then(|| format!("breakpoint {}", point.id)), move |engine| {
             let point = engine.points.all.get(&point.id).cloned().unwrap_or(point);
             if let Some(why) = doubts.place.filter(|_| is_new_place && point.unmatched) {
                 let detail = format!(
@@ -133,7 +135,9 @@ impl Engine {
 
     pub(crate) fn stop_on_raise(&mut self, call: CallId, on: bool) {
         self.points.on_raise = on;
-        self.push_config(move |engine| engine.reply(call, Ok(Reply::Done)));
+        self.push_edit(on.then(|| "the stop on exceptions".into()), move |engine| {
+            engine.reply(call, Ok(Reply::Done))
+        });
     }
 
     pub(crate) fn expect_replay(&mut self, call: CallId, job: JobId, of: TaskId) {
@@ -146,11 +150,9 @@ impl Engine {
         self.push_config(move |engine| engine.reply(call, Ok(Reply::Done)));
     }
 
-    /// Whether a task has stopped at its exception only because another job is a replay.
-    pub(crate) fn is_beside_a_replay(&self, stop: &Stop) -> bool {
-        let Points { on_raise, replays, .. } = &self.points;
-        let is_wanted = *on_raise || replays.is_empty() || replays.contains(&stop.job);
-        !is_wanted && stop.at().ticket != Ticket::CLIENT
+    /// A task may have stopped at its exception only because another job is a replay, or its node missed an edit.
+    pub(crate) fn wants_exception(&self, stop: &Stop) -> bool {
+        self.points.on_raise || self.points.replays.contains(&stop.job) || stop.at().ticket == Ticket::CLIENT
     }
 
     pub(crate) fn on_subscribe(&mut self, from: PeerId) {
@@ -178,12 +180,38 @@ impl Engine {
         within: Duration,
         then: impl FnOnce(&mut Self) + Send + 'static,
     ) {
+        let subscribers = self.send_config();
+        self.gather(subscribers, Expect::Configured(self.points.version), within, |engine, _| then(engine));
+    }
+
+    /// As `push_config`. New tasks wait for the edit, but running ones cannot, so it says where they may pass `added`.
+    /// Nothing is said of what was taken away, as a stop for that is let go here.
+    fn push_edit(&mut self, added: Option<String>, then: impl FnOnce(&mut Self) + Send + 'static) {
+        let mut behind = self.send_config();
+        let expect = Expect::Configured(self.points.version);
+        self.gather(behind.clone(), expect, ACK_WITHIN, move |engine, gathered| {
+            gathered.answers.iter().for_each(|(peer, _)| _ = behind.remove(peer));
+            let behind: Vec<_> = behind.intersection(&engine.peers.subscribers).copied().collect();
+            if let (Some(added), [first, others @ ..]) = (added, &behind[..]) {
+                let more = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+                let detail = format!(
+                    "{added} has not reached {}{more}: until it does, tasks that are already running there may pass it",
+                    engine.peers.title(*first)
+                );
+                engine.event(EventKind::BreakpointsDropped, None, Some(engine.peers.name(*first)), detail);
+            }
+            then(engine);
+        });
+    }
+
+    /// Gives the peers that it went to.
+    fn send_config(&mut self) -> BTreeSet<PeerId> {
         self.points.version += 1;
         let (config, subscribers) = (self.config(), &self.peers.subscribers - &self.peers.resting);
         for &peer in &subscribers {
             self.command(peer, Command::Configure(config.clone()));
         }
-        self.gather(subscribers, Expect::Configured(config.version), within, |engine, _| then(engine));
+        subscribers
     }
 
     pub(crate) fn config_version(&self) -> u64 {
@@ -223,12 +251,12 @@ impl Engine {
                 self.points.returned.truncate(MAX_PAUSED - 1);
                 self.points.returned.push_front((step, value));
             }
-            Remark::Subprocess => {
-                let last = self.points.last_id;
-                if self.points.told_of_subprocess.replace(last) != Some(last) {
-                    let detail = "a subprocess has started, and breakpoints do not stop there: \
-                                  call its code directly to debug it";
-                    self.event(EventKind::BreakpointsDropped, task, node, detail.to_owned());
+            Remark::CannotStop(why) => {
+                let news = (self.points.last_id, why.clone());
+                if !self.points.told.contains(&news) {
+                    self.points.told.truncate(REASONS_REMEMBERED - 1);
+                    self.points.told.push_front(news);
+                    self.event(EventKind::BreakpointsDropped, task, node, why);
                 }
             }
             Remark::Forks { point, needs } => {

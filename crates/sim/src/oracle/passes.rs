@@ -46,6 +46,8 @@ impl Oracle {
             (EventKind::BreakpointsKept, Some(task)) if self.was_debugged(task, session) => {
                 self.passes.kept.entry((session, task)).or_insert(self.now);
             }
+            // `has_spread` allows for a late edit, which is no excuse afterwards.
+            (EventKind::BreakpointsDropped, None) if event.detail.contains("has not reached") => {}
             (EventKind::BreakpointsDropped, task) => self.passes.dropped.push((session, task)),
             _ => {}
         }

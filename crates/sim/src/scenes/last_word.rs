@@ -37,7 +37,7 @@ fn client_with_marked_task() -> Client {
     client.on_member(&the_node());
     let (by, call) = (Ticket::CLIENT, call(Mint::new(CLIENT, WorkerId::CLIENT).task(1)));
     let marking = Some(SessionRoute { session: SESSION, via: NODE });
-    let debug = Some(Box::new(LaunchDebug { marking, frames: Vec::new(), held: false }));
+    let debug = Some(Box::new(LaunchDebug { marking, ..Default::default() }));
     client.on_worker(WorkerId::CLIENT, FromWorker::Launch(Launch { by, call, debug }));
     client.settle();
     client

@@ -35,7 +35,7 @@ fn get(client: &mut Runtime<SimHost>, object: ObjectId) {
 
 fn launch_marked(client: &mut Runtime<SimHost>, task: TaskId) {
     let marking = Some(SessionRoute { session: SESSION, via: NODE });
-    let debug = Some(Box::new(LaunchDebug { marking, frames: Vec::new(), held: false }));
+    let debug = Some(Box::new(LaunchDebug { marking, ..Default::default() }));
     let launch = Launch { by: Ticket::CLIENT, call: call(task), debug };
     client.on_worker(WorkerId::CLIENT, FromWorker::Launch(launch));
     client.settle();
@@ -205,7 +205,7 @@ fn a_task_does_not_speak_for_a_result_that_was_freed_and_borrowed_again() {
     let (by, task, carrier) = (Ticket::CLIENT, mint.task(1), mint.task(1));
     let (object, marking) = (task.result(0), Some(SessionRoute { session: SESSION, via: NODE }));
     for task in [task, carrier] {
-        let debug = Some(Box::new(LaunchDebug { marking, frames: Vec::new(), held: false }));
+        let debug = Some(Box::new(LaunchDebug { marking, ..Default::default() }));
         client.on_worker(WorkerId::CLIENT, FromWorker::Launch(Launch { by, call: call(task), debug }));
     }
     client.on_worker(WorkerId::CLIENT, FromWorker::Release(object));

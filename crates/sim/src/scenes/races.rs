@@ -42,7 +42,7 @@ impl Scene {
         let (by, mut mint) = (Ticket::CLIENT, Mint::new(CLIENT, WorkerId::CLIENT));
         let tasks = [mint.task(1), mint.task(1)];
         for task in tasks {
-            let debug = Some(Box::new(LaunchDebug { marking: Some(ROUTE), frames: Vec::new(), held: false }));
+            let debug = Some(Box::new(LaunchDebug { marking: Some(ROUTE), ..Default::default() }));
             client.on_worker(WorkerId::CLIENT, FromWorker::Launch(Launch { by, call: call(task), debug }));
         }
         let objects = tasks.iter().map(|task| task.result(0)).collect();

@@ -102,7 +102,7 @@ impl Turn<'_> {
     fn debug_of(&mut self, task: TaskId, audience: Audience, function: usize) -> Option<LaunchDebug> {
         match (audience, self.thread.ticket) {
             (Audience::Marked(session), Ticket::CLIENT) => {
-                Some(LaunchDebug { marking: Some(self.cx.routes[session]), frames: Vec::new(), held: false })
+                Some(LaunchDebug { marking: Some(self.cx.routes[session]), ..Default::default() })
             }
             _ => self.launching(task, function),
         }

@@ -369,6 +369,7 @@ impl Turn<'_> {
             *made += 1;
         }
         Some(LaunchDebug {
+            edits: 0,
             marking: None,
             frames: Vec::new(),
             held: matches!(trace.mode, Mode::Search { .. }),

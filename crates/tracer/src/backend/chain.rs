@@ -10,7 +10,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pyo3::exceptions::PyRuntimeError;
 use pyo3::ffi;
 use pyo3::prelude::*;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -21,8 +20,6 @@ use crate::{ThreadHandle, alarm};
 
 pub(super) type TraceFunction =
     unsafe extern "C" fn(*mut ffi::PyObject, *mut ffi::PyObject, c_int, *mut ffi::PyObject) -> c_int;
-type SetTrace =
-    unsafe extern "C" fn(*mut ffi::PyThreadState, Option<TraceFunction>, *mut ffi::PyObject) -> c_int;
 type AuditHook = unsafe extern "C" fn(*const c_char, *mut ffi::PyObject, *mut c_void) -> c_int;
 
 unsafe extern "C" {
@@ -34,18 +31,28 @@ unsafe extern "C" {
 #[repr(C)]
 struct ThreadState {
     links: [usize; 3],
-    counts: [c_int; 7],
-    c_frame: usize,
+    counts: [c_int; 5],
+    /// How many trace functions it is in.
+    tracing: c_int,
+    tracing_what: c_int,
+    c_frame: *mut CFrame,
     profile_function: usize,
     trace_function: Option<TraceFunction>,
-    profile_object: usize,
-    trace_object: *mut ffi::PyObject,
+    objects: [usize; 7],
+    gilstate_counter: c_int,
+}
+
+/// How its `_PyCFrame` begins.
+#[repr(C)]
+struct CFrame {
+    use_tracing: u8,
+    current_frame: usize,
 }
 
 static THEIRS: Mutex<FxHashMap<ThreadHandle, TraceFunction>> =
     Mutex::new(FxHashMap::with_hasher(FxBuildHasher));
 static ANY_THEIRS: AtomicBool = AtomicBool::new(false);
-/// Ours has been replaced, and is about to be put back. Or we are the ones who are replacing it.
+/// Ours has been replaced, and is about to be put back.
 static IS_CHANGING: AtomicBool = AtomicBool::new(false);
 
 /// The calling thread's own trace function.
@@ -55,37 +62,47 @@ pub(super) fn theirs(py: Python<'_>) -> Option<TraceFunction> {
 }
 
 /// Puts ours in front of the thread's own, or takes it away.
-pub(super) fn set(py: Python<'_>, thread: ThreadHandle, is_wanted: bool) -> PyResult<()> {
+pub(super) fn set(py: Python<'_>, thread: ThreadHandle, is_wanted: bool) {
     static AUDIT: Once = Once::new();
     // SAFETY: Python's lock is held, and the hook lives for good.
     AUDIT.call_once(|| _ = unsafe { PySys_AddAuditHook(audit, null_mut()) });
-    // The only way on 3.11 to trace a thread that is already running. Later versions do not export it.
-    // SAFETY: on 3.11 the symbol has this signature, and a missing one becomes `None`.
-    let set_trace: Option<SetTrace> =
-        unsafe { std::mem::transmute(libc::dlsym(libc::RTLD_DEFAULT, c"_PyEval_SetTrace".as_ptr())) };
-    let set_trace =
-        set_trace.ok_or_else(|| PyRuntimeError::new_err("this Python has no _PyEval_SetTrace"))?;
-    let Some(state) = thread.state(py) else { return Ok(()) };
+    let Some(state) = thread.state(py) else { return };
+    // `_PyEval_SetTrace` would run audit hooks first, and the thread could end meanwhile.
     // SAFETY: the thread state is alive, this is 3.11, and this thread holds Python's lock.
-    let (present, object) = unsafe {
-        let state = &*state.cast::<ThreadState>();
-        (state.trace_function, Bound::from_borrowed_ptr_or_opt(py, state.trace_object))
-    };
-    let ours: TraceFunction = settrace::TRACE;
+    let state = unsafe { &mut *state.cast::<ThreadState>() };
+    let (present, ours) = (state.trace_function, settrace::TRACE);
     if present.is_some_and(|it| std::ptr::fn_addr_eq(it, ours)) == is_wanted {
-        return Ok(());
+        return;
     }
     let earlier = THEIRS.lock().remove(&thread);
     if is_wanted && let Some(present) = present {
         THEIRS.lock().insert(thread, present);
         ANY_THEIRS.store(true, Relaxed);
     }
-    let (function, was_changing) =
-        (if is_wanted { Some(ours) } else { earlier }, IS_CHANGING.swap(true, Relaxed));
-    // SAFETY: as above, and the object is null or held.
-    let outcome = unsafe { set_trace(state, function, object.as_ref().map_or(null_mut(), Bound::as_ptr)) };
-    IS_CHANGING.store(was_changing, Relaxed);
-    if outcome < 0 { Err(PyErr::fetch(py)) } else { Ok(()) }
+    state.trace_function = if is_wanted { Some(ours) } else { earlier };
+    let has_events = state.tracing == 0 && (state.trace_function.is_some() || state.profile_function != 0);
+    // SAFETY: a live thread state always has a C frame.
+    unsafe { (*state.c_frame).use_tracing = if has_events { u8::MAX } else { 0 } };
+}
+
+/// Whether the calling thread has neither a frame nor a trace function.
+pub(super) fn is_new_thread(_py: Python<'_>) -> bool {
+    // SAFETY: the token shows that this thread has a thread state, and this is 3.11.
+    unsafe {
+        let state = ffi::PyThreadState_Get().cast::<ThreadState>();
+        (*(*state).c_frame).current_frame == 0 && (*state).trace_function.is_none()
+    }
+}
+
+/// A native thread runs finalisers as its state is deleted. If `work` attached then, it would delete that again.
+pub(super) fn keeping_thread<T>(_py: Python<'_>, work: impl FnOnce() -> T) -> T {
+    // SAFETY: the token shows that this thread has a thread state, and this is 3.11.
+    let count =
+        |change| unsafe { (*ffi::PyThreadState_Get().cast::<ThreadState>()).gilstate_counter += change };
+    count(1);
+    let result = work();
+    count(-1);
+    result
 }
 
 /// It hears of a new trace function just before that is set. Only the main thread runs pending calls.
@@ -109,5 +126,6 @@ unsafe extern "C" fn audit(event: *const c_char, _: *mut ffi::PyObject, _: *mut 
 
 fn put_back(py: Python<'_>) -> PyResult<()> {
     IS_CHANGING.store(false, Relaxed);
-    settrace::traced().into_iter().try_for_each(|thread| set(py, thread, true))
+    settrace::traced().into_iter().for_each(|thread| set(py, thread, true));
+    Ok(())
 }

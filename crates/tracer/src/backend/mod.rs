@@ -2,6 +2,7 @@
 
 mod chain;
 mod monitoring;
+mod newcomers;
 mod resize;
 mod settrace;
 
@@ -16,6 +17,8 @@ struct Needs {
     threads: Vec<ThreadHandle>,
     /// One of them has a step or a stop, and not only breakpoints.
     any_watches: bool,
+    /// Any other thread could come to a breakpoint too.
+    has_strays: bool,
     wants_more: bool,
     /// The code that has breakpoints.
     lined: Vec<Shared>,
@@ -31,7 +34,9 @@ impl State {
             threads.extend((watches || has_points || thread.stop.is_some()).then_some(*handle));
         }
         let lined = self.sessions.values().flat_map(|session| &session.lined).cloned().collect();
-        Needs { threads, any_watches, wants_more: std::mem::take(&mut self.wants_more), lined }
+        let has_points = self.sessions.values().any(|session| !session.points.all.is_empty());
+        let has_strays = has_points && !threads.is_empty() && self.has_whole_process();
+        Needs { threads, any_watches, has_strays, wants_more: std::mem::take(&mut self.wants_more), lined }
     }
 }
 
@@ -44,8 +49,8 @@ pub(crate) fn forget(thread: ThreadHandle) {
 pub(crate) fn sync(py: Python<'_>) -> PyResult<()> {
     let needs = state::with(State::needs);
     if py.version_info() >= (3, 12) {
-        monitoring::sync(py, &needs)
-    } else {
-        settrace::sync(py, &needs.threads)
+        return monitoring::sync(py, &needs);
     }
+    settrace::sync(py, needs);
+    Ok(())
 }

@@ -11,7 +11,7 @@ use pyo3::{ffi, intern};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::chain::{self, TraceFunction};
-use super::resize;
+use super::{Needs, newcomers, resize};
 use crate::ThreadHandle;
 use crate::events::{self, Event};
 use crate::frames::{Live, address};
@@ -29,7 +29,9 @@ pub(super) static TRACE: TraceFunction = trace;
 static TRACED: Mutex<FxHashMap<ThreadHandle, u64>> = Mutex::new(FxHashMap::with_hasher(FxBuildHasher));
 static INSTALLATIONS: AtomicU64 = AtomicU64::new(0);
 
-pub(super) fn sync(py: Python<'_>, wanted: &[ThreadHandle]) -> PyResult<()> {
+pub(super) fn sync(py: Python<'_>, needs: Needs) {
+    newcomers::trace_them(py, needs.has_strays);
+    let wanted = &if needs.has_strays { ThreadHandle::all(py) } else { needs.threads };
     let mut changes: Vec<(ThreadHandle, bool)> = Vec::new();
     {
         let mut traced = TRACED.lock();
@@ -46,7 +48,12 @@ pub(super) fn sync(py: Python<'_>, wanted: &[ThreadHandle]) -> PyResult<()> {
     if !wanted.is_empty() {
         resize::exempt(py);
     }
-    changes.into_iter().try_for_each(|(thread, is_wanted)| chain::set(py, thread, is_wanted))
+    changes.into_iter().for_each(|(thread, is_wanted)| chain::set(py, thread, is_wanted));
+}
+
+/// For a thread that has been given `TRACE` outside `sync`.
+pub(super) fn note(thread: ThreadHandle) {
+    TRACED.lock().insert(thread, INSTALLATIONS.fetch_add(1, Ordering::Relaxed) + 1);
 }
 
 pub(super) fn forget(thread: ThreadHandle) {
@@ -124,8 +131,10 @@ unsafe extern "C" fn trace(
     let is_yield = value.is_some() && is_yielding(&frame).unwrap_or(false);
     let event = if is_yield { Event::Jump } else { event };
     // PyO3 only frees objects at once on a thread that it knows to be attached.
-    let outcome = Python::try_attach(|py| {
-        events::dispatch(py, code, event, value.as_ref()).map_err(|error| error.restore(py))
+    let outcome = chain::keeping_thread(py, || {
+        Python::try_attach(|py| {
+            events::dispatch(py, code, event, value.as_ref()).map_err(|error| error.restore(py))
+        })
     });
     -c_int::from(outcome == Some(Err(())))
 }

@@ -117,7 +117,7 @@ impl Engine {
         let counts = match stop.reason {
             Reason::Breakpoint(_) => !hit.is_empty(),
             Reason::Hardcoded | Reason::Caught | Reason::Entry => true,
-            Reason::Raised(_) => is_caught || !self.is_beside_a_replay(stop),
+            Reason::Raised(_) => is_caught || self.wants_exception(stop),
             // The landing of a step that has ended.
             Reason::Step | Reason::Into | Reason::Follow | Reason::Pause | Reason::Ambiguous(_) => false,
         };

@@ -1,0 +1,24 @@
+//! The Pythons that can be debugged. Each release changes the bytecode, and can hide a breakpoint in a new way.
+
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+
+use crate::inspect::known::import;
+
+/// Raise it once tests/tracer and tests/debugger pass on the next.
+const NEWEST_TESTED: (u8, u8) = (3, 15);
+
+/// Says why nothing is debugged on this Python, if it has not been tested.
+pub fn check_python(py: Python<'_>) -> Result<(), String> {
+    static VERSION: PyOnceLock<u32> = PyOnceLock::new();
+    let version = VERSION.get_or_try_init(py, || import(py, "sys")?.getattr("hexversion")?.extract());
+    let [major, minor, ..] = version.map_err(|error| error.to_string())?.to_be_bytes();
+    if (major, minor) <= NEWEST_TESTED {
+        return Ok(());
+    }
+    Err(format!(
+        "this hopstep cannot debug on Python {major}.{minor}, which it has not been tested with: \
+         upgrade hopstep, or use Python {}.{} or earlier. Tasks still run",
+        NEWEST_TESTED.0, NEWEST_TESTED.1
+    ))
+}
