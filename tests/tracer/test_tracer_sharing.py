@@ -78,7 +78,6 @@ def test_native_code_in_an_expression_cannot_take_the_tasks_data(session, tmp_pa
         assert hopstep.get(ref, timeout=PATIENCE) == data
 
 
-@pytest.mark.skipif(sys.version_info < (3, 12), reason="3.11 has no events for such a thread")
 @pytest.mark.parametrize("starter", ["_thread", "polars"])
 def test_a_breakpoint_stops_a_thread_that_threading_does_not_know(session, starter):
     def rate(km):
