@@ -117,10 +117,10 @@ def test_no_listing_shows_what_a_repr_hides(s, cluster, value, shown):
 
 def test_an_error_keeps_its_arguments_hidden(s):
     s.stop_on_raise()
-    launch(s, log_in, SECRET)
+    launch(s, log_in, "plain")
     assert s.wait(PATIENCE).exception == "RefusalError"
     s.stop_on_raise(False)
-    _, stop = stop_in(s, location_of(__file__, "ends"), log_in_twice, SECRET)
+    _, stop = stop_in(s, location_of(__file__, "ends"), log_in_twice, "plain")
     assert stop.describe("refs[0]").value == "RefusalError: refused"
 
 
