@@ -582,3 +582,16 @@ fn a_node_with_no_lease_starts_a_marked_task_only_on_its_sessions_word() {
     scene.vouch();
     assert!(scene.offers_a_task_by(0));
 }
+
+#[test]
+fn a_task_that_a_step_is_on_its_way_to_does_not_start_once_its_owner_is_lost() {
+    let mut scene = Scene::new();
+    scene.send_with(Marker {
+        step: Some(StepId(1)),
+        ..Marker::new(SessionRoute { session: SESSION, via: NODE })
+    });
+    scene.node.settle();
+    scene.node.on_peer_lost(CLIENT);
+    scene.command(Command::Configure(Config { version: 1, ..Config::default() }));
+    assert!(!scene.offers_a_task_by(1));
+}
