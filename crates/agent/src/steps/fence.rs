@@ -14,14 +14,15 @@ use std::time::Duration;
 use hopstep_protocol::debug::{Motion, Notice, StepId, StopId};
 use hopstep_protocol::timing::{ADRIFT_AFTER, ASSURANCE, GRACE, VOUCHES_AFTER_END};
 use hopstep_protocol::{PeerId, TaskId, Ticket};
-use hopstep_runtime::Runtime;
+use hopstep_runtime::view::executor::AttemptState;
+use hopstep_runtime::{DebugAttempt, Runtime};
 
 use crate::adoption::orphans;
 use crate::holds::pace::stands_still;
 use crate::marking::unmarking;
 use crate::runtime::Host;
 use crate::send::{notify, set_alarm};
-use crate::state::{attempts_where, change_task, route_of};
+use crate::state::{attempts_where, change_attempt, change_task, route_of};
 use crate::steps::permits::Permits;
 use crate::steps::{halt, permits, stops};
 use crate::{Alarm, credit, subscriptions};
@@ -58,6 +59,8 @@ pub struct Fence {
     waiting: VecDeque<Release>,
     asked: Option<(u64, Duration)>,
     sure_until: Duration,
+    /// It kept the last attempt from starting.
+    is_shut: bool,
 }
 
 impl Fence {
@@ -106,18 +109,31 @@ pub(crate) fn pass_fence(rt: &mut Runtime<impl Host>, session: PeerId, release: 
 }
 
 pub(crate) fn fences_start(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
-    let Some(session) = route_of(rt, ticket).map(|route| route.session).filter(|_| !rt.host.has_lease())
-    else {
-        return false;
-    };
-    let (nonce, clock) = (rt.next_serial(), rt.host.clock());
-    let fence = rt.agent.sessions.get_mut(&session).map(|it| &mut it.fence);
-    let Some(fence) = fence.filter(|fence| clock >= fence.sure_until) else { return false };
-    if fence.asks(nonce, clock) {
-        ask_for_word(rt, session, nonce);
+    let Some(session) = route_of(rt, ticket).map(|route| route.session) else { return false };
+    let (has_lease, clock) = (rt.host.has_lease(), rt.host.clock());
+    let Some(fence) = rt.agent.sessions.get_mut(&session).map(|it| &mut it.fence) else { return false };
+    let is_shut = !has_lease && clock >= fence.sure_until;
+    if std::mem::replace(&mut fence.is_shut, is_shut) || is_shut {
+        hold_queue(rt, session, is_shut);
     }
-    set_alarm(rt, Alarm::Fence(session), LOOK_AGAIN);
-    true
+    if is_shut {
+        let nonce = rt.next_serial();
+        if rt.agent.sessions.get_mut(&session).is_some_and(|it| it.fence.asks(nonce, clock)) {
+            ask_for_word(rt, session, nonce);
+        }
+        set_alarm(rt, Alarm::Fence(session), LOOK_AGAIN);
+    }
+    is_shut
+}
+
+/// The wait for a session's word is the debugger's time, as unmarked work would have started.
+fn hold_queue(rt: &mut Runtime<impl Host>, session: PeerId, is_held: bool) {
+    for ticket in attempts_where(rt, |state| state.is_marked_by(session) && state.setting_up != is_held) {
+        let attempt = &rt.executor[&ticket];
+        if matches!(attempt.state, AttemptState::Queued { .. }) && attempt.debug.lane().is_some() {
+            change_attempt(rt, ticket, |state| state.setting_up = is_held);
+        }
+    }
 }
 
 fn ask_for_word(rt: &mut Runtime<impl Host>, session: PeerId, nonce: u64) {

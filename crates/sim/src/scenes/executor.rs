@@ -584,6 +584,28 @@ fn a_node_with_no_lease_starts_a_marked_task_only_on_its_sessions_word() {
 }
 
 #[test]
+fn a_task_that_waits_for_its_sessions_word_holds_its_callers() {
+    let mut scene = Scene::new();
+    let last_pace = |scene: &Scene| {
+        let holds = scene.debug_messages().filter_map(|it| match it {
+            Debug::Agent(AgentMessage::Hold { hold, .. }) => Some(hold.result),
+            _ => None,
+        });
+        holds.last()
+    };
+    scene.node.host.has_lease = false;
+    scene.send_a_marked_task();
+    scene.command(Command::Configure(Config { version: 1, ..Config::default() }));
+    scene.pass(SECOND / 10);
+    assert_eq!(last_pace(&scene), Some(Pace::Stopped));
+    scene.vouch();
+    let (worker, ticket) = scene.offered();
+    scene.worker_says(worker, FromWorker::Started(ticket));
+    scene.pass(SECOND);
+    assert_eq!(last_pace(&scene), Some(Pace::Normal));
+}
+
+#[test]
 fn a_task_that_a_step_is_on_its_way_to_does_not_start_once_its_owner_is_lost() {
     let mut scene = Scene::new();
     scene.send_with(Marker {
