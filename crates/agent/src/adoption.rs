@@ -15,7 +15,7 @@ pub(crate) mod twin_jobs;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Adoption, AgentMessage, Elapsed, Halt, LaunchNotice, Reason, Token};
+use hopstep_protocol::debug::{Adoption, AgentMessage, Elapsed, Halt, LaunchNotice, Marker, Reason, Token};
 use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::timing::ADOPTION_PATIENCE;
 use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, TaskId, Ticket};
@@ -33,7 +33,7 @@ use crate::runtime::{Attempt, Host};
 use crate::send::{cancel_alarm, set_alarm, tell_agent};
 use crate::state::{attempt_state, change_attempt, route_of};
 use crate::steps::{halt, stepping};
-use crate::{Alarm, race};
+use crate::{Alarm, attach, race};
 
 /// A result that was probably delivered is kept only if it and its inputs are this small.
 const KEPT_BYTES: usize = 4 << 20;
@@ -206,7 +206,7 @@ pub(crate) fn drop_kept(rt: &mut Runtime<impl Host>, ticket: Ticket) {
 }
 
 pub(crate) fn adopt(rt: &mut Runtime<impl Host>, owner: PeerId, adoption: Adoption) {
-    let Adoption { ticket, version, task, attempt, ref renames, ref loans, step } = adoption;
+    let Adoption { ticket, version, task, attempt, ref renames, ref loans, step, passive } = adoption;
     loans.iter().for_each(|loan| objects::borrow(rt, owner, *loan));
     let is_current = rt.agent.adoptions.watched.get(&ticket).is_some_and(|it| it.version == version);
     let (verdict, by) = match rt.agent.adoptions.kept.contains_key(&ticket) {
@@ -220,6 +220,11 @@ pub(crate) fn adopt(rt: &mut Runtime<impl Host>, owner: PeerId, adoption: Adopti
             tell_reads(rt, owner, &adoption, &used);
             change_hands(rt, ticket, owner, (task, attempt));
             renaming::give_refs(rt, ticket, renames);
+            // An attach that came to the launch as it waited at its owner went no further.
+            let marker = rt.executor[&ticket].debug.marker().filter(|it| it.passive && !passive).cloned();
+            if let Some(marker) = marker {
+                attach::mark_running_attempt(rt, ticket, Marker { passive, ..marker });
+            }
             if let (Some(step), Some(route)) = (step, route_of(rt, ticket)) {
                 let halt = Halt { token: Token::new(route, step), reason: Reason::Into, origin: None };
                 halt::halt_attempt(rt, owner, task, halt);

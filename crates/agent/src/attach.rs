@@ -127,7 +127,7 @@ pub(crate) fn take_mark(rt: &mut Runtime<impl Host>, from: PeerId, job: JobId, t
     notify(rt, session, Notice::Attached { job, task: Some(task), next });
 }
 
-fn mark_running_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket, marker: Marker) -> Vec<Due> {
+pub(crate) fn mark_running_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket, marker: Marker) -> Vec<Due> {
     let debug = &rt.executor[&ticket].debug;
     if debug.session().is_some_and(|other| other != marker.route.session) {
         change_attempt(rt, ticket, |state| state.next_marker = Some(marker));

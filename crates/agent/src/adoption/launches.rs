@@ -196,8 +196,10 @@ fn clear(rt: &mut Runtime<impl Host>, task: TaskId, clearance: Clearance) {
             rt.owner.note_sent(task, at.peer);
             let Some(owned) = rt.owner.get(&task) else { return };
             let (attempt, step) = (owned.attempt, owned.debug.marker().and_then(|marker| marker.step));
+            let passive = owned.debug.marker().is_none_or(|marker| marker.passive);
             let loans = renames.values().map(|id| objects::lend(rt, at.peer, *id)).collect();
-            let adoption = Adoption { ticket: at.ticket, version, task, attempt, renames, loans, step };
+            let adoption =
+                Adoption { ticket: at.ticket, version, task, attempt, renames, loans, step, passive };
             tell_agent(rt, at.peer, AgentMessage::Adopt(Box::new(adoption)));
             marking::marked_task_sent(rt, task, at.peer);
             credit::on_dispatched(rt, task, at.peer);

@@ -168,6 +168,8 @@ pub struct Adoption {
     pub loans: Vec<Loan>,
     /// As `Marker::step`.
     pub step: Option<StepId>,
+    /// As `Marker::passive`.
+    pub passive: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

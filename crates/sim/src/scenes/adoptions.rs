@@ -68,7 +68,7 @@ fn an_adopted_task_is_not_charged_for_its_wait_for_a_frozen_client() {
     let LaunchNotice::OrphanKey { version, .. } = **notice else { panic!("it can be adopted") };
     let (task, renames, loans) =
         (scene.node.executor[&ticket].known_as.0, [(given, given)].into(), lent(given));
-    let adoption = Adoption { ticket, version, task, attempt: 3, renames, loans, step: None };
+    let adoption = Adoption { ticket, version, task, attempt: 3, renames, loans, step: None, passive: false };
     let adopt = AgentMessage::Adopt(Box::new(adoption));
     scene.node.on_message(CLIENT, Message::Debug(Box::new(Debug::Agent(adopt))));
     scene.node.settle();

@@ -52,6 +52,7 @@ impl Scene {
             renames,
             loans,
             step,
+            passive: false,
         }));
         self.node.on_message(self.owner, Message::Debug(Box::new(Debug::Agent(adopt))));
     }
@@ -616,4 +617,18 @@ fn a_task_that_a_step_is_on_its_way_to_does_not_start_once_its_owner_is_lost() {
     scene.node.on_peer_lost(CLIENT);
     scene.command(Command::Configure(Config { version: 1, ..Config::default() }));
     assert!(!scene.offers_a_task_by(1));
+}
+
+#[test]
+fn a_passive_task_is_traced_once_a_debugged_launch_has_adopted_it() {
+    let mut scene = Scene::new();
+    scene.send_with(Marker { passive: true, ..Marker::new(SessionRoute { session: SESSION, via: NODE }) });
+    scene.command(Command::Configure(Config { version: 1, ..Config::default() }));
+    let (worker, ticket) = scene.offered();
+    scene.node.host.workers.values_mut().for_each(|worker| worker.cells.clear());
+    scene.worker_says(worker, FromWorker::Started(ticket));
+    let version = scene.watch(ticket).expect("it runs");
+    scene.adopt(ticket, version);
+    let traces = |it: &_| matches!(it, ToWorker::Debug(it) if matches!(**it, ToTracer::Trace { .. }));
+    assert!(scene.orders().iter().any(traces));
 }
