@@ -256,6 +256,8 @@ pub struct Stopped {
     pub unattached: bool,
     /// Paused work would keep too much of the node's memory. The session must let the task run on.
     pub is_over_budget: bool,
+    /// Another report of this pause follows, for another step that has come to it.
+    pub has_more: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -55,6 +55,7 @@ pub fn paused(chain: &[Who], serial: u32, reason: Reason, step: Option<StepId>) 
         origin: None,
         unattached: false,
         is_over_budget: false,
+        has_more: false,
     }))
 }
 

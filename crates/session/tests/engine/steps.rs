@@ -336,3 +336,19 @@ fn a_step_that_fails_for_a_lost_channel_names_both_its_ends() {
     let Some(Err(Error::MachineLost(why))) = bench.reply(call) else { panic!("the step fails") };
     assert!(why.contains("n2") && why.contains("n3"), "{why}");
 }
+
+#[test]
+fn a_step_lands_on_a_pause_that_is_first_reported_for_a_step_that_has_ended() {
+    let mut bench = Bench::new();
+    let from = bench.stop_at(&[who(1, N1)]);
+    let (call, step) = bench.step(&from, Motion::Into(Target::Only));
+    let chain = [who(1, N1), who(2, N2)];
+    let Notice::Paused(mut first) = paused(&chain, 1, Reason::Follow, Some(StepId(1))) else {
+        unreachable!()
+    };
+    first.has_more = true;
+    bench.tell(N2, Notice::Paused(first));
+    bench.tell(N2, paused(&chain, 1, Reason::Into, Some(step)));
+    assert!(matches!(bench.reply(call), Some(Ok(Reply::Stop(_)))));
+    assert!(!bench.sent().iter().any(|sent| matches!(sent, (N2, Command::Move { .. }))));
+}

@@ -384,10 +384,10 @@ fn two_words_on_one_stop_reach_the_session_in_order() {
     });
     let answer = Debug::Agent(AgentMessage::Probed(probe.last().expect("each word has a probe")));
     scene.node.on_message(scene.owner, Message::Debug(Box::new(answer)));
-    let steps = scene
-        .notices()
-        .filter_map(|it| if let Notice::Paused(it) = it { Some(it.paused.step) } else { None });
-    assert_eq!(steps.collect::<Vec<_>>(), [None, Some(StepId(1))]);
+    let steps = scene.notices().filter_map(|it| {
+        if let Notice::Paused(it) = it { Some((it.paused.step, it.has_more)) } else { None }
+    });
+    assert_eq!(steps.collect::<Vec<_>>(), [(None, true), (Some(StepId(1)), false)]);
 }
 
 #[test]

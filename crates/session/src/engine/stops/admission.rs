@@ -67,7 +67,7 @@ impl Engine {
         match (self.is_wanted(&stop, is_caught), stop.step) {
             (true, _) => self.hold(stop),
             (false, Some(step)) => self.move_unseen(from, id, Motion::Onward, step),
-            (false, None) => self.let_go(from, id),
+            (false, None) => self.pass(&stop),
         }
     }
 
@@ -97,7 +97,7 @@ impl Engine {
         self.miss_caught(stop.at().peer, Some(stop.task), &why);
         let why = format!("{why}, so it runs on");
         self.event(EventKind::BreakpointsDropped, Some(stop.task), Some(stop.node.clone()), why.clone());
-        self.let_go(stop.at().peer, stop.raw.paused.stop);
+        self.pass(stop);
         self.fail_landing(stop, error(why));
     }
 
@@ -274,6 +274,13 @@ impl Engine {
         match landing {
             Some(landing) => self.deliver(landing.step, landing.outcome(stop)),
             None => self.announce(stop),
+        }
+    }
+
+    /// The last report of a pause decides, as a step that came to it could not land there once the thread had moved.
+    fn pass(&mut self, stop: &Stop) {
+        if !stop.raw.has_more {
+            self.let_go(stop.at().peer, stop.raw.paused.stop);
         }
     }
 
