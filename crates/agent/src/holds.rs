@@ -361,7 +361,7 @@ fn shift_argument(rt: &mut Runtime<impl Host>, task: TaskId, from: Paced, to: Pa
         is_timed = std::mem::replace(&mut state.times_arguments, true);
     });
     if !is_timed {
-        rt.owner[&task].spec.clone().call.deps.iter().for_each(|id| credit::time_result(rt, *id));
+        credit::time_arguments(rt, task);
     }
 }
 

@@ -78,6 +78,17 @@ pub(crate) fn inherit_lag(rt: &mut Runtime<impl Host>, launcher: Ticket, task: T
     }
 }
 
+/// A task is as late as its arguments, even if its launcher has no clock.
+pub(crate) fn time_arguments(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let (now, spec) = (rt.now, rt.owner[&task].spec.clone());
+    spec.call.deps.iter().for_each(|id| time_result(rt, *id));
+    let (ticket, timeline) = time_of_task(rt, task).map(|it| (it.launcher, it.timeline)).unwrap_or_default();
+    let reader = Reader { ticket, timeline, saved_job: saved_job_of(&spec) };
+    if let Some((earliest, _)) = earliest_pending(rt, reader, &spec.call.deps) {
+        set_results(rt, task, |result| result.clock.read(now).min(earliest));
+    }
+}
+
 /// With no debugger the task would have set out when its last argument came. Its executor counts on from there.
 #[cold]
 pub(crate) fn on_dispatched(rt: &mut Runtime<impl Host>, task: TaskId, executor: PeerId) {

@@ -1,8 +1,14 @@
 //! A node whose tasks have children that run elsewhere.
 
-use hopstep_protocol::debug::{AgentMessage, Debug, Hold, Marker, Pace, ProbeId};
+use std::num::Saturating;
+
+use hopstep_protocol::debug::{
+    AgentMessage, Command, Debug, Elapsed, Hold, Marker, Notice, Pace, ProbeId, Refusal, SessionRoute,
+    SweepTarget,
+};
 use hopstep_protocol::peer::{
-    Leeway, Loan, Message, Provenance, Resolved, ReturnedRef, ReturnedRefState, Run, Transfer, Verdict,
+    Leeway, Loan, Message, Provenance, Resolved, ReturnedRef, ReturnedRefState, Run, TrailMessage, Transfer,
+    Verdict,
 };
 use hopstep_protocol::saved::{Assigned, SavedJob};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, Reply, ToWorker, Waiting};
@@ -11,7 +17,7 @@ use hopstep_protocol::{
 };
 use hopstep_runtime::{Runtime, Settings};
 
-use super::{CLIENT, CODE, NODE, SECOND, call, the_node};
+use super::{CLIENT, CODE, NODE, SECOND, SESSION, call, the_node};
 use crate::host::SimHost;
 use crate::value::Value;
 
@@ -86,6 +92,35 @@ impl Scene {
             ..Transfer::default()
         };
         self.hear(Message::Done { task, attempt: 1, verdict, transfer });
+    }
+
+    fn at(&mut self, second: u32) -> &mut Self {
+        self.node.set_time(second * SECOND);
+        self.node.settle();
+        self
+    }
+
+    fn hear_agent(&mut self, from: PeerId, message: AgentMessage) {
+        self.node.on_message(from, Message::Debug(Box::new(Debug::Agent(message))));
+        self.node.settle();
+    }
+
+    fn child_goes(&mut self, task: TaskId, pace: Pace, lag: i64, age: i64) {
+        let [lag, age] = [lag, age].map(|seconds| Saturating(seconds * 1_000_000_000));
+        let lag = Elapsed { lag, age, ..Elapsed::default() };
+        self.hear_agent(OTHER, AgentMessage::Hold { task, attempt: 1, hold: Hold::new(pace, pace), lag });
+    }
+
+    fn child_ends(&mut self, task: TaskId) {
+        let (verdict, transfer) = (Verdict::Returned([boxed(Vec::new())].into()), Transfer::default());
+        self.hear(Message::Done { task, attempt: 1, verdict, transfer });
+    }
+
+    fn sent_to(&self, peer: PeerId) -> impl Iterator<Item = &Debug> {
+        self.node.host.sent.iter().filter_map(move |(to, message)| match message {
+            Message::Debug(debug) if *to == peer => Some(&**debug),
+            _ => None,
+        })
     }
 
     fn last_transfer(&self) -> &Transfer {
@@ -206,4 +241,23 @@ fn a_probe_ends_though_a_faulty_peer_has_made_a_task_its_own_parent() {
     scene.hear(Message::Debug(Box::new(Debug::Agent(probe))));
     let is_answer = |it: &Debug| matches!(it, Debug::Agent(AgentMessage::Probed(_)));
     assert!(matches!(&scene.node.host.sent[..], [(OTHER, Message::Debug(it))] if is_answer(it)));
+}
+
+#[test]
+fn a_task_is_not_charged_for_its_arguments_work_before_its_launch() {
+    let mut scene = Scene::new();
+    scene.send(Vec::new(), None);
+    let parent = scene.start();
+    let first = scene.launch(parent, Vec::new());
+    // It waits for a pause in another job, so its parent is not above one, and has no clock.
+    let (hold, lag) = (Hold::new(Pace::Normal, Pace::Paused), Elapsed::default());
+    scene.hear_agent(OTHER, AgentMessage::Hold { task: first, attempt: 1, hold, lag });
+    let second = scene.at(4).launch(parent, vec![first.result(0)]);
+    scene.at(10).child_goes(first, Pace::Normal, 10, 0);
+    scene.at(12).child_ends(first);
+    let lag = scene.sent_to(OTHER).find_map(|it| match it {
+        Debug::Agent(AgentMessage::KeepTime { task, start, .. }) if *task == second => Some(start.lag.0),
+        _ => None,
+    });
+    assert_eq!(lag, Some(8_000_000_000));
 }
