@@ -228,7 +228,8 @@ pub(super) fn end_request_at(
     if ended == latest {
         it.timeline.lost = lost;
     }
-    let mut target = if is_future { ended } else { latest };
+    // Another future may have set the clock back, which lasts only while that one is open.
+    let mut target = if is_future && !it.requests.is_empty() { ended } else { latest };
     // The clock must not pass a result that the attempt still waits for.
     if target > current + NEGLIGIBLE {
         let others = attempt_state(rt, ticket).into_iter().flat_map(|state| &state.time.requests);

@@ -261,3 +261,32 @@ fn a_task_is_not_charged_for_its_arguments_work_before_its_launch() {
     });
     assert_eq!(lag, Some(8_000_000_000));
 }
+
+#[test]
+fn a_future_that_is_cancelled_no_longer_sets_its_tasks_clock_back() {
+    let mut scene = Scene::new();
+    scene.send(Vec::new(), None);
+    let judge @ (worker, by) = scene.start();
+    let [slow, quick] = [(); 2].map(|()| scene.launch(judge, Vec::new()));
+    let waiting = |request, task: TaskId| Waiting {
+        by,
+        request,
+        objects: vec![task.result(0)],
+        timeout: None,
+        aside: true,
+        marking: false,
+    };
+    for (request, task) in [(1, slow), (2, quick)] {
+        scene.node.on_worker(worker, FromWorker::Wait { waiting: waiting(request, task), count: 1 });
+    }
+    [slow, quick].into_iter().for_each(|task| scene.at(2).child_goes(task, Pace::Paused, 0, 2));
+    scene.at(17).child_goes(quick, Pace::Normal, 15, 2);
+    scene.child_ends(quick);
+    scene.child_goes(slow, Pace::Normal, 16, 1);
+    scene.node.on_worker(worker, FromWorker::Withdraw(1));
+    let get = Waiting { timeout: Some(SECOND * 5 / 2), aside: false, ..waiting(3, slow) };
+    scene.at(17).node.on_worker(worker, FromWorker::Get(get));
+    scene.at(17).at(20).child_ends(slow);
+    let has_got = |it: &ToWorker| matches!(it, ToWorker::Reply { request: 3, reply: Reply::Got(_), .. });
+    assert!(scene.node.host.told.iter().any(|(_, it)| has_got(it)));
+}
