@@ -91,6 +91,7 @@ fn on_agent_message(rt: &mut Runtime<impl Host>, from: PeerId, message: AgentMes
         }
         AgentMessage::KeepTime { task, attempt, start } => race::keep_time(rt, from, (task, attempt), start),
         AgentMessage::Renewed { task, by } => race::take_renewed(rt, from, task, by),
+        AgentMessage::RenewedBelow { ticket, by } => race::renew_work_of(rt, ticket, by),
         AgentMessage::LateJob { job, lag, lasts } => {
             rt.agent.submissions.entry(job).or_insert(Submission { by: None, lag, lasts });
         }

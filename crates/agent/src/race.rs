@@ -42,7 +42,7 @@ pub(crate) use self::jobs::{
 };
 pub(crate) use self::replay::bound_replay;
 pub(crate) use self::stalls::{beat_if_due, is_undisturbed, note_work_on, stall_just_ended};
-pub(crate) use self::timelines::{arrival_for, reader, renew, take_renewed};
+pub(crate) use self::timelines::{arrival_for, reader, renew, renew_work_of, take_renewed};
 use self::turns::{begin_turn, finish_turn, take_turn};
 pub(crate) use self::turns::{end_turns, expect_turn};
 use self::uncharged::{charge_wait, is_behind_a_pause, refund_turn};

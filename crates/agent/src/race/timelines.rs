@@ -62,6 +62,15 @@ pub(crate) fn renew(rt: &mut Runtime<impl Host>, ticket: Ticket, by: Time) {
     let mut requests = Vec::from_iter(time.requests.iter().copied());
     requests.sort_unstable();
     spend_timeout(rt, ticket, -refund.max(ZERO));
+    renew_work_of(rt, ticket, by);
+    for key in requests {
+        wait_from_behind(rt, key, None);
+        rt.agent.unsettled.push_back(Timed::Request(key));
+    }
+}
+
+/// Its results and all its descendants, those whose parents have ended too.
+pub(crate) fn renew_work_of(rt: &mut Runtime<impl Host>, ticket: Ticket, by: Time) {
     let mut shifted = Vec::new();
     for (id, object) in rt.objects.all_debug_mut().filter(|(_, object)| object.maker == Some(ticket)) {
         if let Some(result) = object.debug.watch.as_mut().map(|watch| &mut watch.time) {
@@ -80,9 +89,8 @@ pub(crate) fn renew(rt: &mut Runtime<impl Host>, ticket: Ticket, by: Time) {
             tell_agent(rt, executor, AgentMessage::Renewed { task, by });
         }
     }
-    for key in requests {
-        wait_from_behind(rt, key, None);
-        rt.agent.unsettled.push_back(Timed::Request(key));
+    for (node, ticket) in rt.executor.trails_below(ticket) {
+        tell_agent(rt, node, AgentMessage::RenewedBelow { ticket, by });
     }
 }
 

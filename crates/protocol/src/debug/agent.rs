@@ -168,6 +168,11 @@ pub enum AgentMessage {
         task: TaskId,
         by: Time,
     },
+    /// The same, for what an attempt that has ended has left running.
+    RenewedBelow {
+        ticket: Ticket,
+        by: Time,
+    },
     /// A script to its gateway, just ahead of a job that it submits late. The rest is as in `Start`.
     LateJob {
         job: JobId,

@@ -11,6 +11,8 @@ use std::time::Duration;
 use hopstep_protocol::peer::{Abort, CancelMode, Message, TrailMessage};
 use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
 
+use super::Executor;
+use crate::agent::Records;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, owner};
 
@@ -44,6 +46,13 @@ pub struct Trails {
 impl Trails {
     pub fn is_empty(&self) -> bool {
         self.all.is_empty() && self.parents.is_empty()
+    }
+}
+
+impl<A: Records> Executor<A> {
+    /// The attempt's children that have ended before their descendants.
+    pub fn trails_below(&self, ticket: Ticket) -> Vec<Place> {
+        self.trails.all.get(&ticket).into_iter().flat_map(|trail| &trail.below).copied().collect()
     }
 }
 

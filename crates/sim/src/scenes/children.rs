@@ -290,3 +290,19 @@ fn a_future_that_is_cancelled_no_longer_sets_its_tasks_clock_back() {
     let has_got = |it: &ToWorker| matches!(it, ToWorker::Reply { request: 3, reply: Reply::Got(_), .. });
     assert!(scene.node.host.told.iter().any(|(_, it)| has_got(it)));
 }
+
+#[test]
+fn an_adoption_renews_the_descendants_whose_parents_have_ended() {
+    let mut scene = Scene::new();
+    scene.send(Vec::new(), None);
+    let adopted @ (_, ticket) = scene.start();
+    let child = scene.launch(adopted, Vec::new());
+    scene.hear(Message::Trail(TrailMessage::Laid(child, Ticket(7))));
+    scene.child_goes(child, Pace::Paused, 0, 0);
+    scene.child_ends(child);
+    let task = scene.node.executor[&ticket].known_as.0;
+    scene.hear_agent(OTHER, AgentMessage::Renewed { task, by: Saturating(1) });
+    let renews =
+        |it: &Debug| matches!(it, Debug::Agent(AgentMessage::RenewedBelow { ticket: Ticket(7), .. }));
+    assert!(scene.sent_to(OTHER).any(renews));
+}
