@@ -229,6 +229,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Unplaceable(task) => owner::place_for_the_last_time(self, task),
             Alarm::Executors => owner::look_at_executors(self),
             Alarm::Room => room::wake_launchers(self),
+            Alarm::SlowSave(job) => saved::free_submitters_slots(self, job),
             Alarm::Jobs => saved::ask_again_for_jobs(self),
             Alarm::Survey(id) => survey::end_survey(self, id),
             Alarm::CancelledJob(job) => self.cancelled_jobs.forget(job),

@@ -39,6 +39,7 @@ pub enum Alarm<A> {
     Executors,
     Room,
     Jobs,
+    SlowSave(JobId),
     Survey(u64),
     CancelledJob(JobId),
     Agent(A),

@@ -102,7 +102,7 @@ pub fn advance_gathering(rt: &mut Runtime<impl Host>, key: u64, mut unvisited: V
             }
             agent::submitting(rt, by, JobId(job.call.task), &gathering.gathered);
             job.objects = gathering.gathered;
-            jobs::save_job(rt, job, worker, request);
+            jobs::save_job(rt, job, by, worker, request);
         }
         Purpose::Finish { job, outcome } => {
             agent::gathered(rt, job);

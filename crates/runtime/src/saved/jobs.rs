@@ -10,7 +10,7 @@ use hopstep_protocol::saved::{
 };
 use hopstep_protocol::worker::{Launch, Reply, RequestId};
 use hopstep_protocol::{
-    Blob, BlobId, Failure, JobId, ObjectId, Outcome, PeerId, Printed, Spec, Stream, WorkerId,
+    Blob, BlobId, Failure, JobId, ObjectId, Outcome, PeerId, Printed, Spec, Stream, Ticket, WorkerId,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -23,6 +23,8 @@ use crate::{Host, Runtime, agent, blobs, executor, objects, owner, requests, sur
 
 /// The wait before asking again, when a job is between owners or a client between nodes.
 const ASK_AGAIN: Duration = Duration::from_millis(50);
+/// A task keeps its slot through a save that is quicker than this. With the voters down, other tasks must run on.
+const SLOW_SAVE: Duration = Duration::from_millis(100);
 /// The wait before offering a result again to a store that had no room for it.
 const STORE_AGAIN: Duration = Duration::from_secs(1);
 /// How long a result that nobody waits for any more is kept for the next poll.
@@ -63,9 +65,16 @@ enum Freshness {
     Once,
 }
 
+struct Submitter {
+    by: Ticket,
+    worker: WorkerId,
+    request: RequestId,
+    has_freed_slot: bool,
+}
+
 struct Submitting {
     job: Box<SavedJob>,
-    requests: Vec<(WorkerId, RequestId)>,
+    submitters: Vec<Submitter>,
     asked: Option<PeerId>,
     /// The job has ended, and the answer waits until its result has come.
     awaits_result: bool,
@@ -180,6 +189,7 @@ fn too_large(what: &str, bytes: usize) -> String {
 pub(super) fn save_job(
     rt: &mut Runtime<impl Host>,
     job: Box<SavedJob>,
+    by: Ticket,
     worker: WorkerId,
     request: RequestId,
 ) {
@@ -196,12 +206,23 @@ pub(super) fn save_job(
     let id = JobId(job.call.task);
     let submitting = rt.saved.submitting.entry(id).or_insert(Submitting {
         job,
-        requests: Vec::new(),
+        submitters: Vec::new(),
         asked: None,
         awaits_result: false,
     });
-    submitting.requests.push((worker, request));
+    submitting.submitters.push(Submitter { by, worker, request, has_freed_slot: false });
+    if by != Ticket::CLIENT {
+        rt.timers.set(Alarm::SlowSave(id), rt.now + SLOW_SAVE);
+    }
     ask_to_save(rt, id);
+}
+
+pub fn free_submitters_slots(rt: &mut Runtime<impl Host>, job: JobId) {
+    let submitters = rt.saved.submitting.get_mut(&job).into_iter().flat_map(|it| &mut it.submitters);
+    let free = |it: &mut Submitter| (!std::mem::replace(&mut it.has_freed_slot, true)).then_some(it.by);
+    for ticket in submitters.filter_map(free).collect::<Vec<_>>() {
+        executor::begin_wait(rt, ticket);
+    }
 }
 
 fn ask_to_save(rt: &mut Runtime<impl Host>, id: JobId) {
@@ -303,7 +324,12 @@ pub fn take_save_answer(rt: &mut Runtime<impl Host>, job: JobId, saved: Result<S
 fn answer_submitters(rt: &mut Runtime<impl Host>, job: JobId, saved: Result<Submitted, String>) {
     let reply =
         if saved == Ok(Submitted::Shared) { Reply::SavedAsShared } else { Reply::Saved(saved.map(drop)) };
-    for (worker, request) in rt.saved.submitting.remove(&job).map(|it| it.requests).unwrap_or_default() {
+    rt.timers.cancel(Alarm::SlowSave(job));
+    let submitters = rt.saved.submitting.remove(&job).map(|it| it.submitters).unwrap_or_default();
+    for Submitter { by, worker, request, has_freed_slot } in submitters {
+        if has_freed_slot {
+            executor::end_wait(rt, by);
+        }
         requests::answer(rt, worker, request, reply.clone());
     }
 }

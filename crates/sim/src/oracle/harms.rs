@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use hopstep_protocol::{PeerId, TaskId};
 
-use super::timers::gaps::RequestKey;
 use super::{DEADLINE, Oracle};
 use crate::plan::ScriptId;
 use crate::world::TICK;
@@ -30,24 +29,12 @@ pub struct Reliance {
     peers: Peers,
     /// On the control group, and on whichever node a client asks it through.
     is_saved: bool,
-    /// On the control group alone.
-    is_behind_a_submit: bool,
 }
 
 impl Reliance {
     pub fn and(mut self, peers: impl IntoIterator<Item = PeerId>) -> Self {
         self.peers.extend(peers);
         self
-    }
-
-    /// A task that shares a process waits for its turn while a neighbour's `submit` waits for the control group.
-    pub fn behind_submits(self, oracle: &Oracle, script: ScriptId) -> Self {
-        let scripts = &oracle.plan.scripts;
-        let is_shared = |id: ScriptId| scripts[id].options.process().shared;
-        let submitters = scripts.iter().filter(|it| it.is_saved).filter_map(|it| it.parent);
-        let hosts = oracle.hosts(submitters.filter(|it| is_shared(*it))).peers;
-        let is_behind_a_submit = is_shared(script) && !hosts.is_disjoint(&oracle.hosts([script]).peers);
-        Self { is_behind_a_submit, ..self }
     }
 
     pub fn peers(&self) -> impl Iterator<Item = PeerId> {
@@ -59,7 +46,7 @@ impl Reliance {
         match harm {
             Harm::Peer(peer) => has(peer),
             Harm::Link(one, other) => has(one) && has(other),
-            Harm::Control => self.is_saved || self.is_behind_a_submit,
+            Harm::Control => self.is_saved,
             Harm::Cluster => true,
         }
     }
@@ -74,8 +61,6 @@ pub struct Harms {
     /// Whom each peer has asked for code.
     suppliers: BTreeMap<PeerId, Peers>,
     names: BTreeMap<PeerId, String>,
-    /// From each `submit` to its answer.
-    submits: BTreeMap<RequestKey, Range<Duration>>,
     /// When a task of each script last failed for good.
     pub(super) gave_up: BTreeMap<ScriptId, Duration>,
     /// The scripts of which an attempt has ended for a lost ref.
@@ -135,23 +120,6 @@ impl Oracle {
     pub(super) fn reliance_of(&self, scripts: Vec<ScriptId>) -> Reliance {
         let is_saved = self.plan.needed_by(scripts.clone()).iter().any(|it| self.plan.scripts[*it].is_saved);
         Reliance { is_saved, ..self.hosts_and_suppliers(self.kin_of(scripts)) }
-    }
-
-    /// A task keeps its slot while it submits a job. So the control group can hold up whatever shares its node.
-    pub(super) fn time_behind_submits(&self, on: &Reliance, since: Duration) -> Duration {
-        let submits =
-            self.harms.submits.iter().filter(|((peer, ..), _)| !peer.is_guest() && on.peers.contains(peer));
-        let is_in_submit = |at: &Duration| submits.clone().any(|(_, time)| time.contains(at));
-        let times = self.harms.times.get(&Harm::Control).into_iter().flatten();
-        TICK * times.filter(|at| **at >= since && is_in_submit(at)).count() as u32
-    }
-
-    pub(super) fn note_submit(&mut self, key: RequestKey) {
-        self.harms.submits.insert(key, self.now..Duration::MAX);
-    }
-
-    pub(super) fn note_answer(&mut self, key: RequestKey) {
-        self.harms.submits.entry(key).and_modify(|time| time.end = time.end.min(self.now));
     }
 
     /// All whose harm can end an attempt of the script or of one above it, by its loss or by its timeout.

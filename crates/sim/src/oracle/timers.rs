@@ -69,7 +69,7 @@ impl Oracle {
         // A job's refs come to belong to its client, so nothing in it need finish while that is away.
         let client = task.and_then(|(job, _)| job.client());
         let on = self.reliance_of(scripts).and([peer]);
-        self.time_harmed(&on, since).max(self.time_behind_submits(&on, since)) > GENEROUS / 2
+        self.time_harmed(&on, since) > GENEROUS / 2
             || self.evicted.contains(&peer)
             || client
                 .and_then(|it| self.silent_since.get(&it))
@@ -223,7 +223,7 @@ impl Oracle {
         // A stall of the launcher between the two launches gives the slow task a start.
         let rivals = self.launches.values().filter(|it| (it.by, it.script) == (run, slow));
         let since = rivals.map(|it| it.at).fold(since, Ord::min);
-        let spells = self.spells_of_harm(&self.hosts_and_suppliers([fast]).behind_submits(self, fast), since);
+        let spells = self.spells_of_harm(&self.hosts_and_suppliers([fast]), since);
         let cost: Duration = spells.iter().filter(|it| !is_in_pause(it)).map(|it| it.end - it.start).sum();
         cost > lead / 2 || self.evicted.contains(&self.runs[run].peer)
     }

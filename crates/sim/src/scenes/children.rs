@@ -306,3 +306,15 @@ fn an_adoption_renews_the_descendants_whose_parents_have_ended() {
         |it: &Debug| matches!(it, Debug::Agent(AgentMessage::RenewedBelow { ticket: Ticket(7), .. }));
     assert!(scene.sent_to(OTHER).any(renews));
 }
+
+#[test]
+fn a_task_gives_up_its_slot_while_the_voters_are_slow_to_save_its_job() {
+    let mut scene = Scene::new();
+    scene.send(Vec::new(), None);
+    let (worker, by) = scene.start();
+    scene.node.on_worker(worker, FromWorker::Started(by));
+    let launch = Launch { by, call: call(JobId::saved(b"key").0), debug: None };
+    scene.node.on_worker(worker, FromWorker::Submit { request: 1, launch });
+    scene.at(1).send(Vec::new(), None);
+    assert_ne!(scene.start().0, worker);
+}

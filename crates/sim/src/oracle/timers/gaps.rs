@@ -63,7 +63,6 @@ impl Oracle {
                 let request = Request { by: it.by, objects: it.objects.clone(), since: self.now };
                 self.pauses.gaps.open.insert((peer, worker, it.request), request);
             }
-            FromWorker::Submit { request, .. } => self.note_submit((peer, worker, *request)),
             FromWorker::Withdraw(request) => self.close_request((peer, worker, *request)),
             _ => {}
         }
@@ -79,7 +78,6 @@ impl Oracle {
     }
 
     fn close_request(&mut self, key: RequestKey) {
-        self.note_answer(key);
         self.pauses.gaps.open.remove(&key);
         self.pauses.gaps.stopped.retain(|_, through| !through.contains(&key));
     }
