@@ -59,7 +59,11 @@ pub(crate) fn sweep(rt: &mut Runtime<impl Host>, session: PeerId, id: u64, jobs:
         let parentless = tasks_where(rt, |owned| owned.spec.job == job && was_passed_by(rt, owned, session));
         if !parentless.is_empty() {
             // The children of those tasks are the other session's too, so the node does not go on looking.
-            if let Some(taken) = reservations::taken_by_another(rt, session, &parentless) {
+            // Once a job's top-level task has ended, only its other tasks show whose it is.
+            let others = target.top.is_none().then(|| tasks_where(rt, |owned| owned.spec.job == job));
+            if let Some(taken) =
+                reservations::taken_by_another(rt, session, others.as_ref().unwrap_or(&parentless))
+            {
                 swept.push((job, Err(taken)));
                 continue;
             }

@@ -318,3 +318,36 @@ fn a_task_gives_up_its_slot_while_the_voters_are_slow_to_save_its_job() {
     scene.at(1).send(Vec::new(), None);
     assert_ne!(scene.start().0, worker);
 }
+
+#[test]
+fn a_sweep_for_a_job_that_has_ended_marks_nothing_beside_another_sessions_tasks() {
+    let (mut scene, second) = (Scene::new(), PeerId::guest(0xe2));
+    let job = JobId(scene.mint.task(1));
+    let marker = Marker { passive: true, ..Marker::new(SessionRoute { session: SESSION, via: NODE }) };
+    for marker in [None, Some(Box::new(marker))] {
+        let (spec, ends) =
+            (Spec { call: call(scene.mint.task(1)), job, depth: 1, callers: 0 }.into(), marker.is_none());
+        let (deps, loans) = Default::default();
+        scene.hear(Message::Run(Run {
+            spec,
+            attempt: 1,
+            solo: false,
+            leeway: Leeway::PassOn,
+            deps,
+            loans,
+            marker,
+        }));
+        let parent = scene.start();
+        scene.launch(parent, Vec::new());
+        if ends {
+            scene.returns(parent, Vec::new());
+        }
+    }
+    let sweep = Command::Sweep { id: 7, jobs: vec![SweepTarget { job, passive: false, top: None }] };
+    scene.node.on_message(second, Message::Debug(Box::new(Debug::Command(sweep))));
+    scene.node.settle();
+    let found = scene
+        .sent_to(second)
+        .find_map(|it| if let Debug::Notice(Notice::Swept(7, jobs)) = it { Some(&jobs[..]) } else { None });
+    assert!(matches!(found, Some([(_, Err(Refusal::Taken { session: SESSION, .. }))])), "{found:?}");
+}
