@@ -77,6 +77,9 @@ fn on_agent_message(rt: &mut Runtime<impl Host>, from: PeerId, message: AgentMes
         AgentMessage::Below { ancestors, task, pace } => {
             parentless::take_below(rt, from, ancestors, task, pace)
         }
+        AgentMessage::Leaves { task, held } => parentless::pass_on_held(rt, from, task, &held),
+        AgentMessage::LeftBelow { ancestors, held } => parentless::take_over_held(rt, &ancestors, &held),
+        AgentMessage::AskBelow { ancestors, task } => parentless::answer_below(rt, from, ancestors, task),
         AgentMessage::Probe { task, origin, id } => showing::take_probe(rt, task, origin, id),
         AgentMessage::Probed(id) => showing::take_probed(rt, id),
         AgentMessage::MayLand(task) => reports::expect_landing(rt, from, task),

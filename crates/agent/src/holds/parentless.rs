@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{
-    AgentMessage, AttemptAt, Due, Fingerprint, Hop, LaunchNotice, Marker, Notice, Pace, Rival, SessionRoute,
-    SweepTarget,
+    AgentMessage, AttemptAt, Due, Fingerprint, HeldBelow, Hop, LaunchNotice, Marker, Notice, Pace, Rival,
+    SessionRoute, SweepTarget,
 };
 use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
 use hopstep_runtime::{DebugAttempt, Runtime};
@@ -16,6 +16,7 @@ use crate::adoption::launches;
 use crate::attach::reach;
 use crate::attach::reservations;
 use crate::holds::Timed;
+use crate::holds::pace::stands_still;
 use crate::marking::retry_above;
 use crate::runtime::{Host, Owned};
 use crate::send::{cancel_alarm, notify, route_to, set_alarm, tell_agent};
@@ -30,7 +31,7 @@ const SWEEP_LASTS: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct Told {
     pace: Pace,
-    ancestors: Vec<AttemptAt>,
+    ancestors: BTreeSet<AttemptAt>,
 }
 
 /// A parentless task, or one that was a parentless task as the attach came by, and whose ref has been returned to this node since.
@@ -151,10 +152,62 @@ pub(crate) fn leave_children(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let is_left = |child: &TaskId| rt.owner.get(child).is_some_and(|it| it.launcher == Some(ticket));
     let children: Vec<_> = attempt.children.iter().copied().filter(is_left).collect();
     rt.agent.unsettled.extend(children.iter().copied().map(Timed::Task));
-    let target = rt.agent.sweeps.get(&attempt.spec.job).filter(|_| attempt.debug.lane().is_none());
-    if let Some((route, target, _)) = target.cloned() {
+    let target = rt.agent.sweeps.get(&attempt.spec.job).filter(|_| attempt.debug.lane().is_none()).cloned();
+    tell_owner_of_held(rt, ticket, &children);
+    if let Some((route, target, _)) = target {
         mark_parentless(rt, children, route, &target);
     }
+}
+
+/// Their own word takes another path than the result, and after an adoption it goes to the wrong ancestors.
+fn tell_owner_of_held(rt: &mut Runtime<impl Host>, ticket: Ticket, children: &[TaskId]) {
+    let attempt = &rt.executor[&ticket];
+    let Some(state) = attempt.debug.record.as_ref().filter(|it| !it.orphan && attempt.spec.depth > 0) else {
+        return;
+    };
+    let child = |task: &TaskId| Some((rt.me, *task, rt.owner[task].debug.record.as_ref()?.hold.below));
+    let further = state.parentless.iter().map(|(&(owner, task), &pace)| (owner, task, pace));
+    let mut held: Vec<_> = children.iter().filter_map(child).chain(further).collect();
+    held.retain(|it| stands_still(it.2));
+    held.sort_unstable();
+    if !held.is_empty() {
+        tell_agent(rt, attempt.owner, AgentMessage::Leaves { task: attempt.known_as.0, held });
+    }
+}
+
+/// To all who are held through the task, before they hear of its end.
+pub(crate) fn pass_on_held(rt: &mut Runtime<impl Host>, executor: PeerId, task: TaskId, held: &[HeldBelow]) {
+    let Some(owned) = rt.owner.get(&task).filter(|owned| owned.peer() == Some(executor)) else { return };
+    let parent = owned.launcher.map(|ticket| AttemptAt { peer: rt.me, ticket });
+    let told = owned.debug.record.iter().flat_map(|state| &state.told.ancestors).copied();
+    for (peer, ancestors) in by_peer(told.chain(parent)) {
+        match peer == rt.me {
+            true => take_over_held(rt, &ancestors, held),
+            false => tell_agent(rt, peer, AgentMessage::LeftBelow { ancestors, held: held.to_vec() }),
+        }
+    }
+}
+
+pub(crate) fn take_over_held(rt: &mut Runtime<impl Host>, ancestors: &[Ticket], held: &[HeldBelow]) {
+    let ancestors: Vec<_> = ancestors.iter().copied().filter(|it| rt.executor.is_working(*it)).collect();
+    for &(owner, task, pace) in held {
+        if !ancestors.is_empty() && !rt.peers.is_gone(owner) {
+            take_below(rt, owner, ancestors.clone(), task, pace);
+            tell_agent(rt, owner, AgentMessage::AskBelow { ancestors: ancestors.clone(), task });
+        }
+    }
+}
+
+pub(crate) fn answer_below(rt: &mut Runtime<impl Host>, peer: PeerId, ancestors: Vec<Ticket>, task: TaskId) {
+    if rt.owner.contains_key(&task) {
+        hold_ancestors(rt, task);
+    }
+    let state = rt.owner.debug_mut(task).and_then(|owned| owned.debug.record.as_mut());
+    let pace = state.map_or(Pace::Normal, |state| {
+        state.told.ancestors.extend(ancestors.iter().map(|&ticket| AttemptAt { peer, ticket }));
+        state.told.pace
+    });
+    tell_agent(rt, peer, AgentMessage::Below { ancestors, task, pace });
 }
 
 /// Does for a parentless task what its parent would have done: passes `Hold::below` up.
@@ -167,12 +220,12 @@ pub(crate) fn hold_ancestors(rt: &mut Runtime<impl Host>, task: TaskId) {
         return;
     }
     let mut told = Told { pace, ..std::mem::take(&mut state.told) };
-    if let Some(marker) = state.marker.as_ref().filter(|_| told.ancestors.is_empty()) {
+    if let Some(marker) = &state.marker {
         // After an attach its lineage has gaps, but its origin names the ancestors that have timeouts.
         let timed = owned.spec.call.options.origin.iter().flat_map(|origin| origin.in_job());
         let timed = timed.map(|it| AttemptAt { peer: it.attempt.0, ticket: it.attempt.1 });
-        let line: BTreeSet<_> = marker.lineage.iter().map(|hop| hop.who.at).chain(timed).collect();
-        told.ancestors = line.into_iter().filter(|at| !at.peer.is_guest()).collect();
+        let line = marker.lineage.iter().map(|hop| hop.who.at).chain(timed);
+        told.ancestors.extend(line.filter(|at| !at.peer.is_guest()));
     }
     // An attach may yet say who they are.
     if !told.ancestors.is_empty() {
@@ -189,11 +242,15 @@ pub(crate) fn release_ancestors(rt: &mut Runtime<impl Host>, task: TaskId, told:
 
 /// All of them, as any may have ended too.
 fn tell_ancestors(rt: &mut Runtime<impl Host>, task: TaskId, told: &Told, pace: Pace) {
-    let mut by_peer: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    told.ancestors.iter().for_each(|at| by_peer.entry(at.peer).or_default().push(at.ticket));
-    for (peer, ancestors) in by_peer {
+    for (peer, ancestors) in by_peer(told.ancestors.iter().copied()) {
         tell_agent(rt, peer, AgentMessage::Below { ancestors, task, pace });
     }
+}
+
+fn by_peer(attempts: impl Iterator<Item = AttemptAt>) -> BTreeMap<PeerId, Vec<Ticket>> {
+    let mut tickets: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    attempts.for_each(|at| tickets.entry(at.peer).or_default().push(at.ticket));
+    tickets
 }
 
 pub(crate) fn take_below(

@@ -61,6 +61,9 @@ impl Hold {
     }
 }
 
+/// A descendant's owner, its id, and its `Hold::below`.
+pub type HeldBelow = (PeerId, TaskId, Pace);
+
 /// A step, anywhere in the cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Token {
@@ -138,6 +141,21 @@ pub enum AgentMessage {
         ancestors: Vec<Ticket>,
         task: TaskId,
         pace: Pace,
+    },
+    /// Executor to owner, ahead of `Done`: the held descendants that the attempt leaves behind.
+    Leaves {
+        task: TaskId,
+        held: Vec<HeldBelow>,
+    },
+    /// From that owner to a node that runs ancestors of the task. They stay held until each `AskBelow` is answered.
+    LeftBelow {
+        ancestors: Vec<Ticket>,
+        held: Vec<HeldBelow>,
+    },
+    /// To the owner of a task whose parent has ended. Answered by `Below`, now and whenever that changes.
+    AskBelow {
+        ancestors: Vec<Ticket>,
+        task: TaskId,
     },
     /// Executor to owner, behind a `Hold`, and so on up while that is news. The last node answers `origin` with `Probed`.
     Probe {

@@ -292,6 +292,36 @@ fn a_future_that_is_cancelled_no_longer_sets_its_tasks_clock_back() {
 }
 
 #[test]
+fn a_task_that_ends_above_a_pause_says_so_ahead_of_its_result() {
+    let mut scene = Scene::new();
+    scene.send(Vec::new(), None);
+    let parent = scene.start();
+    let child = scene.launch(parent, Vec::new());
+    scene.child_goes(child, Pace::Paused, 0, 0);
+    scene.returns(parent, Vec::new());
+    let done = scene.node.host.sent.iter().position(|(_, it)| matches!(it, Message::Done { .. }));
+    scene.node.host.sent.truncate(done.expect("it has ended"));
+    let names_it = |it: &Debug| matches!(it, Debug::Agent(AgentMessage::Leaves { held, .. }) if held[..] == [(NODE, child, Pace::Paused)]);
+    assert!(scene.sent_to(OTHER).any(names_it));
+}
+
+#[test]
+fn a_timeout_stays_stopped_when_a_child_ends_above_a_pause() {
+    let (mut scene, third) = (Scene::new(), PeerId::node(3));
+    scene.send(Vec::new(), None);
+    let top @ (_, ticket) = scene.start();
+    let (child, paused) = (scene.launch(top, Vec::new()), scene.mint.task(1));
+    scene.child_goes(child, Pace::Paused, 0, 0);
+    scene.hear_agent(OTHER, AgentMessage::Leaves { task: child, held: vec![(third, paused, Pace::Paused)] });
+    scene.child_ends(child);
+    assert_eq!(hopstep_agent::is_attempt_held(&scene.node, ticket), Some(true));
+    assert!(scene.sent_to(third).any(|it| matches!(it, Debug::Agent(AgentMessage::AskBelow { .. }))));
+    scene
+        .hear_agent(third, AgentMessage::Below { ancestors: vec![ticket], task: paused, pace: Pace::Normal });
+    assert_eq!(hopstep_agent::is_attempt_held(&scene.node, ticket), Some(false));
+}
+
+#[test]
 fn an_adoption_renews_the_descendants_whose_parents_have_ended() {
     let mut scene = Scene::new();
     scene.send(Vec::new(), None);
