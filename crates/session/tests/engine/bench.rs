@@ -21,6 +21,7 @@ pub struct Bench {
     now: Duration,
     calls: u64,
     sent: Vec<(PeerId, Command)>,
+    sweeps: Vec<(PeerId, u64)>,
     replies: BTreeMap<CallId, Result<Reply>>,
 }
 
@@ -75,6 +76,7 @@ impl Bench {
             now: Duration::ZERO,
             calls: 0,
             sent: Vec::new(),
+            sweeps: Vec::new(),
             replies: BTreeMap::new(),
         };
         for peer in [N1, N2, N3] {
@@ -91,6 +93,9 @@ impl Bench {
             match output {
                 Output::Send(to, Message::Debug(debug)) => {
                     if let Debug::Command(command) = *debug {
+                        if let Command::Sweep { id, .. } = command {
+                            self.sweeps.push((to, id));
+                        }
                         self.sent.push((to, command));
                     }
                 }
@@ -151,6 +156,13 @@ impl Bench {
                 Command::Configure(config) => self.tell(peer, Notice::Configured(config.version)),
                 _ => {}
             }
+        }
+    }
+
+    /// The nodes answer each sweep that they have been sent, and have found nothing.
+    pub fn answer_sweeps(&mut self) {
+        for (node, id) in std::mem::take(&mut self.sweeps) {
+            self.tell(node, Notice::Swept(id, Vec::new()));
         }
     }
 

@@ -201,6 +201,7 @@ fn a_match_that_is_passed_for_what_the_sweep_finds_does_not_spend_its_catch() {
             };
             bench.tell(N2, Notice::Launch(Box::new(LaunchNotice::Found(rival))));
         }
+        bench.answer_sweeps();
         bench.pass(SECOND);
         assert_eq!(bench.collect().is_some(), !is_repeated);
         assert_eq!(bench.engine.catches().len(), usize::from(is_repeated));

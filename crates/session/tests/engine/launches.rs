@@ -321,6 +321,7 @@ fn a_parentless_task_does_not_stop_while_a_silent_node_hides_part_of_its_job() {
         bench.tell(client, Notice::Attached { job: JOB, task: None, next: vec![(N2, top.task)] });
         bench.quiet(N2, true);
         bench.pass(2 * SECOND);
+        bench.answer_sweeps();
         match then {
             "reports" => {
                 bench.tell(N2, Notice::Attached { job: JOB, task: Some(top.task), next: Vec::new() })
@@ -397,4 +398,23 @@ fn a_parentless_task_does_not_stop_after_an_attach_that_another_session_made_fai
     assert!(matches!(bench.reply(call), Some(Err(hopstep_session::Error::Taken(_)))));
     own.fingerprint.is_parentless = true;
     assert!(!is_shown(&mut bench, &[top, own]));
+}
+
+#[test]
+fn a_parentless_task_does_not_stop_while_a_node_has_not_answered_the_sweep() {
+    for (answering, stops) in [(&[N1, N3][..], false), (&[N1, N2, N3], true)] {
+        let (mut bench, client) = (Bench::new(), JOB.client().unwrap());
+        bench.tell(client, Notice::Subscribe);
+        bench.ask(hopstep_session::Request::Attach(JOB));
+        bench.tell(client, Notice::AttachRefused(JOB, Refusal::Finished));
+        for (node, command) in bench.sent().into_iter().filter(|(node, _)| answering.contains(node)) {
+            if let Command::Sweep { id, .. } = command {
+                bench.tell(node, Notice::Swept(id, vec![(JOB, Ok(Vec::new()))]));
+            }
+        }
+        bench.tell(N3, paused(&[who(3, N3)], 1, Reason::Hardcoded, None));
+        (0..6).for_each(|_| bench.pass(SECOND));
+        assert_eq!(bench.collect().is_some(), stops);
+        assert_eq!(bench.events().contains(&EventKind::BreakpointsDropped), !stops);
+    }
 }

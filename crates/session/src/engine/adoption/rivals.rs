@@ -3,7 +3,7 @@
 //! An attach finds a parentless task by a sweep, and cannot learn whether an attempt above it has been replaced.
 //!
 //! Invariant: of such a stop and a launch that may repeat it, the second to come gives way. A launch waits
-//! (`relatives`), and a stop is not shown (here).
+//! (`relatives`), and a stop is not shown (here). A node that has not answered the sweep may have any such launch.
 
 use hopstep_protocol::JobId;
 use hopstep_protocol::debug::{AttemptAt, Rival, Who};
@@ -91,7 +91,6 @@ impl Engine {
             && !self.retries.rivals.may_repeat(job, &chain)
             && self.gap_in(job).is_none()
             && self.unswept_node(job).is_some()
-            && self.retries.rivals.has_any_above(job, stop.raw.who.depth)
     }
 
     /// Only an attach that has failed has marked it, so the rest of its job is retried without asking.
@@ -110,7 +109,7 @@ impl Engine {
             return None;
         } else if self.retries.rivals.may_repeat(job, &chain) {
             (Error::TaskFinished, "a retry may have made the same call".into())
-        } else if let Some(peer) = self.gap_in(job).or(self.unswept_node(job).filter(|_| is_retried())) {
+        } else if let Some(peer) = self.gap_in(job).or(self.unswept_node(job)) {
             (
                 Error::MachineLost,
                 format!("{} does not answer, and may have a retry of it", self.peers.title(peer)),
