@@ -418,3 +418,18 @@ fn a_parentless_task_does_not_stop_while_a_node_has_not_answered_the_sweep() {
         assert_eq!(bench.events().contains(&EventKind::BreakpointsDropped), !stops);
     }
 }
+
+#[test]
+fn the_parent_that_adopted_a_paused_task_is_adopted_in_its_turn() {
+    let (mut bench, chain) = orphaned(&[1], at_turn(1));
+    ask(&mut bench, &chain, at_turn(1), key(&[1]));
+    tell(&mut bench, &chain[2], LaunchNotice::Adopted(chain[2].at.ticket));
+    let [mut top, mut parent, _] = chain;
+    (top.attempt, top.at) = (2, AttemptAt { peer: N1, ticket: Ticket(201) });
+    (parent.task.origin, parent.at) = (parent.task.origin + 1, AttemptAt { peer: N1, ticket: Ticket(202) });
+    bench.tell(N2, failed(&top, Fate::Ended));
+    send_key(&mut bench, &parent, key(&[2]));
+    cleared(&mut bench);
+    let third = ask(&mut bench, &[top, parent.clone()], at_turn(1), key(&[2]));
+    assert_eq!(cleared(&mut bench), [(third, Some(parent.at))]);
+}

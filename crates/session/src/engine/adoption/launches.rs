@@ -197,7 +197,7 @@ impl Engine {
         let (fates, Some(new)) = (&self.retries.fates, chain.last()) else { return Vec::new() };
         let is_same_function = |at: AttemptAt, orphan: &Orphan| {
             let is_it = |old: &Who| old.at == at && (old.depth, &old.function) == (new.depth, &new.function);
-            orphan.stop.job == launch.question.job && orphan.stop.chain().any(is_it)
+            orphan.stop.job == launch.question.job && fates.ancestry(orphan.stop.chain()).any(is_it)
         };
         let all = self.retries.orphans.all.iter().filter(|(at, orphan)| is_same_function(**at, orphan));
         all.map(|(at, orphan)| Candidate { at: *at, orphan, chain: orphan.chain(*at, fates) })
