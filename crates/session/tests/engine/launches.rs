@@ -433,3 +433,20 @@ fn the_parent_that_adopted_a_paused_task_is_adopted_in_its_turn() {
     let third = ask(&mut bench, &[top, parent.clone()], at_turn(1), key(&[2]));
     assert_eq!(cleared(&mut bench), [(third, Some(parent.at))]);
 }
+
+#[test]
+fn late_word_of_an_adoption_does_not_start_the_timers_of_the_adopters_retry() {
+    let (mut bench, chain) = orphaned(&[1], at_turn(1));
+    tell(&mut bench, &chain[0], LaunchNotice::Over(chain[0].at.ticket));
+    ask(&mut bench, &chain[..1], at_turn(1), key(&[]));
+    ask(&mut bench, &chain, at_turn(1), key(&[1]));
+    let second = Who { attempt: 2, ..chain[0].clone() };
+    bench.tell(N2, failed(&second, Fate::Ended));
+    ask(&mut bench, &[second], at_turn(1), key(&[]));
+    tell(&mut bench, &chain[2], LaunchNotice::Adopted(chain[2].at.ticket));
+    let replaying = bench.sent().into_iter().rev().find_map(|(_, command)| match command {
+        Command::Configure(config) => Some(config.replaying.contains(&chain[0].task)),
+        _ => None,
+    });
+    assert_eq!(replaying, Some(true));
+}

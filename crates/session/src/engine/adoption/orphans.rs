@@ -189,7 +189,7 @@ impl Engine {
                 shown.extend(orphan.in_hand_at.map(|_| orphan.stop.clone()));
             }
         }
-        inside.iter().for_each(|own| _ = orphans.all.remove(own));
+        let inside: Vec<_> = inside.iter().filter_map(|own| orphans.all.remove_entry(own)).collect();
         let failed =
             fates.ancestry(&chain).find_map(|who| fates.of(who)).and(chain.last()).map(|who| who.task);
         self.retries.fates.note_adoption(at, chain);
@@ -197,8 +197,11 @@ impl Engine {
         shown.iter().for_each(|stop| {
             self.report_orphan(stop, EventKind::Adopted, "was taken over by its retried caller")
         });
-        // The adopter's own failure may have been reported first.
+        // The adopter's own failure may have been reported first, and its retry may be on its way to them.
         failed.into_iter().for_each(|task| self.enter_orphans_below(task, false));
+        for (own, old) in inside {
+            self.retries.orphans.all.entry(own).and_modify(|new| new.awaited_by.extend(old.awaited_by));
+        }
     }
 
     pub(crate) fn report_orphan(&mut self, stop: &Stop, kind: EventKind, what: &str) {
