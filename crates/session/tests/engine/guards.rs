@@ -6,7 +6,7 @@ use hopstep_session::{EventKind, Reply};
 
 use crate::bench::*;
 
-fn pause_in_submitted_job(bench: &mut Bench) {
+fn in_submitted_job() -> Box<Stopped> {
     let Notice::Paused(mut stopped) = paused(&[who(1, N1)], 1, Reason::Hardcoded, None) else {
         unreachable!()
     };
@@ -15,7 +15,11 @@ fn pause_in_submitted_job(bench: &mut Bench) {
     let submitter =
         Ancestor { job: JobId(task), task, depth: 0, attempt: (N2, Ticket(9)), number: 1, submitted };
     stopped.origin = Some(Origin::below(None, submitter));
-    bench.tell(N1, Notice::Paused(stopped));
+    stopped
+}
+
+fn pause_in_submitted_job(bench: &mut Bench) {
+    bench.tell(N1, Notice::Paused(in_submitted_job()));
 }
 
 /// The one order that has gone to every node.
@@ -97,4 +101,12 @@ fn a_step_that_comes_to_it_before_it_is_shown_lands_there() {
     [N1, N2, N3].into_iter().for_each(|node| bench.tell(node, Notice::Guarded(id)));
     assert!(matches!(bench.reply(call), Some(Ok(Reply::Stop(stop))) if stop.node == "n1"));
     assert!(bench.collect().is_none());
+}
+
+#[test]
+fn a_job_that_a_parentless_task_has_submitted_is_guarded() {
+    let (mut bench, mut stopped) = (Bench::new(), in_submitted_job());
+    stopped.submitters = [vec![who(9, N2)]].into();
+    bench.tell(N1, Notice::Paused(stopped));
+    assert_eq!(order(&mut bench).1.len(), 1);
 }

@@ -11,6 +11,7 @@ use hopstep_protocol::timing::ACK_WITHIN;
 use hopstep_protocol::{JobId, Origin, PeerId};
 
 use crate::engine::Engine;
+use crate::engine::adoption::rivals::is_unconfirmed;
 use crate::engine::peer_waits::Expect;
 use crate::engine::steps::Landing;
 use crate::limits::{GUARD_WITHIN, MAX_PAUSED, REPORT_TWIN_AFTER};
@@ -55,8 +56,10 @@ impl Engine {
     /// That keeps a question to every node out of a step into a saved job.
     fn origin_to_guard(&self, stop: &Stop) -> Option<Origin> {
         let origin = stop.raw.origin.as_ref()?.of_job()?;
-        let is_all_marked =
-            self.attached.is_empty() && origin.submitters().count() <= stop.raw.submitters.len();
+        let submitters = &stop.raw.submitters;
+        let is_all_marked = self.attached.is_empty()
+            && origin.submitters().count() <= submitters.len()
+            && !submitters.iter().any(|chain| is_unconfirmed(&self.retries.fates.chain(chain)));
         let has_failed = !self.retries.fates.is_empty() || origin.retries().next().is_some();
         (!is_all_marked || has_failed).then_some(origin)
     }
