@@ -104,6 +104,21 @@ fn a_step_that_comes_to_it_before_it_is_shown_lands_there() {
 }
 
 #[test]
+fn a_node_whose_channel_was_lost_with_the_order_can_still_confirm_it() {
+    let mut bench = Bench::new();
+    pause_in_submitted_job(&mut bench);
+    let (id, _) = order(&mut bench);
+    [N1, N2].into_iter().for_each(|node| bench.tell(node, Notice::Guarded(id)));
+    bench.engine.on_peer_lost(N3);
+    for (node, command) in bench.sent() {
+        if let Command::Guard { id, .. } = command {
+            bench.tell(node, Notice::Guarded(id));
+        }
+    }
+    assert!(matches!(bench.collect(), Some(Ok(Reply::Stop(_)))));
+}
+
+#[test]
 fn a_job_that_a_parentless_task_has_submitted_is_guarded() {
     let (mut bench, mut stopped) = (Bench::new(), in_submitted_job());
     stopped.submitters = [vec![who(9, N2)]].into();

@@ -145,7 +145,9 @@ impl Engine {
 
     pub(crate) fn send_guards_to_newcomer(&mut self, node: PeerId) {
         if !self.guards.sent.is_empty() {
-            self.command(node, Command::Guard { id: 0, guards: self.guards.sent.clone() });
+            // The order that it has yet to answer may have been lost with a channel.
+            let id = self.guards.silent.get(&node).copied().unwrap_or_default();
+            self.command(node, Command::Guard { id, guards: self.guards.sent.clone() });
         }
     }
 
