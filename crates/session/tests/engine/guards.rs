@@ -125,3 +125,18 @@ fn a_job_that_a_parentless_task_has_submitted_is_guarded() {
     bench.tell(N1, Notice::Paused(stopped));
     assert_eq!(order(&mut bench).1.len(), 1);
 }
+
+#[test]
+fn a_step_to_a_shown_stop_does_not_hide_it_while_other_guards_are_on_their_way() {
+    let mut bench = Bench::new();
+    let from = bench.stop_at(&[who(2, N2)]);
+    let (call, step) = bench.step(&from, Motion::Into(Target::Name("ref".into())));
+    pause_in_submitted_job(&mut bench);
+    let (id, _) = order(&mut bench);
+    [N1, N2, N3].into_iter().for_each(|node| bench.tell(node, Notice::Guarded(id)));
+    let twins = Twins { started: [JobId::saved(b"twin")].into(), waiting: None };
+    bench.tell(N2, Notice::Guard(GuardNotice::Twins(JOB, twins)));
+    order(&mut bench);
+    bench.tell(N1, paused(&[who(1, N1)], 1, Reason::Into, Some(step)));
+    assert!(matches!(bench.reply(call), Some(Ok(Reply::Stop(_)))));
+}

@@ -250,7 +250,8 @@ impl Engine {
         let landing = self.claim_landing(&mut stop);
         self.stops.held.insert(key, Held { stop: Arc::new(stop), moving: None, shown: false });
         self.waiters.unannounce(key);
-        self.show_when_guarded(key, landing);
+        // The engineer has it already, so it must not be lost or given back as one that nobody has seen.
+        self.show_now(key, landing);
     }
 
     /// Before the engineer can move a stop that has just been shown.
