@@ -140,3 +140,17 @@ fn a_step_to_a_shown_stop_does_not_hide_it_while_other_guards_are_on_their_way()
     bench.tell(N1, paused(&[who(1, N1)], 1, Reason::Into, Some(step)));
     assert!(matches!(bench.reply(call), Some(Ok(Reply::Stop(_)))));
 }
+
+#[test]
+fn a_step_that_came_to_it_fails_when_it_is_given_back() {
+    let mut bench = Bench::new();
+    let from = bench.stop_at(&[who(2, N2)]);
+    let (_, step) = bench.step(&from, Motion::Into(Target::Name("ref".into())));
+    pause_in_submitted_job(&mut bench);
+    bench.tell(N1, paused(&[who(1, N1)], 1, Reason::Into, Some(step)));
+    bench.tell(N2, Notice::Resumed(from.id()));
+    bench.pass(5 * SECOND);
+    let sent = bench.sent();
+    assert!(sent.iter().any(|(_, command)| matches!(command, Command::Disarm(it) if *it == step)));
+    assert!(!sent.iter().any(|(_, command)| matches!(command, Command::Pause { .. })));
+}

@@ -226,6 +226,10 @@ impl Engine {
         self.stops.held.remove(&key);
         self.retries.note_change();
         self.let_go(stop.at().peer, stop.raw.paused.stop);
+        let early: Vec<_> = self.stops.early.extract_if(.., |(its, _)| *its == key).collect();
+        for step in early.into_iter().filter_map(|(_, stopped)| stopped.paused.step) {
+            self.fail_step(step, error(why.clone()));
+        }
         if self.stops.lost.contains_key(&key) {
             return;
         }
