@@ -15,7 +15,10 @@ use hopstep_protocol::{JobId, PeerId, Role, TaskId};
 
 use crate::engine::Engine;
 use crate::engine::peer_waits::{Expect, Gathered, Heard};
+use crate::limits::REVIEW_DOUBT_EVERY;
 use crate::{Error, EventKind, Result};
+
+type AfterOwner = Box<dyn FnOnce(&mut Engine, Result<Begun>) + Send>;
 
 /// Which hops of an attach have reported. A child's report may overtake the one that names it.
 pub(crate) struct Coverage {
@@ -123,8 +126,12 @@ impl Engine {
         passive: bool,
         then: impl FnOnce(&mut Self, Result<Begun>) + Send + 'static,
     ) {
+        self.attach_at_owner_since(self.now, job, passive, Box::new(then));
+    }
+
+    fn attach_at_owner_since(&mut self, since: Duration, job: JobId, passive: bool, then: AfterOwner) {
         let target = SweepTarget { job, passive, top: None };
-        let began = (!passive).then_some(self.now);
+        let began = (!passive).then_some(since);
         // Only its owner knows whose job it is.
         let needs_no_leave = self.identity.role >= Role::Oncall;
         self.locate(job, move |engine, owner| match owner {
@@ -161,7 +168,10 @@ impl Engine {
                         engine.end_attaching(job, owner, judged.is_ok());
                     }
                     match judged {
-                        Err(ended @ Error::TaskFinished(_)) if needs_no_leave || owner.is_guest() => {
+                        Err(Error::TaskFinished(_)) if needs_no_leave && !owner.is_guest() => {
+                            engine.attach_when_stored(since, job, passive, then)
+                        }
+                        Err(ended @ Error::TaskFinished(_)) if owner.is_guest() => {
                             then(engine, Ok(Begun { target, began, at_owner: Err(ended), has_gaps }))
                         }
                         judged => {
@@ -171,6 +181,16 @@ impl Engine {
                 });
             }
         });
+    }
+
+    /// A saved job has ended at its owner. Until its result is stored, the next owner would run it again, unmarked.
+    fn attach_when_stored(&mut self, since: Duration, job: JobId, passive: bool, then: AfterOwner) {
+        if self.now + 2 * REVIEW_DOUBT_EVERY < since + ACK_WITHIN {
+            return self
+                .after(REVIEW_DOUBT_EVERY, move |it| it.attach_at_owner_since(since, job, passive, then));
+        }
+        let why = format!("the control group has yet to store the result of job {job}, which may run again");
+        then(self, Err(Error::MachineLost(why)));
     }
 
     /// A job lasts for as long as any of its tasks does, so the sweep can succeed where the owner had none.

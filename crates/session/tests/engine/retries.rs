@@ -178,3 +178,22 @@ fn a_late_report_of_one_attach_does_not_undo_a_failure_that_came_before_the_next
     bench.tell(N3, paused(&[top, who(2, N3)], 1, Reason::Hardcoded, None));
     assert!(bench.collect().is_none());
 }
+
+#[test]
+fn an_attach_to_a_job_that_has_ended_at_its_owner_waits_until_the_result_is_stored() {
+    for is_stored in [false, true] {
+        let (mut bench, job, mut has_swept) = (Bench::new(), JobId::saved(b"key"), false);
+        let call = bench.ask(Request::Attach(job));
+        for turn in 0..500 {
+            let status =
+                if is_stored && turn > 50 { JobStatus::Unknown } else { JobStatus::Running { owner: N2 } };
+            bench.engine.on_message(N1, None, Message::JobStatus(job, status));
+            bench.settle();
+            bench.tell(N2, Notice::AttachRefused(job, Refusal::Finished));
+            bench.pass(SECOND / 100);
+            has_swept |= bench.sent().iter().any(|(_, command)| matches!(command, Command::Sweep { .. }));
+        }
+        assert_eq!(has_swept, is_stored);
+        assert_eq!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))), !is_stored);
+    }
+}
