@@ -96,6 +96,7 @@ pub(crate) fn report_rivals(rt: &mut Runtime<impl Host>, session: PeerId, tasks:
             callers: spec.callers,
             retry_above,
             has_known_parent,
+            retry: (*attempt > 1).then_some((spec.call.task, *attempt)),
         })
     };
     for rival in tasks.iter().filter_map(rival).collect::<BTreeSet<_>>() {

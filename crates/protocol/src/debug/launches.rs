@@ -122,6 +122,8 @@ pub struct Rival {
     pub retry_above: Option<AttemptAt>,
     /// Its parent has been reported too, if that is below a retry.
     pub has_known_parent: bool,
+    /// Its task and attempt, if it is itself a retry that did not ask the session.
+    pub retry: Option<(TaskId, u32)>,
 }
 
 /// A task that waits at its owner for a `Clearance`.

@@ -198,6 +198,7 @@ fn a_match_that_is_passed_for_what_the_sweep_finds_does_not_spend_its_catch() {
                 callers: 0,
                 retry_above,
                 has_known_parent: false,
+                retry: None,
             };
             bench.tell(N2, Notice::Launch(Box::new(LaunchNotice::Found(rival))));
         }
@@ -242,4 +243,13 @@ fn a_caught_backup_is_shown_once_the_originals_node_has_answered_or_is_evicted()
         }
         assert!(matches!(bench.collect(), Some(Ok(Reply::Stop(_)))));
     }
+}
+
+#[test]
+fn a_parentless_stop_in_a_job_that_a_catch_has_left_has_its_ancestors_marked_again() {
+    let mut bench = matched_on(&[N2]);
+    bench.engine.on_member(&member(N2, false));
+    assert!(bench.sent().iter().any(|sent| matches!(sent, (N1, Command::Leave(JOB)))));
+    bench.tell(N1, paused(&[who(2, N1), who(3, N1)], 1, Reason::Hardcoded, None));
+    assert!(bench.sent().iter().any(|sent| matches!(sent, (N1, Command::Sweep { .. }))));
 }

@@ -170,6 +170,7 @@ fn a_parentless_task_stops_unless_another_retry_has_launched_its_function() {
             callers: 0,
             retry_above: retry,
             has_known_parent: true,
+            retry: None,
         };
         tell(&mut bench, &top, LaunchNotice::Found(rival));
         assert_eq!(is_shown(&mut bench, &[top, own]), stops, "{function}, {own_retry:?}, {is_parentless}");
@@ -190,6 +191,7 @@ fn a_parentless_task_does_not_stop_if_another_session_may_have_its_retry() {
                 callers: 0,
                 retry_above: None,
                 has_known_parent: false,
+                retry: None,
             };
             tell(&mut bench, &top, LaunchNotice::Found(retry));
         }
@@ -416,6 +418,22 @@ fn a_parentless_task_does_not_stop_while_a_node_has_not_answered_the_sweep() {
         (0..6).for_each(|_| bench.pass(SECOND));
         assert_eq!(bench.collect().is_some(), stops);
         assert_eq!(bench.events().contains(&EventKind::BreakpointsDropped), !stops);
+    }
+}
+
+#[test]
+fn a_task_does_not_stop_beside_its_copy_below_a_retry_that_did_not_ask() {
+    for (attempt, stops) in [(1, false), (2, true)] {
+        let (mut bench, [_, mut parent, own]) = (Bench::new(), family());
+        parent.attempt = attempt;
+        for (who, retry_above, retry) in
+            [(&parent, None, Some((parent.task, 2))), (&own, Some(who(5, N2).at), None)]
+        {
+            let (depth, function, has_known_parent) = (who.depth, who.function.clone(), retry.is_none());
+            let rival = Rival { job: JOB, depth, function, callers: 0, retry_above, has_known_parent, retry };
+            tell(&mut bench, who, LaunchNotice::Found(rival));
+        }
+        assert_eq!(is_shown(&mut bench, &[parent, own]), stops);
     }
 }
 

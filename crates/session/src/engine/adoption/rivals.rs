@@ -26,6 +26,7 @@ fn rival(job: JobId, who: &Who, retry_above: Option<AttemptAt>, has_known_parent
         callers: who.callers,
         retry_above,
         has_known_parent,
+        retry: None,
     }
 }
 
@@ -53,6 +54,7 @@ impl Rivals {
             callers: 0,
             retry_above: None,
             has_known_parent: false,
+            retry: None,
         };
         self.0.all().range(least..).next().is_some_and(|it| it.job == job && it.depth < depth)
     }
@@ -64,6 +66,10 @@ impl Rivals {
             let alike = later.take_while(|it| {
                 (it.job, it.depth, &it.function, it.callers) == (job, who.depth, &who.function, who.callers)
             });
+            let replaces = |(task, attempt)| task == who.task && attempt > who.attempt;
+            if alike.clone().any(|it| it.retry.is_some_and(replaces)) {
+                break;
+            }
             match alike
                 .filter(|it| it.retry_above.is_some() && it.retry_above != who.retry_above)
                 .map(|it| it.has_known_parent)

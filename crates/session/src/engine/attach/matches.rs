@@ -6,11 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AttemptAt, Command};
+use hopstep_protocol::debug::{AttemptAt, Command, SweepTarget};
 use hopstep_protocol::timing::{MATCH_ROUND, MATCH_WAITS};
 use hopstep_protocol::{JobId, PeerId, TaskId};
 
 use crate::engine::Engine;
+use crate::engine::adoption::rivals::is_unconfirmed;
 use crate::engine::attach::Begun;
 use crate::engine::recent::Recent;
 use crate::limits::MAX_PAUSED;
@@ -235,9 +236,13 @@ impl Engine {
     }
 
     /// For a job in which a task has stopped. Its marker may have outlasted its ancestors', whose retries must ask too.
-    pub(crate) fn attach_again_if_left(&mut self, job: JobId) {
+    pub(crate) fn attach_again_if_left(&mut self, stop: &Stop) {
+        let job = stop.job;
         if !self.matches.left.all().contains(&job) || self.wants(job) {
             return;
+        }
+        if is_unconfirmed(&self.retries.fates.chain(stop.chain())) {
+            self.sweep(SweepTarget { job, passive: true, top: None }, None, Box::new(|_, _| {}));
         }
         match job.client() {
             // A client that is silent finds this right behind the order to leave.

@@ -158,7 +158,7 @@ impl Engine {
             self.mark_lost(&stop, &format!("{} has stopped answering", self.peers.title(stop.at().peer)));
         }
         if !unattached {
-            self.attach_again_if_left(job);
+            self.attach_again_if_left(&stop);
             return self.show_unless_repeated(key, landing);
         }
         let late = landing.clone();
