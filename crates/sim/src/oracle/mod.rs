@@ -9,6 +9,7 @@ macro_rules! excuse {
     }};
 }
 
+mod adoptions;
 mod breakpoints;
 mod harms;
 mod moves;
@@ -22,10 +23,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Debug, Notice, StepId};
+use hopstep_protocol::debug::{Command, Debug, Notice, StepId};
 use hopstep_protocol::peer::{Message, Verdict};
 use hopstep_protocol::worker::Offer;
-use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, WorkerId};
+use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
 use hopstep_session::StopKey;
 
 pub use self::harms::Harm;
@@ -43,6 +44,7 @@ pub struct Run {
     /// `None` for a client's thread.
     task: Option<(JobId, TaskId)>,
     attempt: u32,
+    ticket: Ticket,
     pub peer: PeerId,
     pub worker: WorkerId,
     started: Duration,
@@ -107,6 +109,7 @@ pub struct Oracle {
     /// Each session, and whether it still debugs.
     sessions: BTreeMap<PeerId, bool>,
     pauses: pauses::Pauses,
+    adoptions: adoptions::Adoptions,
     breakpoints: breakpoints::Breakpoints,
     passes: passes::Passes,
     /// The runs that lost a race or met a deadline for no reason, with the rule and the detail.
@@ -244,7 +247,11 @@ impl Oracle {
                     self.harms.gave_up.extend(self.script_of(*task).map(|script| (script, self.now)));
                     self.check_failed_task(from, *task, why)
                 }
-                Debug::Notice(Notice::Launch(notice)) => self.note_launch_notice(to, notice),
+                Debug::Notice(Notice::Launch(notice)) => self.note_launch_notice(from, to, notice),
+                Debug::Notice(Notice::Retrying { task, .. }) => {
+                    self.sent_marked.extend(self.script_of(*task).map(|script| (script, to)))
+                }
+                Debug::Command(Command::Launch(command)) => self.note_launch_command(command),
                 _ => {}
             }
             self.count("debug messages");
@@ -268,6 +275,9 @@ impl Oracle {
         self.note_host(script, self.runs[by].peer);
         let marked_by = marking.or(self.runs[by].traced);
         self.launches.insert(task, Launch { script, by, at: self.now, marked_by });
+        if !self.checks_only_answers && self.is_in_a_repeated_job(script) {
+            self.pauses.asked.entry(script).or_default().insert(task, self.now);
+        }
     }
 
     pub fn begin_run(
@@ -288,6 +298,7 @@ impl Oracle {
             script,
             task,
             attempt,
+            ticket: offer.map_or(Ticket::CLIENT, |it| it.ticket),
             peer,
             worker,
             started,

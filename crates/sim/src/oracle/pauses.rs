@@ -301,6 +301,15 @@ impl Oracle {
         if line(copy) < line(paused) {
             return is_launched_after(shown.max(self.pauses.paused_at[&paused]));
         }
+        // The paused run has gone to a later attempt, so this one's launch needs a run of its own, as with no debugger.
+        let (started, script) = (self.runs[copy].started, self.runs[copy].script);
+        let present = self.present_line(paused);
+        if line(copy) < present
+            && present.iter().any(|run| self.adopted_at(*run).is_some_and(|at| at < started))
+            && !self.pauses_of(script).any(|pause| pause.start < started && started <= pause.end)
+        {
+            return false;
+        }
         self.pauses.retries.iter().any(|at| (shown..self.runs[retry].started).contains(at))
             || is_launched_after(shown)
             || !line(copy).into_iter().any(|run| self.has_failed(run))

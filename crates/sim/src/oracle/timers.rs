@@ -108,14 +108,22 @@ impl Oracle {
     }
 
     /// A launch that asks its session is that session's, even if nothing has traced it or its parent.
-    pub(super) fn note_launch_notice(&mut self, session: PeerId, notice: &LaunchNotice) {
-        if let LaunchNotice::Asks(question) = notice {
+    pub(super) fn note_launch_notice(&mut self, from: PeerId, session: PeerId, notice: &LaunchNotice) {
+        if let LaunchNotice::Adopted(ticket) = notice {
+            self.note_adopted(from, *ticket);
+        } else if let LaunchNotice::Asks(question) = notice {
             let Some(task) = question.chain.last().map(|who| who.task) else { return };
             if let Some(script) = self.script_of(task) {
                 self.sent_marked.insert((script, session));
                 self.pauses.asked.entry(script).or_default().insert(task, self.now);
             }
         }
+    }
+
+    /// A guard holds such a launch back, with no question to the session.
+    pub(super) fn is_in_a_repeated_job(&self, script: ScriptId) -> bool {
+        let top = self.line_of(script).find(|it| self.plan.scripts[*it].is_saved);
+        top.is_some_and(|top| self.launches.values().filter(|it| it.script == top).count() > 1)
     }
 
     /// Below a retry, a launch waits to hear from the machine of any task of its function that is above a pause.

@@ -12,7 +12,7 @@ use hopstep_runtime::Runtime;
 
 use super::LATENESS;
 use crate::host::SimHost;
-use crate::oracle::{Oracle, RunId};
+use crate::oracle::{Oracle, Run, RunId};
 use crate::plan::Fate;
 
 pub type RequestKey = (PeerId, WorkerId, RequestId);
@@ -34,8 +34,6 @@ type Dependant = (PeerId, Timer, Vec<RequestKey>);
 
 #[derive(Default)]
 pub struct Gaps {
-    /// The latest attempt of each task on each peer.
-    tickets: BTreeMap<(PeerId, TaskId), Ticket>,
     open: BTreeMap<RequestKey, Request>,
     /// By the run and the start of the pause that has stopped them.
     stopped: BTreeMap<(PeerId, Timer, RunId, Duration), Vec<RequestKey>>,
@@ -71,7 +69,6 @@ impl Oracle {
     pub fn note_to_worker(&mut self, peer: PeerId, worker: WorkerId, message: &ToWorker) {
         match message {
             _ if self.checks_only_answers => {}
-            ToWorker::Run(it) => _ = self.pauses.gaps.tickets.insert((peer, it.spec.call.task), it.ticket),
             ToWorker::Reply { request, .. } => self.close_request((peer, worker, *request)),
             _ => {}
         }
@@ -85,9 +82,9 @@ impl Oracle {
     /// The timeouts of a paused run's ancestors, and the waits for it and for those of them that wait for it.
     fn dependants(&self, paused: RunId) -> Vec<Dependant> {
         let (mut timers, mut held_up) = (Vec::new(), BTreeMap::new());
-        for run in self.line_of_runs(paused).into_iter().rev().filter(|run| self.live.contains(run)) {
-            let (peer, Some((job, task))) = (self.runs[run].peer, self.runs[run].task) else { continue };
-            let Some(&ticket) = self.pauses.gaps.tickets.get(&(peer, task)) else { continue };
+        for run in self.present_line(paused).into_iter().rev().filter(|run| self.live.contains(run)) {
+            let Run { peer, ticket, task, .. } = self.runs[run];
+            let Some(((job, _), task)) = task.zip(self.present_task(run)) else { continue };
             // A saved job's submitter is not its ancestor.
             if self.runs[paused].task.is_some_and(|it| it.0 == job) {
                 timers.push((peer, Timer::Attempt(ticket, run), Vec::new()));
@@ -152,7 +149,8 @@ impl Oracle {
         // A hold that passes over an ended task is sent again when its channel is lost.
         let is_cut_off =
             self.severed.get(&self.runs[ancestor].peer).is_some_and(|at| self.now < *at + LATENESS);
-        let line = self.line_of_runs(paused).into_iter().skip_while(|id| *id != ancestor);
+        let line = self.line_of_runs(paused).into_iter();
+        let line = line.skip_while(|id| self.runs[*id].script != self.runs[ancestor].script);
         let scripts: Vec<_> = line.map(|id| self.runs[id].script).collect();
         // A retry may have taken an attempt's place between the two.
         let mut between = (0..self.runs.len()).filter(|id| scripts.contains(&self.runs[*id].script));
