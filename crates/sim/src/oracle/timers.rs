@@ -143,11 +143,15 @@ impl Oracle {
     }
 
     /// Below a retry, a launch may wait for any task of its function that is paused or in a step, and its callers
-    /// wait with it.
+    /// wait with it. So may one that is left over from a failed attempt, for a task of its depth that is above those.
     fn held_for_twin(&self, script: ScriptId) -> Option<Duration> {
         let scripts = &self.plan.scripts;
-        let alike =
-            self.pauses.touched.iter().filter(|(it, _)| scripts[**it].function == scripts[script].function);
+        let name = |it: ScriptId| (scripts[it].job, scripts[it].function, self.line_of(it).count());
+        let is_left_over = self.line_of(script).skip(1).any(|it| self.flaked.contains(&it));
+        let alike = self.pauses.touched.iter().filter(|(it, _)| {
+            scripts[**it].function == scripts[script].function
+                || is_left_over && self.line_of(**it).any(|above| name(above) == name(script))
+        });
         let in_hand =
             alike.map(|(it, at)| self.pauses.stepped.get(it).map_or(*at, |stepped| *stepped.max(at)));
         let until = in_hand.max().map(|at| at.saturating_add(TWIN_PATIENCE));
