@@ -82,7 +82,8 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     // A retry on its way back to a pause stops every timer, but its own clock runs.
     let replay = pace_if(state.replaying, Pace::Stopped);
     let Paced { pace, trail } = result.max(replay.into());
-    let below = own.max(replay).max(state.children.slowest().pace);
+    let below =
+        own.max(replay).max(state.children.slowest().pace).max(pace_if(state.is_above_a_stop, Pace::Stopped));
     let hold = Hold::new(below, Paced::new(pace, trail.through(at)));
     let old = std::mem::replace(&mut state.hold, hold);
     if old.below.max(hold.below) == Pace::Paused {

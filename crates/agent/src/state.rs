@@ -242,6 +242,8 @@ pub struct AttemptRecord {
     pub is_over_budget: bool,
     /// It is a retry, and has yet to reach a descendant that is paused.
     pub replaying: bool,
+    /// Its session has named it in `Config::above_stops`.
+    pub is_above_a_stop: bool,
     pub children: Tally,
     /// Descendants whose parents have ended and that are not at the normal pace, by owner. They count as children.
     pub parentless: FxHashMap<(PeerId, TaskId), Pace>,

@@ -115,15 +115,15 @@ pub(crate) fn configure(rt: &mut Runtime<impl Host>, session: PeerId, config: Co
     let Some(subscription) = rt.agent.sessions.get_mut(&session).filter(|it| !it.rest_unheard) else {
         return notify(rt, session, Notice::Configured(config.version));
     };
-    let replaying_changed =
-        subscription.config.as_ref().map_or(&Default::default(), |old| &old.replaying) != &config.replaying;
+    let old = subscription.config.take().unwrap_or_default();
+    let holds_changed = old.replaying != config.replaying || old.above_stops != config.above_stops;
     (subscription.config, subscription.unacknowledged) = (Some(config), true);
     for worker in subscription.tracers.keys().copied().collect::<Vec<_>>() {
         send_config(rt, session, worker);
     }
     marking::trace_script(rt, session);
     acknowledge(rt, session);
-    if replaying_changed {
+    if holds_changed {
         for ticket in attempts_where(rt, |state| state.is_marked_by(session)) {
             launches::review_replay(rt, ticket);
         }
@@ -267,7 +267,7 @@ pub(crate) fn unmark_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     halt::free_launches(rt, ticket, None);
     change_attempt(rt, ticket, |state| {
         (state.marker, state.entry, state.step, state.tracing) = (None, None, None, Pace::Normal);
-        (state.traced, state.setting_up, state.replaying) = (false, false, false);
+        (state.traced, state.setting_up, state.replaying, state.is_above_a_stop) = Default::default();
         state.landings.clear();
     });
     match attempt_state(rt, ticket).map(|state| (state.cancelled, state.orphan)) {

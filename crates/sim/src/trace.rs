@@ -35,8 +35,8 @@ pub fn message(message: &Message) -> String {
             }
             Debug::Notice(Notice::Launch(notice)) => launch_notice(notice),
             Debug::Notice(notice) => format!("{notice:?}"),
-            Debug::Command(Command::Configure(Config { version, replaying, .. })) => {
-                format!("Configure {version}, replaying {replaying:?}")
+            Debug::Command(Command::Configure(Config { version, replaying, above_stops, .. })) => {
+                format!("Configure {version}, replaying {replaying:?}, above {above_stops:?}")
             }
             Debug::Command(command) => format!("{command:?}"),
             Debug::Agent(message) => format!("{message:?}"),

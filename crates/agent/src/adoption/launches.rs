@@ -245,13 +245,15 @@ pub(crate) fn on_failing(rt: &mut Runtime<impl Host>, task: TaskId, error: &Outc
     }
 }
 
-/// An attempt that does again what was done before a pause has its timers stopped.
+/// An attempt that does again what was done before a pause has its timers stopped, and one above a stop its timeout.
 pub(crate) fn review_replay(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let Some(attempt) = rt.executor.get(&ticket) else { return };
     let subscription = attempt.debug.session().and_then(|session| rt.agent.sessions.get(&session));
     let config = subscription.and_then(|it| it.config.as_ref());
     let replaying = config.is_some_and(|config| config.replaying.contains(&attempt.spec.call.task));
-    change_attempt(rt, ticket, |state| state.replaying = replaying);
+    let is_above =
+        config.is_some_and(|config| config.above_stops.contains(&AttemptAt { peer: rt.me, ticket }));
+    change_attempt(rt, ticket, |state| (state.replaying, state.is_above_a_stop) = (replaying, is_above));
 }
 
 /// For an attempt that has come to its result.

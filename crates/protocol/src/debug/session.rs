@@ -7,8 +7,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Answer, Breakpoints, Catch, Guard, GuardNotice, Hop, LaunchCommand, LaunchNotice, Motion, Paused,
-    Progress, Query, Remark, StepId, StopId, Submitters, Who,
+    Answer, AttemptAt, Breakpoints, Catch, Guard, GuardNotice, Hop, LaunchCommand, LaunchNotice, Motion,
+    Paused, Progress, Query, Remark, StepId, StopId, Submitters, Who,
 };
 use crate::{Identity, JobId, ObjectId, Origin, PeerId, TaskId, Ticket};
 
@@ -21,6 +21,8 @@ pub struct Config {
     pub replaying: BTreeSet<TaskId>,
     /// The jobs that have a stop in a retry. All their launches ask first, as a replaced attempt's work may run on.
     pub guarded: BTreeSet<JobId>,
+    /// Attempts above a stop whose hold may not reach them, after a failure or an adoption. Their timeouts stand still.
+    pub above_stops: BTreeSet<AttemptAt>,
 }
 
 /// An attach has been passed on to this peer, which will report on this task.

@@ -233,6 +233,7 @@ impl Engine {
             },
             replaying: self.retries.launches.replaying.clone(),
             guarded: self.retries.launches.guarded.clone(),
+            above_stops: self.retries.above_stops.clone(),
         }
     }
 

@@ -468,3 +468,35 @@ fn late_word_of_an_adoption_does_not_start_the_timers_of_the_adopters_retry() {
     });
     assert_eq!(replaying, Some(true));
 }
+
+fn last_above_stops(bench: &mut Bench) -> Option<Vec<AttemptAt>> {
+    bench.sent().into_iter().rev().find_map(|(_, command)| match command {
+        Command::Configure(config) => Some(config.above_stops.into_iter().collect()),
+        _ => None,
+    })
+}
+
+#[test]
+fn a_stop_below_an_adopted_task_holds_the_adopters_ancestors_until_it_resumes() {
+    let (mut bench, chain) = orphaned(&[1], at_turn(1));
+    ask(&mut bench, &chain[..2], at_turn(1), key(&[]));
+    tell(&mut bench, &chain[1], LaunchNotice::Adopted(chain[1].at.ticket));
+    assert_eq!(
+        last_above_stops(&mut bench),
+        Some(vec![AttemptAt { peer: N1, ticket: Ticket(201) }, chain[1].at])
+    );
+    bench.tell(N3, Notice::Resumed(StopId { ticket: chain[2].at.ticket, serial: 1 }));
+    assert_eq!(last_above_stops(&mut bench), Some(Vec::new()));
+}
+
+#[test]
+fn a_stop_holds_the_ancestors_above_its_lost_parent_while_the_retry_is_on_its_way() {
+    let (mut bench, chain) = (Bench::new(), family());
+    bench.stop_at(&chain);
+    bench.tell(N1, failed(&chain[1], Fate::Lost));
+    let retry = Who { attempt: 2, at: AttemptAt { peer: N1, ticket: Ticket::NONE }, ..chain[1].clone() };
+    let question =
+        Question { job: JOB, chain: vec![chain[0].clone(), retry], submitters: Default::default() };
+    tell(&mut bench, &chain[0], LaunchNotice::Asks(question));
+    assert_eq!(last_above_stops(&mut bench), Some(vec![chain[0].at]));
+}

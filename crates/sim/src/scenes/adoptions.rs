@@ -106,3 +106,13 @@ fn a_launch_whose_ref_was_dropped_tells_the_task_that_it_adopts_its_time() {
         |it: &Debug| matches!(it, Debug::Agent(AgentMessage::KeepTime { task: its, .. }) if *its == task);
     assert!(scene.debug_messages().any(is_told));
 }
+
+#[test]
+fn a_timeout_stands_while_the_session_says_that_a_stop_is_below_it() {
+    let (mut scene, _, ticket, _) = start();
+    for (version, is_above) in [(2, true), (3, false)] {
+        let above_stops = is_above.then_some(AttemptAt { peer: NODE, ticket }).into_iter().collect();
+        scene.command(Command::Configure(Config { version, above_stops, ..Config::default() }));
+        assert_eq!(hopstep_agent::is_attempt_held(&scene.node, ticket), Some(is_above));
+    }
+}

@@ -104,6 +104,10 @@ impl Fates {
         self.adopters.insert(at, chain);
     }
 
+    pub fn is_adopted(&self, at: AttemptAt) -> bool {
+        self.adopters.contains_key(&at)
+    }
+
     /// `None` unless the attempt has been replaced. A report also stands for the earlier attempts that had none.
     pub fn of(&self, who: &Who) -> Option<Fate> {
         self.failures.range((who.task, who.attempt)..=(who.task, u32::MAX)).next().map(|(_, it)| it.fate)

@@ -133,6 +133,7 @@ impl Engine {
         let has_changed = self.retries.take_change();
         if has_changed {
             self.publish_guarded();
+            self.publish_ancestors();
         }
         let Launches { waiting, replaying, in_hand, .. } = &self.retries.launches;
         let is_idle = waiting.is_empty() && replaying.is_empty() && self.retries.orphans.all.is_empty();
@@ -163,6 +164,7 @@ impl Engine {
         let mut is_answered = is_answered.into_iter();
         waiting.retain(|_| is_answered.next() == Some(false));
         self.retries.launches.waiting = waiting;
+        self.publish_ancestors();
         self.publish_replaying(&in_hand);
         for (owner, task, mut clearance) in cleared {
             if let Clearance::Run { version, .. } = &mut clearance

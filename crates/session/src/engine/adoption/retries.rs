@@ -1,10 +1,10 @@
 //! Failures of marked work. The session hears of each before the retry, as only it knows every pause below.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Command, Fate, Who};
+use hopstep_protocol::debug::{AttemptAt, Command, Fate, Who};
 use hopstep_protocol::timing::LATELY_PAUSED;
 use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
 
@@ -37,6 +37,8 @@ pub(crate) struct Retries {
     pub rivals: Rivals,
     /// A stop of each of the latest attempts in attached jobs, whose owners' markers may be passive.
     pub taken: VecDeque<Arc<Stop>>,
+    /// As the subscribers were last told.
+    pub above_stops: BTreeSet<AttemptAt>,
     /// Stops that have resumed, and when, oldest first.
     lately: VecDeque<(Duration, Arc<Stop>)>,
     /// The waiting launches are to be looked at again.
@@ -114,6 +116,22 @@ impl Engine {
             let is_below = |stop: &&Arc<Stop>| fates.ancestry(stop.chain()).any(|who| who.task == task);
             let stops: Vec<_> = self.guarded_stops().filter(is_below).cloned().collect();
             self.enter_orphans(&stops, has_failed.then_some(task));
+        }
+    }
+
+    /// A hold passes over an ended parent only to the ancestors that its task was launched with, and not over a lost one.
+    pub(crate) fn publish_ancestors(&mut self) {
+        let Retries { fates, orphans, .. } = &self.retries;
+        let is_cut_off = |stop: &&Arc<Stop>| {
+            stop.chain().any(|who| who.at != stop.at() && fates.is_adopted(who.at))
+                || orphans.all.get(&stop.at()).is_some_and(|orphan| !orphan.awaited_by.is_empty())
+        };
+        let above =
+            self.stops.held().filter(is_cut_off).flat_map(|stop| fates.ancestry(stop.chain()).skip(1));
+        let above: BTreeSet<_> = above.filter(|who| fates.of(who).is_none()).map(|who| who.at).collect();
+        if above != self.retries.above_stops && self.ending.is_none() {
+            self.retries.above_stops = above;
+            self.push_config(|_| {});
         }
     }
 
