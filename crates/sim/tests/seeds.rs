@@ -56,22 +56,3 @@ fn a_seed_replays_exactly() {
 fn kestrel_gets_its_answers_through_a_loss_on_a_hundred_nodes() {
     assert_eq!(hopstep_sim::fleet::run(100), None);
 }
-
-/// The expected failures of the README's known issue.
-#[test]
-#[ignore = "a seed names a run only at one commit, which docs/architecture.md gives"]
-fn known_seeds_still_break_a_rule() {
-    let groups: [(&str, &[u64]); 4] = [
-        ("duplicated", &[400094594, 500280412, 600146326, 600688507, 1300003243, 1500056780, 1500080328]),
-        ("stays stopped", &[400017461, 600210212, 600280245, 600548116, 600595168, 600816947, 600819633]),
-        ("a pause", &[400129897, 600316169, 1500165471, 1500298182, 5500030337, 5500111441]),
-        ("a step", &[500025880, 500110302, 500280240, 600209136, 1300023089, 1500196687]),
-    ];
-    for (rule, seeds) in groups {
-        let breaks_it = |seed: &u64| hopstep_sim::run(*seed, false).is_err_and(|it| it.rule.contains(rule));
-        assert!(
-            seeds.iter().any(breaks_it),
-            "no known seed breaks {rule:?} now: find others, or drop the issue"
-        );
-    }
-}

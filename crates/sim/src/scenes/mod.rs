@@ -18,6 +18,7 @@ mod needs;
 mod owner;
 mod races;
 mod rivals;
+mod slow_programs;
 
 use std::time::Duration;
 
