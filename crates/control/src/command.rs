@@ -1,9 +1,9 @@
-//! What the Raft log holds. These types are part of the stored format.
+//! What the Raft log holds. These types are part of the stored format, so the protocol's go in their `stored` forms.
 
 use std::fmt;
 
 use hopstep_protocol::saved::{JobRequest, SavedJob, SavedResult};
-use hopstep_protocol::{Blob, BlobId, JobId, Lapse, Member, PeerId};
+use hopstep_protocol::{Blob, BlobId, JobId, Lapse, Member, PeerId, stored};
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
@@ -47,7 +47,7 @@ pub fn is_majority(raft_membership: &RaftMembership, has: impl Fn(RaftNodeId) ->
 /// Before the first `StartClock`, as in format 1, they are since 1970 by the leader's wall clock.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
-    Join(Member),
+    Join(#[serde(with = "stored")] Member),
     Evict(Vec<PeerId>),
     /// Its jobs wait for the next `Sweep`, as the other nodes may be stopping too.
     Leave(PeerId),
@@ -66,7 +66,7 @@ pub enum Command {
     },
     /// Sets the group's clock going, unless it is.
     StartClock,
-    Lapse(Vec<Lapse>),
+    Lapse(#[serde(with = "stored")] Vec<Lapse>),
     Drain(PeerId),
     /// It counts only if its asker is a member, and no later batch of theirs has.
     Work {
@@ -96,6 +96,7 @@ impl fmt::Display for Command {
 pub struct Work {
     pub asker: PeerId,
     /// The code that the asker does not expect the store to have.
+    #[serde(with = "stored")]
     pub blobs: Vec<Blob>,
     pub requests: Vec<Request>,
 }
@@ -105,7 +106,7 @@ pub struct Work {
 pub enum Request {
     Save(Box<Packed>),
     Find(JobId),
-    Finish(JobId, SavedResult),
+    Finish(JobId, #[serde(with = "stored")] SavedResult),
     Mark(JobId, Option<bytes::Bytes>),
     /// Changes nothing, but goes through the log, and is followed by any `Sweep` that jobs wait for. The answer
     /// encloses the job if the asker owns it.
@@ -137,6 +138,7 @@ impl Request {
 /// A job that names its code instead of holding it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Packed {
+    #[serde(with = "stored")]
     pub job: SavedJob,
     pub blobs: Vec<BlobId>,
 }

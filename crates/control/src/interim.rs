@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use hopstep_protocol::Member;
+use hopstep_protocol::{Member, stored};
 use serde::{Deserialize, Serialize};
 
 use crate::Wait;
@@ -48,6 +48,7 @@ impl Interim {
 pub struct Handover {
     pub from: GroupId,
     pub version: u64,
+    #[serde(with = "stored")]
     pub members: Vec<Member>,
     pub revoked: BTreeSet<String>,
     /// It counts only if no life has changed since this entry of the log that takes it.

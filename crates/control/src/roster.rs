@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 
-use hopstep_protocol::{Lapse, Member, PeerId};
+use hopstep_protocol::{Lapse, Member, PeerId, stored};
 use serde::{Deserialize, Serialize};
 
 use crate::command::RaftMembership;
@@ -30,6 +30,7 @@ pub fn voters_for(nodes: usize) -> usize {
 /// The latest life of one name. Its numbers are log indexes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Record {
+    #[serde(with = "stored")]
     pub member: Member,
     pub joined_at: u64,
     pub changed_at: u64,

@@ -85,7 +85,7 @@ pub enum Demand {
     End,
 }
 
-/// What the control group has decided about a session. It is part of the stored format.
+/// What the control group has decided about a session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Lapse {
     /// It has ended, everywhere and for good.

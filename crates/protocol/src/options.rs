@@ -1,23 +1,23 @@
-//! How a call is to be run, and for whom. Saved jobs and pickled functions store this.
+//! How a call is to be run, and for whom.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::Origin;
 use crate::limits::{MAX_RETURNS, at_most};
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Options {
     /// `u32::MAX` never gives up.
     pub max_retries: u32,
     /// Which exceptions to retry. Only workers read it.
     pub retry_exceptions: Option<Bytes>,
+    #[serde(deserialize_with = "at_most::<MAX_RETURNS, _>")]
     pub returns: u32,
     /// Thousandths of a slot.
     pub milli_cpus: u32,
@@ -63,7 +63,6 @@ struct EncodedTenant {
     #[serde(with = "crate::wire::word")]
     client: u64,
     user: SmolStr,
-    /// Format 2 has `is_low` here, which is the low bit.
     flags: u8,
 }
 
@@ -111,101 +110,23 @@ impl Default for Options {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-struct Encoded<'a> {
-    max_retries: u32,
-    retry_exceptions: Cow<'a, Option<Bytes>>,
-    #[serde(deserialize_with = "at_most::<MAX_RETURNS, _>")]
-    returns: u32,
-    milli_cpus: u32,
-    rest: Rest<'a>,
-    node: Cow<'a, Option<Box<str>>>,
-    name: Cow<'a, Option<Box<str>>>,
-    timeout: Option<Duration>,
-}
-
-/// Format 1 has the flag `spread` here, whose two encodings are those of the first two variants.
-#[derive(Serialize, Deserialize)]
-enum Rest<'a> {
-    Format1,
-    Format1Spread,
-    Format2 {
-        spread: bool,
-        process: Cow<'a, Option<Box<ProcessOptions>>>,
-        tenant: Cow<'a, Tenant>,
-    },
-    /// A variant of its own, so that other calls spend no byte on it.
-    Format2WithOrigin {
-        spread: bool,
-        process: Cow<'a, Option<Box<ProcessOptions>>>,
-        tenant: Cow<'a, Tenant>,
-        origin: Arc<Origin>,
-    },
-}
-
-impl Serialize for Options {
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let &Self { max_retries, returns, milli_cpus, spread, timeout, .. } = self;
-        let (process, tenant) = (Cow::Borrowed(&self.process), Cow::Borrowed(&self.tenant));
-        let rest = match self.origin.clone() {
-            None => Rest::Format2 { spread, process, tenant },
-            Some(origin) => Rest::Format2WithOrigin { spread, process, tenant, origin },
-        };
-        let (retry_exceptions, node, name) =
-            (Cow::Borrowed(&self.retry_exceptions), Cow::Borrowed(&self.node), Cow::Borrowed(&self.name));
-        Encoded { max_retries, retry_exceptions, returns, milli_cpus, rest, node, name, timeout }
-            .serialize(to)
-    }
-}
-
-impl<'de> Deserialize<'de> for Options {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let Encoded { max_retries, retry_exceptions, returns, milli_cpus, rest, node, name, timeout } =
-            Encoded::deserialize(from)?;
-        let (spread, process, tenant, origin) = match rest {
-            Rest::Format1 => (false, None, Tenant::default(), None),
-            Rest::Format1Spread => (true, None, Tenant::default(), None),
-            Rest::Format2 { spread, process, tenant } => {
-                (spread, process.into_owned(), tenant.into_owned(), None)
-            }
-            Rest::Format2WithOrigin { spread, process, tenant, origin } => {
-                (spread, process.into_owned(), tenant.into_owned(), Some(origin))
-            }
-        };
-        let (retry_exceptions, node, name) =
-            (retry_exceptions.into_owned(), node.into_owned(), name.into_owned());
-        Ok(Self {
-            max_retries,
-            retry_exceptions,
-            returns,
-            milli_cpus,
-            spread,
-            node,
-            name,
-            timeout,
-            process,
-            tenant,
-            origin,
-        })
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::stored::Stored;
     use crate::wire::{decode_one, encode_one};
 
     #[test]
     fn both_formats_open() {
         let spread = Options { spread: true, node: Some("n".into()), ..Options::default() };
-        assert_eq!(decode_one::<Options>(&[3, 0, 1, 0xe8, 7, 1, 1, 1, b'n', 0, 0]).unwrap(), spread);
+        assert_eq!(Options::load(decode_one(&[3, 0, 1, 0xe8, 7, 1, 1, 1, b'n', 0, 0]).unwrap()), spread);
         let mut full = Options {
             tenant: Tenant { client: 7, user: "ada".into(), is_low: true, is_engineer: true },
             ..spread
         };
         full.change_process(|process| process.memory = 1 << 40);
-        assert_eq!(decode_one::<Options>(&encode_one(&full)).unwrap(), full);
+        assert_eq!(Options::load(decode_one(&encode_one(&full.store())).unwrap()), full);
         full.origin = Some(Arc::default());
-        assert_eq!(decode_one::<Options>(&encode_one(&full)).unwrap(), full);
+        assert_eq!(Options::load(decode_one(&encode_one(&full.store())).unwrap()), full);
     }
 }

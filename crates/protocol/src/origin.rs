@@ -1,4 +1,4 @@
-//! The retries, submits and timeouts above a call. Saved jobs store this.
+//! The retries, submits and timeouts above a call.
 //!
 //! Most calls have none, and carry nothing. The rest need it so that a debugger that comes later can tell which job
 //! repeats which, and whose timeouts a pause must stop though the tasks in between have ended.
@@ -15,7 +15,7 @@ const MAX_ANCESTORS: usize = 8;
 
 /// The attempts above a call that were retries, submitted a job, or are in its job and have a timeout, outermost first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Origin(Vec<Ancestor>);
+pub struct Origin(pub(crate) Vec<Ancestor>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ancestor {

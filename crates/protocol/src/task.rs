@@ -1,4 +1,4 @@
-//! Tasks, values and code. Saved jobs store these types, so their encoding is part of the stored format.
+//! Tasks, values and code.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -29,7 +29,7 @@ pub enum Failure {
     Crashed,
     TimedOut,
     Cancelled,
-    /// The value is gone for good, as that of an unknown job is. Releases up to 0.3.0 stored `Lost` as this too.
+    /// The value is gone for good, as that of an unknown job is.
     Missing,
     /// The task can never run here, or is past a limit.
     Refused,
@@ -185,9 +185,10 @@ impl PrintGate {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::stored::Stored;
 
     #[test]
     fn what_earlier_releases_stored_as_lost_is_gone_for_good() {
-        assert_eq!(postcard::from_bytes::<Failure>(&[3]), Ok(Failure::Missing));
+        assert_eq!(postcard::from_bytes(&[3]).map(Failure::load), Ok(Failure::Missing));
     }
 }

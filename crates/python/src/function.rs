@@ -4,6 +4,7 @@ use std::hash::BuildHasher;
 use std::sync::{Arc, OnceLock};
 
 use hopstep_discreet::Uncollected;
+use hopstep_protocol::stored::Stored;
 use hopstep_protocol::{Options, wire};
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyNotImplementedError, PyTypeError, PyValueError};
@@ -295,9 +296,11 @@ pub fn _with_options(function: Py<RemoteFunction>, options: &[u8]) -> PyResult<W
 }
 
 fn encode<'py>(py: Python<'py>, options: &Options) -> Bound<'py, PyBytes> {
-    PyBytes::new(py, &wire::encode_one(options))
+    PyBytes::new(py, &wire::encode_one(&options.store()))
 }
 
 fn decode(bytes: &[u8]) -> PyResult<Options> {
-    wire::decode_one(bytes).map_err(|_| PyValueError::new_err("a pickled remote function is damaged"))
+    wire::decode_one(bytes)
+        .map(Options::load)
+        .map_err(|_| PyValueError::new_err("a pickled remote function is damaged"))
 }

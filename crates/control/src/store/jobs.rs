@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use hopstep_protocol::saved::SavedResult;
+use hopstep_protocol::stored::{self, Stored};
 use hopstep_protocol::{Blob, BlobId, JobId, PeerId};
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +24,7 @@ const INDEX: Subtable<Stage> = Subtable::tagged(b'i');
 const OWNED: Subtable<Owned> = Subtable::tagged(b'o');
 /// Under the key that each had in `OWNED` at first. They stay put, so a takeover needs no room on the disk.
 const BODIES: Subtable<Pending> = Subtable::tagged(b'p');
-const RESULTS: Subtable<SavedResult> = Subtable::tagged(b'r');
+const RESULTS: Subtable<stored::SavedResult> = Subtable::tagged(b'r');
 /// Under the same serial as the result: its job, and when it was saved.
 const FINISHED: Subtable<(JobId, u64)> = Subtable::tagged(b'f');
 /// Under that serial too. Results of formats 1 and 2 have none.
@@ -32,7 +33,7 @@ const USERS: Subtable<String> = Subtable::tagged(b'w');
 const BATCHES: Subtable<u64> = Subtable::tagged(b'b');
 /// It is there once the rows are those of format 3.
 const MIGRATED: Subtable<bool> = Subtable::tagged(b'3');
-const CODE: Subtable<Blob> = Subtable::tagged(b'c');
+const CODE: Subtable<stored::Blob> = Subtable::tagged(b'c');
 const USES: Subtable<Uses> = Subtable::tagged(b'u');
 const CLOCK: Subtable<Clock> = Subtable::tagged(b'T');
 
@@ -199,7 +200,7 @@ impl Jobs<'_> {
         let now_ms = self.advance_clock(now_ms)?;
         for blob in &work.blobs {
             if USES.get(self.rows, code_key(blob.id))?.is_none() {
-                self.tally.used_bytes += CODE.put(self.rows, code_key(blob.id), blob)?;
+                self.tally.used_bytes += CODE.put(self.rows, code_key(blob.id), &blob.store())?;
                 USES.put(self.rows, code_key(blob.id), &Uses { jobs: 0, last_ms: now_ms })?;
             }
         }
@@ -264,7 +265,7 @@ impl Jobs<'_> {
         self.tally.used_bytes -= BODIES.remove(self.rows, owned.body)?;
         pending.packed.blobs.iter().for_each(|blob| *uses.entry(*blob).or_default() -= 1);
         let serial = self.next_serial();
-        self.tally.used_bytes += RESULTS.put(self.rows, serial.into(), result)?;
+        self.tally.used_bytes += RESULTS.put(self.rows, serial.into(), &result.store())?;
         FINISHED.put(self.rows, serial.into(), &(job, now_ms))?;
         if let Some(user) = pending.packed.job.known_user().filter(|_| records_user) {
             USERS.put(self.rows, serial.into(), &user.to_owned())?;

@@ -4,7 +4,8 @@ use std::io;
 use std::sync::Arc;
 
 use futures_util::{Stream, TryStreamExt};
-use hopstep_protocol::{Lapse, PeerId};
+use hopstep_protocol::PeerId;
+use hopstep_protocol::stored::{self, Stored};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, SnapshotMeta};
@@ -25,7 +26,7 @@ use crate::roster::{Roster, RosterRow};
 
 const HEAD: Subtable<Head> = Subtable::tagged(b'H');
 const ROSTER: Subtable<RosterRow> = Subtable::tagged(b'R');
-const LAPSES: Subtable<Vec<(u64, Lapse)>> = Subtable::tagged(b'L');
+const LAPSES: Subtable<Vec<(u64, stored::Lapse)>> = Subtable::tagged(b'L');
 /// From format 4. Format 3 may have left a row under `S`, which nothing reads.
 const GROUP: Subtable<(Option<TookOver>, Option<Interim>)> = Subtable::tagged(b'F');
 
@@ -119,7 +120,7 @@ impl Machine {
         if roster_changed {
             GROUP.put(&mut rows, 0, &(roster.took_over, roster.interim.clone()))?;
             ROSTER.put(&mut rows, 0, &roster.row())?;
-            LAPSES.put(&mut rows, 0, &roster.lapses)?;
+            LAPSES.put(&mut rows, 0, &roster.lapses.store())?;
         }
         *self.head.lock() = head;
         if roster_changed {
@@ -171,7 +172,7 @@ impl Machine {
 
 fn summary(rows: &Rows) -> Fallible<(Head, Roster)> {
     let (row, lapses) = (ROSTER.get(rows, 0)?.unwrap_or_default(), LAPSES.get(rows, 0)?.unwrap_or_default());
-    let mut roster = Roster::from_row(row, lapses);
+    let mut roster = Roster::from_row(row, Stored::load(lapses));
     (roster.took_over, roster.interim) = GROUP.get(rows, 0)?.unwrap_or_default();
     Ok((HEAD.get(rows, 0)?.unwrap_or_default(), roster))
 }

@@ -1,4 +1,5 @@
 mod flips;
+mod pinned;
 
 use std::collections::BTreeMap;
 

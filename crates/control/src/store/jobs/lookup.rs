@@ -23,7 +23,7 @@ impl Lookup<'_> {
                     .ok_or("a result is missing")?;
                 let age = Duration::from_millis(now_ms.saturating_sub(saved_ms(rows, serial, stamp)?));
                 JobStatus::Done(
-                    result,
+                    SavedResult::load(result),
                     Keeping { user: USERS.get(rows, serial)?, lasts: retention.saturating_sub(age) },
                 )
             }
@@ -49,7 +49,7 @@ impl Lookup<'_> {
     }
 
     pub fn code(&self, blob: BlobId) -> Fallible<Blob> {
-        Ok(CODE.get(&self.0, code_key(blob))?.ok_or("a job's code is missing")?)
+        Ok(CODE.get(&self.0, code_key(blob))?.map(Blob::load).ok_or("a job's code is missing")?)
     }
 
     /// The latest time in the log.

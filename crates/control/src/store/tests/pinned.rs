@@ -1,0 +1,127 @@
+//! The bytes of every kind of entry and row. A line of `pinned.txt` may be added, but never changed: users have them on disk.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopstep_protocol::{
+    Ancestor, Blob, Lapse, Options, Origin, ProcessOptions, Submission, TaskId, Tenant, Ticket,
+};
+use openraft::Membership;
+use openraft::storage::RaftStateMachine;
+
+use super::*;
+use crate::command::RaftNode;
+use crate::interim::Handover;
+
+const PINNED: &str = include_str!("pinned.txt");
+const NODE: PeerId = PeerId(0x0102_0304_0506_0708);
+const CODE: BlobId = BlobId(*b"sixteen bytes id");
+
+fn id(serial: u64) -> TaskId {
+    TaskId { origin: 0x4112_1314_1516_1718, serial }
+}
+
+fn member(name: &str, peer: PeerId) -> Member {
+    let (name, address, data_dir) = (name.into(), "host:1".into(), "/data".into());
+    Member { name, peer, incarnation: 2, address, slots: 3, pid: 400, data_dir, up: true }
+}
+
+fn payload() -> Payload {
+    Payload { bytes: "pickle".into(), refs: vec![id(5).result(0)] }
+}
+
+/// No two fields of one type are equal, so that a change of order shows.
+fn options() -> Options {
+    let env = [("NAME".into(), "value".into())].into();
+    let submitted = Some(Submission { function: "quote".into(), turn: 6 });
+    let attempt = (NODE, Ticket(9));
+    let parent = Ancestor { job: JobId(id(7)), task: id(8), depth: 10, attempt, number: 11, submitted };
+    Options {
+        max_retries: 12,
+        retry_exceptions: Some("KeyError".into()),
+        returns: 13,
+        milli_cpus: 1400,
+        spread: true,
+        node: Some("n1".into()),
+        name: Some("route".into()),
+        timeout: Some(Duration::new(15, 16)),
+        process: Some(ProcessOptions { shared: false, memory: 1 << 40, max_calls: 17, env }.into()),
+        tenant: Tenant { client: 18, user: "ada".into(), is_low: false, is_engineer: true },
+        origin: Some(Origin::below(None, parent)),
+    }
+}
+
+fn save(serial: u64, options: Options) -> Request {
+    let (function, deps) = (Function { group: BlobId([19; 16]), index: 20 }, vec![id(21).result(0)]);
+    let call = Call { task: id(serial), code: CODE, function, args: payload(), deps, options };
+    let objects = vec![(id(21).result(0), Outcome::Value(payload()))];
+    Request::of(&JobRequest::Save(
+        SavedJob { call, user: "bob".into(), blobs: code(), objects, marker: None }.into(),
+    ))
+}
+
+fn code() -> Vec<Blob> {
+    vec![Blob { id: CODE, functions: vec!["price".into()], bytes: "code".into() }]
+}
+
+fn result() -> SavedResult {
+    use Failure::*;
+    let failures = [Crashed, TimedOut, Cancelled, Missing, Refused, OutOfMemory, Lost, Forbidden];
+    let objects = failures.map(|failure| (id(22).result(0), Outcome::Failed(failure, "why".into())));
+    SavedResult { outcome: Outcome::Raised(payload()), objects: objects.into() }
+}
+
+fn entries() -> Vec<Entry> {
+    let work = |requests| Work { asker: NODE, blobs: code(), requests };
+    let (done, running, other) = (JobId(id(1)), JobId(id(3)), PeerId(23));
+    let low = Options { tenant: Tenant { is_low: true, ..Tenant::default() }, ..Options::default() };
+    let requests = vec![
+        save(3, low),
+        Request::Find(done),
+        Request::Finish(done, result()),
+        Request::Mark(running, Some("marker".into())),
+        Request::Claim(running),
+    ];
+    let (members, revoked) = (vec![member("n1", other)], ["eve".into()].into());
+    let commands = [
+        Command::TakeOver(Handover { from: Some(24), version: 25, members, revoked, after: 26 }.into(), None),
+        Command::Join(member("n0", NODE)),
+        Command::Ready(vec![NODE]),
+        Command::Revoke("mallory".into()),
+        Command::UncheckedWork { now_ms: 27, work: work(vec![save(1, options())]) },
+        Command::StartClock,
+        Command::Work { now_ms: 28, batch: 29, work: work(requests) },
+        Command::Lapse(vec![Lapse::Expired(PeerId(30)), Lapse::Released { session: PeerId(31), peer: NODE }]),
+        Command::Drain(other),
+        Command::Leave(other),
+        Command::Evict(vec![other]),
+        Command::Sweep { now_ms: 32, retention_ms: 3300 },
+    ];
+    let at = |index| LogId::new(Vote::new(34, 35).leader_id, index);
+    let voters = BTreeMap::from([(35, RaftNode::of(&member("n0", NODE)))]);
+    let first = Entry::new_membership(at(0), Membership::new(vec![[35].into()], voters).unwrap());
+    let rest = (2..).zip(commands).map(|(index, command)| Entry::new_normal(at(index), command));
+    [first, Entry::new_blank(at(1))].into_iter().chain(rest).collect()
+}
+
+fn hex(bytes: &[u8]) -> String {
+    format!("{:x}", Bytes::copy_from_slice(bytes))
+}
+
+#[tokio::test]
+async fn entries_and_rows_have_the_bytes_that_are_on_users_disks() {
+    let mut lines = Vec::new();
+    for entry in entries() {
+        let bytes = encode(&entry).unwrap();
+        assert_eq!(format!("{:?}", decode::<Entry>(&bytes).unwrap().payload), format!("{:?}", entry.payload));
+        assert_eq!(encode(&decode::<Entry>(&bytes).unwrap()).unwrap(), bytes);
+        lines.push(format!("entry {}", hex(&bytes)));
+    }
+    let mut machine = Machine::in_memory(Arc::default()).unwrap();
+    machine.apply_all(entries()).unwrap();
+    let rows = machine.get_current_snapshot().await.unwrap().unwrap().snapshot.next_chunk().unwrap();
+    lines.extend(
+        rows.iter().map(|(key, value)| format!("row {} {} {}", key[0] as char, hex(&key[1..]), hex(value))),
+    );
+    assert!(lines.iter().eq(PINNED.lines()), "they are now:\n{}\n", lines.join("\n"));
+}

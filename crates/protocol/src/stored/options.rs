@@ -1,0 +1,124 @@
+//! A call's options, as each format has held them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use super::{Stored, form};
+use crate::limits::{MAX_RETURNS, at_most};
+use crate::{self as live, JobId, PeerId, TaskId, Ticket};
+
+#[derive(Serialize, Deserialize)]
+pub struct Options {
+    max_retries: u32,
+    retry_exceptions: Option<Bytes>,
+    #[serde(deserialize_with = "at_most::<MAX_RETURNS, _>")]
+    returns: u32,
+    milli_cpus: u32,
+    rest: Rest,
+    node: Option<Box<str>>,
+    name: Option<Box<str>>,
+    timeout: Option<Duration>,
+}
+
+/// Format 1 has the flag `spread` here, whose two encodings are those of the first two variants.
+#[derive(Serialize, Deserialize)]
+enum Rest {
+    Format1,
+    Format1Spread,
+    Format2(Format2),
+    Format2WithOrigin(Format2, Vec<Ancestor>),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Format2 {
+    spread: bool,
+    process: Option<ProcessOptions>,
+    /// Little-endian.
+    client: [u8; 8],
+    user: SmolStr,
+    flags: u8,
+}
+
+const IS_LOW: u8 = 1;
+/// From format 3.
+const IS_ENGINEER: u8 = 2;
+
+form!(struct ProcessOptions of live::ProcessOptions {
+    shared: bool,
+    memory: u64,
+    max_calls: u32,
+    env: BTreeMap<String, String>,
+});
+
+form!(struct Ancestor of live::Ancestor {
+    job: JobId,
+    task: TaskId,
+    depth: u32,
+    attempt: (PeerId, Ticket),
+    number: u32,
+    submitted: Option<Submission>,
+});
+
+form!(struct Submission of live::Submission { function: SmolStr, turn: u32 });
+
+impl Stored for live::Options {
+    type Form = Options;
+
+    fn store(&self) -> Options {
+        let Self {
+            max_retries,
+            retry_exceptions,
+            returns,
+            milli_cpus,
+            spread,
+            node,
+            name,
+            timeout,
+            process,
+            tenant,
+            origin,
+        } = self.clone();
+        let added = Format2 {
+            spread,
+            process: process.map(|process| process.store()),
+            client: tenant.client.to_le_bytes(),
+            user: tenant.user,
+            flags: IS_LOW * u8::from(tenant.is_low) + IS_ENGINEER * u8::from(tenant.is_engineer),
+        };
+        let rest = match origin {
+            None => Rest::Format2(added),
+            Some(origin) => Rest::Format2WithOrigin(added, origin.0.store()),
+        };
+        Options { max_retries, retry_exceptions, returns, milli_cpus, rest, node, name, timeout }
+    }
+
+    fn load(form: Options) -> Self {
+        let Options { max_retries, retry_exceptions, returns, milli_cpus, rest, node, name, timeout } = form;
+        let (Format2 { spread, process, client, user, flags }, origin) = match rest {
+            Rest::Format1 => (Format2::default(), None),
+            Rest::Format1Spread => (Format2 { spread: true, ..Format2::default() }, None),
+            Rest::Format2(added) => (added, None),
+            Rest::Format2WithOrigin(added, line) => (added, Some(live::Origin(Stored::load(line)).into())),
+        };
+        let process = process.map(|process| Box::new(Stored::load(process)));
+        let (is_low, is_engineer) = (flags & IS_LOW != 0, flags & IS_ENGINEER != 0);
+        let tenant = live::Tenant { client: u64::from_le_bytes(client), user, is_low, is_engineer };
+        Self {
+            max_retries,
+            retry_exceptions,
+            returns,
+            milli_cpus,
+            spread,
+            node,
+            name,
+            timeout,
+            process,
+            tenant,
+            origin,
+        }
+    }
+}
