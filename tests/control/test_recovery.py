@@ -611,11 +611,12 @@ def operator(tmp_path):
         run_hopstep("down", "--dir", operator.home)
 
 
-def test_the_manuals_backup_and_restore(operator):
+@pytest.mark.parametrize("steps", [("Back up", "Restore"), ("Copy the", "Put the copies")])
+def test_the_manuals_backup_and_restore(operator, steps):
     kept = order(operator.file, "before")
-    operator.follow("Back up")
+    operator.follow(steps[0])
     lost = order(operator.file, "after")
-    operator.follow("Restore")
+    operator.follow(steps[1])
     assert order(operator.file, "before") == kept
     assert order(operator.file, "after") != lost
     assert len(operator.voters()) == 5

@@ -13,7 +13,8 @@ from pathlib import Path
 import pytest
 
 import hopstep
-from support import HOPSTEP, PATIENCE, environment, eventually, run_hopstep
+from support import HOPSTEP, PATIENCE, Cluster, environment, eventually, run_hopstep
+from support.machines import connected
 
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 
@@ -130,3 +131,22 @@ def test_an_engineers_unfinished_jobs_keep_their_keys_and_their_packages_data(tm
         hopstep.shutdown()
         hopstep.init(tmp_path / "cluster.json")
         assert [result(job_id) for job_id in record["jobs"].values()] == ["120", "120"]
+
+
+def test_a_backup_of_an_upgraded_store_restores_whole(tmp_path, monkeypatch):
+    with tarfile.open(Path(__file__).parent / "0.5.0.tar.xz") as tar:
+        tar.extractall(tmp_path, filter="data")
+    record = json.loads((tmp_path / "jobs.json").read_text())
+    if tuple(record["python"]) != sys.version_info[:2]:
+        pytest.skip("the jobs' code is for another Python")
+    monkeypatch.setenv("RECORDING", "keeps the unfinished jobs from ending")
+    with node_on(tmp_path):
+        done = run_hopstep("backup", tmp_path / "backup", cluster=tmp_path / "cluster.json")
+        assert "14 unfinished jobs" in done.stdout
+    monkeypatch.delenv("RECORDING")
+    run_hopstep("restore", tmp_path / "backup", "--data-dir", tmp_path / "restored/n0")
+    with contextlib.closing(Cluster(tmp_path / "restored", 1, 2)) as cluster:
+        cluster.up()
+        with connected(cluster.file):
+            for batch, jobs in record["jobs"].items():
+                check_data(batch, jobs)

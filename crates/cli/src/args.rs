@@ -49,6 +49,10 @@ pub enum Command {
     Drain(DrainArgs),
     /// Go on saving without the voters that did not come back after a stop
     Recover(crate::recover::RecoverArgs),
+    /// Copy the saved jobs of a running cluster to a file
+    Backup(crate::backup::BackupArgs),
+    /// Make the data folder of a new cluster's first node from a backup
+    Restore(crate::backup::RestoreArgs),
     /// Create a cluster's credentials, and issue or revoke an engineer's
     #[command(subcommand)]
     Credentials(CredentialsAction),

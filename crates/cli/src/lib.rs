@@ -1,6 +1,7 @@
 //! The hopstep command.
 
 mod args;
+mod backup;
 mod cancel;
 mod connect;
 mod credentials;
@@ -63,6 +64,8 @@ fn run(cli: Cli, args: &[OsString], python: &Path) -> Result<u8> {
         Command::Cancel(cancel) => cancel::cancel(cancel, cluster)?,
         Command::Node(node) => block_on(node::node(*node, cluster, python, args))?,
         Command::Drain(drain) => block_on(drain::drain(drain, cluster))?,
+        Command::Backup(backup) => block_on(backup::backup(backup, cluster))?,
+        Command::Restore(restore) => backup::restore(restore)?,
         Command::Recover(recover) => block_on(recover::recover(recover, cluster))?,
         Command::Credentials(action) => block_on(credentials::credentials(action, cluster))?,
         Command::Demo(rest) => return kestrel("demo", &rest.args, cluster, python),

@@ -8,8 +8,13 @@ use hopstep_protocol::saved::{Assigned, JobStatus};
 use hopstep_protocol::{JobId, Lapse, Member, PeerId};
 use serde::{Deserialize, Serialize};
 
+pub use crate::store::{BackupReader, BackupWriter, Contents};
+use crate::store::{Chunk, Cursor};
+
 pub const DEFAULT_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
 pub const DEFAULT_STORE_LIMIT_BYTES: u64 = 8 << 30;
+/// A piece may pass this by one row.
+pub const MAX_BACKUP_PIECE_BYTES: usize = 2 << 20;
 /// Begins a line of the log that says which voters are missing.
 pub const NEEDS_VOTERS: &str = "waiting for a majority of the voters with their own stores";
 /// Begins one that says that waiting longer will not help.
@@ -88,6 +93,20 @@ pub struct Group {
     pub wait: Option<Wait>,
 }
 
+/// How far one backup has got.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct BackupPlace {
+    pub(crate) backup: u64,
+    pub(crate) cursor: Cursor,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct BackupPiece {
+    /// Empty at the end.
+    pub rows: Chunk,
+    pub next: BackupPlace,
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     #[error("cannot use the store in {}: {why}", path.display())]
@@ -96,6 +115,11 @@ pub enum Error {
     NameTaken { name: String, address: String },
     #[error("cannot join: {0}")]
     Refused(String),
+    #[error(
+        "a restored folder starts a new cluster, but another node is in one or is starting one: stop the others, and \
+         give them empty data folders"
+    )]
+    RestoredBesideCluster,
     #[error("{0}")]
     NotDone(String),
     #[error("the control group has no leader: a majority of its voters must be up")]

@@ -18,11 +18,14 @@ mod serve;
 mod store;
 mod wire;
 
+use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 pub use api::*;
+use futures_util::TryFutureExt;
 use hopstep_net::Incoming;
 use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::{Guest, PeerId, Silence};
@@ -33,7 +36,7 @@ use store::Store;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
-use wire::Order;
+use wire::{Order, Receipt};
 
 /// The store's folder, in `control/`.
 const STORE: &str = "store";
@@ -41,9 +44,15 @@ const STORE: &str = "store";
 const INTERIM: &str = "interim";
 const LEAVE_WITHIN: Duration = Duration::from_millis(300);
 const DRAIN_WITHIN: Duration = Duration::from_secs(5);
+const BACKUP_PIECE_WITHIN: Duration = Duration::from_secs(15);
 const REVOKE_WITHIN: Duration = Duration::from_secs(10);
 
 pub type Events = mpsc::UnboundedReceiver<Event>;
+
+/// Makes an empty data folder that of a new cluster's first node.
+pub fn restore(backup: impl io::Read, data_dir: &Path) -> io::Result<Contents> {
+    Store::restore(backup, &data_dir.join(life::FOLDER), STORE).map_err(io::Error::other)
+}
 
 /// One life of a node in the control group. Dropping it stops its thread without a goodbye.
 pub struct Control {
@@ -118,6 +127,16 @@ impl Control {
     /// Has the voters go on without those that saving waits for. Ends once the token is on its way to them.
     pub fn accept_data_loss(&self, token: u32) -> impl Future<Output = Result<(), Error>> + Send + use<> {
         self.order(REVOKE_WITHIN, move || Order::Interim(InterimChange::Accept(token)))
+    }
+
+    /// The next piece of a backup, or the first of a new one. `None` if it has to begin again.
+    pub fn back_up(
+        &self,
+        from: Option<BackupPlace>,
+        bytes: usize,
+    ) -> impl Future<Output = Result<Option<BackupPiece>, Error>> + Send + use<> {
+        self.receipt(BACKUP_PIECE_WITHIN, move || Order::Backup(from.clone(), bytes))
+            .map_ok(|receipt| receipt.piece)
     }
 
     /// Marks a node as draining, for the rest of its life. Ends once a majority has synced that, however late.
@@ -196,11 +215,22 @@ impl Control {
     where
         F: Fn() -> Order + Send + 'static,
     {
+        self.receipt(limit, order).map_ok(drop)
+    }
+
+    fn receipt<F>(
+        &self,
+        limit: Duration,
+        order: F,
+    ) -> impl Future<Output = Result<Receipt, Error>> + Send + use<F>
+    where
+        F: Fn() -> Order + Send + 'static,
+    {
         let life = self.life.clone();
         let ordering = self.runtime.spawn(async move { timeout(limit, member::order(&life, order)).await });
         async {
-            let receipt = ordering.await.ok().and_then(Result::ok).ok_or(Error::NoLeader)?;
-            receipt.refusal.map(Error::NotDone).map_or(Ok(()), Err)
+            let mut receipt = ordering.await.ok().and_then(Result::ok).ok_or(Error::NoLeader)?;
+            receipt.refusal.take().map(Error::NotDone).map_or(Ok(receipt), Err)
         }
     }
 }
@@ -223,11 +253,17 @@ async fn begin(
 ) {
     let is_blank = store.as_ref().is_none_or(|store| store.log.vote().is_none());
     let may_found = life.config.found && life.known.is_none() && is_blank;
-    if let Some(store) = store.as_ref().filter(|_| !may_found) {
+    if let Some(store) = store.as_ref().filter(|store| !may_found && !store.is_restored()) {
         life.set_cluster(store.cluster.id);
     }
     tokio::spawn(serve::accept(life.clone(), incoming));
-    let founds = may_found && life.supervisor.while_founding(replica::founds(&life)).await;
+    if let Some(store) = store.as_ref().filter(|store| store.is_restored())
+        && let Err(why) = replica::found_restored(&life, store).await
+    {
+        return life.tell(Event::Failed(why));
+    }
+    let founds =
+        may_found && life.supervisor.while_founding(replica::founds(&life, life.config.is_first_start)).await;
     let has_store = founds || store.is_some();
     tokio::spawn(replica::hold_post(life.clone(), life.supervisor.clone(), store, founds));
     tokio::spawn(replica::keep_floor(life.clone()));

@@ -20,7 +20,7 @@ use crate::wire::{Connection, Hello, Purpose, Service};
 use crate::{Config, Event, serve};
 
 /// In the data folder.
-const FOLDER: &str = "control";
+pub const FOLDER: &str = "control";
 /// How long the address that a recovering replica gave outranks the roster's.
 const SIGHTING_LASTS: Duration = Duration::from_secs(10);
 

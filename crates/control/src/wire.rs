@@ -15,6 +15,7 @@ use crate::command::{LogId, RaftMembership, RaftNode, RaftNodeId, Vote, Work, si
 use crate::interim::{GroupId, InterimChange};
 use crate::roster::Roster;
 use crate::store::{ClusterId, Lineage, Pending, Seal, blocking};
+use crate::{BackupPiece, BackupPlace};
 
 /// Larger messages are encoded and decoded off the control thread, which must keep answering heartbeats.
 const INLINE_BYTES: u64 = 1 << 20;
@@ -223,6 +224,8 @@ pub enum Order {
         may_refuse: bool,
     },
     Interim(InterimChange),
+    /// Asks for about this many bytes from that place, or from the start of a new backup.
+    Backup(Option<BackupPlace>, usize),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -237,6 +240,8 @@ pub struct Receipt {
     /// The last serial that the search for inherited jobs covered, and whether more are left.
     pub inherited_to: Option<(u64, bool)>,
     pub retention: std::time::Duration,
+    /// `None` if this replica does not have the backup that was asked for.
+    pub piece: Option<BackupPiece>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::pin::Pin;
 
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
-use hopstep_control::{Control, Group, Wait};
+use hopstep_control::{BackupPiece, BackupPlace, Control, Group, Wait};
 use hopstep_net::Net;
 use hopstep_protocol::{Identity, PeerId, Role, wire};
 use serde::de::DeserializeOwned;
@@ -20,6 +20,7 @@ enum Request {
     Revoke(String),
     Drain(PeerId),
     AcceptDataLoss(u32),
+    Backup(Option<BackupPlace>, usize),
 }
 
 /// The control group, as one node sees it.
@@ -53,6 +54,11 @@ pub async fn drain(net: &mut Net, node: PeerId) -> Result<()> {
 /// Has the voters go on without those that saving waits for. They do so a few seconds later.
 pub async fn accept_data_loss(net: &mut Net, token: u32) -> Result<()> {
     ask(net, &Request::AcceptDataLoss(token)).await
+}
+
+/// About `bytes` of a backup, from that place or from the start of a new one. `None` if it has to begin again.
+pub async fn back_up(net: &mut Net, from: Option<BackupPlace>, bytes: usize) -> Result<Option<BackupPiece>> {
+    ask(net, &Request::Backup(from, bytes)).await
 }
 
 async fn ask<T: DeserializeOwned>(net: &mut Net, request: &Request) -> Result<T> {
@@ -107,6 +113,16 @@ pub(crate) fn answer(
             info!(target: hopstep_protocol::AUDIT, "{:?} accepts data loss, with token {token:08x}", asker.user);
             let accepting = control.accept_data_loss(token);
             return Box::pin(async move { encode(&accepting.await.map_err(|error| error.to_string())) });
+        }
+        Ok(Request::Backup(..)) if asker.role < Role::Operator => {
+            refusal("only an operator can take a backup")
+        }
+        Ok(Request::Backup(from, bytes)) => {
+            if from.is_none() {
+                info!(target: hopstep_protocol::AUDIT, "{:?} takes a backup", asker.user);
+            }
+            let reading = control.back_up(from, bytes);
+            return Box::pin(async move { encode(&reading.await.map_err(|error| error.to_string())) });
         }
         Err(_) => refusal("the request is malformed"),
     };

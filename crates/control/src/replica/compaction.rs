@@ -27,6 +27,7 @@ impl Replica {
         let mut held_bytes = self.store.state_bytes() / 2;
         loop {
             sleep(CHECK_EVERY).await;
+            self.backups.drop_abandoned();
             self.free_disk(&mut held_bytes).await;
             let (snapshot, applied) = self.metrics(|metrics| (metrics.snapshot, metrics.last_applied));
             let bytes = self.store.log.appended_bytes();

@@ -7,19 +7,35 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use tokio::time::Instant;
 
+use super::Source;
 use super::recovery::{ASKED_AT_ONCE, NOTICES, ask};
+use crate::Error;
+use crate::command::Vote;
 use crate::life::Life;
-use crate::wire::Backoff;
+use crate::store::Store;
+use crate::wire::{Backoff, Floor};
 
 /// How long it waits for silent nodes on the first start, as its operator may start them only once it serves.
 const FIRST_START_WAITS: Duration = Duration::from_secs(10);
 /// On any other start: time enough for a replica that lists this node to call.
 const LISTENS_FOR: Duration = Duration::from_secs(3);
 
-pub async fn founds(life: &Arc<Life>) -> bool {
+/// A restored store starts a cluster or nothing. Clients of one cluster file would reach it and any listed cluster in turn.
+pub async fn found_restored(life: &Arc<Life>, store: &Store) -> Result<(), Error> {
+    let may_found = life.supervisor.while_founding(founds(life, true)).await;
+    let Some(last) = store.machine.applied().filter(|_| may_found) else {
+        return Err(Error::RestoredBesideCluster);
+    };
+    let vote = Vote::new(last.leader_id.term + 1, life.raft_node);
+    let floor = Floor { cluster: store.cluster.restarted_at(last), vote, log: Some(last) };
+    life.supervisor.set_floor(life, life.supervisor.opening(), floor, Source::Alone);
+    Ok(())
+}
+
+pub async fn founds(life: &Arc<Life>, is_first_start: bool) -> bool {
     let config = &life.config;
     let mut silent: Vec<_> = config.join.iter().filter(|at| **at != config.me.address).cloned().collect();
-    if silent.is_empty() && !config.is_first_start {
+    if silent.is_empty() && !is_first_start {
         tracing::warn!(
             "this node lists no other and has no first-start file, so it founds no cluster: it may have lost its \
              disk while its cluster is down. If no node holds a store, create the empty file {}, and start it again",
@@ -51,14 +67,14 @@ pub async fn founds(life: &Arc<Life>) -> bool {
             return false;
         }
         let waited = began.elapsed();
-        let has_waited = match config.is_first_start {
+        let has_waited = match is_first_start {
             true => silent.is_empty() || waited >= FIRST_START_WAITS,
             false => silent.is_empty() && waited >= LISTENS_FOR,
         };
         if has_waited {
             return true;
         }
-        if !config.is_first_start && !silent.is_empty() && waited >= notice_after {
+        if !is_first_start && !silent.is_empty() && waited >= notice_after {
             notice_after += NOTICES.1;
             let more =
                 if silent.len() > 1 { format!(" and {} more", silent.len() - 1) } else { String::new() };

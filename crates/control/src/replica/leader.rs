@@ -77,6 +77,7 @@ impl Replica {
                 Order::Drain { peer, may_refuse } => {
                     Receipt { refusal: self.drain(peer, may_refuse).await?, ..Receipt::default() }
                 }
+                Order::Backup(from, bytes) => self.back_up(from, bytes).await?,
                 Order::Leave(peer) => self.commit(Command::Leave(peer)).await.map(|_| Receipt::default())?,
             };
             connection.send(receipt).await?;

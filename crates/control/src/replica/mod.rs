@@ -1,6 +1,7 @@
 //! What up to five nodes also do: they hold the Raft log, watch the others, and take turns to lead.
 
 mod admission;
+mod backups;
 mod clock;
 mod compaction;
 mod detector;
@@ -26,7 +27,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-pub use founding::founds;
+pub use founding::{found_restored, founds};
 use hopstep_protocol::PeerId;
 pub use interim::run_interim;
 pub use leaving::needs_leavers;
@@ -62,6 +63,7 @@ pub struct Replica {
     drains: tokio::sync::Mutex<()>,
     /// Jobs that have been let in but are not yet applied.
     admitted_bytes: AtomicU64,
+    backups: backups::Backups,
     clock: clock::Clock,
     began: Instant,
     stopped: watch::Sender<bool>,

@@ -432,6 +432,7 @@ async fn start(
         receiving: Mutex::default(),
         drains: Default::default(),
         admitted_bytes: 0.into(),
+        backups: Default::default(),
         clock: Default::default(),
         began: tokio::time::Instant::now(),
         stopped: watch::Sender::default(),

@@ -5,7 +5,7 @@
 
 mod lookup;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use hopstep_protocol::saved::SavedResult;
@@ -98,6 +98,14 @@ fn code_key(blob: BlobId) -> u128 {
 
 fn pending_key(owner: PeerId, serial: u64) -> u128 {
     u128::from(owner.0) << 64 | u128::from(serial)
+}
+
+pub fn is_key_of_finished(key: &[u8]) -> bool {
+    FINISHED.has_key(key)
+}
+
+pub fn is_key_of_unfinished(key: &[u8]) -> bool {
+    OWNED.has_key(key)
 }
 
 /// The owner's first job past this serial.
@@ -299,6 +307,22 @@ impl Jobs<'_> {
             dealt += 1;
         }
         Ok(&successors[..dealt.min(successors.len())])
+    }
+
+    /// Drops what is known of the nodes and sessions of a backup's cluster, and returns the lives that own jobs.
+    pub fn leave_cluster(&mut self) -> Fallible<Vec<PeerId>> {
+        while let Some((asker, _)) = BATCHES.first_in(self.rows, 0, u128::MAX)? {
+            BATCHES.remove(self.rows, asker)?;
+        }
+        let (mut owners, mut from) = (BTreeSet::new(), 0);
+        while let Some((key, owned)) = OWNED.first_in(self.rows, from, u128::MAX)? {
+            owners.extend(owner_of(self.rows, owned.job)?);
+            if body_of(self.rows, &owned)?.packed.job.marker.is_some() {
+                self.mark(owned.job, None)?;
+            }
+            from = key + 1;
+        }
+        Ok(owners.into_iter().collect())
     }
 
     pub fn owns_any(&self, owner: PeerId) -> Fallible<bool> {

@@ -170,7 +170,7 @@ impl Log {
         }
     }
 
-    fn sync(&self, changes: &[Change]) -> Fallible<()> {
+    pub(super) fn sync(&self, changes: &[Change]) -> Fallible<()> {
         let writing = self.file.begin_write()?;
         let (mut entries, mut facts) = (writing.open_table(ENTRIES)?, writing.open_table(FACTS)?);
         for change in changes {

@@ -19,7 +19,7 @@ use super::checked::commit_twice;
 use super::jobs::{self, Jobs, Lookup, Tally};
 use super::rows::{Rows, STATE};
 use super::subtable::Subtable;
-use super::{Fallible, Image, blocking};
+use super::{BackupReader, Fallible, Frozen, Image, blocking};
 use crate::command::{Command, Effect, Entry, LogId, RaftMembership, Types, size_of};
 use crate::interim::{Handover, Interim, TookOver};
 use crate::roster::{Roster, RosterRow};
@@ -154,11 +154,42 @@ impl Machine {
         Ok(summary)
     }
 
-    /// Shrinks the file to what it holds. It fails while a snapshot is being sent.
+    /// Shrinks the file to what it holds. It fails while a snapshot or a backup is being sent.
     pub fn compact(&self) -> Fallible<()> {
         let writer = self.writer.lock();
         self.flush(&writer)?;
         self.rows.write().compact(&mut self.file.write())
+    }
+
+    /// Call it off the control thread.
+    pub fn freeze(&self) -> Fallible<Frozen> {
+        self.rows.read().freeze()
+    }
+
+    /// Fills a new file with a backup's jobs and revocations, as of the entry `applied`. Open it again to use it.
+    pub(super) fn restore(&self, backup: &mut BackupReader<impl io::Read>, applied: LogId) -> Fallible<()> {
+        let file = self.file.read();
+        let writing = file.begin_write()?;
+        let mut table = writing.open_table(STATE)?;
+        while let chunk = backup.next_chunk()?
+            && !chunk.is_empty()
+        {
+            chunk.iter().try_for_each(|(key, value)| table.insert(&key[..], &value[..]).map(drop))?;
+        }
+        drop(table);
+        writing.commit()?;
+
+        let mut rows = Rows::open(&file)?;
+        let (Head { mut tally, .. }, old) = summary(&rows)?;
+        let departed = Jobs { rows: &mut rows, tally: &mut tally }.leave_cluster()?;
+        HEAD.put(&mut rows, 0, &Head { applied: Some(applied), tally, departed })?;
+        let mut roster = Roster::default();
+        roster.revoked = old.revoked;
+        ROSTER.put(&mut rows, 0, &roster.row())?;
+        LAPSES.remove(&mut rows, 0)?;
+        GROUP.remove(&mut rows, 0)?;
+        rows.begin_flush().write(&file)?;
+        commit_twice(&file, file.begin_write()?)
     }
 
     /// A snapshot is only a read transaction, so it costs nothing until it is sent.

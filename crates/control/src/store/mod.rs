@@ -1,5 +1,6 @@
 //! A replica's two redb files: the Raft log, synced with every write, and the state, synced at checkpoints.
 
+mod backup;
 mod checked;
 mod image;
 mod jobs;
@@ -18,6 +19,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
+pub use backup::{BackupReader, BackupWriter, Contents};
 use checked::{Alarm, Damaged};
 pub use image::{Chunk, Image, Spool};
 pub use jobs::{Lookup, Pending};
@@ -25,6 +27,7 @@ pub use log::Log;
 pub use machine::Machine;
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 use parking_lot::Mutex;
+pub use rows::{Cursor, Frozen};
 pub use seal::{ClusterId, Lineage, Seal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -3,6 +3,8 @@
 //! The log can replay what the buffer loses. A short job's pending row comes and goes without reaching redb,
 //! and the rest arrive in key order, many to a page. A copy of the buffer is written out while applying goes on.
 
+mod frozen;
+
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
@@ -11,6 +13,7 @@ use redb::{
     CompactionMode, Database, Durability, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition,
 };
 
+pub use self::frozen::{Cursor, Frozen};
 use super::Fallible;
 
 pub type Key = [u8; 17];
@@ -45,23 +48,27 @@ pub struct Rows {
     /// All that has passed through the buffer since the copy that was last written.
     buffered_bytes: usize,
     /// `None` once compacting has failed.
-    written: Option<Reading>,
+    written: Option<Arc<Reading>>,
 }
 
 impl Rows {
     pub fn open(file: &Database) -> Fallible<Self> {
-        Ok(Self { buffer: BTreeMap::new(), buffered_bytes: 0, written: Some(Flush::default().write(file)?) })
+        Ok(Self {
+            buffer: BTreeMap::new(),
+            buffered_bytes: 0,
+            written: Some(Flush::default().write(file)?.into()),
+        })
     }
 
     /// Gives the file's free pages back to the disk. redb does that only while nothing reads it.
     pub fn compact(&mut self, file: &mut Database) -> Fallible<()> {
         self.written = None;
         let compacted = file.compact(CompactionMode::Balanced);
-        self.written = Some(Flush::default().write(file)?);
+        self.written = Some(Flush::default().write(file)?.into());
         Ok(compacted.map(drop)?)
     }
 
-    fn written(&self) -> Fallible<&Reading> {
+    fn written(&self) -> Fallible<&Arc<Reading>> {
         Ok(self.written.as_ref().ok_or("the state could not be compacted")?)
     }
 
@@ -139,7 +146,7 @@ impl Rows {
 
     /// Keeps only what has changed since the copy was made.
     pub fn end_flush(&mut self, flush: &Flush, written: Reading) {
-        (self.written, self.buffered_bytes) = (Some(written), self.buffered_bytes - flush.bytes);
+        (self.written, self.buffered_bytes) = (Some(written.into()), self.buffered_bytes - flush.bytes);
         let address = |change: &Change| change.as_ref().map(Arc::as_ptr);
         for (key, flushed) in &flush.changes {
             match self.buffer.entry(*key) {

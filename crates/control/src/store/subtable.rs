@@ -40,6 +40,10 @@ impl<V: Serialize + DeserializeOwned> Subtable<V> {
         Ok(self.get(rows, key)?.map(|value| (key, value)))
     }
 
+    pub fn has_key(&self, key: &[u8]) -> bool {
+        key.first() == Some(&self.0)
+    }
+
     fn key(&self, key: u128) -> Key {
         let mut bytes = [self.0; 17];
         bytes[1..].copy_from_slice(&key.to_be_bytes());

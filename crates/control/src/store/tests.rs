@@ -98,6 +98,21 @@ fn a_damaged_store_is_an_error_and_not_an_empty_one() {
     assert!(Store::open(&path).is_err());
 }
 
+fn values_of(frozen: &Frozen) -> BTreeMap<u128, Bytes> {
+    let mut cursor = Cursor::default();
+    let chunks = std::iter::repeat_with(|| frozen.read(&mut cursor, 50).unwrap());
+    let mut pieces: Chunk = chunks.take_while(|chunk| !chunk.is_empty()).flatten().collect();
+    pieces.sort();
+    let mut values = BTreeMap::<_, Vec<u8>>::new();
+    for (key, piece) in pieces {
+        values
+            .entry(u128::from_be_bytes(key[1..17].try_into().unwrap()))
+            .or_default()
+            .extend_from_slice(&piece);
+    }
+    values.into_iter().map(|(key, value)| (key, decode(&value).unwrap())).collect()
+}
+
 #[test]
 fn buffered_rows_behave_as_one_sorted_map() {
     const SUBTABLE: subtable::Subtable<Bytes> = subtable::Subtable::tagged(b't');
@@ -105,7 +120,13 @@ fn buffered_rows_behave_as_one_sorted_map() {
     let file = Database::create(folder.path().join("rows")).unwrap();
     let (mut rows, mut model) = (rows::Rows::open(&file).unwrap(), BTreeMap::new());
     let (mut random, mut flushing) = (StdRng::seed_from_u64(1), None);
-    for _ in 0..20_000 {
+    let mut backup: Option<(Frozen, BTreeMap<u128, Bytes>)> = None;
+    for step in 0..20_000 {
+        if step % 100 == 0
+            && let Some((frozen, then)) = backup.replace((rows.freeze().unwrap(), model.clone()))
+        {
+            assert_eq!(values_of(&frozen), then);
+        }
         let key = random.random_range(0..40);
         match random.random_range(0..20) {
             0 | 1 => match flushing.take() {
