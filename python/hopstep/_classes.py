@@ -193,7 +193,8 @@ def _contents(cls: type) -> Contents:
     if cls in _copies or _core.installed_bundle():
         sent = _copies.get(cls, _Copy).sent or {}
     else:
-        _constants.note(cls, sent := _constants.among(attributes))
+        _constants.note(cls, attributes)
+        sent = _constants.among(attributes)
     return attributes, of_members, [found for it in registry if (found := it())], sent
 
 
@@ -246,7 +247,8 @@ def _fill(cls: type, contents: Contents) -> None:
         if turn := _turns.current():
             turn.check(_name(cls))
         attributes, of_members, virtual_subclasses, sent, *_ = *contents, {}
-        newer = _constants.newer(cloudpickle._get_or_create_tracker_id(cls), sent)
+        of_ref = {} if held or getattr(_loading, "is_arguments", False) else attributes
+        newer = _constants.newer(cloudpickle._get_or_create_tracker_id(cls), sent, of_ref)
         _replace(cls, (attributes | newer, of_members, virtual_subclasses, sent | newer), held)
         copy.turn = _turns.count
 

@@ -6,10 +6,11 @@ closure, they must not find what they did to the first.
 
 import collections
 import dis
+import functools
 import itertools
 import os
 import weakref
-from types import FunctionType, ModuleType
+from types import CodeType, FunctionType, MappingProxyType, ModuleType
 from typing import Any, NamedTuple
 
 from hopstep import _core
@@ -17,6 +18,11 @@ from hopstep import _core
 # A loop may make a function for each launch, and nodes keep each distinct pickle.
 _LARGEST = 1 << 20
 _FIXED = (str, bytes, int, float, type(None), FunctionType, type, ModuleType, _core.RemoteFunction)
+_STORES = "STORE_SUBSCR", "STORE_SLICE", "STORE_ATTR", "DELETE_SUBSCR", "DELETE_ATTR"
+_MUTATORS = tuple(
+    {name for it in (list, dict, set, collections.deque) for name in vars(it) if name[0] != "_"}
+    - {*dir(tuple), *dir(frozenset), *dir(MappingProxyType), "fromkeys", "maxlen"}
+)
 
 _count = itertools.count(1)
 _numbers: weakref.WeakKeyDictionary[object, int] = weakref.WeakKeyDictionary()
@@ -47,7 +53,7 @@ def of_function(function: FunctionType, variables: list[object]) -> list[Edition
     is_needed = False
     if "<" in function.__code__.co_qualname:
         own = *variables, *(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()
-        is_needed = any(map(_is_empty, own)) or _assigns_nonlocal(function)
+        is_needed = any(map(_is_empty, own)) or _writes_its_own(function)
         # Each run of a parent makes its closures again, and a new function is slow to start.
         is_left = _core.installed_bundle() or all(issubclass(type(it), _FIXED) for it in own)
         if not is_needed and is_left:
@@ -64,10 +70,29 @@ def _is_empty(value: Any) -> bool:
     )
 
 
-def _assigns_nonlocal(function: FunctionType) -> bool:
-    code = function.__code__
-    instructions = dis.get_instructions(code) if code.co_freevars else ()
-    return any(it.opname == "STORE_DEREF" and it.argval in code.co_freevars for it in instructions)
+def _writes_its_own(function: FunctionType) -> bool:
+    code, defaults = function.__code__, len(function.__defaults__ or ())
+    given = code.co_varnames[code.co_argcount - defaults : code.co_argcount]
+    names = (*code.co_freevars, *given, *(function.__kwdefaults__ or ()))
+    return bool(names) and _writes(code, names)
+
+
+@functools.lru_cache(256)
+def _writes(code: CodeType, names: tuple[str, ...]) -> bool:
+    """Whether it assigns such a variable, stores in what that holds, or calls a mutator there."""
+    # In the text, `table[0].rows.append` begins where `table` does.
+    starts = set()
+    for it in dis.get_instructions(code):
+        start = it.positions and (it.positions.lineno, it.positions.col_offset)
+        if it.opname.startswith(("LOAD_DEREF", "LOAD_FAST")):
+            if (it.argval[0] if type(it.argval) is tuple else it.argval) in names:
+                starts.add(start)
+        elif it.opname in ("STORE_DEREF", "DELETE_DEREF"):
+            if it.argval in code.co_freevars and it.argval in names:
+                return True
+        elif start in starts and (it.opname.startswith(_STORES) or it.argval in _MUTATORS):
+            return True
+    return any(_writes(it, names) for it in code.co_consts if type(it) is CodeType)
 
 
 def append(file: Any, editions: list[Edition]) -> None:

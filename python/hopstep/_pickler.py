@@ -251,7 +251,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if self.is_of_module or value.__globals__ is not _script_globals.of_this_process():
             return reduced
         make, (code, names, *rest), state, *_ = reduced
-        _constants.note(None, _constants.among(state[1]["__globals__"]))
+        _constants.note(None, state[1]["__globals__"])
         if self._is_stored:
             _script_globals.note(value, state[1]["__globals__"])
         self._script = self._script or _script_globals.Namespace(names, self._is_of_function)

@@ -3,14 +3,18 @@
 import contextlib
 import gc
 import importlib
+import linecache
 import os
 import random
+import re
 import sys
 import tempfile
 from collections.abc import Iterator
+from pathlib import PosixPath
 from typing import Any, NoReturn
 
 import hopstep
+from hopstep import _core
 
 # The generators that imports have seeded from the system, each with its state then.
 _generators: dict[random.Random, object] = {}
@@ -67,12 +71,27 @@ def _watching(drawers: list[str]) -> Iterator[None]:
         patch(urandom, seed, connecting)
 
 
+def _keeps_pid(name: str) -> bool:
+    """Whether a module has this process's id in a global, alone or inside a name."""
+    names = _core.variables_of(sys.modules.get(name))
+    pid = re.compile(rf"(?<!\d){os.getpid()}(?!\d)")
+    for key, it in names.copy().items():
+        is_text = type(it) in (str, PosixPath)
+        if (type(it) is int and it == os.getpid()) or (is_text and pid.search(str(it))):
+            # In a container, a constant may well be equal to it.
+            lines = linecache.getlines(names.get("__file__") or "")
+            if any(f"{key}" in line and "getpid" in line for line in lines):
+                return True
+    return False
+
+
 def load(name: str) -> str | None:
     """In the fork server. Says why it must not fork any more, if so."""
     # It draws names to try the folder, which would count against the library.
     tempfile.gettempdir()
     vars(tempfile)["_name_sequence"] = None
     before, drawers, first_state = _resources(), list[str](), random.getstate()
+    modules = set(sys.modules)
     try:
         with _watching(drawers):
             importlib.import_module(name)
@@ -88,6 +107,8 @@ def load(name: str) -> str | None:
     has_drawn = any(generator.getstate() != state for generator, state in _generators.items())
     if has_drawn or random.getstate() != first_state:
         return "it draws random numbers"
+    if keeper := next(filter(_keeps_pid, sys.modules.keys() - modules), None):
+        return f"{keeper:.100} keeps its process's id"
     if _resources() != before:
         return "it leaves a thread, a process or an open file"
     return None

@@ -94,14 +94,15 @@ def reduce_for_result(function: FunctionType, reduced: Any) -> object:
     """In a task. The reader takes its launch's constants where the client has changed them."""
     make, args, (attributes, slots), *_ = reduced
     sent = _sent.get(function) or _given_constants(function)
-    if sent := {name: it for name, it in sent.items() if name in slots["__globals__"]}:
+    sent = {name: it for name, it in sent.items() if name in slots["__globals__"]}
+    if slots["__globals__"]:
         return make, args, (attributes, slots, sent), None, None, _fill_from_result
     return reduced
 
 
 def _fill_from_result(function: FunctionType, state: tuple[Any, Any, dict[str, object]]) -> None:
     attributes, slots, sent = state
-    newer = _constants.newer(function.__globals__.get("__file__"), sent)
+    newer = _constants.newer(function.__globals__.get("__file__"), sent, slots["__globals__"])
     slots["__globals__"] |= newer
     turn = _turns.current()
     ours = turn.script.names if turn and turn.script else {}

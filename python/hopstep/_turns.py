@@ -22,6 +22,9 @@ class Turn:
     # See `_changes`.
     changes: object = None
     refusals: dict[str, str] | None = None
+    # See `_constants`: a name that a ref's value has had renewed, and one whose data is old there.
+    renewed: str | None = None
+    outdated: str | None = None
 
     def __init__(self) -> None:
         self.number = count

@@ -9,7 +9,7 @@ from open_bugs import expect, known, new_session, outcome, pausing, result
 
 import hopstep
 from hopstep.exceptions import TaskTimeoutError
-from support import PATIENCE, environment, eventually, launch, run_script
+from support import PATIENCE, environment, launch
 from traces import note, until
 
 
@@ -103,25 +103,3 @@ def test_the_caller_of_a_parent_that_polls_a_paused_child_is_not_charged(cluster
     with pausing("child", 5) as s:
         got = outcome(lambda: result(launch(s, caller)), TaskTimeoutError)
     expect(got, "in time")
-
-
-@known("a library that is preloaded is imported in the fork server", always=False)
-def test_a_preloaded_library_has_its_workers_pid(make_cluster, write_script, tmp_path, monkeypatch):
-    write_script("import os, time\ntime.sleep(0.02)\nPID = os.getpid()", "site-packages/stamp.py")
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site-packages"))
-    script = write_script(
-        """
-        import os, sys, hopstep
-
-        @hopstep.remote(max_calls=1)
-        def look():
-            is_warm = "stamp" in sys.modules
-            import stamp
-            return f"{stamp.PID == os.getpid()}" if is_warm else ""
-
-        print(hopstep.get(look.remote()), end="")
-        """,
-        "program/main.py",
-    )
-    cluster = make_cluster(1, 1, connect=False)
-    expect(eventually(lambda: run_script(script, cluster=cluster).stdout, 60), "True")

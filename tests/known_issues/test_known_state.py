@@ -155,20 +155,3 @@ def test_a_worker_imports_only_what_its_task_needs(make_cluster, write_script):
     )
     done = run_script(write_script(HEAD + script), cluster=make_cluster(1, 1, connect=False))
     assert done.stdout == "([1], False)\n"
-
-
-@pytest.mark.xfail(strict=False, reason="it waits for a look-up that its own thread has under way")
-def test_a_finaliser_can_launch_inside_the_first_launch(make_cluster, write_script):
-    script = """
-import faulthandler, gc, hopstep
-faulthandler.dump_traceback_later(10, exit=True)
-release = hopstep.remote(lambda name: name)
-class Lease:
-    def __init__(self): self.me = self
-    def __del__(self): release.remote("a")
-gc.collect()
-Lease()
-print(hopstep.get(release.remote("b")))
-"""
-    cluster = make_cluster(1, 1, connect=False)
-    assert run_script(write_script(script), cluster=cluster, check=False).stdout == "b\n"

@@ -80,8 +80,10 @@ def test_each_worker_draws_its_own_numbers(run, libraries):
         "import tempfile\nSCRATCH = tempfile.TemporaryDirectory()",
         "import hopstep\nhopstep.init()",
         "import hopstep, os\nhopstep.is_initialized() or os._exit(1)",
+        "import os\nPID = os.getpid()",
+        "import os\nSCRATCH = f'/tmp/rows.{os.getpid()}'",
     ],
-    ids=["thread", "file", "identity", "folder", "cluster", "crash"],
+    ids=["thread", "file", "identity", "folder", "cluster", "crash", "pid", "path with pid"],
 )
 def test_a_library_that_a_fork_would_spoil_is_left_to_each_worker(run, libraries, source):
     (libraries / "unsafe.py").write_text(SLOW + source)

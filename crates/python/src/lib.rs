@@ -39,10 +39,25 @@ use pyo3::prelude::*;
 macro_rules! imported {
     ($py:expr, $module:literal, $name:literal) => {{
         static FOUND: pyo3::sync::PyOnceLock<Py<PyAny>> = pyo3::sync::PyOnceLock::new();
-        FOUND.import($py, $module, $name)
+        $crate::find_once(&FOUND, $py, $module, $name)
     }};
 }
 pub(crate) use imported;
+
+/// It imports outside the cell's lock, as a finaliser that runs meanwhile may need the same cell.
+#[inline]
+fn find_once<'a, 'py>(
+    cell: &'a pyo3::sync::PyOnceLock<Py<PyAny>>,
+    py: Python<'py>,
+    module: &str,
+    name: &str,
+) -> PyResult<&'a Bound<'py, PyAny>> {
+    if let Some(found) = cell.get(py) {
+        return Ok(found.bind(py));
+    }
+    let found = py.import(module)?.getattr(name)?;
+    Ok(cell.get_or_init(py, || found.unbind()).bind(py))
+}
 
 /// The `cluster.json` of this process's client, which is started if there is none yet.
 #[cfg(feature = "debugger")]

@@ -69,6 +69,8 @@ pub fn current(py: Python<'_>) -> PyResult<Arc<Blob>> {
 /// Reads the files now, as they may be edited before the first launch, and imports what that will need.
 /// It is left to the launch to raise any error.
 pub fn read_ahead(py: Python<'_>) {
+    // A finaliser that launches would find modules that are half made.
+    let _uncollected = hopstep_discreet::Uncollected::now(py);
     let _ = py.import("hopstep._snapshot");
     let _ = current(py);
 }

@@ -142,6 +142,7 @@ pub fn connect_by_default(py: Python<'_>) -> PyResult<Arc<Link>> {
         wanted.apply(port);
         let may_end_abruptly = IS_EXITING.load(SeqCst) || Worker::get().is_some() || is_in_pool(py)?;
         port.replies.cannot_save.store(may_end_abruptly && port.embedded.lock().is_some(), SeqCst);
+        bundle::read_ahead(py);
     }
     Ok(link)
 }
