@@ -18,6 +18,7 @@ from hopstep import (  # noqa: F401
     _subprocesses,
     _threads,
 )
+from hopstep._files import worker as _files
 
 __getattr__ = _classes.of_script
 
@@ -31,6 +32,8 @@ def _prepare_worker(is_shared: bool, env: dict[str, str]) -> None:
 
 def main() -> None:
     _pools.install()
+    # A preloaded library may keep the `open` that it finds, as numpy does.
+    _files.replace_open()
     # A library's logger keeps the stream that it finds as it is imported.
     sys.stdout, sys.stderr = _output.TaskStream(sys.stdout), _output.TaskStream(sys.stderr)
     _output.allow_syncs()

@@ -153,9 +153,10 @@ def test_a_finaliser_can_launch_inside_the_first_launch(run, allocations):
     assert run(FINALISER % allocations) == "b a"
 
 
-def test_a_scripts_cached_function_is_the_workers_own(run):
+def test_a_change_to_an_entry_of_a_scripts_cache_raises(run):
     script = "import functools\n@functools.cache\ndef rates(city): return {'km': 1}\n"
-    assert run(script + "rates('oslo')['km'] = 2\nprint(call(lambda: rates('oslo')['km']))") == "1"
+    script += "rates('oslo')['km'] = 2\ntry: call(lambda: rates('oslo'))\n"
+    assert "__main__.rates" in run(script + "except hopstep.exceptions.StateError as it: print(it)")
 
 
 OF_LIBRARIES = {

@@ -154,6 +154,7 @@ SET_UPS = [
         for name, body in [
             ("replaced", REPLACED),
             ("removed first", REMOVED),
+            ("truncated", "with open(PATH, 'a') as file: file.truncate(0), file.write('head')"),
             ("to read too", "with open(PATH, 'w+') as file: file.write('head')"),
             ("descriptor", "os.write(os.open(PATH, os.O_CREAT | os.O_TRUNC | 1), b'head')"),
         ]

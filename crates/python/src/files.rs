@@ -136,6 +136,7 @@ pub fn learn(py: Python<'_>, pickle: &[u8]) -> PyResult<()> {
 #[cfg(feature = "debugger")]
 pub fn ahead_of_task(py: Python<'_>, work: impl FnOnce() -> PyResult<()>) -> PyResult<()> {
     let module = worker_module(py)?;
+    module.call_method0("replace_open")?;
     listen();
     module.setattr("is_ahead_of_task", true)?;
     work()?;
@@ -161,7 +162,7 @@ pub fn open<'py>(
 ) -> PyResult<Bound<'py, PyAny>> {
     let py = args.py();
     let mode = args.iter().nth(1).or_else(|| kwargs?.get_item(intern!(py, "mode")).ok()?);
-    if mode.is_some_and(|mode| mode.extract::<&str>().is_ok_and(|mode| mode.contains('w'))) {
+    if mode.is_some_and(|mode| mode.extract::<&str>().is_ok_and(|mode| mode.contains(['w', 'a', '+']))) {
         match in_hook(|| of_worker!(py, "open_instead")?.call(args, kwargs)) {
             Some(Ok(file)) if !file.is_none() => return Ok(file),
             Some(Err(error)) => ignore_failure(py, Err(error))?,
@@ -227,6 +228,9 @@ fn hear_in_client(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
 fn hear_in_worker(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
     let (check, file) = (of_worker!(args.py(), "check")?, args.get_item(0)?);
     match event {
+        b"os.truncate" if file.is_instance_of::<PyInt>() => {
+            check.call1((format!("/proc/self/fd/{file}"), -1))
+        }
         _ if file.is_instance_of::<PyInt>() => return Ok(()),
         b"open" if args.get_item(2)?.extract::<c_int>()? & libc::O_TRUNC != 0 => check.call1((file, -1)),
         b"open" if args.get_item(2)?.extract::<c_int>()? & libc::O_CREAT == 0 => return Ok(()),

@@ -11,6 +11,7 @@ import marshal
 import os
 import stat
 import threading
+import weakref
 from collections.abc import Iterator
 from pathlib import PurePath
 from types import CodeType, FrameType
@@ -70,6 +71,10 @@ def spare(new: writers.Written) -> None:
         imported=list({*new.imported, *_written.imported}),
     )
     _all_writers.update(new.unlisted, *(known for _, known in new.files.values()))
+    replace_open()
+
+
+def replace_open() -> None:
     for holder in builtins, io:
         if holder.open is plain_open:
             holder.open = _core.open  # type: ignore[attr-defined]
@@ -164,11 +169,14 @@ def check(file: Any, folder: int, replacement: Any = None) -> None:
 
 
 def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
-    """For `open` with `"w"`. `None` leaves it to the plain one."""
+    """For `open` with a mode that writes. `None` leaves it to the plain one."""
     if not isinstance(file, str | bytes | os.PathLike) or len(args) > 5 or options.get("opener"):
         return None
     if not _may_repeat():
         return None
+    if "w" not in mode:
+        note_if_new(file)
+        return _guard_truncation(plain_open(file, mode, *args, **options), "r" in mode)
     if not (repeater := _repeater(path := os.path.realpath(os.fsdecode(file)))):
         return None
     package, is_empty = writers.calling_package(), not os.path.getsize(path)
@@ -193,6 +201,19 @@ def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     remedy = _ARCHIVE if is_archive else _OFFSETS if appending.moves_descriptor(raw) else None
     _this_thread.stand_ins.append(_StandIn(path, raw, _error(path, remedy) if remedy else None))
     return opened
+
+
+def _guard_truncation(opened: Any, is_deliberate: bool) -> Any:
+    """No audit event tells of it. With `"r+"` it is the way to replace a file, but in an import."""
+    if raw := appending.raw_of(opened):
+        vars(raw)["truncate"] = functools.partial(_truncate, weakref.ref(raw), is_deliberate)
+    return opened
+
+
+def _truncate(raw: Any, is_deliberate: bool, size: int | None = None, /) -> int:
+    if not is_deliberate or any(map(writers.is_import, writers.running())):
+        check(f"/proc/self/fd/{raw().fileno()}", -1)
+    return io.FileIO.truncate(raw(), size)
 
 
 def _open_unemptied(path: str, flags: int) -> int:
