@@ -31,7 +31,9 @@ The first guess was half of a node's memory. Existing tests pause a task of 700 
 a fair thing for an engineer to do, and half would refuse those small stops. It is three quarters. Each worker counts as the larger of its reservation and its
 measured size, so a task that reserves nothing counts too.
 
-A node's only stop is never refused, or a large task could not be debugged at all. Nor is a step within a task, which adds nothing to what is kept.
+A large task must still be debuggable, so at first a node's only stop was exempt. That was not enough: beside a paused task of 700 MiB on 1 GB, a stop in an
+empty task was refused once the node had measured its worker, which a test showed under load. An `into` from a large task would have failed in the same way.
+Now no worker counts as more than half of the node. A step within a task adds nothing to what is kept, and is never refused.
 
 ## What it costs
 

@@ -457,9 +457,11 @@ def test_a_step_or_a_catch_past_the_budget_is_refused(make_cluster):
     assert result(last) == 3
 
 
-def test_a_nodes_only_stop_may_be_larger_than_the_budget(make_cluster):
+def test_a_task_that_is_larger_than_the_budget_stops_and_leaves_room_for_small_ones(make_cluster):
     make_cluster(1, 4, memory="1G")
     with Session() as session:
         ref, stop = stop_in(session, "third", third.options(memory=900 << 20), 7)
         assert stop.next(timeout=PATIENCE).eval("lane") == "7"
-    assert result(ref) == 7
+        small, stop = stop_in(session, "third", third.options(memory=20 << 20), 8)
+        assert stop.eval("lane") == "8"
+    assert result([ref, small]) == [7, 8]

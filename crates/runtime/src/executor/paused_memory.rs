@@ -20,14 +20,12 @@ const DETOUR_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Whether, with this attempt paused, paused work keeps over three quarters of the memory for tasks.
 ///
-/// A node's only paused task is never over that budget, or a large task could not be debugged at all.
+/// No worker counts as over half, or a large task could be neither stopped nor stepped out of.
 pub fn is_over_pause_budget(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
     let (admission, attempts) = (&rt.executor.admission, &rt.executor.attempts);
     let Some(memory) = &rt.tally.memory else { return false };
     let budget = u128::from(memory.total) / 4 * 3;
-    if u128::from(memory.used) + admission.reservations.total() <= budget
-        || !attempts.iter().any(|(other, it)| *other != ticket && it.debug.has_own_pause())
-    {
+    if u128::from(memory.used) + admission.reservations.total() <= budget {
         return false;
     }
     let mut reserved = FxHashMap::default();
@@ -37,7 +35,7 @@ pub fn is_over_pause_budget(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
         }
     }
     let kept = reserved.into_iter().map(|(worker, bytes)| u128::from(admission.size_of(worker)).max(bytes));
-    kept.sum::<u128>() > budget
+    kept.map(|bytes| bytes.min(u128::from(memory.total) / 2)).sum::<u128>() > budget
 }
 
 /// Whether `holder`'s reservation stays closed to the attempt until a resume.
