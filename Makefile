@@ -50,9 +50,11 @@ format: tools ## Format the Rust and the Python
 
 build: tools ## Install a development build in .venv
 	$(BIN)/maturin develop --locked
+	$(BIN)/python -m compileall -q python
 
 release: tools ## Install an optimised build in .venv
 	$(BIN)/maturin develop --locked --release
+	$(BIN)/python -m compileall -q python
 
 tools: $(TOOLS)
 
