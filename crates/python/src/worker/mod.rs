@@ -18,6 +18,7 @@ mod prefork;
 mod slot;
 mod stats;
 mod task;
+mod turnstile;
 mod versions;
 
 use std::io;
@@ -263,7 +264,11 @@ impl Worker {
     /// `sleep`, with Python's signal handlers run as their signals come.
     fn sleep_through_signals(&'static self, py: Python<'_>, me: &Sleeper) -> PyResult<Wake> {
         loop {
-            match py.detach(|| self.sleep(me)) {
+            let wake = match self.main {
+                Some(_) => py.detach(|| self.sleep(me)),
+                None => turnstile::detach(py, || self.sleep(me)),
+            };
+            match wake {
                 Some(wake) => return Ok(wake),
                 None => py.check_signals()?,
             }
