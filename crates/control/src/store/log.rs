@@ -47,6 +47,10 @@ struct Memory {
     queue: Vec<(Vec<Change>, IOFlushed<Types>)>,
     is_writing: bool,
     appended_bytes: u64,
+    /// The last entry that was dropped since the log was opened. It may still be on disk.
+    purged: Option<LogId>,
+    /// Nobody waits for a purge, so its failure must fail every later write.
+    failure: Option<String>,
 }
 
 impl Memory {
@@ -164,6 +168,7 @@ impl Log {
             }
             let (log, changes) = (self.clone(), Vec::from_iter(changes.into_iter().flatten()));
             let result = blocking(move || log.sync(&changes)).await.map_err(|why| why.to_string());
+            self.memory.lock().failure = result.clone().err();
             for done in waiting {
                 done.io_completed(result.clone().map_err(io::Error::other));
             }
@@ -171,6 +176,7 @@ impl Log {
     }
 
     pub(super) fn sync(&self, changes: &[Change]) -> Fallible<()> {
+        self.memory.lock().failure.clone().map_or(Ok(()), Err)?;
         let writing = self.file.begin_write()?;
         let (mut entries, mut facts) = (writing.open_table(ENTRIES)?, writing.open_table(FACTS)?);
         for change in changes {
@@ -200,6 +206,7 @@ impl Log {
 
     /// The entries from `start` up to `end`, until they pass `budget` bytes.
     async fn read(&self, start: u64, end: u64, mut budget: u64) -> io::Result<Vec<Entry>> {
+        let start = start.max(self.memory.lock().purged.next_index());
         if start >= end {
             return Ok(Vec::new());
         }
@@ -268,12 +275,12 @@ impl RaftLogStorage<Types> for Log {
 
     async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
         let in_memory = self.memory.lock().tail.last_key_value().map(|(_, entry)| entry.log_id);
-        let file = self.file.clone();
+        let (file, purged) = (self.file.clone(), self.memory.lock().purged);
         blocking(move || {
-            let last_purged_log_id = fact(&file, "purged")?;
+            let last_purged_log_id = purged.max(fact(&file, "purged")?);
             let entries = file.begin_read()?.open_table(ENTRIES)?;
             let last = entries.last()?.map(|(_, bytes)| decode::<Entry>(bytes.value())).transpose()?;
-            let last_log_id = in_memory.or(last.map(|entry| entry.log_id)).or(last_purged_log_id);
+            let last_log_id = in_memory.or(last.map(|entry| entry.log_id)).max(last_purged_log_id);
             Ok(LogState { last_purged_log_id, last_log_id })
         })
         .await
@@ -301,7 +308,39 @@ impl RaftLogStorage<Types> for Log {
         self.write(Change::Truncate { from: last.next_index() }).await
     }
 
+    /// It does not wait for the disk, as Raft sends no heartbeat until it returns (journal/802).
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
-        self.write(Change::Purge(last)).await
+        self.memory.lock().purged = Some(last);
+        self.enqueue(vec![Change::Purge(last)], IOFlushed::noop());
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use openraft::entry::RaftEntry;
+    use redb::backends::InMemoryBackend;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_purge_waits_for_no_disk_and_is_synced_with_the_next_write() {
+        let file = Database::builder().create_with_backend(InMemoryBackend::new()).unwrap();
+        let (mut log, vote) = (Log::create(file, Lineage::first(1)).unwrap(), Vote::new(1, 1));
+        let id = |index| LogId::new(vote.leader_id, index);
+        log.write(Change::Append((0..3).map(|index| Entry::new_blank(id(index))).collect())).await.unwrap();
+        let check = async |log: &mut Log| {
+            assert_eq!(log.get_log_state().await.unwrap().last_purged_log_id, Some(id(1)));
+            assert_eq!(log.try_get_log_entries(..).await.unwrap().len(), 1);
+        };
+
+        let busy = log.file.begin_write().unwrap();
+        log.purge(id(1)).now_or_never().unwrap().unwrap();
+        check(&mut log).await;
+        drop(busy);
+        log.save_vote(&vote).await.unwrap();
+        log.memory.lock().purged = None;
+        check(&mut log).await;
     }
 }
