@@ -54,3 +54,17 @@ For larger ones that could keep a loop of short waits from ever seeing its answe
 **Results with no user** need the oncall role, in a task too. That includes a job that a task submitted in format 1, which [326](326-whose-key-whose-result.md) had left open to all: nothing tells its engineer from another.
 
 **Tests.** `tests/control/test_missing_voters.py`. `replica/verdict/tests.rs` checks every voter's verdict in 34,508 ways of coming back, with no token, a wrong one and the right one.
+
+## What was wrong while every test passed
+
+These are model-made finds. The first two have tests, the third is checked in each of those verdicts, and the last has no test.
+
+| found by | fault | mended by |
+|---|---|---|
+| Random power cuts, in rounds 4 and 7 of the first two seeds | An interim group had lost its majority, and its survivor went on to lead the real one. It sent each node that joined to the dead group, so none served | A life with no lease from its interim group sends nobody there |
+| Reading | Any log of an earlier format lost its stamp. With format 4, each store of 0.5.0 would have counted as a copy | Only formats 1 and 2 do |
+| Reading | If the last voter came just as the token acted, the others could go on in the old cluster beside the new one | Once a node's token is given, only that node decides |
+| Reading | A second answer about one job in one batch had no user, which now means a refusal | The user is kept to the batch's end |
+
+`tests/control/power_cuts.py` cuts the power of six nodes while four threads save and read. One or two voters come late or empty, two may be rolled back in place, and up to three nodes are killed again during the wait.
+After those fixes, seeds 1 to 4 ran together on four cores, with 12 cuts each. All 13,997 confirmed results stood.
