@@ -292,3 +292,20 @@ print(open(m.PATH).read())
 @pytest.mark.debugger
 def test_an_import_ahead_of_a_debugged_task_spares_the_clients_file(run):
     assert run(STEPPED, "", {"m": HEAD + HEADER + ADD + PARENT}) == "head+row+row\n"
+
+
+@pytest.mark.parametrize(
+    "begin",
+    [
+        "ON = set()\ndef begin():\n    open(PATH, 'a' if ON else 'w').close()\n    ON.add(1)",
+        "MODE = 'w'\ndef begin():\n    global MODE\n    open(PATH, MODE).close()\n    MODE = 'a'",
+        "@functools.cache\ndef begin(): pathlib.Path(PATH).unlink(missing_ok=True)",
+        "ON = False\ndef begin():\n    global ON\n    if ON: return\n"
+        "    pathlib.Path(PATH).unlink(missing_ok=True)\n    ON = True",
+    ],
+    ids=["mode by a flag", "mode in a global", "cached removal", "flagged removal"],
+)
+def test_a_first_call_that_clears_the_file_raises_in_a_worker(run, begin):
+    script = f"import m\n{TRIED}m.begin()\nm.add()\n"
+    script += "print(tried(lambda: m.begin()), open(m.PATH).read())"
+    assert run(script, "", {"m": HEAD + LIBRARIES + begin + ADD}) == "StateError +row\n"

@@ -1,10 +1,12 @@
 """A task uses the client's version of a package, on whichever node has it, or fails."""
 
 import contextlib
+from concurrent.futures import ThreadPoolExecutor
 
+import psutil
 import pytest
 
-from support import Cluster, run_script
+from support import Cluster, eventually, run_script
 
 HEAD = """
 import hopstep
@@ -176,3 +178,28 @@ with Session() as s:
 print(hopstep.get(ref))
 """
     assert run(script, "2.1.0").stdout == "n4\n('2.1.0', '2.1.0')\n"
+
+
+def test_tasks_wait_for_the_only_fit_node_to_return(run, mixed, tmp_path, monkeypatch):
+    script = """
+import os, time
+@hopstep.remote(scheduling_strategy="SPREAD")
+def work(number):
+    version = at_once()
+    os.makedirs(__file__ + ".began", exist_ok=True)
+    while not os.path.exists(__file__ + ".go"): time.sleep(0.01)
+    return number, version
+refs, jobs = [work.remote(n) for n in range(300)], [hopstep.submit(work, n) for n in range(10)]
+assert hopstep.get(refs) == [(n, "2.1.0") for n in range(300)]
+assert [it.result() for it in jobs] == [(n, "2.1.0") for n in range(10)]
+"""
+    path = psutil.Process(mixed.pid("n4")).environ()["PYTHONPATH"]
+    with ThreadPoolExecutor() as pool:
+        client = pool.submit(run, script, "2.1.0")
+        eventually((tmp_path / "app/main.py.began").exists)
+        mixed.kill("n4")
+        mixed.wait_for_state("n4", "lost")
+        (tmp_path / "app/main.py.go").touch()
+        monkeypatch.setenv("PYTHONPATH", path)
+        mixed.up()
+        client.result()

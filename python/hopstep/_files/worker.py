@@ -7,6 +7,7 @@ import filecmp
 import functools
 import gc
 import io
+import itertools
 import marshal
 import os
 import stat
@@ -81,10 +82,14 @@ def replace_open() -> None:
 
 
 def _may_repeat() -> bool:
-    """False for an ordinary task's own files, which so cost no system call."""
+    """False for an ordinary task, which so is spared the other checks."""
     return any(
         writers.is_import(it) or writers.of_frame(it) in _all_writers for it in writers.running()
     )
+
+
+def _is_listed(file: Any) -> bool:
+    return bool(_written.files) and writers.key(os.path.realpath(file)) in _written.files
 
 
 def _repeater(path: str) -> Literal["import", "set-up"] | None:
@@ -95,6 +100,8 @@ def _repeater(path: str) -> Literal["import", "set-up"] | None:
     imports = [writers.of_frame(it) for it in frames if writers.is_import(it)]
     if theirs.intersection(imports) and hasattr(_this_thread, "stand_ins"):
         return "import"
+    if theirs and any(_is_set_up(it.f_code) for it in frames):
+        return "set-up"
     is_repeated = theirs.intersection(map(writers.of_frame, frames))
     return "set-up" if (theirs and imports) or (is_repeated and _may_run_once(frames[0])) else None
 
@@ -129,9 +136,27 @@ def _may_run_once(innermost: FrameType) -> bool:
 
 @functools.cache
 def _may_skip(code: CodeType, offset: int) -> bool:
+    # It may append from its second call on.
+    if any(type(it) is str and it in ("a", "at", "ab", "a+") for it in code.co_consts):
+        return True
+    # From Python 3.12, each arm of `x if test else y` may have a copy of what follows it.
+    places = list(code.co_positions())
+    copies = [2 * index for index, it in enumerate(places) if it == places[offset // 2]]
     for it in dis.get_instructions(code):
-        jumps_past = it.opcode in dis.hasjrel and it.opname != "FOR_ITER" and it.argval > offset
-        if it.offset < offset and (jumps_past or it.opname in ("RETURN_VALUE", "RETURN_CONST")):
+        jumps_past = it.opcode in dis.hasjrel and it.opname != "FOR_ITER" and it.argval > copies[-1]
+        if it.offset < copies[0] and (jumps_past or it.opname in ("RETURN_VALUE", "RETURN_CONST")):
+            return True
+    return _is_set_up(code)
+
+
+@functools.cache
+def _is_set_up(code: CodeType) -> bool:
+    """Whether it is cached, or tests a global or an attribute that it assigns."""
+    steps = [it for it in dis.get_instructions(code) if it.opname != "TO_BOOL"]
+    stored = {it.argval for it in steps if it.opname in ("STORE_GLOBAL", "STORE_ATTR")}
+    for it, then in itertools.pairwise(steps):
+        is_tested = it.opname in ("LOAD_GLOBAL", "LOAD_ATTR") and then.opname.startswith("POP_JUMP")
+        if is_tested and it.argval in stored:
             return True
     caches = (vars(it) for it in gc.get_objects() if type(it) is type(_may_skip))
     is_cached = any(getattr(it.get("__wrapped__"), "__code__", None) is code for it in caches)
@@ -154,9 +179,9 @@ def note_if_new(file: Any) -> None:
 
 def check(file: Any, folder: int, replacement: Any = None) -> None:
     """Before it is emptied, removed or replaced in a way that has no stand-in."""
-    if not (is_ahead_of_task or _may_repeat()):
-        return
     file = os.path.join(f"/proc/self/fd/{folder}" if folder >= 0 else "", os.fsdecode(file))
+    if not (is_ahead_of_task or _may_repeat() or _is_listed(file)):
+        return
     path = os.path.realpath(file)
     if is_ahead_of_task and writers.running() and os.path.isfile(path):
         # Only a task brings word of the client's files. It will get another worker.
@@ -172,7 +197,7 @@ def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     """For `open` with a mode that writes. `None` leaves it to the plain one."""
     if not isinstance(file, str | bytes | os.PathLike) or len(args) > 5 or options.get("opener"):
         return None
-    if not _may_repeat():
+    if not (_may_repeat() or ("w" in mode and _is_listed(os.fsdecode(file)))):
         return None
     if "w" not in mode:
         note_if_new(file)
