@@ -90,8 +90,7 @@ def made(name, body, use, top=""):
 PROGRAMS = [
     made(
         "that is a mapped file",
-        "mode = 'r+' if os.path.exists(path := __file__ + '.map') else 'w+'\n"
-        "return numpy.memmap(path, 'u1', mode, shape=1)",
+        "return numpy.memmap(__file__ + '.map', 'u1', 'w+', shape=1)",
         "get().fill(7), get().flush(), pathlib.Path(__file__ + '.map').read_bytes()",
         "import numpy",
     ),
