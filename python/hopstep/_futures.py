@@ -48,23 +48,6 @@ async def value_of(ref: "_core.ObjectRef[T]") -> T:
     return _core.get(ref)
 
 
-def _clock() -> float:
-    """In a debugged task, this clock leaves out pauses."""
-    return float(concurrent.futures._base.time.monotonic())  # type: ignore[attr-defined]
-
-
-class _Event(threading.Event):
-    """Its timeout goes by the task's clock."""
-
-    def wait(self, timeout: float | None = None) -> bool:
-        if timeout is None:
-            return super().wait()
-        deadline = _clock() + timeout
-        while not super().wait(timeout) and (timeout := deadline - _clock()) > 0:
-            timeout = max(timeout, 0.001)
-        return self.is_set()
-
-
 class _Waiters(list[Any]):
     """`wait` and `as_completed` of `concurrent.futures` add their waiter before it is used."""
 
@@ -73,8 +56,6 @@ class _Waiters(list[Any]):
 
     def append(self, waiter: Any) -> None:
         self._future._look()
-        if not isinstance(waiter.event, _Event):
-            waiter.event = _Event()
         super().append(waiter)
 
 

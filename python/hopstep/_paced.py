@@ -1,103 +1,97 @@
-"""In a debugged process: timeouts of threads, queues, pools and uvloop go by the task's clock.
+"""In a debugged process: readings of the monotonic clock, whose differences leave out pauses.
 
-That leaves out pauses. A wait that ends in real time goes on for as long as the clock has lost.
-The runtime also hears when the task blocks, as it may work on while a future is held.
+A reading keeps its real value, so it means the same in a log, another process or a heartbeat.
 """
 
-import _thread
-import concurrent.futures
-import queue
-import selectors
-import sys
-import threading
-import types
+import functools
+import operator
+import time
 from collections.abc import Callable
-from typing import Any, TypeVar
+from time import monotonic as clock
+from typing import Any
 
 from hopstep import _patches
-
-T = TypeVar("T")
 
 # A clock that stands still would otherwise have a short wait spin.
 _LEAST = 0.001
 
-_clock: Callable[[], float]
-_join: Callable[..., None]
-_note_blocked: Callable[[bool, bool], None]
-_select = selectors.EpollSelector.select
+# The clock that the calling thread goes by.
+_own_clock: Callable[[], int | None]
 
 
-def install(
-    clock: Callable[[], float],
-    loops_clock: Callable[[], float],
-    note_blocked: Callable[[bool, bool], None],
-) -> None:
+def install(own_clock: Callable[[], int | None]) -> tuple[type, type]:
     """It imports nothing, as a paused thread may be in the middle of an import."""
-    global _clock, _join, _note_blocked
-    if "_clock" not in globals():
-        _clock, _join, _note_blocked = clock, threading.Thread.join, note_blocked
-        vars(threading).update(_allocate_lock=_pace_locks(vars(threading)), _time=clock)
-        vars(queue).update(time=clock)
-        vars(concurrent.futures._base).update(time=types.SimpleNamespace(monotonic=clock))
-        threading.Thread.join = _paced_join  # type: ignore[method-assign]
-        selectors.EpollSelector.select = _noted_select  # type: ignore[assignment]
-    _patches.after_import("uvloop", lambda uvloop: _pace_uvloop(uvloop, loops_clock))
+    global _own_clock
+    _own_clock = own_clock
+    _patches.after_import("uvloop", _pace_uvloop)
+    _patches.after_import("subprocess", _keep_real_time)
+    return _readings(float), _readings(int)
 
 
-def _blocked(wait: Callable[[], T]) -> T:
-    """`wait` gives something false if it times out."""
-    has_timed_out = False
-    _note_blocked(True, False)
-    try:
-        has_timed_out = not (outcome := wait())
-        return outcome
-    finally:
-        _note_blocked(False, has_timed_out)
+def _keep_real_time(subprocess: Any) -> None:
+    """Another process goes on through a pause."""
+    subprocess._time = functools.partial(time.clock_gettime, time.CLOCK_MONOTONIC)
 
 
-def _noted_select(self: selectors.EpollSelector, timeout: float | None = None) -> list[Any]:
-    if timeout is not None and timeout <= 0:
-        return _select(self, timeout)
-    return _blocked(lambda: _select(self, timeout))
+def _readings(plain: Any) -> type:
+    """The extension makes these only once a clock has lost time. So a plain number has lost none."""
+
+    class Reading(plain):  # type: ignore[misc]
+        # Whose clock it is from, and what that had lost by then.
+        _tag: tuple[int | None, Any] = (-1, 0)
+        __hash__ = plain.__hash__
+
+        def __reduce__(self) -> tuple[object, ...]:
+            return plain, (plain(self),)
+
+        def __add__(self, other: Any) -> Any:
+            if not is_number(other):
+                return NotImplemented
+            # A stopwatch subtracts one reading, and later adds another.
+            if bare(other) < -plain(self) / 2:
+                return paced(self) + other
+            return moved(self, plain(self) + bare(other))
+
+        __radd__ = __add__
+
+        def __sub__(self, other: Any) -> Any:
+            if not is_number(other):
+                return NotImplemented
+            # The clock counts from the boot, so a much smaller number is a length of time.
+            if not hasattr(other, "_tag") and other < plain(self) / 2:
+                return moved(self, plain(self) - other)
+            return paced(self) - paced(other)
+
+    def moved(reading: Reading, value: Any) -> Any:
+        if not isinstance(value, plain):
+            return value
+        (value := Reading(value))._tag = reading._tag
+        return value
+
+    def relate(name: str, relation: Callable[[Any, Any], Any]) -> None:
+        def method(self: Reading, other: Any) -> Any:
+            return relation(paced(self), paced(other)) if is_number(other) else NotImplemented
+
+        setattr(Reading, name, method)
+
+    def is_number(value: object) -> bool:
+        return isinstance(value, (int, float))
+
+    def bare(value: Any) -> Any:
+        return plain(value) if type(value) is Reading else value
+
+    def paced(value: Any) -> Any:
+        owner, lost = value._tag if type(value) is Reading else Reading._tag
+        return bare(value) - (lost if owner == _own_clock() else 0)
+
+    for name in "__lt__", "__le__", "__gt__", "__ge__":
+        relate(name, getattr(operator, name))
+    relate("__rsub__", lambda own, other: other - own)
+    Reading.__name__ = Reading.__qualname__ = plain.__name__
+    return Reading
 
 
-def _wait(attempt: Callable[[float], object], timeout: float) -> bool:
-    deadline = _clock() + timeout
-    while not (is_done := attempt(timeout)) and (timeout := deadline - _clock()) > 0:
-        timeout = max(timeout, _LEAST)
-    return bool(is_done)
-
-
-def _paced_join(self: threading.Thread, timeout: float | None = None) -> None:
-    def has_ended(timeout: float) -> bool:
-        _join(self, timeout)
-        return not self.is_alive()
-
-    if timeout is None:
-        _join(self)
-    else:
-        _wait(has_ended, timeout)
-
-
-def _pace_locks(names: dict[str, Any]) -> Callable[[], object]:
-    """A `Condition` waits on a new lock. Waiting on that same one again misses no `notify`."""
-    allocate = names["_allocate_lock"]
-    return lambda: _Lock(allocate()) if sys._getframe(1).f_code.co_name == "wait" else allocate()
-
-
-class _Lock:
-    def __init__(self, lock: _thread.LockType) -> None:
-        self._acquire, self.release = lock.acquire, lock.release
-
-    def acquire(self, blocking: bool = True, timeout: float = -1) -> bool:
-        if (is_free := self._acquire(False)) or not blocking:
-            return is_free
-        if timeout < 0:
-            return _blocked(self._acquire)
-        return _blocked(lambda: _wait(lambda timeout: self._acquire(True, timeout), timeout))
-
-
-def _pace_uvloop(uvloop: object, clock: Callable[[], float]) -> None:
+def _pace_uvloop(uvloop: object) -> None:
     kind: Any = getattr(uvloop, "Loop", None)
     if not kind or "call_at" in vars(kind):
         return

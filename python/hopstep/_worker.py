@@ -11,6 +11,7 @@ from hopstep import (  # noqa: F401
     _errors,
     _exit,
     _importer,
+    _loops,
     _output,
     _paced,
     _pools,

@@ -297,6 +297,9 @@ pub(crate) fn set_object_pace(rt: &mut Runtime<impl Host>, id: ObjectId, pace: P
 pub(crate) fn on_new_waiter(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: Waiter) {
     shift_waiter(rt, id, waiter, Paced::default(), paced(rt, id));
     match waiter {
+        Waiter::Request(key) if rt.requests.get(&key).is_some_and(|it| !it.blocks) => {
+            race::note_poll(rt, rt.requests[&key].by, id)
+        }
         Waiter::Request(key) if credit::is_late(rt, id) => rt.agent.unsettled.push_back(Timed::Request(key)),
         Waiter::Gathering(key) => race::gather_from_behind(rt, key, id),
         _ => {}

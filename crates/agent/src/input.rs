@@ -150,9 +150,9 @@ pub(crate) fn on_tracer(rt: &mut Runtime<impl Host>, worker: WorkerId, message: 
         FromTracer::LooksAtFuture(ticket) => race::await_futures(rt, ticket),
         FromTracer::WaitsAgain(request) => race::expect_turn(rt, request),
         FromTracer::Blocks(ticket) => race::note_blocks(rt, ticket),
-        FromTracer::Wakes { ticket, has_timed_out, had_one_thread } => {
-            race::note_wakes(rt, ticket, has_timed_out, had_one_thread)
-        }
+        FromTracer::Wakes { ticket, has_timed_out } => race::note_wakes(rt, ticket, has_timed_out),
+        FromTracer::Doubts { ticket, lag_nanos } => race::doubt(rt, ticket, std::num::Saturating(lag_nanos)),
+        FromTracer::Polls { ticket, polled, turn } => race::note_turn(rt, ticket, polled, turn),
         FromTracer::Free { ticket, chosen } => halt::free_launches(rt, ticket, chosen),
         FromTracer::StopChild { ticket, step, child } => halt::stop_child(rt, ticket, step, child),
         FromTracer::Follow { ticket, step, object } => follow::follow(rt, ticket, step, object),

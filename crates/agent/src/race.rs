@@ -8,6 +8,7 @@ mod deadlines;
 mod futures;
 mod guesses;
 mod jobs;
+mod polls;
 mod replay;
 mod stalls;
 mod timelines;
@@ -35,17 +36,18 @@ pub(crate) use self::deadlines::{
 };
 pub(crate) use self::futures::{await_futures, expect_future};
 use self::futures::{forget_future, is_future, note_request, queue_future, release_futures};
-pub(crate) use self::guesses::{note_blocks, note_wakes};
+pub(crate) use self::guesses::{doubt, note_blocks, note_wakes};
 use self::jobs::arrival_of_own_job;
 pub(crate) use self::jobs::{
     gather_from_behind, hear_job_took, note_end_of_own_job, on_begins_submit, on_submitting, tell_submitter,
 };
+pub(crate) use self::polls::{note_poll, note_turn};
 pub(crate) use self::replay::bound_replay;
 pub(crate) use self::stalls::{beat_if_due, is_undisturbed, note_work_on, stall_just_ended};
 pub(crate) use self::timelines::{arrival_for, reader, renew, renew_work_of, take_renewed};
 use self::turns::{begin_turn, finish_turn, take_turn};
 pub(crate) use self::turns::{end_turns, expect_turn};
-use self::uncharged::{charge_wait, is_behind_a_pause, refund_turn};
+use self::uncharged::charge_wait;
 use crate::credit::Arrival;
 use crate::holds::pace::{LONG_AGO, NEGLIGIBLE, TOLERANCE, Time, ZERO, duration, stands_still, time};
 use crate::runtime::{Host, Request};
@@ -91,6 +93,9 @@ pub(crate) fn on_new_request(rt: &mut Runtime<impl Host>, key: u64, timeout: Opt
         return order_request(rt, key, (lag, Some(lag)), timeout);
     }
     let request = &rt.requests[&key];
+    if !request.blocks {
+        return;
+    }
     let Some(state) = attempt_state(rt, request.by) else { return };
     let lag = if state.ordered {
         state.time.clock.lag(rt.now)
@@ -101,11 +106,8 @@ pub(crate) fn on_new_request(rt: &mut Runtime<impl Host>, key: u64, timeout: Opt
             _ => return,
         }
     };
-    if request.blocks {
-        note_request(rt, key);
-    } else if request.objects.iter().any(|id| is_behind_a_pause(rt, *id)) {
-        refund_turn(rt, request.by);
-    }
+    note_request(rt, key);
+    polls::note_wait(rt, key);
     order_request(rt, key, (lag, None), timeout);
 }
 
@@ -242,6 +244,8 @@ pub(crate) fn catch_up(rt: &mut Runtime<impl Host>, key: u64, request: &Request)
             charge_wait(rt, request.by, order.uncharged, Some(ended - order.began()));
         } else if !order.is_beside_a_hold {
             charge_wait(rt, request.by, order.uncharged, None);
+        } else {
+            doubt(rt, request.by, ended - order.began());
         }
         forget_future(rt, request.by, key, order);
         end_request_at(rt, request.by, key, (ended, lost), is_future(request), order.is_beside_a_hold);

@@ -108,6 +108,10 @@ impl Invocation<'_, '_> {
     ) -> PyResult<T> {
         let py = self.function.py();
         #[cfg(feature = "debugger")]
+        if crate::debug::clock::is_armed() {
+            crate::debug::clock::polls::before_launch(py)?;
+        }
+        #[cfg(feature = "debugger")]
         let _unseen = hopstep_tracer::unseen();
         self.function.get().check_signature(self.args, self.kwargs)?;
         let (mut pickled, deps) = self.pickle_arguments(None)?;

@@ -67,7 +67,7 @@ fn waiting(refs: &[Bound<'_, ObjectRef>], timeout: Option<Duration>) -> PyResult
         marking,
     };
     #[cfg(feature = "debugger")]
-    crate::debug::note_waiter(refs[0].py(), &caller.link, waiting.request);
+    crate::debug::note_waiter(refs[0].py(), &caller.link, &waiting)?;
     Ok((caller, waiting, slot))
 }
 
@@ -260,6 +260,8 @@ fn part<'py>(rest: Bound<'py, PyList>, indices: &[usize]) -> PyResult<Parted<'py
 #[pyfunction]
 pub fn when_ready(object_ref: Bound<'_, ObjectRef>, callback: Bound<'_, PyAny>) -> PyResult<RequestId> {
     let (caller, waiting, _) = waiting(&[object_ref], None)?;
+    #[cfg(feature = "debugger")]
+    crate::debug::clock::note_future();
     let request = waiting.request;
     let message = FromWorker::Wait { waiting: Waiting { aside: true, ..waiting }, count: 1 };
     caller.ask_later(request, message, callback).map(|()| request)
@@ -268,6 +270,8 @@ pub fn when_ready(object_ref: Bound<'_, ObjectRef>, callback: Bound<'_, PyAny>) 
 /// Tells a debugged task's clock that a future is about to be made, or is being looked at.
 #[pyfunction]
 pub fn note_future(object_ref: &ObjectRef, is_new: bool) {
+    #[cfg(feature = "debugger")]
+    crate::debug::clock::note_future();
     #[cfg(feature = "debugger")]
     if hopstep_tracer::is_active()
         && let Ok(caller) = Caller::on(object_ref.link.clone())

@@ -71,7 +71,7 @@ impl Drop for Unseen {
     }
 }
 
-pub(crate) fn is_unseen() -> bool {
+pub fn is_unseen() -> bool {
     UNSEEN.get() > 0
 }
 

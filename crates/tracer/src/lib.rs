@@ -40,7 +40,7 @@ mod versions;
 
 pub use control::{handle, interrupt};
 pub use failures::raised;
-pub use guard::{Unseen, in_sandbox, is_active, unseen};
+pub use guard::{Unseen, in_sandbox, is_active, is_unseen, unseen};
 pub use hooks::{
     Launching, after_wait, before_subprocess, before_wait, breakpoint, enlist, enter, is_traced, launch,
     leave, script_returned, searching_step, thread_ended, thread_started,
@@ -48,5 +48,5 @@ pub use hooks::{
 pub use host::{Host, ThreadHandle, install};
 pub use inspect::catch::{check_catch_condition, check_syntax, test_catches};
 pub use inspect::known::import;
-pub use stop::time_parked;
 pub use versions::check_python;
+pub use stop::{is_stopped_or_stepping, time_parked};

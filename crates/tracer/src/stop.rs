@@ -197,8 +197,7 @@ pub(crate) fn park(py: Python<'_>) -> PyResult<()> {
             outcome = outcome.and(guard::contained(py, || callback(py)));
         }
         host.retake_slot(py, ticket);
-        let earlier = PARKED.get().filter(|(its, _)| *its == ticket).map_or(Duration::ZERO, |it| it.1);
-        PARKED.set(Some((ticket, earlier + began.elapsed())));
+        PARKED.set(PARKED.get() + began.elapsed());
         outcome?;
         search::label_context(py)?;
     }
@@ -206,12 +205,18 @@ pub(crate) fn park(py: Python<'_>) -> PyResult<()> {
 }
 
 thread_local! {
-    static PARKED: Cell<Option<(Ticket, Duration)>> = const { Cell::new(None) };
+    static PARKED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
-/// The last attempt in which the calling thread has stood at stops, and for how long.
-pub fn time_parked() -> Option<(Ticket, Duration)> {
+/// For how long the calling thread has stood at stops.
+pub fn time_parked() -> Duration {
     PARKED.get()
+}
+
+/// Whether any of the attempt's threads is.
+pub fn is_stopped_or_stepping(ticket: Ticket) -> bool {
+    let is = |it: &state::Thread| it.ticket == ticket && (it.stop.is_some() || !matches!(it.mode, Mode::Run));
+    guard::is_active() && state::with(|state| state.threads.values().any(is))
 }
 
 /// Runs slow work on the thread if it is parked, where expressions see its thread-locals and context variables.

@@ -13,6 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::futures::Futures;
 use super::guesses::Guesses;
 use super::jobs::Submitted;
+use super::polls::Polls;
 use super::replay::follow_replay;
 use super::turns::Turns;
 use super::uncharged::Uncharged;
@@ -64,7 +65,9 @@ pub struct AttemptTime {
     lost_at_arrival: Time,
     pub(super) lost_at_start: Time,
     /// Its worker has yet to hear of a change.
-    has_changed: bool,
+    pub(super) has_changed: bool,
+    /// The lag that it gained here before its code began, which its threads have not met.
+    lag_at_start: Time,
     /// Its ordered requests.
     pub(super) requests: FxHashSet<u64>,
     pub(super) jobs: FxHashMap<JobId, Submitted>,
@@ -74,6 +77,8 @@ pub struct AttemptTime {
     pub(super) ready: BTreeSet<(Time, u64)>,
     pub(super) futures: Futures,
     pub(super) turns: Turns,
+    /// While its loops may be polling for a paused task.
+    pub(super) polls: Option<Polls>,
 }
 
 impl AttemptTime {
@@ -93,6 +98,7 @@ impl AttemptTime {
     /// Its timeout has just been set.
     pub fn start(&mut self, now: Duration) {
         self.uncharged.settle(now);
+        self.lag_at_start = self.clock.lag(now) - self.inherited;
         (self.is_overdue, self.lost_at_start) = (false, self.timeline.lost);
     }
 
@@ -217,7 +223,7 @@ pub(super) fn end_request_at(
     };
     let it = &mut state.time;
     it.requests.remove(&key);
-    it.guesses.note_answer(is_future, rt.now);
+    it.guesses.note_answer(rt.now);
     it.set_back_by = Trail::default();
     // A thread that runs on through a pause would drag the clock along with it.
     if is_beside_a_hold && !is_future || it.is_working_beside_futures() {
@@ -257,12 +263,26 @@ pub(crate) fn clock_settled(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     if state.time.is_overdue && state.timer.pace == Pace::Normal {
         return executor::attempt_timed_out(rt, ticket);
     }
-    if let AttemptState::Running(worker) = attempt.state
+    if state.children.slowest().pace == Pace::Paused {
+        state.time.come_near_pause();
+    }
+    let worker = match attempt.state {
+        AttemptState::Running(worker) => Some(worker),
+        // An unmarked task that only polls never says that it has started.
+        AttemptState::Offered { worker, .. }
+            if !state.setting_up && rt.host.running(worker) == Some(ticket) =>
+        {
+            Some(worker)
+        }
+        _ => None,
+    };
+    if let Some(worker) = worker
         && std::mem::take(&mut state.time.has_changed)
     {
         let Clock { pace, .. } = state.time.clock;
-        let lag = state.time.clock.lag(rt.now) - state.time.inherited;
-        tell_tracer(rt, worker, ToTracer::Clock { ticket, pace, lag_nanos: lag.0 });
+        let lag = state.time.clock.lag(rt.now) - state.time.inherited - state.time.lag_at_start;
+        let is_near_pause = state.time.polls.is_some();
+        tell_tracer(rt, worker, ToTracer::Clock { ticket, pace, lag_nanos: lag.0, is_near_pause });
     }
     release_futures(rt, ticket);
 }

@@ -22,22 +22,27 @@ pub(super) struct Guesses {
     confirmed: Time,
     /// When the thread blocked, and that clock's lag then.
     blocked: Option<(Duration, Time)>,
-    /// When a future was last answered, and when another thread's wait was.
+    /// When a future, or another thread's wait, was last answered.
     answered_at: Option<Duration>,
-    thread_answered_at: Option<Duration>,
+    /// For how long its other threads, its subprocesses or its loops have worked on while the clock stood still.
+    doubted: Time,
 }
 
 impl Guesses {
     pub fn lag(&self, now: Duration) -> Time {
-        self.clock.lag(now) - self.confirmed
+        self.clock.lag(now) - self.confirmed + self.doubted
+    }
+
+    pub fn doubt(&mut self, lag: Time) {
+        self.doubted += lag.max(ZERO);
     }
 
     pub fn set_pace(&mut self, pace: Pace, now: Duration) {
         self.clock.set_pace(pace, now);
     }
 
-    pub fn note_answer(&mut self, is_future: bool, now: Duration) {
-        *(if is_future { &mut self.answered_at } else { &mut self.thread_answered_at }) = Some(now);
+    pub fn note_answer(&mut self, now: Duration) {
+        self.answered_at = Some(now);
     }
 }
 
@@ -45,21 +50,19 @@ fn guesses(rt: &mut Runtime<impl Host>, ticket: Ticket) -> Option<&mut Guesses> 
     Some(&mut rt.executor.debug_mut(ticket)?.debug.record.as_mut()?.time.guesses)
 }
 
-pub(crate) fn note_blocks(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    let (now, Some(it)) = (rt.now, guesses(rt, ticket)) else { return };
-    (it.blocked, it.answered_at, it.thread_answered_at) = (Some((now, it.clock.lag(now))), None, None);
+pub(crate) fn doubt(rt: &mut Runtime<impl Host>, ticket: Ticket, lag: Time) {
+    guesses(rt, ticket).into_iter().for_each(|it| it.doubt(lag));
 }
 
-pub(crate) fn note_wakes(
-    rt: &mut Runtime<impl Host>,
-    ticket: Ticket,
-    has_timed_out: bool,
-    had_one_thread: bool,
-) {
+pub(crate) fn note_blocks(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let (now, Some(it)) = (rt.now, guesses(rt, ticket)) else { return };
+    (it.blocked, it.answered_at) = (Some((now, it.clock.lag(now))), None);
+}
+
+pub(crate) fn note_wakes(rt: &mut Runtime<impl Host>, ticket: Ticket, has_timed_out: bool) {
     let (now, Some(it)) = (rt.now, guesses(rt, ticket)) else { return };
     let Some((blocked_at, lag_then)) = it.blocked.take() else { return };
-    let answered_at = it.answered_at.max(it.thread_answered_at.filter(|_| had_one_thread));
-    if has_timed_out || answered_at.is_some_and(|at| now <= at + WAKES_WITHIN) {
+    if has_timed_out || it.answered_at.is_some_and(|at| now <= at + WAKES_WITHIN) {
         it.confirmed += it.clock.lag(now) - lag_then;
     } else if time(now - blocked_at) > TOLERANCE {
         // What it waited for went on in real time, and may have all along. A loop that shuts down is quicker.

@@ -1,16 +1,15 @@
 //! A paused child stops its parent's timeout even while the parent waits for another, which the pause does not delay.
 //!
 //! That time is charged when the wait ends, and the timeout fires after the resume or as the parent ends. Time in the parent's own code is
-//! never charged, as that may be polling the paused child. Nor are waits between two polls of that child.
+//! never charged, as that may be polling the paused child.
 
 use std::time::Duration;
 
+use hopstep_protocol::Ticket;
 use hopstep_protocol::debug::Pace;
-use hopstep_protocol::{ObjectId, Ticket};
 use hopstep_runtime::Runtime;
 
 use super::spend_timeout;
-use crate::holds;
 use crate::holds::pace::{Clock, Time, ZERO, stands_still};
 use crate::runtime::Host;
 
@@ -21,8 +20,8 @@ pub struct Uncharged {
     timeout: Clock,
     /// No wait is charged for what came before this reading.
     settled: Time,
-    /// What its waits have been charged since it last polled during a pause, if it has.
-    since_poll: Option<Time>,
+    /// What its waits have been charged.
+    charged: Time,
 }
 
 impl Uncharged {
@@ -35,6 +34,10 @@ impl Uncharged {
     pub fn settle(&mut self, now: Duration) -> Time {
         let reading = self.read(now);
         std::mem::replace(&mut self.settled, reading)
+    }
+
+    pub fn unspent(&self, now: Duration) -> Time {
+        self.read(now) - self.charged
     }
 
     pub fn read(&self, now: Duration) -> Time {
@@ -50,21 +53,6 @@ pub(super) fn charge_wait(rt: &mut Runtime<impl Host>, ticket: Ticket, began: Ti
     let uncharged = &mut state.time.uncharged;
     let owed = uncharged.read(rt.now) - began.max(uncharged.settle(rt.now));
     let owed = most.into_iter().fold(owed, Ord::min).max(ZERO);
-    uncharged.since_poll = uncharged.since_poll.map(|charged| charged + owed);
+    uncharged.charged += owed;
     spend_timeout(rt, ticket, owed);
-}
-
-/// A poll has found a result held. With no pause, the loop might not have made the turn before it.
-pub(super) fn refund_turn(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    let state = rt.executor.debug_mut(ticket).and_then(|it| it.debug.record.as_mut());
-    if let Some(charged) = state.and_then(|state| state.time.uncharged.since_poll.replace(ZERO)) {
-        spend_timeout(rt, ticket, -charged);
-    }
-}
-
-/// Its task may be polling a paused child in turn, which stops no result's clock.
-pub(super) fn is_behind_a_pause(rt: &Runtime<impl Host>, id: ObjectId) -> bool {
-    let record = rt.objects.get(&id).and_then(|it| rt.owner.get(&it.task?)?.debug.record.as_ref());
-    holds::is_result_held(rt, id)
-        .is_some_and(|is_held| is_held || record.is_some_and(|it| stands_still(it.hold.below)))
 }

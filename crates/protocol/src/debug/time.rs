@@ -64,3 +64,12 @@ pub struct History {
     /// As `Elapsed::trail`.
     pub trail: Trail,
 }
+
+/// Where a loop that may be polling has got to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Turn {
+    /// What came before was not this loop's.
+    pub is_first: bool,
+    /// It has used up one of a fixed number of turns, which the pause does not give back.
+    pub is_spent: bool,
+}

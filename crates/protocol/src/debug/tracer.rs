@@ -65,11 +65,13 @@ pub enum ToTracer {
         step: StepId,
         reason: Reason,
     },
-    /// The attempt's clock goes at this pace, and has lost this much since it began. Its event loops go by it.
+    /// The attempt's clock goes at this pace, and has lost this much since it began. Its threads' timeouts go by it.
     Clock {
         ticket: Ticket,
         pace: super::Pace,
         lag_nanos: i64,
+        /// Its loops may be polling for a paused task, so it is to send `Polls`.
+        is_near_pause: bool,
     },
     /// The attempt has been adopted, and its refs have these ids. It comes before any value that is read under one.
     Renamed {
@@ -127,8 +129,17 @@ pub enum FromTracer {
     Wakes {
         ticket: Ticket,
         has_timed_out: bool,
-        /// No two of its other threads ran together meanwhile, so none worked on beside one that was held.
-        had_one_thread: bool,
+    },
+    /// Another thread or a subprocess has worked for this long while its clock stood still.
+    Doubts {
+        ticket: Ticket,
+        lag_nanos: i64,
+    },
+    /// A loop may be waiting for these refs or, if there are none, for what any of its descendants will do.
+    Polls {
+        ticket: Ticket,
+        polled: Vec<ObjectId>,
+        turn: super::Turn,
     },
     /// Lets the attempt's held launches start. The chosen one stops for the step.
     Free {

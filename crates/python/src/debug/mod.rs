@@ -1,22 +1,25 @@
 //! Where the task API and the worker meet the tracer.
 
-mod clock;
+pub mod clock;
 pub mod names;
 pub mod script;
 mod subprocesses;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI32, AtomicI64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use hopstep_protocol::debug::{FromTracer, OfferDebug, SessionRoute, StepId, ToTracer};
-use hopstep_protocol::worker::{FromWorker, Offer, RequestId};
+use hopstep_protocol::worker::{FromWorker, Offer, RequestId, Waiting};
 use hopstep_protocol::{ObjectId, PeerId, Ticket};
 use hopstep_tracer::{self as tracer, ThreadHandle};
+use parking_lot::Mutex;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::PyTuple;
 
+use self::clock::outside;
 use crate::decorated::known_as;
 use crate::link::{Link, Port};
 use crate::refs::ObjectRef;
@@ -66,38 +69,44 @@ fn look_up_marking(py: Python<'_>) -> PyResult<Option<SessionRoute>> {
     Ok(peers.map(|(session, via)| SessionRoute { session: PeerId(session), via: PeerId(via) }))
 }
 
-/// Only a wait that follows on the same thread is as late as a pause has made the last.
+/// When a marking client's last wait began, and the subprocesses that it had as its last long one ended.
+static LAST_WAIT: Mutex<(Option<Instant>, Vec<String>)> = Mutex::new((None, Vec::new()));
+
 #[inline]
-pub fn note_waiter(py: Python<'_>, link: &Link, request: RequestId) {
-    static LAST: AtomicI32 = AtomicI32::new(0);
-    if MARKING.get(py).is_some() && matches!(link.port, Port::Client(_)) {
-        // SAFETY: it takes nothing.
-        let thread = unsafe { libc::gettid() };
-        let is_same_thread = LAST.swap(thread, Ordering::Relaxed) == thread;
-        // A subprocess that has been waited for since may have taken any part of the pause.
-        if is_same_thread && REAPED.load(Ordering::Relaxed) == reaped() {
-            link.send(FromWorker::Debug(Box::new(FromTracer::WaitsAgain(request))));
-        }
+pub fn note_waiter(py: Python<'_>, link: &Link, waiting: &Waiting) -> PyResult<()> {
+    if clock::is_armed() {
+        outside::before_request();
+        clock::polls::before_request(py, &waiting.objects, waiting.timeout == Some(Duration::ZERO))?;
+    } else if MARKING.get(py).is_some() && matches!(link.port, Port::Client(_)) {
+        note_clients_turn(link, waiting.request);
     }
+    Ok(())
 }
 
-/// `reaped`, as a marking client's last wait ended.
-static REAPED: AtomicI64 = AtomicI64::new(0);
+/// Only a wait that follows on the same thread is as late as a pause has made the last.
+#[cold]
+fn note_clients_turn(link: &Link, request: RequestId) {
+    static LAST: AtomicI32 = AtomicI32::new(0);
+    // SAFETY: it takes nothing.
+    let thread = unsafe { libc::gettid() };
+    let (began, subprocesses) = &mut *LAST_WAIT.lock();
+    *began = Some(Instant::now());
+    // One that has been waited for since may have taken any part of the pause.
+    let ended = subprocesses.extract_if(.., |it| outside::has_been_waited_for(it)).count();
+    if LAST.swap(thread, Ordering::Relaxed) == thread && ended == 0 {
+        link.send(FromWorker::Debug(Box::new(FromTracer::WaitsAgain(request))));
+    }
+}
 
 #[inline]
 pub fn note_wait_ended(py: Python<'_>) {
-    if MARKING.get(py).is_some() {
-        REAPED.store(reaped(), Ordering::Relaxed);
-    }
-}
-
-/// A count that grows with each subprocess that this process has waited for.
-fn reaped() -> i64 {
-    // SAFETY: zeroes are a valid `rusage`, and the call only fills it in.
-    unsafe {
-        let mut usage: libc::rusage = std::mem::zeroed();
-        libc::getrusage(libc::RUSAGE_CHILDREN, &raw mut usage);
-        usage.ru_minflt
+    if clock::is_armed() {
+        outside::note_work(false);
+    } else if MARKING.get(py).is_some()
+        && let (Some(began), subprocesses) = &mut *LAST_WAIT.lock()
+        && began.elapsed() > Duration::from_millis(20)
+    {
+        *subprocesses = outside::subprocesses();
     }
 }
 
@@ -109,11 +118,11 @@ pub fn disown() {
     }
 }
 
-/// As the extension loads, before a task can replace `time.monotonic` or `__import__`.
+/// As the extension loads, before a task can replace `__import__`.
 pub fn look_up_early(py: Python<'_>) -> PyResult<()> {
     // PyO3 imports `operator` for its first size hint.
     let _ = PyTuple::empty(py).try_iter()?.size_hint();
-    clock::real_time(py).map(drop)
+    Ok(())
 }
 
 struct Host(Arc<Link>);
@@ -167,16 +176,13 @@ pub struct Threads {
 }
 
 impl Threads {
+    fn has_left(&self) -> bool {
+        self.has_begun && self.own.is_none()
+    }
+
     fn running(&self) -> Vec<ThreadHandle> {
         let others = self.rare.iter().flat_map(|rare| &rare.side_threads).filter(|_| self.own.is_some());
         self.own.iter().chain(others).copied().collect()
-    }
-
-    /// The most side threads that have run together since the last call.
-    fn take_most_at_once(&mut self) -> usize {
-        self.rare
-            .as_mut()
-            .map_or(0, |rare| std::mem::replace(&mut rare.most_at_once, rare.side_threads.len()))
     }
 }
 
@@ -184,7 +190,6 @@ impl Threads {
 #[derive(Default)]
 struct Rare {
     side_threads: Vec<ThreadHandle>,
-    most_at_once: usize,
     /// What came for it after its offer cell was won, and before its function and arguments were loaded.
     /// A stop must not land in a module that is being imported.
     early: Vec<ToTracer>,
@@ -206,7 +211,9 @@ pub fn handle(py: Python<'_>, worker: &Worker, message: ToTracer) {
 /// For a worker or a client.
 pub fn deliver(py: Python<'_>, message: ToTracer) {
     match message {
-        ToTracer::Clock { ticket, pace, lag_nanos } => clock::set(py, ticket, pace, lag_nanos),
+        ToTracer::Clock { ticket, pace, lag_nanos, is_near_pause } => {
+            clock::set(py, ticket, pace, lag_nanos, is_near_pause)
+        }
         ToTracer::Renamed { ticket, renames } => names::rename(ticket, &renames),
         other => tracer::handle(py, other),
     }
@@ -240,7 +247,7 @@ pub fn is_marked(offer: &Offer) -> bool {
 #[inline]
 pub fn enter(offer: &Offer, function: &Bound<'_, PyAny>) {
     if let Some(OfferDebug::Marked { session, stop }) = offer.debug.as_deref() {
-        let _ = clock::pace_waits(function.py());
+        let _ = clock::arm(function.py());
         let _ = subprocesses::watch(function.py());
         tracer::enter(offer.ticket, *session, stop.clone(), &known_as(function));
     }
@@ -251,6 +258,9 @@ pub fn leave<T>(py: Python<'_>, attempt: &Attempt, value: PyResult<T>) -> PyResu
     let error = value.as_ref().err().filter(|_| !attempt.is_interrupted());
     let caught = error.map_or(Ok(false), |error| tracer::raised(py, attempt.ticket, error));
     attempt.threads.lock().own = None;
+    if clock::is_armed() {
+        clock::forget(attempt.ticket);
+    }
     if !tracer::is_active() {
         return value;
     }
@@ -270,8 +280,8 @@ impl<'a, 'py> SideThread<'a, 'py> {
         }
         let rare = threads.rare.get_or_insert_default();
         rare.side_threads.push(thread);
-        rare.most_at_once = rare.most_at_once.max(rare.side_threads.len());
         drop(threads);
+        clock::note_side_work(false);
         tracer::thread_started(py, attempt.ticket, serves);
         Some(Self(py, attempt))
     }
@@ -282,6 +292,7 @@ impl Drop for SideThread<'_, '_> {
         if let Some(rare) = &mut self.1.threads.lock().rare {
             rare.side_threads.retain(|thread| *thread != ThreadHandle::current(self.0));
         }
+        clock::note_side_work(true);
         tracer::thread_ended(self.0);
     }
 }

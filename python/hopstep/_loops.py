@@ -1,0 +1,153 @@
+"""In a debugged process: whether a wait is in a loop that could end sooner with no pause.
+
+It reads only the shape of the bytecode. A loop that no test can leave is no poll.
+"""
+
+import bisect
+import dis
+import enum
+import functools
+import sys
+import threading
+from collections import ChainMap
+from collections.abc import Iterable, Mapping
+from itertools import pairwise, takewhile
+from types import CodeType, FrameType, FunctionType, MethodType
+
+_NOT_THE_PROGRAMS = sys.stdlib_module_names | {"hopstep"}
+_NO_NEXT = ("RETURN_VALUE", "RETURN_CONST", "RAISE", "RERAISE", "JUMP_FORWARD", "JUMP_BACKWARD")
+_ENDS_EXPRESSION = ("STORE_", "POP_", "JUMP_")
+_HARMLESS = {"len", "time", "monotonic", "perf_counter"}
+
+
+class Loop(enum.IntEnum):
+    """The extension has the same list."""
+
+    NONE = 0
+    # A `for` that always makes all its turns.
+    FIXED = 1
+    # A `while` with at most one way out, so it cannot give up.
+    PATIENT = 2
+    # A `while` with more.
+    LIMITED = 3
+    # A `for` that can be left early.
+    COUNTED = 4
+
+
+def is_heartbeat() -> bool:
+    """Whether the calling thread is a daemon, or a `Timer` that may start the next one."""
+    # `current_thread` would make an object for a native thread.
+    thread = threading._active.get(threading.get_ident())  # type: ignore[attr-defined]
+    if thread is None or thread.daemon:
+        return True
+    if not isinstance(thread, threading.Timer):
+        return False
+    ring: Any = getattr(thread.function, "func", thread.function)
+    kinds = type(getattr(ring, "__self__", None)).__mro__
+    near = ChainMap(*map(vars, kinds), getattr(ring, "__globals__", {}))  # type: ignore[arg-type]
+    return any("start" in _mentions(it) for it in (ring, *map(near.get, _mentions(ring))))
+
+
+def _mentions(function: object) -> tuple[str, ...]:
+    return function.__code__.co_names if isinstance(function, FunctionType | MethodType) else ()
+
+
+def around_caller() -> tuple[Loop, bool, int]:
+    """The innermost loop that is not fixed, whether each call here may be followed by a look at
+    what another task has done, and a hash of the calls that lead to that loop."""
+    frame: FrameType | None = sys._getframe().f_back
+    if frame is not None and frame.f_globals.get("__name__") == "subprocess":
+        return Loop.FIXED, False, 0
+    found, looks_outside, path = Loop.NONE, False, []
+    while frame is not None:
+        if found > Loop.FIXED:
+            path.append((id(frame.f_code), frame.f_lineno))
+        elif str(frame.f_globals.get("__name__")).partition(".")[0] not in _NOT_THE_PROGRAMS:
+            kind, looks, top = _around(frame.f_code, frame.f_lasti)
+            found, looks_outside = max(found, kind), looks and found == Loop.NONE
+            path = [(id(frame.f_code), top)]
+        frame = frame.f_back
+    return found, looks_outside, hash(tuple(path))
+
+
+@functools.lru_cache(1024)
+def _around(code: CodeType, offset: int) -> tuple[Loop, bool, int]:
+    bytecode = dis.Bytecode(code)
+    steps = {it.offset: it for it in bytecode}
+    offsets = list(steps)
+    call = offsets[bisect.bisect(offsets, offset) - 1]
+    # Before Python 3.14 a `while` has its test twice, and only the second is in the loop.
+    same = steps[call].opname, steps[call].positions
+    call = max(at for at, it in steps.items() if (it.opname, it.positions) == same)
+    plain: dict[int, list[int]] = {at: [] for at in steps}
+    for at, following in zip(offsets, offsets[1:], strict=False):
+        plain[at] += [] if steps[at].opname.startswith(_NO_NEXT) else [following]
+    for at, step in steps.items():
+        # An `await` jumps back to its `SEND`.
+        if step.opcode in dis.hasjrel and steps[step.argval].opname != "SEND":
+            plain[at].append(step.argval)
+    edges = {at: list(targets) for at, targets in plain.items()}
+    for entry in bytecode.exception_entries:  # type: ignore[attr-defined]
+        for at in edges.keys() & range(entry.start, entry.end):
+            edges[at].append(entry.target)
+
+    def can_end_by(name: str, start: int) -> bool:
+        return any(steps[it].opname.startswith(name) for it in _reached([start], plain))
+
+    is_innermost = True
+    for top in sorted({to for at in plain for to in plain[at] if to <= min(at, call)})[::-1]:
+        body = _cycle(call, {at: to for at, to in edges.items() if at >= top})
+        exits = [(at, to) for at in body for to in plain[at] if to not in body]
+        tests = [(at, to) for at, to in exits if steps[at].opname != "FOR_ITER"]
+        ways = {at for at, to in tests if can_end_by("RETURN", to)}
+        if body and len(tests) == len(exits):
+            ways |= {at for at, to in tests if can_end_by("RAISE", to)}
+            kind = Loop.LIMITED if len(ways) > 1 else Loop.PATIENT
+        elif ways:
+            kind = Loop.COUNTED
+        else:
+            is_innermost &= not body
+            continue
+        inside = [steps[at] for at in sorted(body)]
+        return kind, is_innermost and any(_looks_outside(inside, at) for at in ways), top
+    return Loop.FIXED if _cycle(call, edges) else Loop.NONE, False, 0
+
+
+def _looks_outside(body: list[dis.Instruction], way_out: int) -> bool:
+    """False for a test of nothing but the time, a counter or the loop's own list of work."""
+    *before, last = (it for it in body if it.offset <= way_out)
+    test = [*takewhile(lambda it: not it.opname.startswith(_ENDS_EXPRESSION), before[::-1])]
+    assigned = {
+        name
+        for earlier, it in pairwise(body)
+        if it.opname.startswith("STORE_FAST") and earlier.opname != "BINARY_OP"
+        for name in _names(it)
+    }
+    own = {name for it in test if it.opcode in dis.haslocal for name in _names(it)}
+    others = [it.argval for it in test if it.opcode in (*dis.hasname, *dis.hasfree)]
+    calls_its_own = sum(it.opname.startswith("CALL") for it in test) > len(others)
+    return (
+        "_IF_" not in last.opname or calls_its_own or bool(own & assigned or {*others} - _HARMLESS)
+    )
+
+
+def _names(step: dis.Instruction) -> tuple[str, ...]:
+    return step.argval if isinstance(step.argval, tuple) else (step.argval,)
+
+
+def _cycle(start: int, edges: Mapping[int, list[int]]) -> set[int]:
+    """All that lies on some way from `start` back to it."""
+    back: dict[int, list[int]] = {}
+    for at, targets in edges.items():
+        for target in targets:
+            back.setdefault(target, []).append(at)
+    return _reached(edges[start], edges) & _reached([start], back)
+
+
+def _reached(starts: Iterable[int], edges: Mapping[int, list[int]]) -> set[int]:
+    found, stack = set[int](), list(starts)
+    while stack:
+        if (at := stack.pop()) not in found:
+            found.add(at)
+            stack += edges.get(at, [])
+    return found
