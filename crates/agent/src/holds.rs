@@ -10,6 +10,7 @@ pub(crate) mod pace;
 pub(crate) mod parentless;
 pub(crate) mod reports;
 pub(crate) mod showing;
+pub(crate) mod unheard;
 
 use hopstep_protocol::debug::{AgentMessage, AttemptAt, Elapsed, History, Hold, Pace, Paced};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
@@ -392,7 +393,9 @@ fn tell_job_pace(rt: &mut Runtime<impl Host>, job: JobId, watcher: PeerId) {
 
 /// A job that was submitted as marked work counts as held until its owner, who may be silent, says otherwise.
 pub(crate) fn on_watching_job(rt: &mut Runtime<impl Host>, job: JobId, node: Option<PeerId>) {
-    if rt.agent.sessions.values().any(|subscription| subscription.submitted.contains(&job)) {
+    if rt.agent.unheard.contains_key(&job)
+        || rt.agent.sessions.values().any(|subscription| subscription.submitted.contains(&job))
+    {
         presume_held(rt, job.result());
     }
     if let Some(node) = node.filter(|_| object_pace(rt, job.result()) != Pace::Normal) {

@@ -442,6 +442,7 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     #[inline]
     fn job_status(rt: &mut Runtime<H>, job: JobId, status: &JobStatus) {
         credit::jobs::on_job_status(rt, job, status);
+        holds::unheard::on_job_status(rt, job);
         job_steps::on_job_status(rt, job, status)
     }
 

@@ -8,7 +8,7 @@ use hopstep_runtime::view::requests;
 use crate::adoption::{launches, lent, orphans, renaming, retries, twin_jobs};
 use crate::attach::{catch, leave, recall, reservations};
 use crate::credit::jobs::Submission;
-use crate::holds::{parentless, reports, showing};
+use crate::holds::{parentless, reports, showing, unheard};
 use crate::marking::{preforks, warm_nodes};
 use crate::runtime::Host;
 use crate::send::{notify, relay, route_to};
@@ -74,13 +74,14 @@ fn on_agent_message(rt: &mut Runtime<impl Host>, from: PeerId, message: AgentMes
         AgentMessage::Hold { task, attempt, hold, lag } => {
             holds::take_hold(rt, from, task, attempt, hold, lag)
         }
-        AgentMessage::Below { ancestors, task, pace } => {
-            parentless::take_below(rt, from, ancestors, task, pace)
+        AgentMessage::Below { ancestors, others, task, pace } => {
+            parentless::take_below(rt, from, ancestors, others, task, pace)
         }
         AgentMessage::Leaves { task, held } => parentless::pass_on_held(rt, from, task, &held),
         AgentMessage::LeftBelow { ancestors, held } => parentless::take_over_held(rt, &ancestors, &held),
         AgentMessage::AskBelow { ancestors, task } => parentless::answer_below(rt, from, ancestors, task),
         AgentMessage::Probe { task, origin, id } => showing::take_probe(rt, task, origin, id),
+        AgentMessage::HeldUnheard { job, user } => unheard::take_held(rt, from, job, user),
         AgentMessage::Probed(id) => showing::take_probed(rt, id),
         AgentMessage::MayLand(task) => reports::expect_landing(rt, from, task),
         AgentMessage::Pace { object, pace, lag } => holds::hear_pace(rt, from, object, pace, lag),
@@ -151,6 +152,7 @@ pub(crate) fn on_tracer(rt: &mut Runtime<impl Host>, worker: WorkerId, message: 
         FromTracer::WaitsAgain(request) => race::expect_turn(rt, request),
         FromTracer::Blocks(ticket) => race::note_blocks(rt, ticket),
         FromTracer::Wakes { ticket, has_timed_out } => race::note_wakes(rt, ticket, has_timed_out),
+        FromTracer::Slept { ticket, length, took } => race::note_sleep(rt, ticket, length, took),
         FromTracer::Doubts { ticket, lag_nanos } => race::doubt(rt, ticket, std::num::Saturating(lag_nanos)),
         FromTracer::Polls { ticket, polled, turn } => race::note_turn(rt, ticket, polled, turn),
         FromTracer::Free { ticket, chosen } => halt::free_launches(rt, ticket, chosen),
@@ -183,7 +185,11 @@ pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
         Alarm::Fence(session) => fence::open_fence(rt, session),
         Alarm::LastWord(task) => rt.owner.unblock(task),
         Alarm::Clock(session) => permits::tell_time_if_paused(rt, session),
-        Alarm::Show(id) => showing::show(rt, id),
+        Alarm::Show(id) => {
+            unheard::announce(rt, id);
+            showing::show(rt, id)
+        }
+        Alarm::Unheard(job) => _ = rt.agent.unheard.remove(&job),
         Alarm::Linger(ticket) => reports::end_lingering(rt, ticket),
         Alarm::Order(request) => _ = requests::try_finish(rt, request),
         Alarm::Beat => race::beat_if_due(rt),

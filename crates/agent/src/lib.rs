@@ -54,6 +54,8 @@ pub struct Agent {
     /// Pauses whose holds are still on their way up, oldest first.
     unshown: BTreeMap<u64, Paused>,
     probes: Vec<holds::showing::Probe>,
+    /// Saved jobs whose owners may not have heard of a recent pause, and their users.
+    unheard: FxHashMap<JobId, String>,
     /// The objects that each `follow` has armed here.
     followed: FxHashMap<(PeerId, StepId), Vec<ObjectId>>,
     /// Steps that wait for `Armed`, and the workers that they come from.
@@ -87,6 +89,7 @@ pub enum Alarm {
     Order(u64),
     Beat,
     Show(u64),
+    Unheard(JobId),
     Linger(Ticket),
     Cancel(Ticket),
     Orphan(Ticket),

@@ -95,6 +95,10 @@ impl Host for NodeHost {
         self.net.guests().iter().any(|it| it.peer == guest)
     }
 
+    fn guests(&self) -> Vec<hopstep_protocol::Guest> {
+        self.net.guests()
+    }
+
     fn route_to(&self, guest: PeerId) -> Option<PeerId> {
         self.net.route_to(guest)
     }

@@ -60,6 +60,11 @@ impl Origin {
         self.0.iter().rev().take_while(|it| it.submitted.is_none())
     }
 
+    /// Ancestors that have a timeout may have been left out at any depth less than this.
+    pub fn forgotten_above(&self) -> u32 {
+        self.in_job().filter(|it| it.is_only_timed()).nth(MAX_ANCESTORS - 1).map_or(0, |it| it.depth)
+    }
+
     pub fn retries(&self) -> impl Iterator<Item = &Ancestor> {
         self.0.iter().filter(|it| it.number > 1)
     }

@@ -54,6 +54,11 @@ pub trait Host: Sized {
         false
     }
 
+    /// The guests that are connected to this node.
+    fn guests(&self) -> Vec<hopstep_protocol::Guest> {
+        Vec::new()
+    }
+
     /// Whether a signal has stopped the worker's process.
     fn is_frozen(&self, _worker: WorkerId) -> bool {
         false

@@ -48,5 +48,5 @@ pub use hooks::{
 pub use host::{Host, ThreadHandle, install};
 pub use inspect::catch::{check_catch_condition, check_syntax, test_catches};
 pub use inspect::known::import;
-pub use versions::check_python;
 pub use stop::{is_stopped_or_stepping, time_parked};
+pub use versions::check_python;

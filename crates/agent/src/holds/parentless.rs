@@ -9,7 +9,7 @@ use hopstep_protocol::debug::{
     AgentMessage, AttemptAt, Due, Fingerprint, HeldBelow, Hop, LaunchNotice, Marker, Notice, Pace, Rival,
     SessionRoute, SweepTarget,
 };
-use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
+use hopstep_protocol::{JobId, PeerId, Spec, TaskId, Ticket};
 use hopstep_runtime::{DebugAttempt, Runtime};
 
 use crate::adoption::launches;
@@ -32,6 +32,8 @@ const SWEEP_LASTS: Duration = Duration::from_secs(5);
 pub struct Told {
     pace: Pace,
     ancestors: BTreeSet<AttemptAt>,
+    /// As in `AgentMessage::Below`. Every node is then told.
+    others: Option<(JobId, u32)>,
 }
 
 /// A parentless task, or one that was a parentless task as the attach came by, and whose ref has been returned to this node since.
@@ -193,7 +195,7 @@ pub(crate) fn take_over_held(rt: &mut Runtime<impl Host>, ancestors: &[Ticket], 
     let ancestors: Vec<_> = ancestors.iter().copied().filter(|it| rt.executor.is_working(*it)).collect();
     for &(owner, task, pace) in held {
         if !ancestors.is_empty() && !rt.peers.is_gone(owner) {
-            take_below(rt, owner, ancestors.clone(), task, pace);
+            take_below(rt, owner, ancestors.clone(), None, task, pace);
             tell_agent(rt, owner, AgentMessage::AskBelow { ancestors: ancestors.clone(), task });
         }
     }
@@ -208,7 +210,7 @@ pub(crate) fn answer_below(rt: &mut Runtime<impl Host>, peer: PeerId, ancestors:
         state.told.ancestors.extend(ancestors.iter().map(|&ticket| AttemptAt { peer, ticket }));
         state.told.pace
     });
-    tell_agent(rt, peer, AgentMessage::Below { ancestors, task, pace });
+    tell_agent(rt, peer, AgentMessage::Below { ancestors, others: None, task, pace });
 }
 
 /// Does for a parentless task what its parent would have done: passes `Hold::below` up.
@@ -227,6 +229,9 @@ pub(crate) fn hold_ancestors(rt: &mut Runtime<impl Host>, task: TaskId) {
         let timed = timed.map(|it| AttemptAt { peer: it.attempt.0, ticket: it.attempt.1 });
         let line = marker.lineage.iter().map(|hop| hop.who.at).chain(timed);
         told.ancestors.extend(line.filter(|at| !at.peer.is_guest()));
+        let depth = owned.spec.call.options.origin.as_ref().map_or(0, |origin| origin.forgotten_above());
+        let has_gaps = marker.lineage.iter().count() < owned.spec.depth as usize;
+        told.others = (depth > 0 && has_gaps).then_some((owned.spec.job, depth));
     }
     // An attach may yet say who they are.
     if !told.ancestors.is_empty() {
@@ -243,8 +248,12 @@ pub(crate) fn release_ancestors(rt: &mut Runtime<impl Host>, task: TaskId, told:
 
 /// All of them, as any may have ended too.
 fn tell_ancestors(rt: &mut Runtime<impl Host>, task: TaskId, told: &Told, pace: Pace) {
-    for (peer, ancestors) in by_peer(told.ancestors.iter().copied()) {
-        tell_agent(rt, peer, AgentMessage::Below { ancestors, task, pace });
+    let mut by_peer = by_peer(told.ancestors.iter().copied());
+    if told.others.is_some() {
+        rt.peers.live.keys().for_each(|node| _ = by_peer.entry(*node).or_default());
+    }
+    for (peer, ancestors) in by_peer {
+        tell_agent(rt, peer, AgentMessage::Below { ancestors, others: told.others, task, pace });
     }
 }
 
@@ -257,10 +266,16 @@ fn by_peer(attempts: impl Iterator<Item = AttemptAt>) -> BTreeMap<PeerId, Vec<Ti
 pub(crate) fn take_below(
     rt: &mut Runtime<impl Host>,
     owner: PeerId,
-    ancestors: Vec<Ticket>,
+    mut ancestors: Vec<Ticket>,
+    others: Option<(JobId, u32)>,
     task: TaskId,
     pace: Pace,
 ) {
+    if let Some((job, depth)) = others {
+        let may_be = |it: &Spec| it.job == job && it.depth < depth && it.call.options.timeout.is_some();
+        ancestors.extend(rt.executor.iter().filter(|(_, it)| may_be(&it.spec)).map(|(ticket, _)| *ticket));
+        ancestors.sort_unstable();
+    }
     for ticket in ancestors {
         change_attempt(rt, ticket, |state| {
             let old = state.parentless.remove(&(owner, task)).unwrap_or_default();
@@ -280,8 +295,10 @@ pub(crate) fn parentless_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
         });
     }
     // A peer that has lost only its channel has just done the same with this one's parentless tasks.
-    let has_told_it =
-        |told: &Told| told.pace != Pace::Normal && told.ancestors.iter().any(|at| at.peer == peer);
+    let has_told_it = |told: &Told| {
+        told.pace != Pace::Normal
+            && (told.others.is_some() || told.ancestors.iter().any(|at| at.peer == peer))
+    };
     if !rt.peers.is_gone(peer) {
         for task in tasks_where(rt, |it| it.debug.record.as_ref().is_some_and(|it| has_told_it(&it.told))) {
             change_task(rt, task, |state| state.told.pace = Pace::Normal);

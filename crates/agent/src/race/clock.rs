@@ -64,6 +64,8 @@ pub struct AttemptTime {
     /// What faults had taken before it came here, and before its timeout began to run.
     lost_at_arrival: Time,
     pub(super) lost_at_start: Time,
+    /// The last stall of its machine that was taken to have held up its own code.
+    pub(super) stalled: std::ops::Range<Duration>,
     /// Its worker has yet to hear of a change.
     pub(super) has_changed: bool,
     /// The lag that it gained here before its code began, which its threads have not met.

@@ -8,15 +8,17 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use hopstep_protocol::debug::Pace;
 use hopstep_protocol::{PeerId, Ticket};
 use hopstep_runtime::Runtime;
+use hopstep_runtime::view::executor::AttemptState;
 
-use super::{clock_of, set_clock};
+use super::{clock_of, order_of, set_clock};
 use crate::Alarm;
 use crate::holds::pace::{TOLERANCE, Time, ZERO, time};
 use crate::runtime::Host;
 use crate::send::{cancel_alarm, set_alarm};
-use crate::state::{attempt_state, change_attempt};
+use crate::state::{attempt_state, attempts_where, change_attempt};
 
 /// The start of a stall is known to within this, while the debugger is at work here.
 const BEAT: Duration = Duration::from_millis(20);
@@ -28,6 +30,7 @@ const SLOW_BEAT: Duration = Duration::from_secs(1);
 pub struct Stalls {
     /// The attempts whose clocks only that work holds back.
     worked_on: BTreeSet<Ticket>,
+    last_beat: Duration,
     next_beat: Option<Duration>,
     /// When the last stall ended, and how long it was.
     last: (Duration, Time),
@@ -85,6 +88,18 @@ pub(crate) fn is_undisturbed(rt: &mut Runtime<impl Host>, ticket: Ticket) -> boo
         && state.time.timeline.lost - state.time.lost_at_start <= TOLERANCE
 }
 
+/// A sleep goes on through a stall, so what it has covered was not lost.
+pub(crate) fn note_sleep(rt: &mut Runtime<impl Host>, ticket: Ticket, length: Duration, took: Duration) {
+    beat_if_due(rt);
+    let (now, Some(state)) = (rt.now, rt.executor.debug_mut(ticket).and_then(|it| it.debug.record.as_mut()))
+    else {
+        return;
+    };
+    let (began, stalled) = (now.saturating_sub(took), std::mem::replace(&mut state.time.stalled, now..now));
+    let covered = began.saturating_add(length).min(stalled.end).saturating_sub(began.max(stalled.start));
+    state.time.timeline.lost -= time(covered);
+}
+
 fn beat(rt: &mut Runtime<impl Host>) {
     cancel_alarm(rt, Alarm::Beat);
     if rt.host.has_lease() {
@@ -92,6 +107,7 @@ fn beat(rt: &mut Runtime<impl Host>) {
     }
     let (now, stalls) = (rt.now, &mut rt.agent.stalls);
     stalls.worked_on.retain(|ticket| rt.executor.get(ticket).is_some_and(|it| !it.given_up));
+    let began = std::mem::replace(&mut stalls.last_beat, now);
     let missed = stalls.next_beat.take().filter(|due| time(now) - time(*due) > TOLERANCE);
     if !stalls.worked_on.is_empty() || !rt.agent.sessions.is_empty() {
         let period = if stalls.worked_on.is_empty() { SLOW_BEAT } else { BEAT };
@@ -100,6 +116,21 @@ fn beat(rt: &mut Runtime<impl Host>) {
     }
     let Some(due) = missed else { return };
     rt.agent.stalls.last = (now, time(now - due));
+    // It began at some time since the last beat. A wait's faults are counted as that ends.
+    for ticket in attempts_where(rt, |state| state.ordered && state.time.clock.pace == Pace::Normal) {
+        let attempt = &rt.executor[&ticket];
+        let requests = attempt.debug.record.iter().flat_map(|state| &state.time.requests);
+        let was_waiting =
+            requests.filter_map(|key| order_of(rt.requests.get(key)?)).any(|it| it.asked_at < time(due));
+        if ticket != Ticket::CLIENT && !was_waiting && matches!(attempt.state, AttemptState::Running(_)) {
+            let began = began.max(attempt.arrived);
+            change_attempt(rt, ticket, |state| {
+                let it = &mut state.time;
+                it.stalled = began.max(it.stalled.end)..now;
+                it.timeline.lost += time(now - it.stalled.start);
+            });
+        }
+    }
     for ticket in rt.agent.stalls.worked_on.clone() {
         if let Some(clock) = clock_of(rt, ticket) {
             let to = time(now) - clock.lag(due);

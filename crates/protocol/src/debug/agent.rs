@@ -139,6 +139,8 @@ pub enum AgentMessage {
     /// From the owner of a task whose parent has ended, to a node that runs ancestors of it: its `Hold::below`.
     Below {
         ancestors: Vec<Ticket>,
+        /// Any of this job's attempts at less than this depth may be one too.
+        others: Option<(JobId, u32)>,
         task: TaskId,
         pace: Pace,
     },
@@ -156,6 +158,11 @@ pub enum AgentMessage {
     AskBelow {
         ancestors: Vec<Ticket>,
         task: TaskId,
+    },
+    /// To every node, and on to its guests: a task of this saved job is paused, and the job's owner may not have heard.
+    HeldUnheard {
+        job: JobId,
+        user: String,
     },
     /// Executor to owner, behind a `Hold`, and so on up while that is news. The last node answers `origin` with `Probed`.
     Probe {

@@ -130,6 +130,12 @@ pub enum FromTracer {
         ticket: Ticket,
         has_timed_out: bool,
     },
+    /// Its own thread has just ended a sleep, which was to last this long and took that long.
+    Slept {
+        ticket: Ticket,
+        length: std::time::Duration,
+        took: std::time::Duration,
+    },
     /// Another thread or a subprocess has worked for this long while its clock stood still.
     Doubts {
         ticket: Ticket,

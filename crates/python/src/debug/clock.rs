@@ -23,6 +23,9 @@ use pyo3::prelude::*;
 use crate::link::Link;
 use crate::worker::{Attempt, Worker, attempts};
 
+/// The runtime's own deadlines allow for as much.
+const UNNOTICED: f64 = 0.1;
+
 /// Times are seconds of the real monotonic clock.
 #[derive(Clone, Copy)]
 struct Clock {
@@ -30,6 +33,9 @@ struct Clock {
     told_at: f64,
     lag: f64,
     last_read: f64,
+    /// What it had lost as `time` last gave a plain number, and whether it gives them no more.
+    hidden: f64,
+    is_shown: bool,
     /// Its loops may be polling for a paused task.
     is_near_pause: bool,
 }
@@ -40,6 +46,17 @@ impl Clock {
         let lag = self.lag + (now - self.told_at) * (1.0 - self.rate);
         self.last_read = (now - lag).max((self.last_read + 1e-9).next_up()).min(now);
         now - self.last_read
+    }
+
+    /// What a reading of `time` leaves out. Readings stay plain numbers through the start of a few children.
+    fn shown_at(&mut self, now: f64) -> f64 {
+        let lost = self.lost_at(now);
+        // An event loop may have a tight timeout round a ref.
+        self.is_shown |= lost > UNNOTICED || ROLE.get() == Some(Role::Awaits);
+        if !self.is_shown {
+            self.hidden = lost;
+        }
+        lost - self.hidden
     }
 }
 
@@ -172,7 +189,11 @@ pub fn set(py: Python<'_>, ticket: Ticket, pace: Pace, lag_nanos: i64, is_near_p
     let is_live = |other| Worker::get().is_some_and(|worker| worker.attempt(other).is_some());
     let mut clocks = CLOCKS.lock().clone();
     clocks.retain(|(other, _)| *other != ticket && is_live(*other));
-    clocks.push((ticket, Clock { rate, told_at: now, lag, last_read: now - lost, is_near_pause }));
+    let (hidden, is_shown) = clock_of(ticket).map_or((0.0, false), |old| (old.hidden, old.is_shown));
+    clocks.push((
+        ticket,
+        Clock { rate, told_at: now, lag, last_read: now - lost, hidden, is_shown, is_near_pause },
+    ));
     *CLOCKS.lock() = clocks;
     if !is_armed() && arm(py).is_ok() {
         imports::restart_waits();
@@ -187,5 +208,6 @@ pub fn set(py: Python<'_>, ticket: Ticket, pace: Pace, lag_nanos: i64, is_near_p
 #[cold]
 pub fn forget(ticket: Ticket) {
     CLOCKS.lock().retain(|(its, _)| *its != ticket);
+    ROLE.set(None);
     waits::hold_alarm(false);
 }

@@ -130,6 +130,11 @@ impl<A: Records> Saved<A> {
         self.askers.get(&job).into_iter().flatten().filter(|asker| !asker.saving).map(|asker| asker.peer)
     }
 
+    /// If the job's result is awaited here, the node that has been asked for it.
+    pub fn asked_for(&self, job: JobId) -> Option<Option<PeerId>> {
+        self.opened.get(&job).copied()
+    }
+
     pub fn running(&self, job: JobId) -> Option<&Running<A>> {
         self.running.get(&job)
     }

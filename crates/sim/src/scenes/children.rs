@@ -316,8 +316,10 @@ fn a_timeout_stays_stopped_when_a_child_ends_above_a_pause() {
     scene.child_ends(child);
     assert_eq!(hopstep_agent::is_attempt_held(&scene.node, ticket), Some(true));
     assert!(scene.sent_to(third).any(|it| matches!(it, Debug::Agent(AgentMessage::AskBelow { .. }))));
-    scene
-        .hear_agent(third, AgentMessage::Below { ancestors: vec![ticket], task: paused, pace: Pace::Normal });
+    scene.hear_agent(
+        third,
+        AgentMessage::Below { ancestors: vec![ticket], others: None, task: paused, pace: Pace::Normal },
+    );
     assert_eq!(hopstep_agent::is_attempt_held(&scene.node, ticket), Some(false));
 }
 

@@ -14,7 +14,7 @@ use pyo3::types::{PyFloat, PyInt};
 
 use super::polls::{self, Loop};
 use super::waits::Wait;
-use super::{CLOCKS, Role, imports, is_armed, is_own_thread, is_timed, role, ticket};
+use super::{CLOCKS, Role, imports, is_armed, is_timed, role, ticket};
 
 /// At exit Python unwinds a daemon thread as it wakes, so nothing may be left to drop across such a call.
 type Function = unsafe extern "C-unwind" fn(*mut PyObject, *mut PyObject) -> *mut PyObject;
@@ -80,7 +80,7 @@ fn own_clock(py: Python<'_>) -> i128 {
 /// Any other thread's reading notes the task's clock, as the task may compare it with its own.
 fn tag(now: impl FnOnce() -> f64) -> Option<(i128, f64)> {
     let parked = hopstep_tracer::time_parked();
-    if !parked.is_zero() && !is_own_thread() && Python::attach(own_clock) < 0 {
+    if !parked.is_zero() && Python::attach(own_clock) < 0 {
         return Some((threads_clock(), parked.as_secs_f64()));
     }
     if CLOCKS.lock().is_empty() {
@@ -88,7 +88,7 @@ fn tag(now: impl FnOnce() -> f64) -> Option<(i128, f64)> {
     }
     let (own, mut clocks) = (ticket(), CLOCKS.lock());
     let (its, clock) = clocks.iter_mut().rfind(|(its, _)| own.is_none_or(|own| own == *its))?;
-    Some((its.0.into(), clock.lost_at(now()))).filter(|(_, lost)| *lost > 0.0)
+    Some((its.0.into(), clock.shown_at(now()))).filter(|(_, lost)| *lost > 0.0)
 }
 
 unsafe extern "C-unwind" fn read<const N: usize>(

@@ -162,6 +162,9 @@ fn note_turn(py: Python<'_>, counts: fn(Loop) -> bool) -> PyResult<()> {
         let (polled, turn) =
             with_polling(ticket, |it| (Vec::from_iter(it.polled.clone()), it.turn_at(&place)));
         report(ticket, &polled, turn);
+    } else if place.kind <= Loop::Fixed && LOOKED_AT.get().is_none_or(|at| at.elapsed() > 8 * TICK) {
+        // The runtime ends these looks only in answer to one.
+        report(ticket, &[], Turn { is_first: true, is_spent: false });
     }
     Ok(())
 }

@@ -58,7 +58,17 @@ impl Wait {
         let length = self.length.saturating_add(Duration::from_secs_f64(self.put_off));
         let left = length.saturating_sub(self.began.elapsed());
         self.left = if is_put_off { left.max(LEAST) } else { left };
+        if left.is_zero() {
+            note_sleep(self.ticket, length, self.began.elapsed());
+        }
         !left.is_zero()
+    }
+}
+
+/// A stall of the machine does not delay a wait that goes on past it.
+fn note_sleep(ticket: Ticket, length: Duration, took: Duration) {
+    if length > polls::TICK && hopstep_tracer::is_active() && is_own_thread() {
+        tell(FromTracer::Slept { ticket, length, took });
     }
 }
 
@@ -81,6 +91,7 @@ fn wait(on: On, length: Option<Duration>, mut call: impl FnMut(Option<Duration>)
         tell(FromTracer::Blocks(ticket));
     }
     outside::note_work(true);
+    let began = Instant::now();
     let rest = if on == On::Lock { polls::rest_after_poll } else { polls::rest_of_event_loop };
     let mut timed = length.map(|length| Wait::begin(ticket, length, rest(ticket)));
     let (outcome, error, has_timed_out) = loop {
@@ -95,6 +106,9 @@ fn wait(on: On, length: Option<Duration>, mut call: impl FnMut(Option<Duration>)
         }
     };
     outside::note_work(on != On::Lock);
+    if is_told && !has_timed_out {
+        note_sleep(ticket, began.elapsed(), began.elapsed());
+    }
     if is_told {
         tell(FromTracer::Wakes { ticket, has_timed_out });
     }
