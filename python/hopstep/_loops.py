@@ -13,6 +13,7 @@ from collections import ChainMap
 from collections.abc import Iterable, Mapping
 from itertools import pairwise, takewhile
 from types import CodeType, FrameType, FunctionType, MethodType
+from typing import Any
 
 _NOT_THE_PROGRAMS = sys.stdlib_module_names | {"hopstep"}
 _NO_NEXT = ("RETURN_VALUE", "RETURN_CONST", "RAISE", "RERAISE", "JUMP_FORWARD", "JUMP_BACKWARD")
@@ -80,7 +81,7 @@ def _around(code: CodeType, offset: int) -> tuple[Loop, bool, int]:
     same = steps[call].opname, steps[call].positions
     call = max(at for at, it in steps.items() if (it.opname, it.positions) == same)
     plain: dict[int, list[int]] = {at: [] for at in steps}
-    for at, following in zip(offsets, offsets[1:], strict=False):
+    for at, following in pairwise(offsets):
         plain[at] += [] if steps[at].opname.startswith(_NO_NEXT) else [following]
     for at, step in steps.items():
         # An `await` jumps back to its `SEND`.

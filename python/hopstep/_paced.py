@@ -34,7 +34,7 @@ def _keep_real_time(subprocess: Any) -> None:
 
 
 def _readings(plain: Any) -> type:
-    """The extension makes these only once a clock has lost time. So a plain number has lost none."""
+    """These are made only once a clock has lost time. So a plain number has lost none."""
 
     class Reading(plain):  # type: ignore[misc]
         # Whose clock it is from, and what that had lost by then.

@@ -1,9 +1,7 @@
 """How a test says that it shows a bug which is still open."""
 
-import contextlib
 import os
 import signal
-import threading
 
 import pytest
 
@@ -54,25 +52,3 @@ def new_session(**options):
     from hopstep.debug import Session
 
     return Session(**options)
-
-
-@contextlib.contextmanager
-def pausing(place, seconds):
-    """A session in which the first task to reach `place` stands there for `seconds`."""
-    stops, is_over = [], threading.Event()
-
-    def engineer():
-        stops.append(session.wait(PATIENCE))
-        if not is_over.wait(seconds):
-            stops[0].resume()
-
-    with new_session() as session:
-        session.break_at(place, temporary=True)
-        thread = threading.Thread(target=engineer)
-        thread.start()
-        try:
-            yield session
-        finally:
-            is_over.set()
-            thread.join()
-    assert stops, f"nothing stopped in {place}"

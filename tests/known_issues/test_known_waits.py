@@ -1,13 +1,13 @@
 """An open bug: a pause also stops a timeout that has nothing to do with it."""
 
 import concurrent.futures
-import time
+import select
 
 import pytest
-from open_bugs import expect, known, pausing, result
+from open_bugs import expect, known, result
 
 import hopstep
-from support import launch
+from support import launch, pausing
 
 pytestmark = pytest.mark.debugger
 
@@ -27,7 +27,7 @@ def test_a_pause_stops_no_timeout_on_unrelated_work(cluster):
             ref = rate.remote()
             pool.submit(hopstep.get, ref)
             try:
-                return pool.submit(time.sleep, 4).result(timeout=3) or "in time"
+                return pool.submit(select.select, [], [], [], 4).result(timeout=3) or "in time"
             except TimeoutError:
                 return "late"
 

@@ -3,7 +3,7 @@
 from .cluster import Cluster, Node
 from .manual import PAGES, ROOT, examples
 from .processes import HOPSTEP, environment, is_running, run_hopstep, run_script, signal_machine
-from .sessions import launch, stop_in
+from .sessions import launch, pausing, stop_in
 from .source import line_of, location_of
 from .waiting import PATIENCE, eventually
 
@@ -21,6 +21,7 @@ __all__ = [
     "launch",
     "line_of",
     "location_of",
+    "pausing",
     "run_hopstep",
     "run_script",
     "signal_machine",

@@ -289,7 +289,7 @@ def test_a_marked_task_runs_none_of_hopsteps_python_as_its_clock_is_set(session)
         for _ in range(200):
             hopstep.get(nothing.remote())
         sys.setprofile(None)
-        return [it for it in seen if it.endswith("_paced.py")]
+        return [it for it in seen if it.endswith(("_paced.py", "_loops.py"))]
 
     assert hopstep.get(launch(session, launches), timeout=PATIENCE) == []
 
