@@ -9,6 +9,7 @@ pub mod polls;
 mod waits;
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -64,7 +65,7 @@ fn real_time() -> f64 {
     waits::read(libc::CLOCK_MONOTONIC).as_secs_f64()
 }
 
-static CLOCKS: Mutex<Vec<(Ticket, Clock)>> = Mutex::new(Vec::new());
+static CLOCKS: Mutex<BTreeMap<Ticket, Clock>> = Mutex::new(BTreeMap::new());
 static IS_ARMED: AtomicBool = AtomicBool::new(false);
 
 /// A process that the task forks would never hear of a resume, so it goes by the real time.
@@ -74,11 +75,11 @@ pub fn is_armed() -> bool {
 }
 
 fn clock_of(ticket: Ticket) -> Option<Clock> {
-    CLOCKS.lock().iter().find(|(its, _)| *its == ticket).map(|(_, clock)| *clock)
+    CLOCKS.lock().get(&ticket).copied()
 }
 
 fn lost_by(ticket: Ticket) -> f64 {
-    CLOCKS.lock().iter_mut().find(|(its, _)| *its == ticket).map_or(0.0, |(_, it)| it.lost_at(real_time()))
+    CLOCKS.lock().get_mut(&ticket).map_or(0.0, |clock| clock.lost_at(real_time()))
 }
 
 /// A worker goes back to production after a task that a pause has touched.
@@ -155,7 +156,7 @@ pub fn note_side_work(has_ended: bool) {
 }
 
 /// It imports nothing, as a paused thread may be in the middle of an import.
-fn module<'py>(py: Python<'py>, name: &str) -> PyResult<Bound<'py, PyAny>> {
+pub(super) fn module<'py>(py: Python<'py>, name: &str) -> PyResult<Bound<'py, PyAny>> {
     import(py, "sys")?.getattr("modules")?.get_item(name)
 }
 
@@ -181,20 +182,15 @@ pub fn arm(py: Python<'_>) -> PyResult<()> {
 }
 
 pub fn set(py: Python<'_>, ticket: Ticket, pace: Pace, lag_nanos: i64, is_near_pause: bool) {
-    let is_running = |worker: &Worker| worker.attempt(ticket).is_some_and(|it| !it.threads.lock().has_left());
+    let is_running =
+        |worker: &Worker| worker.attempt(ticket).is_some_and(|it| it.threads.lock().own.is_some());
     if !Worker::get().is_none_or(is_running) {
         return;
     }
     let (rate, lag, now, lost) = (pace.rate(), lag_nanos as f64 / 1e9, real_time(), lost_by(ticket));
-    let is_live = |other| Worker::get().is_some_and(|worker| worker.attempt(other).is_some());
-    let mut clocks = CLOCKS.lock().clone();
-    clocks.retain(|(other, _)| *other != ticket && is_live(*other));
     let (hidden, is_shown) = clock_of(ticket).map_or((0.0, false), |old| (old.hidden, old.is_shown));
-    clocks.push((
-        ticket,
-        Clock { rate, told_at: now, lag, last_read: now - lost, hidden, is_shown, is_near_pause },
-    ));
-    *CLOCKS.lock() = clocks;
+    let clock = Clock { rate, told_at: now, lag, last_read: now - lost, hidden, is_shown, is_near_pause };
+    CLOCKS.lock().insert(ticket, clock);
     if !is_armed() && arm(py).is_ok() {
         imports::restart_waits();
     }
@@ -207,7 +203,7 @@ pub fn set(py: Python<'_>, ticket: Ticket, pace: Pace, lag_nanos: i64, is_near_p
 /// The task's function has returned.
 #[cold]
 pub fn forget(ticket: Ticket) {
-    CLOCKS.lock().retain(|(its, _)| *its != ticket);
+    CLOCKS.lock().remove(&ticket);
     ROLE.set(None);
     waits::hold_alarm(false);
 }

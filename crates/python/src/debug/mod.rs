@@ -176,10 +176,6 @@ pub struct Threads {
 }
 
 impl Threads {
-    fn has_left(&self) -> bool {
-        self.has_begun && self.own.is_none()
-    }
-
     fn running(&self) -> Vec<ThreadHandle> {
         let others = self.rare.iter().flat_map(|rare| &rare.side_threads).filter(|_| self.own.is_some());
         self.own.iter().chain(others).copied().collect()
@@ -199,7 +195,8 @@ pub fn handle(py: Python<'_>, worker: &Worker, message: ToTracer) {
     if let ToTracer::Trace { .. } = message {
         let _ = subprocesses::watch(py);
     }
-    if let ToTracer::Trace { ticket, .. } | ToTracer::Pause { ticket, .. } = message
+    if let ToTracer::Trace { ticket, .. } | ToTracer::Pause { ticket, .. } | ToTracer::Clock { ticket, .. } =
+        message
         && let Some(attempt) = worker.attempt(ticket)
         && let threads @ Threads { has_begun: false, .. } = &mut *attempt.threads.lock()
     {
@@ -225,7 +222,7 @@ pub fn begin(py: Python<'_>, attempt: &Attempt) {
     (threads.own, threads.has_begun) = (Some(ThreadHandle::current(py)), true);
     if let Some(early) = threads.rare.as_mut().map(|rare| std::mem::take(&mut rare.early)) {
         drop(threads);
-        early.into_iter().for_each(|message| tracer::handle(py, message));
+        early.into_iter().for_each(|message| deliver(py, message));
     }
 }
 

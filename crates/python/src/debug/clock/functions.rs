@@ -87,7 +87,8 @@ fn tag(now: impl FnOnce() -> f64) -> Option<(i128, f64)> {
         return None;
     }
     let (own, mut clocks) = (ticket(), CLOCKS.lock());
-    let (its, clock) = clocks.iter_mut().rfind(|(its, _)| own.is_none_or(|own| own == *its))?;
+    let its = own.or_else(|| clocks.keys().next_back().copied())?;
+    let clock = clocks.get_mut(&its)?;
     Some((its.0.into(), clock.shown_at(now()))).filter(|(_, lost)| *lost > 0.0)
 }
 

@@ -8,6 +8,7 @@ use std::fs;
 use hopstep_protocol::Ticket;
 use hopstep_protocol::debug::FromTracer;
 use parking_lot::Mutex;
+use rustix::process::{WaitId, WaitIdOptions, waitid};
 
 use super::{is_own_thread, lost_by, tell, ticket};
 
@@ -45,6 +46,10 @@ pub(super) fn note_put_off(by: f64) {
 
 /// Those that have not been waited for.
 pub fn subprocesses() -> Vec<String> {
+    // A shared worker can have thousands of threads, and seldom has a subprocess.
+    if waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_err() {
+        return Vec::new();
+    }
     let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
     let lists = threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok());
     lists.collect::<String>().split_whitespace().map(|id| format!("/proc/{id}")).collect()

@@ -9,7 +9,7 @@ use hopstep_protocol::{ObjectId, Ticket};
 use pyo3::prelude::*;
 use rustc_hash::FxHashSet;
 
-use super::{CLOCKS, ROLE, Role, clock_of, is_own_thread, role, tell, ticket};
+use super::{ROLE, Role, clock_of, is_own_thread, role, tell, ticket};
 
 /// The clock runs this far between two words to the runtime.
 pub(super) const TICK: Duration = Duration::from_millis(25);
@@ -139,9 +139,7 @@ pub(super) fn before_sleep(py: Python<'_>, ticket: Ticket) -> PyResult<(Loop, Op
 
 /// A loop that never sleeps shows its turns only by looking at the time.
 pub(super) fn is_reading_due() -> bool {
-    super::is_armed()
-        && CLOCKS.lock().iter().any(|(_, clock)| clock.is_near_pause)
-        && LOOKED_AT.get().is_none_or(|at| at.elapsed() > TICK)
+    ticket().is_some_and(is_near_pause) && LOOKED_AT.get().is_none_or(|at| at.elapsed() > TICK)
 }
 
 pub(super) fn note_reading(py: Python<'_>) -> PyResult<()> {
