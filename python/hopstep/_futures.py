@@ -9,7 +9,7 @@ import weakref
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
-from hopstep import _core
+from hopstep import _core, _held_awaits
 
 T = TypeVar("T")
 
@@ -41,9 +41,11 @@ async def value_of(ref: "_core.ObjectRef[T]") -> T:
             loop.call_soon_threadsafe(ready.set)
 
     request = _core.when_ready(ref, wake)
+    _held_awaits.begin(request)
     try:
         await ready.wait()
     finally:
+        _held_awaits.end(request)
         _core.withdraw(ref, request)
     return _core.get(ref)
 

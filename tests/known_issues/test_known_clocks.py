@@ -1,6 +1,5 @@
 """Open bugs: debugging changes which timeout fires, or which task wins a race."""
 
-import asyncio
 import concurrent.futures
 import sys
 import time
@@ -95,8 +94,7 @@ def test_a_parent_that_works_beside_a_paused_child_times_out(cluster, pause):
 
 
 @known("a client that uses Session has no clock of its own, so it sees the pause")
-@pytest.mark.parametrize("form", ["as_completed", "wait_for"])
-def test_a_clients_races_and_deadlines_leave_out_a_pause(cluster, form):
+def test_a_clients_races_leave_out_a_pause(cluster):
     @hopstep.remote
     def fast():
         return "fast"
@@ -106,15 +104,9 @@ def test_a_clients_races_and_deadlines_leave_out_a_pause(cluster, form):
         time.sleep(2)
         return "slow"
 
-    def read(first, second):
-        if form == "as_completed":
-            futures = first.future(), second.future()
-            return next(concurrent.futures.as_completed(futures, PATIENCE)).result()
-        return asyncio.run(asyncio.wait_for(first, 2))
-
     with pausing("fast", 4) as s:
-        refs = launch(s, fast), launch(s, slow)
-        got = outcome(lambda: read(*refs), TimeoutError)
+        futures = [launch(s, task).future() for task in (fast, slow)]
+        got = next(concurrent.futures.as_completed(futures, PATIENCE)).result()
     expect(got, "fast")
 
 

@@ -412,6 +412,9 @@ fn settle_request(rt: &mut Runtime<impl Host>, key: u64) {
     state.timer.set_pace(pace.pace, Alarm::Request(key), &mut rt.timers, rt.now);
     let (by, aside, keeps_order) = (request.by, request.aside, request.debug.keeps_order());
     shift_wait(rt, by, aside, old, pace);
+    if (old.pace == Pace::Paused) != (pace.pace == Pace::Paused) {
+        race::tell_client_of_hold(rt, key, pace.pace == Pace::Paused);
+    }
     if keeps_order {
         requests::try_finish(rt, key);
     }

@@ -46,7 +46,7 @@ pub(crate) use self::replay::bound_replay;
 pub(crate) use self::stalls::{beat_if_due, is_undisturbed, note_sleep, note_work_on, stall_just_ended};
 pub(crate) use self::timelines::{arrival_for, reader, renew, renew_work_of, take_renewed};
 use self::turns::{begin_turn, finish_turn, take_turn};
-pub(crate) use self::turns::{end_turns, expect_turn};
+pub(crate) use self::turns::{end_turns, expect_turn, tell_client_of_hold};
 use self::uncharged::charge_wait;
 use crate::credit::Arrival;
 use crate::holds::pace::{LONG_AGO, NEGLIGIBLE, TOLERANCE, Time, ZERO, duration, stands_still, time};

@@ -108,7 +108,7 @@ fn values<'py>(
         let (caller, waiting, slot) = waiting(part, timeout)?;
         let reply = caller.ask(py, waiting.request, FromWorker::Get(waiting), slot)?;
         #[cfg(feature = "debugger")]
-        crate::debug::note_wait_ended(py);
+        crate::debug::note_wait_ended();
         let opened = match reply {
             Reply::Got(outcomes) => open(py, &caller, outcomes),
             #[cfg(feature = "debugger")]
@@ -207,7 +207,7 @@ pub fn wait<'py>(
     let (request, count) = (waiting.request, num_returns as u32);
     let reply = caller.ask(object_refs.py(), request, FromWorker::Wait { waiting, count }, slot)?;
     #[cfg(feature = "debugger")]
-    crate::debug::note_wait_ended(object_refs.py());
+    crate::debug::note_wait_ended();
     let indices = match reply {
         Reply::Ready(indices) => indices,
         other => return Err(errors::unexpected(&other)),

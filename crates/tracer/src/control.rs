@@ -54,7 +54,7 @@ fn act(py: Python<'_>, message: ToTracer) -> PyResult<()> {
             .unwrap_or_else(|error| fail(stop.ticket, step, StepError::Invalid, exception(py, &error))),
         ToTracer::Armed { step, success } => state::with(|state| state.armed(step, success)),
         ToTracer::Pause { ticket, step, reason } => halt(py, ticket, step, reason),
-        ToTracer::Clock { .. } | ToTracer::Renamed { .. } => {}
+        ToTracer::Clock { .. } | ToTracer::Held { .. } | ToTracer::Renamed { .. } => {}
         ToTracer::Watch { ticket, catches } => failures::watch(ticket, &catches),
         ToTracer::Take { ticket, take } => failures::answer(ticket, take),
         ToTracer::Disarm(step) => state::with(|state| state.disarm(step)),

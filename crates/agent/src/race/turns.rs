@@ -4,12 +4,14 @@
 //! another, and the client does nothing else, each begins when the last would have ended.
 
 use hopstep_protocol::Ticket;
+use hopstep_protocol::debug::ToTracer;
 use hopstep_protocol::worker::RequestId;
 use hopstep_runtime::Runtime;
 
-use super::{arrival_for, reader};
+use super::{arrival_for, clock_of, reader};
 use crate::holds::pace::{Time, ZERO};
 use crate::runtime::Host;
+use crate::send::tell_tracer;
 
 #[derive(Default)]
 pub(super) struct Turns {
@@ -51,4 +53,12 @@ pub(super) fn begin_turn(rt: &mut Runtime<impl Host>, key: u64) {
 
 pub(super) fn finish_turn(rt: &mut Runtime<impl Host>, by: Ticket, key: u64, lag: Time) {
     turns(rt, by).filter(|it| it.sole == Some(key)).into_iter().for_each(|it| it.lag = lag);
+}
+
+/// It stops the timeouts of its event loop that are round this request, and no others.
+pub(crate) fn tell_client_of_hold(rt: &mut Runtime<impl Host>, key: u64, is_held: bool) {
+    let it = &rt.requests[&key];
+    if it.by == Ticket::CLIENT && clock_of(rt, it.by).is_none() {
+        tell_tracer(rt, it.worker, ToTracer::Held { request: it.id, is_held });
+    }
 }

@@ -73,6 +73,11 @@ pub enum ToTracer {
         /// Its loops may be polling for a paused task, so it is to send `Polls`.
         is_near_pause: bool,
     },
+    /// To a client that has no clock: whether this request now waits for a paused task.
+    Held {
+        request: crate::worker::RequestId,
+        is_held: bool,
+    },
     /// The attempt has been adopted, and its refs have these ids. It comes before any value that is read under one.
     Renamed {
         ticket: Ticket,

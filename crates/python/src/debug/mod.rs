@@ -1,19 +1,19 @@
 //! Where the task API and the worker meet the tracer.
 
+pub mod clients;
 pub mod clock;
 pub mod names;
 pub mod script;
 mod subprocesses;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use hopstep_protocol::debug::{FromTracer, OfferDebug, SessionRoute, StepId, ToTracer};
-use hopstep_protocol::worker::{FromWorker, Offer, RequestId, Waiting};
+use hopstep_protocol::worker::{FromWorker, Offer, Waiting};
 use hopstep_protocol::{ObjectId, PeerId, Ticket};
 use hopstep_tracer::{self as tracer, ThreadHandle};
-use parking_lot::Mutex;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
@@ -69,44 +69,21 @@ fn look_up_marking(py: Python<'_>) -> PyResult<Option<SessionRoute>> {
     Ok(peers.map(|(session, via)| SessionRoute { session: PeerId(session), via: PeerId(via) }))
 }
 
-/// When a marking client's last wait began, and the subprocesses that it had as its last long one ended.
-static LAST_WAIT: Mutex<(Option<Instant>, Vec<String>)> = Mutex::new((None, Vec::new()));
-
 #[inline]
 pub fn note_waiter(py: Python<'_>, link: &Link, waiting: &Waiting) -> PyResult<()> {
     if clock::is_armed() {
         outside::before_request();
         clock::polls::before_request(py, &waiting.objects, waiting.timeout == Some(Duration::ZERO))?;
     } else if MARKING.get(py).is_some() && matches!(link.port, Port::Client(_)) {
-        note_clients_turn(link, waiting.request);
+        clients::note_turn(link, waiting.request);
     }
     Ok(())
 }
 
-/// Only a wait that follows on the same thread is as late as a pause has made the last.
-#[cold]
-fn note_clients_turn(link: &Link, request: RequestId) {
-    static LAST: AtomicI32 = AtomicI32::new(0);
-    // SAFETY: it takes nothing.
-    let thread = unsafe { libc::gettid() };
-    let (began, subprocesses) = &mut *LAST_WAIT.lock();
-    *began = Some(Instant::now());
-    // One that has been waited for since may have taken any part of the pause.
-    let ended = subprocesses.extract_if(.., |it| outside::has_been_waited_for(it)).count();
-    if LAST.swap(thread, Ordering::Relaxed) == thread && ended == 0 {
-        link.send(FromWorker::Debug(Box::new(FromTracer::WaitsAgain(request))));
-    }
-}
-
 #[inline]
-pub fn note_wait_ended(py: Python<'_>) {
+pub fn note_wait_ended() {
     if clock::is_armed() {
         outside::note_work(false);
-    } else if MARKING.get(py).is_some()
-        && let (Some(began), subprocesses) = &mut *LAST_WAIT.lock()
-        && began.elapsed() > Duration::from_millis(20)
-    {
-        *subprocesses = outside::subprocesses();
     }
 }
 
@@ -211,6 +188,7 @@ pub fn deliver(py: Python<'_>, message: ToTracer) {
         ToTracer::Clock { ticket, pace, lag_nanos, is_near_pause } => {
             clock::set(py, ticket, pace, lag_nanos, is_near_pause)
         }
+        ToTracer::Held { request, is_held } => _ = clients::note_held(py, request, is_held),
         ToTracer::Renamed { ticket, renames } => names::rename(ticket, &renames),
         other => tracer::handle(py, other),
     }

@@ -43,6 +43,7 @@ impl OpenSession {
 
     fn note_driver(&self) {
         let Some(this) = self.attached.lock().as_ref().map(Arc::downgrade) else { return };
+        crate::debug::clients::note_engineer();
         DRIVEN.with_borrow_mut(|sessions| {
             sessions.retain(|other| other.strong_count() > 0 && !other.ptr_eq(&this));
             sessions.push(this);

@@ -134,7 +134,10 @@ impl Worker {
                     turn.cx.oracle.note_renames(turn.thread.run, &renames);
                 });
             }
-            ToTracer::Clock { .. } | ToTracer::Watch { .. } | ToTracer::Take { .. } => {}
+            ToTracer::Clock { .. }
+            | ToTracer::Held { .. }
+            | ToTracer::Watch { .. }
+            | ToTracer::Take { .. } => {}
             ToTracer::Disarm(step) => self.each_thread(cx, |turn| turn.disarm(step)),
             ToTracer::Ask { id, .. } => self.process.report(FromTracer::Answer { id, answer: Answer::Gone }),
         }

@@ -1,0 +1,59 @@
+//! A client has no clock, as its threads may serve unrelated callers. It is told which of its waits are held.
+
+use std::fs;
+use std::sync::atomic::{AtomicI32, Ordering};
+
+use hopstep_protocol::debug::FromTracer;
+use hopstep_protocol::worker::{FromWorker, RequestId};
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+
+use super::MARKING;
+use super::clock::{module, outside};
+use crate::link::Link;
+
+/// What there was beside a held wait. Whatever has moved since may have taken any part of the pause.
+static SUBPROCESSES: Mutex<Vec<String>> = Mutex::new(Vec::new());
+static THREADS: Mutex<Vec<(i32, Option<String>)>> = Mutex::new(Vec::new());
+
+fn this_thread() -> i32 {
+    rustix::thread::gettid().as_raw_pid()
+}
+
+/// It changes whenever the thread runs.
+fn progress_of(thread: i32) -> Option<String> {
+    let status = fs::read_to_string(format!("/proc/self/task/{thread}/status")).ok()?;
+    Some(status.lines().filter(|line| line.contains("ctxt_switches")).collect())
+}
+
+pub fn note_held(py: Python<'_>, request: RequestId, is_held: bool) -> PyResult<()> {
+    if is_held && MARKING.get(py).is_some() && THREADS.lock().is_empty() {
+        let mut threads = Vec::new();
+        for thread in module(py, "threading")?.call_method0("enumerate")?.try_iter()? {
+            let thread = thread?;
+            let id: Option<i32> = thread.getattr("native_id")?.extract()?;
+            if !thread.getattr("daemon")?.is_truthy()? {
+                threads.extend(id.map(|id| (id, progress_of(id))));
+            }
+        }
+        (*THREADS.lock(), *SUBPROCESSES.lock()) = (threads, outside::subprocesses());
+    }
+    module(py, "hopstep._held_awaits")?.call_method1("note_held", (request, is_held)).map(drop)
+}
+
+/// The calling thread drives a session, which is not the program's work.
+pub fn note_engineer() {
+    THREADS.lock().retain(|(thread, _)| *thread != this_thread());
+}
+
+/// Only a wait that follows on the same thread, with nothing done beside it, is as late as a pause has made the last.
+#[cold]
+pub fn note_turn(link: &Link, request: RequestId) {
+    static LAST: AtomicI32 = AtomicI32::new(0);
+    let own = this_thread();
+    let has_run = THREADS.lock().drain(..).any(|(other, then)| other != own && progress_of(other) != then);
+    let has_ended = SUBPROCESSES.lock().drain(..).any(|it| outside::has_been_waited_for(&it));
+    if LAST.swap(own, Ordering::Relaxed) == own && !has_run && !has_ended {
+        link.send(FromWorker::Debug(Box::new(FromTracer::WaitsAgain(request))));
+    }
+}
