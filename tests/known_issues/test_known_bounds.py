@@ -1,4 +1,4 @@
-"""Open bugs in a session's end and warm starts."""
+"""An open bug in a session's end."""
 
 import subprocess
 import sys

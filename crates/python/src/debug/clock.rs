@@ -49,11 +49,11 @@ impl Clock {
         now - self.last_read
     }
 
-    /// What a reading of `time` leaves out. Readings stay plain numbers through the start of a few children.
+    /// What a reading of `time` leaves out. Until a pause, readings are plain numbers, however tracing slows the task.
     fn shown_at(&mut self, now: f64) -> f64 {
         let lost = self.lost_at(now);
         // An event loop may have a tight timeout round a ref.
-        self.is_shown |= lost > UNNOTICED || ROLE.get() == Some(Role::Awaits);
+        self.is_shown |= ROLE.get() == Some(Role::Awaits);
         if !self.is_shown {
             self.hidden = lost;
         }
@@ -189,6 +189,8 @@ pub fn set(py: Python<'_>, ticket: Ticket, pace: Pace, lag_nanos: i64, is_near_p
     }
     let (rate, lag, now, lost) = (pace.rate(), lag_nanos as f64 / 1e9, real_time(), lost_by(ticket));
     let (hidden, is_shown) = clock_of(ticket).map_or((0.0, false), |old| (old.hidden, old.is_shown));
+    // A leap comes from a result that an earlier pause has made late.
+    let is_shown = is_shown || pace == Pace::Paused || is_near_pause || lag - lost > UNNOTICED;
     let clock = Clock { rate, told_at: now, lag, last_read: now - lost, hidden, is_shown, is_near_pause };
     CLOCKS.lock().insert(ticket, clock);
     if !is_armed() && arm(py).is_ok() {

@@ -11,7 +11,7 @@ use libc::{clockid_t, epoll_event, sem_t, timespec, timeval};
 use parking_lot::Mutex;
 
 use super::polls::{self, Rest};
-use super::{is_own_thread, is_timed, lost_by, outside, tell, ticket};
+use super::{CLOCKS, UNNOTICED, is_own_thread, is_timed, lost_by, outside, tell, ticket};
 
 /// A clock that stands still would otherwise have a short wait spin.
 const LEAST: Duration = Duration::from_millis(2);
@@ -105,6 +105,10 @@ fn wait(on: On, length: Option<Duration>, mut call: impl FnMut(Option<Duration>)
             break (outcome, error, has_timed_out);
         }
     };
+    // Its caller may go on to work out how much of its timeout is left.
+    if timed.is_some_and(|it| lost_by(ticket) - it.lost_before > UNNOTICED) {
+        CLOCKS.lock().entry(ticket).and_modify(|clock| clock.is_shown = true);
+    }
     outside::note_work(on != On::Lock);
     if is_told && !has_timed_out {
         note_sleep(ticket, began.elapsed(), began.elapsed());
