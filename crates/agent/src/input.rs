@@ -193,7 +193,7 @@ pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
         Alarm::Linger(ticket) => reports::end_lingering(rt, ticket),
         Alarm::Order(request) => _ = requests::try_finish(rt, request),
         Alarm::Beat => race::beat_if_due(rt),
-        Alarm::Cancel(ticket) => orphans::cancel_unless_paused(rt, ticket),
+        Alarm::Cancel(ticket) => orphans::cancel_when_sure(rt, ticket),
         Alarm::Orphan(ticket) => orphans::end_orphan(rt, ticket),
         Alarm::Kept(ticket) => adoption::drop_kept(rt, ticket),
         Alarm::Keys => adoption::renew_keys(rt),

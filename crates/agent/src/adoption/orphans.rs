@@ -13,7 +13,8 @@ use hopstep_runtime::{DebugAttempt, Runtime};
 use crate::adoption::replaced;
 use crate::runtime::Host;
 use crate::send::{cancel_alarm, relay, set_alarm};
-use crate::state::{attempt_state, change_attempt};
+use crate::state::{attempt_state, change_attempt, route_of};
+use crate::steps::fence::{Release, pass_fence};
 use crate::steps::stops;
 use crate::{Alarm, adoption, marking};
 
@@ -63,14 +64,21 @@ fn is_stepping(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
 pub(crate) fn cancel_if_free(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let Some(state) = attempt_state(rt, ticket).filter(|state| state.cancelled) else { return };
     if state.step.is_none() {
-        return cancel_unless_paused(rt, ticket);
+        return cancel_when_sure(rt, ticket);
     }
     cancel_alarm(rt, Alarm::Cancel(ticket));
     set_alarm(rt, Alarm::Cancel(ticket), STEP_PATIENCE);
 }
 
+pub(crate) fn cancel_when_sure(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    match route_of(rt, ticket).filter(|_| !rt.host.has_lease()) {
+        Some(route) => pass_fence(rt, route.session, Release::Cancel(ticket)),
+        None => cancel_unless_paused(rt, ticket),
+    }
+}
+
 pub(crate) fn cancel_unless_paused(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    if attempt_state(rt, ticket).is_some_and(|state| state.pauses.is_empty()) {
+    if attempt_state(rt, ticket).is_some_and(|state| state.cancelled && state.pauses.is_empty()) {
         carry_out_abort(rt, ticket);
     }
 }

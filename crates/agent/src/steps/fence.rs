@@ -41,6 +41,8 @@ pub enum Release {
     },
     Armed(StepId),
     Discard(Ticket),
+    /// A cancellation that has waited for a step. The thread may have paused again, unheard of as yet.
+    Cancel(Ticket),
     /// The session is detaching, and still answers.
     End,
     /// It has gone.
@@ -93,7 +95,7 @@ impl Fence {
         let has_gone = self.waiting.iter().any(|release| matches!(release, Release::Expired));
         let has_replaced = self.waiting.iter().any(|release| matches!(release, Release::Discard(_)));
         move |release| match release {
-            Release::Move { .. } | Release::Armed(_) => !has_gone,
+            Release::Move { .. } | Release::Armed(_) | Release::Cancel(_) => !has_gone,
             Release::End => !has_gone && !has_replaced,
             Release::Discard(_) | Release::Expired => false,
         }
@@ -226,6 +228,7 @@ fn let_through(rt: &mut Runtime<impl Host>, session: PeerId, release: Release) {
             let may_move = permits::permits(rt, session).is_some_and(|permits| permits.has(step));
             halt::tell_armed(rt, session, step, may_move);
         }
+        Release::Cancel(ticket) => orphans::cancel_unless_paused(rt, ticket),
         Release::Discard(ticket) => orphans::discard(rt, session, ticket),
         Release::End | Release::Expired if unmarking::unmark_slice(rt, session) => {
             rt.agent.sessions.entry(session).and_modify(|subscription| subscription.fence.push(release));

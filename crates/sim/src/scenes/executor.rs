@@ -632,3 +632,17 @@ fn a_passive_task_is_traced_once_a_debugged_launch_has_adopted_it() {
     let traces = |it: &_| matches!(it, ToWorker::Debug(it) if matches!(**it, ToTracer::Trace { .. }));
     assert!(scene.orders().iter().any(traces));
 }
+
+#[test]
+fn a_cancellation_that_waited_for_a_pause_needs_a_lease_or_the_sessions_word() {
+    let mut scene = Scene::new();
+    let (worker, stop) = scene.pause_a_task();
+    let task = scene.node.executor[&stop.ticket].known_as.0;
+    scene.node.on_message(CLIENT, Message::Abort { task, why: Abort::Cancelled });
+    scene.node.host.has_lease = false;
+    scene.tracer_says(worker, FromTracer::Resumed(stop));
+    let interrupts = |scene: &mut Scene| scene.orders().iter().any(|it| matches!(it, ToWorker::Interrupt(_)));
+    assert!(!interrupts(&mut scene));
+    scene.vouch();
+    assert!(interrupts(&mut scene));
+}
