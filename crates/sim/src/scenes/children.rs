@@ -4,7 +4,7 @@ use std::num::Saturating;
 
 use hopstep_protocol::debug::{
     AgentMessage, Command, Debug, Elapsed, Hold, Marker, Notice, Pace, ProbeId, Refusal, SessionRoute,
-    SweepTarget,
+    StepId, SweepTarget, Token,
 };
 use hopstep_protocol::peer::{
     Leeway, Loan, Message, Provenance, Resolved, ReturnedRef, ReturnedRefState, Run, TrailMessage, Transfer,
@@ -382,4 +382,26 @@ fn a_sweep_for_a_job_that_has_ended_marks_nothing_beside_another_sessions_tasks(
         .sent_to(second)
         .find_map(|it| if let Debug::Notice(Notice::Swept(7, jobs)) = it { Some(&jobs[..]) } else { None });
     assert!(matches!(found, Some([(_, Err(Refusal::Taken { session: SESSION, .. }))])), "{found:?}");
+}
+
+/// An expected failure. The job's owner becomes the arbiter of the stored result, and does not ask this one again.
+#[test]
+fn a_follow_still_has_two_arbiters_if_one_of_two_results_is_stored() {
+    let (mut scene, third) = (Scene::new(), PeerId::node(3));
+    scene.send(Vec::new(), None);
+    let (worker, by) = scene.start();
+    let task = scene.mint.task(2);
+    let mut call = call(task);
+    (call.options.node, call.options.returns) = (Some("other".into()), 2);
+    scene.node.on_worker(worker, FromWorker::Launch(Launch { by, call, debug: None }));
+    let token = Token::new(SessionRoute { session: SESSION, via: NODE }, StepId(1));
+    let objects = vec![task.result(0), task.result(1)];
+    scene.at(0).hear_agent(OTHER, AgentMessage::Arm { objects, token, origin: OTHER, has_value: false });
+    let verdict = Verdict::Returned([boxed(Vec::new()), boxed(Vec::new())].into_iter().collect());
+    scene.hear(Message::Done { task, attempt: 1, verdict, transfer: Transfer::default() });
+    for (peer, index, is_for_store) in [(OTHER, 0, true), (third, 1, false)] {
+        scene.hear_agent(peer, AgentMessage::Claim { claim: 1, object: task.result(index), is_for_store });
+        let grants = |it: &Debug| matches!(it, Debug::Agent(AgentMessage::Claimed { token: Some(_), .. }));
+        assert!(scene.sent_to(peer).any(grants));
+    }
 }
