@@ -279,6 +279,7 @@ fn a_future_that_is_cancelled_no_longer_sets_its_tasks_clock_back() {
     for (request, task) in [(1, slow), (2, quick)] {
         scene.node.on_worker(worker, FromWorker::Wait { waiting: waiting(request, task), count: 1 });
     }
+    [Pace::Stopped, Pace::Normal].into_iter().for_each(|pace| scene.child_goes(slow, pace, 0, 0));
     [slow, quick].into_iter().for_each(|task| scene.at(2).child_goes(task, Pace::Paused, 0, 2));
     scene.at(17).child_goes(quick, Pace::Normal, 15, 2);
     scene.child_ends(quick);
