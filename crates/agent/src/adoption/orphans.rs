@@ -27,7 +27,8 @@ fn was_protected(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
     let lately =
         debug.record.as_ref().and_then(|state| state.paused_at).is_some_and(|at| rt.now < at + GRACE);
     // A step can be on its way to one that has yet to start, and its retry may be paused by now.
-    debug.marker().is_some() && rt.executor[&ticket].worker().is_some() && (debug.is_protected() || lately)
+    let has_started = matches!(rt.executor[&ticket].state, executor::AttemptState::Running(_));
+    debug.marker().is_some() && has_started && (debug.is_protected() || lately)
 }
 
 pub(crate) fn may_be_adopted(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {

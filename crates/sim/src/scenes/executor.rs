@@ -646,3 +646,16 @@ fn a_cancellation_that_waited_for_a_pause_needs_a_lease_or_the_sessions_word() {
     scene.vouch();
     assert!(interrupts(&mut scene));
 }
+
+#[test]
+fn an_offer_that_a_step_is_on_its_way_to_is_taken_back_once_its_owner_is_lost() {
+    let mut scene = Scene::new();
+    scene.send_with(Marker {
+        step: Some(StepId(1)),
+        ..Marker::new(SessionRoute { session: SESSION, via: NODE })
+    });
+    scene.command(Command::Configure(Config { version: 1, ..Config::default() }));
+    let (_, ticket) = scene.offered();
+    scene.node.on_peer_lost(CLIENT);
+    assert!(!scene.node.executor.is_working(ticket));
+}
