@@ -500,3 +500,22 @@ fn a_stop_holds_the_ancestors_above_its_lost_parent_while_the_retry_is_on_its_wa
     tell(&mut bench, &chain[0], LaunchNotice::Asks(question));
     assert_eq!(last_above_stops(&mut bench), Some(vec![chain[0].at]));
 }
+
+#[test]
+fn a_task_is_not_adopted_while_its_twin_is_above_a_stop() {
+    let (mut bench, chain) = orphaned(&[1], at_turn(1));
+    let mut second = family();
+    second.iter_mut().for_each(|who| who.at.ticket.0 += 100);
+    second[0].attempt = 2;
+    [1, 2].into_iter().for_each(|depth| second[depth].task.origin += 1);
+    second[2].function = "other".into();
+    ask(&mut bench, &chain[..2], at_turn(1), key(&[2]));
+    assert_eq!(cleared(&mut bench).len(), 1);
+    assert!(is_shown(&mut bench, &second));
+
+    bench.tell(N2, failed(&second[0], Fate::Ended));
+    send_key(&mut bench, &chain[1], key(&[]));
+    send_key(&mut bench, &second[1], key(&[2]));
+    let third = ask(&mut bench, &second[..2], at_turn(1), key(&[]));
+    assert_eq!(cleared(&mut bench), [(third, None)]);
+}

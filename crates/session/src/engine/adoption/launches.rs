@@ -250,11 +250,11 @@ impl Engine {
             let Some((version, old_key)) = &orphan.key else { return Decision::Wait(None) };
             // An ancestor that is paused itself is adopted whole, or keeps its twin from coming this far.
             let is_inside = old.iter().any(|who| who.at != *at && self.is_kept_whole(who.at, in_hand));
-            // A twin of it has run and is paused now, so this one must not come to count, and to stop beside that.
+            // A twin of it is paused or above a pause, so this one must not come to count, and to stop beside that.
             let is_overtaken = orphan.is_superseded
-                && candidates
-                    .iter()
-                    .any(|it| in_hand.own.contains(&it.at) && self.retries.fates.is_retry_of(old, &it.chain));
+                && candidates.iter().any(|it| {
+                    in_hand.above.contains(&it.at) && self.retries.fates.is_retry_of(old, &it.chain)
+                });
             let is_promised = |other: AttemptAt| {
                 self.retries.orphans.all.get(&other).is_some_and(|it| it.promised.is_some())
             };
