@@ -21,7 +21,6 @@ use hopstep_protocol::timing::ADOPTION_PATIENCE;
 use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, TaskId, Ticket};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::executor::{outcomes_of, refs_in};
-use hopstep_runtime::view::objects::lost_text;
 use hopstep_runtime::view::owner::cancelled;
 use hopstep_runtime::view::{executor, objects};
 
@@ -79,7 +78,7 @@ impl Adoptions {
 
 /// For an owner in work that a retry has replaced. Whatever reads this ends too.
 pub(crate) fn replaced(task: TaskId) -> Verdict {
-    Verdict::Failed(Failure::Lost, lost_text(task.result(0)))
+    Verdict::Failed(Failure::Lost, format!("task {task} was replaced, as a task that launched it runs again"))
 }
 
 pub(crate) fn watch_orphan(rt: &mut Runtime<impl Host>, session: PeerId, ticket: Ticket, was_lost: bool) {

@@ -659,3 +659,13 @@ fn an_offer_that_a_step_is_on_its_way_to_is_taken_back_once_its_owner_is_lost() 
     scene.node.on_peer_lost(CLIENT);
     assert!(!scene.node.executor.is_working(ticket));
 }
+
+#[test]
+fn the_owner_that_loses_a_task_to_an_adopter_is_told_so_and_not_that_a_machine_has_gone() {
+    let mut scene = Scene::new();
+    let (_, stop) = scene.pause_a_task();
+    let version = scene.watch(stop.ticket).expect("it runs");
+    scene.adopt(stop.ticket, version);
+    let says_so = |it: &Message| matches!(it, Message::Done { verdict: Verdict::Failed(_, why), .. } if why.contains("was replaced"));
+    assert!(scene.node.host.sent.iter().any(|(_, it)| says_so(it)));
+}
