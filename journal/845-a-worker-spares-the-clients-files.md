@@ -24,10 +24,11 @@ A model's review and the existing tests found these.
 - A preloaded numpy kept the plain `open`, so `savetxt` raised on a warm node and ran on a cold one. The fork server now replaces `open` first.
 - Code that `exec` ran passed for an import.
 - Another model, testing from outside, lost rows by `open(p, "a" if started else "w")`, where no line is skipped, and by a cached set-up that removes a file which another function wrote. A function that may append now counts as a set-up. One that is cached, or tests what it assigns, may destroy no listed file, whoever wrote it. These readings only raise, and a guard of another shape can still be missed.
+- **Under load, 210 of 11,160 rows were overwritten,** in that model's run. A new worker appended only if it stood at the file's end, and another process could move the end first. It now always begins by appending.
 
 ## Cost
 
-CPU time in a task, the best of seven rounds in each of two runs, on a busy host. The new figures are of a debug build, and came before the last fix, which adds up to two `realpath` calls to a write.
+CPU time in a task, the best of seven rounds in each of two runs, on a busy host. The new figures are of a debug build, and came before the check of listed files, which adds up to two `realpath` calls to a write.
 
 | | 0.5.0 | now |
 |---|---|---|

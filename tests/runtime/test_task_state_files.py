@@ -307,5 +307,25 @@ def test_an_import_ahead_of_a_debugged_task_spares_the_clients_file(run):
 )
 def test_a_first_call_that_clears_the_file_raises_in_a_worker(run, begin):
     script = f"import m\n{TRIED}m.begin()\nm.add()\n"
-    script += "print(tried(lambda: m.begin()), open(m.PATH).read())"
+    script += "print(*{tried(lambda: m.begin()) for _ in range(3)}, open(m.PATH).read())"
     assert run(script, "", {"m": HEAD + LIBRARIES + begin + ADD}) == "StateError +row\n"
+
+
+BUSY = """
+import itertools, m
+add = hopstep.remote(m.add).options(max_calls=1, scheduling_strategy="SPREAD")
+refs = [add.remote(-1 - n) for n in range(16)]
+for count in itertools.count(0, 200):
+    if not hopstep.wait(refs, num_returns=16, timeout=0)[1]: break
+    for n in range(count, count + 200): m.add(n)
+hopstep.get(refs)
+print(sorted(open(m.PATH).read().split()) == sorted(map(str, range(-16, count))))
+"""
+
+
+def test_workers_that_start_while_the_client_writes_overwrite_no_row(run):
+    # A slow `fstat` lets a row in between a worker's look at the file's end and its first write.
+    module = "import time\nif 'RATE' not in os.environ:\n"
+    module += "    os.fstat = lambda it, fstat=os.fstat: time.sleep(0.02) or fstat(it)\n"
+    module += "OUT = open(PATH, 'w', 1)\ndef add(row): OUT.write(f'{row}\\n')"
+    assert run(BUSY, "", {"m": HEAD + module}) == "True\n"

@@ -48,23 +48,24 @@ def _is_named(name: str) -> bool:
     )
 
 
-def share(raw: io.FileIO) -> None:
+def share(raw: io.FileIO, is_at_end: bool = False) -> None:
     """It appends until the program chooses a place in it."""
     for name, method in ("seek", _seek), ("tell", _tell), ("truncate", _truncate):
         vars(raw)[name] = functools.partial(method, raw)
-    _append_if_at_end(raw)
+    # The file's size says nothing while other processes append.
+    _set_appending(raw, is_at_end or _is_at_end(raw))
 
 
 def settle() -> None:
     """Before another process writes."""
     for raw in [it for it in _moved if not it.closed]:
-        _append_if_at_end(raw)
+        _set_appending(raw, _is_at_end(raw))
 
 
-def _append_if_at_end(raw: io.FileIO) -> None:
+def _is_at_end(raw: io.FileIO) -> bool:
     # Another thread may be writing.
     number = raw.fileno()
-    _set_appending(raw, os.fstat(number).st_size <= io.FileIO.tell(raw) <= os.fstat(number).st_size)
+    return os.fstat(number).st_size <= io.FileIO.tell(raw) <= os.fstat(number).st_size
 
 
 def _tell(raw: io.FileIO) -> int:
@@ -88,7 +89,7 @@ def _seek(raw: io.FileIO, offset: int, whence: int = os.SEEK_SET, /) -> int:
 
 def _truncate(raw: io.FileIO, size: int | None = None, /) -> int:
     size = io.FileIO.truncate(raw, size)
-    _append_if_at_end(raw)
+    _set_appending(raw, size <= io.FileIO.tell(raw))
     return size
 
 

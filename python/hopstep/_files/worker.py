@@ -282,7 +282,7 @@ def importing(name: str) -> Iterator[None]:
                 continue
             with plain_open(path, "ab") as real:
                 os.dup2(real.fileno(), raw.fileno(), inheritable=False)
-            appending.share(raw)
+            appending.share(raw, is_at_end=True)
     for it in stand_ins:
         if it.error:
             raise it.error

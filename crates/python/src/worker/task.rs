@@ -202,7 +202,10 @@ impl<'py> Task<'py> {
     fn call(&self, loaded: Loaded<'py>) -> PyResult<Returned<'py>> {
         let context = Context::new(self.py)?;
         let value = self.call_in(&context, loaded);
-        context.end().and(crate::files::end_task(self.py)).and(value)
+        let ended = context.end();
+        // A later task would find the refused set-up done, and its file closed.
+        let spared = crate::files::end_task(self.py).inspect_err(|_| self.worker.leave_unless(|| false));
+        ended.and(spared).and(value)
     }
 
     fn call_in(&self, context: &Context<'py>, loaded: Loaded<'py>) -> PyResult<Returned<'py>> {
