@@ -52,3 +52,26 @@ def test_work_after_giving_a_held_future_a_callback_counts_in_a_race(cluster):
     with pausing("child", 4.5) as s:
         got = result(launch(s, winner))
     expect(got, "quick")
+
+
+@known("a loop that may be polling for a paused child takes no time", always=False)
+def test_a_loop_that_looks_like_a_poll_counts_in_a_race(cluster):
+    @hopstep.remote(num_cpus=0)
+    def child():
+        pass
+
+    @hopstep.remote(num_cpus=0)
+    def slow():
+        ref, rows = child.remote(), iter(range(1, 41))
+        while next(rows, None):
+            time.sleep(0.1)
+        hopstep.get(ref)
+
+    @hopstep.remote(num_cpus=0)
+    def winner():
+        slower, quick = slow.remote(), hopstep.remote(num_cpus=0)(lambda: time.sleep(2.5)).remote()
+        return "quick" if hopstep.wait([slower, quick])[0] == [quick] else "slow"
+
+    with pausing("child", 3.5) as s:
+        got = result(launch(s, winner))
+    expect(got, "quick")
