@@ -42,6 +42,10 @@ def results(cached: Any) -> list[object]:
     return [value for _, value in _insides(cached)[1]]
 
 
+def first_results(cached: Any) -> list[object]:
+    return results(cached)[:1000]
+
+
 def watched(cached: Any) -> list[object]:
     return [table(cached), *results(cached)] if is_shared(cached) else []
 

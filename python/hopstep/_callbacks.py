@@ -8,7 +8,7 @@ import sys
 from collections.abc import Iterator
 from types import CodeType, ModuleType
 
-from hopstep import _bytecode, _core, _sources
+from hopstep import _core, _sources
 from hopstep._core import Shape
 
 # What these are given runs apart from any task, or gathers what the client itself does.
@@ -116,31 +116,6 @@ def _flags(text: str) -> set[str]:
                 case ast.Assign([ast.Name(name)], ast.Constant(True)) if name in tested:
                     found.add(name)
     return found
-
-
-def looked_into(code: CodeType) -> list[str]:
-    """The last names of what it lists, or looks into by a computed name: `cfg`, for `vars(cfg)`."""
-    found = []
-    for step in _bytecode.steps(code):
-        if step.verb == "attribute" and step.name == "__dict__":
-            found += _last_names(step.inputs[0])
-        elif step.verb == "call" and len(step.inputs) > 1:
-            callee, is_computed = _last_names(step.inputs[0]), False
-            if {"getattr", "hasattr"}.intersection(callee):
-                is_computed = any(it.verb != "constant" for made in step.inputs[2:3] for it in made)
-            if is_computed or {"vars", "dir", "getmembers"}.intersection(callee):
-                found += _last_names(step.inputs[1])
-    return found
-
-
-def _last_names(made: _bytecode.Made) -> list[str]:
-    names = []
-    for step in made:
-        if step.verb in ("local", "call", "each", "container"):
-            names += [name for it in step.inputs for name in _last_names(it)]
-        elif type(name := step.name[0] if step.verb == "import" else step.name) is str:
-            names.append(name.rpartition(".")[2])
-    return names
 
 
 def computes_import(code: CodeType, importers: list[str]) -> bool:

@@ -72,28 +72,6 @@ def read(holder: Any) -> Contents:
     return Contents(keys, items, _variables(holder, shape), fields)
 
 
-def attribute(holder: Any, name: str) -> Any:
-    """Its own, and not its class's. `Unset` if it has none."""
-    if name in _field_names(holder, _core.shape_of(holder)):
-        return _field(holder, name)
-    ours = _dict_of(holder)
-    return dict.get(ours, name, Unset) if issubclass(type(ours), dict) else ours.get(name, Unset)
-
-
-def some_items(holder: Any, keys: list[Any] | None, most: int) -> list[Any] | None:
-    """Those under these keys, or else the first that are no constants. `None` if it has none."""
-    base = tuple if issubclass(type(holder), tuple) else base_of(type(holder))
-    if not base:
-        return None
-    if keys and issubclass(base, dict):
-        return [dict.get(holder, it, Unset) for it in keys]
-    if keys and base in (list, tuple) and all(type(it) is int for it in keys):
-        return [each for it in keys for each in base.__getitem__(holder, slice(it, it + 1 or None))]
-    every = dict.values if issubclass(base, dict) else base.__iter__
-    first = listed(lambda it: itertools.islice(every(it), most), holder)
-    return [it for it in first if type(it) not in CONSTANTS]
-
-
 def write(holder: Any, contents: Contents) -> None:
     keys, items, variables, fields = contents
     if items is not None:

@@ -10,12 +10,11 @@ import pickle
 import random
 import re
 import sys
-from collections import defaultdict
 from contextvars import ContextVar
-from types import CodeType, FunctionType
+from types import FunctionType
 from typing import Any, NamedTuple
 
-from hopstep import _bytecode, _contents, _core, _sources
+from hopstep import _contents, _core, _sources
 from hopstep._contents import Unset
 from hopstep._fingerprint import is_small_data
 
@@ -66,22 +65,12 @@ class Counts:
         self._functions, self._of_script = functions, set(_core.pickled_names())
 
     @functools.cached_property
-    def _users(self) -> dict[str, list[CodeType]]:
-        users = defaultdict(list)
-        for code in [each for it in self._functions for each in _bytecode.nested(it.__code__)]:
-            for name in code.co_names:
-                users[name].append(code)
-        return users
+    def _not_counted(self) -> set[str]:
+        return {name for it in self._functions for name in _core.Uses(it.__code__).not_counted}
 
     def only_counts(self, name: str) -> bool:
         """Whether all code in reach that uses this number adds to it, and so keeps none of it."""
-        users = self._users.get(name, [])
-        return name not in self._of_script and all(_adds_to(it, name) for it in users)
-
-
-def _adds_to(code: CodeType, name: str) -> bool:
-    stores = [it for it in _bytecode.steps(code) if it.verb.startswith("set") and it.name == name]
-    return any(each.verb == "in place" for it in stores for each in it.inputs[0])
+        return name not in self._of_script and name not in self._not_counted
 
 
 # In a client, by path: the pickle of each one's latest value, or `None` once that has changed.

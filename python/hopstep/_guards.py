@@ -9,7 +9,7 @@ import threading
 from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
 
-from hopstep import _bytecode, _contents, _core
+from hopstep import _contents, _core
 from hopstep._contents import Unset
 from hopstep._unshipped import Unshipped
 from hopstep.exceptions import StateError
@@ -74,10 +74,10 @@ def refuse(module: ModuleType, names: list[str], in_functions: bool) -> None:
     classes = [it for it in variables.values() if issubclass(type(it), type) and _core.is_own(it)]
     held = [*variables.values(), *(it for cls in classes for it in vars(cls).values())]
     functions = {it for it in map(_innermost, held) if it and it.__globals__ is variables}
-    for function in functions if in_functions else ():
-        if any(unsent.keys() & it.co_names for it in _bytecode.nested(function.__code__)):
-            read = _bytecode.globals_read(function.__code__) - _written_below(function)
-            _guard(function, [unsent[it] for it in sorted(read & unsent.keys())])
+    reads = {it: _core.Uses(it.__code__).globals_read & unsent.keys() for it in functions}
+    reads = {it: read - _written_below(it) for it, read in reads.items() if read and in_functions}
+    for function, read in reads.items():
+        _guard(function, [unsent[it] for it in sorted(read)])
     body = {"__reduce__": lambda it: (importlib.import_module, (it.__name__,)), **unsent}
     module.__class__ = type("module", (type(module),), body | {"__dict__": property(listed)})
 
@@ -86,9 +86,9 @@ def _written_below(first: FunctionType) -> set[str]:
     """By it, and by those of its module that it names. These are the worker's own."""
     found, space = [first], first.__globals__
     for function in found:
-        named = {_innermost(space.get(it)) for it in _bytecode.globals_read(function.__code__)}
+        named = {_innermost(space.get(it)) for it in _core.Uses(function.__code__).globals_read}
         found += [it for it in named if it and it.__globals__ is space and it not in found]
-    return {name for it in found for name in _bytecode.globals_written(it.__code__)}
+    return {name for it in found for name in _core.Uses(it.__code__).globals_written}
 
 
 def _innermost(value: Any) -> FunctionType | None:

@@ -4,19 +4,42 @@ They are those that its code writes, and those that the program has declared. Al
 See journal/830-one-rule-for-module-state.md.
 """
 
+import ast
+import contextlib
+import functools
 import sys
 import weakref
-from collections import defaultdict
 from collections.abc import Callable
+from types import CodeType, FrameType, FunctionType
 from typing import Any, NamedTuple
 
-from hopstep import _caches, _core, _declared, _places
-from hopstep._conflicts import Conflicts
+from hopstep import _caches, _connections, _core, _declared, _settings, _sources, _variables
 from hopstep._core import Shape
-from hopstep._places import Place
-from hopstep._repeats import Repeats, set_ups_of
+from hopstep._fingerprint import fingerprint
 from hopstep._variables import SetUp
-from hopstep._walk import Key, Walk, Write
+
+
+class Place(NamedTuple):
+    """A global, an attribute, or the items of a container."""
+
+    holder: Any
+    # `None` for all that the holder has.
+    name: str | None
+
+    @property
+    def label(self) -> str:
+        origin = _core.origin_of(self.holder)
+        path = origin.path if origin else ["__main__.", self.holder.__qualname__]
+        return "".join(path) + (f".{self.name}" if self.name else "")
+
+    @property
+    def key(self) -> tuple[int, str | None]:
+        return id(self.holder), self.name
+
+    @property
+    def is_cache(self) -> bool:
+        return type(self.holder) is _caches.CACHED and self.name is None
+
 
 # The ids of the objects that a function may reach short of some places, and the names in its code.
 Reach = Callable[[list[Place]], tuple[set[int], set[str]]]
@@ -36,6 +59,8 @@ class Verdict(NamedTuple):
     along: list[object]
     # A change to one of these calls for another verdict.
     watched: list[Place]
+    # A change to one of these calls for new workers.
+    reloaded: list[Place]
     # The ids of the connections in which the task's code stores something.
     connections: set[int]
     set_ups: list[SetUp]
@@ -46,71 +71,51 @@ class Verdict(NamedTuple):
 
 def judge(function: object, passed: list[Any], reach: Reach) -> Verdict:
     """`passed` is the code that the client has sent as data, which any task may be given."""
-    task = Walk([it for it in passed if isinstance(it, type)] + [*_returned.copy().values()])
     first = [*(_declared.hook or ())[:1], vars(function)["__wrapped__"]]
-    task.run(first, [it for it in passed if not isinstance(it, type)])
-    _returned.update({id(it): it for it in task.made_classes})
-
     shared, declared = _declarations()
-    own, writes = _written_by(task)
-    # A connection is the worker's own in any case, and is given the client's settings.
-    connections = {id(it.holder) for it in own.values() if not _places.is_data(it.holder)}
-    own = {key: it for key, it in own.items() if key[0] not in connections}
-    own = {key: it for key, it in own.items() if key not in declared and not _is_in(it, shared)}
-    changed = {key: it for key, it in own.items() if it.is_changed()}
-    conflicts = Conflicts(task, writes)
-    # An empty value that the client has given it is as good as the import's.
-    left = {key: it for key, it in changed.items() if not conflicts.is_reset(it)}
-    errors = [error for it in left.values() if (error := conflicts.check(it))]
-    repeats = Repeats(task, left, declared, shared, conflicts)
-    errors += repeats.errors()
-    errors += [
+    starts = [name + it for name, is_on in _declared.places.items() if is_on for it in ".["]
+    passed = [*passed, *_returned.copy().values()]
+    found = _core.find_own(first, passed, [*shared], starts, [*declared])
+    _returned.update({id(it): it for it in found["returned"]})
+    own, left, watched = ([Place(*it) for it in found[key]] for key in ("own", "left", "watched"))
+    errors = found["errors"] + [
         f"{it.label} is shared, but a {type(it.holder).__name__} cannot be sent to a task"
-        for it in shared.values()
-        if it.name is None and _core.origin_of(it.holder) and not _places.is_data(it.holder)
+        for it in shared
+        if it.name is None and _core.origin_of(it.holder) and not is_data(it.holder)
     ]
     _note(own, left)
 
-    at_home = [*(left | declared | _of_other_tasks(own, reach)).values()]
-    along = [each for it in at_home for each in _imports_objects(it, it.key in declared)]
-    at_home = [it for it in at_home if _core.origin_of(it.holder) and not it.is_cache]
-    empty = [Place(_caches.table(it.holder), None) for it in own.values() if _is_unused(it)]
-    set_ups = repeats.set_ups()
-    reasons = {it.label: _reason(writes.get(key)) for key, it in own.items()}
+    at_home = left + _of_other_tasks(own, reach)
+    along = [each for it in at_home for each in _imports_objects(it, only_code=False)]
+    along += [each for it in declared for each in _imports_objects(it, only_code=True)]
+    at_home = [it for it in at_home + declared if _core.origin_of(it.holder) and not it.is_cache]
+    watched += [it for it in own if it.is_cache and not _core.is_changed(it)]
+    watched = [Place(_caches.table(it.holder), None) if it.is_cache else it for it in watched]
+    # Only a worker can tell that one reads a variable which differs there.
+    is_at_risk = found["set_ups"] and _variables.checks(
+        _sources.variables() & _settings.inherited()
+    )
+    set_ups = sorted({SetUp(*it) for it in found["set_ups"] if is_at_risk})
+    reasons = {it.label: why for it, why in zip(own, found["reasons"], strict=True)}
     reasons |= {it: "per_worker says so" for it, is_on in _declared.places.items() if not is_on}
-    labels, watched = sorted(it.label for it in at_home), conflicts.watched + empty
-    key = repr((errors[:1], labels, sorted(map(id, along)), sorted(connections), set_ups))
-    return Verdict(key, at_home, along, watched, connections, set_ups, errors, reasons)
+    labels, connections = sorted({it.label for it in at_home}), {*map(id, found["connections"])}
+    key = repr((errors[:1], labels, sorted({*map(id, along)}), sorted(connections), set_ups))
+    return Verdict(
+        key, at_home, along, watched, found["reloaded"], connections, set_ups, errors, reasons
+    )
 
 
-def _is_unused(place: Place) -> bool:
-    return place.is_cache and _places.is_blank(place.holder)
+def is_data(value: object) -> bool:
+    """Whether all that a change to it does is in it, as is not so for a connection or a logger."""
+    if _core.shape_of(value) != Shape.OPAQUE:
+        return True
+    is_processes = any(it.__module__ in ("logging", "os") for it in type(value).__mro__)
+    return not is_processes and bool(_connections.in_memory(value) or fingerprint(value))
 
 
-def _reason(writes: list[Write] | None) -> str:
-    return f"{writes[0].where} writes it" if writes else "it is a cache"
-
-
-def _written_by(task: Walk) -> tuple[dict[Key, Place], dict[Key, list[Write]]]:
-    own: dict[Key, Place] = {(key, None): Place(it, None) for key, it in task.caches.items()}
-    writes = defaultdict[Key, list[Write]](list)
-    # As `PARSER.read(path)` does.
-    may_change = [it for it in task.writes.values() if it.how == "uses" and it.value]
-    may_change = [it for it in may_change if _core.origin_of(it.holder)]
-    set_ups = {it[1:]: it for it in set_ups_of(task)} if may_change else {}
-    in_set_ups = {step for it in set_ups.values() for step in it.steps(task)}
-    certain = [it for it in task.writes.values() if it.how != "uses"]
-    for write in certain + [it for it in may_change if it.step in in_set_ups]:
-        if write.name != "*":
-            for place in _places.around(write, task, through_objects=False):
-                own[place.key] = place
-                writes[place.key].append(write)
-    return own, writes
-
-
-def _declarations() -> tuple[dict[Key, Place], dict[Key, Place]]:
+def _declarations() -> tuple[list[Place], list[Place]]:
     """What is shared, and what is each worker's. That holds under any other name too."""
-    sides: tuple[dict[Key, Place], dict[Key, Place]] = {}, {}
+    sides = list[Place](), list[Place]()
     for label, is_shared in _declared.places.copy().items():
         if not (found := _declared.find(label)):
             continue
@@ -120,7 +125,7 @@ def _declarations() -> tuple[dict[Key, Place], dict[Key, Place]]:
             places += [Place(value, None), *_aliases(value)]
         if is_shared and type(value) is _caches.CACHED:
             _caches.shared.add(value)
-        sides[not is_shared].update((it.key, it) for it in places)
+        sides[not is_shared].extend(places)
     return sides
 
 
@@ -131,37 +136,29 @@ def _aliases(value: object) -> list[Place]:
     return [Place(it, k) for it in modules for k, v in vars(it).copy().items() if v is value]
 
 
-def _is_in(place: Place, shared: dict[Key, Place]) -> bool:
-    starts = [name + it for name, is_on in _declared.places.items() if is_on for it in ".["]
-    is_named = place.key in shared or (id(place.holder), None) in shared
-    return is_named or place.label.startswith(tuple(starts))
-
-
-def _note(own: dict[Key, Place], left: dict[Key, Place]) -> None:
+def _note(own: list[Place], left: list[Place]) -> None:
     """Once the client has reset one, tasks must not meet what earlier ones have made of it."""
-    for key, place in own.items():
+    changed = {it.key for it in left}
+    for place in own:
         if origin := _core.origin_of(place.holder):
             path = tuple(origin.path), place.name
-            if _written.get(path) and key not in left:
+            if _written.get(path) and place.key not in changed:
                 _core.note_reset(place.holder)
-            _written[path] = key in left
+            _written[path] = place.key in changed
 
 
-def _of_other_tasks(own: dict[Key, Place], reach: Reach) -> dict[Key, Place]:
+def _of_other_tasks(own: list[Place], reach: Reach) -> list[Place]:
     """Those that this one has no use for stay at home too, so that all can share workers."""
     places = [
         Place(found[0], name)
         for (home, *steps), name in _written.copy()
         if home in sys.modules and (found := _core.find_made(home, sys.modules[home], steps))
     ]
-    places = [it for it in places if it.key not in own and _core.origin_of(it.holder)]
-    places = [it for it in places if not it.is_cache and it.is_changed()]
-    objects, names = reach([*places, *own.values()]) if places else ((), ())
-    return {
-        it.key: it
-        for it in places
-        if not (it.name in names if it.name else id(it.holder) in objects)
-    }
+    ours = {it.key for it in own}
+    places = [it for it in places if it.key not in ours and _core.origin_of(it.holder)]
+    places = [it for it in places if not it.is_cache and _core.is_changed(it)]
+    objects, names = reach(places + own) if places else ((), ())
+    return [it for it in places if not (it.name in names if it.name else id(it.holder) in objects)]
 
 
 def _imports_objects(place: Place, only_code: bool) -> list[object]:
@@ -181,3 +178,41 @@ def _imports_objects(place: Place, only_code: bool) -> list[object]:
     if only_code:
         made = [it if callable(it) else type(it) for it in (*made, place.holder)]
     return [it for it in made if _core.origin_of(it) and it is not place.holder]
+
+
+@functools.lru_cache(1024)
+def compiled(text: str) -> CodeType | None:
+    """A module's or a cell's, to be read and never run."""
+    arguments = text.removeprefix("\ufeff"), "<text>", "exec", ast.PyCF_ALLOW_TOP_LEVEL_AWAIT, True
+    with contextlib.suppress(SyntaxError, RecursionError, ValueError):
+        return _core.quietly(lambda: compile(*arguments))  # type: ignore[no-any-return]
+    return None
+
+
+def clients_code(of_task: set[str]) -> tuple[list[object], list[tuple[CodeType, dict[str, Any]]]]:
+    """The functions that the client may have called, and the code that it has run or is running.
+
+    A worker runs the top levels of the modules `of_task`, and of those that they import.
+    """
+    texts, running = _sources.texts(), dict[CodeType, dict[str, Any]]()
+    frame: FrameType | None = sys._getframe()
+    while frame := frame and frame.f_back:
+        running |= (
+            {frame.f_code: frame.f_globals} if frame.f_globals.get("__name__") in texts else {}
+        )
+    entries = {it["__name__"] for it in running.values()} | _sources.unimported()
+    for name in sorted(texts.keys() - _sources.imported_by(of_task - {"__main__"})):
+        module = sys.modules.get(name.partition(" ")[0])
+        if module and (code := compiled(texts[name])):
+            running[code] = _core.variables_of(module)
+    return [it for name in sorted(entries) for it in _functions(name)], [*running.items()]
+
+
+def _functions(home: str) -> list[object]:
+    values = list(_core.variables_of(sys.modules.get(home)).values())
+    classes = [it for it in values if _core.shape_of(it) == Shape.CLASS and it.__module__ == home]
+    methods = [it for cls in classes for it in vars(cls).copy().values()]
+    # The script's own text shows which of its functions it calls.
+    values = methods if home == "__main__" else values + methods
+    unwrapped = [_core.variables_of(it).get("__wrapped__", it) for it in values]
+    return [it for it in unwrapped if type(it) is FunctionType and it.__module__ == home]

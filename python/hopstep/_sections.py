@@ -161,6 +161,9 @@ class _Pickler(_pickler.Pickler):
             return None
         if name := self.snapshot.library_name(value, shape, origin):
             return Call(pkgutil.resolve_name, name)
+        if origin and type(value) is object:
+            # What is the worker's own may hold this marker too, so no copy will do.
+            return self.snapshot.shell(value)
         if origin and (id(value), None) in self.snapshot.left:
             return Call(_restore.own, origin.path, type(value).__name__, {})
         if (shape in _NODES and origin) or _needs_no_path(value, shape, self.snapshot.is_deep):

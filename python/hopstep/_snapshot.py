@@ -128,6 +128,12 @@ class Snapshot:
         attributes = [it for cls in self._classes for it in vars(cls).copy().values()]
         globals_ = [vars(it).get(name) for _, it, wanted, _ in modules for name in wanted or ()]
         values = [it for it in globals_ + attributes if may_be_a_marker(it)]
+        self._constants = {
+            id(value): (home, name)
+            for home, module, wanted, _ in reversed(modules if self.left else [])
+            for name in wanted or ()
+            if type(value := vars(module).get(name)) in CONSTANTS
+        }
         self.named = {id(it): it for it in values + self._libraries.markers()}
         # What the program has put in one must be a part of it wherever else it is met.
         for value in [it for it in objects if _core.shape_of(it) == Shape.OPAQUE]:
@@ -156,8 +162,9 @@ class Snapshot:
         return seen
 
     def names_of(self, value: object) -> tuple[int, str | None]:
-        """Its number, and its name in a library."""
+        """Its number, and its name in a library or a module."""
         name = self._libraries.name_of(value) if type(value) in CONSTANTS else None
+        name = name or self._constants.get(id(value))
         return self._numbers.setdefault(id(value), len(self._numbers)), name and ":".join(name)
 
     def _pin(self) -> None:

@@ -111,7 +111,6 @@ pub fn words_of(name: &str) -> (FxHashSet<String>, Vec<String>) {
 }
 
 /// The text of such a module, and whether it is a package.
-#[pyfunction]
 pub fn shipped_source(name: &str) -> Option<(String, bool)> {
     let collector = COLLECTOR.lock();
     let source = collector.named.modules.get(name).or_else(|| collector.env.modules.get(name))?;

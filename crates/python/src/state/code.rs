@@ -108,8 +108,7 @@ impl Mentions {
             self.computes_import |= computes.call1((code, IMPORTERS))?.is_truthy()?;
         }
         if names.iter().any(|it| OPENERS.contains(&it.as_str())) {
-            let opened = imported!(py, "hopstep._callbacks", "looked_into")?.call1((code,))?;
-            self.opened.extend(opened.extract::<Vec<String>>()?);
+            self.opened.extend(super::rule::Code::of(code)?.opened(py));
         }
         self.names.extend(names);
         Ok(())

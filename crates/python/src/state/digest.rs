@@ -124,7 +124,6 @@ impl Digest {
 }
 
 /// The functions and classes that a library's object holds.
-#[pyfunction]
 pub fn code_in(object: &Bound<'_, PyAny>) -> PyResult<Vec<Py<PyAny>>> {
     Ok(Reading::of(object, None)?.code)
 }

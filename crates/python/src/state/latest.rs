@@ -58,6 +58,7 @@ struct State {
 struct Judged {
     state: Arc<State>,
     watch: Watch,
+    reloads: Watch,
     settings_serial: u64,
 }
 
@@ -138,6 +139,9 @@ pub fn code(function: &Bound<'_, RemoteFunction>, scope: &Scope, has_refs: bool)
     let checked = Some(scope).filter(|_| !has_refs);
     let judged = STATES.lock().by_scope.get(&scope.id).cloned();
     if let Some(judged) = judged {
+        if judged.reloads.has_changed(py) {
+            reset();
+        }
         match judged.state.for_launch(py, stamp_now(py)?, checked)? {
             None => judged.state.retire(py),
             Some(found)
@@ -186,8 +190,12 @@ fn judge(
             (Arc::new(state), found)
         }
     };
-    let judged =
-        Arc::new(Judged { state: state.clone(), watch: verdict.watch, settings_serial: settings.serial });
+    let judged = Arc::new(Judged {
+        state: state.clone(),
+        watch: verdict.watch,
+        reloads: verdict.reloads,
+        settings_serial: settings.serial,
+    });
     let mut states = STATES.lock();
     let earlier = states.by_verdict.insert(verdict.key, state);
     // Nothing watches what is the worker's own, so nothing would show that the client has undone a conflict.

@@ -14,6 +14,7 @@ mod made;
 mod origins;
 mod part;
 mod reach;
+mod rule;
 mod scope;
 mod settings;
 mod shape;
@@ -84,13 +85,14 @@ fn is_fresh() -> bool {
 pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<libraries::LibraryGlobals>()?;
     module.add_class::<origins::Origin>()?;
+    module.add_class::<rule::Uses>()?;
     module.add_class::<shape::Shape>()?;
     let functions = [
         wrap_pyfunction!(bundle::imported_texts, module),
         wrap_pyfunction!(bundle::is_library, module),
         wrap_pyfunction!(bundle::notice_imports, module),
-        wrap_pyfunction!(bundle::shipped_source, module),
-        wrap_pyfunction!(digest::code_in, module),
+        wrap_pyfunction!(rule::find_own, module),
+        wrap_pyfunction!(rule::is_changed, module),
         wrap_pyfunction!(reach::note_declaration, module),
         wrap_pyfunction!(shape::is_own, module),
         wrap_pyfunction!(steps::steps, module),

@@ -257,7 +257,7 @@ pub fn origin_of(object: &Bound<'_, PyAny>) -> Option<Origin> {
 impl Origin {
     /// A module's name, and then steps.
     #[getter]
-    fn path(&self) -> Vec<&str> {
+    pub fn path(&self) -> Vec<&str> {
         let holders = std::iter::successors(self.0.path.last.as_ref(), |(holder, _)| holder.last.as_ref());
         let mut path: Vec<_> = holders.map(|(_, step)| step.as_str()).chain([&*self.0.path.module]).collect();
         path.reverse();

@@ -249,11 +249,11 @@ pub fn variables_of<'py>(object: &Bound<'py, PyAny>) -> Bound<'py, PyDict> {
     dict_of(object).unwrap_or_else(|| PyDict::new(object.py()))
 }
 
-fn thread_dict<'py>(local: &Bound<'py, PyAny>) -> Option<Bound<'py, PyDict>> {
+pub fn thread_dict<'py>(local: &Bound<'py, PyAny>) -> Option<Bound<'py, PyDict>> {
     local.getattr(intern!(local.py(), "__dict__")).ok()?.cast_into().ok()
 }
 
-fn field<'py>(object: &Bound<'py, PyAny>, name: &Py<PyAny>) -> Option<Bound<'py, PyAny>> {
+pub fn field<'py>(object: &Bound<'py, PyAny>, name: &Py<PyAny>) -> Option<Bound<'py, PyAny>> {
     // SAFETY: it gives a new reference, or null with an error set.
     unsafe {
         Bound::from_owned_ptr_or_err(

@@ -9,7 +9,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyCFunction, PyModule, PyString, PyTuple, PyType, PyWeakrefMethods, PyWeakrefReference};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::part::{Part, parts};
+use super::part::{Part, dict_of, parts};
 use super::reach::Scope;
 use super::watch::Watch;
 use crate::function::{RemoteFunction, WithOptions};
@@ -58,6 +58,8 @@ pub struct Verdict<'py> {
     pub left: Left<'py>,
     /// It calls for another verdict.
     pub watch: Watch,
+    /// It calls for new workers.
+    pub reloads: Watch,
     pub is_refusal: bool,
 }
 
@@ -69,15 +71,9 @@ impl<'py> Verdict<'py> {
         })?;
         let object = imported!(py, "hopstep._rule", "judge")?.call1((function, passed(py), reach))?;
         let left = Left::of(object.getattr("left")?.extract()?, object.getattr("along")?.extract()?);
-        let (mut globals, mut others) = (Vec::new(), Vec::new());
-        for (holder, name) in object.getattr("watched")?.extract::<Vec<Place<'_>>>()? {
-            match (holder.cast::<PyModule>(), name) {
-                (Ok(module), Some(name)) => globals.push(Part::named(&module.dict(), &[name.to_string()])),
-                _ => others.extend(parts(&holder)?),
-            }
-        }
+        let (watch, reloads) = (watch(&object.getattr("watched")?)?, watch(&object.getattr("reloaded")?)?);
         let (key, is_refusal) = (object.getattr("key")?.extract()?, object.getattr("errors")?.is_truthy()?);
-        Ok(Self { object, key, left, watch: Watch::new(globals, others), is_refusal })
+        Ok(Self { object, key, left, watch, reloads, is_refusal })
     }
 }
 
@@ -92,6 +88,19 @@ impl<'py> Left<'py> {
         }
         left
     }
+}
+
+fn watch(places: &Bound<'_, PyAny>) -> PyResult<Watch> {
+    let (mut named, mut others) = (Vec::new(), Vec::new());
+    for (holder, name) in places.extract::<Vec<Place<'_>>>()? {
+        match dict_of(&holder).zip(name).filter(|(dict, name)| {
+            holder.is_instance_of::<PyModule>() || dict.contains(name).unwrap_or(false)
+        }) {
+            Some((dict, name)) => named.push(Part::named(&dict, &[name.to_string()])),
+            None => others.extend(parts(&holder)?),
+        }
+    }
+    Ok(Watch::new(named, others))
 }
 
 /// Those that are alive. One that has gone is new again when its like is next sent.

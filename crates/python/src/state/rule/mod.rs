@@ -1,0 +1,152 @@
+//! Which places are the worker's own for one function's tasks, and whether the client is at odds with that.
+//!
+//! They are those that its code writes. See journal/830-one-rule-for-module-state.md.
+
+mod bytecode;
+mod calls;
+mod conflicts;
+mod library_calls;
+mod lookups;
+mod places;
+mod set_ups;
+mod steps;
+mod things;
+mod walk;
+
+use pyo3::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use self::conflicts::{Client, Conflicts};
+use self::set_ups::{Repeats, SetUp, set_ups_of, work_of};
+pub use self::steps::{Code, Uses};
+use self::steps::{How, Name};
+use self::things::{Key, Things};
+use self::walk::{Facts, Walk, Write};
+use super::shape::Shape;
+
+/// A holder, and the name of an attribute, or `None` for all that it has.
+type Place<'py> = (Bound<'py, PyAny>, Option<String>);
+
+#[derive(Default, IntoPyObject)]
+pub struct Findings<'py> {
+    /// The worker's own, and the reason for each.
+    own: Vec<Place<'py>>,
+    reasons: Vec<String>,
+    /// Those of them that the client has changed.
+    left: Vec<Place<'py>>,
+    watched: Vec<Place<'py>>,
+    /// When the client sets one of these anew, workers must run its set-up again.
+    reloaded: Vec<Place<'py>>,
+    /// The connections in which the task's code stores something.
+    connections: Vec<Bound<'py, PyAny>>,
+    /// Those that a worker repeats: a file, a function, two offsets and a label.
+    set_ups: Vec<(String, String, usize, usize, String)>,
+    errors: Vec<String>,
+    /// The program's classes whose objects the task may return.
+    returned: Vec<Bound<'py, PyAny>>,
+}
+
+fn key_of<'py>(things: &mut Things<'py>, (holder, name): &Place<'py>) -> Key {
+    (things.of(holder), name.as_ref().map(|it| Name::new(holder.py(), it)))
+}
+
+#[pyfunction]
+pub fn is_changed(place: Place<'_>) -> PyResult<bool> {
+    let mut things = Things::new(place.0.py());
+    let key = key_of(&mut things, &place);
+    things.is_changed(key)
+}
+
+/// A task runs `first`, and may be given the functions and the objects of the classes in `passed`.
+/// Whatever has a label that begins with one of `shared_starts` is shared too.
+#[pyfunction]
+pub fn find_own<'py>(
+    py: Python<'py>,
+    first: Vec<Bound<'py, PyAny>>,
+    passed: Vec<Bound<'py, PyAny>>,
+    shared: Vec<Place<'py>>,
+    shared_starts: Vec<String>,
+    per_worker: Vec<Place<'py>>,
+) -> PyResult<Findings<'py>> {
+    let (mut things, mut found) = (Things::new(py), Findings::default());
+    let [first, passed] = [first, passed].map(|all| all.iter().map(|it| things.of(it)).collect::<Vec<_>>());
+    let [shared, per_worker] = [shared, per_worker]
+        .map(|all| all.iter().map(|it| key_of(&mut things, it)).collect::<FxHashSet<_>>());
+    let (classes, functions): (Vec<_>, Vec<_>) = passed.into_iter().partition(|it| things.is_class(*it));
+    let task = Walk::new(&mut things, classes, None).run(&first, &functions)?;
+    let set_ups = set_ups_of(&things, &task);
+    let place_of =
+        |things: &Things<'py>, it: Key| Some((things.object(it.0)?, it.1.map(|it| it.to_string())));
+
+    let (mut changed, mut first_test) = (Vec::new(), usize::MAX);
+    for (place, writes) in written(&things, &task, &set_ups) {
+        first_test = first_test.min(task.reads.get(&place).copied().unwrap_or(usize::MAX));
+        let label = things.label(place);
+        let is_shared = shared.contains(&place)
+            || shared.contains(&(place.0, None))
+            || shared_starts.iter().any(|it| label.starts_with(it));
+        if !things.is_data(place.0)? {
+            // It is the worker's own in any case, and is given the client's settings.
+            found.connections.extend(things.object(place.0));
+        } else if !is_shared && !per_worker.contains(&place) {
+            let reason = writes
+                .first()
+                .map_or("it is a cache".to_owned(), |it| format!("{} writes it", it.location()));
+            found.own.extend(place_of(&things, place));
+            found.reasons.push(reason);
+            changed.extend(things.is_changed(place)?.then_some((place, writes)));
+        }
+    }
+
+    let may_conflict = !changed.is_empty() || set_ups.iter().any(|it| !things.is_imported(it.guard.0));
+    let client = if may_conflict { Client::walk(&mut things, &task)? } else { Client::default() };
+    let mut conflicts =
+        Conflicts { things: &mut things, task: &task, client: &client, first_test, watched: Vec::new() };
+    changed.retain(|(place, _)| !conflicts.is_reset(*place));
+    for (place, writes) in &changed {
+        found.errors.extend(conflicts.check(*place, writes)?);
+    }
+    let left = changed.iter().map(|(it, _)| *it).collect();
+    found.errors.extend(
+        Repeats { conflicts: &mut conflicts, left: &left, per_worker: &per_worker, shared: &shared }
+            .errors(&set_ups)?,
+    );
+
+    let guards: FxHashSet<_> = set_ups.iter().map(|it| it.guard).filter(|it| left.contains(it)).collect();
+    let reloaded = guards.into_iter().filter(|it| conflicts.is_loaded_again(*it));
+    found.reloaded = reloaded.filter_map(|it| place_of(conflicts.things, it)).collect();
+    let watched: FxHashSet<_> = conflicts.watched.into_iter().collect();
+    found.watched = watched.into_iter().filter_map(|it| place_of(&things, it)).collect();
+    found.left = changed.iter().filter_map(|(it, _)| place_of(&things, *it)).collect();
+    found.returned = task.returned.iter().filter_map(|it| things.object(*it)).collect();
+    for SetUp { guard, frame, block } in set_ups.iter().filter(|it| left.contains(&it.guard)) {
+        let code = &task.runs[*frame].code;
+        let file = code.object.getattr(py, "co_filename")?.bind(py).str()?.to_string_lossy().into_owned();
+        found.set_ups.push((file, code.path.clone(), block.start, block.end, things.label(*guard)));
+    }
+    Ok(found)
+}
+
+/// Each place that the task's code writes, with those writes. A cache has none.
+fn written<'a>(things: &Things<'_>, task: &'a Facts, set_ups: &[SetUp]) -> Vec<(Key, Vec<&'a Write>)> {
+    let caches = task.cached.iter().map(|(it, _)| *it).filter(|it| things.is_of_cache(*it));
+    let mut places: Vec<_> = caches.map(|it| (it, Vec::new())).collect();
+    let mut indexes: FxHashMap<_, _> = places.iter().enumerate().map(|(at, (it, _))| (*it, at)).collect();
+    let in_set_ups: FxHashSet<_> = work_of(set_ups, task).writes.iter().map(|it| it.time).collect();
+    // A library's object is never taken apart. One that no set-up writes travels, and the task then changes it.
+    let counts = |it: &&Write| match things.shape(it.place.0) {
+        Some(Shape::Opaque) if things.is_imported(it.place.0) => {
+            in_set_ups.contains(&it.time) && !(it.how == How::Uses && it.value.is_empty())
+        }
+        _ => it.how != How::Uses && it.place.1.as_deref() != Some("*"),
+    };
+    let mut around = FxHashMap::default();
+    for write in task.writes.iter().filter(counts) {
+        for place in around.entry(write.place).or_insert_with(|| things.around(write.place, task, false)) {
+            let index = *indexes.entry(*place).or_insert(places.len());
+            places.extend((index == places.len()).then(|| (*place, Vec::new())));
+            places[index].1.push(write);
+        }
+    }
+    places
+}
