@@ -150,3 +150,16 @@ def test_a_backup_of_an_upgraded_store_restores_whole(tmp_path, monkeypatch):
         with connected(cluster.file):
             for batch, jobs in record["jobs"].items():
                 check_data(batch, jobs)
+
+
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+def test_unfinished_jobs_have_the_module_state_that_their_release_gave_them(release, tmp_path):
+    with tarfile.open(Path(__file__).parent / f"state/{release}.tar.xz") as tar:
+        tar.extractall(tmp_path, filter="data")
+    record = json.loads((tmp_path / "jobs.json").read_text())
+    if tuple(record["python"]) != sys.version_info[:2]:
+        pytest.skip("the jobs' code is for another Python")
+    assert len(record["jobs"]) >= 5
+    with node_on(tmp_path):
+        for job_id, answer in record["jobs"].values():
+            assert result(job_id) == answer
