@@ -39,3 +39,8 @@ One run of a debug build, with three nodes on three cores of a busy host. The st
 | `restore` | 2.2 s, in 71 MiB of memory, to a folder of 539 MiB |
 | `up` of three nodes on it | 6.6 s |
 | Results confirmed before the backup that were right, after the first node was wiped | 6,203 of 6,203 |
+
+## Open
+
+In one of 32 runs, the backup of a single node whose disk had just filled failed, as there was no leader for 15 s. The node's log went with its disk.
+The guess was a checkpoint that began while the disk filled, and so stopped the only replica. Four runs that aimed at that moment all passed, so the cause is not known.

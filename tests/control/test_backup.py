@@ -229,7 +229,8 @@ FULL_DISK = """
         hopstep.submit(lambda: bytes(1 << 20), key="large").result(30)
         with contextlib.suppress(OSError):
             (disk / "ballast").write_bytes(bytes(64 << 20))
-        run_hopstep("backup", disk.with_name("elsewhere"), cluster=cluster)
+        done = run_hopstep("backup", disk.with_name("elsewhere"), cluster=cluster, check=False)
+        assert done.returncode == 0, done.stderr + (disk / "old/n0/node.log").read_text()
         os.truncate(disk / "ballast", (disk / "ballast").stat().st_size - (1 << 19))
         restore = "restore", disk.with_name("elsewhere"), "--data-dir", disk / "new"
         for words in ("backup", disk / "nightly"), restore:
