@@ -107,6 +107,16 @@ impl Oracle {
         all.filter(move |(run, _)| self.runs[*run].script == script).map(|(_, span)| span)
     }
 
+    /// For how long its ancestors had been paused when they launched the tasks that lead to it.
+    pub(super) fn inherited_lag(&self, run: RunId) -> Duration {
+        let before = |launch: &Launch| -> Duration {
+            let spans =
+                self.pauses.spans.iter().filter(|(by, span)| *by == launch.by && span.end <= launch.at);
+            spans.map(|(_, span)| span.end - span.start).sum()
+        };
+        self.ancestry(run).map(before).sum()
+    }
+
     pub fn note_request(&mut self, session: PeerId, request: &Request) {
         self.last_request = self.now;
         self.note_order(session, request);

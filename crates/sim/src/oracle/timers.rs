@@ -84,7 +84,8 @@ impl Oracle {
             |it: &Run| needed.contains(&it.script) && it.first_shown.is_some_and(|it| it.1 <= wait.since);
         let is_late = first_shown.is_some() || self.runs.iter().any(came_before);
         let makers = wait.on.iter().map(|thing| self.plan.things[*thing].maker).collect();
-        self.faults_explain(run, makers, if is_late { *started } else { wait.since })
+        let since = if is_late { *started } else { wait.since };
+        self.faults_explain(run, makers, since.saturating_sub(self.inherited_lag(run)))
     }
 
     pub fn check_timed_out_wait(&mut self, run: RunId) {
@@ -97,7 +98,7 @@ impl Oracle {
         let Some(id) = self.runs.iter().rposition(|run| run.task.map(|(_, own)| own) == task) else { return };
         let Run { script, started, .. } = self.runs[id];
         let hangs = matches!(self.plan.scripts[script].lines[0][0], Op::Hang { .. });
-        if !hangs && !self.faults_explain(id, vec![script], started) {
+        if !hangs && !self.faults_explain(id, vec![script], started.saturating_sub(self.inherited_lag(id))) {
             self.broken("a pause makes no task time out", self.name(id));
         }
     }
@@ -111,6 +112,8 @@ impl Oracle {
     pub(super) fn note_launch_notice(&mut self, from: PeerId, session: PeerId, notice: &LaunchNotice) {
         if let LaunchNotice::Adopted(ticket) = notice {
             self.note_adopted(from, *ticket);
+        } else if let LaunchNotice::Cancelled(task) = notice {
+            self.pauses.gaps.cancelled.insert(*task, from);
         } else if let LaunchNotice::Asks(question) = notice {
             let Some(task) = question.chain.last().map(|who| who.task) else { return };
             if let Some(script) = self.script_of(task) {
