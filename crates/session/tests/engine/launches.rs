@@ -529,3 +529,20 @@ fn another_call_at_the_turn_of_a_stops_parent_still_has_its_timers_stopped() {
         |it: &Command| matches!(it, Command::Configure(config) if config.replaying.contains(&other));
     assert!(bench.sent().iter().any(|(_, it)| stops_it(it)));
 }
+
+#[test]
+fn an_adopter_whose_retry_ran_before_word_of_the_adoption_does_not_stop() {
+    for is_retried in [false, true] {
+        let (mut bench, chain) = orphaned(&[1], at_turn(1));
+        tell(&mut bench, &chain[0], LaunchNotice::Over(chain[0].at.ticket));
+        ask(&mut bench, &chain, at_turn(1), key(&[1]));
+        let second =
+            [Who { attempt: 2, at: AttemptAt { peer: N1, ticket: Ticket(201) }, ..chain[0].clone() }];
+        bench.tell(N2, failed(&second[0], Fate::CutOff));
+        if is_retried {
+            ask(&mut bench, &second, at_turn(1), key(&[]));
+        }
+        tell(&mut bench, &chain[2], LaunchNotice::Adopted(chain[2].at.ticket));
+        assert_eq!(is_shown(&mut bench, &second), !is_retried);
+    }
+}

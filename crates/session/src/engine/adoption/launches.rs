@@ -303,7 +303,8 @@ impl Engine {
         renames: Renames,
         in_hand: &InHand,
     ) -> Clearance {
-        let promise = Promise { owner: launch.owner, chain: launch.question.chain.clone() };
+        let promise =
+            Promise { owner: launch.owner, chain: launch.question.chain.clone(), superseded: Vec::new() };
         let earlier =
             self.retries.orphans.all.get_mut(&at).and_then(|orphan| orphan.promised.replace(promise));
         debug_assert!(earlier.is_none(), "an orphan is promised to one launch at a time");
@@ -367,6 +368,9 @@ impl Engine {
         self.retries.rivals.note_launch(job, &launch.question.chain);
         let (mut outwaited, mut was_held) = (Vec::new(), false);
         for (at, orphan) in self.retries.orphans.all.iter_mut().filter(|(_, it)| it.stop.job == job) {
+            if let Some(Promise { chain, superseded, .. }) = &mut orphan.promised {
+                superseded.extend(chain.iter().filter(|who| who.task == launch.task).map(|who| who.at));
+            }
             let old = orphan.chain(*at, fates);
             let is_in_place =
                 fates.is_retry_of(&old, &chain) && self.retries.siblings.is_in_place(&old, &chain);

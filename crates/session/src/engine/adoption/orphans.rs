@@ -53,6 +53,8 @@ pub(crate) struct Orphan {
 pub(crate) struct Promise {
     pub owner: PeerId,
     pub chain: Vec<Who>,
+    /// The attempts in that chain whose retries have been let run since.
+    pub superseded: Vec<AttemptAt>,
 }
 
 /// What becomes of work, given the failures above it.
@@ -171,7 +173,9 @@ impl Engine {
 
     pub(crate) fn on_adopted(&mut self, at: AttemptAt) {
         let (fates, orphans) = (&self.retries.fates, &mut self.retries.orphans);
-        let Some(Promise { chain, .. }) = orphans.all.get_mut(&at).and_then(|it| it.promised.take()) else {
+        let Some(Promise { chain, superseded, .. }) =
+            orphans.all.get_mut(&at).and_then(|it| it.promised.take())
+        else {
             return;
         };
         let kept: BTreeSet<_> = fates.chain(&chain).iter().map(|who| who.at).collect();
@@ -199,6 +203,9 @@ impl Engine {
         });
         // The adopter's own failure may have been reported first, and its retry may be on its way to them.
         failed.into_iter().for_each(|task| self.enter_orphans_below(task, false));
+        for above in superseded {
+            self.retries.orphans.all.entry(above).and_modify(|orphan| orphan.is_superseded = true);
+        }
         for (own, old) in inside {
             self.retries.orphans.all.entry(own).and_modify(|new| new.awaited_by.extend(old.awaited_by));
         }
