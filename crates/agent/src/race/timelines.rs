@@ -3,6 +3,8 @@
 //! A retry or an adopted attempt stands for a launch that an undebugged job would have made after the fault. Only its
 //! own later children can have met a fault since. Of any other result, it takes on no more lost time than it has itself.
 
+use std::collections::BTreeSet;
+
 use hopstep_protocol::debug::{AgentMessage, Timeline};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 use hopstep_runtime::Runtime;
@@ -52,6 +54,26 @@ pub(crate) fn arrival_for(rt: &Runtime<impl Host>, reader: Reader, id: ObjectId)
 
 /// The attempt, or an ancestor, has been adopted by a launch that comes later `by` this much.
 pub(crate) fn renew(rt: &mut Runtime<impl Host>, ticket: Ticket, by: Time) {
+    renew_all(rt, vec![ticket], by);
+}
+
+/// Descendants on this node share its results, so they must not read one before they are renewed too.
+fn renew_all(rt: &mut Runtime<impl Host>, mut here: Vec<Ticket>, by: Time) {
+    let mut seen = BTreeSet::new();
+    while let Some(ticket) = here.pop() {
+        if seen.insert(ticket) {
+            renew_attempt(rt, ticket, by, &mut here);
+        }
+    }
+}
+
+pub(crate) fn renew_work_of(rt: &mut Runtime<impl Host>, ticket: Ticket, by: Time) {
+    let mut here = Vec::new();
+    renew_work(rt, ticket, by, &mut here);
+    renew_all(rt, here, by);
+}
+
+fn renew_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket, by: Time, here: &mut Vec<Ticket>) {
     begin_lost_waits_anew(rt, ticket);
     let Some(state) = rt.executor.debug_mut(ticket).and_then(|it| it.debug.record.as_mut()) else {
         return;
@@ -62,7 +84,7 @@ pub(crate) fn renew(rt: &mut Runtime<impl Host>, ticket: Ticket, by: Time) {
     let mut requests = Vec::from_iter(time.requests.iter().copied());
     requests.sort_unstable();
     spend_timeout(rt, ticket, -refund.max(ZERO));
-    renew_work_of(rt, ticket, by);
+    renew_work(rt, ticket, by, here);
     for key in requests {
         wait_from_behind(rt, key, None);
         rt.agent.unsettled.push_back(Timed::Request(key));
@@ -70,7 +92,7 @@ pub(crate) fn renew(rt: &mut Runtime<impl Host>, ticket: Ticket, by: Time) {
 }
 
 /// Its results and all its descendants, those whose parents have ended too.
-pub(crate) fn renew_work_of(rt: &mut Runtime<impl Host>, ticket: Ticket, by: Time) {
+fn renew_work(rt: &mut Runtime<impl Host>, ticket: Ticket, by: Time, here: &mut Vec<Ticket>) {
     let mut shifted = Vec::new();
     for (id, object) in rt.objects.all_debug_mut().filter(|(_, object)| object.maker == Some(ticket)) {
         if let Some(result) = object.debug.watch.as_mut().map(|watch| &mut watch.time) {
@@ -85,8 +107,14 @@ pub(crate) fn renew_work_of(rt: &mut Runtime<impl Host>, ticket: Ticket, by: Tim
         credit::tell_borrowers_lag(rt, id, &waiters);
     }
     for task in tasks_where(rt, |owned| owned.launcher == Some(ticket)) {
-        if let OwnedState::Sent(executor) = rt.owner[&task].state {
-            tell_agent(rt, executor, AgentMessage::Renewed { task, by });
+        match rt.owner[&task].state {
+            OwnedState::Sent(executor)
+                if let Some(child) = rt.executor.ticket_of(rt.me, task).filter(|_| executor == rt.me) =>
+            {
+                here.push(child)
+            }
+            OwnedState::Sent(executor) => tell_agent(rt, executor, AgentMessage::Renewed { task, by }),
+            _ => {}
         }
     }
     for (node, ticket) in rt.executor.trails_below(ticket) {

@@ -406,3 +406,26 @@ fn a_follow_still_has_two_arbiters_if_one_of_two_results_is_stored() {
         assert!(scene.sent_to(peer).any(grants));
     }
 }
+
+#[test]
+fn a_child_on_the_same_node_is_renewed_before_the_next_message_is_read() {
+    let mut scene = Scene::new();
+    scene.send(Vec::new(), None);
+    let (worker, by) = scene.start();
+    let child = scene.mint.task(1);
+    let mut call = call(child);
+    (call.options.node, call.options.milli_cpus) = (Some(the_node().name.into()), 0);
+    scene.node.on_worker(worker, FromWorker::Launch(Launch { by, call, debug: None }));
+    let objects = vec![child.result(0)];
+    scene.node.on_worker(
+        worker,
+        FromWorker::Get(Waiting { by, request: 1, objects, timeout: None, aside: false, marking: false }),
+    );
+    let running = scene.at(0).start();
+    let leaf = scene.launch(running, Vec::new());
+    scene.child_goes(leaf, Pace::Paused, 0, 0);
+    let renewed = AgentMessage::Renewed { task: scene.node.executor[&by].known_as.0, by: Saturating(1) };
+    scene.node.on_message(OTHER, Message::Debug(Box::new(Debug::Agent(renewed))));
+    let renews = |it: &Debug| matches!(it, Debug::Agent(AgentMessage::Renewed { task, .. }) if *task == leaf);
+    assert!(scene.sent_to(OTHER).any(renews));
+}
