@@ -5,7 +5,7 @@ import atexit
 import os
 import sys
 
-from hopstep import _core, _generators, exceptions
+from hopstep import _core, _saved, exceptions
 from hopstep._context import get_runtime_context
 from hopstep._core import (
     Connection,
@@ -29,8 +29,9 @@ from hopstep._core import (
     submit,
     wait,
 )
-from hopstep._declared import per_worker, share
-from hopstep._explain import explain
+from hopstep._modules._declared import per_worker, share
+from hopstep._modules._explain import explain
+from hopstep._pickles import _generators
 
 __all__ = [
     "Connection",
@@ -78,6 +79,7 @@ def _after_fork() -> None:
 
 
 os.register_at_fork(after_in_child=_after_fork)
+sys.meta_path.append(_saved.OldNames)
 _core.watch_imports()
 # A worker listens only once its client has written a file.
 if "hopstep._worker" not in sys.orig_argv:

@@ -9,7 +9,8 @@ import weakref
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
-from hopstep import _core, _held_awaits
+from hopstep import _core
+from hopstep._debugged import _held_awaits
 
 T = TypeVar("T")
 

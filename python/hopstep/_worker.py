@@ -4,22 +4,11 @@ import contextvars  # noqa: F401
 import gc
 import sys
 
-from hopstep import (  # noqa: F401
-    _classes,
-    _core,
-    _cores,
-    _errors,
-    _exit,
-    _importer,
-    _loops,
-    _output,
-    _paced,
-    _pools,
-    _preload,
-    _subprocesses,
-    _threads,
-)
+from hopstep import _core
+from hopstep._debugged import _loops, _paced, _subprocesses  # noqa: F401
 from hopstep._files import worker as _files
+from hopstep._pickles import _classes, _errors  # noqa: F401
+from hopstep._workers import _cores, _exit, _importer, _output, _pools, _preload, _threads  # noqa: F401
 
 __getattr__ = _classes.of_script
 

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from hopstep._loops import Loop, around_caller
+from hopstep._debugged._loops import Loop, around_caller
 
 
 def once(rest, is_up):

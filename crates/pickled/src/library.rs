@@ -88,7 +88,7 @@ pub fn class_of(graph: &Graph, object: &Object) -> Id {
 pub fn name_of<'a>(graph: &Graph<'a>, id: Id) -> Option<&'a [u8]> {
     let Value::Object(call) = &graph[id] else { return Some(graph.global(id)?.1) };
     match graph.global(call.maker)? {
-        (b"hopstep._classes", b"_find")
+        (b"hopstep._pickles._classes" | b"hopstep._classes", b"_find")
         | (b"cloudpickle.cloudpickle", b"_make_skeleton_class" | b"_make_skeleton_enum") => {
             graph.str(*graph.items(call.args, Kind::Tuple)?.get(1)?)
         }

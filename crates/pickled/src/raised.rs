@@ -1,4 +1,4 @@
-//! A task's exception, as `hopstep._errors.Packed` pickles it.
+//! A task's exception, as `hopstep._pickles._errors.Packed` pickles it.
 
 use crate::read;
 use crate::value::{Kind, Value};

@@ -133,7 +133,7 @@ impl<'a> Text<'a> {
                 return self.put("<ref>");
             }
             // The message is what the error's own `str` gave.
-            (Some((b"hopstep._errors", b"_unpack")), [kind, message, ..]) => {
+            (Some((b"hopstep._pickles._errors" | b"hopstep._errors", b"_unpack")), [kind, message, ..]) => {
                 let [kind, message] = [kind, message].map(|id| graph.str(*id).unwrap_or_default());
                 self.escaped(kind, None)?;
                 return self.between(": ", "", |text| text.escaped(message, None));

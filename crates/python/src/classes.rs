@@ -1,4 +1,4 @@
-//! Which pickle gives a worker's copy of a script's class its attributes. See `hopstep._classes`.
+//! Which pickle gives a worker's copy of a script's class its attributes. See `hopstep._pickles._classes`.
 
 use pyo3::intern;
 use pyo3::prelude::*;
@@ -7,12 +7,13 @@ use crate::imported;
 
 /// From here on, the first pickle that holds a class sets it again.
 pub fn begin_task(py: Python<'_>) -> PyResult<()> {
-    imported!(py, "hopstep._turns", "begin")?.call0().map(drop)
+    imported!(py, "hopstep._pickles._turns", "begin")?.call0().map(drop)
 }
 
 /// For the load of a task's own arguments.
 pub fn in_arguments<T>(py: Python<'_>, load: impl FnOnce() -> PyResult<T>) -> PyResult<T> {
-    let (loading, flag) = (imported!(py, "hopstep._classes", "_loading")?, intern!(py, "is_arguments"));
+    let (loading, flag) =
+        (imported!(py, "hopstep._pickles._classes", "_loading")?, intern!(py, "is_arguments"));
     loading.setattr(flag, true)?;
     let loaded = load();
     loading.setattr(flag, false).and(loaded)
@@ -23,7 +24,7 @@ pub struct Held(Py<PyAny>);
 
 impl Held {
     pub fn of<T>(py: Python<'_>, load: impl FnOnce() -> PyResult<T>) -> PyResult<(T, Self)> {
-        let held = imported!(py, "hopstep._classes", "Held")?.call0()?;
+        let held = imported!(py, "hopstep._pickles._classes", "Held")?.call0()?;
         held.call_method0("__enter__")?;
         let loaded = load();
         held.call_method0("__exit__")?;

@@ -84,10 +84,10 @@ impl Definitions {
         Self { sent: (!sent.is_empty()).then(|| sent.into()), is_received, has_refs: false }
     }
 
-    /// What a launch's arguments must carry, if anything. See `hopstep._changes`.
+    /// What a launch's arguments must carry, if anything. See `hopstep._pickles._changes`.
     pub fn changes<'py>(&self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyAny>>> {
         if self.is_received && Worker::get().is_some() {
-            let given = imported!(py, "hopstep._changes", "given")?.call0()?;
+            let given = imported!(py, "hopstep._pickles._changes", "given")?.call0()?;
             return Ok((!given.is_none()).then_some(given));
         }
         if !self.has_refs || Worker::get().is_some() {
@@ -98,7 +98,7 @@ impl Definitions {
             let object = sent.standing.lock().object.clone();
             object.map(|object| changed.append((&sent.name, &*object))).transpose()?;
         }
-        let new = imported!(py, "hopstep._changes", "new")?.call1((changed,))?;
+        let new = imported!(py, "hopstep._pickles._changes", "new")?.call1((changed,))?;
         Ok((!new.is_none()).then_some(new))
     }
 }

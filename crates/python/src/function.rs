@@ -117,7 +117,7 @@ impl RemoteFunction {
     fn bind_arguments(&self, args: &Bound<'_, PyTuple>, kwargs: Option<&Bound<'_, PyDict>>) -> PyResult<()> {
         let py = args.py();
         let outermost = [("follow_wrapped", false)].into_py_dict(py)?;
-        outermost.update(imported!(py, "hopstep._annotations", "UNEVALUATED")?.cast()?)?;
+        outermost.update(imported!(py, "hopstep._pickles._annotations", "UNEVALUATED")?.cast()?)?;
         let signature = match imported!(py, "inspect", "signature")?
             .call((self.function(py)?,), Some(&outermost))
         {

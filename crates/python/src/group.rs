@@ -82,7 +82,7 @@ impl Shipped {
             it.group.pickle.made_from.as_ref().map(|(watch, _)| watch.shows_assignment(root.py()))
         });
         if earlier == Some(true) {
-            imported!(root.py(), "hopstep._editions", "renew")?.call1((root,))?;
+            imported!(root.py(), "hopstep._pickles._editions", "renew")?.call1((root,))?;
         }
         // First, so that a change that another thread makes meanwhile is never taken as sent.
         let made_from = Some((state::watch_by_value(root)?, edition()));

@@ -99,11 +99,15 @@ fn dump_plain(value: &Bound<'_, PyAny>) -> Option<Pickled> {
 /// Gives the size alone, if that is past the limit.
 fn dump_any(value: &Bound<'_, PyAny>, has_buffers: bool, limit: usize) -> PyResult<Result<Pickled, usize>> {
     let outer = DUMPING.replace(Some(Vec::new()));
-    let sink = match pickle(value, imported!(value.py(), "hopstep._pickler", "Pickler")?, has_buffers, limit)
-    {
+    let sink = match pickle(
+        value,
+        imported!(value.py(), "hopstep._pickles._pickler", "Pickler")?,
+        has_buffers,
+        limit,
+    ) {
         Err(error) if error.is_instance_of::<PyTypeError>(value.py()) && Worker::get().is_some() => {
             crate::group::forget_members();
-            imported!(value.py(), "hopstep._pickler", "Careful")
+            imported!(value.py(), "hopstep._pickles._pickler", "Careful")
                 .and_then(|it| pickle(value, it, has_buffers, limit))
         }
         sink => sink,

@@ -60,7 +60,8 @@ impl ObjectRef {
     /// Text that goes straight to the task's output decides nothing, so it may name the ref as it was.
     fn shown_id(&self, py: Python<'_>) -> PyResult<ObjectId> {
         let Some(ticket) = ticket_of_this_thread().or(self.holder) else { return Ok(self.id) };
-        let is_output = imported!(py, "hopstep._printing", "is_only_output")?.call0()?.is_truthy()?;
+        let is_output =
+            imported!(py, "hopstep._debugged._printing", "is_only_output")?.call0()?.is_truthy()?;
         Ok(if is_output { names::present(ticket, self.id) } else { self.look(Look::Label) })
     }
 }

@@ -22,7 +22,7 @@ use crate::{ThreadHandle, backend, breakpoints, control, pace};
 /// What expressions call the exception at a failure, and the value after a `finish`, as in pdb.
 pub(crate) const EXCEPTION: &str = "__exception__";
 pub(crate) const RETURNED: &str = "__return__";
-/// The session in which an exception has had its stop. `hopstep._errors` carries it to the exception's readers.
+/// The session in which an exception has had its stop. `hopstep._pickles._errors` carries it to the exception's readers.
 const SHOWN_TO: &str = "_shown_to";
 
 /// A session's `Configure` is sent before its first offer, but is read by another thread.
@@ -142,7 +142,7 @@ fn stop_at_failure(py: Python<'_>, error: &PyErr) -> PyResult<()> {
     });
     let Some((session, step)) = wanted else { return Ok(()) };
     // Another task's error may have had its stop there.
-    let shown = loaded(py, "hopstep._errors").and_then(|module| module.getattr("shown").ok());
+    let shown = loaded(py, "hopstep._pickles._errors").and_then(|module| module.getattr("shown").ok());
     let shown_to = shown.and_then(|shown| shown.get_item(error.value(py).as_ptr().addr()).ok());
     if shown_to.is_some_and(|it| it.extract::<u64>().is_ok_and(|it| it == session.0)) {
         return Ok(());

@@ -152,7 +152,7 @@ impl Inputs {
     }
 
     fn function_digest(&self) -> [u8; 32] {
-        // Numbers follow the pickle's `STOP`, and differ in each attempt. See `hopstep._editions`.
+        // Numbers follow the pickle's `STOP`, and differ in each attempt. See `hopstep._pickles._editions`.
         let end =
             self.function.iter().rposition(|byte| *byte == b'.').map_or(self.function.len(), |at| at + 1);
         digest(&self.function[..end], &self.spec.call.args.refs)

@@ -71,7 +71,7 @@ pub fn current(py: Python<'_>) -> PyResult<Arc<Blob>> {
 pub fn read_ahead(py: Python<'_>) {
     // A finaliser that launches would find modules that are half made.
     let _uncollected = hopstep_discreet::Uncollected::now(py);
-    let _ = py.import("hopstep._snapshot");
+    let _ = py.import("hopstep._modules._snapshot");
     let _ = current(py);
 }
 

@@ -64,7 +64,7 @@ pub fn watch_imports(py: Python<'_>) -> PyResult<()> {
     })?;
     notice_imports(py)?;
     // It notes what the process has inherited.
-    py.import("hopstep._settings")?;
+    py.import("hopstep._process._settings")?;
     bootstrap.setattr("_exec", reload)?;
     bootstrap.getattr("ModuleSpec")?.setattr("_initializing", Initializing)
 }

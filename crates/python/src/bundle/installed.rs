@@ -1,4 +1,4 @@
-//! A worker's bundle, as `hopstep._importer` sees it.
+//! A worker's bundle, as `hopstep._workers._importer` sees it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
@@ -48,7 +48,7 @@ pub fn install(py: Python<'_>, code: &[u8], node: &str) -> Result<(), String> {
     let enter = || {
         let installed =
             Py::new(py, Installed { bundle, contents, folder, written: OnceLock::new(), bytecode })?;
-        py.import("hopstep._importer")?
+        py.import("hopstep._workers._importer")?
             .call_method1("enter", (INSTALLED.get_or_init(|| installed),))
             .map(drop)
     };

@@ -71,7 +71,7 @@ fn of_client(bundle: &[u8]) -> Option<Vec<Package>> {
     wire::decode_one(&rest[rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..]).ok()
 }
 
-/// In a new worker. True if any package differs, and `hopstep._versions` watches for it.
+/// In a new worker. True if any package differs, and `hopstep._workers._versions` watches for it.
 pub fn compare_versions(py: Python<'_>, bundle: &Bytes, node: &str) -> PyResult<bool> {
     let Some(packages) = of_client(bundle) else { return Ok(false) };
     let path: Vec<PathBuf> = py.import("sys")?.getattr("path")?.extract()?;
@@ -91,7 +91,7 @@ pub fn compare_versions(py: Python<'_>, bundle: &Bytes, node: &str) -> PyResult<
         if !ours.contains(&version.as_str()) {
             let is_close = ours.last().is_some_and(|it| major_and_minor(it) == major_and_minor(version));
             let difference = (module, name, version, ours.last(), node, is_close);
-            imported!(py, "hopstep._versions", "watch")?.call1(difference)?;
+            imported!(py, "hopstep._workers._versions", "watch")?.call1(difference)?;
             differs = true;
         }
     }

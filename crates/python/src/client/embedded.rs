@@ -34,7 +34,7 @@ pub fn finish_saved_jobs(py: Python<'_>, link: &Arc<Link>) -> PyResult<()> {
                 "hopstep: the embedded cluster ends with this script, so it waits for its saved jobs ({jobs} left). \
                  Ctrl-C gives them up.\n"
             );
-            match imported!(py, "hopstep._output", "show")?.call1(("stderr", text)) {
+            match imported!(py, "hopstep._workers._output", "show")?.call1(("stderr", text)) {
                 // Ctrl-C can come as soon as the text is out.
                 Err(error) if !error.is_instance_of::<pyo3::exceptions::PyException>(py) => {
                     return Err(error);

@@ -38,7 +38,7 @@ pub fn note_held(py: Python<'_>, request: RequestId, is_held: bool) -> PyResult<
         }
         (*THREADS.lock(), *SUBPROCESSES.lock()) = (threads, outside::subprocesses());
     }
-    module(py, "hopstep._held_awaits")?.call_method1("note_held", (request, is_held)).map(drop)
+    module(py, "hopstep._debugged._held_awaits")?.call_method1("note_held", (request, is_held)).map(drop)
 }
 
 /// The calling thread drives a session, which is not the program's work.

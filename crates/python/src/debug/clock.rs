@@ -134,7 +134,8 @@ fn role(py: Python<'_>) -> Role {
         let _unseen = hopstep_tracer::unseen();
         // A profiler may read the clock meanwhile.
         ROLE.set(Some(Role::Beats));
-        let beats = module(py, "hopstep._loops").and_then(|it| it.call_method0("is_heartbeat")?.is_truthy());
+        let beats = module(py, "hopstep._debugged._loops")
+            .and_then(|it| it.call_method0("is_heartbeat")?.is_truthy());
         if beats.unwrap_or(true) { Role::Beats } else { Role::Helps }
     });
     ROLE.set(Some(role));

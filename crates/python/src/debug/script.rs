@@ -27,8 +27,8 @@ pub fn run_enlisted(route: &str, own_cluster: Option<PathBuf>, script: &Bound<'_
     crate::client::debugged::connect(py, own_cluster)?;
     // Its text is read now, as the file may be edited during a pause.
     crate::bundle::read_ahead(py);
-    py.import("hopstep._loops")?;
-    py.import("hopstep._paced")?;
+    py.import("hopstep._debugged._loops")?;
+    py.import("hopstep._debugged._paced")?;
     super::clock::arm(py)?;
     super::subprocesses::watch(py)?;
     ENLISTED.store(true, Relaxed);

@@ -17,6 +17,6 @@ pub fn watch(py: Python<'_>) -> PyResult<()> {
         return Ok(());
     }
     let _unseen = hopstep_tracer::unseen();
-    let module = hopstep_tracer::import(py, "hopstep._subprocesses")?;
+    let module = hopstep_tracer::import(py, "hopstep._debugged._subprocesses")?;
     module.call_method1("watch", (wrap_pyfunction!(note, py)?,)).map(drop)
 }

@@ -53,7 +53,7 @@ impl StopHandle {
 /// What an expression prints appears here, as a task's printing does.
 fn show(py: Python<'_>, printed: &str) -> PyResult<()> {
     if !printed.is_empty() {
-        py.import("hopstep._output")?.call_method1("show", ("stdout", printed))?;
+        py.import("hopstep._workers._output")?.call_method1("show", ("stdout", printed))?;
     }
     Ok(())
 }

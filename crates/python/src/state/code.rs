@@ -104,7 +104,7 @@ impl Mentions {
             }
         }
         if names.iter().any(|it| IMPORTERS.contains(&it.as_str())) {
-            let computes = imported!(py, "hopstep._callbacks", "computes_import")?;
+            let computes = imported!(py, "hopstep._modules._callbacks", "computes_import")?;
             self.computes_import |= computes.call1((code, IMPORTERS))?.is_truthy()?;
         }
         if names.iter().any(|it| OPENERS.contains(&it.as_str())) {

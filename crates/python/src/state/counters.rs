@@ -13,7 +13,7 @@ use super::reach::Reached;
 use super::stored::State;
 use crate::imported;
 
-/// A `hopstep._counters.Moving`, if that has any.
+/// A `hopstep._modules._counters.Moving`, if that has any.
 pub struct Counters(Option<Py<PyAny>>);
 
 /// One of them has become something else, which only a new state can carry.

@@ -1,6 +1,6 @@
 //! A digest of all that an object holds, for one that is too large to copy or whose insides are a library's.
 //!
-//! State that native code keeps to itself is seen only if `hopstep._native` has a reader for it.
+//! State that native code keeps to itself is seen only if `hopstep._modules._native` has a reader for it.
 
 use std::collections::BTreeSet;
 use std::ffi::{c_int, c_ulong, c_void};
@@ -257,7 +257,11 @@ fn is_namespace(dict: &Bound<'_, PyDict>) -> bool {
 }
 
 fn native_reader<'py>(class: &Bound<'py, PyType>) -> Option<Bound<'py, PyAny>> {
-    imported!(class.py(), "hopstep._native", "reader").ok()?.call1((class,)).ok().filter(|it| !it.is_none())
+    imported!(class.py(), "hopstep._modules._native", "reader")
+        .ok()?
+        .call1((class,))
+        .ok()
+        .filter(|it| !it.is_none())
 }
 
 /// The collector does not know what an array of objects holds.

@@ -83,7 +83,8 @@ impl State {
         // The copies come before the pickle, so that they show what another thread changes meanwhile.
         let mut reached = reach::explore(py, &verdict.left)?;
         let arguments = reached.for_snapshot(py, GENERATION.load(Relaxed), &verdict.object)?;
-        let (packed, moving) = imported!(py, "hopstep._snapshot", "pack")?.call1(arguments)?.extract()?;
+        let (packed, moving) =
+            imported!(py, "hopstep._modules._snapshot", "pack")?.call1(arguments)?.extract()?;
         let counters = Counters::take(moving, &mut reached)?;
         let code = Code::new(&bundle::current(py)?, &packed)?;
         if stamp != stamp_now(py)? {
@@ -211,7 +212,8 @@ fn fresh(py: Python<'_>) -> PyResult<Arc<Code>> {
     if let Some((_, code)) = known.filter(|(known, _)| *known == stamp) {
         return Ok(code);
     }
-    let code = Code::new(&bundle::current(py)?, &imported!(py, "hopstep._snapshot", "of_hook")?.call0()?)?;
+    let code =
+        Code::new(&bundle::current(py)?, &imported!(py, "hopstep._modules._snapshot", "of_hook")?.call0()?)?;
     *FRESH.lock() = Some((stamp, code.clone()));
     Ok(code)
 }

@@ -67,13 +67,13 @@ impl<'py> Choices<'py> {
     ) -> PyResult<Self> {
         let hook = runtime_env.and_then(|it| it.get_item(HOOK).ok());
         let (is_fresh, hook) =
-            imported!(py, "hopstep._declared", "checked")?.call1((module_state, hook))?.extract()?;
+            imported!(py, "hopstep._modules._declared", "checked")?.call1((module_state, hook))?.extract()?;
         Ok(Self(is_fresh, hook))
     }
 
     pub fn apply(self) -> PyResult<()> {
         IS_FRESH.store(self.0, Relaxed);
-        imported!(self.1.py(), "hopstep._declared", "configure")?.call1((self.0, &self.1)).map(drop)
+        imported!(self.1.py(), "hopstep._modules._declared", "configure")?.call1((self.0, &self.1)).map(drop)
     }
 }
 
@@ -163,7 +163,7 @@ pub fn install(py: Python<'_>, link: &Arc<Link>, state: Bytes) -> PyResult<()> {
 /// In a worker, before each task.
 pub fn begin_task(py: Python<'_>) -> PyResult<()> {
     if INSTALLED.get().is_some() {
-        let listener = imported!(py, "hopstep._restore", "begin_task")?.call0()?;
+        let listener = imported!(py, "hopstep._modules._restore", "begin_task")?.call0()?;
         if !listener.is_none() {
             IMPORTS_LISTENER.get_or_init(|| listener.unbind());
         }

@@ -131,7 +131,7 @@ pub fn note_import_began(spec: &Bound<'_, PyAny>) -> PyResult<()> {
     let name: String = spec.getattr(intern!(py, "name"))?.extract()?;
     let is_own = file.extension().is_some_and(|it| it == "py") && !bundle::is_installed(py, &file);
     if is_own && bundle::top_level(&name) != "hopstep" {
-        imported!(py, "hopstep._early", "note")?.call1((name, file, modules(py)))?;
+        imported!(py, "hopstep._modules._early", "note")?.call1((name, file, modules(py)))?;
     }
     Ok(())
 }

@@ -113,7 +113,7 @@ pub fn is_program_global(name: &str) -> bool {
 
 /// What a field that is not set is copied as.
 pub fn unset(py: Python<'_>) -> PyResult<&Bound<'_, PyAny>> {
-    imported!(py, "hopstep._contents", "Unset")
+    imported!(py, "hopstep._modules._contents", "Unset")
 }
 
 /// Copies all that can change in `object`. A module has no parts, as only some of its globals matter.
@@ -172,7 +172,7 @@ fn copy(object: &Bound<'_, PyAny>, has_digests: bool) -> PyResult<Vec<Part>> {
             if !has_digests && is_getter(object) {
                 parts.extend(Part::container(object, Kind::Sequence, 1));
             } else if has_digests && !object.is_instance_of::<RemoteFunction>() {
-                let values = imported!(py, "hopstep._caches", "watched")?.call1((object,))?;
+                let values = imported!(py, "hopstep._modules._caches", "watched")?.call1((object,))?;
                 parts.push(Part::links(object, members(&values, usize::MAX).into_iter()));
             }
         }
@@ -546,7 +546,7 @@ pub fn hidden_items<'py>(object: &Bound<'py, PyAny>) -> Option<Vec<Bound<'py, Py
             imported!(py, "_contextvars", "copy_context").ok()?.call0().ok()?.get_item(object).ok(),
         ))
     } else if class.is_subclass(imported!(py, "_queue", "SimpleQueue").ok()?).ok()? {
-        imported!(py, "hopstep._contents", "queued").ok()?.call1((object,)).ok()?.extract().ok()
+        imported!(py, "hopstep._modules._contents", "queued").ok()?.call1((object,)).ok()?.extract().ok()
     } else if is_getter(object) {
         // A bounded cache shows each key and then its value. Any other has the value in its dict.
         let (held, key) = (referents(object), PyTuple::empty(py));

@@ -342,7 +342,7 @@ impl Watches {
 }
 
 impl<'py> Reached<'py> {
-    /// The arguments of `hopstep._snapshot.pack`.
+    /// The arguments of `hopstep._modules._snapshot.pack`.
     pub fn for_snapshot(
         &self,
         py: Python<'py>,
@@ -416,7 +416,7 @@ impl<'py> Reached<'py> {
 pub fn explore<'py>(py: Python<'py>, left: &Left<'py>) -> PyResult<Reached<'py>> {
     let reach = PICKLED.lock().clone();
     let mut found = explore_from(py, reach, left)?;
-    for store in imported!(py, "hopstep._settings", "stores")?.call0()?.try_iter()? {
+    for store in imported!(py, "hopstep._process._settings", "stores")?.call0()?.try_iter()? {
         let store = store?;
         let kind = if store.is_instance_of::<PyDict>() { Kind::Items } else { Kind::Sequence };
         found.settings.extend(Part::container(&store, kind, usize::MAX - 1));
@@ -453,7 +453,7 @@ fn explore_from<'py>(py: Python<'py>, reach: Reach, left: &Left<'py>) -> PyResul
             match by_name.get(&name) {
                 Some(module) => {
                     if asked.insert(name.clone()) {
-                        let ask = imported!(py, "hopstep._callbacks", "handed_over")?;
+                        let ask = imported!(py, "hopstep._modules._callbacks", "handed_over")?;
                         handed
                             .extend(ask.call1((module, bundle::imported_text(&name)))?.extract::<Vec<_>>()?);
                     }
@@ -554,18 +554,18 @@ fn explore_from<'py>(py: Python<'py>, reach: Reach, left: &Left<'py>) -> PyResul
         }
         found.named = Some(found.reach.modules.clone());
         if LOGGING.iter().any(|it| found.reach.names.contains(*it)) {
-            let of_logging = imported!(py, "hopstep._logging", "callbacks")?.call0()?;
+            let of_logging = imported!(py, "hopstep._process._logging", "callbacks")?.call0()?;
             callbacks = of_logging.try_iter()?.flatten().map(|it| (it, true)).collect();
         }
         for (name, module) in found.imported.iter().filter(|_| found.reach.imports >= Imports::AnyModule) {
             found.reach.modules.insert(name.clone());
             if found.reach.imports == Imports::AnyGlobal {
                 let changed = unreached::sort(module, |_| false)?.0;
-                let settings = imported!(py, "hopstep._callbacks", "settings")?;
+                let settings = imported!(py, "hopstep._modules._callbacks", "settings")?;
                 found.reach.names.extend(settings.call1((module, name, changed))?.extract::<Vec<String>>()?);
             }
         }
-        let of_frameworks = imported!(py, "hopstep._callbacks", "of_frameworks")?;
+        let of_frameworks = imported!(py, "hopstep._modules._callbacks", "of_frameworks")?;
         let homes: Vec<String> =
             of_frameworks.call1((&found.reach.names, &found.reach.modules))?.extract()?;
         for (name, module) in found.imported.iter().filter(|(name, _)| homes.contains(name)) {

@@ -11,7 +11,7 @@ use pyo3::prelude::*;
 use super::part::unset;
 use crate::imported;
 
-/// See `hopstep._options.Probe`.
+/// See `hopstep._process._options.Probe`.
 type Probe = (Vec<Py<PyAny>>, Py<PyAny>);
 
 static SERIALS: AtomicU64 = AtomicU64::new(0);
@@ -19,7 +19,7 @@ static LATEST: Mutex<Option<Arc<Settings>>> = Mutex::new(None);
 
 pub struct Settings {
     probes: Vec<Probe>,
-    /// From `hopstep._settings.glance`.
+    /// From `hopstep._process._settings.glance`.
     pub glance: Py<PyAny>,
     cells: usize,
     /// It is the same for as long as those two are. A notebook's new cell may set what is the worker's own.
@@ -37,9 +37,9 @@ pub fn current(py: Python<'_>) -> PyResult<Arc<Settings>> {
 
 pub fn read(py: Python<'_>) -> PyResult<Arc<Settings>> {
     // The probes come first, so that they show what another thread changes meanwhile.
-    let probes = imported!(py, "hopstep._settings", "probes")?.call0()?.extract()?;
-    let glance = imported!(py, "hopstep._settings", "glance")?.call0()?.unbind();
-    let cells = imported!(py, "hopstep._sources", "texts")?.call0()?.len()?;
+    let probes = imported!(py, "hopstep._process._settings", "probes")?.call0()?.extract()?;
+    let glance = imported!(py, "hopstep._process._settings", "glance")?.call0()?.unbind();
+    let cells = imported!(py, "hopstep._modules._sources", "texts")?.call0()?.len()?;
     let known = LATEST.lock().clone();
     let serial = match known {
         Some(it) if it.cells == cells && glance.bind(py).eq(&it.glance)? => it.serial,

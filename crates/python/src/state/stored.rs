@@ -33,7 +33,7 @@ pub fn leave(py: Python<'_>) -> PyResult<()> {
 fn leave_for(py: Python<'_>, wanted: Option<BlobId>) -> PyResult<()> {
     let left = APPLIED.lock().take_if(|applied| Some(applied.id) != wanted);
     if left.is_some() {
-        imported!(py, "hopstep._state", "undo")?.call0()?;
+        imported!(py, "hopstep._saved.v0_4", "undo")?.call0()?;
     }
     Ok(())
 }

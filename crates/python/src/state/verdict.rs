@@ -1,4 +1,4 @@
-//! What is the worker's own for one function's tasks. `hopstep._rule` decides that.
+//! What is the worker's own for one function's tasks. `hopstep._modules._rule` decides that.
 
 use std::cell::Cell;
 use std::sync::LazyLock;
@@ -51,7 +51,7 @@ impl<'py> Left<'py> {
 }
 
 pub struct Verdict<'py> {
-    /// A `hopstep._rule.Verdict`.
+    /// A `hopstep._modules._rule.Verdict`.
     pub object: Bound<'py, PyAny>,
     /// Launches with equal keys can have one state.
     pub key: String,
@@ -69,7 +69,8 @@ impl<'py> Verdict<'py> {
         let reach = PyCFunction::new_closure(py, None, None, move |args, _| {
             scope.addresses(args.py(), &Left::of(args.get_item(0)?.extract()?, Vec::new()))
         })?;
-        let object = imported!(py, "hopstep._rule", "judge")?.call1((function, passed(py), reach))?;
+        let object =
+            imported!(py, "hopstep._modules._rule", "judge")?.call1((function, passed(py), reach))?;
         let left = Left::of(object.getattr("left")?.extract()?, object.getattr("along")?.extract()?);
         let (watch, reloads) = (watch(&object.getattr("watched")?)?, watch(&object.getattr("reloaded")?)?);
         let (key, is_refusal) = (object.getattr("key")?.extract()?, object.getattr("errors")?.is_truthy()?);

@@ -124,7 +124,9 @@ pub fn spawn_without_signals(run: impl FnOnce() + Send + 'static) -> io::Result<
 /// Does what a script's end does for its files and `atexit`, without touching the pages shared with the fork server.
 pub fn exit(py: Python<'_>, worker: &Worker) -> ! {
     worker.announce();
-    if let Err(error) = imported!(py, "hopstep._exit", "clean_up").and_then(|clean_up| clean_up.call0()) {
+    if let Err(error) =
+        imported!(py, "hopstep._workers._exit", "clean_up").and_then(|clean_up| clean_up.call0())
+    {
         error.write_unraisable(py, None);
     }
     // SAFETY: a null stream means every one, and the other call takes no pointer.

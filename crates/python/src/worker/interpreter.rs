@@ -24,7 +24,7 @@ impl<'py> Interpreter<'py> {
             let folders: Vec<PathBuf> = self.py.import("site")?.call_method0("getsitepackages")?.extract()?;
             self.folders = folders.into_iter().map(|it| (it.clone(), changed_at(&it))).collect();
         }
-        imported!(self.py, "hopstep._preload", "load")?.call1((module,))?.extract()
+        imported!(self.py, "hopstep._workers._preload", "load")?.call1((module,))?.extract()
     }
 }
 

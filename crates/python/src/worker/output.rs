@@ -32,7 +32,7 @@ pub fn print_for_task(is_stderr: bool, text: &Bound<'_, PyString>, flush: bool) 
 /// Flushes what a task has put in place of `sys.stdout` and `sys.stderr`, as a script's end would.
 pub fn flush_wrappers(py: Python<'_>) {
     let Ok((sys, ours)) = imported!(py, "sys", "__dict__")
-        .and_then(|sys| Ok((sys, imported!(py, "hopstep._output", "TaskStream")?)))
+        .and_then(|sys| Ok((sys, imported!(py, "hopstep._workers._output", "TaskStream")?)))
     else {
         return;
     };

@@ -279,7 +279,7 @@ impl<'py> Task<'py> {
     fn pickle_error(&self, error: PyErr) -> Pickled {
         let py = self.py;
         let pickle = |error: PyErr| {
-            let pack = imported!(py, "hopstep._errors", "Packed")?;
+            let pack = imported!(py, "hopstep._pickles._errors", "Packed")?;
             let packed = pack.call1((error.into_value(py), self.name(), &self.worker.node))?;
             pickling::dump(&packed, || format!("the exception that {} raised", self.name()))
         };

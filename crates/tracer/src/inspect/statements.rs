@@ -56,7 +56,7 @@ fn load<'py>(pickle: &[u8], frames: &Bound<'py, PyDict>) -> PyResult<Bound<'py, 
 }
 
 pub(crate) fn pickle(value: &Bound<'_, PyAny>) -> PyResult<Vec<u8>> {
-    let pickle = import(value.py(), "hopstep._pickler")?.call_method1("dumps", (value,))?;
+    let pickle = import(value.py(), "hopstep._pickles._pickler")?.call_method1("dumps", (value,))?;
     Ok(pickle.cast::<PyBytes>()?.as_bytes().to_vec())
 }
 

@@ -107,5 +107,5 @@ fn write(py: Python<'_>, stream: Stream, text: String) -> PyResult<()> {
         Stream::Stdout => "stdout",
         Stream::Stderr | Stream::Notice => "stderr",
     };
-    imported!(py, "hopstep._output", "show")?.call1((name, text)).map(drop)
+    imported!(py, "hopstep._workers._output", "show")?.call1((name, text)).map(drop)
 }

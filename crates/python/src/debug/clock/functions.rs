@@ -33,8 +33,8 @@ static ORIGINALS: [OnceLock<Function>; STAND_INS.len()] = [const { OnceLock::new
 static READINGS: OnceLock<(Py<PyAny>, Py<PyAny>)> = OnceLock::new();
 
 pub(super) fn install(py: Python<'_>) -> PyResult<()> {
-    let types =
-        super::module(py, "hopstep._paced")?.call_method1("install", (wrap_pyfunction!(own_clock, py)?,))?;
+    let types = super::module(py, "hopstep._debugged._paced")?
+        .call_method1("install", (wrap_pyfunction!(own_clock, py)?,))?;
     let _ = READINGS.set(types.extract()?);
     for ((module, name, stand_in), original) in STAND_INS.into_iter().zip(&ORIGINALS) {
         // SAFETY: Python's lock is held. A built-in module's table is static and writable, and ends with a null name.

@@ -16,7 +16,7 @@ pub(super) const TICK: Duration = Duration::from_millis(25);
 /// A turn that polls more refs than this counts as waiting for any of the task's children.
 const MOST_POLLED: usize = 256;
 
-/// As in `hopstep._loops`.
+/// As in `hopstep._debugged._loops`.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(super) enum Loop {
     None,
@@ -29,7 +29,8 @@ pub(super) enum Loop {
 static AROUND_CALLER: OnceLock<Py<PyAny>> = OnceLock::new();
 
 pub(super) fn install(py: Python<'_>) -> PyResult<()> {
-    let _ = AROUND_CALLER.set(super::module(py, "hopstep._loops")?.getattr("around_caller")?.unbind());
+    let _ =
+        AROUND_CALLER.set(super::module(py, "hopstep._debugged._loops")?.getattr("around_caller")?.unbind());
     Ok(())
 }
 

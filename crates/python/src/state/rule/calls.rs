@@ -223,7 +223,7 @@ impl<'py> Walk<'_, 'py> {
         if let Some(function) = self.things.wrapped(id) {
             self.note_cached((id, None), function);
         }
-        let read = imported!(self.py, "hopstep._caches", "first_results");
+        let read = imported!(self.py, "hopstep._modules._caches", "first_results");
         let results =
             read.and_then(|it| it.call1((self.things.object(id),))?.extract::<Vec<Bound<'_, PyAny>>>());
         let results = self.checked(results).iter().flatten().map(|it| self.things.of(it)).collect();

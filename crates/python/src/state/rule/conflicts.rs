@@ -29,7 +29,7 @@ impl Client {
     /// It starts from the script, what is running, and modules that only a library imports.
     pub fn walk<'py>(things: &mut Things<'py>, task: &Facts) -> PyResult<Self> {
         let homes: FxHashSet<&str> = task.homes.iter().map(|it| &**it).collect();
-        let roots = imported!(things.py, "hopstep._rule", "clients_code")?.call1((homes,))?;
+        let roots = imported!(things.py, "hopstep._modules._rule", "clients_code")?.call1((homes,))?;
         let (functions, tops): (Vec<Bound<'py, PyAny>>, Vec<WithGlobals<'py>>) = roots.extract()?;
         let mut called: Vec<_> = functions.iter().map(|it| things.of(it)).collect();
         let mut walk = Walk::new(things, Vec::new(), Some(task));

@@ -99,7 +99,8 @@ impl<'py> Walk<'_, 'py> {
         let module = self.stand_in(None, name);
         self.unimported.insert(name.to_owned(), module.into());
         let package = if is_package { name } else { name.rsplit_once('.').map_or("", |(it, _)| it) };
-        let compiled = imported!(self.py, "hopstep._rule", "compiled").and_then(|it| it.call1((text,)));
+        let compiled =
+            imported!(self.py, "hopstep._modules._rule", "compiled").and_then(|it| it.call1((text,)));
         if let Some(code) = self.checked(compiled).filter(|it| !it.is_none()) {
             let top = self.top_level(&code, module, name, package);
             self.maybe_call(&top.into(), &Arguments::default());

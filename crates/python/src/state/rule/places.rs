@@ -70,7 +70,7 @@ impl Things<'_> {
         let (value, object) = (self.value_in(place), self.object(place.0));
         let origin = object.as_ref().and_then(origin_of).filter(|_| !self.is_of_cache(place));
         let (Some(object), Some(origin)) = (object, origin) else { return Ok(!self.is_blank(value)) };
-        if !imported!(self.py, "hopstep._early", "before")?.contains(origin.path()[0])?
+        if !imported!(self.py, "hopstep._modules._early", "before")?.contains(origin.path()[0])?
             && !self.is_blank(value)
         {
             return Ok(true);
@@ -88,8 +88,9 @@ impl Things<'_> {
             return Ok(true);
         }
         if !self.data.contains_key(&id) {
-            let is_data =
-                imported!(self.py, "hopstep._rule", "is_data")?.call1((self.object(id),))?.is_truthy()?;
+            let is_data = imported!(self.py, "hopstep._modules._rule", "is_data")?
+                .call1((self.object(id),))?
+                .is_truthy()?;
             self.data.insert(id, is_data);
         }
         Ok(self.data[&id])

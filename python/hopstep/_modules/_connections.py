@@ -1,0 +1,166 @@
+"""What a program has set in a library's object that cannot be pickled.
+
+The worker keeps its own object, and gives it these. All its attributes would bring the client's
+pids and "connected" flags along.
+"""
+
+import contextlib
+import functools
+import gc
+import operator
+import re
+import sys
+import threading
+import weakref
+from collections.abc import Callable, MutableMapping
+from typing import Any, NamedTuple
+
+from hopstep import _core
+from hopstep._modules import _sources
+from hopstep._modules._contents import Left, Unset, listed
+from hopstep._modules._fingerprint import fingerprint, is_small_data
+
+# Where a library's object, such as a web application or an HTTP client, keeps its user's settings.
+_SETTINGS = ("config", "settings", "options", "headers", "kw")
+# A query looks like a change, so a larger one would be sent for nothing.
+_LARGEST_DATABASE = 64 << 20
+_WEAK = (weakref.WeakSet, weakref.WeakKeyDictionary, weakref.WeakValueDictionary)
+
+# What tells whether the worker's is the same, and what takes its place if not.
+Entry = tuple[object, object]
+# From a step and the value there: the value, a stand-in, or `Left`.
+Screen = Callable[[str, object], object]
+
+# In a worker. Whatever holds them in the client may not have travelled.
+_weakly_held: list[object] = []
+# Those that have the client's pages.
+_databases: list[object] = []
+
+
+class Changes(NamedTuple):
+    settings: dict[str, dict[str, Entry]]
+    # By their dotted names.
+    attributes: dict[str, Entry]
+    # Those of a weak container.
+    items: list[object] | None
+    # A SQLite database that is in memory.
+    database: bytes | None
+
+
+def _summary(value: object) -> object:
+    if known := fingerprint(value):
+        return known.digest
+    return type(value).__name__, *re.findall(r"\w+://[^\s>)'\"]*", repr(value))
+
+
+def _settings(value: object) -> dict[str, MutableMapping[str, object]]:
+    variables = _core.variables_of(value)
+    found: dict[str, Any] = {it: variables.get(it, variables.get(f"_{it}")) for it in _SETTINGS}
+    return {
+        name: mapping
+        for name, mapping in found.items()
+        if issubclass(type(mapping), MutableMapping) and all(type(it) is str for it in [*mapping])
+    }
+
+
+def _attribute(value: object, dotted: str) -> tuple[Any, str, object]:
+    """Its holder, its last name and its value."""
+    before, _, name = dotted.rpartition(".")
+    holder: object = Unset
+    with contextlib.suppress(Exception):
+        holder = operator.attrgetter(before)(value) if before else value
+        return holder, name, getattr(holder, name)
+    return holder, name, Unset
+
+
+def describe(value: Any, origin: _core.Origin, screen: Screen) -> Changes:
+    settings = {
+        name: {key: (_summary(it), screen(f"[{key!r}]", it)) for key, it in [*found.items()]}
+        for name, found in _settings(value).items()
+    }
+    attributes = {}
+    for dotted in _sources.assigned_below(origin.path[-1].strip(".[]'")):
+        _, name, now = _attribute(value, dotted)
+        if now is not Unset:
+            attributes[dotted] = _summary(now), screen(f".{name}", now)
+    items = None
+    # A closure's is a library's cache, as in `singledispatch`.
+    if issubclass(type(value), _WEAK) and origin.path[-1] != ".cell_contents":
+        items = listed(
+            iter if issubclass(type(value), weakref.WeakSet) else type(value).items, value
+        )
+        items = items if screen("", items) is items else None
+    connection = _connection_of(value)
+    database = (
+        in_memory(connection) if is_a_database(connection) and origin.changes(value) else None
+    )
+    return Changes(settings, attributes, items, database)
+
+
+def is_a_database(value: object) -> bool:
+    return issubclass(type(value), getattr(sys.modules.get("sqlite3"), "Connection", ()))
+
+
+def _connection_of(value: Any) -> object:
+    is_cursor = issubclass(type(value), getattr(sys.modules.get("sqlite3"), "Cursor", ()))
+    return value.connection if is_cursor else value
+
+
+def in_memory(connection: Any) -> bytes | None:
+    """Its pages, if it is a SQLite database that has no file."""
+    if not is_a_database(connection):
+        return None
+    sqlite3 = sys.modules["sqlite3"]
+    # Threads that run one text share its cached statement, and take each other's rows.
+    query = f"PRAGMA database_list /* {threading.get_ident()} */"
+    # It may be closed, empty or another thread's.
+    with contextlib.suppress(sqlite3.Error):
+        (_, _, file), *_ = sqlite3.Cursor(connection).execute(query)
+        pages = b"" if file else bytes(connection.serialize())
+        return pages if len(pages) <= _LARGEST_DATABASE else None
+    return None
+
+
+def apply(ours: Any, changes: Changes) -> None:
+    for name, mapping in _settings(ours).items():
+        if (theirs := changes.settings.get(name)) is None:
+            continue
+        for key in [it for it in mapping if it not in theirs and is_small_data(mapping[it])]:
+            del mapping[key]
+        for key, entry in theirs.items():
+            _update(mapping.get(key, Unset), entry, functools.partial(mapping.__setitem__, key))
+    for dotted, entry in changes.attributes.items():
+        holder, name, now = _attribute(ours, dotted)
+        # The program may have meant another object of that name.
+        with contextlib.suppress(AttributeError):
+            if holder is not Unset:
+                _update(now, entry, functools.partial(setattr, holder, name))
+    if changes.items is not None:
+        _weakly_held.append(changes.items)
+        ours.clear()
+        ours.update(changes.items)
+    if changes.database:
+        fill_database(_connection_of(ours), changes.database)
+
+
+def fill_database(ours: Any, pages: bytes) -> None:
+    """By a backup, as `deserialize` frees the pages under any statement that is under way."""
+    # Another module's cursor may lead here after tasks have written.
+    if ours in _databases:
+        return
+    _databases.append(ours)
+    sqlite3 = sys.modules["sqlite3"]
+    for cursor in [it for it in gc.get_referrers(ours) if issubclass(type(it), sqlite3.Cursor)]:
+        # This ends its statement. It may be closed.
+        with contextlib.suppress(sqlite3.Error):
+            cursor.execute("")
+    ours.rollback()
+    with contextlib.closing(sqlite3.connect(":memory:")) as theirs:
+        theirs.deserialize(pages)
+        theirs.backup(ours)
+
+
+def _update(ours: object, theirs: Entry, write: Callable[[object], object]) -> None:
+    summary, value = theirs
+    if value is not Left and (ours is Unset or _summary(ours) != summary):
+        write(value)

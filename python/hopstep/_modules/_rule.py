@@ -1,0 +1,220 @@
+"""In a client: which places are the worker's own for one function's tasks.
+
+They are those that its code writes, and those that the program has declared. All else travels.
+See journal/830-one-rule-for-module-state.md.
+"""
+
+import ast
+import contextlib
+import functools
+import sys
+import weakref
+from collections.abc import Callable
+from types import CodeType, FrameType, FunctionType
+from typing import Any, NamedTuple
+
+from hopstep import _core
+from hopstep._core import Shape
+from hopstep._modules import _caches, _connections, _declared, _sources
+from hopstep._modules._fingerprint import fingerprint
+from hopstep._process import _settings, _variables
+from hopstep._process._variables import SetUp
+
+
+class Place(NamedTuple):
+    """A global, an attribute, or the items of a container."""
+
+    holder: Any
+    # `None` for all that the holder has.
+    name: str | None
+
+    @property
+    def label(self) -> str:
+        origin = _core.origin_of(self.holder)
+        path = origin.path if origin else ["__main__.", self.holder.__qualname__]
+        return "".join(path) + (f".{self.name}" if self.name else "")
+
+    @property
+    def key(self) -> tuple[int, str | None]:
+        return id(self.holder), self.name
+
+    @property
+    def is_cache(self) -> bool:
+        return type(self.holder) is _caches.CACHED and self.name is None
+
+
+# The ids of the objects that a function may reach short of some places, and the names in its code.
+Reach = Callable[[list[Place]], tuple[set[int], set[str]]]
+
+# The classes whose objects tasks may return, and so pass on.
+_returned: "weakref.WeakValueDictionary[int, type]" = weakref.WeakValueDictionary()
+# By path: the places that any task writes, and whether the client's was last kept at home.
+_written: dict[tuple[tuple[str, ...], str | None], bool] = {}
+
+
+class Verdict(NamedTuple):
+    # Launches with equal keys can have one state.
+    key: str
+    # Those of the worker's own that are kept at home. The others are as their imports left them.
+    left: list[Place]
+    # Objects of the imports' in those, which have the client's contents as any others do.
+    along: list[object]
+    # A change to one of these calls for another verdict.
+    watched: list[Place]
+    # A change to one of these calls for new workers.
+    reloaded: list[Place]
+    # The ids of the connections in which the task's code stores something.
+    connections: set[int]
+    set_ups: list[SetUp]
+    errors: list[str]
+    # By label: why each is the worker's own.
+    reasons: dict[str, str]
+
+
+def judge(function: object, passed: list[Any], reach: Reach) -> Verdict:
+    """`passed` is the code that the client has sent as data, which any task may be given."""
+    first = [*(_declared.hook or ())[:1], vars(function)["__wrapped__"]]
+    shared, declared = _declarations()
+    starts = [name + it for name, is_on in _declared.places.items() if is_on for it in ".["]
+    passed = [*passed, *_returned.copy().values()]
+    found = _core.find_own(first, passed, [*shared], starts, [*declared])
+    _returned.update({id(it): it for it in found["returned"]})
+    own, left, watched = ([Place(*it) for it in found[key]] for key in ("own", "left", "watched"))
+    errors = found["errors"] + [
+        f"{it.label} is shared, but a {type(it.holder).__name__} cannot be sent to a task"
+        for it in shared
+        if it.name is None and _core.origin_of(it.holder) and not is_data(it.holder)
+    ]
+    _note(own, left)
+
+    at_home = left + _of_other_tasks(own, reach)
+    along = [each for it in at_home for each in _imports_objects(it, only_code=False)]
+    along += [each for it in declared for each in _imports_objects(it, only_code=True)]
+    at_home = [it for it in at_home + declared if _core.origin_of(it.holder) and not it.is_cache]
+    watched += [it for it in own if it.is_cache and not _core.is_changed(it)]
+    watched = [Place(_caches.table(it.holder), None) if it.is_cache else it for it in watched]
+    # Only a worker can tell that one reads a variable which differs there.
+    is_at_risk = found["set_ups"] and _variables.checks(
+        _sources.variables() & _settings.inherited()
+    )
+    set_ups = sorted({SetUp(*it) for it in found["set_ups"] if is_at_risk})
+    reasons = {it.label: why for it, why in zip(own, found["reasons"], strict=True)}
+    reasons |= {it: "per_worker says so" for it, is_on in _declared.places.items() if not is_on}
+    labels, connections = sorted({it.label for it in at_home}), {*map(id, found["connections"])}
+    key = repr((errors[:1], labels, sorted({*map(id, along)}), sorted(connections), set_ups))
+    return Verdict(
+        key, at_home, along, watched, found["reloaded"], connections, set_ups, errors, reasons
+    )
+
+
+def is_data(value: object) -> bool:
+    """Whether all that a change to it does is in it, as is not so for a connection or a logger."""
+    if _core.shape_of(value) != Shape.OPAQUE:
+        return True
+    is_processes = any(it.__module__ in ("logging", "os") for it in type(value).__mro__)
+    return not is_processes and bool(_connections.in_memory(value) or fingerprint(value))
+
+
+def _declarations() -> tuple[list[Place], list[Place]]:
+    """What is shared, and what is each worker's. That holds under any other name too."""
+    sides = list[Place](), list[Place]()
+    for label, is_shared in _declared.places.copy().items():
+        if not (found := _declared.find(label)):
+            continue
+        holder, name, value = found
+        places = [Place(holder, name)] if name else []
+        if _core.shape_of(value) != Shape.VALUE:
+            places += [Place(value, None), *_aliases(value)]
+        if is_shared and type(value) is _caches.CACHED:
+            _caches.shared.add(value)
+        sides[not is_shared].extend(places)
+    return sides
+
+
+def _aliases(value: object) -> list[Place]:
+    modules = [
+        it for name in _core.imported_texts() if _core.origin_of(it := sys.modules.get(name))
+    ]
+    return [Place(it, k) for it in modules for k, v in vars(it).copy().items() if v is value]
+
+
+def _note(own: list[Place], left: list[Place]) -> None:
+    """Once the client has reset one, tasks must not meet what earlier ones have made of it."""
+    changed = {it.key for it in left}
+    for place in own:
+        if origin := _core.origin_of(place.holder):
+            path = tuple(origin.path), place.name
+            if _written.get(path) and place.key not in changed:
+                _core.note_reset(place.holder)
+            _written[path] = place.key in changed
+
+
+def _of_other_tasks(own: list[Place], reach: Reach) -> list[Place]:
+    """Those that this one has no use for stay at home too, so that all can share workers."""
+    places = [
+        Place(found[0], name)
+        for (home, *steps), name in _written.copy()
+        if home in sys.modules and (found := _core.find_made(home, sys.modules[home], steps))
+    ]
+    ours = {it.key for it in own}
+    places = [it for it in places if it.key not in ours and _core.origin_of(it.holder)]
+    places = [it for it in places if not it.is_cache and _core.is_changed(it)]
+    objects, names = reach(places + own) if places else ((), ())
+    return [it for it in places if not (it.name in names if it.name else id(it.holder) in objects)]
+
+
+def _imports_objects(place: Place, only_code: bool) -> list[object]:
+    """A list or a dict is known only by its address, so it must be where the import put it."""
+    origin = _core.origin_of(place.holder)
+    if place.name or not origin:
+        return []
+    if place.is_cache:
+        held = _caches.results(place.holder)
+        is_as_imported = _core.hidden_items(place.holder) and not origin.changes(place.holder)
+        held = [it for it in held if is_as_imported or type(it) not in (list, dict)]
+    else:
+        changes = origin.changes(place.holder)
+        held = [it for step, it in _core.steps(place.holder) if step not in changes]
+    held += [each for it in held if type(it) is tuple for each in it]
+    made = [it for it in held if _core.origin_of(it) and _core.shape_of(it) != Shape.VALUE]
+    if only_code:
+        made = [it if callable(it) else type(it) for it in (*made, place.holder)]
+    return [it for it in made if _core.origin_of(it) and it is not place.holder]
+
+
+@functools.lru_cache(1024)
+def compiled(text: str) -> CodeType | None:
+    """A module's or a cell's, to be read and never run."""
+    arguments = text.removeprefix("\ufeff"), "<text>", "exec", ast.PyCF_ALLOW_TOP_LEVEL_AWAIT, True
+    with contextlib.suppress(SyntaxError, RecursionError, ValueError):
+        return _core.quietly(lambda: compile(*arguments))  # type: ignore[no-any-return]
+    return None
+
+
+def clients_code(of_task: set[str]) -> tuple[list[object], list[tuple[CodeType, dict[str, Any]]]]:
+    """The functions that the client may have called, and the code that it has run or is running.
+
+    A worker runs the top levels of the modules `of_task`, and of those that they import.
+    """
+    texts, running = _sources.texts(), dict[CodeType, dict[str, Any]]()
+    frame: FrameType | None = sys._getframe()
+    while frame := frame and frame.f_back:
+        running |= (
+            {frame.f_code: frame.f_globals} if frame.f_globals.get("__name__") in texts else {}
+        )
+    entries = {it["__name__"] for it in running.values()} | _sources.unimported()
+    for name in sorted(texts.keys() - _sources.imported_by(of_task - {"__main__"})):
+        module = sys.modules.get(name.partition(" ")[0])
+        if module and (code := compiled(texts[name])):
+            running[code] = _core.variables_of(module)
+    return [it for name in sorted(entries) for it in _functions(name)], [*running.items()]
+
+
+def _functions(home: str) -> list[object]:
+    values = list(_core.variables_of(sys.modules.get(home)).values())
+    classes = [it for it in values if _core.shape_of(it) == Shape.CLASS and it.__module__ == home]
+    methods = [it for cls in classes for it in vars(cls).copy().values()]
+    # The script's own text shows which of its functions it calls.
+    values = methods if home == "__main__" else values + methods
+    unwrapped = [_core.variables_of(it).get("__wrapped__", it) for it in values]
+    return [it for it in unwrapped if type(it) is FunctionType and it.__module__ == home]

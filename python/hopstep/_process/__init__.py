@@ -1,0 +1,1 @@
+"""The settings of a client's process that travel to its tasks."""

@@ -1,0 +1,390 @@
+"""The settings of a client's process that change what code computes, and so travel."""
+
+import abc
+import contextlib
+import functools
+import linecache
+import logging
+import operator
+import os
+import re
+import sys
+import threading
+import time
+import warnings
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+from hopstep import _core
+from hopstep._process import _locales, _logging, _options, _variables
+
+_DEFAULT_DECIMAL = (28, "ROUND_HALF_EVEN", -999999, 999999, 1, 0)
+_DEFAULT_TRAPS = ["DivisionByZero", "InvalidOperation", "Overflow"]
+_DEFAULT_NUMPY = {"divide": "warn", "over": "warn", "under": "ignore", "invalid": "warn"}
+_DEFAULT_PRECISION, _DEFAULT_RECURSION = _DEFAULT_DECIMAL[0], 1000
+
+_store: dict[bytes, bytes] = vars(os.environ)["_data"]
+
+
+def _folder() -> str | None:
+    try:
+        return os.getcwd()
+    except FileNotFoundError:
+        return None
+
+
+def _read_inherited() -> dict[bytes, bytes]:
+    """What the process was started with belongs to its machine."""
+    started = {}
+    # A process that has changed its user may not read it.
+    with contextlib.suppress(PermissionError), open("/proc/self/environ", "rb") as file:
+        started = dict(it.partition(b"=")[::2] for it in file.read().split(b"\0") if b"=" in it)
+    # Setting the process's title wipes that. Python itself may set LC_CTYPE.
+    return {
+        name: value
+        for name, value in _store.copy().items()
+        if not started or started.get(name) == value or name == b"LC_CTYPE"
+    }
+
+
+_inherited = _read_inherited()
+_first_folder = _folder()
+_folders: dict[str, str | None] = {}
+_precisions: dict[str, int] = {}
+# By module: the variables that the program had set as its import began.
+_set_before: dict[str, dict[bytes, bytes]] = {}
+# In a worker: where it would be but for the client's `chdir`, and what each thread has been given.
+_home: str | None = None
+_this_thread = threading.local()
+
+
+def inherited() -> set[str]:
+    """The variables that are still as the process found them."""
+    return {os.fsdecode(name) for name, it in _inherited.items() if _store.get(name) is it}
+
+
+def note_import(name: str) -> None:
+    _locales.note_import(name)
+    _set_before[name] = {k: it for k, it in _store.copy().items() if it is not _inherited.get(k)}
+    if (folder := _folder()) != _first_folder:
+        _folders[name] = folder
+    if (decimal := _decimal()) and decimal[0][0] != _DEFAULT_PRECISION:
+        _precisions[name] = decimal[0][0]
+
+
+class Settings(NamedTuple):
+    """Each is empty while it is as in a new process."""
+
+    # `None` is for one that the program has removed.
+    variables: dict[bytes, bytes | None]
+    folder: str | None
+    # That in which each module's import began, if it was not the first.
+    folders: dict[str, str | None]
+    recursion_limit: int | None
+    # Each names its categories by module and name.
+    warning_filters: list[Any]
+    decimal: tuple[Any, ...] | None
+    numpy_errors: dict[str, str] | None
+    loggers: _logging.Settings | None
+    locales: dict[str, _locales.Locale] | None = None
+    options: dict[_options.Key, bytes] | None = None
+    # By module: what its import found in the variables that the program has since set again.
+    earlier_variables: dict[str, dict[bytes, bytes | None]] | None = None
+    # Only a job that 0.5.0 saved has these.
+    outputs: list[tuple[str, int]] | None = None
+    # By module: `decimal`'s as its import began, if it was not the first.
+    precisions: dict[str, int] | None = None
+
+    def may_fail_imports(self) -> bool:
+        return bool(self.warning_filters or self.decimal or self.numpy_errors)
+
+
+def stores() -> list[object]:
+    """The dicts and lists that change when a variable or a logger does."""
+    return [_store, *_logging.watched()]
+
+
+def glance() -> tuple[object, ...]:
+    """It differs after a change to any of the rest."""
+    limit, registrations = sys.getrecursionlimit(), abc.get_cache_token()
+    of_libraries = _decimal(), _numpy_errors(), _locales.glance(), _options.glance()
+    return _folder(), limit, registrations, warnings.filters[:], of_libraries
+
+
+def probes() -> list[_options.Probe]:
+    """While each gives what it gave, so would `glance`. They run none of our Python."""
+    found = [
+        _options.probe(os.getcwd),
+        _options.probe(sys.getrecursionlimit),
+        _options.probe(abc.get_cache_token),
+        _options.probe(functools.partial(getattr, warnings, "filters")),
+        _options.probe(_locales.glance),
+        _options.probe(sys.modules.__len__),
+        _options.probe(linecache.cache.__len__),
+    ]
+    if decimal := _decimal():
+        read = operator.attrgetter("prec", "rounding", "Emin", "Emax", "capitals", "clamp", "traps")
+        context = sys.modules["decimal"].getcontext
+        found.append(([context, read], (*decimal[0], decimal[1])))
+    if _numpy_errors():
+        found.append(_options.probe(sys.modules["numpy"].geterr))
+    return found + _options.probes()
+
+
+def _decimal() -> tuple[Any, ...] | None:
+    if not hasattr(decimal := sys.modules.get("decimal"), "getcontext"):
+        return None
+    it = decimal.getcontext()  # type: ignore[union-attr]
+    return (it.prec, it.rounding, it.Emin, it.Emax, it.capitals, it.clamp), it.traps.copy()
+
+
+def _numpy_errors() -> dict[str, str] | None:
+    read = getattr(sys.modules.get("numpy"), "geterr", None)
+    return read() if read else None
+
+
+def describe() -> Settings | None:
+    now, folder, limit, errors = _store.copy(), _folder(), sys.getrecursionlimit(), _numpy_errors()
+    variables = {
+        name: now.get(name)
+        for name in sorted(now.keys() | _inherited.keys())
+        # By identity, which shows one that has been set to what it was.
+        if now.get(name) is not _inherited.get(name) and not name.startswith(b"HOPSTEP_")
+    }
+    filters = [
+        (action, message, [(it.__module__, it.__qualname__) for it in _each(category)], *rest)
+        for action, message, category, *rest in warnings.filters
+    ]
+    if decimal := _decimal():
+        decimal = decimal[0], sorted(it.__name__ for it, is_on in decimal[1].items() if is_on)
+    settings = Settings(
+        variables,
+        folder if folder != _first_folder else None,
+        _folders.copy(),
+        limit if limit != _DEFAULT_RECURSION else None,
+        # Any other action only prints.
+        filters if any(it[0] == "error" for it in filters) else [],
+        decimal if decimal != (_DEFAULT_DECIMAL, _DEFAULT_TRAPS) else None,
+        errors if errors != _DEFAULT_NUMPY else None,
+        _logging.describe(),
+        _locales.describe(),
+        _options.describe(),
+        {module: it for module, set_ in _set_before.copy().items() if (it := _since(set_, now))},
+        None,
+        _precisions.copy(),
+    )
+    return settings if any(settings) else None
+
+
+def _since(before: dict[bytes, bytes], now: dict[bytes, bytes]) -> dict[bytes, bytes | None]:
+    changed = {name: it for name, it in before.items() if now.get(name) != it}
+    return {name: it for name, it in changed.items() if not name.startswith(b"HOPSTEP_")}
+
+
+def _each(category: Any) -> tuple[type, ...]:
+    return category if isinstance(category, tuple) else (category,)
+
+
+def apply_to_process(settings: Settings) -> None:
+    """Before any of the client's modules is imported."""
+    global _home
+    _set_variables(settings.variables)
+    bundle = _core.installed_bundle()
+    if (settings.folder or settings.folders) and bundle and bundle.working_dir is None:
+        _home = _folder()
+        _go_to(settings.folder)
+    if settings.loggers:
+        _logging.apply(settings.loggers, contextlib.ExitStack())
+    if settings.locales:
+        _locales.apply(settings.locales[""])
+    if settings.options:
+        _options.install(settings.options)
+
+
+def _set_variables(variables: dict[bytes, bytes | None]) -> None:
+    for name, value in variables.items():
+        if os.fsdecode(name) in _variables.fixed or value == _store.get(name):
+            continue
+        if value is None:
+            del os.environb[name]
+        else:
+            os.environb[name] = value
+        if name == b"TZ":
+            time.tzset()
+
+
+def _go_to(folder: str | None) -> None:
+    # Another machine may not have it.
+    with contextlib.suppress(OSError):
+        os.chdir(folder or _home or ".")
+
+
+@contextlib.contextmanager
+def of_import(settings: Settings | None, module: str) -> Iterator[None]:
+    """A module is imported in the folder, the locale and the variables that the client's had."""
+    with contextlib.ExitStack() as stack:
+        if settings and _home:
+            stack.enter_context(_in_folder_of(settings, module))
+        if settings and settings.locales:
+            stack.enter_context(_locales.of_import(settings.locales, module))
+        if settings and (variables := (settings.earlier_variables or {}).get(module)):
+            stack.enter_context(_with_variables(variables))
+        if settings:
+            stack.enter_context(lenient(settings, module))
+        yield
+
+
+def lenient(settings: Settings, module: str) -> contextlib.ExitStack:
+    """Until it is closed. The client may have become strict only after its imports."""
+    stack = contextlib.ExitStack()
+    if settings.warning_filters:
+        stack.enter_context(_without_warnings())
+    if settings.numpy_errors and (errors := _numpy_errors()):
+        stack.enter_context(_without_float_errors(errors))
+    if settings.decimal and _decimal():
+        stack.enter_context(_with_lenient_decimals((settings.precisions or {}).get(module)))
+    return stack
+
+
+@contextlib.contextmanager
+def _without_warnings() -> Iterator[None]:
+    """Unlike `catch_warnings`, it keeps the filters that are added meanwhile."""
+    filters: Any = warnings.filters
+    filters.insert(0, ours := ("ignore", None, Warning, re.compile(""), 0))
+    try:
+        yield
+    finally:
+        with contextlib.suppress(ValueError):
+            filters.remove(ours)
+
+
+@contextlib.contextmanager
+def _without_float_errors(before: dict[str, str]) -> Iterator[None]:
+    numpy, strict = sys.modules["numpy"], [it for it in before if before[it] in ("raise", "call")]
+    numpy.seterr(**dict.fromkeys(strict, "ignore"))
+    try:
+        yield
+    finally:
+        numpy.seterr(**{it: before[it] for it in strict})
+
+
+@contextlib.contextmanager
+def _with_lenient_decimals(precision: int | None) -> Iterator[None]:
+    context = sys.modules["decimal"].getcontext()
+    added = [it for it, on in context.traps.items() if on and it.__name__ not in _DEFAULT_TRAPS]
+    before = context.prec
+    context.prec = during = precision or max(before, _DEFAULT_PRECISION)
+    context.traps.update(dict.fromkeys(added, False))
+    try:
+        yield
+    finally:
+        context.traps.update(dict.fromkeys(added, True))
+        if context.prec == during:
+            context.prec = before
+
+
+@contextlib.contextmanager
+def _with_variables(variables: dict[bytes, bytes | None]) -> Iterator[None]:
+    before = {it: _store.get(it) for it in variables}
+    _set_variables(variables)
+    try:
+        yield
+    finally:
+        # The module that imports it goes on with those that it has set.
+        _set_variables({k: it for k, it in before.items() if _store.get(k) == variables[k]})
+
+
+@contextlib.contextmanager
+def _in_folder_of(settings: Settings, module: str) -> Iterator[None]:
+    before = _folder()
+    _go_to(settings.folders.get(module))
+    during = _folder()
+    try:
+        yield
+    finally:
+        # The module that imports it goes on where it has left off.
+        if _folder() == during:
+            _go_to(before)
+
+
+@contextlib.contextmanager
+def kept(settings: Settings | None) -> Iterator[None]:
+    """Around an import whose effects the client's settings have already."""
+    if not settings:
+        yield
+        return
+    variables, folder = {it: _store.get(it) for it in settings.variables}, _folder()
+    given, now = getattr(_this_thread, "given", {}), _of_thread()
+    # The task has set these itself.
+    its_own: dict[str, Any] = {name: None for name, it in now.items() if given.get(name) != it}
+    locale, options = _locales.now(), _options.now()
+    try:
+        yield
+    finally:
+        if not _variables.imports_differ():
+            _set_variables(variables)
+            _options.put_back(options)
+            if settings.locales:
+                _locales.choose(locale)
+        if _home:
+            _go_to(folder)
+        if given:
+            apply_to_thread(settings._replace(**its_own))
+            _this_thread.given = _this_thread.given | {name: given[name] for name in its_own}
+
+
+def _of_thread() -> dict[str, object]:
+    return {
+        "recursion_limit": sys.getrecursionlimit(),
+        "warning_filters": [it for it in warnings.filters if it[0] != "ignore" or not it[1]],
+        "decimal": _decimal(),
+        "numpy_errors": _numpy_errors(),
+    }
+
+
+def apply_to_thread(settings: Settings) -> None:
+    """Before each task, and again after an import that the client has had before it set them."""
+    if settings.recursion_limit:
+        sys.setrecursionlimit(settings.recursion_limit)
+    if settings.decimal:
+        import decimal
+
+        numbers, traps = settings.decimal
+        arguments: Any = *numbers, [], [getattr(decimal, it) for it in traps]
+        if repr(context := decimal.Context(*arguments)) != repr(decimal.getcontext()):
+            decimal.setcontext(context)
+    if settings.numpy_errors:
+        with contextlib.suppress(ImportError):
+            import numpy
+
+            numpy.seterr(**settings.numpy_errors)  # type: ignore[arg-type]
+    if settings.options:
+        _options.apply()
+    # Last, as an import may add filters.
+    if settings.warning_filters:
+        warnings.resetwarnings()
+        for action, message, categories, *rest in settings.warning_filters:
+            # No warning can be of a class that has not been imported.
+            found = [getattr(sys.modules.get(module), name, None) for module, name in categories]
+            warnings.filters.extend((action, message, it, *rest) for it in found if it)  # type: ignore[attr-defined]
+    if (
+        settings.recursion_limit
+        or settings.warning_filters
+        or settings.decimal
+        or settings.numpy_errors
+    ):
+        _this_thread.given = _of_thread()
+
+
+def levels() -> dict[logging.Logger, int]:
+    loggers = [logging.root, *logging.root.manager.loggerDict.copy().values()]
+    return {it: it.level for it in loggers if isinstance(it, logging.Logger)}
+
+
+def undo_levels(settings: Settings | None, before: dict[logging.Logger, int]) -> None:
+    """The client's levels come after those that an import has just set."""
+    described = settings.loggers[1] if settings and settings.loggers else {}
+    for logger, level in levels().items():
+        name, default = ("", logging.WARNING) if logger is logging.root else (logger.name, 0)
+        if level != before.get(logger, 0):
+            logger.setLevel(described[name][0] if name in described else default)
