@@ -319,6 +319,21 @@ def test_nor_do_they_for_the_refs_inside_its_value(make_cluster, tmp_path, calle
     assert hopstep.get(refs, timeout=PATIENCE) == ["rates"] * len(refs)
 
 
+def test_a_draining_node_sends_its_last_result_before_it_leaves(make_cluster, tmp_path):
+    cluster = make_cluster(2, 1, node="n0")
+    running = gated.options(node="n1").remote(tmp_path, "running")
+    eventually((tmp_path / "running").exists)
+    with begin_drain(cluster, "n1"):
+        # By then only the task keeps it.
+        time.sleep(3)
+        # So that one turn finds both the result, and that a look at the drain is due.
+        os.kill(cluster.pid("n1"), signal.SIGSTOP)
+        (tmp_path / "gate").touch()
+        time.sleep(0.3)
+        os.kill(cluster.pid("n1"), signal.SIGCONT)
+        assert hopstep.get(running, timeout=PATIENCE) == "n1"
+
+
 def test_sigterm_with_no_leader_drains_once_there_is_one(tmp_path):
     with NodesByHand(tmp_path, "n0", "n1") as nodes:
         nodes.start("n0", "--workers", 1)

@@ -56,6 +56,9 @@ impl Drain {
             self.leased_at = now;
         }
         runtime.hand_on_queue();
+        // A result of this very turn counts as unanswered only once it is written.
+        runtime.settle();
+        runtime.host.net.flush();
         if runtime.has_work() || now < self.known_at {
             self.worked_at = now;
             return false;
