@@ -62,6 +62,30 @@ def test_what_is_each_workers_is_not_sent_though_tasks_only_read_it(run):
 
 
 @pytest.mark.parametrize(
+    ("outer", "part", "change"),
+    [
+        ("billing.RATES", "['north']", "billing.RATES['north'] = 'secret'"),
+        ("billing.POOL", ".key", "billing.POOL = types.SimpleNamespace(key='secret')"),
+    ],
+)
+def test_what_is_each_workers_is_not_sent_inside_another_value(run, outer, part, change):
+    assert run(f"""
+        import types
+        hopstep.per_worker("{outer}{part}")
+        look = hopstep.remote(lambda: "secret" in repr({outer}))
+        print(hopstep.get(look.remote()))
+        {change}
+        try:
+            print(hopstep.get(look.remote()))
+        except hopstep.exceptions.StateError as error:
+            print(str(error).split()[-1])
+        print(call(billing.note, 1))
+        hopstep.per_worker("{outer}")
+        print(hopstep.get(look.remote()))
+    """) == ["False", f'hopstep.per_worker("{outer}")', "1", "False"]
+
+
+@pytest.mark.parametrize(
     "hook", ["billing.prepare", "'billing.prepare'", "lambda: billing.prepare()"]
 )
 @pytest.mark.parametrize("state", ["client", "fresh"])

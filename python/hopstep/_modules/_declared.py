@@ -72,18 +72,37 @@ def _is_mentioned(name: str) -> bool:
     )
 
 
-def find(name: str) -> tuple[Any, str | None, Any] | None:
-    """Its holder, its name there unless it is an item, and its value. `None` with no holder."""
+def _split(name: str) -> tuple[str, list[str]]:
     home, steps = name.partition(".")[0], re.findall(_STEP, name)
     while len(steps) > 1 and home + steps[0] in sys.modules:
         home += steps.pop(0)
     _core.notice_imports()
+    return home, steps
+
+
+def find(name: str) -> tuple[Any, str | None, Any] | None:
+    """Its holder, its name there unless it is an item, and its value. `None` with no holder."""
+    home, steps = _split(name)
     if home not in sys.modules or not (
         found := _core.find_made(home, sys.modules[home], steps[:-1])
     ):
         return None
     (value,) = _core.find_made(home, found[0], steps[-1:]) or (_contents.Unset,)
     return found[0], steps[-1][1:] if steps[-1][0] == "." else None, value
+
+
+def carrier(name: str) -> tuple[Any, str | None] | None:
+    """The holder and name of a place that has this inside a value which travels whole."""
+    home, steps = _split(name)
+    value, place = sys.modules.get(home), None
+    for count, step in enumerate(steps, 1):
+        origin, attribute = _core.origin_of(value), step[1:] if step[0] == "." else None
+        is_inside = count < len(steps) or not attribute
+        if not place and is_inside and origin and step in origin.changes(value):
+            place = value, attribute
+        if (value := dict(_core.steps(value)).get(step)) is None:
+            return None
+    return place
 
 
 def checked(module_state: object, given: object) -> tuple[bool, tuple[object, bytes] | None]:

@@ -10,7 +10,7 @@ import functools
 import sys
 import weakref
 from collections.abc import Callable
-from types import CodeType, FrameType, FunctionType
+from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from hopstep import _core
@@ -91,6 +91,7 @@ def judge(function: object, passed: list[Any], reach: Reach) -> Verdict:
     along = [each for it in at_home for each in _imports_objects(it, only_code=False)]
     along += [each for it in declared for each in _imports_objects(it, only_code=True)]
     at_home = [it for it in at_home + declared if _core.origin_of(it.holder) and not it.is_cache]
+    errors += _leaks(at_home, reach)
     watched += [it for it in own if it.is_cache and not _core.is_changed(it)]
     watched = [Place(_caches.table(it.holder), None) if it.is_cache else it for it in watched]
     # Only a worker can tell that one reads a variable which differs there.
@@ -129,6 +130,21 @@ def _declarations() -> tuple[list[Place], list[Place]]:
             _caches.shared.add(value)
         sides[not is_shared].extend(places)
     return sides
+
+
+def _leaks(at_home: list[Place], reach: Reach) -> list[str]:
+    """What the client has made since the import travels whole, so no part can stay at home."""
+    labels = [it for it, is_shared in _declared.places.copy().items() if not is_shared]
+    carriers = {it: Place(*found) for it in labels if (found := _declared.carrier(it))}
+    objects, names = reach(at_home) if carriers else ((), ())
+    kept = {it.key for it in at_home}
+    return [
+        f"{label} must stay with the client, but it is inside {it.label}, which travels whole. "
+        f'Keep it in a global of its own, or call hopstep.per_worker("{it.label}")'
+        for label, it in carriers.items()
+        if kept.isdisjoint([it.key, (id(it.holder), None)])
+        and (it.name in names if type(it.holder) is ModuleType else id(it.holder) in objects)
+    ]
 
 
 def _aliases(value: object) -> list[Place]:
