@@ -28,6 +28,7 @@ _REPEATED = (
 )
 _ARCHIVE = "Processes cannot share an archive: open it in a function that only the client calls"
 _OFFSETS = 'To write at offsets, make the file in the client, and open it with "r+b"'
+_STORES = "STORE_GLOBAL", "STORE_ATTR"
 
 
 class _StandIn(NamedTuple):
@@ -139,6 +140,11 @@ def _may_skip(code: CodeType, offset: int) -> bool:
     # It may append from its second call on.
     if any(type(it) is str and it in ("a", "at", "ab", "a+") for it in code.co_consts):
         return True
+    # Or it may choose its mode by what an earlier call has assigned.
+    uses = {(it.opname, it.argrepr) for it in dis.get_instructions(code) if it.offset < offset}
+    stores = (it for it in dis.get_instructions(code) if it.opname in _STORES)
+    if any((it.opname.replace("STORE", "LOAD"), it.argrepr) in uses for it in stores):
+        return True
     # From Python 3.12, each arm of `x if test else y` may have a copy of what follows it.
     places = list(code.co_positions())
     copies = [2 * index for index, it in enumerate(places) if it == places[offset // 2]]
@@ -153,7 +159,7 @@ def _may_skip(code: CodeType, offset: int) -> bool:
 def _is_set_up(code: CodeType) -> bool:
     """Whether it is cached, or tests a global or an attribute that it assigns."""
     steps = [it for it in dis.get_instructions(code) if it.opname != "TO_BOOL"]
-    stored = {it.argval for it in steps if it.opname in ("STORE_GLOBAL", "STORE_ATTR")}
+    stored = {it.argval for it in steps if it.opname in _STORES}
     for it, then in itertools.pairwise(steps):
         is_tested = it.opname in ("LOAD_GLOBAL", "LOAD_ATTR") and then.opname.startswith("POP_JUMP")
         if is_tested and it.argval in stored:

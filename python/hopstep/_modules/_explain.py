@@ -36,7 +36,7 @@ def explain(function: object) -> str:
     if _core.installed_bundle():
         raise RuntimeError("explain() is for a client: a task's children get the state that it has")
     verdict, modules, patches, own = _core.survey_state(function)
-    scripts = {"The script's, copied with the function": sorted(own)}
+    scripts = {"The script's, copied with the function": sorted({*own})}
     if _declared.is_fresh:
         return _lines({"The worker's own": ['every module, as module_state is "fresh"']} | scripts)
     sent = [

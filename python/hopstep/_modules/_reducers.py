@@ -3,6 +3,7 @@
 import ast
 import contextlib
 import copyreg
+import io
 import itertools
 import sys
 from types import ModuleType
@@ -23,6 +24,13 @@ def reduce(value: Any) -> tuple[Any, ...] | None:
         with contextlib.suppress(ValueError):
             arguments = f"({repr(value)[len('count(') : -1]},)"
             return kind, ast.literal_eval(_core.parse(arguments, "eval"))
+    if (
+        kind is io.TextIOWrapper
+        and "+" in getattr(value, "mode", "")
+        and not _core.origin_of(value)
+    ):
+        # cloudpickle would copy its text, and what tasks write would be lost.
+        raise TypeError("cannot pickle a file that is open for writing")
     if issubclass(kind, _IMMUTABLE) and _core.shape_of(value) != Shape.MEMBER:
         return _reduce_immutable(value)
     if issubclass(kind, getattr(sys.modules.get("unittest.mock"), "NonCallableMock", ())):
