@@ -37,3 +37,24 @@ The last column gets set-ups right, and loses by its cruder carrying of values. 
 
 A cache is the worker's own, and the settings that it reads are the client's. After `rate("north"); RATE = 9`, the plain call and Ray give the stale 1, and a task gives 9.
 Raising there needs the order of the client's calls, and `RATE = 9; rate("north")` must not raise. It is left, and the manual says it.
+
+## Results
+
+| programs, all model-written | outcome |
+|---|---|
+| The study's 105, each with its allowed outcomes | All hold |
+| 0.5.0's tests of state | 27 of those that compare a task with the plain call now raise `StateError`, and so did seven other cases, which now call `share` or expect it. Six give Ray's answer, three of them an error for a file or a variable that the worker lacks. Three have the recomputed cache above; two of those then raise |
+| 85 new ones, first run on the first build | 35 as the plain call, 37 `StateError`, 7 Ray's answer, 6 wrong |
+| The same, after the port to Rust | 46, 34, 4 and 1. Most of those errors are true conflicts. The wrong one is a set-up that replaces its own function |
+
+A second model then checked it with real libraries, and found conflicts that passed in silence. One cause had most of them: a setter that first checks its argument counted as a lazy set-up, as its store came after a branch.
+A branch that only raises no longer counts. What it found and is still open is in `tests/known_issues`.
+
+The aim of 3,000 fewer lines of Python was missed: this work took out about 90, net. The guesses were some 1,100 lines. The rest of the package carries values, which had to stay, and the new calls, guards and errors filled the gap.
+
+## Wrong turns
+
+- The first reader of bytecode put a call's `NULL` above its global. So no `module.function()` and no `TABLE[key]()` was followed, and yet 100 of 104 programs held, as nearly all launch a module's function directly. Comparing its steps with the syntax trees of the standard library (about 17,000 calls and stores, on Python 3.11 to 3.14) then found no other miss. That check ran on the reader in Python, before its port.
+- A library's object that the task's code writes anywhere was at first the worker's own, whole. A task that set `model.n_jobs` then lost the client's `fit`. Now only a lazy set-up's write counts there, and otherwise the object travels.
+- `_v = MISSING` stayed the worker's own while `MISSING` was replaced by the client's copy, so `_v is MISSING` failed. A bare `object()` that an import made is now never copied.
+- A list that a set-up hands to a library, as to `heappush`, could stay at home with its flag. But so would a dict of settings that it hands to `dictConfig`, in silence. It raises instead.

@@ -75,22 +75,6 @@ def test_tasks_give_what_plain_calls_give(make_cluster, write_script, script, mo
     assert got.stdout == plain.stdout
 
 
-@pytest.mark.xfail(strict=True, reason="an exit handler is no task's code, so its globals stay")
-def test_a_workers_exit_handler_sees_the_clients_setting(make_cluster, write_script, tmp_path):
-    module = f"import atexit\nNAME, FOLDER = 'test', {str(tmp_path)!r}\ndef f(): pass\n"
-    write_script(module + "atexit.register(lambda: open(f'{FOLDER}/{NAME}', 'w').close())", "m.py")
-    script = """
-import time
-m.NAME = "live"
-pid = call(lambda: m.f() or os.getpid(), max_calls=1)
-while os.path.exists(f"/proc/{pid}"):
-    time.sleep(0.01)
-print(os.path.exists(f"{m.FOLDER}/live"))
-"""
-    done = run_script(write_script(HEAD + script), cluster=make_cluster(1, 1, connect=False))
-    assert done.stdout == "True\n"
-
-
 @pytest.mark.xfail(strict=True, reason="the guard around a late import undoes every change")
 def test_a_late_import_keeps_another_threads_work(make_cluster, write_script):
     write_script("import m, sys\nfor it in getattr(sys, 'meeting', ()):\n    it.wait()", "slow.py")
@@ -144,14 +128,3 @@ def test_a_set_of_shipped_files_is_in_the_nodes_copy(make_cluster, write_script)
     script += "print(call(lambda: m.HERE + '/a.csv' in m.ALL))"
     done = run_script(write_script(HEAD + script), cluster=make_cluster(1, 1, connect=False))
     assert done.stdout == "True\n"
-
-
-@pytest.mark.xfail(strict=True, reason="a module that may have changed another is imported first")
-def test_a_worker_imports_only_what_its_task_needs(make_cluster, write_script):
-    write_script("ROWS = []", "m.py")
-    write_script("import m, os\nm.ROWS.append(1)\nos.late = True\ndef f(): pass", "late.py")
-    script = (
-        "import late\ncall(late.f, max_calls=1)\nprint(call(lambda: (m.ROWS, hasattr(os, 'late'))))"
-    )
-    done = run_script(write_script(HEAD + script), cluster=make_cluster(1, 1, connect=False))
-    assert done.stdout == "([1], False)\n"

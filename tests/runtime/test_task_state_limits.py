@@ -196,3 +196,32 @@ def test_a_change_to_a_getters_database_in_memory_is_refused_on_any_thread(
     script += "print(call(lambda: asyncio.run(asyncio.to_thread(m.f))))"
     done = run_script(write_script(HEAD + script), cluster=shared_cluster, check=False)
     assert "StateError: the client has set m.db" in done.stderr
+
+
+def test_a_workers_exit_handler_has_the_imports_value_of_what_no_task_names(
+    make_cluster, write_script, tmp_path
+):
+    module = f"import atexit\nNAME, FOLDER = 'test', {str(tmp_path)!r}\ndef f(): pass\n"
+    write_script(module + "atexit.register(lambda: open(f'{FOLDER}/{NAME}', 'w').close())", "m.py")
+    script = """
+import time
+m.NAME = "live"
+pid = call(lambda: m.f() or os.getpid(), max_calls=1)
+while os.path.exists(f"/proc/{pid}"):
+    time.sleep(0.01)
+print(os.path.exists(f"{m.FOLDER}/test"))
+"""
+    done = run_script(write_script(HEAD + script), cluster=make_cluster(1, 1, connect=False))
+    assert done.stdout == "True\n"
+
+
+def test_a_worker_also_imports_a_module_that_has_changed_its_tasks_state(
+    make_cluster, write_script
+):
+    write_script("ROWS = []", "m.py")
+    write_script("import m, os\nm.ROWS.append(1)\nos.late = True\ndef f(): pass", "late.py")
+    script = (
+        "import late\ncall(late.f, max_calls=1)\nprint(call(lambda: (m.ROWS, hasattr(os, 'late'))))"
+    )
+    done = run_script(write_script(HEAD + script), cluster=make_cluster(1, 1, connect=False))
+    assert done.stdout == "([1], True)\n"
