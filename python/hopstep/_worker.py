@@ -1,6 +1,7 @@
 """The fork server, which a node starts. All that is imported here is shared by its workers."""
 
 import contextvars  # noqa: F401
+import faulthandler
 import gc
 import sys
 
@@ -13,7 +14,14 @@ from hopstep._workers import _cores, _exit, _importer, _output, _pools, _preload
 __getattr__ = _classes.of_script
 
 
-def _prepare_worker(is_shared: bool, env: dict[str, str]) -> None:
+def _report_crashes(descriptor: int, all_threads: bool) -> None:
+    # Listing C frames can hang a process that crashed inside `malloc`.
+    options = {"c_stack": False} if sys.version_info >= (3, 14) else {}
+    faulthandler.enable(descriptor, all_threads, **options)
+
+
+def _prepare_worker(is_shared: bool, env: dict[str, str], crash_report: int) -> None:
+    _report_crashes(crash_report, all_threads=not is_shared)
     _importer.set_variables(env)
     if is_shared:
         _cores.install()
@@ -21,6 +29,8 @@ def _prepare_worker(is_shared: bool, env: dict[str, str]) -> None:
 
 
 def main() -> None:
+    # Before any library, as one that handles such signals itself must see them first.
+    _report_crashes(2, all_threads=False)
     _pools.install()
     # A preloaded library may keep the `open` that it finds, as numpy does.
     _files.replace_open()

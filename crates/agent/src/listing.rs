@@ -136,6 +136,7 @@ fn row(
         },
         attempt,
         at: None,
+        pid: None,
         state,
         age: rt.now - since,
         waits_for: Vec::new(),
@@ -180,6 +181,7 @@ fn attempt_row(rt: &Runtime<impl Host>, asker: &Asker, ticket: Ticket) -> TaskRo
     let requests = rt.requests.values().filter(|request| request.by == ticket).take(attempt.waits as usize);
     TaskRow {
         at: Some(rt.me),
+        pid: attempt.worker().filter(|_| state != TaskState::Queued).and_then(|it| rt.host.pid(it)),
         adopted_as: Some(attempt.known_as.0).filter(|task| *task != attempt.spec.call.task),
         waits_for: still_pending(rt, requests.flat_map(|request| &request.objects)),
         session: attempt.debug.session(),

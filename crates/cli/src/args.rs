@@ -12,6 +12,7 @@ use hopstep_protocol::Member;
 use crate::cancel::CancelArgs;
 use crate::drain::DrainArgs;
 use crate::failures::FailuresArgs;
+use crate::stack::StackArgs;
 use crate::top::TopArgs;
 
 const MAX_LOCAL_NODES: i64 = 10_000;
@@ -39,6 +40,8 @@ pub enum Command {
     Status(StatusArgs),
     /// Show what the cluster is doing, and for whom
     Top(TopArgs),
+    /// Show where a running task is, or each task of a job, without stopping it
+    Stack(StackArgs),
     /// List recent failed tasks, where each error began
     Failures(FailuresArgs),
     /// End jobs and all their tasks, for good

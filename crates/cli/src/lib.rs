@@ -12,6 +12,7 @@ mod local;
 mod logging;
 mod node;
 mod recover;
+mod stack;
 mod status;
 mod table;
 mod top;
@@ -60,6 +61,7 @@ fn run(cli: Cli, args: &[OsString], python: &Path) -> Result<u8> {
         Command::Down(down) => block_on(local::down(down, cluster))?,
         Command::Status(status) => block_on(status::status(status, cluster))?,
         Command::Top(top) => top::top(top, cluster)?,
+        Command::Stack(stack) => stack::stack(stack, cluster)?,
         Command::Failures(failures) => failures::failures(failures, cluster)?,
         Command::Cancel(cancel) => cancel::cancel(cancel, cluster)?,
         Command::Node(node) => block_on(node::node(*node, cluster, python, args))?,

@@ -229,6 +229,9 @@ impl Driver {
         }
         let exits = self.runtime.host.workers.drain(context, &mut self.from_workers);
         for (worker, message) in self.from_workers.drain(..) {
+            if let FromWorker::Loading(..) = message {
+                self.runtime.host.stacks.prepare(worker, &self.runtime.host.workers);
+            }
             self.runtime.on_worker(worker, message);
         }
         for (worker, how) in exits {
@@ -243,6 +246,9 @@ impl Driver {
                 Answer::Directory(guests) => self.runtime.host.net.set_directory(guests),
                 Answer::Reply(asker, body) => self.runtime.host.net.reply(asker, body),
             }
+        }
+        while let Ready(Some(order)) = self.runtime.host.stacks.poll_filled(context) {
+            self.runtime.on_stacks(order);
         }
         while let Ready(Some(scrape)) = self.scrapes.poll_recv(context) {
             let _ = scrape.send(metrics::page(&self.name, &self.runtime));

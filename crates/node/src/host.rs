@@ -8,13 +8,15 @@ use hopstep_net::Net;
 use hopstep_protocol::ObjectId;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
+use hopstep_protocol::stacks::Frame;
 use hopstep_protocol::wire::SHARED_BYTES;
 use hopstep_protocol::worker::{OfferCell, Profile, ToWorker};
 use hopstep_protocol::{Identity, PeerId, PrintGate, Silence, Ticket, WorkerId};
 use hopstep_ring::Files;
-use hopstep_runtime::Host;
+use hopstep_runtime::{Host, StackOrder};
 use rustc_hash::FxHashMap;
 
+use crate::stacks::StackReaders;
 use crate::workers::Workers;
 
 /// A peer with less than this waiting for it is keeping up.
@@ -24,6 +26,7 @@ pub struct NodeHost {
     /// First, so that workers die before anyone is told that this life is over.
     pub workers: Workers,
     pub files: Files,
+    pub stacks: StackReaders,
     pub net: Net,
     pub control: Control,
     /// For the peers that have fallen behind.
@@ -104,7 +107,7 @@ impl Host for NodeHost {
     }
 
     fn is_frozen(&self, worker: WorkerId) -> bool {
-        let pid = self.workers.pids().lock().get(&worker).copied();
+        let pid = self.workers.pid(worker);
         let stat = pid.and_then(|pid| std::fs::read_to_string(format!("/proc/{pid}/stat")).ok());
         stat.is_some_and(|stat| stat.rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with('T')))
     }
@@ -136,6 +139,29 @@ impl Host for NodeHost {
 
     fn running(&self, worker: WorkerId) -> Option<Ticket> {
         self.workers.link(worker)?.running()
+    }
+
+    fn started(&self, worker: WorkerId) -> Vec<(Ticket, Duration)> {
+        let seated = self.workers.link(worker).into_iter().flat_map(|link| link.seats().running());
+        seated.map(|it| (it.ticket, it.running_for)).collect()
+    }
+
+    fn pid(&self, worker: WorkerId) -> Option<u32> {
+        self.workers.pid(worker).map(i32::cast_unsigned)
+    }
+
+    fn stack_now(&mut self, worker: WorkerId, ticket: Ticket) -> Option<Vec<Frame>> {
+        self.stacks.read_now(self.workers.target(worker)?, ticket)
+    }
+
+    fn stack_at_crash(&self, worker: WorkerId, how: &str) -> Option<Vec<Frame>> {
+        crate::stacks::frames_at_crash(&self.workers.link(worker)?.crash_report(), how)
+    }
+
+    fn read_stacks(&mut self, order: StackOrder) {
+        let targets = order.attempts.iter().filter_map(|&(id, _)| Some((id, self.workers.target(id)?)));
+        let targets = targets.collect();
+        self.stacks.order(order, targets);
     }
 
     fn ask_control(&mut self, request: JobRequest) {

@@ -13,6 +13,7 @@ mod life;
 mod memory;
 mod metrics;
 mod process_sizes;
+mod stacks;
 mod workers;
 
 pub use hopstep_control::{DEFAULT_RETENTION, DEFAULT_STORE_LIMIT_BYTES, NEEDS_OPERATOR, NEEDS_VOTERS};

@@ -143,11 +143,13 @@ impl Node {
             tokio::spawn(metrics::serve(tokio::net::TcpListener::from_std(listener)?, scraper));
         }
         let memory = crate::memory::watch(workers.pids(), config.memory)?;
+        let stacks = crate::stacks::StackReaders::new()?;
         let user = config.credential.identity().user.clone();
         let settings =
             Settings { me: me.peer, name: me.name.clone(), slots: me.slots, user, seed: rand::random() };
         let net = Net::node(me.peer, listener);
         let host = NodeHost {
+            stacks,
             workers,
             files: hopstep_ring::Files::new(config.data_dir.clone(), 0, true),
             net,

@@ -17,10 +17,12 @@ use tracing::{debug, warn};
 
 use crate::fork_servers::{ForkServers, News, watch};
 use crate::memory::Pids;
+use crate::stacks::Target;
 
 struct Worker {
     link: NodeEnd,
     place: usize,
+    is_shared: bool,
     is_unflushed: bool,
     /// Why its ring is no longer read. It has been told to die.
     fault: Option<RingError>,
@@ -79,7 +81,10 @@ impl Workers {
         let (link, descriptors) = NodeEnd::new(self.doorbell(), place)?;
         self.places.resize(self.places.len().max(place + 1), None);
         self.places[place] = Some(worker);
-        self.all.insert(worker, Worker { link, place, is_unflushed: false, fault: None });
+        self.all.insert(
+            worker,
+            Worker { link, place, is_shared: profile.is_shared, is_unflushed: false, fault: None },
+        );
         self.servers.start(worker, profile, needs, descriptors)
     }
 
@@ -93,6 +98,16 @@ impl Workers {
 
     pub fn pids(&self) -> Pids {
         self.pids.clone()
+    }
+
+    pub fn pid(&self, worker: WorkerId) -> Option<i32> {
+        self.pids.lock().get(&worker).copied()
+    }
+
+    /// What it takes to read the worker's stacks.
+    pub fn target(&self, id: WorkerId) -> Option<Target> {
+        let worker = self.all.get(&id)?;
+        Some(Target { pid: self.pid(id)?, is_shared: worker.is_shared, seats: worker.link.seats() })
     }
 
     /// Queues a message until `flush`.

@@ -12,6 +12,7 @@ mod origin;
 pub mod peer;
 pub mod saved;
 pub mod spool;
+pub mod stacks;
 pub mod stored;
 pub mod survey;
 mod task;

@@ -1,10 +1,11 @@
-//! Surveys: one question to many peers, as `top`, `failures` and `cancel` ask it. Each peer answers from its own records.
+//! Surveys: one question to many peers, as `top`, `stack`, `failures` and `cancel` ask it. Each peer answers from its own records.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use crate::stacks::Stacks;
 use crate::usage::Usage;
 use crate::{Blob, Call, JobId, ObjectId, Outcome, PeerId, TaskId};
 
@@ -45,6 +46,8 @@ pub enum Question {
     WasCancelled(JobId),
     /// To a task's own node alone, which holds one answer for all its tasks: `Forbidden` if this open job is another's.
     MayRead(JobId),
+    /// Where this task is, or each running task of this job.
+    Stacks(TaskId),
 }
 
 /// Who began some work. A saved job is its submitter's.
@@ -78,6 +81,7 @@ pub enum Answer {
     Forbidden(SmolStr),
     /// The failure is kept without its arguments, for lack of room.
     NotKept,
+    Stacks(Stacks),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -128,7 +132,7 @@ pub struct FailureRow {
     /// The name of the exception's type.
     pub kind: String,
     pub message: String,
-    /// Empty if the task did not raise.
+    /// Empty if the task did not raise, and its stack could not be read.
     pub traceback: String,
 }
 

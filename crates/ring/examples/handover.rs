@@ -38,7 +38,7 @@ fn sleeper(source: &dyn AsRawFd) -> impl FnMut() + use<> {
 fn through_rings(window: usize, task: Duration) {
     let doorbell = Doorbell::new().unwrap();
     let (mut node, descriptors) = NodeEnd::new(&doorbell, 0).unwrap();
-    let WorkerEnd { mut sender, mut receiver, signals } = WorkerEnd::open(descriptors).unwrap();
+    let WorkerEnd { mut sender, mut receiver, signals, .. } = WorkerEnd::open(descriptors).unwrap();
     let worker = thread::spawn(move || {
         for _ in 0..MESSAGES {
             let blob = loop {

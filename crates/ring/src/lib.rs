@@ -19,6 +19,7 @@ mod mapping;
 mod node_end;
 mod own_output;
 mod packs;
+mod seats;
 mod segment;
 mod stream;
 mod worker_end;
@@ -31,6 +32,7 @@ pub use forking::{Interpreter, serve};
 pub use frames::RingError;
 pub use heap::trim_heap;
 pub use node_end::NodeEnd;
+pub use seats::{Seat, Seated, Seats, monotonic};
 pub use worker_end::{Descriptors, Receiver, Sender, Signals, WorkerEnd};
 
 /// Names the folder where a node's workers put their clients' files.

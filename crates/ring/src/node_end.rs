@@ -12,7 +12,7 @@ use hopstep_protocol::worker::{FromWorker, OfferCell, ToWorker};
 use crate::frames::{Frames, Outgoing};
 use crate::segment::{Direction, Segment};
 use crate::stream::{Reader, Writer};
-use crate::{Descriptors, Doorbell, RingError};
+use crate::{Descriptors, Doorbell, RingError, Seats};
 
 /// The node's end of the link to one worker. Dropping it makes the worker exit.
 pub struct NodeEnd {
@@ -101,6 +101,15 @@ impl NodeEnd {
     /// Withdraws an offer. False if the worker has claimed it.
     pub fn take_back(&self, cell: OfferCell) -> bool {
         self.segment.header().win_cell(cell)
+    }
+
+    pub fn seats(&self) -> Seats {
+        Seats(self.segment.clone())
+    }
+
+    /// What was written to `WorkerEnd::crash_report`, which is ASCII.
+    pub fn crash_report(&self) -> String {
+        self.segment.crash_report()
     }
 
     /// The attempt that has the worker's slot, or had it when the worker died.

@@ -3,7 +3,7 @@
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use hopstep_protocol::limits::MAX_OFFERS;
@@ -12,12 +12,14 @@ use rustix::io::Errno;
 use rustix::thread::futex;
 
 use crate::mapping::Mapping;
+use crate::seats;
 
 /// The size of each direction's ring. Larger messages stream through it.
 pub const RING_BYTES: usize = 256 << 10;
-const HEADER_BYTES: usize = 4096;
-const SEGMENT_BYTES: usize = HEADER_BYTES + 2 * RING_BYTES;
-const _: () = assert!(size_of::<Header>() <= HEADER_BYTES);
+const HEADER_BYTES: usize = size_of::<Header>().next_multiple_of(4096);
+/// A worker that crashes writes its stack from here on. It comes last, so the sealed size bounds it.
+pub const CRASH_REPORT_AT: usize = HEADER_BYTES + 2 * RING_BYTES;
+const SEGMENT_BYTES: usize = CRASH_REPORT_AT + (256 << 10);
 
 #[derive(Clone, Copy)]
 pub enum Direction {
@@ -60,6 +62,7 @@ pub struct Header {
     pub urgent: AtomicU32,
     pub running: Line<AtomicU64>,
     pub cells: [AtomicU64; MAX_OFFERS],
+    pub(crate) seats: seats::Table,
 }
 
 impl Header {
@@ -117,6 +120,12 @@ impl Segment {
     pub fn header(&self) -> &Header {
         // SAFETY: the mapping is page-aligned, holds a header and lives as long as `self`.
         unsafe { self.0.start().cast().as_ref() }
+    }
+
+    pub fn crash_report(&self) -> String {
+        // SAFETY: each offset is within the mapping, which lives as long as `self`.
+        let byte = |at| unsafe { AtomicU8::from_ptr(self.0.start().as_ptr().add(at)) }.load(SeqCst);
+        (CRASH_REPORT_AT..SEGMENT_BYTES).map(byte).take_while(|byte| *byte != 0).map(char::from).collect()
     }
 
     /// The first of a ring's `RING_BYTES` bytes.

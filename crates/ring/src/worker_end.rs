@@ -13,9 +13,9 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
 use crate::frames::{Frames, Outgoing};
-use crate::segment::{Direction, Segment};
+use crate::segment::{CRASH_REPORT_AT, Direction, Segment};
 use crate::stream::{Reader, Writer};
-use crate::{Doorbell, HomeCore, RingError, Urgency};
+use crate::{Doorbell, HomeCore, RingError, Seat, Urgency};
 
 /// The shared memory, the worker's urgent doorbell and the node's doorbell.
 pub struct Descriptors(pub(crate) [OwnedFd; 4]);
@@ -25,11 +25,14 @@ pub struct WorkerEnd {
     pub sender: Sender,
     pub receiver: Receiver,
     pub signals: Arc<Signals>,
+    /// The node can read what is written here once the worker has died. A write never blocks.
+    pub crash_report: OwnedFd,
 }
 
 impl WorkerEnd {
     pub fn open(Descriptors([memory, urgent_bell, page, event]): Descriptors) -> io::Result<Self> {
-        let segment = Arc::new(Segment::map(memory)?);
+        let segment = Arc::new(Segment::map(&memory)?);
+        rustix::fs::seek(&memory, rustix::fs::SeekFrom::Start(CRASH_REPORT_AT as u64))?;
         let writer = Writer::new(segment.clone(), Direction::Up);
         let reader = Reader::new(segment.clone(), Direction::Down);
         let (node_bell, place) =
@@ -39,6 +42,7 @@ impl WorkerEnd {
             sender: Sender { writer, outgoing: Outgoing::default(), signals: signals.clone() },
             receiver: Receiver { reader, incoming: Frames::default(), signals: signals.clone() },
             signals,
+            crash_report: memory,
         })
     }
 }
@@ -117,6 +121,11 @@ impl Signals {
     /// Says which attempt has the slot, so that the node knows whom to blame for a crash.
     pub fn set_running(&self, ticket: Option<Ticket>) {
         self.segment.header().running.0.store(ticket.map_or(0, |ticket| ticket.0), Release);
+    }
+
+    /// For a thread that is to run tasks.
+    pub fn take_seat(&self, thread: u64) -> Seat<'_> {
+        self.segment.header().seats.take(thread)
     }
 
     /// Whether the node has yet to take this offer back.

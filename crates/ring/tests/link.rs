@@ -68,7 +68,7 @@ fn offer(cell: OfferCell) -> ToWorker {
 
 #[test]
 fn messages_of_any_size_come_back_in_order_with_no_lost_wake_up() {
-    let (doorbell, mut node, WorkerEnd { mut sender, mut receiver, signals }) = link();
+    let (doorbell, mut node, WorkerEnd { mut sender, mut receiver, signals, .. }) = link();
     let sizes: Vec<usize> = (0..5_000).map(|n| n % 700).chain([262_100, 262_144, 5 << 20, 0]).collect();
     let count = sizes.len();
     let echo = thread::spawn(move || {
@@ -95,7 +95,7 @@ fn messages_of_any_size_come_back_in_order_with_no_lost_wake_up() {
 
 #[test]
 fn a_full_ring_wakes_the_thread_on_the_urgent_doorbell() {
-    let (doorbell, mut node, WorkerEnd { mut sender, mut receiver, signals }) = link();
+    let (doorbell, mut node, WorkerEnd { mut sender, mut receiver, signals, .. }) = link();
     let control = thread::spawn(move || {
         while receiver.try_recv().unwrap().is_none() {
             signals.wait_urgent(None);

@@ -5,10 +5,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
+use hopstep_protocol::stacks::Frame;
 use hopstep_protocol::worker::{OfferCell, Profile, ToWorker};
 use hopstep_protocol::{Identity, ObjectId, PeerId, Silence, Ticket, WorkerId};
 
-/// Implemented by a node, by a client and by the simulation. No method blocks or calls back.
+use crate::StackOrder;
+
+/// Implemented by a node, by a client and by the simulation. No method calls back, and only `stack_now` blocks.
 ///
 /// A client has no worker processes and no control group, so it keeps the defaults.
 pub trait Host: Sized {
@@ -87,6 +90,28 @@ pub trait Host: Sized {
     fn running(&self, _worker: WorkerId) -> Option<Ticket> {
         None
     }
+
+    /// Each attempt that one of the worker's threads has begun, and how long ago.
+    fn started(&self, _worker: WorkerId) -> Vec<(Ticket, Duration)> {
+        Vec::new()
+    }
+
+    fn pid(&self, _worker: WorkerId) -> Option<u32> {
+        None
+    }
+
+    /// Where an attempt is that is about to be ended, if that can be learnt in a moment.
+    fn stack_now(&mut self, _worker: WorkerId, _ticket: Ticket) -> Option<Vec<Frame>> {
+        None
+    }
+
+    /// Where the worker was as it died. It works only during `on_worker_exit`, which gives `how`.
+    fn stack_at_crash(&self, _worker: WorkerId, _how: &str) -> Option<Vec<Frame>> {
+        None
+    }
+
+    /// Fills in the stacks of attempts that `started` has named. `on_stacks` follows.
+    fn read_stacks(&mut self, _order: StackOrder) {}
 
     /// Gives the same large value, in memory that workers can map or that is counted against a budget.
     /// `on_value_moved` may follow.

@@ -215,6 +215,10 @@ impl<H: Host> Runtime<H> {
         objects::on_value_moved(self, id, kept, moved)
     }
 
+    pub fn on_stacks(&mut self, order: survey::StackOrder) {
+        survey::on_stacks(self, order)
+    }
+
     pub fn on_job_assigned(&mut self, assigned: Assigned) {
         saved::on_job_assigned(self, assigned)
     }

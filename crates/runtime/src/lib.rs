@@ -53,7 +53,7 @@ use hopstep_protocol::{PeerId, Ticket};
 pub use host::Host;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-pub use survey::Totals;
+pub use survey::{StackOrder, Totals};
 
 use crate::cluster::{arrival_rate, balance, outbox, peers};
 use crate::timers::Alarm;

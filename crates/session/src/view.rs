@@ -134,6 +134,8 @@ pub struct TaskInfo {
     pub args: String,
     pub attempt: u32,
     pub node: Option<String>,
+    /// Of its worker, once it has started.
+    pub pid: Option<u32>,
     pub state: TaskState,
     pub age: Duration,
     pub waits_for: Vec<ObjectId>,

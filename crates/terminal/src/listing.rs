@@ -59,9 +59,10 @@ pub fn tasks(tasks: &[TaskInfo]) -> Text {
         if task.attempt > 1 {
             text += &format!(", attempt {}", task.attempt);
         }
-        [vec![task.task.to_string()], state_cells(task), vec![text, some_of(&task.waits_for)]].concat()
+        let pid = task.pid.map_or("-".into(), |pid| pid.to_string());
+        [vec![task.task.to_string()], state_cells(task), vec![pid, text, some_of(&task.waits_for)]].concat()
     };
-    Text::table(&["TASK", "MACHINE", "STATE", "AGE", "CALL", "WAITS FOR"], tasks.iter().map(row))
+    Text::table(&["TASK", "MACHINE", "STATE", "AGE", "PID", "CALL", "WAITS FOR"], tasks.iter().map(row))
 }
 
 pub fn sessions(sessions: &[SessionInfo]) -> Text {
@@ -95,6 +96,7 @@ pub fn task_json(task: &TaskInfo) -> Value {
         "args": printable(&task.args),
         "attempt": task.attempt,
         "node": task.node,
+        "pid": task.pid,
         "state": task.state_name(),
         "age_seconds": task.age.as_secs_f64(),
         "waits_for": strings(&task.waits_for),

@@ -110,6 +110,8 @@ class TaskInfo:
     args: str
     attempt: int
     node: str | None
+    pid: int | None
+    """Of its worker on that node, once it has started."""
     state: str
     """`needs arguments`, `held`, `sent`, `queued`, `running`, `blocked` or `paused`."""
     age: float

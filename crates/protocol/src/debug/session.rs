@@ -286,6 +286,8 @@ pub struct TaskRow {
     pub attempt: u32,
     /// Where it was sent. That peer knows better how it stands, and owns its children.
     pub at: Option<PeerId>,
+    /// Of its worker, once it has started.
+    pub pid: Option<u32>,
     pub state: TaskState,
     pub age: Duration,
     pub waits_for: Vec<ObjectId>,

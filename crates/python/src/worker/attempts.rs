@@ -149,7 +149,7 @@ impl Attempt {
     }
 }
 
-fn this_thread() -> u64 {
+pub(super) fn this_thread() -> u64 {
     // SAFETY: it only reads the calling thread's id.
     unsafe { ffi::PyThread_get_thread_ident() }
 }

@@ -22,6 +22,7 @@ mod turnstile;
 mod versions;
 
 use std::io;
+use std::os::fd::IntoRawFd;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, OnceLock};
@@ -91,7 +92,8 @@ struct Incoming {
 #[pyfunction]
 pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
     hopstep_discreet::guard_tracemalloc(py)?;
-    let WorkerEnd { sender, mut receiver, signals } = hopstep_ring::serve(interpreter::Interpreter::new(py))?;
+    let WorkerEnd { sender, mut receiver, signals, crash_report } =
+        hopstep_ring::serve(interpreter::Interpreter::new(py))?;
     let first = loop {
         let seen = signals.rings();
         match receiver.try_recv().map_err(io::Error::other)? {
@@ -128,7 +130,7 @@ pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
     });
     drop((code, files));
     worker.link.get_or_init(|| Link::install(Port::Worker(worker), mint));
-    prepare.call1((profile.is_shared, profile.env))?;
+    prepare.call1((profile.is_shared, profile.env, crash_report.into_raw_fd()))?;
     if let Some(state) = state.filter(|_| worker.unfit.is_none()) {
         crate::state::install(py, worker.link(), state)?;
     }
@@ -345,8 +347,10 @@ impl Worker {
 
     /// Runs what the schedule gives this thread, until it is told to end.
     fn run_tasks(&'static self, py: Python<'_>, me: &Sleeper, mut started: Option<Box<task::Started>>) {
+        let seat = self.signals.take_seat(attempts::this_thread());
         loop {
-            let finished = started.take().map(|started| task::run(py, self, *started));
+            let finished = started.take().map(|started| task::run(py, self, &seat, *started));
+            seat.end();
             self.schedule.lock().rest(finished, me);
             // A handler that a task has left behind has nobody to raise to.
             let wake = loop {

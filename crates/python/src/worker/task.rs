@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
 
 use hopstep_protocol::limits::MAX_VALUE_BYTES;
 use hopstep_protocol::worker::{Ending, FromWorker, Offer};
 use hopstep_protocol::{Blob, Options, Payload, Ticket};
+use hopstep_ring::{Seat, monotonic};
 use pyo3::exceptions::{PyException, PyRuntimeError, PyStopIteration, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyInt, PyTuple};
@@ -89,8 +89,9 @@ struct Task<'py> {
 }
 
 /// Runs the attempt, and reports how it ended.
-pub fn run(py: Python<'_>, worker: &'static Worker, started: Started) -> Ticket {
-    let (attempt, began) = (started.attempt.clone(), Instant::now());
+pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Started) -> Ticket {
+    let (attempt, began) = (started.attempt.clone(), monotonic());
+    seat.begin(attempt.ticket, began);
     let _working = Working::on(&attempt, false);
     let mut task = Task { py, worker, started, inputs: SmallVec::new(), is_watched: false };
     // In a shared worker, an import that is cut short would spoil the other tasks' modules.
@@ -139,7 +140,7 @@ pub fn run(py: Python<'_>, worker: &'static Worker, started: Started) -> Ticket 
     output::flush_wrappers(py);
     output::flush(worker, &attempt);
     attempt.end();
-    let micros = began.elapsed().as_micros() as u64;
+    let micros = (monotonic() - began).as_micros() as u64;
     worker.post(&FromWorker::Finished { ticket: attempt.ticket, ending, micros });
     attempt.ticket
 }

@@ -7,6 +7,7 @@ use hopstep_protocol::peer::{
     Abort, CancelMode, Dep, Leeway, Loan, Message, Resolved, Run, Transfer, Verdict,
 };
 use hopstep_protocol::spool::Spool;
+use hopstep_protocol::stacks::with_stack;
 use hopstep_protocol::worker::{Ending, OfferCell};
 use hopstep_protocol::{
     BlobId, Call, Failure, Function, JobId, ObjectId, Options, Outcome, Payload, PeerId, Spec, TaskId,
@@ -280,6 +281,7 @@ pub fn loading_timed_out<H: Host>(rt: &mut Runtime<H>, ticket: Ticket) {
         "{function} (task {}) ran out of time on {node} while its code or arguments were loaded",
         call.task
     );
+    let why = say_where(rt, ticket, why);
     give_up(rt, ticket, Some(Verdict::Failed(Failure::TimedOut, why)));
 }
 
@@ -303,7 +305,14 @@ pub fn attempt_timed_out(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         call.task,
         rt.name
     );
+    let why = say_where(rt, ticket, why);
     give_up(rt, ticket, Some(Verdict::Failed(Failure::TimedOut, why)));
+}
+
+/// Adds its stack to the reason why an attempt is about to be ended.
+pub(super) fn say_where(rt: &mut Runtime<impl Host>, ticket: Ticket, why: String) -> String {
+    let worker = rt.executor.attempts.get(&ticket).and_then(|attempt| attempt.worker());
+    with_stack(why, &worker.and_then(|worker| rt.host.stack_now(worker, ticket)).unwrap_or_default())
 }
 
 pub fn finish(rt: &mut Runtime<impl Host>, ticket: Ticket, ending: Ending, micros: u64) {

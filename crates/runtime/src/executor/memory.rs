@@ -101,6 +101,7 @@ fn end_greediest(rt: &mut Runtime<impl Host>, sizes: &[(WorkerId, u64)], used: u
     let call = &rt.executor.attempts[&ticket].spec.call;
     let (function, task, node, size) = (rt.blobs.function_name(call), call.task, &rt.name, bytes >> 20);
     let why = format!("{node} ran short of memory, and ended {function} (task {task}), which had {size} MiB");
+    let why = attempts::say_where(rt, ticket, why);
     attempts::give_up(rt, ticket, Some(Verdict::Failed(Failure::OutOfMemory, why)));
     workers::kill(rt, id);
 }

@@ -2,6 +2,7 @@
 
 use hopstep_protocol::limits::MAX_OFFERS;
 use hopstep_protocol::peer::Verdict;
+use hopstep_protocol::stacks::with_stack;
 use hopstep_protocol::worker::{CLEAN_UP_TIME, Profile, Readiness, ToWorker};
 use hopstep_protocol::{Failure, Ticket, WorkerId};
 
@@ -158,6 +159,7 @@ pub fn on_worker_exit(rt: &mut Runtime<impl Host>, id: WorkerId, how: &str) {
             let call = &rt.executor.attempts[&ticket].spec.call;
             let (function, task, node) = (rt.blobs.function_name(call), call.task, &rt.name);
             let why = format!("the worker that ran {function} (task {task}) on {node} died: {how}");
+            let why = with_stack(why, &rt.host.stack_at_crash(id, how).unwrap_or_default());
             if readiness == Readiness::Starting && slots::unschedule(rt, ticket) {
                 attempts::decline(rt, ticket, Failure::Crashed, why);
             } else {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use hopstep_pickled::Raised;
 use hopstep_protocol::peer::Verdict;
+use hopstep_protocol::stacks::split_stack;
 use hopstep_protocol::survey::{FailedCall, FailureRow};
 use hopstep_protocol::{Failure, Outcome, Ticket};
 use rustc_hash::FxHashSet;
@@ -31,7 +32,12 @@ pub fn error_in(outcome: &Outcome) -> Option<Raised> {
         }
         Outcome::Raised(payload) => hopstep_pickled::raised(&payload.bytes)?,
         Outcome::Failed(failure, why) => {
-            Raised { kind: failure.exception_name().into(), message: why.clone(), ..Raised::default() }
+            let kind = failure.exception_name();
+            let (message, traceback) = match split_stack(why) {
+                Some((message, stack)) => (message, format!("{stack}\n{kind}: {message}")),
+                None => (why.as_str(), String::new()),
+            };
+            Raised { kind: kind.into(), message: message.into(), traceback, ..Raised::default() }
         }
     };
     Some(Raised {

@@ -1,11 +1,13 @@
-//! What `top`, `failures` and `cancel` ask of every node, and how a node answers.
+//! What `top`, `stack`, `failures` and `cancel` ask of every node, and how a node answers.
 
 mod cancel;
 mod questions;
+mod stacks;
 mod usage;
 
 pub use self::cancel::CancelledJobs;
 pub use self::questions::{
-    Surveys, begin_survey, end_survey, has_inherited, on_survey, permits, surveys_lost_peer,
+    Surveys, begin_survey, end_survey, has_inherited, on_stacks, on_survey, permits, surveys_lost_peer,
 };
+pub use self::stacks::StackOrder;
 pub use self::usage::{Sample, Tally, Totals, totals};

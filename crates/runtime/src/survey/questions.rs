@@ -9,7 +9,7 @@ use hopstep_protocol::worker::{Reply, RequestId};
 use hopstep_protocol::{Identity, JobId, PeerId, Role, TaskId, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
 
-use super::{cancel, usage};
+use super::{StackOrder, cancel, stacks, usage};
 use crate::timers::Alarm;
 use crate::{Host, Runtime, requests};
 
@@ -86,7 +86,7 @@ pub fn on_survey(rt: &mut Runtime<impl Host>, from: PeerId, message: SurveyMessa
                 _ if from == rt.me => Some(engineer(&rt.user)),
                 _ => rt.host.identity(from),
             };
-            if let Some(answer) = asker.map(|asker| answer_question(rt, &asker, question)) {
+            if let Some(answer) = asker.and_then(|asker| answer_question(rt, &asker, question, (from, id))) {
                 send_survey(rt, from, SurveyMessage::Answer { id, answer });
             }
         }
@@ -100,8 +100,19 @@ pub fn has_inherited(rt: &mut Runtime<impl Host>, name: JobId) -> bool {
     true
 }
 
-fn answer_question(rt: &mut Runtime<impl Host>, asker: &Identity, question: Question) -> Answer {
-    match question {
+pub fn on_stacks(rt: &mut Runtime<impl Host>, StackOrder { stacks, reply_to: (asker, id), .. }: StackOrder) {
+    send_survey(rt, asker, SurveyMessage::Answer { id, answer: Answer::Stacks(stacks) });
+}
+
+/// `None` if the answer comes later.
+fn answer_question(
+    rt: &mut Runtime<impl Host>,
+    asker: &Identity,
+    question: Question,
+    reply_to: (PeerId, u64),
+) -> Option<Answer> {
+    Some(match question {
+        Question::Stacks(id) => stacks::order_stacks(rt, asker, id, reply_to)?,
         Question::Usage => Answer::Usage(Box::new(usage::report_usage(rt))),
         Question::Failures { bytes } => {
             let share = bytes / rt.peers.live.len().max(1) as u64;
@@ -126,7 +137,7 @@ fn answer_question(rt: &mut Runtime<impl Host>, asker: &Identity, question: Ques
             None => Answer::Unknown,
         },
         Question::WasCancelled(job) => cancel::was_cancelled(rt, job),
-    }
+    })
 }
 
 fn take_survey_answer(rt: &mut Runtime<impl Host>, id: u64, from: PeerId, answer: Option<Answer>) {

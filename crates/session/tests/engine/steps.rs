@@ -301,6 +301,7 @@ fn a_pause_fails_with_its_tasks_machine_while_the_attach_still_waits() {
         args,
         attempt,
         at,
+        pid: None,
         state,
         age,
         waits_for,

@@ -1,0 +1,83 @@
+//! Where running tasks are, for `hopstep stack` and for the errors of tasks that did not raise.
+
+use std::fmt::Write;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{JobId, TaskId};
+
+const HEADING: &str = "\nStack (most recent call last):";
+/// An error's text has this many of the outermost frames, and of the innermost.
+const ENDS_IN_ERROR: (usize, usize) = (8, 24);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Frame {
+    pub function: String,
+    pub file: String,
+    /// 0 if it is not known.
+    pub line: u32,
+}
+
+/// Frames are innermost first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stack {
+    pub frames: Vec<Frame>,
+    /// The other threads of a process that the task has to itself.
+    pub threads: Vec<Vec<Frame>>,
+}
+
+/// One node's part of a job, or one task.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Stacks {
+    pub rows: Vec<StackRow>,
+    /// Those that have yet to start.
+    pub queued: u64,
+    /// Those that did not fit in the answer.
+    pub omitted: u64,
+}
+
+/// Any text may hold control codes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StackRow {
+    pub task: TaskId,
+    pub job: JobId,
+    pub depth: u32,
+    pub function: String,
+    pub attempt: u32,
+    pub pid: Option<u32>,
+    pub running_for: Duration,
+    /// Or why it could not be read.
+    pub stack: Result<Stack, String>,
+}
+
+/// As in a traceback. Each line begins with a line break.
+pub fn lines_of(frames: &[Frame]) -> String {
+    let mut text = String::new();
+    for run in frames.chunk_by(PartialEq::eq).rev() {
+        let Frame { function, file, line } = &run[0];
+        let _ = write!(text, "\n  File \"{file}\", line {line}, in {function}");
+        if run.len() > 1 {
+            let _ = write!(text, " ({} times)", run.len());
+        }
+    }
+    text
+}
+
+/// The stack is part of a failure's text, so it goes wherever that is shown, passed on or stored.
+pub fn with_stack(why: String, frames: &[Frame]) -> String {
+    let (outer, inner) = ENDS_IN_ERROR;
+    match frames.len().saturating_sub(outer + inner) {
+        _ if frames.is_empty() => why,
+        0 => format!("{why}{HEADING}{}", lines_of(frames)),
+        more => {
+            let (outer, inner) = (lines_of(&frames[inner + more..]), lines_of(&frames[..inner]));
+            format!("{why}{HEADING}{outer}\n  [{more} more]{inner}")
+        }
+    }
+}
+
+/// The two parts of what `with_stack` gave, if it had frames.
+pub fn split_stack(text: &str) -> Option<(&str, &str)> {
+    text.find(HEADING).map(|at| (&text[..at], &text[at + 1..]))
+}
