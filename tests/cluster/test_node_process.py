@@ -108,6 +108,27 @@ def test_up_refuses_the_folder_of_a_real_cluster(machines):
     assert "choose another --dir" in done.stderr and machines.file.read_text() == before
 
 
+def test_metrics_have_a_bounded_label_for_the_function(machines):
+    url = wait_to_hear(
+        machines.start("alpha", "--found", "--metrics", "127.0.0.1:0"), r"http://\S+"
+    )[0]
+    hopstep.init(machines.file)
+    for name in ['a "b"\\\n', *(f"f{number}" for number in range(119))]:
+
+        def task():
+            pass
+
+        task.__name__ = task.__qualname__ = name
+        hopstep.get(hopstep.remote(task).remote(), timeout=60)
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as response:
+        lines = response.read().decode().splitlines()
+    metrics = dict(line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
+    assert sum(name.startswith("hopstep_function_attempts_total") for name in metrics) == 101
+    assert metrics[r'hopstep_function_attempts_total{function="a \"b\"\\\n"}'] == "1"
+    assert metrics['hopstep_function_run_seconds_count{function="(others)"}'] == "20"
+    assert float(metrics['hopstep_function_seconds_total{function="f0",phase="startup"}']) > 0
+
+
 def test_metrics_count_finished_tasks(machines):
     alpha = machines.start("alpha", "--found", "--metrics", "127.0.0.1:0")
     url = wait_to_hear(alpha, r"http://\S+")[0]

@@ -1,6 +1,8 @@
 """`hopstep top` says what runs, for whom, and how long it takes."""
 
 import json
+import os
+import signal
 import time
 
 import pexpect
@@ -99,3 +101,68 @@ def test_an_attempt_that_times_out_counts_as_slow(make_cluster):
     nap.options(timeout=0.5, max_retries=0).remote(3600).future().exception()
     (row,) = top(cluster)["functions"]
     assert row["p99_ms"] > 460
+
+
+def test_a_functions_time_is_split_by_what_it_went_on(make_cluster):
+    cluster = make_cluster(1, 1)
+
+    class SlowToLoad:
+        def __reduce__(self):
+            return time.sleep, (0.3,)
+
+    @hopstep.remote
+    def load(_):
+        pass
+
+    def spin(seconds, then_sleep=0):
+        end = time.process_time() + seconds
+        while time.process_time() < end:
+            pass
+        time.sleep(then_sleep)
+
+    @hopstep.remote
+    def mostly_quick(seconds):
+        spin(0.0005, seconds)
+
+    hopstep.get(load.remote(SlowToLoad()))
+    hopstep.get([task.remote(0.06) for _ in range(3) for task in (hopstep.remote(spin), nap)])
+    hopstep.get([mostly_quick.remote(seconds) for seconds in [0] * 19 + [1]])
+    means = {row["function"]: row["mean_ms"] for row in top(cluster)["functions"]}
+    # A busy machine adds to any part but the CPU's.
+    assert means["load"]["startup"] > 300 and means["load"]["cpu"] < 30
+    assert 55 < means["spin"]["cpu"] < 80
+    assert means["nap"]["cpu"] < 10 and means["nap"]["waiting"] > 55 and means["nap"]["queue"] > 30
+    assert means["mostly_quick"]["waiting"] > 45 and 0 < means["mostly_quick"]["cpu"] < 20
+    assert "%CPU" in run_hopstep("top", cluster=cluster).stdout
+
+
+def test_the_summary_names_a_node_that_has_stalled_and_the_old_task_that_others_wait_for(
+    make_cluster,
+):
+    cluster = make_cluster(1, 2)
+    _ref = hopstep.remote(lambda: hopstep.get(crunch.remote())).remote()
+    eventually(
+        lambda: any(
+            row["function"] == "crunch" and row["running"] for row in top(cluster)["functions"]
+        )
+    )
+    os.kill(cluster.pid("n0"), signal.SIGSTOP)
+    time.sleep(2)
+    os.kill(cluster.pid("n0"), signal.SIGCONT)
+    (old,) = eventually(lambda: top(cluster)["old_tasks"])
+    assert (old["function"], old["node"]) == ("crunch", "n0") and old["running_seconds"] >= 5
+    assert top(cluster)["nodes"][0]["stalled_seconds"] > 0.9
+    text = run_hopstep("top", cluster=cluster).stdout
+    assert f"`hopstep stack {old['task_id']}`" in text and "s in the last minute: n0" in text
+
+
+def test_the_summary_points_at_a_list_that_has_the_failures_which_were_retried(make_cluster):
+    cluster = make_cluster(1, 1)
+
+    @hopstep.remote(retry_exceptions=True)
+    def toll():
+        assert hopstep.current().attempt > 1
+
+    hopstep.get(toll.remote())
+    _, *words = run_hopstep("top", cluster=cluster).stdout.split("`")[1].split()
+    assert "toll" in run_hopstep(*words, cluster=cluster).stdout

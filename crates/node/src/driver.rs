@@ -31,6 +31,8 @@ const DOZE: Duration = Duration::from_micros(500);
 const DOZE_AT_HOME: Duration = Duration::from_micros(1500);
 /// An idle node wakes this often, to notice that the control group has lost its majority.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
+/// `hopstep top` names a node that has gone this long without taking in a message.
+const STALL: Duration = Duration::from_millis(500);
 
 /// What the control group has answered, for the net to pass on.
 enum Answer {
@@ -53,6 +55,7 @@ pub struct Driver {
     idle_watch: IdleWatch,
     drain: Option<Drain>,
     alarm: Pin<Box<Sleep>>,
+    next_turn_by: Instant,
 }
 
 impl Driver {
@@ -76,6 +79,7 @@ impl Driver {
             idle_watch: IdleWatch::new(Instant::now()),
             core_claim: CoreClaim::default(),
             drain: None,
+            next_turn_by: Instant::now() + LONGEST_SLEEP,
             alarm: Box::pin(sleep(LONGEST_SLEEP)),
         }
     }
@@ -85,6 +89,9 @@ impl Driver {
         let now = Instant::now();
         self.runtime.wake(now - self.born);
         self.runtime.host.control.note_turn();
+        if now >= self.next_turn_by + STALL {
+            self.runtime.on_stall(now - self.next_turn_by);
+        }
         // The control group comes first: an evicted node must do nothing more.
         if let Ready(ending) = self.drain_control(context) {
             return Ready(ending);
@@ -112,6 +119,7 @@ impl Driver {
         let idle = !self.drain_net(context)
             && self.set_alarm(context, now).is_pending()
             && self.runtime.host.workers.may_sleep(self.woken_by());
+        self.next_turn_by = if idle { self.alarm.deadline() } else { now };
         if !idle {
             context.waker().wake_by_ref();
         } else if dozes {

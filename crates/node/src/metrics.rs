@@ -5,8 +5,9 @@ use std::{fmt, io};
 use axum::Router;
 use axum::http::{StatusCode, header};
 use axum::routing::get;
-use hopstep_protocol::usage::Histogram;
-use hopstep_runtime::Runtime;
+use hopstep_protocol::printable;
+use hopstep_protocol::usage::{Activity, Histogram, Latency};
+use hopstep_runtime::{Runtime, Totals};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType;
@@ -54,10 +55,49 @@ impl EncodeMetric for Times {
     }
 }
 
+type Labels = Vec<(&'static str, String)>;
+
+#[derive(Debug)]
+struct Series<M>(MetricType, Vec<(Labels, M)>);
+
+impl<M: EncodeMetric> EncodeMetric for Series<M> {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        self.1.iter().try_for_each(|(labels, metric)| metric.encode(encoder.encode_family(labels)?))
+    }
+
+    fn metric_type(&self) -> MetricType {
+        self.0
+    }
+}
+
+fn register_functions(registry: &mut Registry, totals: &Totals) {
+    let (mut attempts, mut failures, mut seconds, mut runs) = (vec![], vec![], vec![], vec![]);
+    for (function, (activity, latency)) in &totals.0 {
+        let label = ("function", printable(function));
+        attempts.push((vec![label.clone()], ConstCounter::new(activity.finished)));
+        failures.push((vec![label.clone()], ConstCounter::new(activity.failed)));
+        for (phase, micros) in latency.split.phases() {
+            seconds
+                .push((vec![label.clone(), ("phase", phase.into())], ConstCounter::new(micros as f64 / 1e6)));
+        }
+        runs.push((vec![label], Times(latency.run.clone())));
+    }
+    let (counter, histogram) = (MetricType::Counter, MetricType::Histogram);
+    registry.register("function_attempts", "Attempts that have ended", Series(counter, attempts));
+    registry.register("function_failures", "Attempts that have failed", Series(counter, failures));
+    registry.register("function_seconds", "Where attempts' time has gone", Series(counter, seconds));
+    registry.register("function_run_seconds", "From an attempt's start to its end", Series(histogram, runs));
+}
+
 pub fn page(name: &str, runtime: &Runtime<NodeHost>) -> String {
     let NodeHost { net, control, .. } = &runtime.host;
     let (stats, traffic, group) = (runtime.stats(), net.counters(), control.group());
     let totals = runtime.totals();
+    let (mut activity, mut latency) = (Activity::default(), Latency::default());
+    for (its_activity, its_latency) in totals.0.values() {
+        activity.add(its_activity);
+        latency.add(its_latency);
+    }
     let members_up = net.members().filter(|member| member.up).count() as u64;
     let is_voter = group.voters.iter().any(|voter| voter == name);
     let gauges = [
@@ -83,7 +123,7 @@ pub fn page(name: &str, runtime: &Runtime<NodeHost>) -> String {
     ];
     let counters = [
         ("tasks_finished", "Tasks that have finished", stats.tasks_finished),
-        ("tasks_failed", "Attempts that raised, timed out or lost their worker", totals.failed),
+        ("tasks_failed", "Attempts that raised, timed out or lost their worker", activity.failed),
         ("tasks_retried", "Attempts after a task's first", stats.tasks_retried),
         ("tasks_backed_up", "Backups of tasks whose nodes were silent", stats.tasks_backed_up),
         ("messages_sent", "Messages sent to other peers", traffic.messages_sent),
@@ -102,12 +142,13 @@ pub fn page(name: &str, runtime: &Runtime<NodeHost>) -> String {
         registry.register(name, help, ConstCounter::new(value));
     }
     let times = [
-        ("task_run_seconds", "From an attempt's start to its end", totals.latency.run),
-        ("task_queue_seconds", "From an attempt's arrival here to its start", totals.latency.queue),
+        ("task_run_seconds", "From an attempt's start to its end", latency.run),
+        ("task_queue_seconds", "From an attempt's arrival here to its start", latency.queue),
     ];
     for (name, help, histogram) in times {
         registry.register(name, help, Times(histogram));
     }
+    register_functions(&mut registry, &totals);
     let mut page = String::new();
     encode(&mut page, &registry).expect("writing to a string cannot fail");
     page

@@ -229,7 +229,7 @@ fn act(world: &mut World, me: PeerId, (worker, by): (WorkerId, Ticket), deed: De
         Deed::Finish(_) | Deed::Crash if by == Ticket::CLIENT => return None,
         Deed::Finish(ending) => {
             world.running.retain(|running| running.1 != by);
-            FromWorker::Finished { ticket: by, ending, micros: 0 }
+            FromWorker::Finished { ticket: by, ending, spent: Default::default() }
         }
         Deed::Crash => {
             world.killed.push(worker);

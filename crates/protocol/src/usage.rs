@@ -5,6 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use crate::TaskId;
+
 /// Finished tasks are counted for about this long.
 pub const WINDOW: Duration = Duration::from_secs(60);
 
@@ -18,6 +20,59 @@ pub struct Usage {
     pub memory: Option<Memory>,
     pub clients: Vec<ClientUsage>,
     pub functions: Vec<FunctionUsage>,
+    /// The longest time within `WINDOW` for which the node took in no message.
+    pub stall: Duration,
+    /// The few that have run longest, of those that wait for no other task.
+    pub old_tasks: Vec<OldTask>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OldTask {
+    pub task: TaskId,
+    pub user: SmolStr,
+    pub function: SmolStr,
+    pub running_for: Duration,
+}
+
+/// One attempt's time in its worker.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Spent {
+    pub loading_micros: u64,
+    pub call_micros: u64,
+    /// The part of the call in which it had a CPU. For most quick calls it is an estimate.
+    pub cpu_micros: u64,
+}
+
+/// Where the time of some attempts went, from their arrival to their end.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Split {
+    pub attempts: u64,
+    pub queue_micros: u64,
+    /// For a new worker, and to load code and arguments.
+    pub startup_micros: u64,
+    pub cpu_micros: u64,
+    pub waiting_micros: u64,
+}
+
+impl Split {
+    #[inline]
+    pub fn add(&mut self, other: &Self) {
+        self.attempts = self.attempts.saturating_add(other.attempts);
+        self.queue_micros = self.queue_micros.saturating_add(other.queue_micros);
+        self.startup_micros = self.startup_micros.saturating_add(other.startup_micros);
+        self.cpu_micros = self.cpu_micros.saturating_add(other.cpu_micros);
+        self.waiting_micros = self.waiting_micros.saturating_add(other.waiting_micros);
+    }
+
+    pub fn phases(&self) -> [(&'static str, u64); 4] {
+        let Self { queue_micros, startup_micros, cpu_micros, waiting_micros, .. } = *self;
+        [
+            ("queue", queue_micros),
+            ("startup", startup_micros),
+            ("cpu", cpu_micros),
+            ("waiting", waiting_micros),
+        ]
+    }
 }
 
 /// In bytes.
@@ -54,6 +109,8 @@ pub struct Activity {
     pub failed: u64,
     /// Of those, the ones that only passed on another task's error.
     pub passed_on: u64,
+    /// Of the others, the ones that had retries left.
+    pub retried: u64,
     /// Over the last few seconds.
     pub per_second: f32,
 }
@@ -66,6 +123,7 @@ impl Activity {
         self.finished = self.finished.saturating_add(other.finished);
         self.failed = self.failed.saturating_add(other.failed);
         self.passed_on = self.passed_on.saturating_add(other.passed_on);
+        self.retried = self.retried.saturating_add(other.retried);
         self.per_second += other.per_second;
     }
 
@@ -81,12 +139,14 @@ pub struct Latency {
     pub run: Histogram,
     /// From its arrival on the node to its start.
     pub queue: Histogram,
+    pub split: Split,
 }
 
 impl Latency {
     pub fn add(&mut self, other: &Self) {
         self.run.add(&other.run);
         self.queue.add(&other.queue);
+        self.split.add(&other.split);
     }
 }
 

@@ -15,6 +15,7 @@ use crate::debug;
 use crate::limits::MAX_OFFERS;
 use crate::peer::CancelMode;
 use crate::survey::{Response, Survey};
+use crate::usage::Spent;
 use crate::{
     Blob, BlobId, Call, Function, JobId, Mint, ObjectId, Outcome, Payload, Printed, Spec, Stream, Ticket,
 };
@@ -239,8 +240,8 @@ pub enum FromWorker {
     Finished {
         ticket: Ticket,
         ending: Ending,
-        /// How long it ran. Only the worker knows when an offer started.
-        micros: u64,
+        /// Only the worker knows when an offer started.
+        spent: Spent,
     },
     /// A call of this function ran for over `BRIEF_TURN` before it blocked or ended.
     LongTurn(Function),

@@ -1,5 +1,7 @@
 //! Every input that a driver can give, and the part that it goes to.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use hopstep_protocol::peer::{Abort, Message};
 use hopstep_protocol::saved::{Assigned, JobStatus};
@@ -137,9 +139,9 @@ impl<H: Host> Runtime<H> {
             }
             FromWorker::Loading(ticket, grace) => executor::limit_loading(self, ticket, grace),
             FromWorker::Started(ticket) => executor::start_clock(self, ticket),
-            FromWorker::Finished { ticket, ending, micros } => executor::finish(self, ticket, ending, micros),
+            FromWorker::Finished { ticket, ending, spent } => executor::finish(self, ticket, ending, spent),
             FromWorker::LongTurn(function) => self.executor.note_long_turn(function),
-            FromWorker::Readiness(readiness) => self.workers.note_readiness(worker, readiness),
+            FromWorker::Readiness(readiness) => self.workers.note_readiness(worker, readiness, self.now),
             FromWorker::Imports(_) => {}
             FromWorker::Leaving => workers::drain(self, worker),
             FromWorker::Interrupted(_) => self.workers.note_responsive(worker),
@@ -199,6 +201,11 @@ impl<H: Host> Runtime<H> {
     /// Gives the production tasks that have not started back to their owners, if another node can take them.
     pub fn hand_on_queue(&mut self) {
         executor::hand_on_queue(self)
+    }
+
+    /// The driver has just gone this long without taking in a message.
+    pub fn on_stall(&mut self, length: Duration) {
+        self.tally.note_stall(length, self.now)
     }
 
     pub fn on_memory(&mut self, memory: MemoryUse) {

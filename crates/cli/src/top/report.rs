@@ -22,6 +22,17 @@ pub struct Report {
     pub nodes: Vec<NodeRow>,
     pub clients: Vec<ClientRow>,
     pub functions: Vec<FunctionRow>,
+    /// Oldest first.
+    pub old_tasks: Vec<OldTaskRow>,
+}
+
+#[derive(Serialize)]
+pub struct OldTaskRow {
+    pub task_id: String,
+    pub user: String,
+    pub function: String,
+    pub node: String,
+    pub running_seconds: f64,
 }
 
 /// `finished` and `failed` are of the last minute.
@@ -44,6 +55,7 @@ pub struct NodeRow {
     #[serde(flatten)]
     pub counts: Counts,
     pub paused: u64,
+    pub stalled_seconds: f64,
     pub memory_used: Option<u64>,
     pub memory_total: Option<u64>,
 }
@@ -68,10 +80,22 @@ pub struct FunctionRow {
     /// The failures in which the error began.
     #[serde(skip)]
     pub errors: u64,
+    /// Those of them that had retries left.
+    #[serde(skip)]
+    pub retried: u64,
     pub p50_ms: Option<f64>,
     pub p99_ms: Option<f64>,
     pub queue_p50_ms: Option<f64>,
     pub queue_p99_ms: Option<f64>,
+    pub mean_ms: Option<Means>,
+}
+
+#[derive(Clone, Copy, Serialize)]
+pub struct Means {
+    pub queue: f64,
+    pub startup: f64,
+    pub cpu: f64,
+    pub waiting: f64,
 }
 
 #[derive(Default)]
@@ -104,8 +128,16 @@ impl Report {
         let (mut nodes, mut clients, mut functions) = (Vec::new(), BTreeMap::new(), BTreeMap::new());
         let survey = Survey { question: Question::Usage, asks_nodes: true, clients: Vec::new(), within };
         let responses = tool.survey(survey)?;
+        let mut old_tasks = Vec::new();
         for Response { name, answer, .. } in responses {
             let usage = usage_in(answer);
+            old_tasks.extend(usage.iter().flat_map(|it| &it.old_tasks).map(|old| OldTaskRow {
+                task_id: old.task.to_string(),
+                user: cell(&old.user),
+                function: cell(&old.function),
+                node: name.clone(),
+                running_seconds: old.running_for.as_secs_f64(),
+            }));
             nodes.push(NodeRow::new(name, usage.as_ref()));
             usage.into_iter().for_each(|usage| add(usage, &mut clients, &mut functions));
         }
@@ -131,7 +163,8 @@ impl Report {
         });
         clients.sort_by_key(|row| row.counts.rank());
         functions.sort_by_key(|row| row.counts.rank());
-        Ok(Self { nodes, clients, functions })
+        old_tasks.sort_by(|one, other| other.running_seconds.total_cmp(&one.running_seconds));
+        Ok(Self { nodes, clients, functions, old_tasks })
     }
 }
 
@@ -168,6 +201,7 @@ impl NodeRow {
             workers: usage.workers,
             counts: activity.into(),
             paused: usage.paused,
+            stalled_seconds: usage.stall.as_secs_f64(),
             memory_used: usage.memory.map(|memory| memory.used),
             memory_total: usage.memory.map(|memory| memory.total),
         }
@@ -195,6 +229,12 @@ impl FunctionRow {
             function: cell(&function),
             counts: activity.into(),
             errors: activity.failed.saturating_sub(activity.passed_on),
+            retried: activity.retried,
+            mean_ms: (latency.split.attempts > 0).then(|| {
+                let mean = |(_, micros)| (micros / latency.split.attempts) as f64 / 1000.0;
+                let [queue, startup, cpu, waiting] = latency.split.phases().map(mean);
+                Means { queue, startup, cpu, waiting }
+            }),
             p50_ms: millis(&latency.run, 0.5),
             p99_ms: millis(&latency.run, 0.99),
             queue_p50_ms: millis(&latency.queue, 0.5),

@@ -2,7 +2,7 @@
 
 use bytesize::ByteSize;
 
-use super::report::{Counts, NodeRow, Report};
+use super::report::{Counts, Means, NodeRow, OldTaskRow, Report};
 
 /// A node that uses more of its memory than this is named in the summary.
 const SHORT_OF_MEMORY: f64 = 0.9;
@@ -15,7 +15,7 @@ pub struct Table {
 }
 
 /// The totals, and then whatever would make work slow.
-pub fn summary(Report { nodes, clients, functions }: &Report) -> Vec<String> {
+pub fn summary(Report { nodes, clients, functions, old_tasks }: &Report) -> Vec<String> {
     let total = |count: fn(&NodeRow) -> u64| nodes.iter().map(count).sum::<u64>();
     let (slots, running) = (total(|node| node.slots.into()), total(|node| node.counts.running));
     let queued = total(|node| node.counts.queued).max(clients.iter().map(|it| it.counts.queued).sum());
@@ -36,7 +36,19 @@ pub fn summary(Report { nodes, clients, functions }: &Report) -> Vec<String> {
     if let Some(worst) = functions.iter().max_by_key(|it| it.errors).filter(|it| it.errors > 0) {
         let times = if worst.errors == 1 { "once".into() } else { format!("{} times", worst.errors) };
         let function = &worst.function;
-        lines.push(format!("{function} has failed {times} in the last minute: see `hopstep failures`"));
+        let flag = if worst.retried > 0 { " --retried" } else { "" };
+        lines.push(format!("{function} has failed {times} in the last minute: see `hopstep failures{flag}`"));
+    }
+    let is_usual = |old: &OldTaskRow| {
+        let median = functions.iter().find(|it| it.function == old.function).and_then(|it| it.p50_ms);
+        median.is_some_and(|millis| old.running_seconds * 1000.0 < 2.0 * millis)
+    };
+    if let Some(OldTaskRow { task_id, function, node, running_seconds, .. }) =
+        old_tasks.iter().find(|it| !is_usual(it))
+    {
+        lines.push(format!(
+            "{function} has run for {running_seconds:.0}s on {node}: see `hopstep stack {task_id}`"
+        ));
     }
     let mut name = |what: &str, test: fn(&NodeRow) -> bool| {
         let names: Vec<_> = nodes.iter().filter(|node| test(node)).map(|node| node.name.as_str()).collect();
@@ -45,6 +57,8 @@ pub fn summary(Report { nodes, clients, functions }: &Report) -> Vec<String> {
         lines.extend((!shown.is_empty()).then(|| format!("{what}: {}{more}", shown.join(", "))));
     };
     name("No answer from", |node| !node.answered);
+    let longest = nodes.iter().map(|node| node.stalled_seconds).fold(0.0, f64::max);
+    name(&format!("Stalled for up to {longest:.1}s in the last minute"), |node| node.stalled_seconds > 0.0);
     name("Short of memory", |node| {
         node.memory_used
             .zip(node.memory_total)
@@ -54,14 +68,14 @@ pub fn summary(Report { nodes, clients, functions }: &Report) -> Vec<String> {
     lines
 }
 
-pub fn all(Report { nodes, clients, functions }: &Report) -> [Table; 3] {
+pub fn all(Report { nodes, clients, functions, .. }: &Report) -> [Table; 3] {
     let clients = clients.iter().map(|row| {
         let who = vec![row.user.clone(), row.client.clone(), format!("{:.0}%", row.share * 100.0)];
         [who, cells(&row.counts), vec![row.function.clone()]].concat()
     });
     let functions = functions.iter().map(|row| {
         let times = [row.p50_ms, row.p99_ms, row.queue_p99_ms].map(millis).into();
-        [vec![row.function.clone()], cells(&row.counts), times].concat()
+        [vec![row.function.clone()], cells(&row.counts), times, shares(row.mean_ms)].concat()
     });
     let nodes = nodes.iter().map(|row| {
         let memory = row.memory_used.zip(row.memory_total);
@@ -89,6 +103,10 @@ pub fn all(Report { nodes, clients, functions }: &Report) -> [Table; 3] {
                 "P50",
                 "P99",
                 "QUEUE P99",
+                "%QUEUE",
+                "%START",
+                "%CPU",
+                "%WAIT",
             ],
             rows: functions.collect(),
         },
@@ -103,6 +121,12 @@ pub fn all(Report { nodes, clients, functions }: &Report) -> [Table; 3] {
 fn cells(counts: &Counts) -> Vec<String> {
     let whole = [counts.running, counts.blocked, counts.queued, counts.finished, counts.failed];
     whole.iter().map(u64::to_string).chain([format!("{:.0}/s", counts.per_second)]).collect()
+}
+
+fn shares(means: Option<Means>) -> Vec<String> {
+    let parts = means.map_or([0.0; 4], |it| [it.queue, it.startup, it.cpu, it.waiting]);
+    let whole: f64 = parts.iter().sum();
+    parts.map(|part| if whole > 0.0 { format!("{:.0}", 100.0 * part / whole) } else { "-".into() }).into()
 }
 
 fn millis(time: Option<f64>) -> String {

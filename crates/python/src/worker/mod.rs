@@ -17,6 +17,7 @@ mod pace;
 mod prefork;
 mod slot;
 mod stats;
+mod stopwatch;
 mod task;
 mod turnstile;
 mod versions;
@@ -428,7 +429,11 @@ impl Worker {
         }
         self.post(&FromWorker::Interrupted(ticket));
         if was_queued {
-            self.post(&FromWorker::Finished { ticket, ending: Ending::Interrupted, micros: 0 });
+            self.post(&FromWorker::Finished {
+                ticket,
+                ending: Ending::Interrupted,
+                spent: Default::default(),
+            });
         }
         self.announce();
     }

@@ -6,16 +6,19 @@ use std::time::Duration;
 
 use hopstep_protocol::Options;
 
+use super::stopwatch::Samples;
+
 /// This many calls see all the cores, as they may import libraries and size their pools.
 const FIRST_CALLS: u8 = 16;
 /// A reply may wait this long for a task that is about to block.
 const SOON: Duration = Duration::from_micros(200);
 
-/// It changes only under the schedule's lock.
+/// But for `samples`, it changes only under the schedule's lock.
 #[derive(Default)]
 pub struct FunctionStats {
     calls: AtomicU8,
     blocks_soon: AtomicBool,
+    pub samples: Samples,
 }
 
 impl FunctionStats {

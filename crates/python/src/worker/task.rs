@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use super::attempts::Working;
 use super::context::Context;
 use super::stats::FunctionStats;
+use super::stopwatch::{Samples, Stopwatch};
 use super::{Attempt, Worker, die, loading, output, versions};
 use crate::pickling::{self, Pickled, Received};
 use crate::{classes, group, imported};
@@ -108,6 +109,7 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
     #[cfg(feature = "debugger")]
     crate::debug::begin(py, &attempt);
     let was_called = loaded.is_ok();
+    let stopwatch = Stopwatch::after_loading(began, task.samples(), worker.main.is_some());
     let value = loaded.and_then(|loaded| attempt.interruptibly(py, || task.call(loaded)));
     if !worker.link().is_open() {
         die("a process that a task forked has returned from the task");
@@ -140,14 +142,18 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
     output::flush_wrappers(py);
     output::flush(worker, &attempt);
     attempt.end();
-    let micros = (monotonic() - began).as_micros() as u64;
-    worker.post(&FromWorker::Finished { ticket: attempt.ticket, ending, micros });
+    let spent = stopwatch.stop(task.samples());
+    worker.post(&FromWorker::Finished { ticket: attempt.ticket, ending, spent });
     attempt.ticket
 }
 
 impl<'py> Task<'py> {
     fn options(&self) -> &Options {
         &self.started.offer.spec.call.options
+    }
+
+    fn samples(&self) -> Option<&Samples> {
+        Some(&self.started.functions.as_ref()?.stats(&self.started.offer)?.samples)
     }
 
     fn name(&self) -> &str {

@@ -8,6 +8,7 @@ use hopstep_protocol::peer::{
 };
 use hopstep_protocol::spool::Spool;
 use hopstep_protocol::stacks::with_stack;
+use hopstep_protocol::usage::Spent;
 use hopstep_protocol::worker::{Ending, OfferCell};
 use hopstep_protocol::{
     BlobId, Call, Failure, Function, JobId, ObjectId, Options, Outcome, Payload, PeerId, Spec, TaskId,
@@ -315,7 +316,7 @@ pub(super) fn say_where(rt: &mut Runtime<impl Host>, ticket: Ticket, why: String
     with_stack(why, &worker.and_then(|worker| rt.host.stack_now(worker, ticket)).unwrap_or_default())
 }
 
-pub fn finish(rt: &mut Runtime<impl Host>, ticket: Ticket, ending: Ending, micros: u64) {
+pub fn finish(rt: &mut Runtime<impl Host>, ticket: Ticket, ending: Ending, spent: Spent) {
     let Some(attempt) = rt.executor.attempts.get(&ticket).filter(|_| ticket != Ticket::CLIENT) else {
         return;
     };
@@ -335,7 +336,7 @@ pub fn finish(rt: &mut Runtime<impl Host>, ticket: Ticket, ending: Ending, micro
             }
         };
         rt.counters.tasks_finished += u64::from(!matches!(verdict, Verdict::Declined(_)));
-        failures::record_ending(rt, ticket, &verdict, Some(Duration::from_micros(micros)));
+        failures::record_ending(rt, ticket, &verdict, Some(spent));
         conclude(rt, ticket, Some(verdict));
     }
     running::note_finished(rt, ticket);

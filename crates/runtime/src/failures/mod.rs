@@ -9,6 +9,7 @@ use hopstep_pickled::Raised;
 use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::stacks::split_stack;
 use hopstep_protocol::survey::{FailedCall, FailureRow};
+use hopstep_protocol::usage::{Spent, Split};
 use hopstep_protocol::{Failure, Outcome, Ticket};
 use rustc_hash::FxHashSet;
 pub use store::Failures;
@@ -56,35 +57,52 @@ fn shortened(text: String, limit: usize) -> String {
     format!("{} [...] {}", &text[..head], &text[tail..])
 }
 
-/// Counts an attempt that is over, and keeps it if an error began in it. `ran` is by its worker's clock.
+/// Counts an attempt that is over, and keeps it if an error began in it. `spent` is its worker's word.
 #[inline]
 pub(crate) fn record_ending(
     rt: &mut Runtime<impl Host>,
     ticket: Ticket,
     verdict: &Verdict,
-    ran: Option<Duration>,
+    spent: Option<Spent>,
 ) {
-    let (has_failed, is_passed_on) = match verdict {
-        Verdict::Returned(_) => (false, false),
-        Verdict::Raised { error, retry } => (true, !keep_failure(rt, ticket, error, *retry)),
+    let (has_failed, is_passed_on, can_retry) = match verdict {
+        Verdict::Returned(_) => (false, false, false),
+        Verdict::Raised { error, retry } => (true, !keep_failure(rt, ticket, error, *retry), *retry),
         Verdict::Failed(Failure::Cancelled, _) => return,
         Verdict::Failed(failure, why) => {
             if *failure != Failure::TimedOut {
                 tracing::warn!("{why:?}");
             }
             let can_retry = !matches!(failure, Failure::Refused | Failure::Lost | Failure::Missing);
-            (true, !keep_failure(rt, ticket, &Outcome::Failed(*failure, why.clone()), can_retry))
+            (true, !keep_failure(rt, ticket, &Outcome::Failed(*failure, why.clone()), can_retry), can_retry)
         }
         _ => return,
     };
     let Some(attempt) = rt.executor.get(&ticket) else { return };
     let call = &attempt.spec.call;
+    let ran = spent.map(|it| Duration::from_micros(it.loading_micros.saturating_add(it.call_micros)));
     let ran =
         ran.or(call.options.timeout.filter(|_| matches!(verdict, Verdict::Failed(Failure::TimedOut, _))));
     let times = ran.map(|ran| ((rt.now - attempt.arrived).saturating_sub(ran), ran));
     let function = rt.blobs.function_name(call);
     let tenant = &call.options.tenant;
-    rt.tally.record(Sample { tenant, function, has_failed, is_passed_on, times }, rt.now);
+    let is_retried = can_retry && !is_passed_on && attempt.number <= call.options.max_retries;
+    let split = spent.zip(times).map(|(spent, (queued, _))| split_of(rt, attempt, spent, queued));
+    rt.tally.record(Sample { tenant, function, has_failed, is_passed_on, is_retried, times, split }, rt.now);
+}
+
+#[inline]
+fn split_of<H: Host>(rt: &Runtime<H>, attempt: &Attempt<H::Agent>, spent: Spent, queued: Duration) -> Split {
+    let starting = attempt.worker().and_then(|id| rt.workers.get(&id)).map(|worker| &worker.starting);
+    let for_worker = starting.map(|it| it.end.saturating_sub(it.start.max(attempt.arrived)));
+    let for_worker = for_worker.unwrap_or_default().min(queued);
+    Split {
+        attempts: 1,
+        queue_micros: (queued - for_worker).as_micros() as u64,
+        startup_micros: spent.loading_micros.saturating_add(for_worker.as_micros() as u64),
+        cpu_micros: spent.cpu_micros,
+        waiting_micros: spent.call_micros.saturating_sub(spent.cpu_micros),
+    }
 }
 
 /// True if the error began in this attempt.

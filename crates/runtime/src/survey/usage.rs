@@ -1,10 +1,12 @@
 //! Counts and times of the attempts that have ended here, by client and function.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::BuildHasher;
 use std::time::Duration;
 
-use hopstep_protocol::usage::{Activity, ClientUsage, FunctionUsage, Latency, Memory, Usage, WINDOW};
+use hopstep_protocol::usage::{
+    Activity, ClientUsage, FunctionUsage, Latency, Memory, OldTask, Split, Usage, WINDOW,
+};
 use hopstep_protocol::{Tenant, Ticket};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use smol_str::SmolStr;
@@ -19,6 +21,11 @@ const MAX_ROWS: usize = 1024;
 const OTHERS: &str = "(others)";
 /// An answer has only the busiest clients, and as many functions.
 const MAX_REPORTED: usize = 128;
+/// The first this many functions have totals of their own, if their names are no longer than this.
+const MAX_TOTALLED: usize = 100;
+const MAX_TOTALLED_NAME_BYTES: usize = 128;
+const OLD_AFTER: Duration = Duration::from_secs(5);
+const MAX_OLD_TASKS: usize = 5;
 
 #[derive(Default)]
 pub struct Tally {
@@ -27,14 +34,13 @@ pub struct Tally {
     /// Of the periods that have been dropped.
     earlier: Totals,
     pub memory: Option<Memory>,
+    /// When each ended, and its length. Each is shorter than those before it.
+    stalls: VecDeque<(Duration, Duration)>,
 }
 
 /// Since the node's start.
 #[derive(Clone, Default)]
-pub struct Totals {
-    pub failed: u64,
-    pub latency: Latency,
-}
+pub struct Totals(pub BTreeMap<SmolStr, (Activity, Latency)>);
 
 struct Period {
     began: Duration,
@@ -63,8 +69,17 @@ fn key_of(tenant: &Tenant, function: &str) -> u64 {
 impl Totals {
     fn add(&mut self, period: &Period) {
         for row in period.rows.values() {
-            self.failed += row.activity.failed;
-            self.latency.add(&row.latency);
+            let name = if self.0.contains_key(&row.function) { row.function.clone() } else { OTHERS.into() };
+            let (activity, latency) = self.0.entry(name).or_default();
+            activity.add(&row.activity);
+            latency.add(&row.latency);
+        }
+    }
+
+    /// This is settled before a function is first counted, so that no total ever falls.
+    fn admit(&mut self, function: &str) {
+        if self.0.len() < MAX_TOTALLED && function.len() <= MAX_TOTALLED_NAME_BYTES {
+            self.0.entry(function.into()).or_default();
         }
     }
 }
@@ -76,15 +91,17 @@ pub struct Sample<'a> {
     pub has_failed: bool,
     /// Its error began in another task.
     pub is_passed_on: bool,
+    pub is_retried: bool,
     /// How long it queued and how long it ran, if its worker has said.
     pub times: Option<(Duration, Duration)>,
+    pub split: Option<Split>,
 }
 
 impl Tally {
     #[inline]
     pub fn record(
         &mut self,
-        Sample { tenant, function, has_failed, is_passed_on, times }: Sample,
+        Sample { tenant, function, has_failed, is_passed_on, is_retried, times, split }: Sample,
         now: Duration,
     ) {
         if self.periods.back().is_none_or(|period| now >= period.began + PERIOD) {
@@ -93,13 +110,18 @@ impl Tally {
         let rows = &mut self.periods.back_mut().expect("a period has begun").rows;
         let key = key_of(tenant, function);
         let row = if rows.len() < MAX_ROWS || rows.contains_key(&key) {
-            rows.entry(key).or_insert_with(|| Row::new(tenant, function))
+            rows.entry(key).or_insert_with(|| {
+                self.earlier.admit(function);
+                Row::new(tenant, function)
+            })
         } else {
             rows.entry(0).or_insert_with(|| Row::new(&Tenant::default(), OTHERS))
         };
         row.activity.finished += 1;
         row.activity.failed += u64::from(has_failed);
         row.activity.passed_on += u64::from(is_passed_on);
+        row.activity.retried += u64::from(is_retried);
+        split.inspect(|split| row.latency.split.add(split));
         if let Some((queued, ran)) = times {
             row.latency.queue.record(queued);
             row.latency.run.record(ran);
@@ -112,6 +134,11 @@ impl Tally {
             self.earlier.add(&old);
         }
         self.periods.push_back(Period { began: now, rows: FxHashMap::default() });
+    }
+
+    pub fn note_stall(&mut self, length: Duration, now: Duration) {
+        self.stalls.retain(|(ended, longer)| now < *ended + WINDOW && *longer > length);
+        self.stalls.push_back((now, length));
     }
 
     pub fn totals(&self) -> Totals {
@@ -147,6 +174,20 @@ fn busiest<K, T>(rows: FxHashMap<K, T>, activity: impl Fn(&T) -> &Activity) -> V
 
 pub fn totals(rt: &Runtime<impl Host>) -> Totals {
     rt.tally.totals()
+}
+
+fn old_tasks(rt: &Runtime<impl Host>) -> Vec<OldTask> {
+    let busy = rt.workers.iter().filter(|(_, worker)| worker.runnable > 0);
+    let old = busy.flat_map(|(id, _)| rt.host.started(*id)).filter(|(_, age)| *age >= OLD_AFTER);
+    let old = old.filter_map(|(ticket, running_for)| {
+        let call = &rt.executor.get(&ticket).filter(|it| it.is_runnable())?.spec.call;
+        let (user, function) = (call.options.tenant.user.clone(), rt.blobs.function_name(call).into());
+        Some(OldTask { task: call.task, user, function, running_for })
+    });
+    let mut old: Vec<_> = old.collect();
+    old.sort_by_key(|it| std::cmp::Reverse(it.running_for));
+    old.truncate(MAX_OLD_TASKS);
+    old
 }
 
 pub(super) fn report_usage(rt: &Runtime<impl Host>) -> Usage {
@@ -186,6 +227,8 @@ pub(super) fn report_usage(rt: &Runtime<impl Host>) -> Usage {
         paused: stats.tasks_paused,
         unsent: rt.owner.unsent() as u64,
         memory: rt.tally.memory,
+        stall: rt.tally.stalls.iter().find(|it| rt.now < it.0 + WINDOW).map(|it| it.1).unwrap_or_default(),
+        old_tasks: old_tasks(rt),
         clients: busiest(clients, |row| &row.activity),
         functions: busiest(functions, |row| &row.activity),
     }

@@ -53,8 +53,12 @@ impl Workers {
         self.table.entry(id).and_modify(|worker| _ = worker.defined.remove(&blob));
     }
 
-    pub fn note_readiness(&mut self, id: WorkerId, readiness: Readiness) {
-        self.table.entry(id).and_modify(|worker| worker.readiness = readiness);
+    pub fn note_readiness(&mut self, id: WorkerId, readiness: Readiness, now: Duration) {
+        let Some(worker) = self.table.get_mut(&id) else { return };
+        worker.readiness = readiness;
+        if readiness == Readiness::Ready && worker.starting.is_empty() {
+            worker.starting.end = now;
+        }
     }
 
     /// It has answered an interrupt.

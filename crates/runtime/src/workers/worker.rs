@@ -1,5 +1,6 @@
 //! What a node knows of one worker process.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use hopstep_protocol::limits::MAX_OFFERS;
@@ -30,6 +31,8 @@ pub struct Worker {
     pub profile: Profile,
     pub life: Life,
     pub readiness: Readiness,
+    /// From when it was asked for until it could first run a task. Empty until then.
+    pub starting: Range<Duration>,
     listing: Listing,
     pub grants: FxHashMap<ObjectId, u32>,
     /// The function groups that it has been sent, and the blobs that it has made itself.
@@ -77,6 +80,7 @@ impl Worker {
             profile,
             life: Life::Serving,
             readiness: Readiness::Starting,
+            starting: now..now,
             listing: Listing::Unlisted,
             grants,
             blobs,

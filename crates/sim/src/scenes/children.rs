@@ -81,7 +81,7 @@ impl Scene {
 
     fn returns(&mut self, (worker, ticket): Running, refs: Vec<ObjectId>) {
         let ending = Ending::Returned([Value::plain(0).pickle(refs, false)].into_iter().collect());
-        self.node.on_worker(worker, FromWorker::Finished { ticket, ending, micros: 0 });
+        self.node.on_worker(worker, FromWorker::Finished { ticket, ending, spent: Default::default() });
         self.node.settle();
     }
 

@@ -106,7 +106,7 @@ impl Scene {
 
     pub fn returns(&mut self, worker: WorkerId, ticket: Ticket) {
         let ending = Ending::Returned([Value::plain(0).pickle(Vec::new(), false)].into_iter().collect());
-        self.worker_says(worker, FromWorker::Finished { ticket, ending, micros: 0 });
+        self.worker_says(worker, FromWorker::Finished { ticket, ending, spent: Default::default() });
     }
 
     pub fn pass(&mut self, until: Duration) {

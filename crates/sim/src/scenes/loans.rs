@@ -100,7 +100,7 @@ fn a_copy_that_is_returned_within_a_node_is_freed_at_last() {
     node.on_worker(worker, FromWorker::Get(waiting));
     let (childs_worker, ticket) = start_next(&mut node);
     let ending = Ending::Returned([boxed].into_iter().collect());
-    node.on_worker(childs_worker, FromWorker::Finished { ticket, ending, micros: 0 });
+    node.on_worker(childs_worker, FromWorker::Finished { ticket, ending, spent: Default::default() });
     node.settle();
     [worker, childs_worker].into_iter().for_each(|worker| node.on_worker_exit(worker, "killed"));
     node.settle();
@@ -118,12 +118,12 @@ fn a_result_brings_a_client_the_value_of_a_ref_that_another_task_made() {
     let (object, value) = (Mint::new(NODE, worker).object(), Value::plain(0).pickle(Vec::new(), false));
     node.on_worker(worker, FromWorker::Put { by, object, value: value.clone() });
     let ending = Ending::Returned([value].into_iter().collect());
-    node.on_worker(worker, FromWorker::Finished { ticket: by, ending, micros: 0 });
+    node.on_worker(worker, FromWorker::Finished { ticket: by, ending, spent: Default::default() });
 
     node.on_message(CLIENT, run(&mut mint, Loan { object, owner: NODE, provenance: Provenance::Original }));
     let (worker, ticket) = start_next(&mut node);
     let ending = Ending::Returned([Value::plain(0).pickle(vec![object], false)].into_iter().collect());
-    node.on_worker(worker, FromWorker::Finished { ticket, ending, micros: 0 });
+    node.on_worker(worker, FromWorker::Finished { ticket, ending, spent: Default::default() });
     node.settle();
     let last = node.host.sent.iter().rev().find_map(|(_, message)| match message {
         Message::Done { transfer, .. } => Some((transfer.loans.len(), transfer.returned_refs.len())),

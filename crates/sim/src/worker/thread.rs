@@ -382,7 +382,7 @@ impl Turn<'_> {
         self.leave();
         self.forget_closures();
         if ticket != Ticket::CLIENT {
-            self.process.output.push(FromWorker::Finished { ticket, ending, micros: 0 });
+            self.process.output.push(FromWorker::Finished { ticket, ending, spent: Default::default() });
         }
         self.process.release(std::mem::take(&mut self.thread.grants));
         (self.thread.state, self.thread.has_slot) = (State::Ended, false);

@@ -99,7 +99,7 @@ impl Scene {
 
     fn returns(&mut self, (worker, ticket): (WorkerId, Ticket)) {
         let ending = Ending::Returned([Value::plain(0).pickle(vec![self.returned], false)].into());
-        self.node.on_worker(worker, FromWorker::Finished { ticket, ending, micros: 0 });
+        self.node.on_worker(worker, FromWorker::Finished { ticket, ending, spent: Default::default() });
         self.node.settle();
     }
 
@@ -234,7 +234,11 @@ fn a_task_that_boxes_a_returned_ref_does_not_make_it_its_callers_child() {
     scene.node.on_worker(worker, FromWorker::Put { by, object, value: boxed(scene.returned) });
     scene.node.on_worker(
         worker,
-        FromWorker::Finished { ticket: by, ending: Ending::Returned([boxed(object)].into()), micros: 0 },
+        FromWorker::Finished {
+            ticket: by,
+            ending: Ending::Returned([boxed(object)].into()),
+            spent: Default::default(),
+        },
     );
     scene.node.settle();
     scene
