@@ -2,11 +2,12 @@
 
 use hopstep_protocol::debug::{
     Adoption, AgentMessage, AttemptAt, Command, Config, Debug, FromTracer, Hold, LaunchCommand, LaunchNotice,
-    Marker, Notice, Paused, Reason, SessionRoute, StopId,
+    Marker, Notice, Pace, Paused, Reason, SessionRoute, StopId,
 };
 use hopstep_protocol::peer::{Leeway, Loan, Message, Provenance, Resolved, Run, Transfer};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
 use hopstep_protocol::{JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, Ticket, WorkerId};
+use hopstep_runtime::view::objects;
 
 use super::executor::Scene;
 use super::{CLIENT, NODE, SECOND, SESSION, call, clear, the_node};
@@ -115,4 +116,27 @@ fn a_timeout_stands_while_the_session_says_that_a_stop_is_below_it() {
         scene.command(Command::Configure(Config { version, above_stops, ..Config::default() }));
         assert_eq!(hopstep_agent::is_attempt_held(&scene.node, ticket), Some(is_above));
     }
+}
+
+/// An expected failure. The hold ends with the channel, and comes back only with the owner's next word.
+#[test]
+fn a_wait_for_a_paused_result_still_runs_for_a_round_trip_once_it_is_borrowed_again() {
+    let (mut scene, worker, ticket, given) = start();
+    let stop = StopId { ticket, serial: 1 };
+    let (frames, args) = Default::default();
+    scene.tracer_says(
+        worker,
+        FromTracer::Paused(Paused { stop, reason: Reason::Hardcoded, step: None, frames, args }),
+    );
+    scene.tracer_says(worker, FromTracer::Resumed(stop));
+    let (objects, timeout) = (vec![given], Some(SECOND));
+    let waiting = Waiting { by: ticket, request: 1, objects, timeout, aside: false, marking: true };
+    scene.worker_says(worker, FromWorker::Get(waiting));
+    let held = AgentMessage::Pace { object: given, pace: Pace::Paused.into(), lag: None };
+    scene.node.on_message(CLIENT, Message::Debug(Box::new(Debug::Agent(held))));
+    assert_eq!(hopstep_agent::is_result_held(&scene.node, given), Some(true));
+    scene.node.on_peer_lost(CLIENT);
+    lent(given).into_iter().for_each(|loan| objects::borrow(&mut scene.node, CLIENT, loan));
+    scene.node.settle();
+    assert_eq!(hopstep_agent::is_result_held(&scene.node, given), Some(false));
 }
