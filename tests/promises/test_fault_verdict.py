@@ -347,9 +347,25 @@ def time_out_above_untidy_tasks(d, *waiting):
     d.add("timeout", d.during, role="client")
 
 
+def start_a_sibling(d, *attempts, parents_attempt=1):
+    """Its role has started before, as below an attempt that timed out before the pause."""
+    parent = d.find(kind="launch", role="route")
+    d.add("launch", parent.at, task=parent.task, attempt=parents_attempt, children=["late"])
+    for later, attempt in enumerate(attempts):
+        d.task_row(d.during + later, role="rate2", mark="start", task="late", attempt=attempt)
+
+
 def leave_a_pinned_node(d, lasts):
     d.fault("freeze", "n3", lasts=lasts)
     d.task_row(d.during, role="tree", task="a backup", pinned="n3")
+
+
+def leave_a_killed_node(d, after, is_for_good=True, runs_again=False):
+    d.fault("kill", "n3")
+    d.find(kind="fault").is_for_good = is_for_good
+    d.task_row(d.pause.begun + after, role="tree", task="moved", pinned="n3")
+    if runs_again:
+        d.task_row(d.pause.begun + after - 1, role="tree", task="another", node="n3")
 
 
 def back_up_the_top_task(d, how, after, mode="marked"):
@@ -469,6 +485,9 @@ DOCTORINGS = {
         lambda d: copy_after_a_mishap(d, "client"),
     ],
     "callers_of_a_paused_task_wait": [
+        lambda d: start_a_sibling(d, 2),
+        lambda d: start_a_sibling(d, 1, 1),
+        lambda d: start_a_sibling(d, 1, parents_attempt=2),
         lambda d: d.add("timeout", d.during, role="client"),
         lambda d: d.task_row(d.during, role="route", mark="timeout"),
         lambda d: time_out_behind(d, "n3"),
@@ -538,6 +557,9 @@ DOCTORINGS = {
     "a_process_serves_one_client": [lambda d: d.task_row(d.pause.ended + 1, client="another")],
     "pinned_tasks_and_those_with_no_retries_get_no_backup": [
         lambda d: leave_a_pinned_node(d, lasts=2),
+        lambda d: leave_a_killed_node(d, after=60, is_for_good=False),
+        lambda d: leave_a_killed_node(d, after=60, runs_again=True),
+        lambda d: leave_a_killed_node(d, after=0),
         lambda d: [d.task_row(d.during + later, role="once", task="once") for later in (0, 1)],
     ],
     "marked_tasks_and_those_above_a_pause_get_no_backup": [
@@ -574,7 +596,9 @@ ALLOWED = [
     lambda d: restart_after_a_mishap(d, "route"),
     lambda d: restart_after_a_mishap(d, "client"),
     lambda d: retry_long_after_a_failure(d, attempt=2),
+    lambda d: start_a_sibling(d, 1),
     lambda d: leave_a_pinned_node(d, lasts=5),
+    lambda d: leave_a_killed_node(d, after=60),
     lambda d: back_up_the_top_task(d, "freeze", 3.5),
     lambda d: back_up_the_top_task(d, "kill", 1),
     lambda d: time_out_above_untidy_tasks(d, "route"),

@@ -76,6 +76,7 @@ def faults(file: Path) -> list[Row]:
         struck = fault.get("struck", fault["begun"]) + SKEW
         undone = fault.get("undone", struck + FOR_GOOD)
         times = {"begun": fault["begun"] - SKEW, "struck": struck, "undone": undone}
+        times["is_for_good"] = "undone" not in fault
         at = max(undone, struck) + SETTLING
         rows.append(Row(kind="fault", at=at, how=fault["how"], names=fault["names"], **times))
     return rows

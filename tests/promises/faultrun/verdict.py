@@ -509,6 +509,16 @@ def _follows_a_failure(history: History, start: Row) -> bool:
     return any((row.task, row.attempt + 1) == retry for row in failures)
 
 
+def _is_a_late_sibling(history: History, pause: Pause, start: Row) -> bool:
+    """Whether it is the only start of a task that the paused one's own parent has launched."""
+    starts = [
+        r for r in history.of("task", pause.label) if (r.task, r.mark) == (start.task, "start")
+    ]
+    own = list(history.lineage(pause.label, pause.task, pause.attempt).items())[1:]
+    its = list(history.lineage(pause.label, start.task, start.attempt).items())[1:]
+    return start.attempt == 1 and starts == [start] and bool(own) and own == its
+
+
 @rule
 def callers_of_a_paused_task_wait(history):
     # A lost packet holds up news of a pause as it would the result, and the stop is shown without
@@ -527,7 +537,8 @@ def callers_of_a_paused_task_wait(history):
                 above += ("broker",)
             lately = pause.label, row.at - BOUND, row.at, row.role, *above
             harms = history.job_harms(*lately) or history.mishaps(*lately)
-            if begun < row.at < until and not harms and not _follows_a_failure(history, row):
+            is_due = _follows_a_failure(history, row) or _is_a_late_sibling(history, pause, row)
+            if begun < row.at < until and not harms and not is_due:
                 yield pause, row
         # A retry that starts only after the pause shows its timeout in no other way.
         line = history.lineage(pause.label, pause.task, pause.attempt)
@@ -633,6 +644,12 @@ def a_process_serves_one_client(history):
     return _disagreements((row.process, row.client) for row in history.rows["task"])
 
 
+def _is_gone(history: History, node: str, at: float) -> bool:
+    """Whether the node has been lost for good by then, which its own rows must bear out."""
+    last = max((row.at for row in history.rows["task"] if row.node == node), default=0)
+    return any(fault.is_for_good and last < fault.at for fault in history.harms(0, at, [node]))
+
+
 @rule
 def pinned_tasks_and_those_with_no_retries_get_no_backup(history):
     for row in history.rows["task"]:
@@ -640,6 +657,7 @@ def pinned_tasks_and_those_with_no_retries_get_no_backup(history):
             # It may have been sent elsewhere some time before it started.
             harms = history.harms(row.at - 2 * BOUND, row.at, [row.pinned])
             lost = any(f.how != "crash" and _is_a_loss(history, f, row.pinned) for f in harms)
+            lost = lost or _is_gone(history, row.pinned, row.at)
             if not lost and not history.drains(row.at - 2 * BOUND, row.at, row.pinned):
                 yield row
     once = (row for row in history.rows["task"] if row.role == "once")
