@@ -249,12 +249,18 @@ def test_the_survivor_of_an_interim_group_keeps_nobody_out(make_machines):
     assert [machines.said(name).count("is listening") for name in others] == [1] * 4
 
 
-def test_a_late_voter_that_missed_nothing_keeps_its_store(make_machines):
+@pytest.mark.parametrize("is_behind", [False, True], ids=["stopped with the rest", "stopped first"])
+def test_a_late_voter_that_missed_nothing_keeps_its_store(make_machines, is_behind):
     machines = make_machines(3)
     machines.found()
     result = machines.order("paid")
-    machines.kill("n2")
-    machines.order("without n2")
+    if is_behind:
+        machines.kill("n2")
+        machines.order("without n2")
+    else:
+        machines.kill()
+        machines.start(*machines.names)
+        machines.settle()
     machines.kill()
     machines.start("n0", "n1")
     go_on(machines, "n2")

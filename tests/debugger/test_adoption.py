@@ -338,9 +338,10 @@ CLIENT = """
 """
 
 
+@pytest.mark.parametrize("is_closed", [True, False], ids=["closed", "silent"])
 @pytest.mark.parametrize("retries", ["3", "0"])
 def test_a_paused_task_outlives_its_clients_long_absence(
-    s, cluster, gate, log, write_script, retries
+    s, cluster, gate, log, write_script, retries, is_closed
 ):
     script = write_script(CLIENT)
     shutil.copy(debuggees.__file__, script.parent)
@@ -359,11 +360,15 @@ def test_a_paused_task_outlives_its_clients_long_absence(
             gate.touch()
             stop = s.wait(PATIENCE)
             client.send_signal(signal.SIGSTOP)
-            hang_up()
-            # Past the 15 s after which the node ends its channel.
+            if is_closed:
+                hang_up()
+            # Past the 15 s after which the node ends a channel with no connection.
             time.sleep(18)
             client.send_signal(signal.SIGCONT)
-            assert event(s, "adopted").task_id == stop.task_id
+            if is_closed:
+                assert event(s, "adopted").task_id == stop.task_id
+            else:
+                assert_no_stop(s, 2)
             stop.resume()
             assert client.communicate(timeout=PATIENCE)[0] == "8\n"
         finally:

@@ -54,17 +54,20 @@ CLIENT = """
 """
 
 
+@pytest.mark.parametrize("is_closed", [True, False], ids=["closed", "silent"])
 @pytest.mark.parametrize("retries", ["0", "3"])
-def test_a_frozen_client_causes_no_second_copy(make_cluster, write_script, log, retries):
+def test_a_frozen_client_causes_no_second_copy(make_cluster, write_script, log, retries, is_closed):
     cluster = make_cluster(nodes=3)
     with Session() as s, tunnel(cluster, log.parent) as (file, hang_up):
         s.catch("leaf")
         with process(write_script(CLIENT), file, log, retries) as client:
             stop = s.wait(PATIENCE)
             client.send_signal(signal.SIGSTOP)
-            hang_up()
+            if is_closed:
+                hang_up()
             freeze(client, 40)
-            event(s, "adopted")
+            # A client that has kept its channel retries nothing, so there is no event to wait for.
+            event(s, "adopted") if is_closed else time.sleep(2)
             assert (stop.eval("1 + 1"), notes(log), client.poll()) == ("2", [], None)
             stop.resume()
             assert (client.communicate(timeout=PATIENCE)[0], notes(log)) == ("8\n", ["ran"])

@@ -140,6 +140,37 @@ def test_a_parents_wait_ends_as_it_would_with_no_pause(s, tmp_path, seconds):
     assert {how: result(ref) for how, ref in refs.items()} == dict.fromkeys(refs, seconds < TIMEOUT)
 
 
+def test_a_parents_wait_that_began_before_the_pause_outlasts_it(s, tmp_path, gate, log):
+    def checked():
+        pass
+
+    @hopstep.remote(num_cpus=0)
+    def source(how):
+        note(log)
+        until(gate.exists)
+        until((tmp_path / f"{how} waits").exists)
+        time.sleep(0.3)
+        checked()
+        (tmp_path / how).touch()
+
+    @hopstep.remote(num_cpus=0)
+    def waiter(how):
+        ref = source.remote(how)
+        until(gate.exists)
+        note(tmp_path / f"{how} waits")
+        return PARENTS_WAITS[how](ref, tmp_path / how)
+
+    s.break_at("checked")
+    refs = {how: launch(s, waiter, how) for how in PARENTS_WAITS}
+    eventually(lambda: len(lines(log)) == len(refs), 2 * PATIENCE)
+    gate.touch()
+    for _ in refs:
+        s.wait(PATIENCE)
+    time.sleep(PAUSE)
+    s.resume_all()
+    assert {how: result(ref) for how, ref in refs.items()} == dict.fromkeys(refs, True)
+
+
 def test_an_unmarked_tasks_wait_that_began_before_the_pause_outlasts_it(s, gate, log):
     def checked():
         pass

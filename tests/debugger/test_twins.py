@@ -167,8 +167,11 @@ def test_every_launch_that_may_be_the_twin_waits(s, cluster, gate, log, noise):
     eventually(lambda: len(notes(log)) == 3)
     cluster.kill("n1")
     assert event(s, "relaunched").task_id == stop.task_id
+    # With its noise behind a ref, this one repeats a known sibling, and so is no twin.
+    again = ["oslo"] * (noise == "put")
+    eventually(lambda: len(notes(log)) >= len(CITIES + again))
     assert_no_stop(s, 1)
-    assert notes(log).count("rome") == notes(log).count("bern") == 1
+    assert sorted(notes(log)) == sorted(CITIES + again)
     stop.resume()
     assert result(ref) is True
 

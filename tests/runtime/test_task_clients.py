@@ -187,7 +187,10 @@ def written(path):
     return path.exists() and path.read_text()
 
 
-def test_a_returned_ref_keeps_its_value_through_a_lost_channel(cluster, write_script, tmp_path):
+@pytest.mark.parametrize("is_closed", [True, False], ids=["closed", "silent"])
+def test_a_returned_ref_keeps_its_value_through_a_lost_channel(
+    cluster, write_script, tmp_path, is_closed
+):
     words = [sys.executable, write_script(SLEEPER), tmp_path]
     with (
         tunnel(cluster, tmp_path) as (file, hang_up),
@@ -196,8 +199,9 @@ def test_a_returned_ref_keeps_its_value_through_a_lost_channel(cluster, write_sc
         try:
             assert client.stdout.readline() == "ready\n"
             client.send_signal(signal.SIGSTOP)
-            hang_up()
-            time.sleep(18)  # A silent channel ends after 15 s.
+            if is_closed:
+                hang_up()
+            time.sleep(18)  # A channel with no connection ends after 15 s.
             (tmp_path / "go").touch()
             drawn = eventually(lambda: written(tmp_path / "drawn"))
             time.sleep(1)

@@ -48,6 +48,19 @@ def test_a_long_outage_fails_only_the_waits_that_need_the_cluster(make_cluster, 
     ]
 
 
+def test_a_freeze_of_all_nodes_costs_a_task_one_retry_at_most(make_cluster):
+    cluster = make_cluster(8, 1)
+    for name in cluster.names:
+        hopstep.get(echo.options(node=name).remote(name))
+        # So that each idle channel has its own last ping.
+        time.sleep(0.5)
+    cluster.freeze(*cluster.names)
+    ref = echo.options(max_retries=1).remote(42)
+    assert hopstep.wait([ref], timeout=22) == ([], [ref])
+    cluster.thaw(*cluster.names)
+    assert hopstep.get(ref, timeout=PATIENCE) == 42
+
+
 def test_one_outage_costs_a_task_one_retry(tmp_path):
     with RelayedNodes(tmp_path, 8) as nodes:
         for name in hopstep.nodes():
