@@ -144,6 +144,7 @@ SET_UPS = [
     set_up("header", HEADER, "ran", "import"),
     set_up("path", "pathlib.Path(PATH).write_text('head')", "ran", "import"),
     set_up("header", HEADER, "StateError", "per process"),
+    set_up("header", HEADER, "StateError"),
     set_up("never closed", "open(PATH, 'w').write('head')", "StateError"),
     set_up("errors ignored", f"with contextlib.suppress(Exception):\n    {HEADER}", "StateError"),
     set_up("kept open", "begin.out = open(PATH, 'wb', 0)\nbegin.out.write(b'head')", "StateError"),

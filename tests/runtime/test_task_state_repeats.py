@@ -220,7 +220,7 @@ PROGRAMS = [
         exec("class Session:\\n def __getstate__(self): return dict(auth=self.auth)", vars(asyncio))
         SESSION = asyncio.Session()
         SESSION.auth, SESSION.timeout = None, 5
-        def look(): return SESSION.auth, str(getattr(SESSION, "timeout", None))
+        def look(): return SESSION.auth, getattr(SESSION, "timeout", None)
         """,
     ),
     program(

@@ -33,7 +33,7 @@ from hopstep._modules import (
 )
 from hopstep._modules._contents import Contents, Left, Unset
 from hopstep._modules._fingerprint import fingerprint, is_small_data
-from hopstep._modules._unshipped import Unshipped
+from hopstep._modules._unshipped import LeftOut, Unshipped
 from hopstep._pickles import _classes
 from hopstep._process import _settings, _variables
 from hopstep._saved import v0_5
@@ -800,7 +800,7 @@ def _mark_lost(own: object, copy: object, label: str) -> None:
     lost = _core.variables_of(own).keys() - now.keys() if type(own) is type(copy) else set()
     bundle, lost = _core.installed_bundle(), lost - set(dir(type(own))) if lost else lost
     for name in [it for it in lost if it[0] != "_" and bundle and bundle.mentions(it, False)]:
-        now[name] = Unshipped(
+        now[name] = LeftOut(
             f"a task has a copy of {label}, whose pickle leaves out its {name}. Set that in the "
             f'task, or call hopstep.per_worker("{label}") to let each worker have its own'
         )

@@ -22,6 +22,12 @@ class Unshipped:
     __getitem__ = __setitem__ = __str__ = __eq__ = __next__ = __instancecheck__ = _fail
 
 
+class LeftOut(Unshipped):
+    """An attribute that its object's pickle omits. Only a task that has read it can pickle it."""
+
+    __reduce__ = Unshipped._fail
+
+
 def problem(path: list[str], error: Exception) -> str:
     return (
         f"the client has changed {''.join(path)} to something that cannot be sent to a task "
