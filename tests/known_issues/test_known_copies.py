@@ -1,6 +1,8 @@
 """Open bugs: after a fault, debugged work runs twice, or differs from its new caller's."""
 
 import os
+import time
+import uuid
 
 import pytest
 from open_bugs import crash_first_attempt, expect, known, new_session, result
@@ -50,3 +52,29 @@ def test_a_task_that_kept_the_text_of_a_reordered_ref_runs_once(cluster, tmp_pat
 @known("a ref's hash goes by its launch's turn")
 def test_a_set_of_reordered_refs_has_one_order_in_an_adopted_task(cluster, tmp_path):
     expect(*views_after_a_retry_in_another_order(tmp_path, lambda it: hopstep.get(list(set(it)))))
+
+
+@known("a job with another key and other arguments is taken for another job")
+def test_a_retrys_job_with_a_new_key_and_time_waits_for_the_paused_one(cluster, tmp_path):
+    @hopstep.remote(num_cpus=0)
+    def book(city, at):
+        note(tmp_path / "booked", city)
+
+    @hopstep.remote
+    def order():
+        job = hopstep.submit(book, "Oslo", time.time(), key=uuid.uuid4().hex)
+        note(tmp_path / "pids", os.getpid())
+        job.result()
+
+    with new_session() as s:
+        s.catch("book")
+        ref = order.remote()
+        s.wait(PATIENCE)
+        crash_first_attempt(tmp_path / "pids")
+        eventually(
+            lambda: lines(tmp_path / "booked") or "relaunched" in {e.kind for e in s.events()},
+            PATIENCE,
+        )
+        booked = lines(tmp_path / "booked")
+    result(ref)
+    expect(booked, [])
