@@ -14,6 +14,7 @@ from importlib.machinery import SourceFileLoader
 from importlib.util import decode_source
 
 from hopstep import _core
+from hopstep._debugged import _hardcoded
 
 
 def _search_first(folder: str) -> None:
@@ -76,7 +77,7 @@ def main() -> None:
     del sys.argv[0]
     if route is None or not sys.argv:
         sys.exit("hopstep: run a script with `hopstep debug SCRIPT`")
-    sys.breakpointhook = _core.breakpoint
+    _hardcoded.install()
     _trace_new_threads()
     try:
         _core.run_enlisted(route, own_cluster, _module() if sys.argv[0] == "-m" else _file())

@@ -1,17 +1,21 @@
 """The fork server, which a node starts. All that is imported here is shared by its workers."""
 
+import contextlib
 import contextvars  # noqa: F401
 import faulthandler
 import gc
+import os
 import sys
 
 from hopstep import _core
-from hopstep._debugged import _loops, _paced, _subprocesses  # noqa: F401
+from hopstep._debugged import _hardcoded, _loops, _paced, _subprocesses  # noqa: F401
 from hopstep._files import worker as _files
 from hopstep._pickles import _classes, _errors  # noqa: F401
 from hopstep._workers import _cores, _exit, _importer, _output, _pools, _preload, _threads  # noqa: F401
 
 __getattr__ = _classes.of_script
+
+_folder = "."
 
 
 def _report_crashes(descriptor: int, all_threads: bool) -> None:
@@ -22,6 +26,9 @@ def _report_crashes(descriptor: int, all_threads: bool) -> None:
 
 def _prepare_worker(is_shared: bool, env: dict[str, str], crash_report: int) -> None:
     _report_crashes(crash_report, all_threads=not is_shared)
+    # A deploy may have put another folder in its place.
+    with contextlib.suppress(OSError):
+        os.chdir(_folder)
     _importer.set_variables(env)
     if is_shared:
         _cores.install()
@@ -29,6 +36,8 @@ def _prepare_worker(is_shared: bool, env: dict[str, str], crash_report: int) -> 
 
 
 def main() -> None:
+    global _folder
+    _folder = os.environ.pop("HOPSTEP_NODE_FOLDER", _folder)
     # Before any library, as one that handles such signals itself must see them first.
     _report_crashes(2, all_threads=False)
     _pools.install()
@@ -37,7 +46,7 @@ def main() -> None:
     # A library's logger keeps the stream that it finds as it is imported.
     sys.stdout, sys.stderr = _output.TaskStream(sys.stdout), _output.TaskStream(sys.stderr)
     _output.allow_syncs()
-    sys.breakpointhook = _core.breakpoint
+    _hardcoded.install()
     _threads.install()
     # A collection would write to every shared object, and so copy its page.
     gc.freeze()

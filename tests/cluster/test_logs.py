@@ -119,3 +119,36 @@ def test_a_task_can_sync_its_output_and_no_other_pipe(make_cluster):
 
     make_cluster(nodes=1)
     assert hopstep.get(sync.remote(os.fsync), timeout=PATIENCE) is os.fsync
+
+
+def test_both_logs_go_on_in_the_files_that_logrotate_creates(make_cluster):
+    cluster = make_cluster(nodes=1)
+    logs = [cluster.data_dir("n0") / name for name in ("audit.log", "node.log")]
+    for log in logs:
+        log.rename(log.with_suffix(".1"))
+        log.touch()
+
+    def are_followed():
+        hopstep.get(run.remote("print('from a task')"))
+        run_hopstep("credentials", "revoke", "bob", cluster=cluster)
+        return (
+            all("revokes" in log.read_text() for log in logs)
+            and "from a task" in logs[1].read_text()
+        )
+
+    eventually(are_followed)
+
+
+def test_new_workers_start_in_the_folder_that_has_replaced_the_nodes(
+    make_cluster, tmp_path, monkeypatch
+):
+    (app := tmp_path / "app").mkdir()
+    with monkeypatch.context() as patch:
+        patch.chdir(app)
+        cluster = make_cluster(nodes=1, connect=False)
+    app.rmdir()
+    app.mkdir()
+    hopstep.init(cluster.file)
+    where = hopstep.remote(lambda: os.getcwd())
+    # The second has a new fork server.
+    assert hopstep.get([where.remote(), where.options(num_cpus=2).remote()]) == [str(app)] * 2

@@ -103,3 +103,29 @@ def test_an_editors_console_keeps_names_and_shows_printing(shared_cluster, write
         assert editor.evaluate(editor.stopped("step", script), "price") == "14"
     finally:
         editor.close()
+
+
+def test_launches_that_begin_alike_are_shown_where_they_differ(shared_cluster, write_script):
+    script = write_script("""
+        import hopstep
+        price = hopstep.remote(lambda tables, lane: lane)
+        tables = {"rates": hopstep.put(1), "model": hopstep.put(2)}
+        hopstep.get([price.remote(tables, lane.upper()) for lane in ("oslo", "riga")])
+    """)
+    transcript = debug(shared_cluster, "break 4\ncontinue\ninto\ncontinue\n", script)
+    assert_in_order(transcript, r"^0 .*'OSLO'\)$", r"^1 .*'RIGA'\)$")
+
+
+def test_set_trace_stops_as_breakpoint_does(shared_cluster, write_script):
+    script = write_script("""
+        import hopstep, pdb
+        @hopstep.remote
+        def price(km):
+            pdb.set_trace()
+            return km * 2
+        total = hopstep.get(price.remote(21))
+        pdb.set_trace()
+        print("total", total)
+    """)
+    transcript = debug(shared_cluster, "continue\np km\ncontinue\np total + 1\ncontinue\n", script)
+    assert_in_order(transcript, "in price", "^21$", "^43$", "^total 42$")

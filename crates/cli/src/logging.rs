@@ -2,8 +2,11 @@
 
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::os::fd::OwnedFd;
+use std::mem::ManuallyDrop;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
@@ -24,14 +27,17 @@ pub fn path(data_dir: &Path) -> PathBuf {
 }
 
 /// Starts the log, with a copy on standard error if `echo`, and returns its file.
-pub fn start(data_dir: &Path, echo: bool) -> Result<File> {
+pub fn start(data_dir: &Path, echo: bool) -> Result<Arc<File>> {
     let (path, only_audit) = (path(data_dir), Targets::new().with_target(AUDIT, LevelFilter::INFO));
-    let (file, audit) = (open(&path)?, open(&data_dir.join("audit.log"))?);
-    let rotating = file.try_clone()?;
+    let audit_path = data_dir.join("audit.log");
+    let (file, audit) = (Arc::new(open(&path)?), Arc::new(open(&audit_path)?));
+    let (rotating, audited) = (file.clone(), audit.clone());
     let _ = rotate(&rotating, &path);
     thread::Builder::new().name("log".into()).spawn(move || {
         loop {
             thread::sleep(CHECK_SIZE_EVERY);
+            let _ = follow(&rotating, &path);
+            let _ = follow(&audited, &audit_path);
             let _ = rotate(&rotating, &path);
         }
     })?;
@@ -40,7 +46,7 @@ pub fn start(data_dir: &Path, echo: bool) -> Result<File> {
     let either: [Targets; 2] = [DEFAULT_FILTER.parse()?, more];
     let filter = filter_fn(move |line| either.iter().any(|it| it.would_enable(line.target(), line.level())));
     // A full disk must not stop the node, so failed writes are dropped.
-    let to_file = fmt::layer().with_writer(file.try_clone()?).log_internal_errors(false);
+    let to_file = fmt::layer().with_writer(file.clone()).log_internal_errors(false);
     let to_audit = fmt::layer().with_writer(audit).with_target(false).log_internal_errors(false);
     let to_terminal = fmt::layer().with_writer(io::stderr).with_target(false).log_internal_errors(false);
     tracing_subscriber::registry()
@@ -53,7 +59,7 @@ pub fn start(data_dir: &Path, echo: bool) -> Result<File> {
 }
 
 /// A pipe into the log, for workers. Given the file, a `> /dev/stderr` would open it afresh and empty it.
-pub fn pipe_to(mut log: File) -> io::Result<File> {
+pub fn pipe_to(mut log: Arc<File>) -> io::Result<File> {
     let (mut reader, writer) = io::pipe()?;
     thread::Builder::new().name("output".into()).spawn(move || {
         let mut buffer = vec![0; 64 << 10];
@@ -72,6 +78,21 @@ pub fn pipe_to(mut log: File) -> io::Result<File> {
 fn open(path: &Path) -> Result<File> {
     let file = File::options().create(true).append(true).open(path);
     file.with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Moves on to a new file that has taken the log's name, as after logrotate.
+fn follow(log: &File, path: &Path) -> io::Result<()> {
+    if path.metadata()?.ino() != log.metadata()?.ino() {
+        let new = File::options().append(true).open(path)?;
+        // A detached node's panics go there too.
+        if rustix::fs::fstat(io::stderr())?.st_ino == log.metadata()?.ino() {
+            rustix::stdio::dup2_stdout(&new).and(rustix::stdio::dup2_stderr(&new))?;
+        }
+        // SAFETY: the descriptor stays open throughout, and stays `log`'s to close.
+        let mut old = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(log.as_raw_fd()) });
+        rustix::io::dup3(new, &mut old, rustix::io::DupFlags::CLOEXEC)?;
+    }
+    Ok(())
 }
 
 /// Copies and truncates, as the file is open in several places.

@@ -44,7 +44,7 @@ async fn member(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result
     config.is_first_start |=
         first_starts.iter().any(|it| it.exists() && access(it.with_file_name("."), Access::WRITE_OK).is_ok());
     let log = logging::start(&config.data_dir, !detached)?;
-    config.output = Some(logging::pipe_to(log.try_clone()?)?);
+    config.output = Some(logging::pipe_to(log.clone())?);
     let (drain, stop) = on_signals(drain_for)?;
     let node = Node::open(config)?;
     if detached {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use hopstep_frontend::{call, catch_spec, in_script, into_target, printable, python};
+use hopstep_frontend::{catch_spec, distinct_calls, in_script, into_target, printable, python};
 use hopstep_session::{Error, Motion, Reason, Stop, StopKey, Target};
 use serde_json::{Value, json};
 
@@ -21,13 +21,10 @@ impl Inspector {
         if let Reason::Ambiguous(held) = &stop.reason
             && !held.is_empty()
         {
-            let way = |it: &hopstep_session::Candidate| {
-                (
-                    format!("{}: {}", it.index, call(&it.function, &it.args)),
-                    Motion::Into(Target::Index(it.index)),
-                )
+            let way = |(it, call): (&hopstep_session::Candidate, String)| {
+                (format!("{}: {call}", it.index), Motion::Into(Target::Index(it.index)))
             };
-            return held.iter().map(way).collect();
+            return held.iter().zip(distinct_calls(held)).map(way).collect();
         }
         let source = self.sources.fetch(&self.session, stop, &stop.file);
         let launches = source.map(|(_, text)| python::launches(&text, stop.line)).unwrap_or_default();

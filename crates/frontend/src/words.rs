@@ -5,19 +5,35 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 use hopstep_protocol::CLIENT_NAME;
-use hopstep_session::{CatchSpec, Location, Point, PointSpec, RefInfo, Session, StopKey, Target, Variable};
+use hopstep_session::{
+    Candidate, CatchSpec, Location, Point, PointSpec, RefInfo, Session, StopKey, Target, Variable,
+};
 
 /// Whether a stop or frame on this node is in a client's own code, and not in a task.
 pub fn in_script(node: &str) -> bool {
     node == CLIENT_NAME
 }
 
+const MAX_LETTERS: usize = 72;
+
 /// A task as a call, on one short line.
 pub fn call(function: &str, args: &str) -> String {
-    const MAX_LETTERS: usize = 72;
     let shown: String = args.chars().take(MAX_LETTERS).collect();
     let more = if shown.len() < args.len() { "..." } else { "" };
     format!("{function}({}{more})", shown.replace(['\n', '\t'], " "))
+}
+
+/// Each as a call. A long start that all their arguments share is left out, to show where they differ.
+pub fn distinct_calls(all: &[Candidate]) -> Vec<String> {
+    const LEAD: usize = 16;
+    let shared =
+        |it: &Candidate| it.args.chars().zip(all[0].args.chars()).take_while(|(a, b)| a == b).count();
+    let shared = all.iter().filter(|it| it.args != all[0].args).map(shared).min();
+    let shown = |it: &Candidate| match shared.filter(|letters| letters + LEAD > MAX_LETTERS) {
+        Some(letters) => "...".chars().chain(it.args.chars().skip(letters - LEAD)).collect(),
+        None => it.args.clone(),
+    };
+    all.iter().map(|it| call(&it.function, &shown(it))).collect()
 }
 
 /// What to show for each variable of a frame: its repr, or for a ref its task, machine, state and value.

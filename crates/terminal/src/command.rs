@@ -158,10 +158,7 @@ fn place(text: &str) -> Result<(PointSpec, &str)> {
     let quote = text.chars().next().filter(|first| matches!(first, '"' | '\''));
     let path_end = match quote {
         Some(quote) => text[1..].find(quote).context("a quote is not closed")? + 2,
-        None => text
-            .find(".py:")
-            .filter(|&end| !text[..end].contains(" if ") && !text[..end].contains(['{', ',']))
-            .unwrap_or(0),
+        None => text.find(".py:").filter(|&end| !is_place_and_more(&text[..end])).unwrap_or(0),
     };
     let end = text[path_end..].find([' ', '\t', ',']).map_or(text.len(), |length| path_end + length);
     let written = required(&text[..end])?.replace(quote.as_slice(), "");
@@ -170,6 +167,13 @@ fn place(text: &str) -> Result<(PointSpec, &str)> {
         _ => written.parse()?,
     };
     Ok((spec, text[end..].trim_start()))
+}
+
+/// Whether this is a line or a function, and then the start of a condition or a message.
+fn is_place_and_more(text: &str) -> bool {
+    let first = text.split([' ', '\t', ',']).next().unwrap_or_default();
+    (first.parse::<u32>().is_ok() || first.parse::<PointSpec>().is_ok())
+        && (text.contains(" if ") || text.contains(['{', ',']))
 }
 
 pub fn breakpoint(text: &str, temporary: bool) -> Parsed {
@@ -299,6 +303,18 @@ mod tests {
         assert_eq!(parse("p leg['#'] # why"), Command::Print("leg['#']".into()));
         let Command::Break(spec) = parse("log price leg #{n}") else { panic!() };
         assert_eq!(spec.log.as_deref(), Some("leg #{n}"));
+    }
+
+    #[test]
+    fn a_path_may_look_like_a_condition() {
+        for file in ["/srv/Kestrel, Inc/运费 2.py", "a/Größe {a: b}/x.py", "./what if rates/x.py"] {
+            let expected = PointSpec::at(Location::Line { file: file.into(), line: 4 });
+            assert_eq!(parse(&format!("break {file}:4")), Command::Break(expected));
+        }
+        for place in ["price if", "12,", "tools/run:3 if"] {
+            let Command::Break(spec) = parse(&format!("break {place} at == 'x.py:4'")) else { panic!() };
+            assert_eq!(spec.condition.as_deref(), Some("at == 'x.py:4'"));
+        }
     }
 
     #[test]

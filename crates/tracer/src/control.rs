@@ -194,7 +194,16 @@ fn ask(py: Python<'_>, id: u64, ticket: Ticket, query: Query) -> PyResult<Option
     let answer = question.in_place(py, &view.scope(py)?).ok();
     if answer.is_none() {
         stop::run_on(thread, move |py| {
-            send(FromTracer::Answer { id, answer: with_printed(question.in_sandbox(py, || view.scope(py))) });
+            // A caller may have failed by now, which clears its frame.
+            let was_gone = std::cell::Cell::new(false);
+            let scope = || {
+                let scope = view.scope(py);
+                was_gone
+                    .set(matches!(frame, FrameOf::Live { .. }) && find_frame(py, ticket, &frame)?.is_none());
+                scope
+            };
+            let answer = with_printed(question.in_sandbox(py, scope));
+            send(FromTracer::Answer { id, answer: if was_gone.get() { Answer::Gone } else { answer } });
             Ok(())
         });
     }

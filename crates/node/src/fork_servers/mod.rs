@@ -113,6 +113,8 @@ pub struct ForkServers {
     hash_seed: String,
     /// Where workers put their clients' files.
     files: PathBuf,
+    /// The node's working folder, by the name that it had at the start.
+    folder: PathBuf,
     all: Vec<Server>,
     lessons: Lessons,
     uses: u64,
@@ -141,6 +143,7 @@ impl ForkServers {
             output,
             hash_seed,
             files,
+            folder: std::env::current_dir().unwrap_or_default(),
             all,
             lessons,
             uses,
@@ -177,7 +180,10 @@ impl ForkServers {
             .into_iter()
             .chain([ARROW_ALLOCATOR, ("PYTHONHASHSEED", &self.hash_seed)]);
         command.envs(defaults.filter(|(name, _)| std::env::var_os(name).is_none()));
-        command.envs(&environment.variables).env(FILES_VARIABLE, &self.files);
+        command
+            .envs(&environment.variables)
+            .env(FILES_VARIABLE, &self.files)
+            .env("HOPSTEP_NODE_FOLDER", &self.folder);
         let process = watch(ForkServer::spawn(command)?)?;
         let (preload, imported, is_outdated, has_forked, workers) = Default::default();
         let last_use = self.uses;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use hopstep_frontend::python::is_library;
-use hopstep_frontend::{call, in_script};
+use hopstep_frontend::{call, distinct_calls, in_script};
 use hopstep_session::{Candidate, Reason, Stop, StopKey};
 
 use super::{Debugger, Focus, ScriptState, answer};
@@ -133,11 +133,10 @@ impl Debugger {
             "{} launches match, and are held. Choose one with `into INDEX`:",
             candidates.len()
         ));
-        let row =
-            |it: &Candidate| vec![it.index.to_string(), it.task.to_string(), call(&it.function, &it.args)];
+        let row = |(it, call): (&Candidate, String)| vec![it.index.to_string(), it.task.to_string(), call];
         self.screen.show(Text::table(
             &["INDEX", "TASK", "CALL"],
-            candidates.iter().take(MAX_CANDIDATES_SHOWN).map(row),
+            candidates.iter().zip(distinct_calls(candidates)).take(MAX_CANDIDATES_SHOWN).map(row),
         ));
         if candidates.len() > MAX_CANDIDATES_SHOWN {
             let more = candidates.len() - MAX_CANDIDATES_SHOWN;
