@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::command::{RaftNode, RaftNodeId, Vote, raft_id_of};
 use crate::interim::GroupId;
-use crate::member::{Known, Lease, VOTERS_FILE};
+use crate::member::{Known, Lease, VOTERS_FILE, Vigil};
 use crate::replica::{Supervisor, run_interim};
 use crate::roster::Roster;
 use crate::store::ClusterId;
@@ -35,6 +35,7 @@ pub struct Life {
     /// The vote of the newest leader heard of.
     pub leader: watch::Sender<Option<Vote>>,
     pub lease: Lease,
+    pub vigil: Vigil,
     pub guests: watch::Sender<Vec<Guest>>,
     pub silences: Mutex<Vec<Silence>>,
     /// The voter that was last asked for the whole cluster's guests, and the last answer.
@@ -62,6 +63,7 @@ impl Life {
             roster: watch::Sender::default(),
             leader: watch::Sender::default(),
             lease: Lease::default(),
+            vigil: Vigil::default(),
             guests: watch::Sender::default(),
             silences: Mutex::default(),
             asked_for_guests: watch::Sender::default(),

@@ -1,5 +1,6 @@
 //! What nodes say to each other about the control group, and the connections that carry it.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -159,8 +160,10 @@ pub struct Disk {
     pub may_be_restored: bool,
     /// It has had a leader's floor since it was opened.
     pub is_running: bool,
-    /// Its process stalled while the group worked, and it has had no lease since.
-    pub has_slept: bool,
+    /// If it is running: the voters that it has had in sight since they last answered, and what each had then synced.
+    pub watched: BTreeMap<RaftNodeId, Option<LogId>>,
+    /// If it is running: the replicas whose lives are over in its roster.
+    pub evicted: Vec<RaftNodeId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -179,6 +182,7 @@ pub enum Pulse {
     /// Answers a beat. If it vouches, this voter will not condemn the sender before its lease ends.
     Ack {
         vouches: bool,
+        synced: Option<LogId>,
     },
     News(Box<Roster>),
     /// As `News::Moved`. Nothing follows it.

@@ -48,11 +48,6 @@ impl Lease {
         !self.has_ended() && boot_time() < Duration::from_millis(self.until_ms.load(Ordering::Acquire))
     }
 
-    /// Whether a majority has answered beats that were sent after this time.
-    pub fn is_renewed_since(&self, time: Duration) -> bool {
-        Duration::from_millis(self.until_ms.load(Ordering::Acquire)) > time + LEASE
-    }
-
     pub fn has_ended(&self) -> bool {
         self.has_ended.load(Ordering::Acquire)
     }

@@ -8,6 +8,7 @@ mod line;
 mod news;
 mod orders;
 mod schedule;
+mod vigil;
 
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ pub use line::order;
 pub use news::{CLOSE_WITHIN, close_interim};
 pub use orders::list_guests;
 use tokio::sync::mpsc;
+pub use vigil::Vigil;
 
 use crate::Event;
 use crate::life::Life;

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 use super::line::{Line, routes};
 use crate::command::{Request, Work, size_of};
 use crate::life::Life;
-use crate::store::{JOB_RESERVE_BYTES, Pending, free_bytes_in, full_disk};
+use crate::store::{ClusterId, JOB_RESERVE_BYTES, Pending, free_bytes_in, full_disk};
 use crate::wire::{Answer, Backoff, Order, Receipt};
 use crate::{Event, STORE};
 
@@ -89,8 +89,8 @@ struct Outbox {
     queue: VecDeque<JobRequest>,
     /// Code that the store probably has.
     stored_code: HashSet<BlobId>,
-    /// The unfinished jobs that the driver has been given, and their users.
-    running: HashMap<JobId, String>,
+    /// The unfinished jobs that the driver has been given, their users, and the cluster that gave each.
+    running: HashMap<JobId, (String, Option<ClusterId>)>,
     batches: u64,
     /// Jobs whose `Save` has been in a batch that got no answer, and so may be in the log.
     unanswered: HashSet<JobId>,
@@ -157,7 +157,14 @@ impl Outbox {
                 (
                     JobRequest::Finish(_, result),
                     Answer::Status(JobStatus::Unknown | JobStatus::Running { .. }),
-                ) if self.running.contains_key(&id) => self.done(id, result, Duration::ZERO),
+                ) if let Some((_, cluster)) = self.running.get(&id) => {
+                    if *cluster != life.cluster() {
+                        // Or a token gave the job up. Whoever waits for it must ask the store again.
+                        life.end();
+                        return true;
+                    }
+                    self.done(id, result, Duration::ZERO)
+                }
                 (request @ JobRequest::Inherit(_), _) if has_more => {
                     again.push(request);
                     continue;
@@ -184,11 +191,12 @@ impl Outbox {
     }
 
     fn done(&self, job: JobId, result: SavedResult, lasts: Duration) -> JobStatus {
-        JobStatus::Done(result, Keeping { user: self.running.get(&job).cloned(), lasts })
+        JobStatus::Done(result, Keeping { user: self.running.get(&job).map(|(user, _)| user.clone()), lasts })
     }
 
     fn assign(&mut self, life: &Life, assigned: Assigned) {
-        if self.running.insert(JobId(assigned.job.call.task), assigned.job.user.clone()).is_none() {
+        let origin = (assigned.job.user.clone(), life.cluster());
+        if self.running.insert(JobId(assigned.job.call.task), origin).is_none() {
             life.tell(Event::JobAssigned(assigned));
         }
     }

@@ -16,17 +16,15 @@ use super::Replica;
 use super::detector::Detector;
 use super::rpc::Dialer;
 use super::successor::find_successor;
-use crate::command::{Command, LogId, RaftNode, Vote};
+use crate::command::{Command, LogId, RaftNode, RaftNodeId, Vote};
 use crate::interim::GroupId;
 use crate::life::Life;
 use crate::store::{Lineage, Seal, Store, blocking};
 use crate::wire::{Disk, Floor, Service};
-use crate::{Error, Event, INTERIM, STORE, boot_time};
+use crate::{Error, Event, INTERIM, STORE};
 
 const REOPEN_AFTER: Duration = Duration::from_secs(2);
 const CHECK_SEAL_EVERY: Duration = Duration::from_secs(1);
-/// A voter whose process has stalled for this long may have slept through the others' stop.
-const STALL: Duration = Duration::from_secs(1);
 
 /// A follower stands for election after 0.9 to 1.2 s of silence: the longer timeout, and then a random one.
 fn raft_config(may_stand: bool) -> openraft::Config {
@@ -93,8 +91,6 @@ pub struct Supervisor {
     pub group: GroupId,
     /// What this node commits before all else, should it be the first to lead.
     pub(super) first_command: Mutex<Option<Command>>,
-    /// When its process last woke from a stall that had begun with a lease, unless it has had a new one since.
-    woke_at: Mutex<Option<Duration>>,
     state: watch::Sender<State>,
     opening: watch::Sender<Opening>,
     pub(super) detector: Detector,
@@ -163,7 +159,8 @@ impl Supervisor {
                 raft_membership: (*replica.raft_membership()).clone(),
                 seal: replica.store.seal_state(),
                 may_be_restored: true,
-                has_slept: self.woke_at.lock().is_some(),
+                watched: replica.life.vigil.watched(),
+                evicted: replica.evicted(),
                 is_running: self.has_leaders_floor(),
             })),
         }
@@ -319,15 +316,7 @@ async fn serve_term(
 
     let replica = start(life, supervisor, store, floor, founds).await?;
     supervisor.state.send_replace(State::Running(replica.clone()));
-    let duties = async {
-        tokio::join!(
-            replica.lead(),
-            replica.compact(),
-            supervisor.detector.keep_time(),
-            replica.note_stalls()
-        )
-        .0
-    };
+    let duties = async { tokio::join!(replica.lead(), replica.compact(), supervisor.detector.keep_time()).0 };
     let ending = tokio::select! {
         why = replica.follow_leader() => Err(why),
         why = replica.store.damage() => Err(why),
@@ -395,7 +384,8 @@ async fn read_disk(store: Store) -> io::Result<Disk> {
         seal,
         may_be_restored,
         is_running: false,
-        has_slept: false,
+        watched: BTreeMap::new(),
+        evicted: Vec::new(),
     })
 }
 
@@ -456,15 +446,10 @@ impl Replica {
         drop(gone.await);
     }
 
-    async fn note_stalls(&self) {
-        loop {
-            let (before, had_lease) = (boot_time(), self.life.has_real_lease());
-            self.supervisor.woke_at.lock().take_if(|at| had_lease && self.life.lease.is_renewed_since(*at));
-            tokio::time::sleep(STALL / 4).await;
-            if had_lease && boot_time() > before + STALL {
-                *self.supervisor.woke_at.lock() = Some(boot_time());
-            }
-        }
+    fn evicted(&self) -> Vec<RaftNodeId> {
+        let roster = self.store.machine.roster();
+        let replicas = roster.raft_membership.nodes().filter(|_| self.has_caught_up());
+        replicas.filter(|(_, it)| roster.living(&it.name).is_none()).map(|(id, _)| *id).collect()
     }
 
     /// From when it has caught up.

@@ -52,10 +52,10 @@ pub struct Answers<'a> {
 
 /// What `--accept-data-loss` must say for this store. Any later entry changes it, so a forgotten option does nothing.
 /// So does the node's name, as another survivor may have the same log.
-fn token_of(holder: &ReplicaStatus, disk: &Disk) -> u32 {
-    let named =
-        postcard::to_stdvec(&(&holder.name, disk.cluster.id, disk.log)).expect("ids have an encoding");
-    u128::from_be_bytes(BlobId::of(&named).0) as u32
+/// A sealed majority's also names the voters to go on `without`, or one disk that went back would make it good again.
+fn token_of(holder: &ReplicaStatus, disk: &Disk, without: Option<&[String]>) -> u32 {
+    let named = postcard::to_stdvec(&(&holder.name, disk.cluster.id, disk.log, without));
+    u128::from_be_bytes(BlobId::of(&named.expect("ids have an encoding")).0) as u32
 }
 
 fn names_of_voters(disk: &Disk, is_wanted: impl Fn(RaftNodeId) -> bool) -> Vec<String> {
@@ -143,29 +143,63 @@ impl Answers<'_> {
 
     fn carry_on(&self, newest: &Disk) -> Option<Verdict> {
         let voters = &newest.raft_membership;
-        let running = |voter| self.disks_of(voter).filter(|disk| disk.seal == Seal::Whole && disk.is_running);
-        let has_run_on = voters.voter_ids().flat_map(running).any(|disk| !disk.has_slept)
-            || is_majority(voters, |voter| running(voter).next().is_some());
         let have_all_answered = self.silent_voters(newest).is_empty();
         // A disk from when there were fewer voters must not settle it alone.
         let is_everybody = voters.voter_ids().count() >= MOST_VOTERS || self.silent_addresses().is_empty();
         let patience = if have_all_answered && is_everybody { Duration::ZERO } else { PATIENCE };
         let floor = Floor { cluster: newest.cluster, vote: self.newest_vote(), log: newest.log };
-        (have_all_answered || has_run_on).then_some(Verdict::CarryOn { floor, patience })
+        (have_all_answered || self.has_run_on(newest)).then_some(Verdict::CarryOn { floor, patience })
+    }
+
+    /// Whether the voters that never stopped can account for a majority, so that nothing was saved behind their backs.
+    fn has_run_on(&self, newest: &Disk) -> bool {
+        let voters = &newest.raft_membership;
+        let sealed = |voter| self.disks_of(voter).filter(|disk| disk.seal == Seal::Whole);
+        let running = || voters.voter_ids().flat_map(sealed).filter(|disk| disk.is_running);
+        let latest = running().map(|disk| disk.log).max();
+        let is_evicted = |voter| running().any(|it| Some(it.log) == latest && it.evicted.contains(&voter));
+        let synced = |voter| running().filter_map(|it| it.watched.get(&voter).copied()).max();
+        // A voter that runs out of reach counts the evicted ones for its own side.
+        let none_may_run =
+            voters.voter_ids().all(|it| self.has_answered(it) || is_evicted(it) || synced(it).is_some());
+        let is_intact = |voter, disk: &Disk| {
+            synced(voter).is_some_and(|synced| disk.log >= synced) && (none_may_run || !is_evicted(voter))
+        };
+        is_majority(voters, |voter| match self.has_answered(voter) {
+            true => sealed(voter).any(|disk| disk.is_running || is_intact(voter, disk)),
+            false => is_evicted(voter),
+        })
     }
 
     fn is_accepted(&self, holder: &ReplicaStatus, disk: &Disk) -> bool {
-        let token = token_of(holder, disk);
-        self.ours().any(|it| it.accepted.contains(&token))
+        let given = || self.ours().flat_map(|it| &it.accepted);
+        let names = |without: Option<&[String]>| given().any(|it| *it == token_of(holder, disk, without));
+        given().next().is_some()
+            && (names(None) || self.covers_of_silent(disk).iter().any(|it| names(Some(it))))
+    }
+
+    /// With a sealed majority, each set of voters that has all the silent ones. Some may have come since the token.
+    fn covers_of_silent(&self, disk: &Disk) -> Vec<Vec<String>> {
+        if self.newest_of_sealed_majority().is_none() {
+            return Vec::new();
+        }
+        let mut sets = vec![Vec::new()];
+        for name in names_of_voters(disk, |_| true) {
+            let lacking = if self.has_answered(raft_id_of(&name)) { sets.clone() } else { Vec::new() };
+            sets.iter_mut().for_each(|set| set.push(name.clone()));
+            sets.extend(lacking);
+        }
+        sets
     }
 
     fn wait(&self, holder: &ReplicaStatus, newest: &Disk, majority: Option<&Disk>) -> Verdict {
-        let (token, disk) = (token_of(holder, newest), majority.unwrap_or(newest));
+        let disk = majority.unwrap_or(newest);
         let (voters, missing) = (names_of_voters(disk, |_| true), self.silent_voters(disk));
+        let token = token_of(holder, newest, majority.map(|_| self.silent_voters(newest)).as_deref());
         let notice = match majority {
             None => self.explain(holder, newest),
             Some(_) => format!(
-                "saving waits for {0}, as every voter had stopped and the others' disks may be old. Start {0}, with \
+                "saving waits for {0}, as most voters had stopped and the others' disks may be old. Start {0}, with \
                  an empty data folder where a disk is lost. Or go on without, and give up any result that is \
                  nowhere else: hopstep recover --accept-data-loss={token:08x}",
                 missing.join(" and ")
@@ -206,7 +240,7 @@ impl Answers<'_> {
         } else {
             format!(
                 "start {name}, which has the newest log, with --accept-data-loss={:08x}",
-                token_of(holder, newest)
+                token_of(holder, newest, None)
             )
         };
         let advice = format!(

@@ -44,6 +44,7 @@ struct Memory {
     tail: BTreeMap<u64, Entry>,
     /// The size of its first entries, which are on disk.
     synced_bytes: u64,
+    synced: Option<LogId>,
     queue: Vec<(Vec<Change>, IOFlushed<Types>)>,
     is_writing: bool,
     appended_bytes: u64,
@@ -57,7 +58,10 @@ impl Memory {
     /// Follows a change that has reached the disk.
     fn note_synced(&mut self, change: &Change) {
         match change {
-            Change::Append(new) => self.synced_bytes += new.iter().map(size_of).sum::<u64>(),
+            Change::Append(new) => {
+                self.synced_bytes += new.iter().map(size_of).sum::<u64>();
+                self.synced = new.last().map(|entry| entry.log_id).or(self.synced);
+            }
             Change::Truncate { .. } | Change::Purge(_) => self.forget_synced(0),
             Change::Vote(_) | Change::Fact(..) => {}
         }
@@ -116,6 +120,11 @@ impl Log {
 
     pub fn vote(&self) -> Option<Vote> {
         self.memory.lock().vote
+    }
+
+    /// The last entry that has reached the disk since the log was opened.
+    pub fn synced(&self) -> Option<LogId> {
+        self.memory.lock().synced
     }
 
     /// Counts from when the log was opened.

@@ -57,7 +57,12 @@ impl Voter {
             seal,
             may_be_restored: true,
             is_running: matches!(self, RanOn(_) | Slept(_)),
-            has_slept: matches!(self, Slept(_)),
+            watched: raft_membership
+                .voter_ids()
+                .filter(|_| matches!(self, RanOn(_)))
+                .map(|it| (it, None))
+                .collect(),
+            evicted: Vec::new(),
         });
         ReplicaStatus {
             name: name(place),
@@ -119,7 +124,7 @@ fn check(voters: &[Voter], raft_membership: &RaftMembership) {
         );
         // The last voter has come just as a token was given.
         let (chosen, disk) = all.values().find_map(|it| Some((it, it.disk.as_ref()?))).unwrap();
-        let token = token_of(chosen, disk);
+        let token = token_of(chosen, disk, None);
         all.last_entry().unwrap().get_mut().accepted = vec![token];
         let found = verdicts(&all, &listed);
         assert!(matches!(&found[0], Verdict::CarryOn { floor, .. } if is_right(floor)), "{voters:?}");
@@ -139,11 +144,17 @@ fn check(voters: &[Voter], raft_membership: &RaftMembership) {
     }
 }
 
-fn check_all(count: u32, states: &[Voter]) {
+fn group_of(count: usize) -> RaftMembership {
     let raft_node = |name: String| (raft_id_of(&name), RaftNode { address: name.clone(), name });
-    let raft_nodes: BTreeMap<_, _> = (0..count as usize).map(name).map(raft_node).collect();
-    let membership = Membership::new(vec![raft_nodes.keys().copied().collect()], raft_nodes).unwrap();
-    let raft_membership = RaftMembership::new(None, membership);
+    let raft_nodes: BTreeMap<_, _> = (0..count).map(name).map(raft_node).collect();
+    RaftMembership::new(
+        None,
+        Membership::new(vec![raft_nodes.keys().copied().collect()], raft_nodes).unwrap(),
+    )
+}
+
+fn check_all(count: u32, states: &[Voter]) {
+    let raft_membership = group_of(count as usize);
     for case in 0..states.len().pow(count) {
         let voters =
             Vec::from_iter((0..count).map(|place| states[case / states.len().pow(place) % states.len()]));
@@ -161,4 +172,45 @@ fn of_one_voter_and_of_three() {
 #[test]
 fn of_five_voters() {
     check_all(5, &STATES[..8]);
+}
+
+/// Those that ran on have watched some places, which had synced `OLD`, and know others to be evicted.
+fn goes_on(voters: &[Voter], watched: &[usize], evicted: &[usize]) -> bool {
+    let (group, id) = (group_of(voters.len()), |place: &usize| raft_id_of(&name(*place)));
+    let answering = voters.iter().enumerate().filter(|(_, voter)| **voter != Silent);
+    let mut all: BTreeMap<_, _> = answering.map(|(at, voter)| (name(at), voter.status(at, &group))).collect();
+    for disk in all.values_mut().filter_map(|it| it.disk.as_mut()).filter(|disk| disk.is_running) {
+        disk.watched = watched.iter().map(|place| (id(place), disk.log)).collect();
+        disk.evicted = evicted.iter().map(id).collect();
+    }
+    verdicts(&all, &[]).iter().any(|it| matches!(it, Verdict::CarryOn { .. }))
+}
+
+#[test]
+fn a_minority_that_ran_on_must_account_for_a_majority() {
+    let (ran, back, rolled_back) = (RanOn(OLD), Stopped(Seal::Whole, OLD), Stopped(Seal::Whole, OLD - 1));
+    assert!(goes_on(&[ran, back, Silent], &[1], &[]));
+    assert!(!goes_on(&[ran, back, Silent], &[2], &[]));
+    assert!(!goes_on(&[ran, rolled_back, Silent], &[1, 2], &[]));
+    assert!(goes_on(&[ran, rolled_back, Silent], &[], &[2]));
+    assert!(goes_on(&[ran, back, Silent], &[1, 2], &[1]));
+    assert!(!goes_on(&[ran, back, Silent], &[1], &[1]));
+    assert!(goes_on(&[ran, ran, back, Silent, Silent], &[], &[3, 4]));
+    assert!(!goes_on(&[ran, back, back, back, Silent], &[], &[4]));
+}
+
+#[test]
+fn a_majoritys_token_acts_only_while_all_the_others_answer() {
+    let statuses = |count| -> BTreeMap<_, _> {
+        let voter = |at| Stopped(Seal::Whole, if at == 0 { NEW } else { OLD });
+        (0..count).map(|at| (name(at), voter(at).status(at, &group_of(5)))).collect()
+    };
+    for answered in [3, 4] {
+        let Verdict::Wait { wait, .. } = verdicts(&statuses(answered), &[]).remove(0) else { panic!() };
+        for answering in 1..5 {
+            let mut all = statuses(answering);
+            all.first_entry().unwrap().get_mut().accepted = vec![wait.token];
+            assert_eq!(matches!(verdicts(&all, &[])[0], Verdict::Restart { .. }), answering >= answered);
+        }
+    }
 }
