@@ -44,7 +44,7 @@ When it differs, the client ends only the lives that the gateway does not list.
 | Wait unless a majority of the voters ran on | With two of five lost, any restart of a third would need an operator |
 
 So one voter that never stopped still lets a majority go on. Reading the rule again showed a hole in that: a voter that was frozen has never stopped, and knows nothing. With one rolled-back disk it is a majority of three.
-A voter whose process stalled for a second, and that has had no lease since, no longer counts. One that was only cut off cannot tell, and the manual lists that limit.
+A voter whose process stalled for a second, and that has had no lease since, no longer counts. One that was only cut off could not tell, which did give one cluster id two histories. [900](900-an-outside-check-of-the-restart-rule.md) replaces both parts of this.
 
 ## Two smaller ones
 

@@ -7,11 +7,11 @@ import time
 import uuid
 
 import pytest
-from test_missing_voters import TOKEN, go_on, job_of, waiting
+from test_missing_voters import TOKEN, go_on, waiting
 
 import hopstep
 from hopstep.exceptions import GetTimeoutError, ObjectLostError
-from support import PATIENCE, eventually
+from support import PATIENCE
 from support.machines import connected
 from support.proxied_links import Links
 

@@ -1,0 +1,1 @@
+"""The parts of `store_run.py`."""

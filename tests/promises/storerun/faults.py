@@ -1,0 +1,246 @@
+"""The episodes. None harms more than two disks, so none excuses a loss, except a restore."""
+
+import itertools
+import os
+import random
+import shutil
+import signal
+import time
+
+import hopstep
+from support import PATIENCE, eventually, run_hopstep
+from support.machines import connected
+from support.proxied_links import Links
+
+from . import clients
+
+KINDS = ["power_cut", "moving_vote", "token", "most_voters", "restore"]
+
+
+class Snapshot:
+    """Of a node's `control` folder, as of a volume: the store that comes back is no copy."""
+
+    def __init__(self, control, keep):
+        self.control, self.keep = control, keep
+        files = [*control.glob("voters"), *control.glob("store/*.redb")]
+        self.files = {file: file.read_bytes() for file in files}
+        keep.unlink(missing_ok=True)
+        for log in control.glob("store/log.redb"):
+            os.link(log, keep)
+
+    def roll_back(self):
+        shutil.rmtree(self.control, ignore_errors=True)
+        self.control.mkdir(parents=True)
+        if self.keep.exists():
+            (self.control / "store").mkdir()
+            os.link(self.keep, self.control / "store/log.redb")
+        for file, data in self.files.items():
+            file.write_bytes(data)
+
+
+class Faults:
+    def __init__(self, machines, seed, has_links):
+        self.machines, self.draw, self.snapshots = machines, random.Random(seed), {}
+        self.kill, self.links = machines.kill, Links(machines) if has_links else None
+
+    def close(self):
+        if self.links:
+            self.links.close()
+
+    def found(self):
+        self.start("n0", options=("--found",))
+        self.start(*self.others("n0"))
+        self.settle()
+
+    def episode(self, kind):
+        self.say(kind)
+        for name in self.machines.names:
+            if name not in self.snapshots or self.draw.random() < 0.6:
+                self.machines.signal(signal.SIGSTOP, name)
+                control, keep = self.machines.store(name).parent, self.machines.dir / f"{name}.log"
+                self.snapshots[name] = Snapshot(control, keep)
+                self.machines.signal(signal.SIGCONT, name)
+        self.let_clients_save()
+        getattr(self, kind)(self.settle())
+        self.settle()
+        self.let_clients_save()
+
+    def power_cut(self, voters):
+        self.kill()
+        stopped, late = time.monotonic(), self.some(voters, 1, 2)
+        self.harm(*self.some(voters, 2))
+        self.say("late", *late)
+        self.start(*self.others(*late))
+        self.pause(10)
+        if again := self.some(self.others(*late), 0, 1, 2, 4):
+            self.say("again", *again)
+            self.kill(*again)
+            self.start(*again)
+            self.pause(8)
+        self.note("wait", stopped)
+        self.start(*late)
+        self.maybe_cut_power()
+
+    def moving_vote(self, voters):
+        lost = self.some(voters, 1, 2)
+        self.kill(*lost)
+        self.harm(*lost)
+        self.pause(5)
+        self.maybe_cut_power()
+        self.start(*lost)
+
+    def most_voters(self, voters):
+        stopped = self.some(voters, 3, 4)
+        self.say("stopped", *stopped)
+        self.kill(*stopped)
+        self.harm(*self.some(stopped, 1, 2))
+        for name in stopped:
+            self.start(name)
+            self.pause(7)
+
+    def token(self, voters):
+        self.kill()
+        stopped, dead = time.monotonic(), self.some(voters, 1, 2)
+        self.say("dead", *dead)
+        self.start(*self.others(*dead))
+        waits = eventually(lambda: self.machines.status().get("saving_waits"), 2 * PATIENCE)
+        self.run_and_debug_tasks()
+        self.note("wait", stopped)
+        run_hopstep(*waits["command"].split()[1:], cluster=self.machines.file)
+        again = run_hopstep(*waits["command"].split()[1:], cluster=self.machines.file, check=False)
+        assert "waits for no voter" in again.stderr, again
+        self.maybe_cut_power()
+        self.start(*dead)
+
+    def partition(self, voters):
+        self.kill()
+        stopped, few = time.monotonic(), self.some(voters, 1, 2)
+        self.harm(*self.some(voters, 0, 1, 2))
+        self.say("apart", *few)
+        self.links.cuts |= set(map(frozenset, itertools.product(few, self.others(*few))))
+        self.start(*self.machines.names)
+        self.pause(15)
+        self.note("wait", stopped)
+        for cut in self.some(sorted(self.links.cuts, key=sorted), len(self.links.cuts)):
+            self.links.cuts.remove(cut)
+            self.pause(2)
+
+    def restore(self, voters):
+        began, file = time.monotonic(), self.machines.dir / "backup"
+        run_hopstep("backup", file, cluster=self.machines.file)
+        self.kill()
+        self.machines.wipe(*self.machines.names)
+        self.snapshots.clear()
+        run_hopstep("restore", file, "--data-dir", self.machines.dir / self.draw.choice(voters))
+        self.note("restore", began, backup=began)
+        self.start(*self.machines.names)
+        self.maybe_cut_power()
+
+    def maybe_cut_power(self):
+        if self.draw.random() < 0.5:
+            self.pause(2)
+            running = list(self.machines.processes)
+            self.say("another power cut")
+            self.kill()
+            self.start(*running)
+
+    def harm(self, *names):
+        for name in names:
+            how = self.draw.choice(["rolled back", "rolled back", "wiped", "flipped"])
+            self.say(how, name)
+            if how == "rolled back":
+                self.snapshots[name].roll_back()
+            elif how == "wiped":
+                self.machines.wipe(name)
+            else:
+                self.flip_bits(name)
+
+    def flip_bits(self, name):
+        for file in self.machines.store(name).glob(self.draw.choice(["log.*", "state.*"])):
+            data = bytearray(file.read_bytes())
+            count, span = self.draw.choice([(1, 320), (1, len(data)), (50, len(data))])
+            for _ in range(count):
+                data[int(self.draw.random() * span)] ^= 1 << self.draw.randrange(8)
+            file.write_bytes(data)
+
+    def run_and_debug_tasks(self):
+        @hopstep.remote
+        def price(km):
+            return km * 2
+
+        names = list(self.machines.processes)
+        for name in names:
+            self.machines.hear(name, "is serving")
+        with connected(self.machines.file):
+            eventually(lambda: set(hopstep.nodes()) == set(names), PATIENCE)
+            refs = [price.options(node=name).remote(21) for name in names]
+            assert set(hopstep.get(refs, timeout=PATIENCE)) == {42}
+            from hopstep.debug import Session
+
+            with Session() as session:
+                session.break_at("price")
+                with session.marking():
+                    ref = price.remote(4)
+                stop = session.wait(PATIENCE)
+                assert stop.value("km") == 4
+                stop.resume()
+                assert hopstep.get(ref, timeout=PATIENCE) == 8
+
+    def start(self, *names, options=()):
+        for name in names:
+            words = []
+            if self.links:
+                at = {it: port.getsockname()[1] for it, port in self.links.ports.items()}
+                words = [f"--join=127.0.0.1:{port}" for port in at.values()]
+                words.append(f"--advertise=127.0.0.1:{at[name]}")
+            self.machines.start(name, options=(*words, *options))
+
+    def settle(self):
+        """Gives the voters, once all nodes are up and five voters have caught up."""
+
+        def voters():
+            for name, process in list(self.machines.processes.items()):
+                if process.poll() is not None:
+                    # The manual's step for a store with entries that a token left out.
+                    assert "give this node another data folder" in self.machines.said(name), name
+                    self.say("refused", name)
+                    self.machines.wipe(name)
+                    self.start(name)
+            status = self.machines.status()
+            up = [node for node in status["nodes"] if node["state"] == "up"]
+            voters = sorted(node["name"] for node in up if node["voter"])
+            return (
+                (len(up), len(voters)) == (len(self.machines.names), 5)
+                and all("is serving" in self.machines.said(node["name"]) for node in up)
+                and all(any(self.machines.store(name).glob("mark-*")) for name in voters)
+                and status["leader"]
+                and not status["saving_waits"]
+                and voters
+            )
+
+        for damaged in self.machines.dir.glob("*/control/store.damaged-*"):
+            shutil.rmtree(damaged)
+        return eventually(voters, 3 * PATIENCE, "the cluster to be whole")
+
+    def let_clients_save(self):
+        def saved():
+            files = self.machines.dir.glob("record-*")
+            return sum(file.read_bytes().count(b'"submit"') for file in files)
+
+        enough = saved() + 100
+        eventually(lambda: saved() > enough, 2 * PATIENCE, "saving to go on")
+
+    def others(self, *names):
+        return [name for name in self.machines.names if name not in names]
+
+    def some(self, names, *counts):
+        return self.draw.sample(names, self.draw.choice(counts))
+
+    def pause(self, most):
+        time.sleep(self.draw.uniform(0, most))
+
+    def note(self, op, sent, **more):
+        clients.note(self.machines.dir, op=op, sent=sent, done=time.monotonic(), **more)
+
+    def say(self, *words):
+        print(time.strftime("%T"), *words, flush=True)
