@@ -146,3 +146,20 @@ def test_a_job_that_the_token_gave_up_hands_out_no_result(make_machines, tmp_pat
         except ObjectLostError:
             result = hopstep.submit(draw, key="paid").result(PATIENCE)
     assert machines.order("paid", "n0") == result.hex
+
+
+def test_after_a_token_on_the_command_line_no_disk_confirms_a_result_alone(make_machines):
+    machines = make_machines(5)
+    machines.found()
+    machines.kill()
+    names = machines.names[:3]
+    machines.start(*names)
+    options = (re.search(TOKEN, waiting(machines, "n3", "n4")["command"])[0],)
+    machines.kill()
+    machines.start(*names, options=options)
+    result = machines.order("paid")
+    machines.kill()
+    (holder,) = (name for name in names if "starts again from" in machines.said(name))
+    machines.wipe(holder)
+    machines.start(*names)
+    assert machines.order("paid") == result

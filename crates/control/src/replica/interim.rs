@@ -1,5 +1,6 @@
 //! Founding an interim group, and this node's replica in one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
@@ -64,9 +65,12 @@ impl Replica {
     /// A token leaves one voter at first, and the jobs that have waited must not be confirmed by its disk alone.
     pub(super) fn is_regrowing(&self) -> bool {
         let roster = self.store.machine.roster();
-        roster.took_over.is_some()
+        let is_small = |voters: &BTreeSet<_>| voters.len() < voters_for(roster.live_count());
+        self.store.cluster.origin.is_some()
             && self.began.elapsed() < REGROW_WITHIN
-            && roster.raft_membership.voter_ids().count() < voters_for(roster.live_count())
+            // Until the log has been replayed, the roster is the old cluster's, or empty.
+            && (self.store.machine.applied() <= self.store.cluster.origin.map(|(_, last)| last)
+            || roster.raft_membership.get_joint_config().iter().any(is_small))
     }
 
     /// Gives the reason if it refuses.

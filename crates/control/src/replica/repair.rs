@@ -42,7 +42,12 @@ impl Survey<'_> {
         let vacancies = size - fit.len();
 
         let all_learners: BTreeSet<_> = self.raft_membership.membership().non_write_voter_ids().collect();
-        let learners: BTreeSet<_> = all_learners.difference(&self.unfit).take(vacancies).copied().collect();
+        // After a restart the roster lists dead nodes for a moment, and the others must not wait for those.
+        let lives = |id: &&RaftNodeId| {
+            self.raft_membership.get_node(id).is_some_and(|it| self.roster.living(&it.name).is_some())
+        };
+        let learners: BTreeSet<_> =
+            all_learners.difference(&self.unfit).filter(lives).take(vacancies).copied().collect();
         if learners != all_learners {
             return Some(Change::RemoveNodes(&all_learners - &learners));
         }
