@@ -355,6 +355,12 @@ def start_a_sibling(d, *attempts, parents_attempt=1):
         d.task_row(d.during + later, role="rate2", mark="start", task="late", attempt=attempt)
 
 
+def start_two_siblings_in_one_role(d):
+    start_a_sibling(d, 1)
+    d.find(kind="launch", children=["late"]).children.append("its copy")
+    d.task_row(d.during + 1, role="rate2", mark="start", task="its copy", attempt=1)
+
+
 def leave_a_pinned_node(d, lasts):
     d.fault("freeze", "n3", lasts=lasts)
     d.task_row(d.during, role="tree", task="a backup", pinned="n3")
@@ -488,6 +494,7 @@ DOCTORINGS = {
         lambda d: start_a_sibling(d, 2),
         lambda d: start_a_sibling(d, 1, 1),
         lambda d: start_a_sibling(d, 1, parents_attempt=2),
+        start_two_siblings_in_one_role,
         lambda d: d.add("timeout", d.during, role="client"),
         lambda d: d.task_row(d.during, role="route", mark="timeout"),
         lambda d: time_out_behind(d, "n3"),

@@ -510,13 +510,14 @@ def _follows_a_failure(history: History, start: Row) -> bool:
 
 
 def _is_a_late_sibling(history: History, pause: Pause, start: Row) -> bool:
-    """Whether it is the only start of a task that the paused one's own parent has launched."""
-    starts = [
-        r for r in history.of("task", pause.label) if (r.task, r.mark) == (start.task, "start")
-    ]
-    own = list(history.lineage(pause.label, pause.task, pause.attempt).items())[1:]
-    its = list(history.lineage(pause.label, start.task, start.attempt).items())[1:]
-    return start.attempt == 1 and starts == [start] and bool(own) and own == its
+    """Whether the paused task's own parent attempt launched it, and no other start in its role."""
+
+    def above(it: Row | Pause) -> list[tuple[str, int]]:
+        return list(history.lineage(pause.label, it.task, it.attempt).items())[1:]
+
+    own, rows = above(pause), history.of("task", pause.label)
+    starts = [r for r in rows if (r.role, r.mark) == (start.role, "start") and above(r) == own]
+    return start.attempt == 1 and bool(own) and starts == [start]
 
 
 @rule
