@@ -13,23 +13,37 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 | [01](01-the-marker.md) | How a step crosses machines, while unmarked work pays almost nothing |
 | [02](02-ownership-and-refs.md) | How a ref outlives its maker, with no central directory |
 | [03](03-holds.md) | Which timers a pause stops, and why that needs no acknowledgement |
-| [130](130-the-launch-waits.md) | How a retried parent gets its paused child back. [04](04-adoption.md) and [90](90-offers.md) are the two designs that it replaced |
+| [855](855-a-clock-below-python.md) | How a task's own timeouts and polls leave out a pause |
+| [130](130-the-launch-waits.md), [872](872-no-closest-launch.md) | How a retried parent gets its paused child back, and which of its launches wait |
+| [895](895-paused-memory-is-not-lent.md) | Why a paused task keeps its memory |
+| [830](830-one-rule-for-module-state.md) | Why settings travel, and set-ups run in the worker |
 | [120](120-a-process-for-each-task.md), [270](270-a-home-core.md) | Why a waiting task keeps a process, what that costs, and how much was won back |
 | [200](200-what-faults-took.md) | How a race or a deadline is judged after a pause and a fault |
 | [128](128-fair-shares.md), [129](129-large-values.md) | Why a batch or a large table does not slow other clients |
 | [32](32-looking-without-touching.md) | Why nothing that is typed can change a job |
 | [09](09-pushing-or-stealing.md) | Pushing tasks or stealing them, with both built and timed |
-| [15](15-old-disks.md) | Raft on disks that come back old or empty |
+| [15](15-old-disks.md), [800](800-saving-waits-for-every-voter.md) | Raft on disks that come back old or empty, and why saving waits for every voter after a power cut |
 | [50](50-simulation.md) | The simulation, and what a million seeds at a time found |
 | [55](55-independent-check.md) | The fault run on real processes, and what it found |
 | [87](87-where-the-time-goes.md) | Where a task's time goes, and the aims that are missed |
 | [104](104-eight-hundred-machines.md) | What happened on 800 real machines |
-| [147](147-what-the-untidy-seeds-found.md) | What untidy programs found, and the rare faults that are still open |
+| [147](147-what-the-untidy-seeds-found.md), [880](880-tracing-every-seed.md) | What untidy programs found, and the rare faults that are still open |
+| [686](686-where-the-promises-end.md) | Where the promises end |
 
 In the entries, a *twin* is a second copy of a paused task, a *stray* is a task whose parent has ended, and a *storm* is a simulation seed with many faults.
 [The architecture](../docs/architecture.md) defines the other terms.
 
-Some designs have been replaced: 07 by 201, 14 by 140, 24 and 25 by 120, 89 by 132, 92 and 105 by 135, and 138 by 200.
+## Replaced designs
+
+| subject | replaced | by |
+|---|---|---|
+| Restarting the store | Going on with a majority after 15 s, and setting later stores aside (309, 312) | 800, as 900 amends it |
+| Module state | The promise of the plain call's answer (123), and the guesses about set-ups in most of that subject's entries from 354 to 719 | 830, 831 |
+| A task's clock | Patches of Python's waits (390) | 855 |
+| Races | 92 and 105; 138 | 135; 200 |
+| Adoption | 04 and 90; 89; making only the closest launch wait (131, 408, 641) | 130; 132, which 870 and 871 extend; 872 |
+| Paused memory | Lending it to production (411, 480, 598) | 895 |
+| Steps, sessions and processes | 07; 14; 24 and 25 | 201; 140; 120 |
 
 ## Old and new names
 
@@ -56,246 +70,397 @@ Entries use the names of their time. These have since changed in the code and th
 | leash, courier | core pin, callback thread |
 | witness, rota, desk, post, shelf | detector, schedule, leader, supervisor, subtable |
 
-## Every entry
+## Every entry, by subject
 
-The numbers have gaps, and are not in order of time.
+Each entry is listed once. The numbers have gaps, and are not in order of time. The README has the bugs that are [still open](../README.md#known-issues).
+
+### Key decisions
 
 - 01 [How debug context travels](01-the-marker.md)
 - 02 [Who owns a ref, and how it survives](02-ownership-and-refs.md)
 - 03 [Stopping the right timers](03-holds.md)
-- 04 [Never running a paused task twice](04-adoption.md)
-- 05 [Where a small task's time goes](05-scheduling-and-wake-ups.md)
+- 130 [The launch waits](130-the-launch-waits.md)
+- 120 [A process for each live task](120-a-process-for-each-task.md)
+- 200 [What faults took](200-what-faults-took.md)
+- 128 [Fair shares](128-fair-shares.md)
+- 129 [Large values: one copy, mapped privately](129-large-values.md)
+- 32 [Looking at values without changing the job](32-looking-without-touching.md)
+- 09 [Pushing or stealing, and how many packets a task costs](09-pushing-or-stealing.md)
+- 15 [Old and empty disks: one Raft id for each name, and a floor](15-old-disks.md)
+- 800 [After every voter has stopped, saving waits for all of them](800-saving-waits-for-every-voter.md)
+- 830 [One rule for module state](830-one-rule-for-module-state.md)
+- 855 [A clock below Python](855-a-clock-below-python.md)
+- 895 [A paused task's memory is not lent](895-paused-memory-is-not-lent.md)
+- 686 [Where the promises end](686-where-the-promises-end.md)
+
+### The marker, steps and `follow`
+
 - 06 [Tasks that outlive their parents](06-tasks-that-outlive-their-parents.md)
 - 07 [A step goes first](07-a-step-goes-first.md)
 - 08 [A `wait` before an attach is not a read](08-a-wait-is-not-a-read.md)
-- 09 [Pushing or stealing, and how many packets a task costs](09-pushing-or-stealing.md)
-- 10 [Channels: once and in order, over routes that change](10-channels.md)
-- 11 [Links: no task of their own, and a receipt in every frame](11-links.md)
-- 12 [Telling a dead node from a dead gateway](12-gateways-and-suspicion.md)
-- 13 [Comparing pickles](13-comparing-pickles.md)
-- 14 [Who may give up on a session](14-giving-up-on-a-session.md)
-- 15 [Old and empty disks: one Raft id for each name, and a floor](15-old-disks.md)
-- 16 [Eviction: heartbeats to every voter, and two rounds](16-eviction.md)
-- 17 [The join storm](17-join-storm.md)
-- 18 [The store: what reaches redb, and when](18-the-store.md)
-- 19 [Back-pressure in a task, and a record of what a release stored](19-back-pressure-in-tasks.md)
-- 20 [Rings or sockets between a node and its workers](20-rings-or-sockets.md)
-- 21 [How `hopstep up` finds ports, processes and readiness](21-local-clusters.md)
-- 22 [The node's loop and its processes](22-the-nodes-loop.md)
-- 23 [A lock that was held at the fork](23-locks-at-the-fork.md)
-- 24 [Sessions take turns on debug workers](24-sessions-share-workers.md)
-- 25 [One slot, many threads](25-one-slot-many-threads.md)
-- 26 [Interrupting one task in a shared process](26-interrupting-a-task.md)
-- 27 [Pickling values, functions and exceptions](27-pickling.md)
-- 28 [Shipping code](28-shipping-code.md)
-- 29 [Pickling plain data ourselves](29-plain-data.md)
-- 30 [Getting events from CPython without slowing the code](30-tracing-events.md)
 - 31 [A stop is a record, and the thread only parks](31-a-stop-is-a-record.md)
-- 32 [Looking at values without changing the job](32-looking-without-touching.md)
-- 33 [The first second of sixty sessions](33-the-first-second.md)
-- 34 [What a session still costs](34-what-a-session-still-costs.md)
 - 35 [The session has one way to wait](35-one-way-to-wait.md)
 - 36 [`StillWaiting` asks before it vouches](36-still-waiting.md)
 - 37 [What the first end-to-end debugger tests found](37-first-integration.md)
+- 94 [An order to move runs out](94-orders-that-run-out.md)
+- 98 [A worker before the step](98-a-worker-before-the-step.md)
+- 99 [The crossings in a step](99-crossings-in-a-step.md)
+- 107 [What a step needs](107-what-a-step-needs.md)
+- 116 [News that comes late](116-late-news.md)
+- 136 [Following a result through the store](136-following-through-the-store.md)
+- 137 [Set-up in a freeze](137-set-up-in-a-freeze.md)
+- 201 [No step goes first](201-no-step-goes-first.md)
+- 211 [Three ways past the arbiter](211-first-readers.md)
+- 250 [A large marked job, and the node's thread](250-a-large-marked-job.md)
+- 251 [A marked chain's memory](251-a-marked-chain.md)
+- 395 [`into` and `follow` stopped other users' tasks](395-steps-passed-the-role-check.md)
+- 419 [A step landed in a task whose copy had run](419-a-leftovers-copy-of-a-stops-parent.md)
+- 431 [`into` landed in a child that its line did not launch](431-into-and-suspended-frames.md)
+- 435 [Step Into Target entered another function](435-step-into-target.md)
+- 436 [A step stopped at a hit that was not due](436-a-hit-that-is-not-due.md)
+- 437 [`into` and `catch` never landed behind some decorators](437-a-function-behind-its-decorator.md)
+- 439 [`finish` in a coroutine landed in a sibling](439-finish-in-a-coroutine.md)
+- 446 [A step says that a running task has finished, because another branch was retried](446-a-step-fails-for-a-task-in-another-branch.md)
+- 447 [A step fails because a node with no part in the job stalls](447-a-step-fails-for-a-stall-elsewhere.md)
+- 448 [`follow` passes a first reader on a node that has just joined](448-follow-misses-a-reader-on-a-new-node.md)
+- 449 [A step out goes with the result that is saved, and leaves the others](449-a-step-out-leaves-its-other-results.md)
+- 450 [After an attach, `follow` says that a queued reader has read the result](450-follow-says-that-a-queued-reader-has-read.md)
+- 451 [`into` fails if a `follow` is waiting for the same child](451-into-fails-beside-a-follow.md)
+- 452 [`follow` in a caught saved job gives up before its submitter asks](452-follow-gives-up-on-a-jobs-submitter.md)
+- 453 [A step in a frozen worker waits with no error](453-a-step-in-a-frozen-worker.md)
+- 457 [A step out of a coroutine skips its caller, or never lands](457-a-step-out-of-a-coroutine-lands-wrongly.md)
+- 458 [`into` misses a launch that an async generator's line makes](458-into-misses-a-launch-in-an-async-generator.md)
+- 465 [A step out of a coroutine skips the async generator that awaits it](465-a-step-out-skips-an-async-generator.md)
+- 479 [An answer that overtakes its poll](479-an-answer-that-overtakes-its-poll.md)
+- 608 [A second step stopped work that had just been let go](608-two-steps-at-a-stale-pause.md)
+- 614 [A step's error named only the healthy end of a lost connection](614-a-step-blamed-the-healthy-end.md)
+- 644 [A step came to a stop that was not yet shown](644-a-step-to-a-stop-that-was-not-yet-shown.md)
+- 673 [A step marked a backup](673-a-step-marked-a-backup.md)
+
+### Attach, catch and a session's life
+
+- 14 [Who may give up on a session](14-giving-up-on-a-session.md)
+- 24 [Sessions take turns on debug workers](24-sessions-share-workers.md)
+- 95 [`catch` and `attach` under faults](95-catch-and-attach-under-faults.md)
+- 112 [When sessions leave](112-when-sessions-leave.md)
+- 140 [A session's end is one fact](140-a-sessions-end-is-one-fact.md)
+- 142 [An attach still walks down the tree](142-an-attach-still-walks.md)
+- 158 [Catching the next task that raises](158-catching-a-failure.md)
+- 263 [What unmarked work remembers](263-what-unmarked-work-remembers.md)
+- 405 [A catch debugged the jobs that the rest of its job submitted](405-a-catch-debugged-submitted-jobs.md)
+- 406 [A retry debugged the siblings of a caught task](406-a-retry-debugged-siblings.md)
+- 407 [A dead debugger's catch held every call of its function](407-a-dead-debuggers-catch.md)
+- 414 [A caught task's grandparent timed out](414-an-ancestor-beyond-an-ended-parent.md)
+- 415 [An evicted node started a task whose retry had been caught](415-an-evicted-node-started-unmarked-work.md)
+- 416 [A session that had expired vouched for an evicted node](416-a-session-on-an-island.md)
+- 422 [Work was marked for a session of another cluster](422-marks-for-another-cluster.md)
+- 640 [A second attach undid a failure](640-a-second-attach-undid-a-failure.md)
+- 642 [An attach that had failed still stopped tasks](642-a-failed-attach-still-stopped-tasks.md)
+
+### Holds, timeouts and races
+
+- 92 [What a race credits](92-credit-in-a-race.md)
+- 93 [What else waits on a pause](93-what-else-waits-on-a-pause.md)
+- 105 [A stall in a race](105-a-stall-in-a-race.md)
+- 135 [A clock for each result](135-a-clock-for-each-result.md)
+- 138 [A retry's clock](138-a-retrys-clock.md)
+- 202 [Deadlines that a pause decided with no fault](202-deadlines-with-no-fault.md)
+- 203 [Three false timeouts](203-three-false-timeouts.md)
+- 205 [A hold with no gap](205-a-hold-with-no-gap.md)
+- 390 [A parent's `threading` and uvloop timeouts fired in its child's pause](390-thread-timeouts-in-a-pause.md)
+- 393 [On 3.11 a breakpoint that was never hit stretched timeouts](393-a-refund-in-proportion.md)
+- 396 [A ring of waits spun a node, or stopped timeouts for ever](396-rings-of-holds.md)
+- 397 [A pause timed out the caller of a parent that read its children one by one](397-sequential-gets.md)
+- 400 [A pause timed out the caller of a saved job that returned refs](400-a-job-that-returns-refs.md)
+- 401 [A pause let slow work meet its deadline](401-results-that-end-during-a-pause.md)
+- 402 [Cancelling a future charged its task for the future's result](402-a-cancelled-future-moved-the-clock.md)
+- 403 [A pause in a retry ended unrelated work](403-a-pause-ended-unrelated-work.md)
+- 404 [A key that was used again had its new task killed at a breakpoint](404-a-key-used-again.md)
+- 412 [A caller timed out while the task between it and a pause was retried](412-a-retry-between-a-caller-and-a-pause.md)
+- 413 [An adoption forgave a child's own timeout](413-a-timeout-that-was-no-fault.md)
+- 417 [A task that held a future was taken to be waiting for it](417-work-beside-a-future.md)
+- 418 [A parent that worked beside its paused child outlasted its timeout](418-work-beside-a-paused-child.md)
+- 429 [The tracer's own time was charged to the task's timeout](429-the-tracers-time.md)
+- 538 [A uvloop that a task imported as it ran timed out in a pause](538-a-late-uvloop.md)
+- 542 [Setting a marked task's clock swallowed its alarm](542-setting-a-clock-swallowed-an-alarm.md)
+- 560 [A wait for a future let the next result meet its deadline](560-a-deadline-after-a-future.md)
+- 561 [What a pause still decides](561-what-a-pause-still-decides.md)
+- 562 [A saved job that changed owner in a pause missed its deadline](562-a-new-owners-count.md)
+- 563 [A pause in a client's `get` let the next meet its deadline](563-a-clients-next-deadline.md)
+- 564 [A `get` on a pool's thread let the next result meet its deadline](564-a-deadline-after-a-pools-get.md)
+- 566 [Eight fixes that each broke another program](566-eight-fixes-that-broke-another-program.md)
+- 567 [A pause timed out a parent that ran a task at each turn of its poll](567-a-poll-that-ran-a-task-at-each-turn.md)
+- 605 [An adoption forgave a child's timeout in a wait, and charged one in a `submit`](605-a-timeout-in-a-wait.md)
+- 606 [An adopted task whose ref had been dropped timed out](606-an-adoption-with-no-result.md)
+- 607 [An adopted task was charged for waiting on a frozen client](607-a-wait-for-a-frozen-client.md)
+- 610 [An adopted task is still charged for a stall of its machine](610-an-adopted-tasks-stall.md)
+- 643 [Late word that a pause goes on lost a race](643-late-word-that-a-pause-goes-on.md)
+- 647 [A pause on a module's event loop timed its waits out](647-a-pause-timed-out-a-modules-loop.md)
+- 659 [A poll that gave up in a pause timed out the paused task's ancestor](659-a-poll-that-gave-up-was-charged.md)
+- 670 [A marked task that hung in loading never timed out](670-a-marked-task-hung-in-loading.md)
+- 736 [A step hid a pause from other jobs](736-a-step-hid-a-pause-from-other-jobs.md)
+- 740 [An ended task's clock ran on](740-an-ended-tasks-clock-ran-on.md)
+- 741 [`as_completed` leapt by an earlier pause](741-as-completed-leapt-by-an-earlier-pause.md)
+- 742 [Three open bugs: idle nodes, a pool's race and a polled result](742-three-open-bugs.md)
+- 750 [A pause times out the caller of a parent that polls](750-the-caller-of-a-poll-was-charged.md)
+- 856 [False timeouts that no clock in the worker mends](856-false-timeouts-at-one-remove.md)
+
+### Adoption and second copies
+
+- 04 [Never running a paused task twice](04-adoption.md)
+- 13 [Comparing pickles](13-comparing-pickles.md)
+- 89 [What an adopted task has read](89-what-an-adopted-task-has-read.md)
+- 90 [One rule for twins](90-offers.md)
+- 118 [Heirs of a paused task](118-heirs-of-a-paused-task.md)
+- 131 [Telling a twin from a sibling](131-telling-a-twin.md)
+- 132 [An orphan's refs](132-an-orphans-refs.md)
+- 215 [A job that is submitted again](215-a-job-that-is-submitted-again.md)
+- 220 [The second to come gives way](220-the-second-to-come-gives-way.md)
+- 221 [A sibling needs evidence](221-a-sibling-needs-evidence.md)
+- 408 [A second copy ran because two long strings began alike](408-a-twin-passed-for-a-sibling.md)
+- 409 [An evicted node started a task whose retry was paused](409-a-marked-task-started-on-an-evicted-node.md)
+- 410 [A stop was shown before every node had its guard](410-silence-is-not-agreement.md)
+- 599 [An earlier attempt's job repeated a paused task](599-an-earlier-attempts-job.md)
+- 600 [A caught backup's original started the same call](600-a-caught-backup.md)
+- 601 [An evicted node started a saved job of its own](601-an-evicted-owner-started-its-job.md)
+- 602 [A leftover retried a task that had been adopted](602-a-leftover-retried-an-adopted-task.md)
+- 603 [A parentless retry copied a task that had been adopted before the attach](603-a-copy-of-a-task-adopted-before-the-attach.md)
+- 604 [A paused task that had printed a ref ran twice](604-a-printed-ref.md)
+- 609 [A backup's job was paused, and the original's child submitted it again](609-a-top-level-backups-job.md)
+- 612 [A failed attempt's child stopped beside its copy](612-a-late-report-of-a-failed-top.md)
+- 641 [A failed attempt's launch outdid the twin](641-a-failed-attempts-launch-outdid-the-twin.md)
+- 870 [What a retry repeats of an id](870-ids-that-a-retry-can-repeat.md)
+- 871 [A pending ref that a paused task has passed on](871-a-ref-that-was-lent.md)
+- 872 [No launch runs because another is closer](872-no-closest-launch.md)
+
+### The tracer and breakpoints
+
+- 30 [Getting events from CPython without slowing the code](30-tracing-events.md)
+- 156 [Conditions on real values, without a fork](156-conditions-on-real-values.md)
+- 391 [On 3.11 the tracer and a task replaced each other's trace function](391-one-trace-function.md)
+- 394 [Breakpoints were passed on a native library's threads](394-breakpoints-on-native-threads.md)
+- 428 [The tracer swallowed signal handlers' exceptions, and cancels](428-signals-inside-the-tracer.md)
+- 432 [A breakpoint in `finally` was passed when the `try` raised](432-a-breakpoint-in-finally.md)
+- 434 [Breakpoints were passed on a module's own threads](434-a-modules-own-threads.md)
+- 438 [`pause` never stopped a task that hung in an `await`](438-pause-in-an-await.md)
+- 459 [A breakpoint in the loop of a module's own thread is passed](459-a-breakpoint-in-a-standing-threads-loop.md)
+- 473 [A half-made thread crashed a debugged worker](473-a-half-made-thread-crashed-a-worker.md)
+- 543 [Breakpoints were passed in silence in a subprocess](543-breakpoints-in-a-subprocess.md)
+- 550 [A condition in a generator expression stopped its task falsely](550-a-condition-in-a-generator-expression.md)
+- 551 [A stop on raise showed in the error's attributes](551-a-stop-showed-in-the-error.md)
+- 552 [The tracer called the task's `__import__`](552-the-tracer-called-the-tasks-import.md)
+- 645 [A new thread passed breakpoints after a module's thread had ended](645-a-new-thread-had-an-old-handle.md)
+- 646 [Reading another thread's frames crashed the worker](646-reading-a-threads-frames-crashed-the-worker.md)
+- 648 [A breakpoint kept the code of every `eval`](648-a-breakpoint-kept-every-evals-code.md)
+- 649 [Two open bugs on Python 3.11](649-two-open-bugs-on-python-3-11.md)
+- 651 [`stop_on_raise` passed a failure that had stopped nowhere](651-a-failure-that-never-stopped.md)
+- 652 [A breakpoint on a loop of one line was tested once](652-a-loop-on-one-line.md)
+- 653 [A breakpoint on a one-line `with` stopped twice](653-a-with-on-one-line.md)
+- 655 [A condition's warning reached the task](655-a-conditions-warning.md)
+- 821 [A breakpoint that was set during a stall was passed](821-an-edit-during-a-stall.md)
+- 822 [Function breakpoints were passed on Python 3.15](822-python-3-15.md)
+- 823 [Python 3.11: threads with no events, and a crash beside tracemalloc](823-other-threads-on-3-11.md)
+- 824 [Three known issues that stay](824-three-rows-that-stay.md)
+
+### Looking at values
+
+- 157 [Thread pools in the forked copy](157-thread-pools-in-the-copy.md)
+- 392 [Native code in an expression took a pipe's data](392-native-code-opened-a-pipe.md)
+- 426 [An expression in place had no limit](426-one-budget-for-an-expression.md)
+- 427 [Reading an array's item crashed the paused task](427-an-array-over-closed-memory.md)
+- 430 [`up` showed another call's variables as live](430-another-calls-variables.md)
+- 440 [A function from the prompt showed old values](440-a-function-from-the-prompt.md)
+- 441 [The prompt showed -1 for `os.getgid()`](441-false-ids-at-the-prompt.md)
+- 442 [Marking changed the pickle of a variable](442-an-empty-dict.md)
+- 443 [Expressions failed on a thread that had parked in generated code](443-parked-with-no-builtins.md)
+- 460 [An expression swallows a signal that came during the pause](460-an-expression-swallows-a-signal.md)
+- 461 [An expression's copy gets another job's task ended for memory](461-an-expressions-copy-ends-a-task.md)
+- 537 [An expression ran a paused task's signal handler](537-an-expression-ran-a-handler.md)
+- 549 [Beside loguru, each expression printed a traceback](549-a-fork-hook-in-an-expression.md)
+- 656 [An `OrderedDict` was expanded in the wrong order](656-an-ordered-dicts-children.md)
+- 657 [Expanding a console's result failed, or showed another value](657-expanding-a-consoles-result.md)
+
+### Front ends and debugged scripts
+
 - 40 [Both front ends run on one stream of events](40-front-ends-on-one-stream.md)
 - 41 [The debugged script's process, and what leaving does to it](41-the-script-and-leaving.md)
 - 42 [One Step Into button, two meanings](42-step-into-in-an-editor.md)
 - 43 [What a real editor found that the protocol tests did not](43-trying-the-front-ends.md)
-- 45 [The Kestrel workload: its shape, and a check that the generator can afford](45-kestrel-workload.md)
-- 46 [Counting all the CPU, and timing steps honestly](46-kestrel-measuring.md)
-- 50 [The simulation, and what it found](50-simulation.md)
-- 51 [The failure that was the model's, and the fault behind it](51-the-fence-and-finally.md)
-- 52 [When a returned ref gets two values](52-two-copies-of-a-ref.md)
-- 53 [What gives way first at 10,000 nodes](53-ten-thousand-nodes.md)
-- 55 [A check from outside](55-independent-check.md)
-- 56 [What a fault may excuse](56-what-a-fault-excuses.md)
-- 60 [A warm backbone](60-a-warm-backbone.md)
-- 61 [Subscribers that rest](61-resting-subscribers.md)
-- 62 [Fifty machines, not eight hundred](62-fifty-machines.md)
+- 420 [Under a debugger, `init` and `shutdown` were not the real ones](420-the-scripts-own-init.md)
+- 421 [SIGINT went astray under `hopstep debug`](421-sigint-under-a-debugger.md)
+- 423 [`hopstep debug` imported from the working folder](423-imports-from-the-working-folder.md)
+- 424 [A script that was kept died with its editor's adapter](424-a-kept-script-died-with-its-adapter.md)
+- 425 [An edited script was shown with its new text](425-an-edited-script.md)
+- 433 [An editor's breakpoint missed its file, or took a namesake](433-which-file-a-breakpoint-means.md)
+- 444 [An editor's hover could move a task](444-a-hover-as-a-command.md)
+- 454 [A debugged script's `shutdown` loses its unread errors, and its exit can abort](454-a-debugged-shutdown-loses-unread-errors.md)
+- 455 [A debugged script's workers outlive its `shutdown`](455-a-debugged-shutdown-keeps-its-workers.md)
+- 456 [A debugged script's `os.setpgrp()` raises](456-a-debugged-script-cannot-lead-its-group.md)
+- 464 [A debugged script waits for ever when its embedded node dies](464-a-debugged-script-outlives-its-node.md)
+- 476 [A daemon thread aborted a debugged script](476-a-daemon-thread-aborted-a-debugged-script.md)
+- 530 [A key outlived a debugged script's embedded cluster](530-keys-across-embedded-clusters.md)
+- 654 [An editor's breakpoint on the first line ignored its condition](654-a-breakpoint-on-the-first-line.md)
+
+### Scheduling, retries and cancelling
+
+- 05 [Where a small task's time goes](05-scheduling-and-wake-ups.md)
+- 19 [Back-pressure in a task, and a record of what a release stored](19-back-pressure-in-tasks.md)
+- 26 [Interrupting one task in a shared process](26-interrupting-a-task.md)
 - 63 [Work for a silent node](63-work-for-a-silent-node.md)
-- 64 [Packets that carry no work, and no machines to try it on](64-packets-that-carry-no-work.md)
 - 65 [Waiting in a client](65-waiting-in-a-client.md)
-- 66 [Large values](66-large-values.md)
-- 67 [Threads or greenlets for blocked tasks](67-threads-or-greenlets.md)
-- 68 [Cold workers, and gaps that were left](68-cold-workers-and-what-was-left.md)
-- 69 [A cache of a script's classes: ten times faster, and taken out](69-script-classes.md)
-- 70 [A new user's trial](70-new-user-trial.md)
-- 71 [Saved jobs at 20,000 a second](71-saved-jobs-at-rate.md)
-- 72 [Going wide again](72-going-wide-again.md)
-- 75 [What the code assumes, held against the sources](75-assumptions.md)
-- 76 [Fuzzing the parsers and the state machines](76-fuzzing.md)
-- 77 [A worker keeps to one core](77-a-worker-keeps-to-one-core.md)
-- 78 [Small costs in a Python process](78-small-costs-in-a-process.md)
-- 80 [A design review](80-design-review.md)
-- 81 [A second review](81-second-review.md)
-- 82 [A third review](82-third-review.md)
-- 83 [A fourth review](83-fourth-review.md)
-- 84 [A fifth review](84-fifth-review.md)
-- 85 [The debugger's cost in instructions](85-instruction-counts.md)
-- 86 [Timing a cost of 3%](86-timing-three-percent.md)
-- 87 [Where a task's time goes in 0.2.0](87-where-the-time-goes.md)
-- 88 [One value for a returned ref](88-one-value-for-a-returned-ref.md)
-- 89 [What an adopted task has read](89-what-an-adopted-task-has-read.md)
-- 90 [One rule for twins](90-offers.md)
-- 91 [Storms: aiming the simulation](91-storms.md)
-- 92 [What a race credits](92-credit-in-a-race.md)
-- 93 [What else waits on a pause](93-what-else-waits-on-a-pause.md)
-- 94 [An order to move runs out](94-orders-that-run-out.md)
-- 95 [`catch` and `attach` under faults](95-catch-and-attach-under-faults.md)
-- 96 [Slow links, and a fourth check from outside](96-slow-links-and-a-fourth-check.md)
-- 97 [The seeds that were not twins](97-the-last-seeds.md)
-- 98 [A worker before the step](98-a-worker-before-the-step.md)
-- 99 [The crossings in a step](99-crossings-in-a-step.md)
-- 100 [Where a task's code lies](100-code-layout.md)
-- 101 [Memory on a task's path](101-memory-on-a-tasks-path.md)
-- 102 [A crowd at a slow voter](102-a-crowd-at-a-slow-voter.md)
-- 103 [Links that feed on load](103-links-that-feed-on-load.md)
-- 104 [Eight hundred machines](104-eight-hundred-machines.md)
-- 105 [A stall in a race](105-a-stall-in-a-race.md)
-- 106 [Receipts for returned refs](106-receipts-for-returned-refs.md)
-- 107 [What a step needs](107-what-a-step-needs.md)
-- 109 [Links after an outage, and on a busy node](109-links-after-an-outage.md)
-- 110 [Sparing the voters](110-sparing-the-voters.md)
-- 112 [When sessions leave](112-when-sessions-leave.md)
-- 114 [One job, hop by hop](114-one-job-hop-by-hop.md)
-- 116 [News that comes late](116-late-news.md)
-- 117 [A fifth check from outside](117-a-fifth-check.md)
-- 118 [Heirs of a paused task](118-heirs-of-a-paused-task.md)
-- 120 [A process for each live task](120-a-process-for-each-task.md)
-- 121 [How a task and its process end](121-how-a-task-ends.md)
-- 122 [Bounding processes and memory](122-admission.md)
-- 123 [A task sees its client's module state](123-module-state.md)
-- 124 [Which files travel, and where a worker finds them](124-what-travels.md)
-- 125 [Warm starts for any code](125-warm-starts.md)
-- 126 [Dropped closures](126-dropped-closures.md)
-- 127 [No launch gets a stale value](127-no-stale-launch.md)
-- 128 [Fair shares](128-fair-shares.md)
-- 129 [Large values: one copy, mapped privately](129-large-values.md)
-- 130 [The launch waits](130-the-launch-waits.md)
-- 131 [Telling a twin from a sibling](131-telling-a-twin.md)
-- 132 [An orphan's refs](132-an-orphans-refs.md)
-- 135 [A clock for each result](135-a-clock-for-each-result.md)
-- 136 [Following a result through the store](136-following-through-the-store.md)
-- 137 [Set-up in a freeze](137-set-up-in-a-freeze.md)
-- 138 [A retry's clock](138-a-retrys-clock.md)
-- 140 [A session's end is one fact](140-a-sessions-end-is-one-fact.md)
-- 141 [Two faults of loans](141-two-faults-of-loans.md)
-- 142 [An attach still walks down the tree](142-an-attach-still-walks.md)
-- 143 [Draining a node](143-draining-a-node.md)
 - 144 [Backup attempts](144-backup-attempts.md)
-- 146 [Programs that never do the same thing twice](146-untidy-programs.md)
-- 147 [What the untidy seeds found in the new design](147-what-the-untidy-seeds-found.md)
-- 148 [The million, and what is left](148-the-million.md)
-- 150 [The group's clock](150-the-groups-clock.md)
-- 151 [Keeping failures, and running one again](151-keeping-failures.md)
-- 152 [top](152-top.md)
 - 153 [Cancelling a job](153-cancelling-a-job.md)
-- 154 [Errors that nobody reads, and errors that climb far](154-unread-and-deep-errors.md)
-- 156 [Conditions on real values, without a fork](156-conditions-on-real-values.md)
-- 157 [Thread pools in the forked copy](157-thread-pools-in-the-copy.md)
-- 158 [Catching the next task that raises](158-catching-a-failure.md)
-- 159 [A new user's trial](159-a-new-users-trial.md)
-- 160 [Teaching the checks about real programs](160-untidy-programs.md)
-- 161 [The last check of 0.4.0](161-the-last-check.md)
-- 162 [A review of the checks that 0.4.0 changed](162-review-of-changed-checks.md)
 - 170 [Batches that form](170-batches-that-form.md)
-- 171 [A storm of forks](171-a-storm-of-forks.md)
 - 172 [The slowest machine](172-the-slowest-machine.md)
-- 173 [0.4.0 on 128 machines](173-0.4.0-on-128-machines.md)
-- 180 [Measuring 0.4.0](180-measuring-0.4.0.md)
-- 200 [What faults took](200-what-faults-took.md)
-- 201 [No step goes first](201-no-step-goes-first.md)
-- 202 [Deadlines that a pause decided with no fault](202-deadlines-with-no-fault.md)
-- 203 [Three false timeouts](203-three-false-timeouts.md)
-- 204 [Four panics](204-four-panics.md)
-- 205 [A hold with no gap](205-a-hold-with-no-gap.md)
-- 210 [One value for an id](210-one-value-for-an-id.md)
-- 211 [Three ways past the arbiter](211-first-readers.md)
-- 212 [The last odd seeds](212-the-last-odd-seeds.md)
-- 215 [A job that is submitted again](215-a-job-that-is-submitted-again.md)
-- 220 [The second to come gives way](220-the-second-to-come-gives-way.md)
-- 221 [A sibling needs evidence](221-a-sibling-needs-evidence.md)
-- 225 [225. The runtime's parts keep their own state](225-parts-of-the-runtime.md)
-- 226 [226. The agent is a crate](226-the-agent-as-a-crate.md)
-- 227 [227. Invariants, times, and failures by type](227-invariants-and-times.md)
-- 230 [One import for a node](230-one-import-for-a-node.md)
 - 231 [Short tasks beside long ones](231-short-tasks-beside-long-ones.md)
 - 232 [A long time slice did not help](232-a-long-slice.md)
 - 240 [Groups of neighbours](240-groups-of-neighbours.md)
-- 241 [Eight hundred machines again](241-eight-hundred-machines-again.md)
-- 242 [Figures of earlier builds](242-figures-of-earlier-builds.md)
-- 250 [A large marked job, and the node's thread](250-a-large-marked-job.md)
-- 251 [A marked chain's memory](251-a-marked-chain.md)
-- 252 [Values of 8 GiB, and code from node to node](252-values-of-8-gib.md)
-- 260 [A review of the checks that changed](260-review-of-changed-checks.md)
-- 261 [Old programs, new parsers, and the architecture page](261-upgrade-parsers-and-map.md)
-- 262 [The last check from outside](262-the-last-check.md)
-- 263 [What unmarked work remembers](263-what-unmarked-work-remembers.md)
-- 264 [Three gaps, each from one run](264-three-gaps-in-faults.md)
-- 265 [The second million](265-the-second-million.md)
-- 266 [Review of the last changed checks](266-review-of-the-last-changed-checks.md)
-- 270 [A home core, and winning back the cost of a process](270-a-home-core.md)
-- 271 [Values that arrive together](271-values-that-arrive-together.md)
-- 280 [A test that raced its own set-up](280-a-test-that-raced-its-own-set-up.md)
-- 281 [One task's `kill 0` stopped its node](281-kill-0.md)
-- 282 [A minute's outage ended a client's refs](282-refs-after-a-long-outage.md)
 - 283 [One outage used up all of a task's retries](283-one-outage-used-up-all-retries.md)
-- 284 [A ref that a module had kept was lost](284-refs-that-a-process-keeps.md)
 - 285 [One unfit node failed tasks that the others could run](285-a-node-may-decline-a-task.md)
 - 286 [A pinned task went to a dead node four times](286-a-pin-with-no-majority.md)
 - 287 [Deferred tasks waited for ever beside other work](287-stalls-are-judged-for-each-job.md)
 - 288 [Giving up many awaits stalled a node](288-giving-up-awaits-was-quadratic.md)
-- 289 [A ref that several jobs shared was lost with one of them](289-a-shared-ref-followed-the-wrong-owner.md)
-- 290 [A shared process's crash was charged to the task that woke last](290-a-crash-was-charged-to-the-last-to-wake.md)
-- 291 [`down` left a subprocess that had a session of its own](291-down-left-a-subprocess-with-its-own-session.md)
 - 292 [Tasks paid for machines that were dead before they were sent](292-a-start-that-the-owner-allows.md)
-- 293 [Values used up descriptors, mappings and disk](293-values-used-up-descriptors-and-disk.md)
-- 294 [Memory that `--memory` missed](294-memory-that-the-limit-missed.md)
-- 295 [Stalled nodes all asked the client for the whole value](295-the-collapse-under-many-tables.md)
-- 296 [Review of the checks changed since 0.4.0](296-review-of-checks-changed-since-0.4.0.md)
-- 297 [Idle voters each took a core](297-idle-voters-spun.md)
-- 300 [One stale voter took the cluster over, and the real voters deleted their stores](300-which-log-is-the-clusters.md)
-- 301 [Starting again from one store](301-starting-again-from-one-store.md)
-- 302 [A store that was emptied under its node voted at once](302-a-floor-serves-one-opening.md)
-- 303 [Copies of a folder, and disks that went back in time](303-copies-and-rollbacks.md)
-- 304 [Founders, join lists and a folder's name](304-founders-and-addresses.md)
-- 305 [Drains took the majority, and stopping every node ran a job twice](305-leaving-without-the-majority.md)
-- 306 [Saving stopped for good beside a sound majority](306-replicas-and-leaders-that-are-stuck.md)
-- 307 [Cut, idle, slow and one-way links stopped saving](307-links-of-the-control-group.md)
-- 308 [Clients and commands after a move or a restore](308-after-a-move-or-a-restore.md)
-- 309 [A rollback of most voters overwrote the only copy of later results](309-results-that-a-rollback-left-out.md)
-- 310 [A founder that lost its disk started a second cluster](310-founding-happens-once.md)
-- 311 [One machine's backup passed for a restore of the whole cluster](311-one-machines-copy.md)
-- 312 [A majority that was given up ran beside its successor for good](312-a-majority-that-was-given-up.md)
-- 313 [A node whose port was closed stayed up, and its tasks failed](313-a-port-that-was-closed-later.md)
-- 314 [A single node stayed down after `chown -R`](314-a-lone-node-after-chown.md)
-- 320 [An outage used up the retention](320-an-outage-used-up-the-retention.md)
-- 321 [A drain gave up on values after 5 s](321-a-drain-gave-up-on-values.md)
-- 322 [A node deleted the operator's `files/`](322-a-node-deleted-the-operators-files.md)
-- 323 [Credentials that stayed valid](323-credentials-that-stayed-valid.md)
-- 324 [Audit lines could be dropped or forged, and the log had no bound](324-audit-lines-dropped-and-forged.md)
-- 325 [A flipped bit was served, and spread](325-a-flipped-bit-was-served.md)
-- 326 [Two users with one key, and an engineer with another's id](326-whose-key-whose-result.md)
-- 327 [A poll kept Monday's result for Tuesday's job](327-a-poll-kept-an-old-result.md)
-- 328 [A late batch, and a refused job that was stored](328-a-late-batch.md)
 - 329 [`cancel` said too much, and reached too far or not far enough](329-what-cancel-reached.md)
-- 330 [A takeover filled the disk, and expiry never emptied it](330-disks-that-stayed-full.md)
-- 331 [One large job stopped all saving](331-code-that-was-not-counted.md)
-- 332 [The last node's drain hung, and a stalled node was said to have left](332-the-last-drain-and-a-lost-node.md)
-- 333 [Credentials for the wrong cluster](333-credentials-for-the-wrong-cluster.md)
-- 334 [A job that 0.3.0 saved lost its package's data](334-an-old-jobs-package-data.md)
-- 335 [`top` left timeouts out of its percentiles](335-top-left-out-timeouts.md)
 - 336 [`cancel(ref)` missed a grandchild](336-cancel-missed-a-grandchild.md)
 - 337 [A timeout that never began](337-a-timeout-that-never-began.md)
+- 463 [Results that come down a slow link start backups](463-backups-flood-a-slow-download.md)
+- 592 [The only large node, away or draining](592-the-only-large-node.md)
+- 593 [`cancel --user` missed jobs that were between owners](593-cancel-user-between-owners.md)
+- 613 [A retry waited for a lost node beside an idle one](613-a-retry-waited-beside-an-idle-node.md)
+- 660 [A task timed out while its argument's library was imported](660-an-arguments-import-timed-out.md)
+- 664 [A cancel stopped at a node that had left](664-a-cancel-below-a-node-that-had-left.md)
+- 665 [A task outlived its client's shutdown](665-work-outlived-its-client.md)
+- 669 [A cancel was lost with its task's node](669-a-cancel-was-lost-with-a-node.md)
+- 672 [A future that frees a slot](672-a-future-that-frees-a-slot.md)
+
+### Refs and large values
+
+- 52 [When a returned ref gets two values](52-two-copies-of-a-ref.md)
+- 66 [Large values](66-large-values.md)
+- 88 [One value for a returned ref](88-one-value-for-a-returned-ref.md)
+- 106 [Receipts for returned refs](106-receipts-for-returned-refs.md)
+- 141 [Two faults of loans](141-two-faults-of-loans.md)
+- 210 [One value for an id](210-one-value-for-an-id.md)
+- 252 [Values of 8 GiB, and code from node to node](252-values-of-8-gib.md)
+- 271 [Values that arrive together](271-values-that-arrive-together.md)
+- 282 [A minute's outage ended a client's refs](282-refs-after-a-long-outage.md)
+- 284 [A ref that a module had kept was lost](284-refs-that-a-process-keeps.md)
+- 289 [A ref that several jobs shared was lost with one of them](289-a-shared-ref-followed-the-wrong-owner.md)
+- 293 [Values used up descriptors, mappings and disk](293-values-used-up-descriptors-and-disk.md)
+- 295 [Stalled nodes all asked the client for the whole value](295-the-collapse-under-many-tables.md)
 - 338 [A large argument ended its client's other tasks](338-a-batch-of-unknown-size.md)
-- 339 [Memory that was counted as freed, or as the job's own](339-memory-that-was-miscounted.md)
+- 539 [A captured ref in an array of objects was never freed](539-a-ref-in-an-array.md)
+- 591 [A captured ref that a module kept was lost](591-a-captured-ref-that-a-module-kept.md)
+- 597 [Captured refs were never freed](597-captured-refs-were-never-freed.md)
+- 663 [A result with no room failed other tasks](663-a-result-with-no-room.md)
+
+### Workers and their processes
+
+- 20 [Rings or sockets between a node and its workers](20-rings-or-sockets.md)
+- 22 [The node's loop and its processes](22-the-nodes-loop.md)
+- 23 [A lock that was held at the fork](23-locks-at-the-fork.md)
+- 25 [One slot, many threads](25-one-slot-many-threads.md)
+- 67 [Threads or greenlets for blocked tasks](67-threads-or-greenlets.md)
+- 68 [Cold workers, and gaps that were left](68-cold-workers-and-what-was-left.md)
+- 77 [A worker keeps to one core](77-a-worker-keeps-to-one-core.md)
+- 121 [How a task and its process end](121-how-a-task-ends.md)
+- 125 [Warm starts for any code](125-warm-starts.md)
+- 171 [A storm of forks](171-a-storm-of-forks.md)
+- 230 [One import for a node](230-one-import-for-a-node.md)
+- 270 [A home core, and winning back the cost of a process](270-a-home-core.md)
+- 281 [One task's `kill 0` stopped its node](281-kill-0.md)
+- 290 [A shared process's crash was charged to the task that woke last](290-a-crash-was-charged-to-the-last-to-wake.md)
 - 340 [Zombies, and a closed descriptor](340-zombies-and-a-closed-descriptor.md)
-- 341 [`jobs` hid a suspended script's jobs](341-jobs-hid-a-suspended-script.md)
+- 370 [`@remote` crashed Python 3.11](370-a-definition-that-crashed.md)
+- 373 [A worker's end left zip and Parquet files unreadable](373-writers-at-a-workers-end.md)
+- 376 [A task's pool ignored its initializer](376-pools-in-a-task.md)
+- 377 [A future's callback stopped every future](377-a-callback-that-waits.md)
+- 379 [An `async` task's second call, and printing behind a wrapper](379-one-loop-and-wrapped-output.md)
+- 383 [Every reply waited behind the client's `sys.stdout`](383-replies-behind-stdout.md)
+- 399 [A node whose loop was stuck went on looking alive](399-a-stuck-node-looked-alive.md)
+- 467 [An idle process is killed before its exit handlers end](467-an-idle-process-is-killed-before-it-flushes.md)
+- 590 [A crowded node shared a task that had no retries](590-a-crowded-node-shared-a-task-with-no-retries.md)
+- 666 [A node with no thread to spare crashed](666-no-thread-to-spare.md)
+- 667 [`> /dev/stderr` emptied the node's log](667-a-redirection-emptied-the-log.md)
+
+### Memory
+
+- 122 [Bounding processes and memory](122-admission.md)
+- 294 [Memory that `--memory` missed](294-memory-that-the-limit-missed.md)
+- 339 [Memory that was counted as freed, or as the job's own](339-memory-that-was-miscounted.md)
 - 342 [Memory that a subprocess shared was counted twice](342-shared-memory-counted-twice.md)
-- 343 [`down` missed a node whose folder is a link](343-down-missed-a-linked-folder.md)
 - 344 [Small values took a node's memory](344-small-values-took-a-nodes-memory.md)
-- 345 [A process serves one state](345-a-process-serves-one-state.md)
+- 411 [A paused task kept its reserved memory from production](411-a-paused-tasks-reservation.md)
+- 480 [Two waits for memory that stay open](480-two-waits-for-memory.md)
+- 598 [A pause ran production out of memory](598-a-pause-ran-production-out-of-memory.md)
+- 620 [Tasks that needed a paused task's memory](620-waiting-for-a-paused-tasks-memory.md)
+- 650 [Queued module states filled the client](650-queued-states-filled-the-client.md)
+- 661 [A task's closures filled its node](661-a-tasks-closures-filled-its-node.md)
+- 735 [A step took production's memory](735-a-step-took-productions-memory.md)
+- 737 [A task that waited for a resume held the queue](737-a-waiter-for-a-resume-held-the-queue.md)
+- 738 [Detours never tried the idle node](738-detours-never-tried-the-idle-node.md)
+- 739 [A short wait lost a reservation](739-a-short-wait-lost-a-reservation.md)
+
+### Pickles, errors and a script's values
+
+- 27 [Pickling values, functions and exceptions](27-pickling.md)
+- 29 [Pickling plain data ourselves](29-plain-data.md)
+- 69 [A cache of a script's classes: ten times faster, and taken out](69-script-classes.md)
+- 126 [Dropped closures](126-dropped-closures.md)
+- 154 [Errors that nobody reads, and errors that climb far](154-unread-and-deep-errors.md)
+- 371 [Reading a value rewrote the script's class](371-get-rewrote-the-scripts-class.md)
+- 372 [No value could hold a 0-d array](372-arrays-with-no-dimensions.md)
+- 374 [A function that a task defined kept its first values](374-a-closure-in-a-task.md)
+- 375 [Every worker drew the same numbers](375-the-same-random-numbers.md)
+- 378 [Errors lost their type, their attributes or their text](378-errors-that-lost-their-type.md)
+- 380 [Yielded values, false exceptions, and an alarm during pickling](380-values-and-errors-at-the-edges.md)
+- 381 [Lazy annotations and `type` statements](381-lazy-annotations.md)
+- 384 [An error that another task only waited for was never reported](384-a-wait-counted-as-a-read.md)
+- 385 [Tasks disagreed on a string's hash](385-one-hash-seed.md)
+- 386 [A class that only an older ref held was stale](386-a-class-in-an-older-ref.md)
+- 387 [A task and its argument had two copies of the script's globals](387-two-copies-of-the-scripts-globals.md)
+- 388 [`__init_subclass__` and metaclasses failed on an empty class](388-hooks-that-ran-again.md)
+- 389 [Functions that pickled alike shared their tasks' changes](389-functions-that-pickle-alike.md)
+- 477 [A rerun missed its own classes in a saved result](477-a-rerun-missed-its-own-classes.md)
+- 531 [Three things of a script's that did not travel rightly](531-typed-dicts-dispatchers-and-spawned-generators.md)
+- 532 [A worker's copy of an object removed the client's file](532-a-copy-was-finalised.md)
+- 533 [A changed copy's `__del__` removed the client's files](533-a-changed-copy-removed-the-clients-files.md)
+- 534 [Equal closures still shared their changes, if a task made them or they were large](534-equal-closures-of-a-task.md)
+- 535 [Tasks drew the same numbers from an unseeded argument](535-an-unseeded-argument.md)
+- 536 [`__init_subclass__` entered a script's class twice](536-a-hook-acted-twice.md)
+- 540 [`Page[int]` was another class in a task](540-a-generic-model.md)
+- 544 [A task's result had the script's old constants](544-an-older-results-constants.md)
+- 545 [A script's `NewType` failed its task](545-a-scripts-newtype.md)
+- 546 [A module's marker was another object when a task returned it](546-a-returned-marker.md)
+- 547 [A task could not pickle an object of the script's](547-pickle-in-a-task.md)
+- 548 [A script's cached settings were made afresh in a task](548-a-scripts-cached-settings.md)
+- 553 [A result's method and its reader filled two lists](553-a-results-method-and-its-reader.md)
+- 554 [Four bugs in values and scripts that stay open](554-what-stays-open-in-values.md)
+- 585 [Nested tasks drew the same numbers](585-nested-tasks-drew-alike.md)
+- 715 [Tasks from several threads drew the same numbers](715-launching-threads-gave-one-generators-numbers.md)
+- 847 [A script's values: right, an error, or Ray's](847-a-scripts-values-beside-ray.md)
+
+### Code, files and packages
+
+- 28 [Shipping code](28-shipping-code.md)
+- 124 [Which files travel, and where a worker finds them](124-what-travels.md)
 - 346 [Importing hopstep left a module's output file empty](346-hopstep-kept-the-clients-files-open.md)
+- 478 [First launches from several threads raised, or silenced the client's warnings](478-first-launches-from-threads.md)
+- 527 [A worker's import emptied the client's file](527-an-import-emptied-the-clients-file.md)
+- 568 [The client wrote over its tasks' rows](568-a-file-that-the-client-and-its-tasks-share.md)
+- 580 [A flagged set-up emptied the client's log](580-a-flagged-set-up-emptied-the-log.md)
+- 658 [numba's `cache=True` failed on another machine, or ran old code](658-numbas-cache.md)
+- 710 [Rows were lost beside `pwrite` and `tofile`](710-rows-lost-beside-pwrite-and-tofile.md)
+- 711 [A cached set-up emptied the client's file](711-a-cached-set-up-emptied-the-clients-file.md)
+- 845 [A worker spares the client's files](845-a-worker-spares-the-clients-files.md)
+- 846 [A task used another version of a package in silence](846-versions-of-packages.md)
+
+### Module state
+
+- 123 [A task sees its client's module state](123-module-state.md)
+- 127 [No launch gets a stale value](127-no-stale-launch.md)
+- 345 [A process serves one state](345-a-process-serves-one-state.md)
 - 347 [A reset to an equal value never arrived](347-a-reset-to-an-equal-value.md)
 - 348 [Globals that reach missed](348-globals-that-reach-missed.md)
 - 349 [Changes that the watch missed](349-changes-that-the-watch-missed.md)
@@ -306,7 +471,6 @@ The numbers have gaps, and are not in order of time.
 - 354 [A connection was made from the default, not from the program's setting](354-a-connection-made-from-a-setting.md)
 - 355 [A patched library was not patched in the task](355-patches-to-libraries.md)
 - 356 [Variables that were set before `import hopstep` stayed at home](356-variables-set-before-the-import.md)
-- 357 [What more seeds found in the new state](357-what-the-random-programs-found.md)
 - 358 [Constants lost their identity](358-constants-lost-their-identity.md)
 - 359 [Keys that could not be found](359-keys-that-could-not-be-found.md)
 - 360 [Modules that refused every launch](360-modules-that-refused-every-launch.md)
@@ -318,117 +482,7 @@ The numbers have gaps, and are not in order of time.
 - 366 [A module that is handed on](366-a-module-that-is-handed-on.md)
 - 367 [What libraries keep in their objects](367-what-libraries-keep-in-their-objects.md)
 - 368 [What the fixes to module state broke](368-what-the-fixes-to-module-state-broke.md)
-- 370 [`@remote` crashed Python 3.11](370-a-definition-that-crashed.md)
-- 371 [Reading a value rewrote the script's class](371-get-rewrote-the-scripts-class.md)
-- 372 [No value could hold a 0-d array](372-arrays-with-no-dimensions.md)
-- 373 [A worker's end left zip and Parquet files unreadable](373-writers-at-a-workers-end.md)
-- 374 [A function that a task defined kept its first values](374-a-closure-in-a-task.md)
-- 375 [Every worker drew the same numbers](375-the-same-random-numbers.md)
-- 376 [A task's pool ignored its initializer](376-pools-in-a-task.md)
-- 377 [A future's callback stopped every future](377-a-callback-that-waits.md)
-- 378 [Errors lost their type, their attributes or their text](378-errors-that-lost-their-type.md)
-- 379 [An `async` task's second call, and printing behind a wrapper](379-one-loop-and-wrapped-output.md)
-- 380 [Yielded values, false exceptions, and an alarm during pickling](380-values-and-errors-at-the-edges.md)
-- 381 [Lazy annotations and `type` statements](381-lazy-annotations.md)
-- 382 [A saved job was acknowledged by a cluster that nobody had asked for](382-a-job-on-a-cluster-nobody-asked-for.md)
-- 383 [Every reply waited behind the client's `sys.stdout`](383-replies-behind-stdout.md)
-- 384 [An error that another task only waited for was never reported](384-a-wait-counted-as-a-read.md)
-- 385 [Tasks disagreed on a string's hash](385-one-hash-seed.md)
-- 386 [A class that only an older ref held was stale](386-a-class-in-an-older-ref.md)
-- 387 [A task and its argument had two copies of the script's globals](387-two-copies-of-the-scripts-globals.md)
-- 388 [`__init_subclass__` and metaclasses failed on an empty class](388-hooks-that-ran-again.md)
-- 389 [Functions that pickled alike shared their tasks' changes](389-functions-that-pickle-alike.md)
-- 390 [A parent's `threading` and uvloop timeouts fired in its child's pause](390-thread-timeouts-in-a-pause.md)
-- 391 [On 3.11 the tracer and a task replaced each other's trace function](391-one-trace-function.md)
-- 392 [Native code in an expression took a pipe's data](392-native-code-opened-a-pipe.md)
-- 393 [On 3.11 a breakpoint that was never hit stretched timeouts](393-a-refund-in-proportion.md)
-- 394 [Breakpoints were passed on a native library's threads](394-breakpoints-on-native-threads.md)
-- 395 [`into` and `follow` stopped other users' tasks](395-steps-passed-the-role-check.md)
-- 396 [A ring of waits spun a node, or stopped timeouts for ever](396-rings-of-holds.md)
-- 397 [A pause timed out the caller of a parent that read its children one by one](397-sequential-gets.md)
-- 398 [Seeds whose every wait has a known outcome](398-timed-seeds.md)
-- 399 [A node whose loop was stuck went on looking alive](399-a-stuck-node-looked-alive.md)
-- 400 [A pause timed out the caller of a saved job that returned refs](400-a-job-that-returns-refs.md)
-- 401 [A pause let slow work meet its deadline](401-results-that-end-during-a-pause.md)
-- 402 [Cancelling a future charged its task for the future's result](402-a-cancelled-future-moved-the-clock.md)
-- 403 [A pause in a retry ended unrelated work](403-a-pause-ended-unrelated-work.md)
-- 404 [A key that was used again had its new task killed at a breakpoint](404-a-key-used-again.md)
-- 405 [A catch debugged the jobs that the rest of its job submitted](405-a-catch-debugged-submitted-jobs.md)
-- 406 [A retry debugged the siblings of a caught task](406-a-retry-debugged-siblings.md)
-- 407 [A dead debugger's catch held every call of its function](407-a-dead-debuggers-catch.md)
-- 408 [A second copy ran because two long strings began alike](408-a-twin-passed-for-a-sibling.md)
-- 409 [An evicted node started a task whose retry was paused](409-a-marked-task-started-on-an-evicted-node.md)
-- 410 [A stop was shown before every node had its guard](410-silence-is-not-agreement.md)
-- 411 [A paused task kept its reserved memory from production](411-a-paused-tasks-reservation.md)
-- 412 [A caller timed out while the task between it and a pause was retried](412-a-retry-between-a-caller-and-a-pause.md)
-- 413 [An adoption forgave a child's own timeout](413-a-timeout-that-was-no-fault.md)
-- 414 [A caught task's grandparent timed out](414-an-ancestor-beyond-an-ended-parent.md)
-- 415 [An evicted node started a task whose retry had been caught](415-an-evicted-node-started-unmarked-work.md)
-- 416 [A session that had expired vouched for an evicted node](416-a-session-on-an-island.md)
-- 417 [A task that held a future was taken to be waiting for it](417-work-beside-a-future.md)
-- 418 [A parent that worked beside its paused child outlasted its timeout](418-work-beside-a-paused-child.md)
-- 419 [A step landed in a task whose copy had run](419-a-leftovers-copy-of-a-stops-parent.md)
-- 420 [Under a debugger, `init` and `shutdown` were not the real ones](420-the-scripts-own-init.md)
-- 421 [SIGINT went astray under `hopstep debug`](421-sigint-under-a-debugger.md)
-- 422 [Work was marked for a session of another cluster](422-marks-for-another-cluster.md)
-- 423 [`hopstep debug` imported from the working folder](423-imports-from-the-working-folder.md)
-- 424 [A script that was kept died with its editor's adapter](424-a-kept-script-died-with-its-adapter.md)
-- 425 [An edited script was shown with its new text](425-an-edited-script.md)
-- 426 [An expression in place had no limit](426-one-budget-for-an-expression.md)
-- 427 [Reading an array's item crashed the paused task](427-an-array-over-closed-memory.md)
-- 428 [The tracer swallowed signal handlers' exceptions, and cancels](428-signals-inside-the-tracer.md)
-- 429 [The tracer's own time was charged to the task's timeout](429-the-tracers-time.md)
-- 430 [`up` showed another call's variables as live](430-another-calls-variables.md)
-- 431 [`into` landed in a child that its line did not launch](431-into-and-suspended-frames.md)
-- 432 [A breakpoint in `finally` was passed when the `try` raised](432-a-breakpoint-in-finally.md)
-- 433 [An editor's breakpoint missed its file, or took a namesake](433-which-file-a-breakpoint-means.md)
-- 434 [Breakpoints were passed on a module's own threads](434-a-modules-own-threads.md)
-- 435 [Step Into Target entered another function](435-step-into-target.md)
-- 436 [A step stopped at a hit that was not due](436-a-hit-that-is-not-due.md)
-- 437 [`into` and `catch` never landed behind some decorators](437-a-function-behind-its-decorator.md)
-- 438 [`pause` never stopped a task that hung in an `await`](438-pause-in-an-await.md)
-- 439 [`finish` in a coroutine landed in a sibling](439-finish-in-a-coroutine.md)
-- 440 [A function from the prompt showed old values](440-a-function-from-the-prompt.md)
-- 441 [The prompt showed -1 for `os.getgid()`](441-false-ids-at-the-prompt.md)
-- 442 [Marking changed the pickle of a variable](442-an-empty-dict.md)
-- 443 [Expressions failed on a thread that had parked in generated code](443-parked-with-no-builtins.md)
-- 444 [An editor's hover could move a task](444-a-hover-as-a-command.md)
-- 445 [Tests for the bugs that stay open](445-tests-for-open-bugs.md)
-- 446 [A step says that a running task has finished, because another branch was retried](446-a-step-fails-for-a-task-in-another-branch.md)
-- 447 [A step fails because a node with no part in the job stalls](447-a-step-fails-for-a-stall-elsewhere.md)
-- 448 [`follow` passes a first reader on a node that has just joined](448-follow-misses-a-reader-on-a-new-node.md)
-- 449 [A step out goes with the result that is saved, and leaves the others](449-a-step-out-leaves-its-other-results.md)
-- 450 [After an attach, `follow` says that a queued reader has read the result](450-follow-says-that-a-queued-reader-has-read.md)
-- 451 [`into` fails if a `follow` is waiting for the same child](451-into-fails-beside-a-follow.md)
-- 452 [`follow` in a caught saved job gives up before its submitter asks](452-follow-gives-up-on-a-jobs-submitter.md)
-- 453 [A step in a frozen worker waits with no error](453-a-step-in-a-frozen-worker.md)
-- 454 [A debugged script's `shutdown` loses its unread errors, and its exit can abort](454-a-debugged-shutdown-loses-unread-errors.md)
-- 455 [A debugged script's workers outlive its `shutdown`](455-a-debugged-shutdown-keeps-its-workers.md)
-- 456 [A debugged script's `os.setpgrp()` raises](456-a-debugged-script-cannot-lead-its-group.md)
-- 457 [A step out of a coroutine skips its caller, or never lands](457-a-step-out-of-a-coroutine-lands-wrongly.md)
-- 458 [`into` misses a launch that an async generator's line makes](458-into-misses-a-launch-in-an-async-generator.md)
-- 459 [A breakpoint in the loop of a module's own thread is passed](459-a-breakpoint-in-a-standing-threads-loop.md)
-- 460 [An expression swallows a signal that came during the pause](460-an-expression-swallows-a-signal.md)
-- 461 [An expression's copy gets another job's task ended for memory](461-an-expressions-copy-ends-a-task.md)
-- 462 [A client that fills its link sends its arguments again and again](462-a-slow-shortcut-sends-everything-again.md)
-- 463 [Results that come down a slow link start backups](463-backups-flood-a-slow-download.md)
-- 464 [A debugged script waits for ever when its embedded node dies](464-a-debugged-script-outlives-its-node.md)
-- 465 [A step out of a coroutine skips the async generator that awaits it](465-a-step-out-skips-an-async-generator.md)
-- 466 [The checks filled the disk](466-the-checks-filled-the-disk.md)
-- 467 [An idle process is killed before its exit handlers end](467-an-idle-process-is-killed-before-it-flushes.md)
-- 468 [A second review of changed checks](468-a-second-review-of-changed-checks.md)
-- 469 [A drained voter left with its vote](469-a-drained-voter-left-with-its-vote.md)
-- 470 [A store knew only one ancestor](470-a-store-knew-only-one-ancestor.md)
-- 471 [Checking the seal stopped the store](471-checking-the-seal-stopped-the-store.md)
-- 472 [What an unmarked task pays](472-what-an-unmarked-task-pays.md)
-- 473 [A half-made thread crashed a debugged worker](473-a-half-made-thread-crashed-a-worker.md)
-- 474 [A voter that had caught up was not sealed](474-a-voter-that-had-caught-up-was-not-sealed.md)
 - 475 [What the last repairs of module state broke](475-what-the-last-repairs-of-module-state-broke.md)
-- 476 [A daemon thread aborted a debugged script](476-a-daemon-thread-aborted-a-debugged-script.md)
-- 477 [A rerun missed its own classes in a saved result](477-a-rerun-missed-its-own-classes.md)
-- 478 [First launches from several threads raised, or silenced the client's warnings](478-first-launches-from-threads.md)
-- 479 [An answer that overtakes its poll](479-an-answer-that-overtakes-its-poll.md)
-- 480 [Two waits for memory that stay open](480-two-waits-for-memory.md)
 - 500 [A library's options stayed at home](500-options-of-libraries.md)
 - 501 [The locale stayed at home](501-the-locale-stayed-at-home.md)
 - 502 [Clearing an empty container never arrived](502-clearing-an-empty-container.md)
@@ -456,43 +510,9 @@ The numbers have gaps, and are not in order of time.
 - 524 [Beside `env_vars`, other variables were the node's](524-other-variables-beside-env-vars.md)
 - 525 [Keys that are addresses missed](525-keys-that-are-addresses.md)
 - 526 [An object lived until the next launch](526-a-late-finaliser.md)
-- 527 [A worker's import emptied the client's file](527-an-import-emptied-the-clients-file.md)
 - 528 [A late import undid another thread's work](528-a-late-import-undid-a-threads-work.md)
 - 529 [Module state that stays open](529-module-state-that-stays-open.md)
-- 530 [A key outlived a debugged script's embedded cluster](530-keys-across-embedded-clusters.md)
-- 531 [Three things of a script's that did not travel rightly](531-typed-dicts-dispatchers-and-spawned-generators.md)
-- 532 [A worker's copy of an object removed the client's file](532-a-copy-was-finalised.md)
-- 533 [A changed copy's `__del__` removed the client's files](533-a-changed-copy-removed-the-clients-files.md)
-- 534 [Equal closures still shared their changes, if a task made them or they were large](534-equal-closures-of-a-task.md)
-- 535 [Tasks drew the same numbers from an unseeded argument](535-an-unseeded-argument.md)
-- 536 [`__init_subclass__` entered a script's class twice](536-a-hook-acted-twice.md)
-- 537 [An expression ran a paused task's signal handler](537-an-expression-ran-a-handler.md)
-- 538 [A uvloop that a task imported as it ran timed out in a pause](538-a-late-uvloop.md)
-- 539 [A captured ref in an array of objects was never freed](539-a-ref-in-an-array.md)
-- 540 [`Page[int]` was another class in a task](540-a-generic-model.md)
 - 541 [A replay lost a ref that a module kept](541-a-replay-lost-a-modules-ref.md)
-- 542 [Setting a marked task's clock swallowed its alarm](542-setting-a-clock-swallowed-an-alarm.md)
-- 543 [Breakpoints were passed in silence in a subprocess](543-breakpoints-in-a-subprocess.md)
-- 544 [A task's result had the script's old constants](544-an-older-results-constants.md)
-- 545 [A script's `NewType` failed its task](545-a-scripts-newtype.md)
-- 546 [A module's marker was another object when a task returned it](546-a-returned-marker.md)
-- 547 [A task could not pickle an object of the script's](547-pickle-in-a-task.md)
-- 548 [A script's cached settings were made afresh in a task](548-a-scripts-cached-settings.md)
-- 549 [Beside loguru, each expression printed a traceback](549-a-fork-hook-in-an-expression.md)
-- 550 [A condition in a generator expression stopped its task falsely](550-a-condition-in-a-generator-expression.md)
-- 551 [A stop on raise showed in the error's attributes](551-a-stop-showed-in-the-error.md)
-- 552 [The tracer called the task's `__import__`](552-the-tracer-called-the-tasks-import.md)
-- 553 [A result's method and its reader filled two lists](553-a-results-method-and-its-reader.md)
-- 554 [Four bugs in values and scripts that stay open](554-what-stays-open-in-values.md)
-- 560 [A wait for a future let the next result meet its deadline](560-a-deadline-after-a-future.md)
-- 561 [What a pause still decides](561-what-a-pause-still-decides.md)
-- 562 [A saved job that changed owner in a pause missed its deadline](562-a-new-owners-count.md)
-- 563 [A pause in a client's `get` let the next meet its deadline](563-a-clients-next-deadline.md)
-- 564 [A `get` on a pool's thread let the next result meet its deadline](564-a-deadline-after-a-pools-get.md)
-- 565 [Two tests of holds failed under load](565-two-tests-that-failed-under-load.md)
-- 566 [Eight fixes that each broke another program](566-eight-fixes-that-broke-another-program.md)
-- 567 [A pause timed out a parent that ran a task at each turn of its poll](567-a-poll-that-ran-a-task-at-each-turn.md)
-- 568 [The client wrote over its tasks' rows](568-a-file-that-the-client-and-its-tasks-share.md)
 - 569 [Settings were refused for a variable that they did not use](569-settings-that-were-refused.md)
 - 570 [A graph that was keyed by address lost its nodes](570-a-graph-keyed-by-address.md)
 - 571 [Strict settings failed a worker's import](571-strict-settings-failed-an-import.md)
@@ -500,104 +520,205 @@ The numbers have gaps, and are not in order of time.
 - 573 [Code that reads all of a module's names was refused](573-code-that-reads-every-name.md)
 - 574 [Many small arrays refused every launch](574-many-small-arrays.md)
 - 575 [A deque or a set that a thread was changing failed tasks](575-a-busy-deque-or-set.md)
-- 580 [A flagged set-up emptied the client's log](580-a-flagged-set-up-emptied-the-log.md)
 - 581 [A cached loader doubled its rows](581-a-cached-loader-doubled-its-rows.md)
 - 582 [A script's getter needed the client's file](582-a-scripts-getter-needed-the-clients-file.md)
 - 583 [A thread that was kept beside its flag was not started](583-a-kept-thread-was-not-started.md)
 - 584 [A plugin that was found by two computed names read an old table](584-a-computed-plugin-read-an-old-table.md)
-- 585 [Nested tasks drew the same numbers](585-nested-tasks-drew-alike.md)
 - 586 [mpmath, a class that bounds itself, and a random key](586-mpmath-a-bounded-class-and-a-key.md)
 - 587 [A cached getter's value had no true copy](587-a-getters-value-had-no-true-copy.md)
 - 588 [A cached getter's value came without its thread or its set-up](588-a-getters-thread-and-set-up.md)
 - 589 [A `closed` flag travelled without its connection](589-a-closed-flag-without-its-connection.md)
-- 590 [A crowded node shared a task that had no retries](590-a-crowded-node-shared-a-task-with-no-retries.md)
-- 591 [A captured ref that a module kept was lost](591-a-captured-ref-that-a-module-kept.md)
-- 592 [The only large node, away or draining](592-the-only-large-node.md)
-- 593 [`cancel --user` missed jobs that were between owners](593-cancel-user-between-owners.md)
-- 594 [A client's shared table kept a draining node for ever](594-a-shared-table-kept-a-draining-node.md)
-- 595 [An interrupted `submit` spent its key](595-an-interrupted-submit-spent-its-key.md)
-- 596 [`SIGTERM` with no leader, and output that missed the log](596-a-drain-with-no-leader-and-a-log.md)
-- 597 [Captured refs were never freed](597-captured-refs-were-never-freed.md)
-- 598 [A pause ran production out of memory](598-a-pause-ran-production-out-of-memory.md)
-- 599 [An earlier attempt's job repeated a paused task](599-an-earlier-attempts-job.md)
-- 600 [A caught backup's original started the same call](600-a-caught-backup.md)
-- 601 [An evicted node started a saved job of its own](601-an-evicted-owner-started-its-job.md)
-- 602 [A leftover retried a task that had been adopted](602-a-leftover-retried-an-adopted-task.md)
-- 603 [A parentless retry copied a task that had been adopted before the attach](603-a-copy-of-a-task-adopted-before-the-attach.md)
-- 604 [A paused task that had printed a ref ran twice](604-a-printed-ref.md)
-- 605 [An adoption forgave a child's timeout in a wait, and charged one in a `submit`](605-a-timeout-in-a-wait.md)
-- 606 [An adopted task whose ref had been dropped timed out](606-an-adoption-with-no-result.md)
-- 607 [An adopted task was charged for waiting on a frozen client](607-a-wait-for-a-frozen-client.md)
-- 608 [A second step stopped work that had just been let go](608-two-steps-at-a-stale-pause.md)
-- 609 [A backup's job was paused, and the original's child submitted it again](609-a-top-level-backups-job.md)
-- 610 [An adopted task is still charged for a stall of its machine](610-an-adopted-tasks-stall.md)
-- 611 [What the seeds still find](611-what-the-seeds-still-find.md)
-- 612 [A failed attempt's child stopped beside its copy](612-a-late-report-of-a-failed-top.md)
-- 613 [A retry waited for a lost node beside an idle one](613-a-retry-waited-beside-an-idle-node.md)
-- 614 [A step's error named only the healthy end of a lost connection](614-a-step-blamed-the-healthy-end.md)
-- 620 [Tasks that needed a paused task's memory](620-waiting-for-a-paused-tasks-memory.md)
-- 621 [One dead name server stopped a cluster](621-a-dead-name-server.md)
-- 640 [A second attach undid a failure](640-a-second-attach-undid-a-failure.md)
-- 641 [A failed attempt's launch outdid the twin](641-a-failed-attempts-launch-outdid-the-twin.md)
-- 642 [An attach that had failed still stopped tasks](642-a-failed-attach-still-stopped-tasks.md)
-- 643 [Late word that a pause goes on lost a race](643-late-word-that-a-pause-goes-on.md)
-- 644 [A step came to a stop that was not yet shown](644-a-step-to-a-stop-that-was-not-yet-shown.md)
-- 645 [A new thread passed breakpoints after a module's thread had ended](645-a-new-thread-had-an-old-handle.md)
-- 646 [Reading another thread's frames crashed the worker](646-reading-a-threads-frames-crashed-the-worker.md)
-- 647 [A pause on a module's event loop timed its waits out](647-a-pause-timed-out-a-modules-loop.md)
-- 648 [A breakpoint kept the code of every `eval`](648-a-breakpoint-kept-every-evals-code.md)
-- 649 [Two open bugs on Python 3.11](649-two-open-bugs-on-python-3-11.md)
-- 650 [Queued module states filled the client](650-queued-states-filled-the-client.md)
-- 651 [`stop_on_raise` passed a failure that had stopped nowhere](651-a-failure-that-never-stopped.md)
-- 652 [A breakpoint on a loop of one line was tested once](652-a-loop-on-one-line.md)
-- 653 [A breakpoint on a one-line `with` stopped twice](653-a-with-on-one-line.md)
-- 654 [An editor's breakpoint on the first line ignored its condition](654-a-breakpoint-on-the-first-line.md)
-- 655 [A condition's warning reached the task](655-a-conditions-warning.md)
-- 656 [An `OrderedDict` was expanded in the wrong order](656-an-ordered-dicts-children.md)
-- 657 [Expanding a console's result failed, or showed another value](657-expanding-a-consoles-result.md)
-- 658 [numba's `cache=True` failed on another machine, or ran old code](658-numbas-cache.md)
-- 659 [A poll that gave up in a pause timed out the paused task's ancestor](659-a-poll-that-gave-up-was-charged.md)
-- 660 [A task timed out while its argument's library was imported](660-an-arguments-import-timed-out.md)
-- 661 [A task's closures filled its node](661-a-tasks-closures-filled-its-node.md)
-- 662 [A fast client waited for a slow one's upload](662-a-fast-client-waited-for-a-slow-one.md)
-- 663 [A result with no room failed other tasks](663-a-result-with-no-room.md)
-- 664 [A cancel stopped at a node that had left](664-a-cancel-below-a-node-that-had-left.md)
-- 665 [A task outlived its client's shutdown](665-work-outlived-its-client.md)
-- 666 [A node with no thread to spare crashed](666-no-thread-to-spare.md)
-- 667 [`> /dev/stderr` emptied the node's log](667-a-redirection-emptied-the-log.md)
-- 668 [A table of shards kept a draining node](668-a-table-of-shards-kept-a-draining-node.md)
-- 669 [A cancel was lost with its task's node](669-a-cancel-was-lost-with-a-node.md)
-- 670 [A marked task that hung in loading never timed out](670-a-marked-task-hung-in-loading.md)
-- 671 [An uploading client was taken for dead](671-an-uploading-client-was-taken-for-dead.md)
-- 672 [A future that frees a slot (open)](672-a-future-that-frees-a-slot.md)
-- 673 [A step marked a backup](673-a-step-marked-a-backup.md)
-- 686 [Where the promises end](686-where-the-promises-end.md)
-- 700 [A name outage evicted sound nodes](700-a-name-outage-evicted-sound-nodes.md)
-- 701 [Shrinking under load refused a node](701-shrinking-under-load-refused-a-node.md)
-- 702 [A slow upload that loses its gateway is sent again and again (open)](702-a-slow-upload-that-loses-its-gateway.md)
-- 703 [Review of four scripts that fail on 0.5.0](703-review-of-the-recovery-scripts.md)
-- 710 [Rows were lost beside `pwrite` and `tofile`](710-rows-lost-beside-pwrite-and-tofile.md)
-- 711 [A cached set-up emptied the client's file](711-a-cached-set-up-emptied-the-clients-file.md)
 - 712 [A getter's second run dropped a table](712-a-getters-second-run-did-harm.md)
 - 713 [A getter that takes a lock gave an empty database](713-a-locked-getters-database.md)
+- 714 [Two more races of threads that launch](714-two-more-races-of-launching-threads.md)
 - 716 [State that another thread was using](716-state-beside-another-thread.md)
 - 717 [A table that the client loaded again failed every task](717-a-reloaded-table-failed-every-task.md)
-- 718 [A finaliser hangs the first launch (open)](718-a-finaliser-hangs-the-first-launch.md)
+- 718 [A finaliser hangs the first launch](718-a-finaliser-hangs-the-first-launch.md)
 - 719 [An app factory's view read an old dict](719-a-factorys-view-read-an-old-dict.md)
-- 714 [Two more races of threads that launch](714-two-more-races-of-launching-threads.md)
-- 715 [Tasks from several threads drew the same numbers](715-launching-threads-gave-one-generators-numbers.md)
-- 750 [A pause times out the caller of a parent that polls (open)](750-the-caller-of-a-poll-was-charged.md)
-- 751 [Which open bugs are new in 0.5.0](751-what-040-did-not-have.md)
+- 831 [Following a task's code in Rust](831-following-code-in-rust.md)
+- 910 [An outside check of module state, files and versions](910-an-outside-check-of-module-state.md)
+
+### Links and clients
+
+- 10 [Channels: once and in order, over routes that change](10-channels.md)
+- 11 [Links: no task of their own, and a receipt in every frame](11-links.md)
+- 12 [Telling a dead node from a dead gateway](12-gateways-and-suspicion.md)
+- 60 [A warm backbone](60-a-warm-backbone.md)
+- 61 [Subscribers that rest](61-resting-subscribers.md)
+- 64 [Packets that carry no work, and no machines to try it on](64-packets-that-carry-no-work.md)
+- 103 [Links that feed on load](103-links-that-feed-on-load.md)
+- 109 [Links after an outage, and on a busy node](109-links-after-an-outage.md)
+- 313 [A node whose port was closed stayed up, and its tasks failed](313-a-port-that-was-closed-later.md)
+- 462 [A client that fills its link sends its arguments again and again](462-a-slow-shortcut-sends-everything-again.md)
+- 621 [One dead name server stopped a cluster](621-a-dead-name-server.md)
+- 662 [A fast client waited for a slow one's upload](662-a-fast-client-waited-for-a-slow-one.md)
+- 671 [An uploading client was taken for dead](671-an-uploading-client-was-taken-for-dead.md)
+- 700 [A name outage evicted sound nodes](700-a-name-outage-evicted-sound-nodes.md)
+- 702 [A slow upload that loses its gateway is sent again and again](702-a-slow-upload-that-loses-its-gateway.md)
+- 810 [A client that slept for 20 s lost its running tasks](810-a-client-that-sleeps.md)
+
+### Membership and draining
+
+- 16 [Eviction: heartbeats to every voter, and two rounds](16-eviction.md)
+- 17 [The join storm](17-join-storm.md)
+- 102 [A crowd at a slow voter](102-a-crowd-at-a-slow-voter.md)
+- 110 [Sparing the voters](110-sparing-the-voters.md)
+- 143 [Draining a node](143-draining-a-node.md)
+- 297 [Idle voters each took a core](297-idle-voters-spun.md)
+- 305 [Drains took the majority, and stopping every node ran a job twice](305-leaving-without-the-majority.md)
+- 321 [A drain gave up on values after 5 s](321-a-drain-gave-up-on-values.md)
+- 332 [The last node's drain hung, and a stalled node was said to have left](332-the-last-drain-and-a-lost-node.md)
+- 469 [A drained voter left with its vote](469-a-drained-voter-left-with-its-vote.md)
+- 594 [A client's shared table kept a draining node for ever](594-a-shared-table-kept-a-draining-node.md)
+- 596 [`SIGTERM` with no leader, and output that missed the log](596-a-drain-with-no-leader-and-a-log.md)
+- 668 [A table of shards kept a draining node](668-a-table-of-shards-kept-a-draining-node.md)
+- 701 [Shrinking under load refused a node](701-shrinking-under-load-refused-a-node.md)
 - 730 [An evicted leader admitted itself](730-an-evicted-leader-admitted-itself.md)
-- 731 [Tests that deleted a running node's files](731-tests-that-deleted-a-running-nodes-files.md)
+
+### Saved jobs and their store
+
+- 18 [The store: what reaches redb, and when](18-the-store.md)
+- 71 [Saved jobs at 20,000 a second](71-saved-jobs-at-rate.md)
+- 150 [The group's clock](150-the-groups-clock.md)
+- 306 [Saving stopped for good beside a sound majority](306-replicas-and-leaders-that-are-stuck.md)
+- 307 [Cut, idle, slow and one-way links stopped saving](307-links-of-the-control-group.md)
+- 320 [An outage used up the retention](320-an-outage-used-up-the-retention.md)
+- 325 [A flipped bit was served, and spread](325-a-flipped-bit-was-served.md)
+- 327 [A poll kept Monday's result for Tuesday's job](327-a-poll-kept-an-old-result.md)
+- 328 [A late batch, and a refused job that was stored](328-a-late-batch.md)
+- 330 [A takeover filled the disk, and expiry never emptied it](330-disks-that-stayed-full.md)
+- 331 [One large job stopped all saving](331-code-that-was-not-counted.md)
+- 334 [A job that 0.3.0 saved lost its package's data](334-an-old-jobs-package-data.md)
+- 382 [A saved job was acknowledged by a cluster that nobody had asked for](382-a-job-on-a-cluster-nobody-asked-for.md)
+- 471 [Checking the seal stopped the store](471-checking-the-seal-stopped-the-store.md)
+- 595 [An interrupted `submit` spent its key](595-an-interrupted-submit-spent-its-key.md)
+- 801 [One flipped bit undid the last commit](801-one-bit-of-the-header.md)
+- 802 [Dropping old entries stopped the leader's heartbeats](802-a-purge-stopped-the-heartbeats.md)
+- 812 [The store's types were the wire's](812-the-stores-own-types.md)
+
+### Restarts, backups and recovery
+
+- 300 [One stale voter took the cluster over, and the real voters deleted their stores](300-which-log-is-the-clusters.md)
+- 301 [Starting again from one store](301-starting-again-from-one-store.md)
+- 302 [A store that was emptied under its node voted at once](302-a-floor-serves-one-opening.md)
+- 303 [Copies of a folder, and disks that went back in time](303-copies-and-rollbacks.md)
+- 304 [Founders, join lists and a folder's name](304-founders-and-addresses.md)
+- 308 [Clients and commands after a move or a restore](308-after-a-move-or-a-restore.md)
+- 309 [A rollback of most voters overwrote the only copy of later results](309-results-that-a-rollback-left-out.md)
+- 310 [A founder that lost its disk started a second cluster](310-founding-happens-once.md)
+- 311 [One machine's backup passed for a restore of the whole cluster](311-one-machines-copy.md)
+- 312 [A majority that was given up ran beside its successor for good](312-a-majority-that-was-given-up.md)
+- 314 [A single node stayed down after `chown -R`](314-a-lone-node-after-chown.md)
+- 470 [A store knew only one ancestor](470-a-store-knew-only-one-ancestor.md)
+- 474 [A voter that had caught up was not sealed](474-a-voter-that-had-caught-up-was-not-sealed.md)
+- 703 [Review of four scripts that fail on 0.5.0](703-review-of-the-recovery-scripts.md)
 - 732 [A backup that `rsync --inplace` wrote counted as the voter's own](732-a-backup-that-rsync-wrote-in-place.md)
 - 733 [A store that was put back under a running node was deleted](733-a-store-that-was-put-back-was-deleted.md)
 - 734 [A data folder that was away was made anew](734-a-data-folder-that-was-away-was-made-anew.md)
-- 735 [A step took production's memory](735-a-step-took-productions-memory.md)
-- 736 [A step hid a pause from other jobs](736-a-step-hid-a-pause-from-other-jobs.md)
-- 737 [A task that waited for a resume held the queue](737-a-waiter-for-a-resume-held-the-queue.md)
-- 738 [Detours never tried the idle node](738-detours-never-tried-the-idle-node.md)
-- 739 [A short wait lost a reservation](739-a-short-wait-lost-a-reservation.md)
-- 740 [An ended task's clock ran on](740-an-ended-tasks-clock-ran-on.md)
-- 741 [`as_completed` leapt by an earlier pause](741-as-completed-leapt-by-an-earlier-pause.md)
-- 742 [Three open bugs: idle nodes, a pool's race and a polled result](742-three-open-bugs.md)
+- 811 [A backup needed every node stopped](811-backups-with-no-stop.md)
+- 900 [An outside check of the restart rule found four ways to lose a result](900-an-outside-check-of-the-restart-rule.md)
+
+### Operating and security
+
+- 21 [How `hopstep up` finds ports, processes and readiness](21-local-clusters.md)
+- 151 [Keeping failures, and running one again](151-keeping-failures.md)
+- 152 [top](152-top.md)
+- 291 [`down` left a subprocess that had a session of its own](291-down-left-a-subprocess-with-its-own-session.md)
+- 322 [A node deleted the operator's `files/`](322-a-node-deleted-the-operators-files.md)
+- 323 [Credentials that stayed valid](323-credentials-that-stayed-valid.md)
+- 324 [Audit lines could be dropped or forged, and the log had no bound](324-audit-lines-dropped-and-forged.md)
+- 326 [Two users with one key, and an engineer with another's id](326-whose-key-whose-result.md)
+- 333 [Credentials for the wrong cluster](333-credentials-for-the-wrong-cluster.md)
+- 335 [`top` left timeouts out of its percentiles](335-top-left-out-timeouts.md)
+- 341 [`jobs` hid a suspended script's jobs](341-jobs-hid-a-suspended-script.md)
+- 343 [`down` missed a node whose folder is a link](343-down-missed-a-linked-folder.md)
+- 820 [Listings printed secrets that a repr hides](820-secrets-that-a-repr-hides.md)
+- 920 [Stacks from outside](920-stacks-from-outside.md)
+- 921 [Where a function's time goes](921-where-a-functions-time-goes.md)
+
+### Speed and its measurement
+
+- 33 [The first second of sixty sessions](33-the-first-second.md)
+- 34 [What a session still costs](34-what-a-session-still-costs.md)
+- 45 [The Kestrel workload: its shape, and a check that the generator can afford](45-kestrel-workload.md)
+- 46 [Counting all the CPU, and timing steps honestly](46-kestrel-measuring.md)
+- 78 [Small costs in a Python process](78-small-costs-in-a-process.md)
+- 85 [The debugger's cost in instructions](85-instruction-counts.md)
+- 86 [Timing a cost of 3%](86-timing-three-percent.md)
+- 87 [Where a task's time goes in 0.2.0](87-where-the-time-goes.md)
+- 100 [Where a task's code lies](100-code-layout.md)
+- 101 [Memory on a task's path](101-memory-on-a-tasks-path.md)
+- 114 [One job, hop by hop](114-one-job-hop-by-hop.md)
+- 180 [Measuring 0.4.0](180-measuring-0.4.0.md)
+- 242 [Figures of earlier builds](242-figures-of-earlier-builds.md)
+- 472 [What an unmarked task pays](472-what-an-unmarked-task-pays.md)
+
+### Scale
+
+- 53 [What gives way first at 10,000 nodes](53-ten-thousand-nodes.md)
+- 62 [Fifty machines, not eight hundred](62-fifty-machines.md)
+- 72 [Going wide again](72-going-wide-again.md)
+- 104 [Eight hundred machines](104-eight-hundred-machines.md)
+- 173 [0.4.0 on 128 machines](173-0.4.0-on-128-machines.md)
+- 241 [Eight hundred machines again](241-eight-hundred-machines-again.md)
+
+### The simulation and fuzzing
+
+- 50 [The simulation, and what it found](50-simulation.md)
+- 51 [The failure that was the model's, and the fault behind it](51-the-fence-and-finally.md)
+- 76 [Fuzzing the parsers and the state machines](76-fuzzing.md)
+- 91 [Storms: aiming the simulation](91-storms.md)
+- 97 [The seeds that were not twins](97-the-last-seeds.md)
+- 146 [Programs that never do the same thing twice](146-untidy-programs.md)
+- 147 [What the untidy seeds found in the new design](147-what-the-untidy-seeds-found.md)
+- 148 [The million, and what is left](148-the-million.md)
+- 204 [Four panics](204-four-panics.md)
+- 212 [The last odd seeds](212-the-last-odd-seeds.md)
+- 265 [The second million](265-the-second-million.md)
+- 357 [What more seeds found in the new state](357-what-the-random-programs-found.md)
+- 398 [Seeds whose every wait has a known outcome](398-timed-seeds.md)
+- 611 [What the seeds still find](611-what-the-seeds-still-find.md)
+- 880 [Tracing every seed](880-tracing-every-seed.md)
+
+### Checks from outside, and users' trials
+
+- 55 [A check from outside](55-independent-check.md)
+- 56 [What a fault may excuse](56-what-a-fault-excuses.md)
+- 70 [A new user's trial](70-new-user-trial.md)
+- 96 [Slow links, and a fourth check from outside](96-slow-links-and-a-fourth-check.md)
+- 117 [A fifth check from outside](117-a-fifth-check.md)
+- 159 [A new user's trial](159-a-new-users-trial.md)
+- 160 [Teaching the checks about real programs](160-untidy-programs.md)
+- 161 [The last check of 0.4.0](161-the-last-check.md)
+- 262 [The last check from outside](262-the-last-check.md)
+- 264 [Three gaps, each from one run](264-three-gaps-in-faults.md)
+- 941 [The fault run on starved cores](941-the-fault-run-on-starved-cores.md)
+
+### Tests and their reviews
+
+- 162 [A review of the checks that 0.4.0 changed](162-review-of-changed-checks.md)
+- 260 [A review of the checks that changed](260-review-of-changed-checks.md)
+- 266 [Review of the last changed checks](266-review-of-the-last-changed-checks.md)
+- 280 [A test that raced its own set-up](280-a-test-that-raced-its-own-set-up.md)
+- 296 [Review of the checks changed since 0.4.0](296-review-of-checks-changed-since-0.4.0.md)
+- 445 [Tests for the bugs that stay open](445-tests-for-open-bugs.md)
+- 466 [The checks filled the disk](466-the-checks-filled-the-disk.md)
+- 468 [A second review of changed checks](468-a-second-review-of-changed-checks.md)
+- 565 [Two tests of holds failed under load](565-two-tests-that-failed-under-load.md)
+- 731 [Tests that deleted a running node's files](731-tests-that-deleted-a-running-nodes-files.md)
+- 751 [Which open bugs are new in 0.5.0](751-what-040-did-not-have.md)
+- 940 [A third review of changed checks](940-a-third-review-of-changed-checks.md)
+- 942 [Review of two rules of the fault run](942-review-of-two-fault-run-rules.md)
+
+### The code's structure, and its reviews
+
+- 75 [What the code assumes, held against the sources](75-assumptions.md)
+- 80 [A design review](80-design-review.md)
+- 81 [A second review](81-second-review.md)
+- 82 [A third review](82-third-review.md)
+- 83 [A fourth review](83-fourth-review.md)
+- 84 [A fifth review](84-fifth-review.md)
+- 225 [The runtime's parts keep their own state](225-parts-of-the-runtime.md)
+- 226 [The agent is a crate](226-the-agent-as-a-crate.md)
+- 227 [Invariants, times, and failures by type](227-invariants-and-times.md)
+- 261 [Old programs, new parsers, and the architecture page](261-upgrade-parsers-and-map.md)
