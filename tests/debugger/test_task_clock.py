@@ -304,3 +304,18 @@ def test_a_reading_keeps_its_real_value_and_a_difference_leaves_out_the_pause(s,
     assert type(ended) is float
     assert resumed < ended < time.monotonic()
     assert 0 < took < ended - began - 1
+
+
+def test_a_native_thread_can_call_python_as_it_exits(s):
+    @hopstep.remote(max_retries=0)
+    def closes_a_connection():
+        libc, key, thread, closed = ctypes.CDLL(None), ctypes.c_uint(), ctypes.c_ulong(), []
+        callback = ctypes.CFUNCTYPE(None, ctypes.c_void_p)
+        run = callback(lambda _: libc.pthread_setspecific(key, ctypes.c_void_p(7)))
+        close = callback(closed.append)
+        libc.pthread_key_create(ctypes.byref(key), close)
+        libc.pthread_create(ctypes.byref(thread), None, run, None)
+        libc.pthread_join(thread, None)
+        return closed
+
+    assert result(launch(s, closes_a_connection)) == [7]

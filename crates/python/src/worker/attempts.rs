@@ -178,13 +178,18 @@ impl Drop for Working {
     }
 }
 
+/// A native thread can call Python as it exits, when its `OWNER` is already gone.
+fn with_owner<T>(look: impl FnOnce(&Owner) -> T) -> Option<T> {
+    OWNER.try_with(|owner| owner.borrow().as_ref().map(look)).ok().flatten()
+}
+
 pub fn of_this_thread() -> Option<Arc<Attempt>> {
-    OWNER.with_borrow(|owner| owner.as_ref().map(|owner| owner.attempt.clone()))
+    with_owner(|owner| owner.attempt.clone())
 }
 
 #[cfg(feature = "debugger")]
 pub fn ticket_of_this_thread() -> Option<Ticket> {
-    OWNER.with_borrow(|owner| owner.as_ref().map(|owner| owner.attempt.ticket))
+    with_owner(|owner| owner.attempt.ticket)
 }
 
 pub fn required() -> PyResult<Arc<Attempt>> {
@@ -199,7 +204,7 @@ fn no_task(why: &'static str) -> PyErr {
 }
 
 pub fn is_side_thread() -> bool {
-    OWNER.with_borrow(|owner| owner.as_ref().is_some_and(|owner| owner.is_side_thread))
+    with_owner(|owner| owner.is_side_thread).unwrap_or_default()
 }
 
 /// A callable that works for the attempt that made it, on whichever thread it runs.
