@@ -1,5 +1,7 @@
 """Open bugs: an attach or a catch knows less than a session that marked the job."""
 
+import _thread
+import queue
 import time
 
 import pytest
@@ -65,3 +67,25 @@ def test_a_task_whose_parent_has_ended_stops_beside_another_branchs_retry(cluste
     (tmp_path / "go").touch()
     result(ref)
     expect(said, task)
+
+
+@known("in a worker that also runs production, a thread of no task is not watched")
+def test_an_attached_shared_worker_says_that_a_thread_has_passed_a_breakpoint(cluster, tmp_path):
+    def rate():
+        return 2
+
+    @hopstep.remote(shares_process=True)
+    def quote():
+        note(tmp_path / "job", hopstep.current().job_id)
+        until((tmp_path / "go").exists)
+        rates = queue.SimpleQueue()
+        _thread.start_new_thread(lambda: rates.put(rate()), ())
+        return rates.get()
+
+    ref = quote.remote()
+    with new_session() as s:
+        s.attach(first_line(tmp_path / "job"))
+        s.break_at("rate")
+        note(tmp_path / "go")
+        assert result(ref) == 2
+        expect(until(lambda: any(it.kind == "breakpoints_dropped" for it in s.events()), 1), True)
