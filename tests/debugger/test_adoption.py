@@ -361,7 +361,7 @@ def test_a_paused_task_outlives_its_clients_long_absence(
             stop = s.wait(PATIENCE)
             client.send_signal(signal.SIGSTOP)
             if is_closed:
-                hang_up()
+                hang_up(client)
             # Past the 15 s after which the node ends a channel with no connection.
             time.sleep(18)
             client.send_signal(signal.SIGCONT)

@@ -64,7 +64,7 @@ def test_a_frozen_client_causes_no_second_copy(make_cluster, write_script, log, 
             stop = s.wait(PATIENCE)
             client.send_signal(signal.SIGSTOP)
             if is_closed:
-                hang_up()
+                hang_up(client)
             freeze(client, 40)
             # A client that has kept its channel retries nothing, so there is no event to wait for.
             event(s, "adopted") if is_closed else time.sleep(2)

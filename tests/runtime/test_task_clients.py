@@ -200,7 +200,7 @@ def test_a_returned_ref_keeps_its_value_through_a_lost_channel(
             assert client.stdout.readline() == "ready\n"
             client.send_signal(signal.SIGSTOP)
             if is_closed:
-                hang_up()
+                hang_up(client)
             time.sleep(18)  # A channel with no connection ends after 15 s.
             (tmp_path / "go").touch()
             drawn = eventually(lambda: written(tmp_path / "drawn"))
