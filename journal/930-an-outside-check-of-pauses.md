@@ -11,6 +11,7 @@ Five nodes, two production clients and three engineers ran under random faults, 
 | run | size | broken |
 |---|---|---|
 | Seed 931, 60 s | 602 jobs, 84 stops, 13 faults | 0 |
+| Seed 933, 75 s | 833 jobs, 84 stops, 15 faults | 0 |
 | Random deadlines with no fault, seed 931 | 136 deadlines | 0 |
 
 ## Programs written from the code
