@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use hopstep_net::{Cluster, Credential, NodeAddress};
 use hopstep_node::{Config, Ending, Node};
 use hopstep_protocol::Member;
-use rustix::fs::{Access, access};
+use rustix::fs::{Access, AtFlags, CWD, accessat};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
@@ -41,8 +41,9 @@ async fn member(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result
     let mut config = configure(args, cluster, python)?;
     let first_starts = [beside_credential, config.data_dir.join(FIRST_START_FILE)];
     // A file that cannot be deleted would say the same after the next lost disk.
-    config.is_first_start |=
-        first_starts.iter().any(|it| it.exists() && access(it.with_file_name("."), Access::WRITE_OK).is_ok());
+    config.is_first_start |= first_starts.iter().any(|it| {
+        it.exists() && accessat(CWD, it.with_file_name("."), Access::WRITE_OK, AtFlags::EACCESS).is_ok()
+    });
     let log = logging::start(&config.data_dir, !detached)?;
     config.output = Some(logging::pipe_to(log.clone())?);
     let (drain, stop) = on_signals(drain_for)?;
