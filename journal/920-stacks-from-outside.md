@@ -48,7 +48,8 @@ A development build, one node of four slots, on four cores of a busy machine. Ea
 | `hopstep stack` on 2,002 tasks, start to exit | 0.29 s | 2.0 s |
 
 The node waits at most 250 ms for a stack, and then only a twentieth of its time. In the second column the first read, which parses Python's symbols, used that up at once. The guess had
-been that it would always be quick enough. The symbols are now parsed when a worker first loads a task that has a timeout. The table is from before that change.
+been that it would always be quick enough. The symbols are now parsed when a worker first loads a task that has a timeout. The table is from before that change,
+which took the first wait on 3.11 from 14 ms to 1.2 ms.
 
 ## What is left
 

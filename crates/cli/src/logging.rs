@@ -98,11 +98,14 @@ fn follow(log: &File, path: &Path) -> io::Result<()> {
 /// Copies and truncates, as the file is open in several places.
 fn rotate(log: &File, path: &Path) -> io::Result<()> {
     let Some(excess) = log.metadata()?.len().checked_sub(SET_ASIDE_BYTES) else { return Ok(()) };
-    let copy = || {
-        let mut tail = File::open(path)?;
-        tail.seek(SeekFrom::Start(excess))?;
-        io::copy(&mut tail.take(2 * SET_ASIDE_BYTES), &mut File::create(path.with_extension("log.old"))?)
-    };
-    // On a full disk the copy fails, and the room is needed all the more.
-    copy().and(log.set_len(0))
+    let mut tail = Vec::new();
+    // It may still be growing.
+    let read = File::open(path).and_then(|mut file| {
+        file.seek(SeekFrom::Start(excess))?;
+        file.take(2 * SET_ASIDE_BYTES).read_to_end(&mut tail)
+    });
+    // First, as a full disk needs the room.
+    log.set_len(0).and(read)?;
+    let from = tail.len().saturating_sub(SET_ASIDE_BYTES as usize);
+    std::fs::write(path.with_extension("log.old"), &tail[from..])
 }
