@@ -122,13 +122,17 @@ fn check(voters: &[Voter], raft_membership: &RaftMembership) {
             found.iter().all(|it| matches!(it, Verdict::CarryOn { floor, .. } if is_right(floor))),
             "{voters:?}"
         );
-        // The last voter has come just as a token was given.
+        // The last voter has come just as a token was given: a lost majority's, or one that names that voter.
         let (chosen, disk) = all.values().find_map(|it| Some((it, it.disk.as_ref()?))).unwrap();
-        let token = token_of(chosen, disk, None);
-        all.last_entry().unwrap().get_mut().accepted = vec![token];
-        let found = verdicts(&all, &listed);
-        assert!(matches!(&found[0], Verdict::CarryOn { floor, .. } if is_right(floor)), "{voters:?}");
-        assert!(found[1..].iter().all(|it| matches!(it, Verdict::NotMine)), "{voters:?}");
+        let late = Vec::from_iter(
+            listed.iter().filter(|it| **it == listed[voters.len() - 1] || silent.contains(it)).cloned(),
+        );
+        for token in [None, Some(&late[..])].map(|without| token_of(chosen, disk, without)) {
+            all.last_entry().unwrap().get_mut().accepted = vec![token];
+            let found = verdicts(&all, &listed);
+            assert!(matches!(&found[0], Verdict::CarryOn { floor, .. } if is_right(floor)), "{voters:?}");
+            assert!(found[1..].iter().all(|it| matches!(it, Verdict::NotMine)), "{voters:?}");
+        }
     } else if is_restored {
         assert!(one_restarts(found), "{voters:?}");
     } else if let Some(first) = found.first() {
