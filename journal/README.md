@@ -692,6 +692,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 161 [The last check of 0.4.0](161-the-last-check.md)
 - 262 [The last check from outside](262-the-last-check.md)
 - 264 [Three gaps, each from one run](264-three-gaps-in-faults.md)
+- 930 [An outside check of pauses](930-an-outside-check-of-pauses.md)
 - 941 [The fault run on starved cores](941-the-fault-run-on-starved-cores.md)
 
 ### Tests and their reviews
@@ -709,6 +710,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 751 [Which open bugs are new in 0.5.0](751-what-040-did-not-have.md)
 - 940 [A third review of changed checks](940-a-third-review-of-changed-checks.md)
 - 942 [Review of two rules of the fault run](942-review-of-two-fault-run-rules.md)
+- 943 [Review of the last changed tests of 0.6.0](943-review-of-the-last-changed-tests.md)
 
 ### The code's structure, and its reviews
 
