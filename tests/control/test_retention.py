@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 import subprocess
 import time
 
@@ -46,17 +47,26 @@ def start(tmp_path):
     subprocess.run(compiler, input=SHIM, text=True, check=True)
     cluster, nodes = Cluster(tmp_path / "cluster", 1, 1), []
     cluster.up()
+    host, number = cluster.status()["n0"].address.split(":")
     cluster.down()
+    # Bound but not listening, so no other test is given the port and the node can still have it.
+    port = socket.socket()
+    port.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    port.bind((host, int(number)))
 
     def start(retention):
         words = ["node", "--name=n0", "--data-dir", cluster.dir / "n0", f"--retention={retention}s"]
         env = environment(cluster, LD_PRELOAD=str(shim), CLOCK_SHIFT=str(shift))
         nodes.append(subprocess.Popen([*HOPSTEP, *words], env=env, stderr=subprocess.PIPE))
-        assert any(b"is serving" in line for line in nodes[0].stderr)
+        said = b""
+        while b"is serving" not in said:
+            said += (line := nodes[0].stderr.readline())
+            assert line, said.decode()
         hopstep.init(cluster.file)
         return lambda seconds: shift.write_text(str(seconds))
 
     yield start
+    port.close()
     hopstep.shutdown()
     for node in nodes:
         node.terminate()
