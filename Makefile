@@ -9,7 +9,7 @@ TEST_JOBS ?= $(shell n=$$(($$(nproc) / 2)); echo $$((n < 1 ? 1 : n > 16 ? 16 : n
 
 export VIRTUAL_ENV := $(abspath $(VENV))
 
-.PHONY: help demo test bench overhead sessions instructions layout lint format build release tools clean
+.PHONY: help demo test test-rust test-python bench overhead sessions instructions layout lint format build release tools clean
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "make %-14s%s\n", $$1, $$2 }' Makefile
@@ -17,8 +17,12 @@ help: ## List the targets
 demo: build ## Play the Kestrel Freight story (options in ARGS)
 	$(BIN)/hopstep demo $(ARGS)
 
-test: build ## Run the Rust tests, then the end-to-end tests (pytest's options in ARGS)
+test: test-rust test-python ## Run the Rust tests and the end-to-end tests (pytest's options in ARGS)
+
+test-rust: build
 	cargo test --workspace --locked
+
+test-python: build
 	$(BIN)/pytest -n $(TEST_JOBS) --dist worksteal $(ARGS)
 
 bench: release ## Run the Kestrel benchmark (options in ARGS)
