@@ -1,0 +1,28 @@
+# What the tests cost, and two that failed now and then
+
+CI took 29 minutes on 32 cores. The guess was that the tests only sleep, so that more test processes would be free.
+On four cores, eight of them kept all four full for 28 minutes: the Python suite took 105 core-minutes, and 58% of one sample of it was in CPython.
+
+| cause | change | by itself |
+|---|---|---|
+| With `PYTHONDONTWRITEBYTECODE`, a development build compiled the package in each process | `make build` compiles it, as `pip` would | Importing a worker's modules: 326 ms to 161. The command: 106 to 90 |
+| Three suites ran in two phases of 12 and 16 processes, after the Rust tests had compiled and run | One phase of 32, with the Rust tests compiled before it and run beside it | The tests of all three ended in 863 s, beside other builds on the same cores |
+| Two Pythons were installed before and after the wheel's build | They are installed beside it | Not timed alone |
+
+More processes than cores were not tried. The fault run's engineers give up on a stop after a fixed time, and [do so on starved cores](941-the-fault-run-on-starved-cores.md).
+
+## 4,096 threads and one GIL
+
+One test resumes 4,096 `shares_process` tasks at once. It sometimes took over 30 s, and while it ran the load average passed 900, so the tests beside it failed too.
+A thread that waits for the GIL wakes every 5 ms, and the node's nudge wakes all the answered threads together.
+
+A woken thread now passes a mutex before it asks for the GIL, so only one waits that way. On four cores the test took 11 and 20 s before, and 3 to 5 s after.
+Workers with one task at a time do not pass it.
+
+## A drain's last result
+
+`test_sigterm_with_no_leader_drains_once_there_is_one` failed once in six, soon after the store's restart rule had changed. That was a false lead.
+A node looks every 50 ms at whether it has drained, and stays while a peer has data unanswered. A result of that very turn was still in an open batch, which does not count.
+So the node left, and its last task ran again or failed.
+
+A test that stops the node while the task ends makes both fall in one turn. 0.5.0 fails it three times in three. The look now writes first.
