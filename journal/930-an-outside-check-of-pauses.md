@@ -13,10 +13,15 @@ Five nodes, two production clients and three engineers ran under random faults, 
 | Seed 931, 60 s | 602 jobs, 84 stops, 13 faults | 0 |
 | Seed 933, 75 s | 833 jobs, 84 stops, 15 faults | 0 |
 | Random deadlines with no fault, seed 931 | 136 deadlines | 0 |
+| Seed 932, 75 s, after the simulation's last fixes | 598 jobs, 84 stops, 15 faults | 1 flagged |
+| Random deadlines on that build, seed 932 | 100 deadlines | 0 |
+
+The flag was for a catch that was passed in silence. A retry had submitted a job with no key again, so two tasks matched a catch for one. The catch took the earlier launch, and the later one began 10 ms before that stop was shown.
+The checker's rule wants the stop shown first, which the manual does not promise. So this reads as a false alarm, and the rule is unchanged. The later task did run beside the stop, as a second job that has already started may.
 
 ## Programs written from the code
 
-These found every break. Of 22 small parents whose child was paused for 9 s, 16 changed their answer. On 0.5.0, 10 did. They were aimed at weak spots, so that is no rate.
+These found every break. Of 21 small parents whose child was paused for 9 s, 16 changed their answer. On 0.5.0, 10 did. They were aimed at weak spots, so that is no rate.
 
 | what | 0.5.0 | now |
 |---|---|---|
