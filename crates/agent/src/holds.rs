@@ -232,6 +232,9 @@ pub(crate) fn hear_pace(
 
 /// A result has a new source. A hold ends only on a source's word, so it lasts until this one has spoken.
 pub(crate) fn ask_if_held(rt: &mut Runtime<impl Host>, source: PeerId, id: ObjectId) {
+    if existing_watch(rt, id).is_some_and(|watch| std::mem::take(&mut watch.was_lost_while_held)) {
+        presume_held(rt, id);
+    }
     if object_pace(rt, id) != Pace::Normal {
         tell_agent(rt, source, AgentMessage::AskPace(id));
     }
@@ -316,6 +319,7 @@ pub(crate) fn on_resolved(rt: &mut Runtime<impl Host>, id: ObjectId, waiters: &[
     let Some(watch) = rt.objects.debug_mut(id).map(|object| object.debug.watch_mut()) else { return };
     let was_late = watch.time.clock.is_late(rt.now);
     watch.time.end(rt.now, is_lost);
+    watch.was_lost_while_held = is_lost && stands_still(old.pace);
     if let Some(token) = watch.token {
         report_waiting(rt, token, None, "a reader of the result, which is ready".into());
         follow::report_if_produced(rt, token);

@@ -324,7 +324,7 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     }
 
     #[inline]
-    fn asked_earlier_owner(rt: &mut Runtime<H>, owner: PeerId, id: ObjectId) {
+    fn asked_new_source(rt: &mut Runtime<H>, owner: PeerId, id: ObjectId) {
         holds::ask_if_held(rt, owner, id)
     }
 

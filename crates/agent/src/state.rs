@@ -47,6 +47,8 @@ pub struct Watch {
     pub made_on: Option<PeerId>,
     /// The peer that last said how it goes.
     pub paced_by: Option<PeerId>,
+    /// It stood still when its owner was lost, and no other source has been asked since.
+    pub was_lost_while_held: bool,
 }
 
 impl DebugObject for ObjectDebug {

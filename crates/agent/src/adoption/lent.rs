@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use hopstep_protocol::debug::{AgentMessage, Hold, Pace, Renames};
 use hopstep_protocol::peer::Verdict;
-use hopstep_protocol::{Failure, ObjectId, Outcome, TaskId, Ticket};
+use hopstep_protocol::{ObjectId, Outcome, TaskId, Ticket};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::executor::refs_in;
 use hopstep_runtime::view::objects::{self, Waiter, is_lost};
@@ -101,7 +101,7 @@ pub(crate) fn puts_off_failure(rt: &mut Runtime<impl Host>, task: TaskId, error:
 }
 
 pub(crate) fn fail_unless_put_off(rt: &mut Runtime<impl Host>, task: TaskId) {
-    owner::fail(rt, task, Outcome::Failed(Failure::Lost, objects::lost_text(task.result(0))));
+    owner::fail(rt, task, objects::lost_input(task));
 }
 
 /// Gives the children that wait here their adopted parent's new refs.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{
-    AgentMessage, AttemptAt, Due, Fingerprint, HeldBelow, Hop, LaunchNotice, Marker, Notice, Pace, Rival,
-    SessionRoute, SweepTarget,
+    AgentMessage, AttemptAt, Due, Fingerprint, HeldBelow, Hop, LaunchNotice, Marker, Notice, Pace, Refusal,
+    Rival, SessionRoute, SweepTarget,
 };
 use hopstep_protocol::{JobId, PeerId, Spec, TaskId, Ticket};
 use hopstep_runtime::{DebugAttempt, Runtime};
@@ -46,6 +46,12 @@ fn was_passed_by(rt: &Runtime<impl Host>, owned: &Owned, session: PeerId) -> boo
     }
 }
 
+/// A client's tasks outlast it until their nodes give up its channel.
+fn has_unmarked_top(rt: &Runtime<impl Host>, job: JobId) -> bool {
+    let top = job.client().and_then(|client| rt.executor.ticket_of(client, job.0));
+    top.is_some_and(|top| rt.executor.is_working(top) && rt.executor[&top].debug.session().is_none())
+}
+
 pub(crate) fn sweep(rt: &mut Runtime<impl Host>, session: PeerId, id: u64, jobs: Vec<SweepTarget>) {
     let route = route_to(rt, session);
     let mut swept = Vec::new();
@@ -59,6 +65,9 @@ pub(crate) fn sweep(rt: &mut Runtime<impl Host>, session: PeerId, id: u64, jobs:
             session,
             &tasks_where(rt, |owned| owned.spec.job == job && owned.debug.session() != Some(session)),
         );
+        if target.is_ownerless && has_unmarked_top(rt, job) {
+            swept.push((job, Err(Refusal::Ownerless)));
+        }
         let parentless = tasks_where(rt, |owned| owned.spec.job == job && was_passed_by(rt, owned, session));
         if !parentless.is_empty() {
             // The children of those tasks are the other session's too, so the node does not go on looking.

@@ -15,6 +15,7 @@ use super::guesses::Guesses;
 use super::jobs::Submitted;
 use super::polls::Polls;
 use super::replay::follow_replay;
+use super::stalls::note_clock_runs;
 use super::turns::Turns;
 use super::uncharged::Uncharged;
 use super::{begin_keeping_order, reader, release_futures, renew};
@@ -278,6 +279,7 @@ pub(crate) fn clock_settled(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         }
         _ => None,
     };
+    let is_running = worker.is_some() && state.time.clock.pace == Pace::Normal;
     if let Some(worker) = worker
         && std::mem::take(&mut state.time.has_changed)
     {
@@ -285,6 +287,9 @@ pub(crate) fn clock_settled(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         let lag = state.time.clock.lag(rt.now) - state.time.inherited - state.time.lag_at_start;
         let is_near_pause = state.time.polls.is_some();
         tell_tracer(rt, worker, ToTracer::Clock { ticket, pace, lag_nanos: lag.0, is_near_pause });
+    }
+    if is_running {
+        note_clock_runs(rt, ticket);
     }
     release_futures(rt, ticket);
 }

@@ -137,6 +137,10 @@ pub(super) fn arrival_of_own_job(
     let is_running = rt.saved.running(job).is_some_and(|running| running.debug.submitter == reader.ticket);
     match it.ended_jobs.get(&job).copied().or(is_running.then_some(arrival.at)) {
         Some(at) => Some(Arrival { at, allowed: -LONG_AGO, ..arrival }),
-        None => Some(Arrival { not_before: it.jobs.get(&job)?.ended, ..arrival }),
+        None => {
+            // A retry has joined the job of a lost attempt, whose clock holds the fault that this one's leaves out.
+            let allowed = if reader.timeline.is_renewed { ZERO } else { arrival.allowed };
+            Some(Arrival { not_before: it.jobs.get(&job)?.ended, allowed, ..arrival })
+        }
     }
 }

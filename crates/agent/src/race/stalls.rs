@@ -22,6 +22,8 @@ use crate::state::{attempt_state, attempts_where, change_attempt};
 
 /// The start of a stall is known to within this, while the debugger is at work here.
 const BEAT: Duration = Duration::from_millis(20);
+/// The same while an attempt's clock runs. What this is out by is work that an adopted attempt is not charged for.
+const RUNNING_BEAT: Duration = Duration::from_millis(100);
 /// The same at other times.
 const SLOW_BEAT: Duration = Duration::from_secs(1);
 
@@ -30,6 +32,8 @@ const SLOW_BEAT: Duration = Duration::from_secs(1);
 pub struct Stalls {
     /// The attempts whose clocks only that work holds back.
     worked_on: BTreeSet<Ticket>,
+    /// Those whose clocks have run since the last beat.
+    running: BTreeSet<Ticket>,
     last_beat: Duration,
     next_beat: Option<Duration>,
     /// When the last stall ended, and how long it was.
@@ -55,6 +59,13 @@ pub(crate) fn note_work_on(rt: &mut Runtime<impl Host>, ticket: Ticket, is_worke
     if !is_worked_on {
         stalls.worked_on.remove(&ticket);
     } else if stalls.worked_on.insert(ticket) && stalls.worked_on.len() == 1 {
+        beat(rt);
+    }
+}
+
+pub(super) fn note_clock_runs(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let stalls = &mut rt.agent.stalls;
+    if stalls.next_beat.is_some() && stalls.running.insert(ticket) && stalls.running.len() == 1 {
         beat(rt);
     }
 }
@@ -105,12 +116,18 @@ fn beat(rt: &mut Runtime<impl Host>) {
     if rt.host.has_lease() {
         rt.agent.leases.held_at = rt.host.clock();
     }
+    let mut running = std::mem::take(&mut rt.agent.stalls.running);
+    running.retain(|ticket| {
+        rt.executor.is_working(*ticket) && clock_of(rt, *ticket).is_some_and(|it| it.pace == Pace::Normal)
+    });
     let (now, stalls) = (rt.now, &mut rt.agent.stalls);
     stalls.worked_on.retain(|ticket| rt.executor.get(ticket).is_some_and(|it| !it.given_up));
     let began = std::mem::replace(&mut stalls.last_beat, now);
     let missed = stalls.next_beat.take().filter(|due| time(now) - time(*due) > TOLERANCE);
     if !stalls.worked_on.is_empty() || !rt.agent.sessions.is_empty() {
-        let period = if stalls.worked_on.is_empty() { SLOW_BEAT } else { BEAT };
+        let longest = if running.is_empty() { SLOW_BEAT } else { RUNNING_BEAT };
+        let period = if stalls.worked_on.is_empty() { longest } else { BEAT };
+        stalls.running = running;
         stalls.next_beat = Some(now + period);
         set_alarm(rt, Alarm::Beat, period);
     }

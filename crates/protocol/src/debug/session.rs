@@ -36,6 +36,14 @@ pub struct SweepTarget {
     pub passive: bool,
     /// Its top-level task, if that runs.
     pub top: Option<Who>,
+    /// Its client has gone, so no marker has come down from the top.
+    pub is_ownerless: bool,
+}
+
+impl SweepTarget {
+    pub fn new(job: JobId, passive: bool) -> Self {
+        Self { job, passive, top: None, is_ownerless: false }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -270,6 +278,8 @@ pub enum Refusal {
     Taken { session: PeerId, user: String },
     /// The job is this user's, and the asker lacks the role.
     Forbidden { user: String },
+    /// Its client has gone, but its top-level task runs on here, and retries its children without asking.
+    Ownerless,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -107,7 +107,7 @@ hooks! {
     #[cfg(feature = "debugger")]
     fn took_pending_ref(rt: &mut Runtime<H>, from: PeerId, id: ObjectId, is_new: bool, debug: (Option<Box<debug::Marker>>, debug::Pace));
     fn took_refs(rt: &mut Runtime<H>, source: TaskId, objects: &[ObjectId]);
-    fn asked_earlier_owner(rt: &mut Runtime<H>, owner: PeerId, id: ObjectId);
+    fn asked_new_source(rt: &mut Runtime<H>, owner: PeerId, id: ObjectId);
     fn later_owner_lost(rt: &mut Runtime<H>, owner: PeerId, objects: &[ObjectId]);
 
     // `get` and `wait`.

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::{Object, contents, is_lost, lost, transfer, values};
 use crate::counts::count_down;
-use crate::{Host, Runtime};
+use crate::{Host, Runtime, agent};
 
 pub fn lend(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) -> Loan {
     if !rt.peers.is_gone(to) {
@@ -89,6 +89,7 @@ pub fn borrow(rt: &mut Runtime<impl Host>, from: PeerId, Loan { object: id, owne
     }
     if wanted {
         values::fetch(rt, id, None);
+        agent::asked_new_source(rt, owner, id);
     }
 }
 

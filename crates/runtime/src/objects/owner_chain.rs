@@ -82,5 +82,5 @@ pub fn ask_earlier_owner_for(rt: &mut Runtime<impl Host>, id: ObjectId, task: Ta
     loans::repay_lender(rt, id);
     rt.objects.table.entry(id).and_modify(|it| (it.asked, it.lender) = (Some(source), Some(source)));
     rt.send(source, Message::Inherit(id));
-    agent::asked_earlier_owner(rt, source, id);
+    agent::asked_new_source(rt, source, id);
 }

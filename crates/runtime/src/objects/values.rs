@@ -122,14 +122,18 @@ impl<A: Records> Object<A> {
 }
 
 pub fn lost(object: ObjectId) -> Outcome {
-    Outcome::Failed(Failure::Lost, lost_text(object))
+    Outcome::Failed(
+        Failure::Lost,
+        format!("ref {object} is lost: the client or machine that owned it has gone"),
+    )
 }
 
-pub fn lost_text(object: ObjectId) -> String {
-    format!("ref {object} is lost: the client or machine that owned it has gone")
+/// For a task's results, whose own owner is still there.
+pub fn lost_input(task: TaskId) -> Outcome {
+    Outcome::Failed(Failure::Lost, format!("task {task} needs a ref that was lost with its owner"))
 }
 
-/// Whether the outcome comes from `lost`, here or on another machine, and for this ref or for an argument.
+/// Whether the outcome is either of those, from here or from another machine.
 pub fn is_lost(outcome: &Outcome) -> bool {
     matches!(outcome, Outcome::Failed(Failure::Lost, _))
 }

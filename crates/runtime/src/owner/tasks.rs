@@ -330,7 +330,7 @@ fn act_on_verdict(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, verdi
         Verdict::Failed(failure, why) => fail(rt, task, Outcome::Failed(failure, why)),
         // Its arguments are lost. The parent that reads this result is retried, and makes them again.
         Verdict::LostRef if was_given_lost_ref(rt, task) || keeps_losing_refs(rt, task) => {
-            fail(rt, task, lost(task.result(0)))
+            fail(rt, task, objects::lost_input(task))
         }
         Verdict::Bystander | Verdict::LostRef => {
             let why = format!(

@@ -130,12 +130,13 @@ impl Engine {
     }
 
     fn attach_at_owner_since(&mut self, since: Duration, job: JobId, passive: bool, then: AfterOwner) {
-        let target = SweepTarget { job, passive, top: None };
+        let target = SweepTarget::new(job, passive);
         let began = (!passive).then_some(since);
         // Only its owner knows whose job it is.
         let needs_no_leave = self.identity.role >= Role::Oncall;
         self.locate(job, move |engine, owner| match owner {
             Err(ended @ Error::TaskFinished(_)) if needs_no_leave => {
+                let target = SweepTarget { is_ownerless: true, ..target };
                 then(engine, Ok(Begun { target, began, at_owner: Err(ended), has_gaps: false }))
             }
             Err(error) => then(engine, Err(error)),
@@ -278,6 +279,7 @@ impl Engine {
 fn refused(job: JobId, refusal: Refusal) -> Error {
     match refusal {
         Refusal::Finished => Error::TaskFinished(format!("job {job} has ended")),
+        Refusal::Ownerless => Error::TaskFinished(format!("job {job} is ending: its owner is not connected")),
         Refusal::Taken { session, user } => {
             Error::Taken(format!("job {job} is being debugged by {user}, in session {session}"))
         }

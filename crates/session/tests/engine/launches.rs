@@ -403,6 +403,26 @@ fn a_parentless_task_does_not_stop_after_an_attach_that_another_session_made_fai
 }
 
 #[test]
+fn a_parentless_task_does_not_stop_while_the_top_of_its_job_runs_on_unmarked() {
+    for (finding, stops) in [(Err(Refusal::Ownerless), false), (Ok(Vec::new()), true)] {
+        let (mut bench, client) = (Bench::new(), JOB.client().unwrap());
+        bench.tell(client, Notice::Subscribe);
+        let call = bench.ask(hopstep_session::Request::Attach(JOB));
+        bench.tell(client, Notice::AttachRefused(JOB, Refusal::Finished));
+        for (node, command) in bench.sent() {
+            if let Command::Sweep { id, .. } = command {
+                let finding = if node == N2 { finding.clone() } else { Ok(Vec::new()) };
+                bench.tell(node, Notice::Swept(id, vec![(JOB, finding)]));
+            }
+        }
+        bench.acknowledge(&[N1, N2, N3, client]);
+        assert_eq!(bench.reply(call).map(|it| it.is_ok()), Some(stops));
+        assert_eq!(is_shown(&mut bench, &[who(3, N3)]), stops);
+        assert_eq!(bench.events().contains(&EventKind::BreakpointsDropped), !stops);
+    }
+}
+
+#[test]
 fn a_parentless_task_does_not_stop_while_a_node_has_not_answered_the_sweep() {
     for (answering, stops) in [(&[N1, N3][..], false), (&[N1, N2, N3], true)] {
         let (mut bench, client) = (Bench::new(), JOB.client().unwrap());

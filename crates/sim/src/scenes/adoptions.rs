@@ -1,10 +1,14 @@
 //! The time of a task that is adopted.
 
+use std::num::Saturating;
+use std::time::Duration;
+
 use hopstep_protocol::debug::{
-    Adoption, AgentMessage, AttemptAt, Command, Config, Debug, FromTracer, Hold, LaunchCommand, LaunchNotice,
-    Marker, Notice, Pace, Paused, Reason, SessionRoute, StopId,
+    Adoption, AgentMessage, AttemptAt, Command, Config, Debug, FromTracer, History, Hold, LaunchCommand,
+    LaunchNotice, Marker, Notice, Pace, Paused, Reason, SessionRoute, Start, StopId, Time, Timeline,
 };
 use hopstep_protocol::peer::{Leeway, Loan, Message, Provenance, Resolved, Run, Transfer};
+use hopstep_protocol::saved::{JobStatus, SavedResult};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
 use hopstep_protocol::{JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, Ticket, WorkerId};
 use hopstep_runtime::view::objects;
@@ -40,6 +44,30 @@ fn start() -> (Scene, WorkerId, Ticket, ObjectId) {
     scene.node.host.workers.values_mut().for_each(|worker| worker.cells.clear());
     scene.worker_says(worker, FromWorker::Started(ticket));
     (scene, worker, ticket, given)
+}
+
+fn hear(scene: &mut Scene, from: PeerId, message: AgentMessage) {
+    scene.node.on_message(from, Message::Debug(Box::new(Debug::Agent(message))));
+    scene.node.settle();
+}
+
+fn seconds(count: i64) -> Time {
+    Saturating(count * 1_000_000_000)
+}
+
+/// Gives the attempt a retry's clock.
+fn begin_late(scene: &mut Scene, ticket: Ticket, lag: i64) {
+    let (task, attempt) = scene.node.executor[&ticket].known_as;
+    let timeline = Timeline { is_renewed: true, ..Timeline::default() };
+    let start = Start { lag: seconds(lag), timeline, lasts: 60 * SECOND };
+    hear(scene, CLIENT, AgentMessage::KeepTime { task, attempt, start });
+}
+
+/// With no stall.
+fn run_until(scene: &mut Scene, end: Duration) {
+    while scene.node.now < end {
+        scene.pass(scene.node.now + SECOND / 100);
+    }
 }
 
 fn holds(scene: &Scene) -> impl Iterator<Item = (Hold, bool)> {
@@ -118,9 +146,8 @@ fn a_timeout_stands_while_the_session_says_that_a_stop_is_below_it() {
     }
 }
 
-/// An expected failure. The hold ends with the channel, and comes back only with the owner's next word.
 #[test]
-fn a_wait_for_a_paused_result_still_runs_for_a_round_trip_once_it_is_borrowed_again() {
+fn a_paused_result_that_is_borrowed_again_is_held_until_its_owner_has_spoken() {
     let (mut scene, worker, ticket, given) = start();
     let stop = StopId { ticket, serial: 1 };
     let (frames, args) = Default::default();
@@ -138,5 +165,81 @@ fn a_wait_for_a_paused_result_still_runs_for_a_round_trip_once_it_is_borrowed_ag
     scene.node.on_peer_lost(CLIENT);
     lent(given).into_iter().for_each(|loan| objects::borrow(&mut scene.node, CLIENT, loan));
     scene.node.settle();
+    assert_eq!(hopstep_agent::is_result_held(&scene.node, given), Some(true));
+    assert!(scene.debug_messages().any(|it| matches!(it, Debug::Agent(AgentMessage::AskPace(_)))));
+    hear(&mut scene, CLIENT, AgentMessage::Pace { object: given, pace: Pace::Normal.into(), lag: None });
     assert_eq!(hopstep_agent::is_result_held(&scene.node, given), Some(false));
+}
+
+/// The seconds that an adopter is charged for a task that took 3 s, of which its machine stalled from 0.9 s to 2.4 s.
+fn age_after_a_stall(is_seen_to_sleep: bool) -> f64 {
+    let (mut scene, worker, ticket, _) = start();
+    begin_late(&mut scene, ticket, 0);
+    run_until(&mut scene, 9 * SECOND / 10);
+    scene.pass(24 * SECOND / 10);
+    run_until(&mut scene, 3 * SECOND);
+    if is_seen_to_sleep {
+        scene.tracer_says(worker, FromTracer::Slept { ticket, length: 3 * SECOND, took: 3 * SECOND });
+    }
+    scene.returns(worker, ticket);
+    let ages = scene.debug_messages().filter_map(|it| match it {
+        Debug::Agent(AgentMessage::Hold { lag, .. }) => Some(lag.age.0 as f64 / 1e9),
+        _ => None,
+    });
+    ages.last().expect("its result is dated")
+}
+
+#[test]
+fn the_work_before_a_stall_is_not_taken_for_part_of_it() {
+    let age = age_after_a_stall(false);
+    assert!((1.39..=1.5).contains(&age), "{age}");
+}
+
+/// An expected failure. A wait for an outside service goes on through a stall as a sleep does, but nothing reports it.
+#[test]
+fn a_stall_is_still_taken_out_of_a_wait_that_the_worker_cannot_see() {
+    assert!(age_after_a_stall(true) > 2.9);
+    assert!(age_after_a_stall(false) < 2.9);
+}
+
+#[test]
+fn a_retry_is_not_charged_for_the_outage_that_delayed_the_job_that_it_submits_again() {
+    let (mut scene, worker, by, _) = start();
+    let (other, job) = (PeerId::node(2), JobId::saved(b"key"));
+    scene.node.on_member(&Member { name: "other".into(), peer: other, ..the_node() });
+    begin_late(&mut scene, by, 30);
+    let launch = Launch { by, call: call(job.0), debug: None };
+    scene.worker_says(worker, FromWorker::Submit { request: 1, launch });
+    scene.node.on_job_status(job, JobStatus::Running { owner: other });
+    scene.worker_says(worker, FromWorker::OpenJob(job));
+    let (objects, timeout) = (vec![job.result()], Some(20 * SECOND));
+    let waiting = Waiting { by, request: 2, objects, timeout, aside: false, marking: true };
+    scene.worker_says(worker, FromWorker::Get(waiting));
+    scene.node.on_job_status(job, JobStatus::Running { owner: other });
+    for (pace, second) in [(Pace::Paused, 0), (Pace::Normal, 40)] {
+        run_until(&mut scene, second * SECOND);
+        let (lost, setback, is_taken_over, trail) = Default::default();
+        let lag = History {
+            lag: seconds(second.into()),
+            lost,
+            saved_job: Some(job),
+            setback,
+            is_taken_over,
+            trail,
+        };
+        hear(
+            &mut scene,
+            other,
+            AgentMessage::Pace { object: job.result(), pace: pace.into(), lag: Some(lag) },
+        );
+    }
+    let outcome = Outcome::Value(Value::plain(0).pickle(Vec::new(), false));
+    let done = JobStatus::Done(SavedResult { outcome, objects: Vec::new() }, Default::default());
+    scene.node.on_message(other, Message::JobStatus(job, done));
+    scene.node.settle();
+    let reply = scene.node.host.told.iter().find_map(|(_, message)| match message {
+        ToWorker::Reply { request: 2, reply, .. } => Some(reply),
+        _ => None,
+    });
+    assert!(matches!(reply, Some(Reply::Got(_))), "{reply:?}");
 }

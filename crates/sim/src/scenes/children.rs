@@ -376,7 +376,7 @@ fn a_sweep_for_a_job_that_has_ended_marks_nothing_beside_another_sessions_tasks(
             scene.returns(parent, Vec::new());
         }
     }
-    let sweep = Command::Sweep { id: 7, jobs: vec![SweepTarget { job, passive: false, top: None }] };
+    let sweep = Command::Sweep { id: 7, jobs: vec![SweepTarget::new(job, false)] };
     scene.node.on_message(second, Message::Debug(Box::new(Debug::Command(sweep))));
     scene.node.settle();
     let found = scene
@@ -428,4 +428,45 @@ fn a_child_on_the_same_node_is_renewed_before_the_next_message_is_read() {
     scene.node.on_message(OTHER, Message::Debug(Box::new(Debug::Agent(renewed))));
     let renews = |it: &Debug| matches!(it, Debug::Agent(AgentMessage::Renewed { task, .. }) if *task == leaf);
     assert!(scene.sent_to(OTHER).any(renews));
+}
+
+#[test]
+fn a_child_that_fails_for_a_lost_ref_does_not_blame_the_owner_of_its_result() {
+    let mut scene = Scene::new();
+    scene.send(Vec::new(), None);
+    let (parent @ (worker, by), object) = (scene.start(), scene.mint.object());
+    scene.node.on_worker(worker, FromWorker::Put { by, object, value: Default::default() });
+    let task = scene.launch(parent, vec![object]);
+    for attempt in [1, 2] {
+        scene.hear(Message::Done { task, attempt, verdict: Verdict::LostRef, transfer: Transfer::default() });
+    }
+    let Some(Outcome::Failed(_, why)) = scene.node.objects.outcome(task.result(0)) else {
+        panic!("it fails")
+    };
+    assert_eq!(*why, format!("task {task} needs a ref that was lost with its owner"));
+}
+
+/// An expected failure. The job ends with the ref that was never held, so it has no lag at all.
+#[test]
+fn a_jobs_ref_that_nobody_timed_is_still_credited_with_the_hold_of_another() {
+    let (mut scene, job) = (Scene::new(), JobId::saved(b"key"));
+    let (mut call, (user, blobs, objects, marker)) = (call(job.0), Default::default());
+    call.options.node = Some("n0".into());
+    scene.node.on_member(&Member { name: "n0".into(), ..the_node() });
+    scene
+        .node
+        .on_job_assigned(Assigned { job: SavedJob { call, user, blobs, objects, marker }, takeovers: 0 });
+    scene.hear(Message::WatchJob(job));
+    let top = scene.start();
+    let [held, slow] = [(); 2].map(|()| scene.launch(top, Vec::new()));
+    scene.returns(top, vec![held.result(0), slow.result(0)]);
+    scene.child_goes(held, Pace::Stopped, 0, 0);
+    scene.at(2).child_ends(slow);
+    scene.child_goes(held, Pace::Normal, 2, 0);
+    scene.child_ends(held);
+    let lags = scene.sent_to(OTHER).filter_map(|it| match it {
+        Debug::Agent(AgentMessage::Pace { lag, .. }) => Some(lag.as_ref()?.lag),
+        _ => None,
+    });
+    assert_eq!(lags.last(), Some(Saturating(2_000_000_000)));
 }

@@ -1,13 +1,13 @@
-//! A second session's attach comes to a task that the first still has.
+//! A sweep comes to a part of a job that its session cannot have.
 
 use hopstep_protocol::debug::{
     AgentMessage, Command, Debug, Marker, Notice, Refusal, SessionRoute, SweepTarget,
 };
-use hopstep_protocol::peer::Message;
-use hopstep_protocol::{JobId, Mint, PeerId, WorkerId};
+use hopstep_protocol::peer::{Leeway, Message, Run};
+use hopstep_protocol::{JobId, Mint, PeerId, Spec, WorkerId};
 
 use super::executor::Scene;
-use super::{CLIENT, NODE, SESSION};
+use super::{CLIENT, NODE, SESSION, call};
 
 #[test]
 fn a_sweep_hears_of_the_other_session_even_if_the_marker_comes_after_it() {
@@ -15,7 +15,7 @@ fn a_sweep_hears_of_the_other_session_even_if_the_marker_comes_after_it() {
     scene.pause_a_task();
     let (second, task) = (PeerId::guest(0xe2), Mint::new(CLIENT, WorkerId::CLIENT).task(1));
     let job = JobId(task);
-    let sweep = Command::Sweep { id: 7, jobs: vec![SweepTarget { job, passive: false, top: None }] };
+    let sweep = Command::Sweep { id: 7, jobs: vec![SweepTarget::new(job, false)] };
     let mark =
         AgentMessage::Mark { job, task, marker: Marker::new(SessionRoute { session: second, via: NODE }) };
     scene.node.on_message(second, Message::Debug(Box::new(Debug::Command(sweep))));
@@ -26,4 +26,25 @@ fn a_sweep_hears_of_the_other_session_even_if_the_marker_comes_after_it() {
     };
     // The session stops listening at the last hop's report.
     assert!(scene.notices().take_while(|it| !matches!(it, Notice::Attached { .. })).any(is_refusal));
+}
+
+#[test]
+fn a_sweep_hears_that_the_top_of_a_dead_clients_job_runs_on() {
+    for has_ended in [false, true] {
+        let (mut scene, task) = (Scene::new(), Mint::new(CLIENT, WorkerId::CLIENT).task(1));
+        let (job, (deps, loans, marker)) = (JobId(task), Default::default());
+        let spec = Spec { call: call(task), job, depth: 0, callers: 0 }.into();
+        let run = Run { spec, attempt: 1, solo: false, leeway: Leeway::PassOn, deps, loans, marker };
+        scene.node.on_message(CLIENT, Message::Run(run));
+        scene.node.settle();
+        let (worker, ticket) = scene.offered();
+        scene.node.host.workers.values_mut().for_each(|worker| worker.cells.clear());
+        if has_ended {
+            scene.returns(worker, ticket);
+        }
+        let target = SweepTarget { is_ownerless: true, ..SweepTarget::new(job, false) };
+        scene.command(Command::Sweep { id: 7, jobs: vec![target] });
+        let is_refusal = |it: &Notice| matches!(it, Notice::Swept(7, jobs) if jobs[..] == [(job, Err(Refusal::Ownerless))]);
+        assert_eq!(scene.notices().any(is_refusal), !has_ended);
+    }
 }

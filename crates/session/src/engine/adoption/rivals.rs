@@ -120,6 +120,11 @@ impl Engine {
                 Error::MachineLost,
                 format!("{} does not answer, and may have a retry of it", self.peers.title(peer)),
             )
+        } else if self.sweeps.ownerless.contains(&job) {
+            (
+                Error::TaskFinished,
+                "the rest of its job has no owner to attach through, and may retry it".into(),
+            )
         } else if self.is_shared(job) && is_retried() || self.is_unasked_for(stop) {
             (Error::TaskFinished, "another session has part of its job, and may have a retry of it".into())
         } else {

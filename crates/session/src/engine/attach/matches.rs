@@ -242,7 +242,7 @@ impl Engine {
             return;
         }
         if is_unconfirmed(&self.retries.fates.chain(stop.chain())) {
-            self.sweep(SweepTarget { job, passive: true, top: None }, None, Box::new(|_, _| {}));
+            self.sweep(SweepTarget::new(job, true), None, Box::new(|_, _| {}));
         }
         match job.client() {
             // A client that is silent finds this right behind the order to leave.

@@ -35,6 +35,8 @@ pub(crate) struct Sweeps {
     shared: BTreeSet<JobId>,
     /// Those of them to which an attach has therefore failed. The nodes go on marking their parentless tasks.
     pub refused: BTreeSet<JobId>,
+    /// The jobs that their latest sweep found running on unmarked, as `Refusal::Ownerless` says.
+    pub ownerless: BTreeSet<JobId>,
     /// The silent peers at which the first half of an attach has stopped, and when. It missed the tasks below theirs.
     gaps: BTreeMap<(JobId, PeerId), Duration>,
     next: Vec<(SweepTarget, Then)>,
@@ -47,6 +49,7 @@ impl Sweeps {
         self.overdue.remove(&(node, id));
         let taken = findings.iter().filter(|(_, it)| matches!(it, Err(Refusal::Taken { .. })));
         self.shared.extend(taken.map(|(job, _)| *job));
+        self.ownerless.extend(findings.iter().filter(|it| it.1 == Err(Refusal::Ownerless)).map(|it| it.0));
     }
 
     pub fn note_hop(&mut self, peer: PeerId, job: JobId) {
@@ -119,6 +122,9 @@ impl Engine {
         self.sweeps.jobs = jobs.iter().map(|it| it.job).collect();
         self.sweeps.shared.retain(|job| !self.sweeps.jobs.contains(job));
         self.sweeps.refused.retain(|job| !self.sweeps.jobs.contains(job));
+        jobs.iter()
+            .filter(|it| it.is_ownerless || it.top.is_some())
+            .for_each(|it| _ = self.sweeps.ownerless.remove(&it.job));
         let (id, asked) = (self.next_serial(), self.now);
         let nodes: Vec<_> = self.peers.live_nodes().filter(|_| self.ending.is_none()).collect();
         nodes.iter().for_each(|node| self.command(*node, Command::Sweep { id, jobs: jobs.clone() }));
