@@ -56,7 +56,7 @@ Two guesses were wrong. That the slot in `submit` explained 1500165471 was only 
 | A step in replaced work fails rightly, but says that a ref's owner has gone | 1662010464, and 774012295 by its text | It has no test |
 | A job timed out after 28.7 s with no leader, probably rightly | 1661007455 | Traced only that far, with no test |
 
-The first four have tests that expect them. The last count also found these, which are **not traced** and have no test:
+The first four have tests that expect them. The last count also found these, which were [traced later](885-the-last-nine-seeds.md):
 
 | seed | rule | what is known |
 |---|---|---|
