@@ -13,12 +13,6 @@ PLAIN = "plain" in sys.argv
 def call(function, *args):
     return function(*args) if PLAIN else hopstep.get(hopstep.remote(function).remote(*args))
 """
-SETTINGS = """
-import functools, types
-@functools.cache
-def settings(): return types.SimpleNamespace(dry=False)
-def f(): return settings().dry
-"""
 DATABASE = """
 import sqlite3
 ready = False
@@ -32,31 +26,16 @@ def f():
         return db.execute("select a from t").fetchall()
 """
 MISSED = {
-    "a library sets it": (
-        "import argparse\nparser = argparse.ArgumentParser()\nparser.add_argument('--dry')\n"
-        "parser.parse_args(['--dry', 'yes'], m.settings())",
-        SETTINGS,
-    ),
-    "a library hands it on": (
-        "import contextvars\nNOW = contextvars.ContextVar('now')\n"
-        "NOW.set(m.settings())\nNOW.get().dry = True",
-        SETTINGS,
+    "a library sets it by names that it got elsewhere": (
+        "m.parser().parse_args(['--dry', 'yes'], m.settings())",
+        "import argparse, functools, types\n@functools.cache\n"
+        "def settings(): return types.SimpleNamespace(dry=False)\ndef f(): return settings().dry\n"
+        "def parser():\n    (it := argparse.ArgumentParser()).add_argument('--dry')\n    return it",
     ),
     "a method whose result is used": (
         "open('prod.ini', 'w').write('[prod]')\nassert m.parser().read('prod.ini')",
         "import configparser, functools\n@functools.cache\n"
         "def parser(): return configparser.ConfigParser()\ndef f(): return parser().sections()",
-    ),
-    "the task passes the value back": (
-        "m.login('ann')",
-        "USER, VALID = 'guest', False\n"
-        "def login(name):\n    global USER, VALID\n    USER, VALID = name, True\n"
-        "def f():\n    if not VALID: login(USER)\n    return USER",
-    ),
-    "the task sets up only after an error": (
-        "m.login()",
-        "TOKEN = None\ndef login():\n    global TOKEN\n    TOKEN = 'key'.upper()\n"
-        "def f():\n    try: return f'as {TOKEN}'\n    except PermissionError: login()",
     ),
 }
 
@@ -84,40 +63,28 @@ def test_a_setting_in_a_workers_own_place_is_not_dropped(compare, name):
 
 
 @known("only a few statements are known to do harm")
-@pytest.mark.parametrize(
-    "set_up",
-    [
-        "db.executescript('create table if not exists t (a); insert into t values (0)')",
-        "import pandas; pandas.DataFrame({'a': [0]}).to_sql('t', db, if_exists='replace', index=0)",
-    ],
-    ids=["seeds", "replaces"],
-)
-def test_a_repeated_set_up_leaves_a_databases_rows(compare, set_up):
+def test_a_repeated_set_up_leaves_a_databases_rows(compare):
+    set_up = "db.executescript(f'create table if not exists t (a); insert into t values ({-1})')"
     compare("m.f()\nprint(call(m.f))", DATABASE.format(set_up), "StateError")
 
 
-@known("a task knows only the files that were written before its launch")
-def test_a_set_up_that_the_client_runs_after_the_launch_keeps_its_rows(compare):
-    script = """
-ref = None if PLAIN else hopstep.remote(m.later).remote()
-m.add("client")
-m.later() if PLAIN else hopstep.get(ref)
-print(open("rows").read())"""
+@known("nothing tells the client which files its tasks' set-ups have written")
+def test_a_set_up_that_the_client_runs_after_a_task_keeps_its_rows(compare):
     module = """
-import functools, os, time
+import functools
 @functools.cache
 def file(): return open("rows", "w")
-def add(row): print(row, file=file(), flush=True)
-def later():
-    while not (os.path.exists("rows") and os.path.getsize("rows")): time.sleep(0.01)
-    add("task")"""
+def add(row): print(row, file=file(), flush=True)"""
+    compare(
+        "call(m.add, 'task')\nm.add('client')\nprint(open('rows').read())", module, "StateError"
+    )
+
+
+@known("only the order of a module's own settings is checked")
+def test_a_cache_from_before_a_variable_is_not_made_from_it(compare):
+    module = "import functools, os\n@functools.cache\ndef zone(): return os.getenv('ZONE')"
+    script = "m.zone()\nos.environ['ZONE'] = 'north'\nprint(call(lambda: m.zone()))"
     compare(script, module, "StateError")
-
-
-@known("that is also how a program replaces rows on purpose")
-def test_a_file_that_an_import_opens_to_update_keeps_its_rows(compare):
-    module = "open('rows', 'a').close()\nFILE = open('rows', 'r+b', 0)\ndef add(it): FILE.write(it)"
-    compare("m.add(b'a')\ncall(m.add, b'b')\nprint(open('rows').read())", module, "StateError")
 
 
 @known("what may be a change, or a set-up, is taken for one")
@@ -133,8 +100,13 @@ def test_a_file_that_an_import_opens_to_update_keeps_its_rows(compare):
             "m.save('queued')\ncall(m.save, 'done')\nprint(open('rows').read())",
             "def save(text):\n    if text:\n        with open('rows', 'w') as it: it.write(text)",
         ),
+        (
+            "m.rate()\nm.QUIET = 2\nprint(call(lambda: m.rate()))",
+            "import functools\nQUIET = 1\n@functools.cache\n"
+            "def rate():\n    if not QUIET: print('loading')\n    return 5",
+        ),
     ],
-    ids=["method", "file"],
+    ids=["method", "file", "setting"],
 )
 def test_a_harmless_program_gets_no_state_error(compare, script, module):
     compare(script, module)

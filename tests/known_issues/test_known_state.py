@@ -23,14 +23,6 @@ def known(name, reason, script, module, **more):
 
 PROGRAMS = [
     known(
-        "variable that is first set after an import",
-        "a worker's import has each variable that the client had not set by then",
-        "os.environ['TABLE'] = 'south'\n"
-        "print(call(lambda: m.DB.execute('select name from sqlite_master').fetchall()))",
-        "import os, sqlite3\nDB, name = sqlite3.connect(''), os.getenv('TABLE', 'north')\n"
-        "DB.execute(f'create table {name} (x)')",
-    ),
-    known(
         "key that is an address",
         "an id() travels as the number that it is in the client, unless it is plainly a key",
         "print(call(lambda: m.NAMES.get((id(m.ONE), 'name'))))",
@@ -41,15 +33,6 @@ PROGRAMS = [
         "its keys stay the client's addresses",
         "print(call(lambda: (m.NAMES.get(id(m.ONE)), len([*m.NAMES]))))",
         "ONE = []\nNAMES = {id(ONE): 'one'}",
-    ),
-    known(
-        "later deque that a thread changes",
-        "it is pickled item by item, and the thread has its turn between two",
-        "m.RECENT['a'] = m.deque([m.Key(), m.Key()], 2)\n"
-        "try: print(call(lambda: len(m.RECENT['a'])))\nexcept RuntimeError: print('failed')",
-        "import threading\nfrom collections import deque\nRECENT = {}\nclass Key:\n"
-        "    def __getstate__(self):\n"
-        "        (it := threading.Thread(target=RECENT['a'].rotate)).start(), it.join()",
     ),
     known(
         "object that a launch could reach",
@@ -118,13 +101,4 @@ def f():
         HEAD + "import billing, slow\nbilling.DRY_RUN = True\nprint(call(m.f)[0])"
     )
     done = run_script(script, cluster=make_cluster(1, 1, connect=False), timeout=90)
-    assert done.stdout == "True\n"
-
-
-@pytest.mark.xfail(strict=True, reason="no path of steps leads to a set's member or a dict's key")
-def test_a_set_of_shipped_files_is_in_the_nodes_copy(make_cluster, write_script):
-    write_script("import os\nHERE = os.path.dirname(__file__)\nALL = {HERE + '/a.csv'}", "m.py")
-    script = "hopstep.init(runtime_env={'working_dir': m.HERE})\n"
-    script += "print(call(lambda: m.HERE + '/a.csv' in m.ALL))"
-    done = run_script(write_script(HEAD + script), cluster=make_cluster(1, 1, connect=False))
     assert done.stdout == "True\n"

@@ -31,12 +31,6 @@ class Refused(NamedTuple):
     printed: str | None = None
 
 
-class Prints(NamedTuple):
-    """A set-up of the worker's own, which reads a setting of the client's."""
-
-    text: str
-
-
 def needs(verb, *names):
     calls = [f'hopstep.{verb}("{it}")' for it in names]
     return Refused(calls[0], "; ".join(calls))
@@ -59,8 +53,6 @@ def judge(run, outcome=None):
     match outcome:
         case None:
             assert got == plain
-        case Prints(text):
-            assert got == (text, plain[1], 0)
         case Refused(words, remedy, printed):
             assert "StateError: " in str(got[2]) and words in got[2]
             assert got[0] == (printed or plain[0][: len(got[0])])

@@ -1,7 +1,7 @@
 """Changes that are hard to see or to send. Each reaches a task, is refused, or is as in Ray."""
 
 import pytest
-from state_scripts import AS_IN_RAY, Prints, after_import, judge, needs
+from state_scripts import AS_IN_RAY, after_import, judge, needs
 
 from support import run_script
 
@@ -137,8 +137,8 @@ OTHERWISE = {
     "hash that the client has fed": AS_IN_RAY,
     "reset with no trace": AS_IN_RAY,
     "inside a library's object": AS_IN_RAY,
-    "cached array": Prints("[9]\n"),
-    "cache of 300 entries": Prints("9\n"),
+    "cached array": needs("share", "m.rates"),
+    "cache of 300 entries": needs("share", "m.rate"),
     "changed tenth entry": needs("share", "m.rate"),
     "database in memory behind an engine": AS_IN_RAY,
     "code that a task unpickles": needs("share", "m.RATE"),

@@ -1,7 +1,7 @@
 """Ordinary modules, whose tasks print what plain calls do."""
 
 import pytest
-from state_scripts import AS_IN_RAY, Prints, Refused, checker, needs, program, runner
+from state_scripts import AS_IN_RAY, Refused, checker, needs, program, runner
 
 run, check = pytest.fixture(runner), pytest.fixture(checker)
 
@@ -628,7 +628,7 @@ OTHERWISE = {
     "database in memory that a method opens": Refused("the client has set m.ONE.it"),
     "connection that is opened with str()": needs("per_worker", "m._db"),
     "cached logger": AS_IN_RAY,
-    "cached number of numpy's": Prints("9.0\n"),
+    "cached number of numpy's": needs("share", "m.rate"),
     "setting that is set like such a flag": AS_IN_RAY,
     "set-up with a flag that also sets defaults": needs("share", "m.ALL", "m.done"),
     "task that connects on first use": needs("per_worker", "m._db"),

@@ -19,8 +19,8 @@ def program(text):
     name, _, outcome = title.partition(": ")
     script, *modules = re.split(r"(?m)^--- (\w+)\n", files)
     match outcome.split():
-        case ["share", *names]:
-            outcome = needs("share", *names)
+        case ["share" | "per_worker" as verb, *names]:
+            outcome = needs(verb, *names)
         case ["raises", label]:
             outcome = Refused(label)
         case ["ray"]:

@@ -87,7 +87,9 @@ def describe() -> bytes:
     if not (_files or unlisted):
         return b""
     host = os.uname().nodename
-    written = writers.Written(host, _began_ns, _files, unlisted, imported if shared else [])
+    written = writers.Written(
+        host, _began_ns, _files, unlisted, imported if shared else [], os.getpid()
+    )
     # Later versions' bytes depend on counts of references.
     return marshal.dumps(tuple(written), 2)
 

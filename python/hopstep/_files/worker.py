@@ -19,7 +19,7 @@ from types import CodeType, FrameType
 from typing import Any, Literal, NamedTuple
 
 from hopstep import _core
-from hopstep._files import appending, writers
+from hopstep._files import appending, updating, writers
 from hopstep.exceptions import StateError
 
 _REPEATED = (
@@ -89,8 +89,22 @@ def _may_repeat() -> bool:
     )
 
 
-def _is_listed(file: Any) -> bool:
-    return bool(_written.files) and writers.key(os.path.realpath(file)) in _written.files
+def _is_clients(file: Any) -> bool:
+    is_listed = bool(_written.files) and writers.key(os.path.realpath(file)) in _written.files
+    return is_listed or _is_open_in_client(file)
+
+
+def _is_open_in_client(file: str) -> bool:
+    """For writing. It may have opened it only after the launch."""
+    if not (_written.pid and _written.host == os.uname().nodename and os.path.isfile(file)):
+        return False
+    path = os.path.realpath(file)
+    with contextlib.suppress(OSError):
+        for link in list(os.scandir(f"/proc/{_written.pid}/fd")):
+            with contextlib.suppress(OSError):
+                if os.readlink(link) == path and os.lstat(link).st_mode & stat.S_IWUSR:
+                    return True
+    return False
 
 
 def _repeater(path: str) -> Literal["import", "set-up"] | None:
@@ -101,7 +115,7 @@ def _repeater(path: str) -> Literal["import", "set-up"] | None:
     imports = [writers.of_frame(it) for it in frames if writers.is_import(it)]
     if theirs.intersection(imports) and hasattr(_this_thread, "stand_ins"):
         return "import"
-    if theirs and any(_is_set_up(it.f_code) for it in frames):
+    if (theirs or _is_open_in_client(path)) and any(_is_set_up(it.f_code) for it in frames):
         return "set-up"
     is_repeated = theirs.intersection(map(writers.of_frame, frames))
     return "set-up" if (theirs and imports) or (is_repeated and _may_run_once(frames[0])) else None
@@ -186,7 +200,7 @@ def note_if_new(file: Any) -> None:
 def check(file: Any, folder: int, replacement: Any = None) -> None:
     """Before it is emptied, removed or replaced in a way that has no stand-in."""
     file = os.path.join(f"/proc/self/fd/{folder}" if folder >= 0 else "", os.fsdecode(file))
-    if not (is_ahead_of_task or _may_repeat() or _is_listed(file)):
+    if not (is_ahead_of_task or _may_repeat() or _is_clients(file)):
         return
     path = os.path.realpath(file)
     if is_ahead_of_task and writers.running() and os.path.isfile(path):
@@ -203,11 +217,15 @@ def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     """For `open` with a mode that writes. `None` leaves it to the plain one."""
     if not isinstance(file, str | bytes | os.PathLike) or len(args) > 5 or options.get("opener"):
         return None
-    if not (_may_repeat() or ("w" in mode and _is_listed(os.fsdecode(file)))):
+    if not (_may_repeat() or ("w" in mode and _is_clients(os.fsdecode(file)))):
         return None
     if "w" not in mode:
         note_if_new(file)
-        return _guard_truncation(plain_open(file, mode, *args, **options), "r" in mode)
+        opened = _guard_truncation(plain_open(file, mode, *args, **options), "r" in mode)
+        path, raw = os.path.realpath(os.fsdecode(file)), appending.raw_of(opened)
+        if raw and "r" in mode and _repeater(path) == "import":
+            updating.guard(raw, _error(path))
+        return opened
     if not (repeater := _repeater(path := os.path.realpath(os.fsdecode(file)))):
         return None
     package, is_empty = writers.calling_package(), not os.path.getsize(path)

@@ -22,6 +22,8 @@ class Written(NamedTuple):
     unlisted: list[int]
     # The modules that the client has imported, if any of them may have written to an open file.
     imported: list[int]
+    # On its machine, this shows the files that it has opened since the launch.
+    pid: int = 0
 
 
 def key(text: str) -> int:

@@ -7,11 +7,12 @@ import io
 import itertools
 import sys
 from types import ModuleType
-from typing import Any
+from typing import Any, NoReturn
 
 from hopstep import _core
 from hopstep._core import Shape
 from hopstep._modules import _contents
+from hopstep.exceptions import StateError
 
 _IMMUTABLE: tuple[Any, ...] = (tuple, frozenset, str, bytes, int, float)
 _OF_MOCKS = ("_mock_return_value", "_mock_side_effect", "_mock_wraps", "_mock_name")
@@ -24,13 +25,8 @@ def reduce(value: Any) -> tuple[Any, ...] | None:
         with contextlib.suppress(ValueError):
             arguments = f"({repr(value)[len('count(') : -1]},)"
             return kind, ast.literal_eval(_core.parse(arguments, "eval"))
-    if (
-        kind is io.TextIOWrapper
-        and "+" in getattr(value, "mode", "")
-        and not _core.origin_of(value)
-    ):
-        # cloudpickle would copy its text, and what tasks write would be lost.
-        raise TypeError("cannot pickle a file that is open for writing")
+    if kind is io.TextIOWrapper and "+" in getattr(value, "mode", ""):
+        return _reduce_writable(value)
     if issubclass(kind, _IMMUTABLE) and _core.shape_of(value) != Shape.MEMBER:
         return _reduce_immutable(value)
     if issubclass(kind, getattr(sys.modules.get("unittest.mock"), "NonCallableMock", ())):
@@ -38,6 +34,35 @@ def reduce(value: Any) -> tuple[Any, ...] | None:
     if hasattr(kind, "__getattr__") and not issubclass(kind, type | ModuleType):
         return _reduce_delegating(value)
     return None
+
+
+def _reduce_writable(file: io.TextIOWrapper) -> tuple[Any, ...]:
+    """cloudpickle would copy its text, and what tasks write there would be lost."""
+    file.flush()
+    if not (origin := _core.origin_of(file)) or "a" in file.mode:
+        raise TypeError("cannot pickle a file that is open for writing")
+    position = file.tell()
+    file.seek(0)
+    text = file.read()
+    file.seek(position)
+    return _Text, (text, position, file.name, "".join(origin.path))
+
+
+class _Text(io.StringIO):
+    """A task's copy of such a file."""
+
+    def __init__(self, text: str, position: int, name: str, label: str) -> None:
+        super().__init__(text)
+        self.seek(position)
+        self.name, self._label = name, label
+
+    def _refuse(self, *_: object) -> NoReturn:
+        raise StateError(
+            f"a task has a copy of {self._label}, so what it writes there would be lost. Open it "
+            f'with "a", or call hopstep.per_worker("{self._label}") and seek before each write'
+        )
+
+    write = writelines = truncate = _refuse
 
 
 def _reduce_delegating(value: Any) -> tuple[Any, ...] | None:

@@ -15,7 +15,7 @@ import threading
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
-from pathlib import PurePath
+from pathlib import PosixPath, PurePath
 from types import CellType, CodeType, FunctionType, MappingProxyType, ModuleType
 from typing import Any, NamedTuple
 
@@ -698,6 +698,20 @@ def fill_module(
     _state.filled[id(module)], _state.globals[id(module)] = module, list(variables)
 
 
+def _as_shipped(theirs: list[Any] | None, ours: Any) -> list[Any] | None:
+    """No step leads to a key, so `local` cannot keep those that name the node's copy."""
+    bundle = _core.installed_bundle()
+    # The copy is written only once an import or a task needs it.
+    if not (theirs and bundle and os.path.exists(bundle.locate(""))):
+        return theirs
+    copies = [type(it)(bundle.locate(os.fspath(it))) if _is_a_path(it) else Unset for it in theirs]
+    return [copy if copy in ours else it for it, copy in zip(theirs, copies, strict=True)]
+
+
+def _is_a_path(value: Any) -> bool:
+    return type(value) in (str, PosixPath) and str(value).startswith("/")
+
+
 def fill(holder: Any, filling: tuple[Any, ...]) -> None:
     if type(holder) is Unshipped:
         return
@@ -711,6 +725,10 @@ def fill(holder: Any, filling: tuple[Any, ...]) -> None:
         ]
         variables, fields = _less_unchanged(variables, changes), _less_unchanged(fields, changes)
         keys, items = _only_changed(holder, keys, items, set(changes))
+    if id(holder) in _state.taken and type(holder) in (dict, set) and holder:
+        keys, items = (
+            (_as_shipped(keys, holder), items) if keys else (keys, _as_shipped(items, holder))
+        )
     if keys and items and OwnElse in set(map(type, items)):
         pairs = zip(keys, items, strict=True)
         pairs = [(k, dict.get(holder, k, v.other) if type(v) is OwnElse else v) for k, v in pairs]  # type: ignore[assignment]

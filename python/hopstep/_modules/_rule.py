@@ -7,6 +7,7 @@ See journal/830-one-rule-for-module-state.md.
 import ast
 import contextlib
 import functools
+import re
 import sys
 import weakref
 from collections.abc import Callable
@@ -205,6 +206,20 @@ def compiled(text: str) -> CodeType | None:
     with contextlib.suppress(SyntaxError, RecursionError, ValueError):
         return _core.quietly(lambda: compile(*arguments))  # type: ignore[no-any-return]
     return None
+
+
+@functools.lru_cache(1024)
+def self_replacing(text: str) -> list[tuple[str, CodeType]]:
+    """The globals in which its import puts a function that assigns them, and those functions."""
+    top = compiled(text) if re.search(r"\bglobal \w", text) else None
+    named = {it.co_name: it for it in (top.co_consts if top else ()) if type(it) is CodeType}
+    aliases = re.findall(r"(?m)^(\w+)(?::.*)? = (\w+) *(?:#.*)?$", text)
+    named |= {alias: named[it] for alias, it in aliases if it in named}
+    return [
+        (name, it)
+        for name, it in named.items()
+        if name in it.co_names and name in _core.Uses(it).globals_written
+    ]
 
 
 def clients_code(of_task: set[str]) -> tuple[list[object], list[tuple[CodeType, dict[str, Any]]]]:

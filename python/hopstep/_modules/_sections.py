@@ -34,7 +34,7 @@ from hopstep._modules._contents import CONSTANTS
 from hopstep._modules._fingerprint import fingerprint, is_an_unused_proxy
 from hopstep._modules._unshipped import Unshipped
 from hopstep._pickles import _generators, _pickler
-from hopstep._process import _variables
+from hopstep._process import _settings, _variables
 
 if TYPE_CHECKING:
     from hopstep._modules._snapshot import Snapshot
@@ -380,12 +380,17 @@ class Section(_Pickler):
         home, step, *_ = origin.path
         variables = set[str]()
         if _is_a_connection(value, origin):
-            self.snapshot.connecting.add(home)
             variables = _sources.variables_behind(home, step[1:])
+            self.snapshot.connecting[home] |= variables
+        # An inherited value stays at home, so no worker's import can find it again.
+        lost = [it for it, was_there in _settings.set_since(home, variables).items() if was_there]
+        checks = _variables.checks(variables) | dict.fromkeys(
+            _variables.checks(lost), _variables.LOST
+        )
         changes = _connections.describe(
             value, origin, partial(self.snapshot.screen.setting, value, origin.path)
         )
-        call = Call(_restore.own, origin.path, type(value).__name__, _variables.checks(variables))
+        call = Call(_restore.own, origin.path, type(value).__name__, checks)
         return call.then(_restore.configure, (changes, nodes))
 
     def other(self, value: object, shape: Shape) -> Call | None:
@@ -422,6 +427,9 @@ def _needs_no_path(value: Any, shape: Shape, is_deep: bool) -> bool:
     """Whether it is a node though it is new, as a plain pickle would not be true to it."""
     if shape != Shape.RECORD:
         return shape == Shape.CELL or module_of(value) is not None
+    if type(value) is deque:
+        # Its own pickle fails if a thread changes it meanwhile.
+        return True
     if type(value) in (dict, set):
         # A key that leads back here would be hashed before it had its attributes.
         kinds = set(map(type, value.copy())) - CONSTANTS

@@ -94,8 +94,8 @@ class Snapshot:
         self._room, self._most_sent = _MOST_SENT_DIFFERING, MOST_SENT_UNCHANGED
         self.refs: list[object] = []
         self.islands: list[Island] = []
-        # The modules whose imports have made something that cannot travel.
-        self.connecting: set[str] = set()
+        # The modules whose imports have made something that cannot travel, with its variables.
+        self.connecting = defaultdict[str, set[str]](set)
         # Those that a later import may have changed.
         self.altered = {_home(it.holder) for it in verdict.left}
         # These are since the last section. A worker's exit handlers must not finish them.
@@ -480,7 +480,8 @@ def pack(
             failures[failed.args[0]] = failed.args[1]
         else:
             break
-    settings = _settings.describe()
+    connecting = dict(snapshot.connecting) if snapshot else {}
+    settings = _settings.describe(connecting)
     at_home = {name: changed for name, _, _, changed in modules if changed}
     moving = _counters.Moving(snapshot.counters if snapshot else [])
     if not (snapshot or settings or at_home):
@@ -494,7 +495,6 @@ def pack(
         else {}
     )
     imported = {*reached, *(it for later in declarers.values() for it in later)}
-    connecting = snapshot.connecting if snapshot else set()
     left = {it.label for it in verdict.left}
     state = Call(
         _restore.install,
@@ -504,7 +504,10 @@ def pack(
         order,
         declarers,
         at_home,
-        {it: _early.found_by(it, it in connecting, left) for it in sorted(imported | connecting)},
+        {
+            it: _early.found_by(it, it in connecting, left)
+            for it in sorted({*imported, *connecting})
+        },
         settings,
         generation,
         _variables.checks(_sources.variables() & _settings.inherited() if snapshot else ()),

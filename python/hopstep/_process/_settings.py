@@ -12,7 +12,7 @@ import sys
 import threading
 import time
 import warnings
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any, NamedTuple
 
 from hopstep import _core
@@ -53,6 +53,8 @@ _folders: dict[str, str | None] = {}
 _precisions: dict[str, int] = {}
 # By module: the variables that the program had set as its import began.
 _set_before: dict[str, dict[bytes, bytes]] = {}
+# By module: all the variables as its import ended.
+_after: dict[str, dict[bytes, bytes]] = {}
 # In a worker: where it would be but for the client's `chdir`, and what each thread has been given.
 _home: str | None = None
 _this_thread = threading.local()
@@ -70,6 +72,17 @@ def note_import(name: str) -> None:
         _folders[name] = folder
     if (decimal := _decimal()) and decimal[0][0] != _DEFAULT_PRECISION:
         _precisions[name] = decimal[0][0]
+
+
+def note_import_ended(name: str) -> None:
+    _after[name] = _store.copy()
+
+
+def set_since(module: str, names: set[str]) -> dict[str, bool]:
+    """Those that the program first changed after its import, and whether each was there before."""
+    after, now = _after.get(module, _store), _store.copy()
+    keys = [it for it in map(os.fsencode, sorted(names)) if after.get(it) is _inherited.get(it)]
+    return {os.fsdecode(it): it in after for it in keys if after.get(it) != now.get(it)}
 
 
 class Settings(NamedTuple):
@@ -143,7 +156,8 @@ def _numpy_errors() -> dict[str, str] | None:
     return read() if read else None
 
 
-def describe() -> Settings | None:
+def describe(connecting: Mapping[str, set[str]] = {}) -> Settings | None:
+    """`connecting` has, by module, the variables from which its import makes connections."""
     now, folder, limit, errors = _store.copy(), _folder(), sys.getrecursionlimit(), _numpy_errors()
     variables = {
         name: now.get(name)
@@ -157,6 +171,12 @@ def describe() -> Settings | None:
     ]
     if decimal := _decimal():
         decimal = decimal[0], sorted(it.__name__ for it, is_on in decimal[1].items() if is_on)
+    earlier = {
+        module: it for module, set_ in _set_before.copy().items() if (it := _since(set_, now))
+    }
+    for module, names in sorted(connecting.items()):
+        for name in [it for it, was_there in set_since(module, names).items() if not was_there]:
+            earlier.setdefault(module, {})[os.fsencode(name)] = None
     settings = Settings(
         variables,
         folder if folder != _first_folder else None,
@@ -169,7 +189,7 @@ def describe() -> Settings | None:
         _logging.describe(),
         _locales.describe(),
         _options.describe(),
-        {module: it for module, set_ in _set_before.copy().items() if (it := _since(set_, now))},
+        earlier,
         None,
         _precisions.copy(),
     )

@@ -18,6 +18,9 @@ from hopstep.exceptions import StateError
 # These say where a process is, so each machine is meant to have its own.
 _LOCAL = ("HOME", "HOSTNAME", "LANG", "LOGNAME", "PATH", "PWD", "SHELL", "TERM", "TMPDIR", "USER")
 
+# A check that no value has.
+LOST = -2
+
 # Those of `env_vars`, and those of them that a shipped module mentions.
 fixed: set[str] = set()
 mentioned: set[str] = set()

@@ -156,6 +156,7 @@ pub fn record(name: &str, module: &Bound<'_, PyAny>) -> PyResult<()> {
         return Ok(());
     }
     forget(name);
+    imported!(module.py(), "hopstep._process._settings", "note_import_ended")?.call1((name,))?;
     let (path, globals) = (Arc::new(Path { module: name.into(), last: None }), steps(module)?);
     let root = Arc::new(Known::new(module, Shape::Value, path.clone(), &globals)?);
     remember(module, root.clone());

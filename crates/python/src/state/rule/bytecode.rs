@@ -17,6 +17,8 @@ use crate::state::code::is_code;
 const NULL: usize = usize::MAX;
 const COMPUTING: &str = "BINARY UNARY COMPARE IS FORMAT CONVERT BUILD";
 const ENDING: &str = "RETURN_VALUE RETURN_CONST RAISE_VARARGS RERAISE JUMP_FORWARD";
+/// A handler of one of these may be a lazy set-up.
+const OF_MISSING: &str = "NameError AttributeError LookupError KeyError IndexError TypeError";
 const SPECIAL: [&str; 4] = ["__enter__", "__exit__", "__aenter__", "__aexit__"];
 /// The arguments of `BINARY_OP`.
 const IN_PLACE: Range<usize> = 13..26;
@@ -40,6 +42,7 @@ struct Instruction {
 struct Frame {
     stack: Vec<Made>,
     locals: Vec<Made>,
+    is_recovery: bool,
 }
 
 struct Reader<'py> {
@@ -125,6 +128,7 @@ impl Instruction {
 
 impl Frame {
     fn join(&mut self, other: &Self) {
+        self.is_recovery &= other.is_recovery;
         let stacks = self.stack.iter_mut().rev().zip(other.stack.iter().rev());
         for (ours, theirs) in stacks.chain(self.locals.iter_mut().zip(&other.locals)) {
             for step in theirs {
@@ -160,6 +164,7 @@ impl<'py> Reader<'py> {
                 Some(other) => self.frame = other,
                 None => {}
             }
+            self.frame.is_recovery |= it.name == "PUSH_EXC_INFO";
             self.is_certain = arriving.is_empty() && !has_returned;
             has_returned |= is_one_of(it.name, "RETURN_VALUE RETURN_CONST")
                 || it.name == "PUSH_EXC_INFO" && self.is_certain;
@@ -192,6 +197,7 @@ impl<'py> Reader<'py> {
             inputs,
             offset,
             is_certain,
+            is_recovery: self.frame.is_recovery,
             block,
             is_target: false,
             is_discarded: false,
@@ -284,6 +290,7 @@ impl<'py> Reader<'py> {
                 self.push(Verb::Constant(it.argument.into_pyobject(py)?.into_any().unbind()), vec![])
             }
             "GLOBAL" => {
+                self.frame.is_recovery &= !is_one_of(&self.names[it.argument >> 1], OF_MISSING);
                 // What is called may be an attribute or an item of the global, so that stays on top.
                 self.frame.stack.extend((it.argument & 1 == 1).then(|| smallvec![NULL]));
                 self.push(Verb::Global(self.names[it.argument >> 1]), vec![]);

@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::FxBuildHasher;
 
 use super::lookups::grouped;
 use super::steps::{Code, Name, Slot, is_one_of, name};
@@ -319,7 +319,8 @@ impl<'py> Walk<'_, 'py> {
         let index = *self.frame_for.entry(key).or_insert_with(|| {
             *count += 1;
             self.facts.runs_of.entry(code.id()).or_default().push(self.frames.len());
-            self.facts.runs.push(Run { code, calls: FxHashSet::default(), writes: Vec::new() });
+            let (calls, callers, reads, writes) = Default::default();
+            self.facts.runs.push(Run { code, calls, callers, reads, writes });
             self.frames.push(Frame {
                 function,
                 given: bound.clone(),
@@ -333,6 +334,7 @@ impl<'py> Walk<'_, 'py> {
         if let Some(run) = self.at.frame.filter(|_| !self.at.is_guess).map(|it| &mut self.facts.runs[it]) {
             run.calls.insert((run.code.steps[self.at.step].offset, index));
         }
+        self.facts.runs[index].callers.insert(self.at.frame.map(|it| (it, self.at.step)));
         let frame = &mut self.frames[index];
         frame
             .given
@@ -364,7 +366,8 @@ impl<'py> Walk<'_, 'py> {
                     (Some(value), _) => value,
                     (None, _) => {
                         let default = self.functions[function].defaults.iter().find(|(it, _)| it == name);
-                        given.rest.clone() | default.map_or(UNKNOWN, |(_, it)| *it)
+                        given.rest.clone()
+                            | default.copied().map_or(UNKNOWN, |(_, it)| self.note_source(it, None))
                     }
                 },
             );
@@ -403,7 +406,8 @@ impl<'py> Walk<'_, 'py> {
             )
         };
         let is_equal = texts(&ours).is_some_and(|it| Some(it) == texts(&theirs));
-        if is_equal || ours == theirs && !ours.has(UNKNOWN) { ours } else { ours | GIVEN }
+        let is_same = is_equal || ours == theirs && !ours.has(UNKNOWN);
+        if is_same && !theirs.iter().any(|it| task.is_echo(it)) { ours } else { ours | GIVEN }
     }
 
     fn construct(&mut self, class: Id, given: &Arguments) -> Value {

@@ -12,6 +12,8 @@ use super::steps::{Code, CodeId, How, Verb, name};
 use super::things::{DERIVED, GIVEN, Id, Key, MOCK, Thing, Things};
 use super::walk::{Facts, Walk, Write};
 use crate::imported;
+use crate::state::part::dict_of;
+use crate::state::shape::is_constant;
 
 type WithGlobals<'py> = (Bound<'py, PyAny>, Bound<'py, PyDict>);
 
@@ -160,7 +162,15 @@ impl Conflicts<'_, '_> {
                 !has_its_own || is_direct && !self.is_lazy(write) && (write.value.has(GIVEN) || is_untested)
             }
             How::Assigns if is_direct && tasks().next().is_some() => {
-                is_untested || only_switches(py, &write.code)
+                // A worker that lacks a connection meets the error. One that lacks a token or a mode may not.
+                let now = self
+                    .things
+                    .object(write.place.0)
+                    .and_then(|it| dict_of(&it)?.get_item(write.place.1?.object(py)).ok()?);
+                let is_only_recovered = now.is_some_and(|it| is_constant(&it))
+                    && tasks().all(|it| task.is_recovery(it))
+                    && !self.client.facts.is_recovery(write);
+                is_untested || only_switches(py, &write.code) || is_only_recovered
             }
             _ => false,
         }
@@ -193,7 +203,7 @@ impl Conflicts<'_, '_> {
     }
 
     /// Whether what is there now can be its work.
-    fn may_have_run(&mut self, write: &Write) -> bool {
+    pub fn may_have_run(&mut self, write: &Write) -> bool {
         let (things, (holder, name)) = (&mut *self.things, write.place);
         let Some(object) = things.object(holder) else { return false };
         let now: Vec<Id> = match (write.how, name) {

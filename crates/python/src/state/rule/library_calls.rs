@@ -284,8 +284,9 @@ impl<'py> Walk<'_, 'py> {
             for id in data {
                 self.note_use(id, &Value::NOTHING);
                 self.note_patch(id, index, given);
+                self.hand_over(id);
                 if let Some(code) = self.code().filter(|_| self.things.is_constant(id)) {
-                    *self.facts.texts.entry((code, self.at.step)).or_default() |= id;
+                    *self.facts.texts.entry((code, self.at.step)).or_default() |= taint([&value]) | id;
                 }
             }
         }

@@ -5,10 +5,11 @@ use pyo3::types::{PyDict, PyList, PySet, PyTuple};
 use rustc_hash::FxHashMap;
 
 use super::calls::Arguments;
-use super::steps::{Code, How, Name, Slot, Verb, name};
+use super::steps::{Code, How, Name, Slot, Step, Verb, name};
 use super::things::{Id, Thing, UNKNOWN, Value, derived};
 use super::walk::{Function, Walk};
 use crate::function::{RemoteFunction, WithOptions};
+use crate::state::part::dict_of;
 use crate::state::shape::{Shape, is_constant};
 use crate::{bundle, imported};
 
@@ -63,8 +64,35 @@ impl<'py> Walk<'_, 'py> {
             {
                 self.found((module, Some(name)), Value::NOTHING) | builtin
             }
-            found => self.found((module, Some(name)), found.into()),
+            found => self.found((module, Some(name)), found.into()) | self.replaced(module, name),
         }
+    }
+
+    /// The function that a worker has in that global, if the client's has put something else there.
+    fn replaced(&mut self, module: Id, name: Name) -> Option<Id> {
+        if self.task.is_some() || !self.things.is_imported(module) || !self.things.is_module(module) {
+            return None;
+        }
+        if !self.replaced.contains_key(&module) {
+            let all = self.all_replaced(module);
+            let all = self.checked(all)?;
+            self.replaced.insert(module, all);
+        }
+        self.replaced[&module].iter().find(|(it, _)| *it == name).map(|(_, it)| *it)
+    }
+
+    fn all_replaced(&mut self, module: Id) -> PyResult<Vec<(Name, Id)>> {
+        let Some(globals) = self.things.object(module).and_then(|it| dict_of(&it)) else { return Ok(vec![]) };
+        let ((_, home, package), mut found) = (self.home_of(&globals), Vec::new());
+        let text = bundle::imported_text(&home);
+        let all = imported!(self.py, "hopstep._modules._rule", "self_replacing")?.call1((text,))?;
+        for (name, code) in all.extract::<Vec<(String, Bound<'py, PyAny>)>>()? {
+            let name = Name::new(self.py, &name);
+            if self.things.is_changed((module, Some(name)))? {
+                found.extend(self.top_level(&code, module, &home, &package).map(|it| (name, it)));
+            }
+        }
+        Ok(found)
     }
 
     /// A module, or with no `names` the package at its top.
@@ -150,6 +178,7 @@ impl<'py> Walk<'_, 'py> {
         if holders.is_vague() {
             values.push(self.guessed(name));
         }
+        self.facts.cleared.extend(holders.known().filter(|_| &*name == "cache_clear"));
         for id in holders.known() {
             let object = self.things.object(id);
             let is_remote = object.as_ref().is_some_and(|it| {
@@ -180,7 +209,7 @@ impl<'py> Walk<'_, 'py> {
                     if own.is_none() || self.may_be_lazy(id, name) {
                         by_class.extend(self.things.kind(id).map(|class| (class, id)));
                     }
-                    self.found((id, Some(name)), own.into())
+                    self.found((id, Some(name)), own.into()) | self.replaced(id, name)
                 }
                 _ => UNKNOWN.into(),
             });
@@ -204,12 +233,16 @@ impl<'py> Walk<'_, 'py> {
         values.into_iter().collect()
     }
 
-    /// Whether a descriptor or `__getattr__` may have put that attribute there.
+    /// Whether a descriptor, `__getattr__` or the method of that name may have put that attribute there.
     fn may_be_lazy(&mut self, id: Id, name: Name) -> bool {
         let (things, hook) = (&mut *self.things, name!(self.py, "__getattr__"));
         if let Some(found) = things.of_its_class(id, name) {
-            return things.shape(found) != Some(Shape::Function)
-                && things.of_its_class(found, name!(self.py, "__get__")).is_some();
+            let code = things.object(found).filter(|_| things.is_followed(found) && things.is_imported(id));
+            let code = code.and_then(|it| Code::of(&it.getattr("__code__").ok()?).ok());
+            let sets = |it: &Step| matches!(it.verb, Verb::SetAttribute(it) if it == name);
+            return code.is_some_and(|it| it.steps.iter().any(sets))
+                || things.shape(found) != Some(Shape::Function)
+                    && things.of_its_class(found, name!(self.py, "__get__")).is_some();
         }
         let hook = things.attribute(id, hook).or_else(|| things.of_its_class(id, hook));
         hook.is_some_and(|it| things.is_followed(it))
@@ -357,6 +390,11 @@ impl<'py> Walk<'_, 'py> {
                         continue;
                     };
                     let items = items.iter().map(|it| self.things.of(it)).collect();
+                    slots
+                        .as_deref()
+                        .unwrap_or(&[Slot::Any])
+                        .iter()
+                        .for_each(|it| self.note_read((id, None), *it));
                     found.extend((self.found((id, None), items) | self.default_item(id, key)).iter());
                     self.facts.readers.extend(self.code().map(|it| (it, id)));
                     self.facts.takers.extend(self.code().map(|it| (it, id)));

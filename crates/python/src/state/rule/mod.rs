@@ -5,10 +5,12 @@
 mod bytecode;
 mod calls;
 mod conflicts;
+mod handed;
 mod library_calls;
 mod lookups;
 mod places;
 mod set_ups;
+mod stale;
 mod steps;
 mod things;
 mod walk;
@@ -106,7 +108,11 @@ pub fn find_own<'py>(
     for (place, writes) in &changed {
         found.errors.extend(conflicts.check(*place, writes)?);
     }
-    let left = changed.iter().map(|(it, _)| *it).collect();
+    let left: FxHashSet<_> = changed.iter().map(|(it, _)| *it).collect();
+    set_ups
+        .iter()
+        .filter(|it| !left.contains(&it.guard))
+        .for_each(|it| stale::forget(&conflicts.things.label(it.guard)));
     found.errors.extend(
         Repeats { conflicts: &mut conflicts, left: &left, per_worker: &per_worker, shared: &shared }
             .errors(&set_ups)?,
@@ -119,7 +125,7 @@ pub fn find_own<'py>(
     found.watched = watched.into_iter().filter_map(|it| place_of(&things, it)).collect();
     found.left = changed.iter().filter_map(|(it, _)| place_of(&things, *it)).collect();
     found.returned = task.returned.iter().filter_map(|it| things.object(*it)).collect();
-    for SetUp { guard, frame, block } in set_ups.iter().filter(|it| left.contains(&it.guard)) {
+    for SetUp { guard, frame, block, .. } in set_ups.iter().filter(|it| left.contains(&it.guard)) {
         let code = &task.runs[*frame].code;
         let file = code.object.getattr(py, "co_filename")?.bind(py).str()?.to_string_lossy().into_owned();
         found.set_ups.push((file, code.path.clone(), block.start, block.end, things.label(*guard)));

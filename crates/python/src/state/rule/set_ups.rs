@@ -10,10 +10,14 @@ use rustc_hash::FxHashSet;
 
 use super::conflicts::Conflicts;
 use super::steps::{How, Step, Verb, is_one_of};
-use super::things::{Id, Key, Things, Value};
+use super::things::{Id, Key, Thing, Things, Value};
 use super::walk::{Facts, Run, Site, Write};
 
 const DESTROYING: [&str; 5] = ["drop table", "drop schema", "drop database", "delete from", "truncate table"];
+/// A statement with one of these can be repeated.
+const CAREFUL: [&str; 3] = ["not exists", "on conflict", "on duplicate"];
+/// With one of these, a set-up looks at its table first, or has its own.
+const HARMLESS: [&str; 2] = ["select ", "create temp"];
 const DESTROYERS: &str = "drop_all flushall flushdb rmtree";
 const OF_COMMAND_LINE: &str = "argv parse_args parse_known_args";
 
@@ -22,6 +26,8 @@ pub struct SetUp {
     pub guard: Key,
     pub frame: usize,
     pub block: Range<usize>,
+    /// The step that sets the guard. A cached function has none.
+    pub store: Option<usize>,
 }
 
 /// What some set-ups do, with all that they call.
@@ -32,17 +38,27 @@ pub struct Work<'a> {
 }
 
 pub fn set_ups_of(things: &Things<'_>, task: &Facts) -> Vec<SetUp> {
+    // A function that replaces itself needs no branch.
+    let is_code =
+        |it: Id| things.is_followed(it) || matches!(things.get(it), Thing::Function(_) | Thing::Bound(..));
+    let runs_once = |it: &Write| {
+        !it.is_certain
+            || it.place.1.is_some_and(|name| {
+                it.code.path.rsplit('.').next() == Some(&name) || it.value.known().any(is_code)
+            })
+    };
     let is_tested =
-        |it: &Write| !it.is_certain && task.reads.get(&it.place).is_some_and(|read| *read < it.time);
+        |it: &Write| runs_once(it) && task.reads.get(&it.place).is_some_and(|read| *read < it.time);
     let flags = task.writes.iter().filter(|it| it.how == How::Assigns && is_tested(it));
     let flagged = flags.map(|it| SetUp {
         guard: things.place(it.place),
         frame: it.frame,
         block: it.step().block.clone(),
+        store: Some(it.index),
     });
     let cached = task.cached.iter().flat_map(|(guard, code)| {
         let frames = task.runs_of.get(&code.id()).into_iter().flatten();
-        frames.map(|it| SetUp { guard: *guard, frame: *it, block: 0..code.length })
+        frames.map(|it| SetUp { guard: *guard, frame: *it, block: 0..code.length, store: None })
     });
     flagged.chain(cached).collect()
 }
@@ -52,7 +68,7 @@ pub fn work_of<'a>(set_ups: &[SetUp], task: &'a Facts) -> Work<'a> {
     let (mut seen, mut work) = (FxHashSet::default(), Work::default());
     while let Some((frame, block)) = blocks.pop() {
         if seen.insert((frame, block.clone())) {
-            let Run { code, calls, writes } = &task.runs[frame];
+            let Run { code, calls, writes, .. } = &task.runs[frame];
             let own = code.steps.iter().enumerate().filter(|(_, it)| block.contains(&it.offset));
             work.steps.extend(own.map(|(index, it)| ((code.id(), index), it)));
             work.writes.extend(
@@ -89,10 +105,15 @@ impl Repeats<'_, '_, '_> {
                 self.name(set_up.guard),
             );
             errors.extend(if is_repeated {
-                self.harm(&steps, &writes)?.map(|harm| {
+                let mut harm = self.harm(&steps, &writes)?.or_else(|| self.seeding(set_up, &steps));
+                if harm.is_none() && let Some(setting) = self.conflicts.later_setting(set_up)? {
+                    harm = Some(format!("would use {}, though the client changed that only afterwards", self.name(setting)));
+                }
+                harm.map(|harm| {
                     format!(
                         "{done}, and each worker would run it again, which {harm}. Call hopstep.share(\"{label}\") so \
-                         that tasks find it done, or hopstep.per_worker(\"{label}\") if each worker is meant to run it"
+                         that tasks find it done, or hopstep.per_worker(\"{label}\") if each worker is meant to run it. \
+                         If it holds a connection, move that step to code which only the client calls"
                     )
                 })
             } else {
@@ -108,18 +129,66 @@ impl Repeats<'_, '_, '_> {
         Ok(errors)
     }
 
+    /// Those that it has, or gives to a library.
+    fn texts(&self, site: Site, step: &Step) -> Vec<String> {
+        let Conflicts { things, task, .. } = &*self.conflicts;
+        let given = task.texts.get(&site).into_iter().flat_map(Value::iter);
+        let given = given.filter_map(|it| things.object(it)?.extract::<String>().ok());
+        let read = |it: String| {
+            if it.ends_with(".sql") { std::fs::read_to_string(it).unwrap_or_default() } else { it }
+        };
+        given.chain(step.text(things.py).map(str::to_owned)).map(read).collect()
+    }
+
+    /// If it fills a table that may be there already, with no look at it, whatever the task is given.
+    fn seeding(&self, set_up: &SetUp, steps: &[(Site, &Step)]) -> Option<String> {
+        let task = self.conflicts.task;
+        let code = &task.runs[set_up.frame].code;
+        // A memo, a counter or a note of the last argument does not make its function run only once.
+        let varies = |it: &Step| match it.verb {
+            Verb::Global(name) | Verb::Attribute(name) => set_up.guard.1 == Some(name),
+            Verb::Parameter(index) => !is_one_of(&code.parameters[index], "self cls"),
+            _ => false,
+        };
+        let is_memo = set_up.guard.1.is_none() && !code.parameters.is_empty()
+            || set_up.store.is_some_and(|it| code.behind(it, 0).into_iter().any(varies));
+        let mut found = None;
+        for (site, step) in steps.iter().filter(|_| !is_memo) {
+            let is_fixed = task.texts.get(site).is_some_and(|it| !it.is_from_outside());
+            let says_if_it_exists =
+                matches!(&step.verb, Verb::Call(names) if names.iter().any(|it| it.ends_with("exists")));
+            for text in self.texts(*site, step) {
+                let text = text.to_lowercase();
+                let words: Vec<_> = text
+                    .lines()
+                    .filter(|it| !it.trim_start().starts_with("--"))
+                    .flat_map(str::split_whitespace)
+                    .collect();
+                for statement in words.join(" ").split(';').map(str::trim) {
+                    let is_careful = CAREFUL.iter().any(|it| statement.contains(it));
+                    let is_new = statement.starts_with("create table") && !is_careful;
+                    if is_new
+                        || statement.ends_with("://")
+                        || statement.contains(":memory:")
+                        || HARMLESS.iter().any(|it| statement.starts_with(it))
+                    {
+                        return None;
+                    }
+                    let fills = statement.starts_with("insert into") && !is_careful
+                        || says_if_it_exists && is_one_of(statement, "append replace");
+                    found =
+                        found.or((is_fixed && fills).then(|| statement.chars().take(40).collect::<String>()));
+                }
+            }
+        }
+        found.map(|it| format!("may double or replace a table's rows by {it:?}"))
+    }
+
     fn harm(&mut self, steps: &[(Site, &Step)], writes: &[&Write]) -> PyResult<Option<String>> {
         let py = self.conflicts.things.py;
         let has_new_database = steps.iter().any(|(_, it)| it.text(py) == Some(":memory:"));
         for (site, step) in steps {
-            let Conflicts { things, task, .. } = &*self.conflicts;
-            let given = task.texts.get(site).into_iter().flat_map(Value::iter);
-            let texts = given
-                .filter_map(|it| things.object(it)?.extract::<String>().ok())
-                .chain(step.text(py).map(str::to_owned));
-            let mut texts = texts.map(|it| {
-                if it.ends_with(".sql") { std::fs::read_to_string(it).unwrap_or_default() } else { it }
-            });
+            let mut texts = self.texts(*site, step).into_iter();
             return Ok(Some(match &step.verb {
                 _ if let Some(text) =
                     texts.find(|it| !has_new_database && it.split([';', '\n']).any(destroys)) =>

@@ -175,6 +175,8 @@ pub struct Step {
     pub offset: usize,
     /// Only an error can keep a call from coming to it.
     pub is_certain: bool,
+    /// Only an error leads to it, and not one that says that something is missing.
+    pub is_recovery: bool,
     /// The offsets of the innermost branch that it is in, or else of the whole function.
     pub block: Range<usize>,
     /// It is loaded only to be added to, or stored in.
@@ -239,6 +241,19 @@ impl Code {
             && !self.steps[index].is_certain
             && self.steps[..index].iter().any(|it| tests(it) || asks(it))
             || self.input(&self.steps[index], 0).any(tests)
+    }
+
+    /// The steps from which that input of that step is computed.
+    pub fn behind(&self, step: usize, input: usize) -> Vec<&Step> {
+        let (mut found, mut seen): (Vec<_>, _) =
+            (self.input(&self.steps[step], input).collect(), FxHashSet::default());
+        for at in 0.. {
+            let Some(step) = found.get(at) else { break };
+            found.extend(
+                step.inputs.iter().flatten().filter(|it| seen.insert(**it)).map(|it| &self.steps[*it]),
+            );
+        }
+        found
     }
 
     /// Equal for two values that are written alike.

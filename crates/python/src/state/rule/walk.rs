@@ -66,11 +66,22 @@ pub struct Write {
     pub time: usize,
 }
 
+/// Of something that an import made.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Read {
+    pub place: Key,
+    pub slot: Slot,
+    pub offset: usize,
+}
+
 /// One piece of code, as it is called with some arguments.
 pub struct Run {
     pub code: Arc<Code>,
     /// The frames that it calls, and at which offsets. Guesses are left out.
     pub calls: FxHashSet<(usize, usize)>,
+    /// The frames and steps that call it. `None` is for the start of the walk.
+    pub callers: FxHashSet<Option<(usize, usize)>>,
+    pub reads: FxHashSet<Read>,
     pub writes: Vec<usize>,
 }
 
@@ -82,6 +93,12 @@ pub struct Facts {
     pub reads: FxHashMap<Key, usize>,
     /// Where each object was found.
     pub found_in: FxHashMap<Id, FxHashSet<Key>>,
+    /// Where each constant was found. `None` is for the code itself.
+    pub sources: FxHashMap<Id, FxHashSet<Option<Key>>>,
+    /// The caches whose `cache_clear` is named.
+    pub cleared: FxHashSet<Id>,
+    /// The program's objects that the client gives to libraries.
+    pub handed: FxHashSet<Id>,
     /// By frame.
     pub runs: Vec<Run>,
     /// The frames of each piece of code that can run.
@@ -91,7 +108,7 @@ pub struct Facts {
     /// The code that looks into each container, and the part of it that takes items out.
     pub readers: FxHashSet<(CodeId, Id)>,
     pub takers: FxHashSet<(CodeId, Id)>,
-    /// The texts that each call gives to a library.
+    /// The texts that each call gives to a library, and whether it gives anything from outside.
     pub texts: FxHashMap<Site, Value>,
     /// The calls of a library's functions that are made only for their effect.
     pub effects: FxHashSet<Site>,
@@ -128,6 +145,8 @@ pub struct Walk<'a, 'py> {
     pub counts: FxHashMap<CodeId, usize>,
     pub waiting: VecDeque<usize>,
     pub unimported: FxHashMap<String, Value>,
+    /// By module: the functions that have replaced themselves in these globals.
+    pub replaced: FxHashMap<Id, Vec<(Name, Id)>>,
     pub mentioned: Option<FxHashSet<String>>,
     /// What a library has been taken to call the methods of, in each turn.
     pub called_back: FxHashSet<(Id, usize)>,
@@ -177,6 +196,24 @@ impl Facts {
         all.filter(|it| it.how != How::Uses)
     }
 
+    /// Whether the code has that constant only from places that it writes, and so a worker's would not.
+    pub fn is_echo(&self, constant: Id) -> bool {
+        let is_written = |it: &Option<Key>| it.is_some_and(|it| self.writes_to(it).next().is_some());
+        self.sources.get(&constant).is_some_and(|all| all.iter().all(is_written))
+    }
+
+    /// Whether only an error leads to it.
+    pub fn is_recovery(&self, write: &Write) -> bool {
+        let (mut stack, mut seen) = (vec![Some((write.frame, write.index))], FxHashSet::default());
+        while let Some(caller) = stack.pop() {
+            let Some((frame, step)) = caller else { return false };
+            if !self.runs[frame].code.steps[step].is_recovery && seen.insert(frame) {
+                stack.extend(&self.runs[frame].callers);
+            }
+        }
+        true
+    }
+
     pub fn runs(&self, code: impl Into<Option<CodeId>>) -> bool {
         code.into().is_some_and(|it| self.runs_of.contains_key(&it))
     }
@@ -222,6 +259,7 @@ impl<'a, 'py> Walk<'a, 'py> {
             called_back,
             with_unnamed,
             operated,
+            replaced: FxHashMap::default(),
             turn: 0,
             has_grown: true,
             write_at,
@@ -311,7 +349,14 @@ impl<'a, 'py> Walk<'a, 'py> {
     /// What is in that place now, or what the code stores there.
     pub fn found(&mut self, place: Key, mut value: Value) -> Value {
         self.clock += 1;
-        for id in value.iter().filter(|it| !self.things.is_constant(*it)) {
+        if place.1.is_some() {
+            self.note_read(place, Slot::Any);
+        }
+        for id in value.iter() {
+            if self.things.is_constant(id) {
+                self.note_source(id, Some(place));
+                continue;
+            }
             self.facts.found_in.entry(id).or_default().insert(place);
             if !self.at.is_target {
                 self.facts.reads.entry((id, None)).or_insert(self.clock);
@@ -322,6 +367,21 @@ impl<'a, 'py> Walk<'a, 'py> {
         }
         value.add(self.stored.get(&place).unwrap_or(&Value::NOTHING));
         value
+    }
+
+    pub fn note_read(&mut self, place: Key, slot: Slot) {
+        if let Some(frame) = self.at.frame.filter(|_| self.task.is_none() && self.things.is_imported(place.0))
+        {
+            let run = &mut self.facts.runs[frame];
+            run.reads.insert(Read { place, slot, offset: run.code.steps[self.at.step].offset });
+        }
+    }
+
+    pub fn note_source(&mut self, constant: Id, place: Option<Key>) -> Id {
+        if self.task.is_none() {
+            self.facts.sources.entry(constant).or_default().insert(place);
+        }
+        constant
     }
 
     pub fn write(&mut self, place: Key, how: How, value: &Value, key: &Value) {
@@ -410,7 +470,10 @@ impl<'a, 'py> Walk<'a, 'py> {
         };
         match &step.verb {
             Verb::Local => return Some(inputs[0].clone()),
-            Verb::Constant(constant) => return Some(self.things.of(constant.bind(py)).into()),
+            Verb::Constant(constant) => {
+                let constant = self.things.of(constant.bind(py));
+                return Some(self.note_source(constant, None).into());
+            }
             Verb::Parameter(index) => return Some(self.frames[frame].given[*index].clone()),
             Verb::Global(name) => return Some(self.global(module, *name)),
             Verb::Cell(name) => {
@@ -437,6 +500,9 @@ impl<'a, 'py> Walk<'a, 'py> {
                 let text = self.things.of(name.object(py));
                 self.hook(&inputs[1], name!(py, "__setattr__"), &[text.into(), inputs[0].clone()]);
                 self.assign(&inputs[1], *name, how, &inputs[0]);
+                if inputs[1].known().next().is_none() {
+                    self.assign_unknown(*name, how, &inputs[0]);
+                }
             }
             Verb::SetItem => self.store(&inputs[1], &inputs[2], how, &inputs[0], true),
             Verb::InPlace => {

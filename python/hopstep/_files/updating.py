@@ -1,0 +1,36 @@
+"""A file of the client's that a worker's import opens with `"r+"`.
+
+Its position is not the client's, so a task may overwrite rows only at a place that it has chosen.
+"""
+
+import functools
+import io
+import os
+import weakref
+from typing import Any
+
+from hopstep._files import writers
+from hopstep.exceptions import StateError
+
+
+def guard(raw: io.FileIO, error: StateError) -> None:
+    vars(raw)["write"] = functools.partial(_write, weakref.ref(raw), str(error))
+    vars(raw)["seek"] = functools.partial(_seek, weakref.ref(raw))
+
+
+def _is_importing() -> bool:
+    return any(map(writers.is_import, writers.running()))
+
+
+def _write(raw: Any, problem: str, data: Any, /) -> int:
+    if raw().tell() < os.fstat(raw().fileno()).st_size and not _is_importing():
+        raise StateError(problem)
+    return io.FileIO.write(raw(), data)
+
+
+def _seek(raw: Any, offset: int, whence: int = os.SEEK_SET, /) -> int:
+    # Each flush seeks to where it is.
+    if (offset, whence) != (0, os.SEEK_CUR) and not _is_importing():
+        for name in "write", "seek":
+            vars(raw()).pop(name, None)
+    return io.FileIO.seek(raw(), offset, whence)
