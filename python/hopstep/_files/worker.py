@@ -160,8 +160,9 @@ def _may_skip(code: CodeType, offset: int) -> bool:
     if any((it.opname.replace("STORE", "LOAD"), it.argrepr) in uses for it in stores):
         return True
     # From Python 3.12, each arm of `x if test else y` may have a copy of what follows it.
-    places = list(code.co_positions())
-    copies = [2 * index for index, it in enumerate(places) if it == places[offset // 2]]
+    steps = {it.offset: (it.opcode, it.positions) for it in dis.get_instructions(code)}
+    ours = steps[max(it for it in steps if it <= offset)]
+    copies = [at for at, it in steps.items() if it == ours]
     for it in dis.get_instructions(code):
         jumps_past = it.opcode in dis.hasjrel and it.opname != "FOR_ITER" and it.argval > copies[-1]
         if it.offset < copies[0] and (jumps_past or it.opname in ("RETURN_VALUE", "RETURN_CONST")):

@@ -414,7 +414,8 @@ impl<'py> Reader<'py> {
                 let given = self.pop(2);
                 let level = self.constant(&given[0]).and_then(|it| it.extract().ok()).unwrap_or(0);
                 let names = self.constant(&given[1]).map(|it| names_in(&it)).unwrap_or_default();
-                self.push(Verb::Import { module: self.names[it.argument], level, names }, vec![]);
+                let flags = if py.version_info() >= (3, 15) { 2 } else { 0 };
+                self.push(Verb::Import { module: self.names[it.argument >> flags], level, names }, vec![]);
             }
             "IMPORT_FROM" => self.push(Verb::Attribute(self.names[it.argument]), vec![top]),
             "MAKE_FUNCTION" | "SET_FUNCTION_ATTRIBUTE" => {
