@@ -36,7 +36,7 @@ The last column gets set-ups right, and loses by its cruder carrying of values. 
 ## What it costs
 
 A cache is the worker's own, and the settings that it reads are the client's. After `rate("north"); RATE = 9`, the plain call and Ray give the stale 1, and a task gives 9.
-Raising there needs the order of the client's calls, and `RATE = 9; rate("north")` must not raise. It is left, and the manual says it.
+Raising there needs the order of the client's calls, and `RATE = 9; rate("north")` must not raise. It was left at first, and [now raises](835-what-the-rule-left-silent.md).
 
 ## Results
 
