@@ -131,6 +131,29 @@ def test_attach_can_catch_a_task_of_live_traffic(editor, shared_cluster):
     editor.event("terminated")
 
 
+def test_a_task_is_caught_by_its_result(editor, shared_cluster):
+    editor.start("attach", catch="tiny returns if __return__ == 31")
+    with ThreadPoolExecutor() as pool:
+        traffic = pool.submit(run_script, TROUBLE, "crowd", cluster=shared_cluster)
+        stop = editor.stopped("breakpoint", TROUBLE, "tiny")
+        assert editor.locals(stop["frames"][0])["__return__"]["value"] == "31"
+        editor.ask("continue", threadId=stop["threadId"])
+        assert "result 780" in traffic.result().stdout
+    editor.event("terminated")
+
+
+def test_the_console_shows_snapshots(editor, shared_cluster):
+    editor.start(
+        "attach", catch=f"trouble.py:{line_of(TROUBLE, 'tiny')} pause=False if number == 31"
+    )
+    assert "result 780" in run_script(TROUBLE, "crowd", cluster=shared_cluster).stdout
+    editor.take(lambda it: "number = 31" in it.get("body", {}).get("output", ""))
+    shown = editor.ask("evaluate", expression=":snapshots 1", context="repl")["result"]
+    assert shown.startswith("Snapshot 1 in tiny at trouble.py") and shown.endswith(
+        "\n    number = 31"
+    )
+
+
 def test_attach_can_replay_a_failure(editor, shared_cluster):
     run_script(TROUBLE, "failing", cluster=shared_cluster, check=False)
     newest = listed(shared_cluster, "failures")[0]

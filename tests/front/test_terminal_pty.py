@@ -12,7 +12,16 @@ import pytest
 from front_support import ROUTES, TROUBLE, at, listed
 
 import hopstep
-from support import HOPSTEP, PATIENCE, environment, eventually, is_running, run_hopstep, run_script
+from support import (
+    HOPSTEP,
+    PATIENCE,
+    environment,
+    eventually,
+    is_running,
+    location_of,
+    run_hopstep,
+    run_script,
+)
 
 UP = "\x1b[A"
 
@@ -237,6 +246,23 @@ def test_catch_takes_one_task_out_of_live_traffic(terminal, shared_cluster):
         traffic = pool.submit(run_script, TROUBLE, "crowd", cluster=shared_cluster)
         debugger.expect("Caught tiny")
         assert "\n23\r" in debugger.run("number")
+        debugger.run("resume")
+        assert "result 780" in traffic.result().stdout
+
+
+def test_a_bare_prompt_leads_from_break_to_catches_and_snapshots(terminal, shared_cluster):
+    debugger, place = terminal(), location_of(TROUBLE, "tiny")
+    assert re.search("Nothing is attached.*catch", debugger.run(f"break {place}"))
+    assert "keep without pausing" in debugger.run(f"catch {place} pause=False if number == 5")
+    assert "when it returns" in debugger.run("catch crowd returns if __return__ > 700")
+    with ThreadPoolExecutor() as pool:
+        traffic = pool.submit(run_script, TROUBLE, "crowd", cluster=shared_cluster)
+        news = ["number = 5", "Returning: 780"]
+        news.pop(debugger.expect(news))
+        debugger.expect(news)
+        assert "Snapshot 1 in tiny at trouble.py" in debugger.run("snapshots")
+        assert "number = 5" in debugger.run("snapshots 1")
+        assert "there is no snapshot 2" in debugger.run("snapshots 2")
         debugger.run("resume")
         assert "result 780" in traffic.result().stdout
 

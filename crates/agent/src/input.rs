@@ -172,8 +172,14 @@ pub(crate) fn on_tracer(rt: &mut Runtime<impl Host>, worker: WorkerId, message: 
         FromTracer::CatchFailed { session, catch, error } => {
             notify(rt, session, Notice::CatchFailed(catch, error))
         }
-        FromTracer::Raised { ticket, session, catch } => {
-            catch::note_raised(rt, worker, ticket, session, catch)
+        FromTracer::Snapshot { ticket, session, stack } => {
+            catch::pass_on_snapshot(rt, ticket, session, stack)
+        }
+        FromTracer::Reprs { ticket, session, catch, variables } => {
+            notify(rt, session, Notice::Reprs { ticket, catch, variables })
+        }
+        FromTracer::Offered { ticket, session, catch } => {
+            catch::note_offered(rt, worker, ticket, session, catch)
         }
         FromTracer::Matched { ticket, session, catch } => catch::note_matched(rt, ticket, session, catch),
     }
@@ -199,7 +205,7 @@ pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
         Alarm::Keys => adoption::renew_keys(rt),
         Alarm::LostArgument(task) => lent::fail_unless_put_off(rt, task),
         Alarm::LostReads(ticket) => renaming::resume_lost_reads(rt, ticket),
-        Alarm::Catches(session) => rt.agent.catches.retain(|catching| catching.session != session),
+        Alarm::Catches(session) => catch::drop_catches(rt, session),
         Alarm::Untaken(ticket) => catch::give_up_on_taker(rt, ticket),
         Alarm::Prefork(session) => preforks::top_up_prefork(rt, session),
         Alarm::Prepare(ticket) => warm_nodes::prepare_next_step(rt, ticket),

@@ -253,7 +253,7 @@ pub(crate) fn debug_offer(
 ) -> Option<Box<OfferDebug>> {
     let Some(session) = rt.executor[&ticket].debug.lane() else {
         rt.agent.unsettled.push_back(Timed::Attempt(ticket));
-        return catch::catches_to_test(rt, ticket);
+        return catch::catches_to_test(rt, worker, ticket);
     };
     subscriptions::introduce(rt, session, worker);
     warm_nodes::prepare_if_it_may_stop(rt, session, ticket);

@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use hopstep_frontend::{Debuggee, Happening, Script, catch_spec};
+use hopstep_frontend::{Debuggee, Happening, Script, catch_spec, snapshot_text};
 use hopstep_session::{Event, EventKind, TaskId, Update};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -282,6 +282,9 @@ impl Adapter {
                 self.end_if_idle();
             }
             Happening::JobEnded(_) => {}
+            Happening::Update(Update::Snapshot { snapshot, .. }) => {
+                self.editor.output("console", &format!("{}\n", snapshot_text(&snapshot, 1)));
+            }
             Happening::ReplayEnded(ending) => {
                 self.editor.output("console", &format!("The replay {ending}\n"));
                 if matches!(self.program, Program::Replaying) {

@@ -155,7 +155,9 @@ impl Inspector {
                 *children,
             ),
             None => {
-                let returned = (frame == 0 && handle.stop.step.is_some()).then(|| self.session.returned(key));
+                let may_return =
+                    handle.stop.step.is_some() || handle.stop.reason == hopstep_session::Reason::Caught;
+                let returned = (frame == 0 && may_return).then(|| self.session.returned(key));
                 let locals = self.session.locals(key, frame).wait()?.variables;
                 let returned = returned.and_then(|scope| scope.wait().ok()).map(|scope| scope.variables);
                 let all = [returned.unwrap_or_default(), locals].concat();

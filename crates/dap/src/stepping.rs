@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use hopstep_frontend::{catch_spec, distinct_calls, in_script, into_target, printable, python};
+use hopstep_frontend::{catch_spec, distinct_calls, in_script, into_target, printable, python, snapshots};
 use hopstep_session::{Error, Motion, Reason, Stop, StopKey, Target};
 use serde_json::{Value, json};
 
@@ -12,8 +12,7 @@ use crate::arguments::{Evaluate, OnFrame, OnThread};
 use crate::inspect::Inspector;
 use crate::wire::Request;
 
-const CONSOLE_COMMANDS: &str =
-    ":into [TARGET], :follow [EXPR], :until [LINE], :catch [COUNT] FUNCTION [raises] [if COND] and :cancel";
+const CONSOLE_COMMANDS: &str = ":into [TARGET], :follow [EXPR], :until [LINE], :catch [COUNT] PLACE [HOW...] [if COND], :snapshots [N] and :cancel";
 
 impl Inspector {
     /// The ways to step in at this stop, each with its label. Step Into takes the first.
@@ -118,6 +117,12 @@ impl Adapter {
                 step(Motion::Until(line.with_context(|| format!("{rest:?} is not a line number"))?))?;
             }
             ":catch" => drop(inspector.session.catch(catch_spec(rest)?).wait()?),
+            ":snapshots" => {
+                let number = (!rest.is_empty()).then(|| rest.parse()).transpose();
+                let number = number.with_context(|| format!("{rest:?} is not a snapshot's number"))?;
+                let text = snapshots(&inspector.session, number)?;
+                return Ok(json!({"result": printable(&text), "variablesReference": 0}));
+            }
             ":cancel" => inspector.session.cancel_step(None).wait()?,
             _ => bail!("the commands are {CONSOLE_COMMANDS}"),
         }

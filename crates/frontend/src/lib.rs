@@ -9,4 +9,6 @@ mod words;
 pub use debuggee::{Debuggee, EXPLAIN_AFTER, Happening};
 pub use hopstep_protocol::printable;
 pub use script::{Script, Streams};
-pub use words::{call, catch_spec, distinct_calls, in_script, into_target, is_at, values};
+pub use words::{
+    call, catch_spec, distinct_calls, in_script, into_target, is_at, snapshot_text, snapshots, values,
+};

@@ -6,7 +6,8 @@ use std::path::Path;
 use anyhow::{Result, bail};
 use hopstep_protocol::CLIENT_NAME;
 use hopstep_session::{
-    Candidate, CatchSpec, Location, Point, PointSpec, RefInfo, Session, StopKey, Target, Variable,
+    Candidate, CatchSpec, Location, Point, PointSpec, RefInfo, Session, Share, Snapshot, StopKey, Target,
+    Variable,
 };
 
 /// Whether a stop or frame on this node is in a client's own code, and not in a task.
@@ -80,26 +81,66 @@ pub fn into_target(text: &str) -> Target {
     }
 }
 
-/// What follows `catch`: `[COUNT] FUNCTION [raises] [if CONDITION]`.
+/// What follows `catch`: `[COUNT] PLACE [raises | returns] [sample=SHARE] [pause=False] [if CONDITION]`.
 pub fn catch_spec(text: &str) -> Result<CatchSpec> {
+    const USAGE: &str =
+        "a catch names a task's function or a line, as in: catch 2 price_route if order['lane'] == 'X'";
     let (head, condition) = match text.split_once(" if ") {
         Some((head, condition)) => (head, Some(condition.trim().to_owned())),
         None => (text, None),
     };
-    let mut words: Vec<_> = head.split_whitespace().collect();
-    let is_flag = |word: &&str| ["raises", "--raises"].contains(word);
-    let raises = words.len() > 1 && words.extract_if(.., |word| is_flag(word)).count() > 0;
-    let (count, function) = match words[..] {
-        [function] => (Ok(1), function),
-        [count, function] => (count.parse(), function),
-        _ => (Ok(0), ""),
-    };
-    match (count, function.parse().map(|spec: PointSpec| spec.location)) {
-        (Ok(count @ 1..), Ok(Location::Function(function))) => {
-            Ok(CatchSpec { condition, raises, count, ..CatchSpec::next(function) })
+    let (mut spec, mut words) = (CatchSpec { condition, ..CatchSpec::next("") }, Vec::new());
+    for word in head.split_whitespace() {
+        match (word.trim_start_matches("--"), word.split_once('=')) {
+            ("raises", _) if word != head.trim() => spec.raises = true,
+            ("returns", _) if word != head.trim() => spec.returns = true,
+            (_, Some(("pause", "False" | "false"))) => spec.pause = false,
+            (_, Some(("pause", "True" | "true"))) => spec.pause = true,
+            (_, Some(("sample", share))) => {
+                spec.sample = Share::new(share.parse().unwrap_or(0.0)).map_err(anyhow::Error::msg)?;
+            }
+            _ => words.push(word),
         }
-        _ => bail!("a catch names a task's function, as in: catch 2 price_route if order['lane'] == 'X'"),
     }
+    let (count, place) = match words[..] {
+        [place] => (Ok(1), place),
+        [count, place] => (count.parse(), place),
+        _ => bail!(USAGE),
+    };
+    match (count, place.parse::<PointSpec>()) {
+        (Ok(count @ 1..), Ok(_)) => Ok(CatchSpec { function: place.into(), count, ..spec }),
+        _ => bail!(USAGE),
+    }
+}
+
+/// What `snapshots [NUMBER]` shows: a line for each, or all of one.
+pub fn snapshots(session: &Session, number: Option<u32>) -> Result<String> {
+    let all = session.snapshots();
+    match (number, all.iter().find(|it| Some(it.number) == number)) {
+        (_, Some(snapshot)) => Ok(snapshot_text(snapshot, usize::MAX)),
+        (Some(number), None) => bail!("there is no snapshot {number}"),
+        _ if all.is_empty() => Ok("No snapshot has been kept. `catch PLACE pause=False` keeps one.".into()),
+        _ => Ok(all.iter().map(|it| snapshot_text(it, 0)).collect::<Vec<_>>().join("\n")),
+    }
+}
+
+/// A headline, and then so many of its frames with their variables.
+pub fn snapshot_text(snapshot: &Snapshot, depth: usize) -> String {
+    let Snapshot { number, task, job, node, frames, variables, .. } = snapshot;
+    let place = |index: usize| {
+        let frame = &frames[index];
+        format!("{} at {}:{}", frame.function, frame.file.rsplit('/').next().unwrap_or_default(), frame.line)
+    };
+    let mut text = format!("Snapshot {number} in {} on {node} (task {task}, job {job})", place(0));
+    for (index, variables) in variables.iter().enumerate().take(depth) {
+        if index > 0 {
+            let _ = write!(text, "\n  called by {}", place(index));
+        }
+        for (name, value) in variables {
+            let _ = write!(text, "\n    {name} = {}", value.replace('\n', "\n        "));
+        }
+    }
+    text
 }
 
 #[cfg(test)]
@@ -113,7 +154,12 @@ mod tests {
         assert_eq!(spec.condition.as_deref(), Some("a if b else c"));
         assert!(!spec.raises && !catch_spec("raises").unwrap().raises);
         assert!(catch_spec("2 route raises if km > 1").is_ok_and(|spec| spec.raises && spec.count == 2));
-        for bad in ["", "0 route", "route if", "pricing.py:3", "a b c"] {
+        let spec = catch_spec("5 pricing.py:3 sample=0.5 pause=False").unwrap();
+        assert_eq!((&*spec.function, spec.sample.get(), spec.pause), ("pricing.py:3", 0.5, false));
+        assert!(catch_spec("route returns if __return__ > 1").is_ok_and(|spec| spec.returns && spec.pause));
+        for bad in
+            ["", "0 route", "route if", "pricing.py", "a b c", "a sample=2", "a sample=x", "a pause=no"]
+        {
             assert!(catch_spec(bad).is_err(), "{bad}");
         }
     }

@@ -14,7 +14,8 @@ use crate::shared::Shared;
 use crate::sources::mismatch;
 use crate::{
     ArmedStep, CatchPoint, CatchSpec, Doubts, Engine, Error, Event, Inspection, Pending, Point, PointSpec,
-    RefInfo, Reply, Request, Result, Scope, SessionInfo, Stop, StopGroup, StopKey, TaskInfo, Update, driver,
+    RefInfo, Reply, Request, Result, Scope, SessionInfo, Snapshot, Stop, StopGroup, StopKey, TaskInfo,
+    Update, driver,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -295,6 +296,11 @@ impl Session {
 
     pub fn catches(&self) -> Vec<CatchPoint> {
         self.read(Engine::catches)
+    }
+
+    /// Oldest first.
+    pub fn snapshots(&self) -> Vec<Arc<Snapshot>> {
+        self.read(Engine::snapshots)
     }
 
     pub fn events(&self) -> Vec<Event> {

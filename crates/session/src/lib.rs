@@ -22,11 +22,12 @@ pub use engine::Engine;
 pub use error::{Error, Result};
 pub use handle::{Options, PythonChecks, Session, check_python_with};
 pub use hopstep_protocol::debug::{
-    Candidate, Input, Location, Motion, Outcome, Reason, SessionRoute, StepId, Target, TaskState, Variable,
+    Candidate, Input, Location, Motion, Outcome, Reason, SessionRoute, Share, StepId, Target, TaskState,
+    Variable,
 };
 pub use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
 pub use pending::Pending;
 pub use point::{CatchPoint, CatchSpec, Doubts, Hits, Point, PointSpec};
 pub use request::{CallId, Inspection, Output, Reply, Request};
 pub use stop::{Frame, Stop, StopGroup, StopKey};
-pub use view::{ArmedStep, Event, EventKind, RefInfo, Scope, SessionInfo, TaskInfo, Update};
+pub use view::{ArmedStep, Event, EventKind, RefInfo, Scope, SessionInfo, Snapshot, TaskInfo, Update};

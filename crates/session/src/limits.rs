@@ -8,6 +8,8 @@ pub const MAX_PAUSED: usize = 1_000;
 pub const MAX_EVENTS: usize = 100_000;
 pub const MAX_BREAKPOINTS: usize = 1_000;
 pub const MAX_CATCHES: usize = 16;
+/// The newest snapshots that a session keeps.
+pub const MAX_SNAPSHOTS: usize = MAX_CATCHES * MAX_PAUSED;
 /// The longest expression, condition, log text or location.
 pub const MAX_TEXT_BYTES: usize = 64 << 10;
 
@@ -15,6 +17,8 @@ pub const MAX_TEXT_BYTES: usize = 64 << 10;
 pub const CATCH_LASTS: Duration = Duration::from_secs(600);
 /// How long a catch waits for some node to know its function, before it says that none does.
 pub(crate) const CATCH_SEEN_WITHIN: Duration = Duration::from_secs(1);
+/// How long a snapshot waits for its reprs, whose worker may be gone. Their copy has 3 seconds.
+pub(crate) const REPRS_WITHIN: Duration = Duration::from_secs(4);
 pub const MAX_CATCH_LASTS: Duration = Duration::from_secs(24 * 3600);
 
 /// The longest that an attach then waits for all nodes. A silent one does its part when it wakes.

@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use std::str::FromStr;
 use std::time::Duration;
 
-use hopstep_protocol::debug::Location;
+use hopstep_protocol::debug::{Catch, Location, Moment, Share};
 
 use crate::limits::CATCH_LASTS;
 use crate::{Error, Result};
@@ -145,18 +145,50 @@ impl Point {
 /// Takes the next `count` matching tasks out of live traffic.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CatchSpec {
+    /// A task's function, or `FILE:LINE`.
     pub function: String,
-    /// Over the task's parameters. It may only look at plain data.
+    /// It may only look at plain data.
     pub condition: Option<String>,
     /// Only tasks that raise, which stop in their failed frame.
     pub raises: bool,
+    /// Only tasks that return, as they do.
+    pub returns: bool,
+    /// If not, a match leaves a snapshot and runs on.
+    pub pause: bool,
+    pub sample: Share,
     pub count: u32,
     pub lasts: Duration,
 }
 
 impl CatchSpec {
     pub fn next(function: impl Into<String>) -> Self {
-        Self { function: function.into(), condition: None, raises: false, count: 1, lasts: CATCH_LASTS }
+        Self {
+            function: function.into(),
+            condition: None,
+            raises: false,
+            returns: false,
+            pause: true,
+            sample: Share::ALL,
+            count: 1,
+            lasts: CATCH_LASTS,
+        }
+    }
+
+    /// What the nodes are sent.
+    pub(crate) fn order(&self, id: u32) -> Result<Catch> {
+        let location = match self.function.contains(':') || self.function.ends_with(".py") {
+            true => self.function.parse::<PointSpec>()?.location,
+            false => Location::Function(self.function.clone()),
+        };
+        let (place, moment) = match (location, self.raises, self.returns) {
+            (Location::Function(name), false, false) => (name, Moment::Start),
+            (Location::Function(name), true, false) => (name, Moment::Raise),
+            (Location::Function(name), false, true) => (name, Moment::Return),
+            (Location::Line { file, line }, false, false) => (file, Moment::Line(line)),
+            _ => return Err(Error::Invalid("a catch has only one of a line, raises and returns".into())),
+        };
+        let (condition, keeps) = (self.condition.clone(), (!self.pause).then_some(self.count));
+        Ok(Catch { id, place, moment, condition, sample: self.sample, keeps, serial: 0 })
     }
 }
 

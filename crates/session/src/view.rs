@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{StepId, TaskState, Variable};
+use hopstep_protocol::debug::{Frame, KeptVariables, StepId, TaskState, Variable};
 use hopstep_protocol::{JobId, ObjectId, PeerId, Role, TaskId};
 
 use crate::{Error, Point, Stop, StopKey};
@@ -25,6 +25,11 @@ pub enum Update {
     },
     /// A breakpoint was bound to its real line.
     Point(Point),
+    /// `is_last` says that no catch is left.
+    Snapshot {
+        snapshot: Arc<Snapshot>,
+        is_last: bool,
+    },
     Event(Event),
     /// The last update, and why the session ended.
     Closed(String),
@@ -75,6 +80,7 @@ pub enum EventKind {
     PauseLimit,
     Attached,
     Caught,
+    Snapshot,
     /// A catch expired or was refused.
     CatchEnded,
     /// A failed task's call is about to run again.
@@ -104,11 +110,26 @@ impl EventKind {
             Self::PauseLimit => "pause_limit",
             Self::Attached => "attached",
             Self::Caught => "caught",
+            Self::Snapshot => "snapshot",
             Self::CatchEnded => "catch_ended",
             Self::Replaying => "replaying",
             Self::Released => "released",
         }
     }
+}
+
+/// A task as it was when it matched a catch that stops nothing.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Snapshot {
+    /// From 1, in its session.
+    pub number: u32,
+    pub catch: u32,
+    pub task: TaskId,
+    pub job: JobId,
+    pub node: String,
+    /// Innermost first. There is at least one, and each has its `variables`.
+    pub frames: Vec<Frame>,
+    pub variables: KeptVariables,
 }
 
 /// The variables of a frame, or the one value of an expression.

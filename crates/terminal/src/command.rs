@@ -25,6 +25,7 @@ pub enum Command {
     OnRaise(bool),
     Catch(CatchSpec),
     Uncatch,
+    Snapshots(Option<u32>),
     Pause(String),
     Where,
     Up(u32),
@@ -228,6 +229,10 @@ pub fn catch(text: &str) -> Parsed {
         "" => Ok(Command::Breakpoints),
         _ => hopstep_frontend::catch_spec(text).map(Command::Catch),
     }
+}
+
+pub fn snapshots(text: &str) -> Parsed {
+    Ok(Command::Snapshots(optional_number(text)?))
 }
 
 pub fn into(text: &str) -> Parsed {

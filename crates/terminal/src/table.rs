@@ -81,10 +81,13 @@ pub const GROUPS: &[(&str, &[Entry])] = &[
             "Remove these breakpoints, or all."),
         entry(&["raise"], "[on | off]", Words(&["on", "off"]), parse::on_raise,
             "Stop in the failed frame when an exception is about to end a task. Its caller still gets the error."),
-        entry(&["catch"], "[COUNT] FUNCTION [raises] [if COND]", Places, parse::catch,
-            "Take the next matching task out of live traffic. It stops before its first statement, or with `raises` \
-             only if it fails, in its failed frame. COND can read data and fields, but runs none of your code. \
-             This needs the oncall role."),
+        entry(&["catch"], "[COUNT] PLACE [HOW...] [if COND]", Places, parse::catch,
+            "Take the next matching task out of live traffic, at FILE:LINE or before its function's first statement. \
+             With `returns` it stops as it returns, and COND sees `__return__`. With `raises` it stops only if it fails, \
+             in its failed frame. `sample=0.1` watches a tenth of the calls. `pause=False` keeps a snapshot, and stops \
+             nothing. COND can read data and fields, but runs none of your code. This needs the oncall role."),
+        entry(&["snapshots"], "[N]", Nothing, parse::snapshots,
+            "List what catches with `pause=False` have kept, or show the frames and variables of one."),
         entry(&["uncatch"], "", Nothing, |_| Ok(Command::Uncatch),
             "Withdraw every catch."),
         entry(&["pause"], "TASK", Tasks, |rest| Ok(Command::Pause(parse::required(rest)?)),

@@ -13,12 +13,8 @@ use crate::inspect::display::{exception, shorten};
 use crate::inspect::expression::{Expression, Failure, printed};
 use crate::inspect::question::Question;
 use crate::inspect::sandbox;
-use crate::sites::{Sites, When};
-use crate::state::Session;
+use crate::sites::{Sites, When, take_dead_code};
 use crate::{ThreadHandle, backend, interrupts, pace, state};
-
-/// Below this many code objects, a session keeps them all.
-const FEWEST_PRUNED: usize = 1024;
 
 pub(crate) struct Points {
     pub all: Vec<Point>,
@@ -85,31 +81,17 @@ pub(crate) fn bind_running(py: Python<'_>) -> PyResult<()> {
     innermost.flat_map(|frame| frame.outwards()).try_for_each(|frame| bind(&frame))
 }
 
-impl Session {
-    /// Each `eval` of a string makes new code. Dropping that can run user code, so the caller discards it.
-    fn take_dead_code(&mut self, _py: Python<'_>) -> Vec<Arc<Sites>> {
-        if self.sites.len() < self.prune_at {
-            return Vec::new();
-        }
-        // SAFETY: the code is held, and so is Python's lock.
-        let is_dead =
-            |it: &Sites| it.all.is_empty() && unsafe { pyo3::ffi::Py_REFCNT(it.code.as_ptr()) } == 1;
-        let dead = self.sites.extract_if(|_, it| is_dead(it)).map(|(_, it)| it).collect();
-        self.prune_at = FEWEST_PRUNED.max(2 * self.sites.len());
-        dead
-    }
-}
-
 /// Files the sites of one session's breakpoints, and says where they fell.
 fn bind_session(frame: &Live<'_>, session: PeerId, points: &Arc<Points>) -> PyResult<()> {
     let code = frame.code();
     let file = code.file()?;
     // Filing no sites after a failure keeps it from being repeated on every line.
-    let (sites, outcome) = match Sites::find(frame, points.all.iter().map(|point| &point.location)) {
-        Ok(sites) => (sites, Ok(())),
-        Err(error) if interrupts::is_interrupt(code.0.py(), &error) => return Err(error),
-        Err(error) => (Sites::none(&code), Err(error)),
-    };
+    let (sites, outcome) =
+        match Sites::find(&code, &frame.globals()?, points.all.iter().map(|point| &point.location)) {
+            Ok(sites) => (sites, Ok(())),
+            Err(error) if interrupts::is_interrupt(code.0.py(), &error) => return Err(error),
+            Err(error) => (Sites::none(&code), Err(error)),
+        };
     let sites = Arc::new(sites);
     state::with(|state| {
         let ticket = state.attempts.iter().find(|(_, attempt)| attempt.session == Some(session));
@@ -118,7 +100,7 @@ fn bind_session(frame: &Live<'_>, session: PeerId, points: &Arc<Points>) -> PyRe
         else {
             return;
         };
-        let dead = known.take_dead_code(code.0.py());
+        let dead = take_dead_code(code.0.py(), &mut known.sites, &mut known.prune_at);
         known.sites.insert(address(&code.0), sites.clone());
         known.lined.extend((!sites.all.is_empty()).then(|| sites.code.clone()));
         for site in &sites.all {

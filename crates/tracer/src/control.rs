@@ -23,7 +23,7 @@ use crate::pace::Meter;
 use crate::search::Held;
 use crate::state::{self, State, fail};
 use crate::stop::{self, Scene, Stage};
-use crate::{ThreadHandle, alarm, backend, call_ids, failures, motion, source};
+use crate::{ThreadHandle, alarm, backend, call_ids, failures, motion, source, watches};
 
 /// How long a thread has to reach a line by itself, before it is shown as paused where it is.
 const HALT_PATIENCE: Duration = Duration::from_millis(20);
@@ -56,6 +56,7 @@ fn act(py: Python<'_>, message: ToTracer) -> PyResult<()> {
         ToTracer::Pause { ticket, step, reason } => halt(py, ticket, step, reason),
         ToTracer::Clock { .. } | ToTracer::Held { .. } | ToTracer::Renamed { .. } => {}
         ToTracer::Watch { ticket, catches } => failures::watch(ticket, &catches),
+        ToTracer::Uncatch(serial) => watches::end_catch(py, serial)?,
         ToTracer::Take { ticket, take } => failures::answer(ticket, take),
         ToTracer::Disarm(step) => state::with(|state| state.disarm(step)),
         ToTracer::Ask { id, ticket, query } => {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::mpsc::{self, Sender};
 
-use hopstep_protocol::debug::{Catch, FromTracer};
+use hopstep_protocol::debug::{Catch, FromTracer, Moment};
 use hopstep_protocol::timing::KEEP_FAILED_FRAMES_FOR;
 use hopstep_protocol::{PeerId, Ticket};
 use parking_lot::Mutex;
@@ -14,6 +14,7 @@ use crate::guard::{contained, unseen};
 use crate::host::{host, send};
 use crate::inspect::catch::holds;
 use crate::names::is_named;
+use crate::snapshots::Snapshot;
 use crate::{control, hooks};
 
 /// A task that succeeds leaves its entry behind, so that it pays nothing as it ends. The oldest entries go.
@@ -28,7 +29,10 @@ static OFFERED: Mutex<Vec<(Ticket, Sender<bool>)>> = Mutex::new(Vec::new());
 
 /// Remembers those of the catches that wait for a failure, in place of any earlier ones.
 pub(crate) fn watch(ticket: Ticket, catches: &[(PeerId, Catch)]) {
-    let catches: Catches = catches.iter().filter(|(_, catch)| catch.raises).cloned().collect();
+    let mut catches: Catches =
+        catches.iter().filter(|(_, catch)| catch.moment == Moment::Raise).cloned().collect();
+    // Snapshots come first, as a stop ends the search.
+    catches.sort_by_key(|(_, catch)| catch.keeps.is_none());
     if !catches.is_empty() {
         let mut watched = WATCHED.lock();
         watched.truncate(MAX_WATCHED - 1);
@@ -46,10 +50,18 @@ pub fn raised(py: Python<'_>, ticket: Ticket, error: &PyErr) -> PyResult<bool> {
     let catches = WATCHED.lock().iter().find(|(its, _)| *its == ticket).map(|(_, catches)| catches.clone());
     contained(py, || {
         for (session, catch) in catches.into_iter().flatten() {
-            let scope = failed_scope(py, error, &catch.function)?;
-            if scope.is_some_and(|scope| holds(py, session, &catch, &scope))
-                && offer(py, ticket, session, catch.id)
-            {
+            let scope = failed_scope(py, error, &catch.place)?;
+            if !scope.is_some_and(|scope| holds(py, session, &catch, &scope)) {
+                continue;
+            }
+            if catch.keeps.is_some() {
+                let outcome = Some((hooks::EXCEPTION, error.value(py).as_any()));
+                Snapshot { ticket, session, catch: &catch }.keep_stack(
+                    py,
+                    &stack_of_error(py, error)?,
+                    outcome,
+                )?;
+            } else if offer(py, ticket, session, catch.id) {
                 control::trace(py, ticket, Some(session));
                 return hooks::pause_in_failure(py, error, None, Some(session)).map(|()| true);
             }
@@ -76,11 +88,18 @@ fn failed_scope(py: Python<'_>, error: &PyErr, function: &str) -> PyResult<Optio
     Ok(Some(scope))
 }
 
-fn offer(py: Python<'_>, ticket: Ticket, session: PeerId, catch: u32) -> bool {
+/// Waits for the session's word on a match. True if the attempt is to stop.
+pub(crate) fn offer(py: Python<'_>, ticket: Ticket, session: PeerId, catch: u32) -> bool {
     let Some(host) = host() else { return false };
     let (waiter, verdict) = mpsc::channel();
-    OFFERED.lock().push((ticket, waiter));
-    send(FromTracer::Raised { ticket, session, catch });
+    let mut offered = OFFERED.lock();
+    // Another of its threads has come first.
+    if offered.iter().any(|(its, _)| *its == ticket) {
+        return false;
+    }
+    offered.push((ticket, waiter));
+    drop(offered);
+    send(FromTracer::Offered { ticket, session, catch });
     host.free_slot(py, ticket);
     let take = py.detach(move || verdict.recv_timeout(KEEP_FAILED_FRAMES_FOR)).unwrap_or(false);
     answer(ticket, false);

@@ -23,12 +23,13 @@ struct FrameObject {
 
 /// `_PyInterpreterFrame` in 3.11 and 3.12, which no release of either changes.
 #[repr(C)]
-struct InterpreterFrame {
+pub(crate) struct InterpreterFrame {
     /// The code is the fifth in 3.11, and the first in 3.12.
-    pointers: [*mut ffi::PyObject; 8],
-    stack_top: c_int,
-    flags: [u8; 4],
-    variables: [*mut ffi::PyObject; 0],
+    pub pointers: [*mut ffi::PyObject; 8],
+    pub stack_top: c_int,
+    /// In 3.11 the second is its owner.
+    pub flags: [u8; 4],
+    pub variables: [*mut ffi::PyObject; 0],
 }
 
 /// Adds the variables that are bound in a function's frame.

@@ -32,11 +32,13 @@ mod names;
 mod pace;
 mod search;
 mod sites;
+mod snapshots;
 mod source;
 mod state;
 mod stop;
 mod strays;
 mod versions;
+mod watches;
 
 pub use control::{handle, interrupt};
 pub use failures::raised;
@@ -50,3 +52,4 @@ pub use inspect::catch::{check_catch_condition, check_syntax, test_catches};
 pub use inspect::known::import;
 pub use stop::{is_stopped_or_stepping, time_parked};
 pub use versions::check_python;
+pub use watches::{unwatch, watch};

@@ -74,7 +74,7 @@ impl Departure {
 
     fn stride(&self, py: Python<'_>, stride: Stride) {
         let mode = match self.stage {
-            Stage::Failed => Mode::Leaving(self.step),
+            Stage::Returning | Stage::Failed => Mode::Leaving(self.step),
             _ => Mode::Stepping { step: self.step, stride, anchor: Anchor::new(py, &self.view) },
         };
         self.resume(mode, None);
@@ -106,6 +106,9 @@ impl Departure {
         match self.held.matching(&target).as_slice() {
             [only] => self.resume(Mode::Run, Some(only.task)),
             [] if self.stage == Stage::Failed => self.refuse("the task has failed, and launches no more"),
+            [] if self.stage == Stage::Returning => {
+                self.refuse("the task is returning, and launches no more")
+            }
             [] if !is_settled => self.search(py, target)?,
             matching => state::with(|state| state.pause_again(self.thread, matching.to_vec(), self.step)),
         }

@@ -2,17 +2,22 @@
 
 use std::collections::BTreeSet;
 use std::path::{Component, Path};
+use std::sync::Arc;
 
 use hopstep_protocol::debug::Location;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyDict};
+use rustc_hash::FxHashMap;
 
-use crate::frames::{Code, Live, Origin, Shared, share};
+use crate::frames::{Code, Origin, Shared, share};
 use crate::guard::unseen;
 use crate::inspect::known::import;
 use crate::names::is_named;
 use crate::source::{Statement, Statements};
+
+/// Below this many code objects, all are kept.
+const FEWEST_PRUNED: usize = 1024;
 
 /// A place where one breakpoint fires.
 pub(crate) struct Site {
@@ -45,29 +50,32 @@ pub(crate) struct Sites {
 }
 
 impl Sites {
-    pub fn find<'a>(frame: &Live<'_>, locations: impl Iterator<Item = &'a Location>) -> PyResult<Self> {
-        let code = frame.code();
-        let mut sites = Self::none(&code);
+    pub fn find<'a>(
+        code: &Code<'_>,
+        globals: &Bound<'_, PyDict>,
+        locations: impl Iterator<Item = &'a Location>,
+    ) -> PyResult<Self> {
+        let mut sites = Self::none(code);
         if code.origin()? == Origin::Machinery {
             return Ok(sites);
         }
-        let (file, globals) = (code.file()?, frame.globals()?);
+        let file = code.file()?;
         let concerns = |(_, location): &(usize, &Location)| match location {
-            Location::Function(function) => is_named(&code, &globals, function).unwrap_or(false),
-            Location::Line { file: wanted, .. } => is_same_file(&file, &globals, wanted),
+            Location::Function(function) => is_named(code, globals, function).unwrap_or(false),
+            Location::Line { file: wanted, .. } => is_same_file(&file, globals, wanted),
         };
         let locations: Vec<_> = locations.enumerate().filter(concerns).collect();
         if locations.is_empty() {
             return Ok(sites);
         }
-        let layout = Layout::of(&code)?;
+        let layout = Layout::of(code)?;
         sites.start = layout.start;
         for (point, location) in locations {
             match location {
                 Location::Function(_) => sites.all.extend(layout.entry(point)),
                 Location::Line { line, .. } => {
-                    let statements = Statements::of(&file, &globals)?;
-                    sites.all.extend(layout.place(&code, point, *line, &statements)?);
+                    let statements = Statements::of(&file, globals)?;
+                    sites.all.extend(layout.place(code, point, *line, &statements)?);
                 }
             }
         }
@@ -89,6 +97,27 @@ impl Sites {
     pub fn has_entry(&self) -> bool {
         self.all.iter().any(|site| site.when == When::Entering)
     }
+}
+
+/// Each `eval` of a string makes new code. Dropping that can run user code, so the caller discards it.
+pub(crate) fn take_dead_code(
+    _py: Python<'_>,
+    sites: &mut FxHashMap<usize, Arc<Sites>>,
+    prune_at: &mut usize,
+) -> Vec<Arc<Sites>> {
+    if sites.len() < *prune_at {
+        return Vec::new();
+    }
+    // SAFETY: the code is held, and so is Python's lock.
+    let is_dead = |it: &Sites| it.all.is_empty() && unsafe { pyo3::ffi::Py_REFCNT(it.code.as_ptr()) } == 1;
+    let dead = sites.extract_if(|_, it| is_dead(it)).map(|(_, it)| it).collect();
+    *prune_at = FEWEST_PRUNED.max(2 * sites.len());
+    dead
+}
+
+/// The line of a function's first statement.
+pub(crate) fn first_line(code: &Code<'_>) -> PyResult<u32> {
+    Ok(Layout::of(code)?.lines().next().unwrap_or(0))
 }
 
 /// Whether one path is the other, or its last components. Code may have been loaded by a relative path too.

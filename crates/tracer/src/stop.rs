@@ -39,6 +39,8 @@ pub(crate) enum Stage {
     InLine,
     /// Past the line that launched what is held.
     AfterLine,
+    /// The task's function is returning.
+    Returning,
     /// The frames are those of an exception that has ended the task.
     Failed,
 }

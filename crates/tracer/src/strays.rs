@@ -7,12 +7,12 @@ use crate::host::host;
 use crate::pace::Meter;
 use crate::state::{self, State};
 
-fn runs_one_task() -> bool {
+pub(crate) fn runs_one_task() -> bool {
     host().is_some_and(|host| host.runs_one_task())
 }
 
 /// Our own threads have names, and must never pause.
-fn is_programs_thread() -> bool {
+pub(crate) fn is_programs_thread() -> bool {
     std::thread::current().name().is_none()
 }
 

@@ -39,6 +39,7 @@ from ._records import (
     Variable,
 )
 from ._session import Breakpoint, Catch, Session
+from ._snapshot import Snapshot
 from ._stop import Stop
 
 __all__ = [
@@ -61,6 +62,7 @@ __all__ = [
     "Session",
     "SessionClosed",
     "SessionInfo",
+    "Snapshot",
     "StepCancelled",
     "StillWaiting",
     "Stop",

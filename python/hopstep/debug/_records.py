@@ -95,6 +95,9 @@ class CatchInfo:
     raises: bool
     count: int
     taken: int
+    returns: bool
+    pause: bool
+    sample: float
 
 
 @dataclass(frozen=True)

@@ -10,6 +10,7 @@ from typing import Any, Self
 from hopstep import _core
 
 from ._records import BreakpointInfo, CatchInfo, Event, SessionInfo, TaskInfo
+from ._snapshot import Snapshot
 from ._stop import Stop
 
 
@@ -151,15 +152,34 @@ class Session:
         condition: str | None = None,
         *,
         raises: bool = False,
+        returns: bool = False,
+        pause: bool = True,
+        sample: float = 1.0,
         count: int = 1,
         expires: float = 600,
     ) -> Catch:
-        """Stops the next `count` calls of a task in live traffic whose arguments match.
+        """Stops the next `count` tasks in live traffic that match. It needs the oncall role.
 
-        With `raises`, it takes only those that raise, in their failed frame. The condition can
-        read data and fields, but runs none of your code. It needs the oncall role.
+        `function` is a task's name, or `FILE:LINE`. A task is taken before its first statement, on
+        that line, as it `returns` (the condition sees `__return__`), or where it `raises`. The
+        condition can read data and fields, but runs none of your code. `sample` is the share of
+        calls that are watched. With `pause=False` nothing stops: see `snapshots`.
         """
-        return Catch(self._handle, self._handle.catch(function, condition, raises, count, expires))
+        options: dict[str, object] = {
+            "function": function,
+            "condition": condition,
+            "raises": raises,
+            "returns": returns,
+            "pause": pause,
+            "sample": sample,
+            "count": count,
+            "expires": expires,
+        }
+        return Catch(self._handle, self._handle.catch(options))
+
+    def snapshots(self) -> list[Snapshot]:
+        """What catches with `pause=False` have kept so far, oldest first."""
+        return [Snapshot(**row) for row in self._handle.snapshots()]
 
     def catches(self) -> list[CatchInfo]:
         return [CatchInfo(**row) for row in self._handle.catches()]

@@ -1,8 +1,9 @@
 //! `catch`: taking the next matching tasks out of live traffic. The session counts, so exactly N are taken.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, Catch, Notice, OfferDebug, Reason, ToTracer};
+use hopstep_protocol::debug::{AgentMessage, Catch, KeptStack, Moment, Notice, OfferDebug, Reason, ToTracer};
 use hopstep_protocol::timing::KEEP_MATCH_FOR;
 use hopstep_protocol::{JobId, PeerId, Role, Ticket, WorkerId};
 use hopstep_runtime::view::executor;
@@ -21,6 +22,8 @@ pub struct Catching {
     is_seen: bool,
     /// The session has left a match unanswered, so nothing more is held for it until it speaks.
     is_suspended: bool,
+    /// Those that keep it until they are told of its end.
+    workers: BTreeSet<WorkerId>,
 }
 
 pub(crate) fn set_catches(
@@ -37,16 +40,22 @@ pub(crate) fn set_catches(
         );
     }
     subscriptions::welcome(rt, session);
-    let old: Vec<_> = rt.agent.catches.extract_if(.., |catching| catching.session == session).collect();
-    let waits_for_failures = catches.iter().any(|(catch, _)| catch.raises);
+    let mut old: Vec<_> = rt.agent.catches.extract_if(.., |catching| catching.session == session).collect();
+    let waits_for_failures = catches.iter().any(|(catch, _)| catch.moment == Moment::Raise);
     for (catch, only) in catches {
-        let was_seen = old.iter().any(|it| it.catch.id == catch.id && it.is_seen);
-        let is_seen = was_seen || rt.blobs.function_names().any(|name| *name == catch.function);
-        if is_seen && !was_seen {
-            notify(rt, session, Notice::CatchSeen(catch.id));
+        let known = old.iter().position(|it| it.catch.id == catch.id).map(|index| old.remove(index));
+        let mut catching = known.unwrap_or_else(|| {
+            let serial = if catch.lives_in_workers() { rt.next_serial() } else { 0 };
+            let (catch, workers) = (Catch { serial, ..catch }, BTreeSet::new());
+            Catching { session, catch, only: None, is_seen: false, is_suspended: false, workers }
+        });
+        if !catching.is_seen && rt.blobs.function_names().any(|name| *name == catching.catch.place) {
+            catching.is_seen = true;
+            notify(rt, session, Notice::CatchSeen(catching.catch.id));
         }
-        rt.agent.catches.push(Catching { session, catch, only, is_seen, is_suspended: false });
+        rt.agent.catches.push(Catching { only, is_suspended: false, ..catching });
     }
+    old.into_iter().for_each(|it| recall(rt, it.catch.serial, it.workers));
     if waits_for_failures {
         watch_running_attempts(rt);
     }
@@ -54,8 +63,21 @@ pub(crate) fn set_catches(
     set_alarm(rt, Alarm::Catches(session), lasts);
 }
 
+fn recall(rt: &mut Runtime<impl Host>, serial: u64, workers: BTreeSet<WorkerId>) {
+    for worker in workers {
+        if rt.workers.get(&worker).is_some() {
+            tell_tracer(rt, worker, ToTracer::Uncatch(serial));
+        }
+    }
+}
+
+pub(crate) fn drop_catches(rt: &mut Runtime<impl Host>, session: PeerId) {
+    let ended: Vec<_> = rt.agent.catches.extract_if(.., |catching| catching.session == session).collect();
+    ended.into_iter().for_each(|it| recall(rt, it.catch.serial, it.workers));
+}
+
 pub(crate) fn end_catches(rt: &mut Runtime<impl Host>, session: PeerId) {
-    rt.agent.catches.retain(|catching| catching.session != session);
+    drop_catches(rt, session);
     cancel_alarm(rt, Alarm::Catches(session));
     for ticket in attempts_where(rt, |state| state.caught_by == Some(session)) {
         let_caught_go(rt, ticket);
@@ -69,20 +91,28 @@ fn watch_running_attempts(rt: &mut Runtime<impl Host>) {
     running.sort_unstable_by_key(|(ticket, _)| *ticket);
     for (ticket, worker) in running {
         let catches = catches_for(rt, ticket);
-        if catches.iter().any(|(_, catch)| catch.raises) {
+        if catches.iter().any(|(_, catch)| catch.moment == Moment::Raise) {
             tell_tracer(rt, worker, ToTracer::Watch { ticket, catches });
         }
     }
 }
 
-pub(crate) fn catches_to_test(rt: &mut Runtime<impl Host>, ticket: Ticket) -> Option<Box<OfferDebug>> {
+pub(crate) fn catches_to_test(
+    rt: &mut Runtime<impl Host>,
+    worker: WorkerId,
+    ticket: Ticket,
+) -> Option<Box<OfferDebug>> {
     if rt.agent.catches.is_empty() {
         return None;
     }
     let tests = catches_for(rt, ticket);
-    for (session, catch) in tests.iter().filter(|(_, catch)| !catch.is_dotted()) {
+    for (session, catch) in &tests {
         let own = rt.agent.catches.iter_mut().find(|it| (it.session, it.catch.id) == (*session, catch.id));
-        if own.is_some_and(|own| !std::mem::replace(&mut own.is_seen, true)) {
+        let Some(own) = own else { continue };
+        if catch.lives_in_workers() && own.workers.insert(worker) {
+            own.workers.retain(|worker| rt.workers.get(worker).is_some());
+        }
+        if catch.is_bare_name() && !std::mem::replace(&mut own.is_seen, true) {
             notify(rt, *session, Notice::CatchSeen(catch.id));
         }
     }
@@ -98,11 +128,34 @@ fn catches_for(rt: &Runtime<impl Host>, ticket: Ticket) -> Vec<(PeerId, Catch)> 
     let matched = attempt_state(rt, ticket).map_or(&[][..], |state| &state.matched);
     let is_new = |it: &&Catching| !it.is_suspended && !matched.contains(&(it.session, it.catch.id));
     let relevant = rt.agent.catches.iter().filter(|it| it.catch.may_name(function) && free_for(it.session));
-    relevant.filter(covers).filter(is_new).map(|it| (it.session, it.catch.clone())).collect()
+    let is_due = |it: &&Catching| it.catch.keeps != Some(0) && it.catch.samples(attempt.spec.call.task);
+    relevant.filter(covers).filter(is_new).filter(is_due).map(|it| (it.session, it.catch.clone())).collect()
 }
 
-/// Unlike any other match, the attempt keeps its worker, where its failed frames are.
-pub(crate) fn note_raised(
+/// A node counts too, so that production stops paying for snapshots even if the session is silent.
+pub(crate) fn pass_on_snapshot(
+    rt: &mut Runtime<impl Host>,
+    ticket: Ticket,
+    session: PeerId,
+    stack: KeptStack,
+) {
+    let Some((job, task)) = rt.executor.get(&ticket).map(|it| (it.spec.job, it.spec.call.task)) else {
+        return;
+    };
+    let own = rt.agent.catches.iter_mut().find(|it| (it.session, it.catch.id) == (session, stack.catch));
+    let Some(Catching { catch: Catch { keeps: Some(left @ 1..), serial, .. }, workers, .. }) = own else {
+        return;
+    };
+    *left -= 1;
+    if *left == 0 {
+        let (serial, workers) = (*serial, std::mem::take(workers));
+        recall(rt, serial, workers);
+    }
+    notify(rt, session, Notice::Snapshot { ticket, job, task, stack: Box::new(stack) });
+}
+
+/// Unlike a match at its start, the attempt keeps its worker, where its frames are.
+pub(crate) fn note_offered(
     rt: &mut Runtime<impl Host>,
     worker: WorkerId,
     ticket: Ticket,

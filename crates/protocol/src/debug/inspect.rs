@@ -163,26 +163,3 @@ pub struct Variable {
     /// Set if the value is a ref.
     pub object: Option<ObjectId>,
 }
-
-/// Takes tasks out of live traffic.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Catch {
-    pub id: u32,
-    /// As in `Location::Function`.
-    pub function: String,
-    /// Over the task's parameters. It may only look at plain data.
-    pub condition: Option<String>,
-    /// Only a task that raises, as it does. The condition then sees its function's variables.
-    pub raises: bool,
-}
-
-impl Catch {
-    /// A node knows a function by its bare name. The tracer checks the rest.
-    pub fn may_name(&self, bare: &str) -> bool {
-        self.function.rsplit('.').next() == Some(bare)
-    }
-
-    pub fn is_dotted(&self) -> bool {
-        self.function.contains('.')
-    }
-}

@@ -1,6 +1,7 @@
 //! Everything that only the debugger sends.
 
 mod agent;
+mod catch;
 mod inspect;
 mod launches;
 mod lineage;
@@ -13,6 +14,7 @@ mod trail;
 mod twin_jobs;
 
 pub use agent::*;
+pub use catch::*;
 pub use inspect::*;
 pub use launches::*;
 pub use lineage::*;

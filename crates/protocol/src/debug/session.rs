@@ -7,8 +7,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Answer, AttemptAt, Breakpoints, Catch, Guard, GuardNotice, Hop, LaunchCommand, LaunchNotice, Motion,
-    Paused, Progress, Query, Remark, StepId, StopId, Submitters, Who,
+    Answer, AttemptAt, Breakpoints, Catch, Guard, GuardNotice, Hop, KeptStack, KeptVariables, LaunchCommand,
+    LaunchNotice, Motion, Paused, Progress, Query, Remark, StepId, StopId, Submitters, Who,
 };
 use crate::{Identity, JobId, ObjectId, Origin, PeerId, TaskId, Ticket};
 
@@ -214,6 +214,18 @@ pub enum Notice {
         catch: u32,
         job: JobId,
         task: TaskId,
+    },
+    Snapshot {
+        ticket: Ticket,
+        job: JobId,
+        task: TaskId,
+        stack: Box<KeptStack>,
+    },
+    /// That snapshot's variables, unless the copy that ran their reprs has failed.
+    Reprs {
+        ticket: Ticket,
+        catch: u32,
+        variables: Option<KeptVariables>,
     },
     /// A task that had matched can no longer stop for that, and why.
     Untaken(TaskId, String),

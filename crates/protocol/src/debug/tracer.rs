@@ -5,8 +5,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Answer, Breakpoints, Catch, LaunchFrame, Look, Motion, Paused, Progress, Query, Reason, Remark, Renames,
-    SessionRoute, StepId, StopId,
+    Answer, Breakpoints, Catch, KeptStack, KeptVariables, LaunchFrame, Look, Motion, Paused, Progress, Query,
+    Reason, Remark, Renames, SessionRoute, StepId, StopId,
 };
 use crate::{ObjectId, PeerId, TaskId, Ticket};
 
@@ -16,7 +16,7 @@ pub enum OfferDebug {
     /// Trace the task, and with `stop`, pause before its first statement. `Configure` came earlier.
     Marked { session: PeerId, stop: Option<(Option<StepId>, Reason)> },
     /// Test the arguments first. If one matches, send `Matched` in place of running the task.
-    /// Catches of failures are tested only if it raises.
+    /// Catches of a later moment are tested as it comes.
     Test(Vec<(PeerId, Catch)>),
 }
 
@@ -88,11 +88,13 @@ pub enum ToTracer {
         ticket: Ticket,
         catches: Vec<(PeerId, Catch)>,
     },
-    /// Answers `Raised`. If `take`, the attempt is now that session's, and stops in its failed frame.
+    /// Answers `Offered`. If `take`, the attempt is now that session's, and stops where it is.
     Take {
         ticket: Ticket,
         take: bool,
     },
+    /// The catch with this `serial` has ended, for tasks that are running or offered too.
+    Uncatch(u64),
     /// The step is over: stop stepping for it, free its launches, and let breakpoints fire again.
     Disarm(StepId),
     Ask {
@@ -204,8 +206,21 @@ pub enum FromTracer {
         session: PeerId,
         catch: u32,
     },
-    /// The task has raised, and matches a catch of failures. It gives up its slot until `Take`.
-    Raised {
+    /// The task has matched a catch that stops nothing.
+    Snapshot {
+        ticket: Ticket,
+        session: PeerId,
+        stack: KeptStack,
+    },
+    /// Becomes `Notice::Reprs`. The task may have ended.
+    Reprs {
+        ticket: Ticket,
+        session: PeerId,
+        catch: u32,
+        variables: Option<KeptVariables>,
+    },
+    /// The task matches a catch on a line, or as it returns or raises. It gives up its slot until `Take`.
+    Offered {
         ticket: Ticket,
         session: PeerId,
         catch: u32,

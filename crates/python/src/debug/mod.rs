@@ -220,16 +220,22 @@ pub fn is_marked(offer: &Offer) -> bool {
 }
 
 #[inline]
-pub fn enter(offer: &Offer, function: &Bound<'_, PyAny>) {
-    if let Some(OfferDebug::Marked { session, stop }) = offer.debug.as_deref() {
-        let _ = clock::arm(function.py());
-        let _ = subprocesses::watch(function.py());
-        tracer::enter(offer.ticket, *session, stop.clone(), &known_as(function));
+pub fn enter(offer: &Offer, function: &Bound<'_, PyAny>) -> PyResult<()> {
+    match offer.debug.as_deref() {
+        None => {}
+        Some(OfferDebug::Test(catches)) => tracer::watch(offer.ticket, catches, &known_as(function))?,
+        Some(OfferDebug::Marked { session, stop }) => {
+            let _ = clock::arm(function.py());
+            let _ = subprocesses::watch(function.py());
+            tracer::enter(offer.ticket, *session, stop.clone(), &known_as(function));
+        }
     }
+    Ok(())
 }
 
 #[inline]
 pub fn leave<T>(py: Python<'_>, attempt: &Attempt, value: PyResult<T>) -> PyResult<T> {
+    tracer::unwatch(py);
     let error = value.as_ref().err().filter(|_| !attempt.is_interrupted());
     let caught = error.map_or(Ok(false), |error| tracer::raised(py, attempt.ticket, error));
     attempt.threads.lock().own = None;

@@ -9,13 +9,15 @@ use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 
 use hopstep_protocol::PeerId;
-use hopstep_session::{CatchSpec, Hits, Options, PointSpec, Session, SessionRoute};
+use hopstep_session::{CatchSpec, Hits, Options, PointSpec, Session, SessionRoute, Share};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
 pub(crate) use self::calls::is_driving_thread;
 use self::calls::{OpenSession, parse, seconds};
-use self::records::{CatchRecord, EventRecord, PointRecord, SessionRecord, TaskRecord};
+use self::records::{
+    CatchOptions, CatchRecord, EventRecord, PointRecord, SessionRecord, SnapshotRecord, TaskRecord,
+};
 use self::stop::StopHandle;
 use crate::debug::MarkingSession;
 
@@ -134,21 +136,20 @@ impl SessionHandle {
         self.0.call(py, |session| session.stop_on_raise(on))
     }
 
-    fn catch(
-        &self,
-        py: Python<'_>,
-        function: String,
-        condition: Option<String>,
-        raises: bool,
-        count: u32,
-        lasts: f64,
-    ) -> PyResult<u32> {
-        let spec = CatchSpec { function, condition, raises, count, lasts: seconds(lasts)? };
+    fn catch(&self, py: Python<'_>, options: CatchOptions) -> PyResult<u32> {
+        let CatchOptions { function, condition, raises, returns, pause, sample, count, expires } = options;
+        let (sample, lasts) =
+            (Share::new(sample).map_err(pyo3::exceptions::PyValueError::new_err)?, seconds(expires)?);
+        let spec = CatchSpec { function, condition, raises, returns, pause, sample, count, lasts };
         Ok(self.0.call(py, |session| session.catch(spec))?.id)
     }
 
     fn catches(&self) -> Vec<CatchRecord> {
         self.0.session.catches().into_iter().map(Into::into).collect()
+    }
+
+    fn snapshots(&self) -> Vec<SnapshotRecord> {
+        self.0.session.snapshots().iter().map(|it| it.as_ref().into()).collect()
     }
 
     fn attach(&self, py: Python<'_>, job: &str) -> PyResult<()> {

@@ -1,6 +1,8 @@
 //! A session's reports as dicts, whose keys are the fields of the classes in `hopstep.debug`.
 
-use hopstep_session::{CatchPoint, Event, Frame, Hits, Point, RefInfo, SessionInfo, TaskInfo, Variable};
+use hopstep_session::{
+    CatchPoint, Event, Frame, Hits, Point, RefInfo, SessionInfo, Snapshot, TaskInfo, Variable,
+};
 use pyo3::prelude::*;
 
 fn text(id: impl ToString) -> String {
@@ -94,6 +96,9 @@ pub(super) struct CatchRecord {
     function: String,
     condition: Option<String>,
     raises: bool,
+    returns: bool,
+    pause: bool,
+    sample: f64,
     count: u32,
     taken: u32,
 }
@@ -105,9 +110,47 @@ impl From<CatchPoint> for CatchRecord {
             function: spec.function,
             condition: spec.condition,
             raises: spec.raises,
+            returns: spec.returns,
+            pause: spec.pause,
+            sample: spec.sample.get(),
             count: spec.count,
             taken,
         }
+    }
+}
+
+/// The arguments of `Session.catch`.
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+pub(super) struct CatchOptions {
+    pub function: String,
+    pub condition: Option<String>,
+    pub raises: bool,
+    pub returns: bool,
+    pub pause: bool,
+    pub sample: f64,
+    pub count: u32,
+    pub expires: f64,
+}
+
+#[derive(IntoPyObject)]
+pub(super) struct SnapshotRecord {
+    catch_id: u32,
+    job_id: String,
+    frames: Vec<FrameRecord>,
+    variables: Vec<Vec<(String, String)>>,
+}
+
+impl From<&Snapshot> for SnapshotRecord {
+    fn from(Snapshot { catch, task, job, node, frames, variables, .. }: &Snapshot) -> Self {
+        let frames = frames.iter().cloned().map(|it| FrameRecord {
+            function: it.function,
+            file: it.file,
+            line: it.line,
+            node: node.clone(),
+            task_id: text(task),
+        });
+        Self { catch_id: *catch, job_id: text(job), frames: frames.collect(), variables: variables.clone() }
     }
 }
 

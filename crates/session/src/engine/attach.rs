@@ -2,6 +2,7 @@
 
 pub(crate) mod catches;
 pub(crate) mod matches;
+pub(crate) mod snapshots;
 pub(crate) mod sweeps;
 
 use std::collections::BTreeSet;

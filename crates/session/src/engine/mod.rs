@@ -40,6 +40,7 @@ pub struct Engine {
     peers: peers::Peers,
     points: points::Points,
     catches: attach::catches::Catches,
+    snapshots: attach::snapshots::Snapshots,
     matches: attach::matches::Matches,
     guards: adoption::twin_jobs::Guards,
     stops: stops::Stops,
@@ -68,6 +69,7 @@ impl Engine {
             peers: peers::Peers::new(gateway),
             points: points::Points::default(),
             catches: attach::catches::Catches::default(),
+            snapshots: attach::snapshots::Snapshots::default(),
             matches: attach::matches::Matches::default(),
             guards: adoption::twin_jobs::Guards::default(),
             stops: stops::Stops::default(),
@@ -227,6 +229,12 @@ impl Engine {
             Notice::Matched { ticket, catch, job, task } => {
                 self.on_matched(AttemptAt { peer: from, ticket }, catch, job, task)
             }
+            Notice::Snapshot { ticket, job, task, stack } => {
+                self.on_snapshot(AttemptAt { peer: from, ticket }, job, task, *stack)
+            }
+            Notice::Reprs { ticket, catch, variables } => {
+                self.finish_snapshot(AttemptAt { peer: from, ticket }, catch, variables)
+            }
             Notice::CatchFailed(catch, error) => {
                 self.on_bad_condition(catch, error, None, Some(self.peers.name(from)))
             }
@@ -293,7 +301,8 @@ impl Engine {
     }
 
     fn event(&mut self, kind: EventKind, task: Option<TaskId>, node: Option<String>, detail: String) {
-        if matches!(kind, EventKind::Attached | EventKind::Caught | EventKind::Released) {
+        if matches!(kind, EventKind::Attached | EventKind::Caught | EventKind::Snapshot | EventKind::Released)
+        {
             self.record(detail.clone());
         }
         let event = Event { kind, task, node, detail };

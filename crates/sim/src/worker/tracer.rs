@@ -136,6 +136,7 @@ impl Worker {
             }
             ToTracer::Clock { .. }
             | ToTracer::Held { .. }
+            | ToTracer::Uncatch(_)
             | ToTracer::Watch { .. }
             | ToTracer::Take { .. } => {}
             ToTracer::Disarm(step) => self.each_thread(cx, |turn| turn.disarm(step)),

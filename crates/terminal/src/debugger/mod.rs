@@ -234,6 +234,7 @@ impl Debugger {
             Command::ClearAt(location) => self.clear_at(location),
             Command::OnRaise(on) => self.stop_on_raise(on),
             Command::Catch(spec) => self.catch(spec),
+            Command::Snapshots(number) => self.show_snapshots(number),
             Command::Uncatch => self.uncatch(),
             Command::Where => self.backtrace(),
             Command::Up(count) => self.climb(count.into()),

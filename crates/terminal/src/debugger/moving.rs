@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use hopstep_frontend::{EXPLAIN_AFTER, Happening, Script};
+use hopstep_frontend::{EXPLAIN_AFTER, Happening, Script, snapshot_text};
 use hopstep_session::{Error, Event, EventKind, JobId, Motion, Update};
 
 use super::{Debugger, ScriptState, TICK, answer, interrupted};
@@ -129,7 +129,7 @@ impl Debugger {
         true
     }
 
-    fn nothing_runs(&self) -> bool {
+    pub(super) fn nothing_runs(&self) -> bool {
         self.leaving
             || self.script != ScriptState::Running
                 && self.debuggee.jobs().is_empty()
@@ -177,6 +177,10 @@ impl Debugger {
                 self.catching &= event.kind != EventKind::CatchEnded || !self.session.catches().is_empty();
                 self.show_event(&event);
             }
+            Happening::Update(Update::Snapshot { snapshot, is_last }) => {
+                self.catching &= !is_last;
+                self.screen.show(snapshot_text(&snapshot, 1));
+            }
             Happening::Update(Update::Closed(why)) => {
                 self.screen.error(why);
                 (self.leaving, self.stepping) = (true, false);
@@ -209,7 +213,7 @@ impl Debugger {
                 self.screen.show(Text::new(FAINT, format!("[log, {node}] ")).and(PLAIN, &event.detail));
             }
             // The command or the stop says as much.
-            (EventKind::Attached | EventKind::Caught | EventKind::Released, _) => {}
+            (EventKind::Attached | EventKind::Caught | EventKind::Snapshot | EventKind::Released, _) => {}
             (kind, _) => self.screen.notice(format!("[{}] {}", kind.name().replace('_', " "), event.detail)),
         }
     }

@@ -1,8 +1,8 @@
 //! Breakpoints, logpoints and catches.
 
 use anyhow::{Context, Result, ensure};
-use hopstep_frontend::is_at;
-use hopstep_session::{CatchPoint, CatchSpec, Hits, Location, Point, PointSpec};
+use hopstep_frontend::{is_at, snapshots};
+use hopstep_session::{CatchPoint, CatchSpec, Hits, Location, Point, PointSpec, Share};
 
 use super::{Debugger, answer};
 use crate::source::position;
@@ -21,6 +21,12 @@ impl Debugger {
     pub(super) fn add_point(&self, spec: PointSpec) -> Result<()> {
         let spec = PointSpec { location: self.locate(spec.location)?, ..spec };
         self.screen.show(describe(&answer(self.session.add_point(spec))?));
+        if self.nothing_runs() && self.focus.is_none() {
+            self.screen.notice(
+                "Nothing is attached, so no task stops there yet. `catch PLACE` takes one out of live traffic, \
+                 and `attach JOB` debugs a running job.",
+            );
+        }
         Ok(())
     }
 
@@ -85,6 +91,11 @@ impl Debugger {
         Ok(())
     }
 
+    pub(super) fn show_snapshots(&self, number: Option<u32>) -> Result<()> {
+        self.screen.show(snapshots(&self.session, number)?);
+        Ok(())
+    }
+
     pub(super) fn catch(&mut self, spec: CatchSpec) -> Result<()> {
         self.screen.show(describe_catch(&answer(self.session.catch(spec))?));
         self.catching = true;
@@ -116,8 +127,14 @@ fn describe(point: &Point) -> String {
 }
 
 fn describe_catch(CatchPoint { id, spec, taken }: &CatchPoint) -> String {
-    let condition = spec.condition.as_ref().map(|condition| format!(" if {condition}")).unwrap_or_default();
-    let raises = if spec.raises { " when it raises" } else { "" };
+    let remarks = [
+        spec.raises.then(|| " when it raises".into()),
+        spec.returns.then(|| " when it returns".into()),
+        spec.condition.as_ref().map(|condition| format!(" if {condition}")),
+        (spec.sample != Share::ALL).then(|| format!(", watching {} of the calls", spec.sample.get())),
+    ];
+    let remarks: String = remarks.into_iter().flatten().collect();
     let (left, minutes) = (spec.count.saturating_sub(*taken), spec.lasts.as_secs() / 60);
-    format!("Catch {id} for {}{raises}{condition}, {left} to take, set for {minutes} minutes", spec.function)
+    let verb = if spec.pause { "take" } else { "keep without pausing" };
+    format!("Catch {id} for {}{remarks}, {left} to {verb}, set for {minutes} minutes", spec.function)
 }

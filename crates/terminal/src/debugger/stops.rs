@@ -108,6 +108,10 @@ impl Debugger {
         } else {
             self.show_line(stop.reason != Reason::Step);
         }
+        if stop.reason == Reason::Caught {
+            // There is none unless it was caught by its result.
+            let _ = self.show_returned("Returning: ");
+        }
         self.show_displays();
     }
 

@@ -66,6 +66,11 @@ pub(super) fn set(py: Python<'_>, thread: ThreadHandle, is_wanted: bool) {
     static AUDIT: Once = Once::new();
     // SAFETY: Python's lock is held, and the hook lives for good.
     AUDIT.call_once(|| _ = unsafe { PySys_AddAuditHook(audit, null_mut()) });
+    put(py, thread, is_wanted);
+}
+
+/// The same, but ours is not put back if the task replaces it. That takes an audit hook, which can never be removed.
+pub(super) fn put(py: Python<'_>, thread: ThreadHandle, is_wanted: bool) {
     let Some(state) = thread.state(py) else { return };
     // `_PyEval_SetTrace` would run audit hooks first, and the thread could end meanwhile.
     // SAFETY: the thread state is alive, this is 3.11, and this thread holds Python's lock.
@@ -102,6 +107,30 @@ pub(super) fn keeping_thread<T>(_py: Python<'_>, work: impl FnOnce() -> T) -> T 
     count(1);
     let result = work();
     count(-1);
+    result
+}
+
+/// The address of the calling thread's innermost interpreter frame, or 0.
+pub(super) fn innermost(_py: Python<'_>) -> usize {
+    // SAFETY: the token shows that this thread has a thread state, and this is 3.11.
+    unsafe { (*(*ffi::PyThreadState_Get().cast::<ThreadState>()).c_frame).current_frame }
+}
+
+/// Makes `frame` the calling thread's innermost again, for the time of `work`.
+///
+/// # Safety
+/// It is a whole interpreter frame that the thread's innermost one has just called.
+pub(super) unsafe fn back_in<T>(_py: Python<'_>, frame: usize, work: impl FnOnce() -> T) -> T {
+    // SAFETY: the token shows that this thread has a thread state, and this is 3.11.
+    let enter = |frame| unsafe {
+        std::mem::replace(
+            &mut (*(*ffi::PyThreadState_Get().cast::<ThreadState>()).c_frame).current_frame,
+            frame,
+        )
+    };
+    let caller = enter(frame);
+    let result = work();
+    enter(caller);
     result
 }
 

@@ -1,10 +1,13 @@
 //! Gets events from CPython, and only while something could stop for them.
 
+mod arguments;
 mod chain;
+mod evaluator;
 mod monitoring;
 mod newcomers;
 mod resize;
 mod settrace;
+pub(crate) mod watching;
 
 use pyo3::prelude::*;
 

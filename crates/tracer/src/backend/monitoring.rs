@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
+use pyo3::types::PyCFunction;
 
 use super::Needs;
 use crate::events::{self, Event};
@@ -25,20 +26,19 @@ static TOOL: Mutex<Option<u8>> = Mutex::new(None);
 /// The code that has line events of its own.
 static LINED: Mutex<Vec<Shared>> = Mutex::new(Vec::new());
 
-struct Api {
-    monitoring: Py<PyAny>,
-    disable: Py<PyAny>,
+pub(super) struct Api {
+    pub monitoring: Py<PyAny>,
+    pub disable: Py<PyAny>,
     /// These live for good, as a resumed thread may still be inside one when events go off.
     callbacks: Vec<(u32, Py<PyAny>)>,
-    starts: u32,
-    lines: u32,
+    pub starts: u32,
+    pub lines: u32,
+    pub returns: u32,
 }
 
 fn api(py: Python<'_>) -> PyResult<&Api> {
     static API: PyOnceLock<Api> = PyOnceLock::new();
     API.get_or_try_init(py, || {
-        let monitoring = import(py, "sys")?.getattr("monitoring")?;
-        let event = |name: &str| monitoring.getattr("events")?.getattr(name)?.extract::<u32>();
         let named = [
             ("PY_START", wrap_pyfunction!(on_start, py)?),
             ("PY_RESUME", wrap_pyfunction!(on_start, py)?),
@@ -48,26 +48,21 @@ fn api(py: Python<'_>) -> PyResult<&Api> {
             ("PY_RETURN", wrap_pyfunction!(on_return, py)?),
             ("PY_UNWIND", wrap_pyfunction!(on_unwind, py)?),
         ];
-        let callbacks =
-            named.into_iter().map(|(name, callback)| Ok((event(name)?, callback.into_any().unbind())));
-        Ok(Api {
-            callbacks: callbacks.collect::<PyResult<_>>()?,
-            starts: STARTS.into_iter().map(event).sum::<PyResult<_>>()?,
-            lines: event("LINE")? | event("JUMP")?,
-            disable: monitoring.getattr("DISABLE")?.unbind(),
-            monitoring: monitoring.unbind(),
-        })
+        Api::new(py, &STARTS, named)
     })
 }
 
 pub(super) fn sync(py: Python<'_>, needs: &Needs) -> PyResult<()> {
     let held = *TOOL.lock();
     if needs.threads.is_empty() {
-        return held.map_or(Ok(()), |tool| api(py)?.release(py, tool));
+        let Some(tool) = TOOL.lock().take() else { return Ok(()) };
+        let lined = std::mem::take(&mut *LINED.lock());
+        return api(py)?.release(py, tool, lined);
     }
     let api = api(py)?;
     let monitoring = api.monitoring.bind(py);
     let tool = held.map_or_else(|| api.claim(py), Ok)?;
+    *TOOL.lock() = Some(tool);
     let all = api.callbacks.iter().map(|(event, _)| event).sum();
     monitoring.call_method1("set_events", (tool, if needs.any_watches { all } else { api.starts }))?;
     if needs.wants_more || held.is_none() {
@@ -83,20 +78,36 @@ pub(super) fn sync(py: Python<'_>, needs: &Needs) -> PyResult<()> {
 }
 
 impl Api {
-    fn claim(&self, py: Python<'_>) -> PyResult<u8> {
+    pub fn new<'py>(
+        py: Python<'py>,
+        starts: &[&str],
+        named: impl IntoIterator<Item = (&'static str, Bound<'py, PyCFunction>)>,
+    ) -> PyResult<Self> {
+        let monitoring = import(py, "sys")?.getattr("monitoring")?;
+        let event = |name: &str| monitoring.getattr("events")?.getattr(name)?.extract::<u32>();
+        let callbacks =
+            named.into_iter().map(|(name, callback)| Ok((event(name)?, callback.into_any().unbind())));
+        Ok(Self {
+            callbacks: callbacks.collect::<PyResult<_>>()?,
+            starts: starts.iter().copied().map(event).sum::<PyResult<_>>()?,
+            lines: event("LINE")? | event("JUMP")?,
+            returns: event("PY_RETURN")?,
+            disable: monitoring.getattr("DISABLE")?.unbind(),
+            monitoring: monitoring.unbind(),
+        })
+    }
+
+    pub fn claim(&self, py: Python<'_>) -> PyResult<u8> {
         let is_ours = |id: &u8| self.monitoring.call_method1(py, "use_tool_id", (*id, "hopstep")).is_ok();
         let tool = TOOL_IDS.into_iter().find(is_ours);
         let tool = tool.ok_or_else(|| PyRuntimeError::new_err("sys.monitoring has no free tool id"))?;
-        *TOOL.lock() = Some(tool);
         for (event, callback) in &self.callbacks {
             self.monitoring.call_method1(py, "register_callback", (tool, event, callback))?;
         }
         Ok(tool)
     }
 
-    fn release(&self, py: Python<'_>, tool: u8) -> PyResult<()> {
-        *TOOL.lock() = None;
-        let lined = std::mem::take(&mut *LINED.lock());
+    pub fn release(&self, py: Python<'_>, tool: u8, lined: impl IntoIterator<Item = Shared>) -> PyResult<()> {
         self.monitoring.call_method1(py, "set_events", (tool, 0))?;
         for code in lined {
             self.monitoring.call_method1(py, "set_local_events", (tool, &*code, 0))?;
@@ -108,7 +119,7 @@ impl Api {
     }
 }
 
-type Reply = PyResult<Option<Py<PyAny>>>;
+pub(super) type Reply = PyResult<Option<Py<PyAny>>>;
 
 fn dispatch(code: &Bound<'_, PyAny>, event: Event) -> Reply {
     dispatch_with(code, event, None)

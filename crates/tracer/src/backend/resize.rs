@@ -19,7 +19,8 @@ static MODULES_SEEN: AtomicUsize = AtomicUsize::new(0);
 /// Call it as tracing begins, and whenever a traced thread may have imported numpy.
 #[inline]
 pub(super) fn exempt(py: Python<'_>) {
-    if IS_DONE.load(Ordering::Relaxed) {
+    // A frame may be unwinding, and its exception must stay set.
+    if IS_DONE.load(Ordering::Relaxed) || PyErr::occurred(py) {
         return;
     }
     // SAFETY: Python's lock is held, and `sys.modules` is a dict.

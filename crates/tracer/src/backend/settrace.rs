@@ -11,7 +11,7 @@ use pyo3::{ffi, intern};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::chain::{self, TraceFunction};
-use super::{Needs, newcomers, resize};
+use super::{Needs, evaluator, newcomers, resize};
 use crate::ThreadHandle;
 use crate::events::{self, Event};
 use crate::frames::{Live, address};
@@ -110,6 +110,9 @@ unsafe extern "C" fn trace(
     if chain::theirs(py).is_some_and(|theirs| unsafe { theirs(object, frame.0.as_ptr(), what, value) } != 0) {
         return -1;
     }
+    let Some(was_caught) = (if what == TRACE_LINE { evaluator::on_line(&frame) } else { Some(false) }) else {
+        return -1;
+    };
     let event = match what {
         _ if !is_active() => return 0,
         TRACE_CALL => {
@@ -123,7 +126,7 @@ unsafe extern "C" fn trace(
         }
         _ => return 0,
     };
-    if !events::matters(py, code, event) {
+    if was_caught || !events::matters(py, code, event) {
         return 0;
     }
     // SAFETY: CPython passes a live object, or null for a frame that has raised.
@@ -139,7 +142,7 @@ unsafe extern "C" fn trace(
     -c_int::from(outcome == Some(Err(())))
 }
 
-fn is_yielding(frame: &Live<'_>) -> PyResult<bool> {
+pub(super) fn is_yielding(frame: &Live<'_>) -> PyResult<bool> {
     let bytecode = frame.code().0.getattr(intern!(frame.0.py(), "co_code"))?.cast_into::<PyBytes>()?;
     Ok(bytecode.as_bytes().get(frame.offset()? as usize) == Some(&YIELD_VALUE))
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hopstep_protocol::debug::{Catch, FromTracer};
+use hopstep_protocol::debug::{Catch, Frame, FromTracer, Moment};
 use hopstep_protocol::{PeerId, Ticket};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyNameError;
@@ -18,6 +18,8 @@ use crate::frames::{Code, Scope, unwrapped};
 use crate::guard::contained;
 use crate::host::send;
 use crate::names::is_function_named;
+use crate::sites::first_line;
+use crate::snapshots::Snapshot;
 
 const MAX_REMEMBERED_CONDITIONS: usize = 64;
 
@@ -42,26 +44,39 @@ pub fn test_catches(
     let py = function.py();
     failures::watch(ticket, catches);
     report_sightings(catches, function);
-    let mut catches = catches.iter().filter(|(_, catch)| !catch.raises).peekable();
+    let mut catches = catches.iter().filter(|(_, catch)| catch.moment == Moment::Start).peekable();
     catches.peek()?;
     let test = || {
-        let scope = bind(function, args, kwargs)?;
-        for (session, catch) in catches {
-            if is_function_named(function, &catch.function)? && holds(py, *session, catch, &scope) {
-                return Ok(Some((*session, catch.id)));
+        let (scope, mut first) = (bind(function, args, kwargs)?, None);
+        for &(session, ref catch) in catches {
+            if !is_function_named(function, &catch.place)? || !holds(py, session, catch, &scope) {
+                continue;
+            }
+            if catch.keeps.is_none() {
+                first = first.or(Some((session, catch.id)));
+            } else {
+                let frames = vec![(first_frame(function, catch)?, scope.clone_ref(py))];
+                Snapshot { ticket, session, catch }.keep(py, frames, None);
             }
         }
-        Ok(None)
+        Ok(first)
     };
     contained(py, test).unwrap_or(None)
 }
 
+/// Where the task is about to begin.
+fn first_frame(function: &Bound<'_, PyAny>, catch: &Catch) -> PyResult<Frame> {
+    Ok(match Code::of_function(function) {
+        Some(code) => Frame { function: code.name()?, file: code.file()?, line: first_line(&code)? },
+        None => Frame { function: catch.place.clone(), file: String::new(), line: 0 },
+    })
+}
+
 fn report_sightings(catches: &[(PeerId, Catch)], function: &Bound<'_, PyAny>) {
-    for (session, catch) in catches.iter().filter(|(_, catch)| catch.is_dotted()) {
+    let is_dotted = |catch: &Catch| !catch.is_bare_name() && !matches!(catch.moment, Moment::Line(_));
+    for (session, catch) in catches.iter().filter(|(_, catch)| is_dotted(catch)) {
         let is_new = !SEEN.lock().contains(&(*session, catch.id));
-        if is_new
-            && contained(function.py(), || is_function_named(function, &catch.function)).unwrap_or(false)
-        {
+        if is_new && contained(function.py(), || is_function_named(function, &catch.place)).unwrap_or(false) {
             SEEN.lock().insert((*session, catch.id));
             send(FromTracer::CatchSeen { session: *session, catch: catch.id });
         }
@@ -85,7 +100,12 @@ fn explain(py: Python<'_>, catch: &Catch, failure: Failure) -> String {
         }
         Failure::Raised(error) => match error.value(py).getattr("name") {
             Ok(name) if error.is_instance_of::<PyNameError>(py) => {
-                format!("{} has no parameter {name}", catch.function)
+                let kind = if matches!(catch.moment, Moment::Line(_) | Moment::Return) {
+                    "variable"
+                } else {
+                    "parameter"
+                };
+                format!("{} has no {kind} {name}", catch.place)
             }
             _ => exception(py, &error),
         },

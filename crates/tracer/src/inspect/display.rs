@@ -32,6 +32,7 @@ pub(crate) struct Width {
 impl Width {
     pub const EXPRESSION: Self = Self { whole: 64 << 10, cut: 1000 };
     pub const VARIABLE: Self = Self { whole: 16 << 10, cut: 500 };
+    pub const SNAPSHOT: Self = Self { whole: 2000, cut: 1000 };
     pub const RESULT: Self = Self { whole: 1000, cut: 500 };
     pub const BRIEF: Self = Self { whole: 100, cut: 80 };
 }
@@ -41,6 +42,8 @@ impl Width {
 pub(crate) enum Reprs {
     /// Give up, so that the caller can try in the sandbox.
     Refuse,
+    /// The same, unless `reprs` knows what its own repr would show.
+    Known,
     /// Show only its type, unless `reprs` knows what its own repr would show.
     Stored,
     /// In the sandbox: call its `__repr__`, for this long in all.
@@ -134,6 +137,13 @@ impl Writer {
         let name = type_name(value);
         let left = match self.reprs {
             Reprs::Refuse => return Err(Halt::Refused),
+            Reprs::Known => {
+                let is_known = match reprs::known(value).filter(|_| self.open.len() < MAX_FIELD_DEPTH) {
+                    Some(Known::Fields(fields)) => fields.len() < reprs::MAX_FIELDS,
+                    known => matches!(known, Some(Known::Whole)),
+                };
+                return if is_known { self.stored(value, &name) } else { Err(Halt::Refused) };
+            }
             Reprs::Stored => return self.stored(value, &name),
             Reprs::Call(limit) => limit.saturating_sub(self.started.elapsed()),
         };

@@ -8,7 +8,7 @@ pub(crate) mod expression;
 mod implied;
 mod in_place;
 pub(crate) mod known;
-mod members;
+pub(crate) mod members;
 mod plain;
 pub(crate) mod question;
 mod reprs;

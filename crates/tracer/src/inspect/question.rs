@@ -18,8 +18,8 @@ use crate::guard::in_sandbox;
 use crate::hooks::RETURNED;
 
 /// How long the reprs of one answer may take, and those of one variable among several.
-const REPRS_LIMIT: Duration = Duration::from_secs(2);
-const REPR_LIMIT: Duration = Duration::from_millis(400);
+pub(crate) const REPRS_LIMIT: Duration = Duration::from_secs(2);
+pub(crate) const REPR_LIMIT: Duration = Duration::from_millis(400);
 const MAX_CHILDREN: usize = 1000;
 
 pub(crate) enum Question {

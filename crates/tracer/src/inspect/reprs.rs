@@ -8,7 +8,7 @@ use super::attributes::{class_attribute, read};
 use super::known::{is_builtin, is_export, is_from, is_slot_wrapper};
 use super::members::{self, Member};
 
-const MAX_FIELDS: usize = 40;
+pub(super) const MAX_FIELDS: usize = 40;
 
 /// What an object's own repr shows.
 pub(super) enum Known<'py> {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Catch, Command};
+use hopstep_protocol::debug::Command;
 use hopstep_protocol::{PeerId, Role};
 
 use crate::engine::{Engine, check_length};
@@ -58,6 +58,7 @@ impl Engine {
         } else if self.catches.set.len() >= MAX_CATCHES {
             return Err(Error::Invalid(format!("a session has at most {MAX_CATCHES} catches")));
         }
+        spec.order(0)?;
         let expires = self.now + spec.lasts;
         let point = CatchPoint { id: self.points.next_id(), spec, taken: 0 };
         self.catches.set.insert(point.id, (point.clone(), expires));
@@ -83,10 +84,13 @@ impl Engine {
     fn report_if_unseen(&mut self, id: u32, function: &str) {
         if self.catches.unseen.remove(&id) && self.catches.has(id) {
             // A dotted name is checked only as a task starts.
-            let what = if function.contains('.') { "started" } else { "seen" };
-            let detail = format!(
-                "no node has {what} a task called {function} yet; catch {id} stays set, in case one comes"
-            );
+            let what = match (function.contains(':'), function.contains('.')) {
+                (true, _) => "run the code at",
+                (_, true) => "started a task called",
+                _ => "seen a task called",
+            };
+            let detail =
+                format!("no node has {what} {function} yet; catch {id} stays set, in case one comes");
             self.event(EventKind::BreakpointUnmatched, None, None, detail);
         }
     }
@@ -106,7 +110,7 @@ impl Engine {
     }
 
     pub(crate) fn catch_has_room(&self, id: u32) -> bool {
-        let reserved = self.matches.reserved(id).count() as u32;
+        let reserved = (self.matches.reserved(id).count() + self.snapshots.reserved(id)) as u32;
         self.catches.set.get(&id).is_some_and(|(point, _)| point.taken + reserved < point.spec.count)
     }
 
@@ -124,10 +128,9 @@ impl Engine {
     }
 
     fn catch_command(&self) -> Command {
-        let catches = self.catches.set.values().map(|(CatchPoint { id, spec, .. }, _)| {
+        let catches = self.catches.set.values().filter_map(|(CatchPoint { id, spec, .. }, _)| {
             let only = (!self.catch_has_room(*id)).then(|| self.matches.reserved(*id).collect());
-            let CatchSpec { function, condition, raises, .. } = spec.clone();
-            (Catch { id: *id, function, condition, raises }, only)
+            Some((spec.order(*id).ok()?, only))
         });
         let last = self.catches.set.values().map(|(_, expires)| *expires).max().unwrap_or_default();
         Command::Catch { catches: catches.collect(), lasts: last.saturating_sub(self.now) }
@@ -135,15 +138,22 @@ impl Engine {
 
     /// The catch may have ended since it took the task.
     pub(crate) fn spend_catch(&mut self, id: u32, stop: &Stop) {
-        let mut detail = format!("catch {id} took {} of job {}", stop.task_function, stop.job);
-        if let Some((CatchPoint { spec, taken, .. }, _)) = self.catches.set.get_mut(&id) {
-            *taken += 1;
-            detail += &format!(" ({taken} of {})", spec.count);
-            if *taken == spec.count {
-                self.catches.set.remove(&id);
-            }
-        }
+        let tally = self.count_against_catch(id);
+        let detail = format!("catch {id} took {} of job {}{tally}", stop.task_function, stop.job);
         self.event(EventKind::Caught, Some(stop.task), Some(stop.node.clone()), detail);
+    }
+
+    /// Gives the tally, for the end of a sentence.
+    pub(crate) fn count_against_catch(&mut self, id: u32) -> String {
+        let Some((CatchPoint { spec, taken, .. }, _)) = self.catches.set.get_mut(&id) else {
+            return String::new();
+        };
+        *taken += 1;
+        let tally = format!(" ({taken} of {})", spec.count);
+        if *taken == spec.count {
+            self.catches.set.remove(&id);
+        }
+        tally
     }
 
     pub(crate) fn on_catch_refused(&mut self, why: &str) {

@@ -13,6 +13,7 @@ use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::UnixStream;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use hopstep_protocol::limits::MAX_PICKLE_BYTES;
@@ -74,6 +75,43 @@ pub(crate) fn run<T: Serialize + DeserializeOwned>(
             let answer = bytes.and_then(|bytes| wire::decode_one(&bytes).unwrap_or_else(ended));
             return Ran { answer, printed: copy.printed() };
         }
+    }
+}
+
+/// A copy that nobody waits for.
+pub(crate) struct Aside(Child);
+
+const MAX_ASIDE: usize = 16;
+static ASIDE: AtomicUsize = AtomicUsize::new(0);
+
+impl Aside {
+    /// `None` if there are too many already, or the fork fails.
+    pub fn fork<T: Serialize>(
+        py: Python<'_>,
+        scope: &Scope,
+        work: impl FnOnce(&Scope) -> Answer<T>,
+    ) -> Option<Self> {
+        if ASIDE.load(Ordering::Relaxed) >= MAX_ASIDE {
+            return None;
+        }
+        let child = Child::fork(py, || Ok(scope.clone_ref(py)), work).inspect_err(interrupts::keep).ok()?;
+        ASIDE.fetch_add(1, Ordering::Relaxed);
+        Some(Self(child))
+    }
+
+    /// Another thread hands `take` the answer, if one comes in time.
+    pub fn then<T: DeserializeOwned>(mut self, take: impl FnOnce(Option<T>) + Send + 'static) {
+        crate::alarm::after(Duration::ZERO, move || take(self.answer()));
+    }
+
+    fn answer<T: DeserializeOwned>(&mut self) -> Option<T> {
+        wire::decode_one::<Answer<T>>(&self.0.receive(Instant::now(), TIME_LIMIT, false).ok()??).ok()?.ok()
+    }
+}
+
+impl Drop for Aside {
+    fn drop(&mut self) {
+        ASIDE.fetch_sub(1, Ordering::Relaxed);
     }
 }
 

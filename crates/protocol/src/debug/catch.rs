@@ -1,0 +1,86 @@
+//! Catches, which take tasks out of live traffic, and the snapshots that they keep.
+
+use serde::{Deserialize, Serialize};
+
+use super::Frame;
+use crate::TaskId;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catch {
+    pub id: u32,
+    /// A function or, for `Moment::Line`, a file, as in `Location`.
+    pub place: String,
+    pub moment: Moment,
+    /// It may only look at plain data.
+    pub condition: Option<String>,
+    pub sample: Share,
+    /// It stops nothing, and keeps this many snapshots.
+    pub keeps: Option<u32>,
+    /// A node's own number for it, if `lives_in_workers`. A node that drops it and gets it again gives it another.
+    pub serial: u64,
+}
+
+/// When a task is tested.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Moment {
+    Start,
+    Line(u32),
+    Return,
+    Raise,
+}
+
+impl Catch {
+    /// A node knows a function by its bare name, and any may come to a line. The tracer checks the rest.
+    pub fn may_name(&self, bare: &str) -> bool {
+        matches!(self.moment, Moment::Line(_)) || self.place.rsplit('.').next() == Some(bare)
+    }
+
+    pub fn is_bare_name(&self) -> bool {
+        !matches!(self.moment, Moment::Line(_)) && !self.place.contains('.')
+    }
+
+    /// Whether a worker that was offered it needs `ToTracer::Uncatch`.
+    pub fn lives_in_workers(&self) -> bool {
+        matches!(self.moment, Moment::Line(_) | Moment::Return) || self.keeps.is_some()
+    }
+
+    /// The same for each attempt of a task. The id is mixed, as launches often take turns among functions.
+    pub fn samples(&self, task: TaskId) -> bool {
+        let mix = |word: u64| (word ^ (word >> 32)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let draw = mix(mix(mix(task.origin ^ u64::from(self.id)) ^ task.serial));
+        (draw >> 32) as f64 / 2f64.powi(32) < self.sample.get()
+    }
+}
+
+/// Over 0, and at most 1. It holds the number's bits, so that it is `Eq`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share(u64);
+
+impl Share {
+    pub const ALL: Self = Self(1f64.to_bits());
+
+    pub fn new(share: f64) -> Result<Self, &'static str> {
+        let is_valid = share > 0.0 && share <= 1.0;
+        is_valid
+            .then_some(Self(share.to_bits()))
+            .ok_or("sample is a share of the calls: over 0, and at most 1")
+    }
+
+    pub fn get(self) -> f64 {
+        f64::from_bits(self.0)
+    }
+}
+
+/// For each frame, its variables' names and reprs.
+pub type KeptVariables = Vec<Vec<(String, String)>>;
+
+/// What a tracer keeps of a match that does not stop.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeptStack {
+    pub catch: u32,
+    /// Innermost first.
+    pub frames: Vec<Frame>,
+    pub variables: KeptVariables,
+    /// Some values show only their types. A copy of the task is running their reprs, and `Reprs` follows.
+    pub awaits_reprs: bool,
+}

@@ -1,0 +1,307 @@
+//! Catches by line and by result. A watched task is not traced: only the code that a catch names gives events.
+//!
+//! A process keeps a catch from its first offer until `Uncatch`, so that its lines are looked for only once.
+
+use std::collections::VecDeque;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock, Once};
+
+use hopstep_protocol::debug::{Catch, FromTracer, Location, Moment, Reason};
+use hopstep_protocol::{PeerId, Ticket};
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use pyo3::types::PyDict;
+use rustc_hash::FxHashMap;
+
+use crate::backend::watching;
+use crate::frames::{Code, Live, Scope, Shared, address, share, stack_from};
+use crate::guard::{contained, in_sandbox};
+use crate::hooks::RETURNED;
+use crate::host::{host, send};
+use crate::inspect::catch::holds;
+use crate::names::is_function_named;
+use crate::sites::{Sites, When, take_dead_code};
+use crate::snapshots::Snapshot;
+use crate::stop::{self, Scene, Stage};
+use crate::strays::{is_programs_thread, runs_one_task};
+use crate::{ThreadHandle, control, failures, interrupts, state};
+
+/// An offer can start after its catch's end, but not much later.
+const REMEMBERED_ENDS: usize = 256;
+
+/// Locked only with Python's lock held, and no Python code runs under it.
+static WATCHES: LazyLock<Mutex<Watches>> = LazyLock::new(Mutex::default);
+static IS_ON: AtomicBool = AtomicBool::new(false);
+
+#[derive(Default)]
+struct Watches {
+    catches: Vec<Kept>,
+    ended: VecDeque<u64>,
+    /// By the attempt's own thread.
+    attempts: FxHashMap<ThreadHandle, Watched>,
+}
+
+type Order = Arc<(PeerId, Catch)>;
+
+struct Kept {
+    order: Order,
+    /// For a line, by the address of the code.
+    sites: FxHashMap<usize, Arc<Sites>>,
+    prune_at: usize,
+}
+
+#[derive(Clone)]
+struct Watched {
+    ticket: Ticket,
+    /// The code of its function, if a catch waits for that to return.
+    code: Option<Shared>,
+    /// Those that have yet to match it.
+    orders: Vec<Order>,
+}
+
+/// Which events of some code a catch needs.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Interest {
+    pub lines: bool,
+    pub returns: bool,
+}
+
+impl Watches {
+    fn by_line(&self) -> impl Iterator<Item = &Kept> {
+        self.catches.iter().filter(|it| matches!(it.order.1.moment, Moment::Line(_)))
+    }
+
+    fn find(&mut self, serial: u64) -> Option<&mut Kept> {
+        self.catches.iter_mut().find(|it| it.order.1.serial == serial)
+    }
+}
+
+/// Whether any attempt in this process is watched.
+#[inline]
+pub(crate) fn is_on() -> bool {
+    IS_ON.load(Relaxed) && !in_sandbox()
+}
+
+pub(crate) fn has_ended(serial: u64) -> bool {
+    WATCHES.lock().ended.contains(&serial)
+}
+
+pub(crate) fn has_lines() -> bool {
+    WATCHES.lock().by_line().next().is_some()
+}
+
+pub(crate) fn has_returns() -> bool {
+    WATCHES.lock().catches.iter().any(|it| it.order.1.moment == Moment::Return)
+}
+
+/// Gives what `work` does, after letting go of the attempts that it has left with no catch.
+fn change<T>(py: Python<'_>, work: impl FnOnce(&mut Watches) -> T) -> T {
+    extern "C" fn in_child() {
+        IS_ON.store(false, Relaxed);
+    }
+    // A process that a task forks has no agent.
+    static ON_FORK: Once = Once::new();
+    // SAFETY: the handler only stores to an atomic.
+    ON_FORK.call_once(|| _ = unsafe { libc::pthread_atfork(None, None, Some(in_child)) });
+    let mut watches = WATCHES.lock();
+    let result = work(&mut watches);
+    let _spent: Vec<_> = watches.attempts.extract_if(|_, it| it.orders.is_empty()).collect();
+    IS_ON.store(!watches.attempts.is_empty(), Relaxed);
+    drop(watches);
+    watching::note_attempts(py);
+    result
+}
+
+/// For `OfferDebug::Test`: on the task's thread, just before `function` is called.
+pub fn watch(ticket: Ticket, catches: &[(PeerId, Catch)], function: &Bound<'_, PyAny>) -> PyResult<()> {
+    let py = function.py();
+    contained(py, || {
+        let mut watched = Watched { ticket, code: None, orders: Vec::new() };
+        for order @ (_, catch) in catches {
+            match catch.moment {
+                Moment::Line(_) => {}
+                Moment::Return if is_function_named(function, &catch.place)? => {
+                    watched.code = Code::of_function(function).map(|code| share(&code.0));
+                }
+                _ => continue,
+            }
+            watched.orders.extend(keep(py, order)?);
+        }
+        if !watched.orders.is_empty() {
+            watched.code.iter().try_for_each(|code| watching::watch_returns(code.bind(py)))?;
+            change(py, |watches| watches.attempts.insert(ThreadHandle::current(py), watched));
+        }
+        Ok(())
+    })
+}
+
+/// `None` if the catch has ended, or this Python cannot be debugged.
+fn keep(py: Python<'_>, order: &(PeerId, Catch)) -> PyResult<Option<Order>> {
+    if let Some(kept) = WATCHES.lock().find(order.1.serial) {
+        return Ok(Some(kept.order.clone()));
+    }
+    if crate::check_python(py).is_err() || has_ended(order.1.serial) {
+        return Ok(None);
+    }
+    let order = Arc::new(order.clone());
+    WATCHES.lock().catches.push(Kept { order: order.clone(), sites: FxHashMap::default(), prune_at: 0 });
+    watching::note_new_catch(py).map(|()| Some(order))
+}
+
+/// For every attempt: on its thread, after its function.
+#[inline]
+pub fn unwatch(py: Python<'_>) {
+    if IS_ON.load(Relaxed) {
+        change(py, |watches| watches.attempts.remove(&ThreadHandle::current(py)));
+    }
+}
+
+pub(crate) fn end_catch(py: Python<'_>, serial: u64) -> PyResult<()> {
+    change(py, |watches| {
+        watches.ended.truncate(REMEMBERED_ENDS - 1);
+        watches.ended.push_front(serial);
+        watches.attempts.values_mut().for_each(|it| it.orders.retain(|order| order.1.serial != serial));
+        watches.catches.extract_if(.., |it| it.order.1.serial == serial).collect::<Vec<_>>()
+    });
+    watching::note_ended_catch(py)
+}
+
+/// `None` until `bind` has seen the code.
+pub(crate) fn interest(code: usize) -> Option<Interest> {
+    let watches = WATCHES.lock();
+    let mut interest = Interest::default();
+    for kept in &watches.catches {
+        if kept.order.1.moment == Moment::Return {
+            let mut functions = watches.attempts.values().filter_map(|it| it.code.as_ref());
+            interest.returns = functions.any(|it| it.as_ptr() as usize == code);
+        } else {
+            interest.lines |= !kept.sites.get(&code)?.all.is_empty();
+        }
+    }
+    Some(interest)
+}
+
+/// Looks for each catch's line in this code, unless that has been done.
+pub(crate) fn bind(code: &Code<'_>, globals: &Bound<'_, PyDict>) -> PyResult<()> {
+    let (py, key) = (code.0.py(), address(&code.0));
+    let unbound = || Some(WATCHES.lock().by_line().find(|it| !it.sites.contains_key(&key))?.order.clone());
+    while let Some(order) = unbound() {
+        let (session, catch @ &Catch { moment: Moment::Line(line), .. }) = (order.0, &order.1) else { break };
+        let location = Location::Line { file: catch.place.clone(), line };
+        let sites = match Sites::find(code, globals, [&location].into_iter()) {
+            Err(error) if interrupts::is_interrupt(py, &error) => return Err(error),
+            sites => Arc::new(sites.unwrap_or_else(|_| Sites::none(code))),
+        };
+        if !sites.all.is_empty() && is_on() {
+            send(FromTracer::CatchSeen { session, catch: catch.id });
+        }
+        let _dead = WATCHES.lock().find(catch.serial).map(|kept| {
+            (take_dead_code(py, &mut kept.sites, &mut kept.prune_at), kept.sites.insert(key, sites.clone()))
+        });
+    }
+    Ok(())
+}
+
+/// Whether some catch has a site in this code that passes `test`.
+pub(crate) fn has_site(code: usize, test: impl Fn(&Sites) -> bool) -> bool {
+    WATCHES.lock().by_line().any(|kept| kept.sites.get(&code).is_some_and(|sites| test(sites)))
+}
+
+/// The watched attempt that the calling thread works for.
+fn own(py: Python<'_>) -> Option<Watched> {
+    let (me, watches) = (ThreadHandle::current(py), is_on().then(|| WATCHES.lock())?);
+    if let Some(watched) = watches.attempts.get(&me) {
+        return Some(watched.clone());
+    }
+    let host = host().filter(|_| is_programs_thread())?;
+    watches.attempts.values().find(|it| runs_one_task() || host.threads(py, it.ticket).contains(&me)).cloned()
+}
+
+/// The calling thread has come to a line, or jumps within it. True if it has paused there.
+pub(crate) fn on_line(frame: &Live<'_>, line: u32, is_jump: bool) -> PyResult<bool> {
+    let (py, code) = (frame.0.py(), frame.code());
+    let Some(Watched { ticket, orders, .. }) = own(py) else { return Ok(false) };
+    let mut has_paused = false;
+    for order in orders {
+        let sites_in =
+            |code: &Code<'_>| WATCHES.lock().find(order.1.serial)?.sites.get(&address(&code.0)).cloned();
+        let (Some(sites), offset) = (sites_in(&code), frame.offset()?) else { continue };
+        let is_due = |when| match when {
+            When::Turning(at) => is_jump && at == offset,
+            When::At(at) => !is_jump && at == offset,
+            When::Always | When::Entering => !is_jump,
+        };
+        let Some(site) = sites.all.iter().find(|it| it.line == line && is_due(it.when)) else { continue };
+        let scope = if code.is_comprehension()? || code.name()? == "<lambda>" {
+            // The function around it has been tested on this line, with all of its variables.
+            if frame.outwards().skip(1).any(|it| sites_in(&it.code()).is_some_and(|it| !it.all.is_empty())) {
+                continue;
+            }
+            stack_from(Some(frame.clone()))?.first().map_or_else(|| frame.scope(), |view| view.scope(py))?
+        } else {
+            frame.scope()?
+        };
+        has_paused |= Visit { ticket, frame, line: site.shown, returned: None }.test(&order, scope)?;
+    }
+    Ok(has_paused)
+}
+
+/// The calling thread's innermost frame is returning `value`.
+pub(crate) fn on_return<'py>(frame: &Live<'py>, value: &Bound<'py, PyAny>) -> PyResult<()> {
+    let Some(Watched { ticket, code: Some(code), orders }) = own(value.py()) else { return Ok(()) };
+    let is_tasks = |frame: &Live<'_>| frame.code().0.is(&*code);
+    if !is_tasks(frame) || frame.outwards().skip(1).any(|caller| is_tasks(&caller)) {
+        return Ok(());
+    }
+    for order in orders.iter().filter(|order| order.1.moment == Moment::Return) {
+        let scope = frame.scope()?;
+        scope.locals.bind(value.py()).set_item(RETURNED, value)?;
+        Visit { ticket, frame, line: frame.line(), returned: Some(value) }.test(order, scope)?;
+    }
+    Ok(())
+}
+
+/// A watched thread at the place of a catch.
+struct Visit<'a, 'py> {
+    ticket: Ticket,
+    frame: &'a Live<'py>,
+    line: u32,
+    returned: Option<&'a Bound<'py, PyAny>>,
+}
+
+impl Visit<'_, '_> {
+    /// True if the thread paused, and has now been resumed.
+    fn test(&self, order: &Order, scope: Scope) -> PyResult<bool> {
+        let (py, ticket, session, catch) = (self.frame.0.py(), self.ticket, order.0, &order.1);
+        let is_match = holds(py, session, catch, &scope);
+        drop(scope);
+        interrupts::raise_kept()?;
+        if !is_match || !self.frame.is_shown()? || !self.take_turn(order) {
+            return Ok(false);
+        }
+        let mut stack = stack_from(Some(self.frame.clone()))?;
+        stack.iter_mut().take(1).for_each(|view| view.shown.line = self.line);
+        if catch.keeps.is_some() {
+            let outcome = self.returned.map(|value| (RETURNED, value));
+            return Snapshot { ticket, session, catch }.keep_stack(py, &stack, outcome).map(|()| false);
+        }
+        let stage = if self.returned.is_some() { Stage::Returning } else { Stage::InLine };
+        let Some(mut scene) = Scene::new(py, stack, stage)? else { return Ok(false) };
+        self.returned.inspect(|value| scene.show_outcome(RETURNED, value));
+        if stop::is_stopped_or_stepping(ticket) || !failures::offer(py, ticket, session, catch.id) {
+            return Ok(false);
+        }
+        control::trace(py, ticket, Some(session));
+        state::with(|state| state.trace(ticket, None, &[ThreadHandle::current(py)]));
+        stop::pause_here(py, scene, Reason::Caught, None).map(|()| true)
+    }
+
+    /// A catch has one turn at an attempt, though a loop or another thread may match again.
+    fn take_turn(&self, order: &Order) -> bool {
+        change(self.frame.0.py(), |watches| {
+            let own = watches.attempts.values_mut().find(|it| it.ticket == self.ticket);
+            own.is_some_and(|own| own.orders.extract_if(.., |it| Arc::ptr_eq(it, order)).count() > 0)
+        })
+    }
+}
