@@ -125,7 +125,7 @@ def zones():
 
 
 class Parcel:
-    def is_freed(self, *, spare=None):
+    def is_freed(self, *rest, spare=None, **named):
         ref = weakref.ref(self)
         del self
         return ref() is None  # @freed
@@ -152,6 +152,7 @@ def passing_temporaries():
 
     found = [grown(numpy.zeros(3)), Parcel().is_freed(), is_freed(spare=1, self=Parcel())]
     found += [*generated(), asyncio.run(awaited()), *[is_freed(Parcel()) for _ in range(50)]]
+    found += [is_freed(Parcel(), 1), is_freed(Parcel(), lane=2)]
     for _ in range(2):
         with open(__file__):
             try:

@@ -9,7 +9,7 @@ use std::ffi::c_int;
 use parking_lot::Mutex;
 use pyo3::ffi;
 use pyo3::prelude::*;
-use pyo3::types::PyBytes;
+use pyo3::types::{PyBytes, PyDict, PyTuple};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::fast_locals::InterpreterFrame;
@@ -127,6 +127,11 @@ fn handlers(table: &[u8]) -> Vec<(usize, usize)> {
         .collect()
 }
 
+fn holds(star: &Bound<'_, PyAny>, argument: *mut ffi::PyObject) -> bool {
+    star.cast_exact::<PyTuple>().is_ok_and(|items| items.iter().any(|it| it.as_ptr() == argument))
+        || star.cast_exact::<PyDict>().is_ok_and(|named| named.iter().any(|(_, it)| it.as_ptr() == argument))
+}
+
 /// Puts `None` in place of the caller's copies, if it is calling `callee` itself. False if its code needs `learn` first.
 ///
 /// # Safety
@@ -152,10 +157,16 @@ pub(super) unsafe fn release(
         let variables = std::slice::from_raw_parts(slots(callee), (*callee).stack_top as usize);
         (std::slice::from_raw_parts_mut(slots(caller).add(slot), count + 2), variables)
     };
+    let is_in_star = |argument| {
+        // SAFETY: a variable is null or a live object. Only a new `*args` or `**kwargs` has no other holder.
+        let new = variables.iter().filter(|it| !it.is_null() && unsafe { ffi::Py_REFCNT(**it) } == 1);
+        // SAFETY: as above.
+        new.map(|it| unsafe { Bound::from_borrowed_ptr(py, *it) }).any(|it| holds(&it, argument))
+    };
     let is_plain = call[0].is_null();
     if let [called, arguments @ ..] = &mut call[usize::from(is_plain)..]
         && *called == function
-        && arguments.iter().all(|argument| variables.contains(argument))
+        && arguments.iter().all(|argument| variables.contains(argument) || is_in_star(*argument))
     {
         for argument in arguments {
             // SAFETY: the slot owned a reference, and the callee has another. CPython only drops what it finds there.
