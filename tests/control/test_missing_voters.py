@@ -12,9 +12,7 @@ import pytest
 import hopstep
 from hopstep.exceptions import GetTimeoutError
 from support import PATIENCE, eventually, run_hopstep
-from support.machines import connected
-
-TOKEN = r"--accept-data-loss=[0-9a-f]{8}"
+from support.machines import TOKEN, connected
 
 
 def waiting(machines, *missing):
@@ -236,9 +234,10 @@ def test_the_survivor_of_an_interim_group_keeps_nobody_out(make_machines):
     machines.found()
     result = machines.order("paid")
     machines.kill()
-    machines.start("n0", "n1", "n2")
+    machines.start("n0", "n1", "n2", before=("env", "HOPSTEP_LOG=hopstep_control=debug"))
     waiting(machines, "n3", "n4")
-    eventually(lambda: len(list(machines.dir.glob("n*/control/interim/*/stamp"))) == 3, PATIENCE)
+    # Its founder votes alone at first, and `status` shows only the real group's voters.
+    eventually(lambda: "voters is 3" in "".join(map(machines.said, machines.processes)), PATIENCE)
     survivor = machines.leader()
     machines.kill(*set(machines.processes) - {survivor})
     eventually(lambda: not machines.status()["leader"], PATIENCE)

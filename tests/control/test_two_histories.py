@@ -2,29 +2,17 @@
 
 import contextlib
 import re
-import signal
 import time
 import uuid
 
 import pytest
-from test_missing_voters import TOKEN, go_on, waiting
+from test_missing_voters import go_on, waiting
 
 import hopstep
 from hopstep.exceptions import GetTimeoutError, ObjectLostError
 from support import PATIENCE
-from support.machines import connected
+from support.machines import TOKEN, connected, snapshot_now
 from support.proxied_links import Links
-
-
-def snapshot_now(machines, *names):
-    """Gives what rolls these back in place, as a volume snapshot does."""
-    running = set(names) & set(machines.processes)
-    machines.signal(signal.SIGSTOP, *running)
-    files = [machines.dir / name / "control/voters" for name in names]
-    files += [file for name in names for file in machines.store(name).glob("*.redb")]
-    old = {file: file.read_bytes() for file in files}
-    machines.signal(signal.SIGCONT, *running)
-    return lambda: [file.write_bytes(data) for file, data in old.items()]
 
 
 def test_a_voter_that_was_cut_off_does_not_vouch_for_an_old_disk(make_machines):

@@ -16,6 +16,8 @@ import hopstep
 from .processes import HOPSTEP, environment, run_hopstep, signal_machine
 from .waiting import PATIENCE, eventually
 
+TOKEN = r"--accept-data-loss=[0-9a-f]{8}"
+
 
 class Machines:
     """Room for nodes `n0`.., of which the cluster file lists the first `listed`."""
@@ -138,6 +140,17 @@ class Machines:
 
     def _output(self, name: str) -> Path:
         return self.dir / f"{name}.out"
+
+
+def snapshot_now(machines, *names):
+    """Gives what rolls these back in place, as a volume snapshot does."""
+    running = set(names) & set(machines.processes)
+    machines.signal(signal.SIGSTOP, *running)
+    files = [machines.dir / name / "control/voters" for name in names]
+    files += [file for name in names for file in machines.store(name).glob("*.redb")]
+    old = {file: file.read_bytes() for file in files}
+    machines.signal(signal.SIGCONT, *running)
+    return lambda: [file.write_bytes(data) for file, data in old.items()]
 
 
 @contextlib.contextmanager

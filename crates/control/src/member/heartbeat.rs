@@ -88,48 +88,48 @@ async fn beat(
     let (mut unanswered, mut due) = (None, Instant::now());
     loop {
         tokio::select! {
-                    // After a stall of this node's own, what has arrived counts before the timer does.
-                    biased;
-                    pulse = connection.recv() => match pulse? {
-                        _ if life.group() != group => return Ok(()),
-                        Pulse::News(news) => life.learn(*news),
-                        Pulse::Moved(cluster, roster) => life.move_to(cluster, *roster),
-                        Pulse::Leader(vote) => life.note_leader(vote),
-                        Pulse::Guests(all) => drop(life.all_guests.send_replace(all)),
-                        Pulse::Ack { vouches: true, synced } => {
-         if let (None, Some(asked_at)) = (group, unanswered) {
-         life.vigil.note_answer(raft_node, synced, asked_at);
-        }
-                            life.lease.record(&life.roster.borrow().raft_membership, raft_node, unanswered.take());
-                            *backoff = Backoff::default();
-                            due = next_turn(life, schedule, raft_node);
-                        }
-                        Pulse::Ack { vouches: false, .. } => {
-                            let soon = Instant::now() + backoff.next_pause() + leeway(life);
-                            (unanswered, due) = (None, soon.min(next_turn(life, schedule, raft_node)));
-                        }
-                    },
-                    _ = guests.changed(), if unanswered.is_none() => (guests_changed, due) = (true, Instant::now()),
-                    _ = asked.changed(), if unanswered.is_none() => {
-                        if *asked.borrow_and_update() == raft_node {
-                            (wants_guests, due) = (true, Instant::now());
-                        }
+            // After a stall of this node's own, what has arrived counts before the timer does.
+            biased;
+            pulse = connection.recv() => match pulse? {
+                _ if life.group() != group => return Ok(()),
+                Pulse::News(news) => life.learn(*news),
+                Pulse::Moved(cluster, roster) => life.move_to(cluster, *roster),
+                Pulse::Leader(vote) => life.note_leader(vote),
+                Pulse::Guests(all) => drop(life.all_guests.send_replace(all)),
+                Pulse::Ack { vouches: true, synced } => {
+                    if let (None, Some(asked_at)) = (group, unanswered) {
+                        life.vigil.note_answer(raft_node, synced, asked_at);
                     }
-                    () = sleep_until(due) => {
-                        if unanswered.is_none() && life.lease.is_node_stuck() {
-                            due = Instant::now() + LOOK_AT_STUCK_NODE_EVERY;
-                            continue;
-                        }
-                        if unanswered.replace(boot_time()).is_some() {
-                            return Err(io::ErrorKind::TimedOut.into());
-                        }
-                        let guests = std::mem::take(&mut guests_changed).then(|| guests.borrow_and_update().clone());
-                        let seen = life.roster.borrow().version;
-                        let wants_guests = std::mem::take(&mut wants_guests);
-                        let silences = life.silences.lock().clone();
-                        within(LEASE, connection.send(Beat { seen, guests, wants_guests, silences })).await?;
-                        due = Instant::now() + LEASE;
-                    }
+                    life.lease.record(&life.roster.borrow().raft_membership, raft_node, unanswered.take());
+                    *backoff = Backoff::default();
+                    due = next_turn(life, schedule, raft_node);
                 }
+                Pulse::Ack { vouches: false, .. } => {
+                    let soon = Instant::now() + backoff.next_pause() + leeway(life);
+                    (unanswered, due) = (None, soon.min(next_turn(life, schedule, raft_node)));
+                }
+            },
+            _ = guests.changed(), if unanswered.is_none() => (guests_changed, due) = (true, Instant::now()),
+            _ = asked.changed(), if unanswered.is_none() => {
+                if *asked.borrow_and_update() == raft_node {
+                    (wants_guests, due) = (true, Instant::now());
+                }
+            }
+            () = sleep_until(due) => {
+                if unanswered.is_none() && life.lease.is_node_stuck() {
+                    due = Instant::now() + LOOK_AT_STUCK_NODE_EVERY;
+                    continue;
+                }
+                if unanswered.replace(boot_time()).is_some() {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
+                let guests = std::mem::take(&mut guests_changed).then(|| guests.borrow_and_update().clone());
+                let seen = life.roster.borrow().version;
+                let wants_guests = std::mem::take(&mut wants_guests);
+                let silences = life.silences.lock().clone();
+                within(LEASE, connection.send(Beat { seen, guests, wants_guests, silences })).await?;
+                due = Instant::now() + LEASE;
+            }
+        }
     }
 }

@@ -123,8 +123,14 @@ fn host_of(address: &str) -> &str {
 impl Replica {
     pub(super) async fn repair(&self) {
         let (mut troubles, mut rosters) = (Troubles::default(), self.store.machine.watch_roster());
+        let mut logged = 0;
         loop {
             let (roster, raft_membership) = (rosters.borrow_and_update().clone(), self.raft_membership());
+            if let [voters] = &roster.raft_membership.get_joint_config()[..]
+                && std::mem::replace(&mut logged, voters.len()) != voters.len()
+            {
+                tracing::debug!("the number of voters is {logged}");
+            }
             let progress = self.progress_of_all();
             let unfit = troubles.unfit(&roster, &raft_membership, &progress);
             let mut matched = self.metrics(|metrics| metrics.replication.clone()).unwrap_or_default();
