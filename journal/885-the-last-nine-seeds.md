@@ -32,4 +32,16 @@ The rule "a pause makes no wait time out" is wrong to count a run in which nothi
 
 ## Seen on the way
 
-In 1671003765 a `pause` came to a thread whose move was waiting for a lease. The session and the node then repeated the order and its answer at every round trip for 3.7 s, until the thread moved.
+In 1671003765 a `pause` came to a thread whose move was waiting for a lease. The session and the node then repeated the order and its answer at every round trip for 3.7 s, until the thread moved. A delay between rounds would let the thread run further before it stops, so the order should wait at the node. That was not built, and a test expects the fault.
+
+## Fresh seeds
+
+With the fixes, 165,000 fresh seeds were run: 30,000 each from 780,000,000 and 781,000,000; 10,000 and 50,000 from 1,680,000,000 and 1,681,000,000; and 5,000 and 40,000 from 5,680,000,000 and 5,681,000,000. Three broke a rule.
+
+| seed | rule | cause |
+|---|---|---|
+| 5680003853 | a false timeout | A slow program, in which nothing was held |
+| 781007828 | a deadline | A stall of 2.15 s was taken out of 3 s of work, as in 773026384 |
+| 1681017016 | **a second copy** | New. A node joined, and 9 ms later it owned and sent a keyless twin of a paused job. The session's guard was still on its way to it |
+
+The last is open, with a scene that expects it. The stop had been shown, so it could not be refused. Nothing that reaches the new node need know of the session: the retry came from an undebugged client. Either the guards come with the membership, or a new node asks its peers before it starts a job that a retry has submitted. The second would cost work with no session a round trip. Neither was built.

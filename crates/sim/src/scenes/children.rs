@@ -3,7 +3,7 @@
 use std::num::Saturating;
 
 use hopstep_protocol::debug::{
-    AgentMessage, Command, Debug, Elapsed, Hold, Marker, Notice, Pace, ProbeId, Refusal, SessionRoute,
+    AgentMessage, Command, Debug, Elapsed, Guard, Hold, Marker, Notice, Pace, ProbeId, Refusal, SessionRoute,
     StepId, SweepTarget, Token,
 };
 use hopstep_protocol::peer::{
@@ -13,7 +13,8 @@ use hopstep_protocol::peer::{
 use hopstep_protocol::saved::{Assigned, SavedJob};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, Reply, ToWorker, Waiting};
 use hopstep_protocol::{
-    Blob, Call, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId,
+    Ancestor, Blob, Call, JobId, Member, Mint, ObjectId, Origin, Outcome, PeerId, Spec, Submission, TaskId,
+    Ticket, WorkerId,
 };
 use hopstep_runtime::{Runtime, Settings};
 
@@ -469,4 +470,32 @@ fn a_jobs_ref_that_nobody_timed_is_still_credited_with_the_hold_of_another() {
         _ => None,
     });
     assert_eq!(lags.last(), Some(Saturating(2_000_000_000)));
+}
+
+/// An expected failure. A node takes work as soon as it has joined, and a session sends it the guards only then.
+#[test]
+fn a_node_that_has_just_joined_still_starts_a_twin_job_ahead_of_its_guard() {
+    for is_guarded_first in [true, false] {
+        let mut scene = Scene::new();
+        let (task, [old, new]) = (scene.mint.task(1), [b"old", b"new"].map(|it| JobId::saved(it)));
+        let origin = |number: u32| {
+            let submitted = Some(Submission { function: "f".into(), turn: 1 });
+            let attempt = (OTHER, Ticket(number.into()));
+            Origin::below(None, Ancestor { job: JobId(task), task, depth: 0, attempt, number, submitted })
+        };
+        if is_guarded_first {
+            let (leaves, started, tasks) = Default::default();
+            let guards = vec![Guard { job: old, origin: Origin::clone(&origin(1)), leaves, started, tasks }];
+            let command = Debug::Command(Command::Guard { id: 0, guards });
+            scene.node.on_message(SESSION, Message::Debug(Box::new(command)));
+        }
+        let (mut call, (user, blobs, objects, marker)) = (call(new.0), Default::default());
+        (call.options.node, call.options.origin) = (Some("other".into()), Some(origin(2)));
+        scene
+            .node
+            .on_job_assigned(Assigned { job: SavedJob { call, user, blobs, objects, marker }, takeovers: 0 });
+        scene.node.settle();
+        let has_started = scene.node.host.sent.iter().any(|(_, it)| matches!(it, Message::Run(_)));
+        assert_eq!(has_started, !is_guarded_first);
+    }
 }
