@@ -80,6 +80,28 @@ def add(row): print(row, file=file(), flush=True)"""
     )
 
 
+@known("the handler that stands in for the client's makes the logger look set up")
+@pytest.mark.parametrize(
+    "set_up",
+    [
+        "log.handlers or log.addHandler(logging.FileHandler('rows'))",
+        "logging.basicConfig(filename='rows', level='INFO')",
+    ],
+    ids=["handlers", "basicConfig"],
+)
+def test_a_log_file_that_a_set_up_opens_has_the_tasks_records(compare, set_up):
+    module = f"""
+import logging
+def add(row):
+    log = logging.getLogger("app")
+    {set_up}
+    log.setLevel("INFO")
+    log.info(row)"""
+    compare(
+        "m.add('client')\ncall(m.add, 'task')\nprint(open('rows').read())", module, "StateError"
+    )
+
+
 @known("only the order of a module's own settings is checked")
 def test_a_cache_from_before_a_variable_is_not_made_from_it(compare):
     module = "import functools, os\n@functools.cache\ndef zone(): return os.getenv('ZONE')"
@@ -105,8 +127,23 @@ def test_a_cache_from_before_a_variable_is_not_made_from_it(compare):
             "import functools\nQUIET = 1\n@functools.cache\n"
             "def rate():\n    if not QUIET: print('loading')\n    return 5",
         ),
+        (
+            "m.f()\nprint(call(m.f))",
+            DATABASE.format(
+                "db.execute('create table if not exists t (a)')\n"
+                "            db.execute('create table if not exists version (a unique)')\n"
+                "            try: db.execute('insert into version values (1)')\n"
+                "            except sqlite3.IntegrityError: pass"
+            ),
+        ),
+        (
+            "m.model()\nprint(call(lambda: m.model()))",
+            "import functools, shutil, tempfile\n@functools.cache\n"
+            "def model():\n    folder = tempfile.mkdtemp()\n"
+            "    shutil.rmtree(folder)\n    return 5",
+        ),
     ],
-    ids=["method", "file", "setting"],
+    ids=["method", "file", "setting", "unique", "scratch"],
 )
 def test_a_harmless_program_gets_no_state_error(compare, script, module):
     compare(script, module)
