@@ -1,6 +1,6 @@
 # Review of the last changed tests of 0.6.0
 
-A model that wrote none of these changes read every existing test or rule that was changed or removed after 4ada407f, up to and including 33247333. The findings are model-made.
+A model that wrote none of these changes read every existing test or rule that was changed or removed after 4ada407f, up to and including 519518e3. The findings are model-made.
 [942](942-review-of-two-fault-run-rules.md) covers 12858628.
 
 | commit | change | finding |
@@ -10,6 +10,14 @@ A model that wrote none of these changes read every existing test or rule that w
 | 8a6f2730 | New fixtures for the voters' verdicts, and a second kind of token | **Looser in one place, and now tightened** |
 | b18cdc3e | Unused imports are removed | No change |
 | 723db4d8 | The tunnel hangs up only once the client has stopped | As strict. The fault now always happens, and no limit, sleep or assertion differs |
+| 5d1815e6, 5189b4d3 | A test holds its node's port, and CI overlaps its steps | As strict. Every step still runs |
+| 9eb3ad82 | An expected failure now asserts the right outcome | Stricter. But one error now names no machine, so the unchanged oracle cannot check its blame |
+| 4fb3f62d | Three programs must raise, where they gave a recomputed value. Mended bugs move to `state_rule.txt` | The three are stricter. **Some moved programs are not shown to be as strict** |
+| eb889439 | A catch by line is no longer bad input | Right, as that is the new feature |
+| 519518e3 | A mended bug's case moves to an ordinary test | The case is kept, and one is added |
+
+**Programs that changed as they moved.** The seeding set-up now uses `executemany`, where it had one `executescript`. The late variable now names a database's file, where it named a table.
+Their first forms are in no test, and were not run on the mended code, as two builds for that did not end in time. The two programs about files were also rewritten.
 
 **The token's race.** One check has the last voter come just as a token is given, when only the token's node may decide. 8a6f2730 gave a waiting majority a token of its own, and the check
 went on with the other kind, which an operator does not have then. It now gives both.

@@ -156,6 +156,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 422 [Work was marked for a session of another cluster](422-marks-for-another-cluster.md)
 - 640 [A second attach undid a failure](640-a-second-attach-undid-a-failure.md)
 - 642 [An attach that had failed still stopped tasks](642-a-failed-attach-still-stopped-tasks.md)
+- 945 [Catching by line and by result, with no tracing of production](945-catching-by-line-and-result.md)
+- 946 [Snapshots: who runs the reprs](946-snapshots.md)
 
 ### Holds, timeouts and races
 
@@ -536,6 +538,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 718 [A finaliser hangs the first launch](718-a-finaliser-hangs-the-first-launch.md)
 - 719 [An app factory's view read an old dict](719-a-factorys-view-read-an-old-dict.md)
 - 831 [Following a task's code in Rust](831-following-code-in-rust.md)
+- 835 [What the rule left silent](835-what-the-rule-left-silent.md)
 - 910 [An outside check of module state, files and versions](910-an-outside-check-of-module-state.md)
 
 ### Links and clients
@@ -679,6 +682,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 398 [Seeds whose every wait has a known outcome](398-timed-seeds.md)
 - 611 [What the seeds still find](611-what-the-seeds-still-find.md)
 - 880 [Tracing every seed](880-tracing-every-seed.md)
+- 885 [The last nine seeds](885-the-last-nine-seeds.md)
 
 ### Checks from outside, and users' trials
 
@@ -708,6 +712,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 565 [Two tests of holds failed under load](565-two-tests-that-failed-under-load.md)
 - 731 [Tests that deleted a running node's files](731-tests-that-deleted-a-running-nodes-files.md)
 - 751 [Which open bugs are new in 0.5.0](751-what-040-did-not-have.md)
+- 896 [What the tests cost, and two that failed now and then](896-what-the-tests-wait-for.md)
 - 940 [A third review of changed checks](940-a-third-review-of-changed-checks.md)
 - 942 [Review of two rules of the fault run](942-review-of-two-fault-run-rules.md)
 - 943 [Review of the last changed tests of 0.6.0](943-review-of-the-last-changed-tests.md)
