@@ -1,6 +1,6 @@
 # Review of the last changed tests of 0.6.0
 
-A model that wrote none of these changes read every existing test or rule that was changed or removed after 4ada407f, up to and including 519518e3. The findings are model-made.
+A model that wrote none of these changes read every existing test or rule that was changed or removed after 4ada407f, up to and including 992e04ed. The findings are model-made.
 [942](942-review-of-two-fault-run-rules.md) covers 12858628.
 
 | commit | change | finding |
@@ -15,6 +15,7 @@ A model that wrote none of these changes read every existing test or rule that w
 | 4fb3f62d | Three programs must raise, where they gave a recomputed value. Mended bugs move to `state_rule.txt` | The three are stricter. **Some moved programs are not shown to be as strict** |
 | eb889439 | A catch by line is no longer bad input | Right, as that is the new feature |
 | 519518e3 | A mended bug's case moves to an ordinary test | The case is kept, and one is added |
+| cb7b0076 | A test waits for three interim voters, and not three stores, before it kills two | As strict. That is the state that it meant, and its assertions are the same |
 
 **Programs that changed as they moved.** The seeding set-up now uses `executemany`, where it had one `executescript`. The late variable now names a database's file, where it named a table.
 Their first forms are in no test, and were not run on the mended code, as two builds for that did not end in time. The two programs about files were also rewritten.

@@ -540,6 +540,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 831 [Following a task's code in Rust](831-following-code-in-rust.md)
 - 835 [What the rule left silent](835-what-the-rule-left-silent.md)
 - 910 [An outside check of module state, files and versions](910-an-outside-check-of-module-state.md)
+- 911 [Module state, checked again](911-module-state-checked-again.md)
 
 ### Links and clients
 
