@@ -19,6 +19,7 @@ A model that wrote none of these changes read every existing test or rule that w
 
 **Programs that changed as they moved.** The seeding set-up now uses `executemany`, where it had one `executescript`. The late variable now names a database's file, where it named a table.
 Their first forms are in no test, and were not run on the mended code, as two builds for that did not end in time. The two programs about files were also rewritten.
+Another model then ran all the first forms on df016497, and they pass.
 
 **The token's race.** One check has the last voter come just as a token is given, when only the token's node may decide. 8a6f2730 gave a waiting majority a token of its own, and the check
 went on with the other kind, which an operator does not have then. It now gives both.
@@ -28,4 +29,4 @@ went on with the other kind, which an operator does not have then. It now gives 
 | Changed to overlook a majority's token in that race | Passed | Fails |
 | As it is | | Passes |
 
-The two tightenings, here and in 942, only add cases or narrow an excuse. No other model has checked them.
+The two tightenings, here and in 942, only add cases or narrow an excuse. Another model read both, and agrees.

@@ -621,6 +621,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 734 [A data folder that was away was made anew](734-a-data-folder-that-was-away-was-made-anew.md)
 - 811 [A backup needed every node stopped](811-backups-with-no-stop.md)
 - 900 [An outside check of the restart rule found four ways to lose a result](900-an-outside-check-of-the-restart-rule.md)
+- 901 [Each limit of the restart rule loses a result when it is run](901-the-limits-of-the-restart-rule-lose-results.md)
 
 ### Operating and security
 
@@ -684,6 +685,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 611 [What the seeds still find](611-what-the-seeds-still-find.md)
 - 880 [Tracing every seed](880-tracing-every-seed.md)
 - 885 [The last nine seeds](885-the-last-nine-seeds.md)
+- 886 [A full count after the fixes](886-a-full-count.md)
 
 ### Checks from outside, and users' trials
 

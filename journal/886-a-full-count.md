@@ -1,0 +1,19 @@
+# A full count after the fixes
+
+About thirty causes had been mended ([880](880-tracing-every-seed.md), [885](885-the-last-nine-seeds.md)). The aim was no second copy, false timeout or wrong landing in 1,320,000 fresh seeds.
+At a49dac31, **27 broke a rule, where 22 did on 0.5.0.** The oracle has six more excuses than it had then, so the count shows no gain. No landing was wrong.
+
+None of these has been traced. They name runs only at that commit.
+
+| what happened | seeds |
+|---|---|
+| A second copy | 1800005986, 1800179337, 1800070778, 1800022859, 1800002142, 1800120034, 1800199448, 1800243072, 1800172706 |
+| A ref was reported lost | 800235190 |
+| A job did not finish | 1800282012 |
+| A false timeout | 800360341, 1800174132, 5800036716, 5800118965, 5800025826, 5800109969 |
+| A timer ran in a pause, or did not fire | 800069956, 1800065889 |
+| A late result met its deadline | 800142684, 800848643, 800106545, 1800094747, 1800047798, 1800021936, 5800008892 |
+| A race ended differently | 800243757 |
+
+The last four false timeouts look like the slow programs of 885, in which nothing was held. The second copies are listed shortest run first: the first has 115 events.
+At 00def2bf, 120,000 storms had one, so a later fix may have added a cause.
