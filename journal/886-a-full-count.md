@@ -3,7 +3,7 @@
 About thirty causes had been mended ([880](880-tracing-every-seed.md), [885](885-the-last-nine-seeds.md)). The aim was no second copy, false timeout or wrong landing in 1,320,000 fresh seeds.
 At a49dac31, **27 broke a rule, where 22 did on 0.5.0.** The oracle has six more excuses than it had then, so the count shows no gain. No landing was wrong.
 
-None of these has been traced. They name runs only at that commit.
+Only the first has been traced. They name runs only at that commit.
 
 | what happened | seeds |
 |---|---|
@@ -17,3 +17,7 @@ None of these has been traced. They name runs only at that commit.
 
 The last four false timeouts look like the slow programs of 885, in which nothing was held. The second copies are listed shortest run first: the first has 115 events.
 At 00def2bf, 120,000 storms had one, so a later fix may have added a cause.
+
+**1800005986.** An owner ends its channel to a node, and retries a marked task elsewhere. The retry stops, and is shown at once. That node has not yet heard of the cut and still has its lease,
+so its worker starts the first attempt 18 ms later. Only a catch's stop asks the other nodes first (`show_when_originals_are_stopped`). The likely fix, not built, is that
+a stop below an attempt that was cut off waits until that node has dropped the attempt, or its lease has ended.

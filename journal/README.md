@@ -657,6 +657,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 180 [Measuring 0.4.0](180-measuring-0.4.0.md)
 - 242 [Figures of earlier builds](242-figures-of-earlier-builds.md)
 - 472 [What an unmarked task pays](472-what-an-unmarked-task-pays.md)
+- 897 [What the fixes since 0.5.0 cost](897-what-these-fixes-cost.md)
 
 ### Scale
 
