@@ -26,9 +26,10 @@ def _report_crashes(descriptor: int, all_threads: bool) -> None:
 
 def _prepare_worker(is_shared: bool, env: dict[str, str], crash_report: int) -> None:
     _report_crashes(crash_report, all_threads=not is_shared)
-    # A deploy may have put another folder in its place.
-    with contextlib.suppress(OSError):
-        os.chdir(_folder)
+    if not _importer.is_in_working_dir:
+        # A deploy may have put another folder in its place.
+        with contextlib.suppress(OSError):
+            os.chdir(_folder)
     _importer.set_variables(env)
     if is_shared:
         _cores.install()

@@ -29,6 +29,7 @@ from hopstep._saved import v0_4
 from hopstep._workers import _numba
 
 _bundle: _core.Bundle
+is_in_working_dir = False
 _read_lines_from_disk = linecache.updatecache
 
 
@@ -171,7 +172,7 @@ def set_variables(variables: Mapping[str, str]) -> None:
 
 def enter(bundle: _core.Bundle) -> None:
     """In a new worker."""
-    global _bundle
+    global _bundle, is_in_working_dir
     _bundle = bundle
     set_variables(bundle.env_vars)
     # The client has its own modules under these names.
@@ -180,6 +181,7 @@ def enter(bundle: _core.Bundle) -> None:
             del sys.modules[name]
     if bundle.working_dir is not None:
         os.chdir(_location(bundle.working_dir, True))
+        is_in_working_dir = True
     sys.path[:0] = [_Folder(root, bundle.locate(root)).path for root in bundle.roots()]
     sys.meta_path.insert(sys.meta_path.index(PathFinder), _Finder)
     linecache.updatecache = _read_lines
