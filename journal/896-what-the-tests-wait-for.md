@@ -9,6 +9,8 @@ On four cores, eight of them kept all four full for 28 minutes: the Python suite
 | Three suites ran in two phases of 12 and 16 processes, after the Rust tests had compiled and run | One phase of 32, with the Rust tests compiled before it and run beside it | The tests of all three ended in 863 s, beside other builds on the same cores |
 | Two Pythons were installed before and after the wheel's build | They are installed beside it | Not timed alone |
 
+The whole of CI then took 19 minutes from a fresh clone, with a fault check on eight of the cores. The aim is 15. Five of them are the wheel's build.
+
 More processes than cores were not tried. The fault run's engineers give up on a stop after a fixed time, and [do so on starved cores](941-the-fault-run-on-starved-cores.md).
 
 ## 4,096 threads and one GIL
@@ -26,3 +28,10 @@ A node looks every 50 ms at whether it has drained, and stays while a peer has d
 So the node left, and its last task ran again or failed.
 
 A test that stops the node while the task ends makes both fall in one turn. 0.5.0 fails it three times in three. The look now writes first.
+
+## One that is not traced
+
+`test_a_pause_holds_a_ring_only_while_it_lasts` failed once at cc82e530, on the wheel with Python 3.14, on a busy machine. The job had not ended 30 s after the session had.
+A copy of it then passed 320 times on that build, 48 at once. The test is unchanged.
+
+One suspect, from reading only: a stop whose probe gets no answer makes every node presume the job held (`holds/unheard.rs`), and that might outlast the session.

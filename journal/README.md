@@ -701,6 +701,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 262 [The last check from outside](262-the-last-check.md)
 - 264 [Three gaps, each from one run](264-three-gaps-in-faults.md)
 - 930 [An outside check of pauses](930-an-outside-check-of-pauses.md)
+- 931 [The outside checks, repeated after the fixes](931-the-outside-checks-repeated.md)
 - 941 [The fault run on starved cores](941-the-fault-run-on-starved-cores.md)
 
 ### Tests and their reviews
