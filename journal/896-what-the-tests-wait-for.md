@@ -11,6 +11,9 @@ On four cores, eight of them kept all four full for 28 minutes: the Python suite
 
 The whole of CI then took 19 minutes from a fresh clone, with a fault check on eight of the cores. The aim is 15. Five of them are the wheel's build.
 
+**Running the suites side by side was undone.** In each of three full runs, one or two different tests failed by timing. The last two are below, and are open.
+So CI again runs the tests as 0.5.0's did, and misses its aim. That makes those faults rarer and mends none. [The patch](896-suites-side-by-side.patch) brings the faster form back.
+
 More processes than cores were not tried. The fault run's engineers give up on a stop after a fixed time, and [do so on starved cores](941-the-fault-run-on-starved-cores.md).
 
 ## 4,096 threads and one GIL
@@ -29,7 +32,18 @@ So the node left, and its last task ran again or failed.
 
 A test that stops the node while the task ends makes both fall in one turn. 0.5.0 fails it three times in three. The look now writes first.
 
-## One that is not traced
+## A child that fails before its owner knows why
+
+`test_a_paused_task_that_passed_on_a_pending_ref_runs_once[in a list-machine]` got no adoption in 17 of 160 runs, 32 at once, on the wheel with Python 3.14.
+In the four that were read, the child had failed for good as crashed. By reading, its node hears of the parent's death first, and sends `LostRef` to an owner that does not yet know that
+the ref is lost. With no retries the child fails, the ref counts as read, and the paused task cannot be adopted. Its twin waits, so nothing runs beside it.
+
+It is not mended: the owner would have to wait for the news before it judges that verdict.
+An expected failure on that event was tried. A model that reviewed it found that it would excuse a regression too, so the test is unchanged, and can fail CI. A test that forces the order is not written.
+
+## Two that are not traced
+
+`test_a_client_that_fills_its_link_sends_its_arguments_once` once carried 20.3 MB, where it allows 18. It is unchanged.
 
 `test_a_pause_holds_a_ring_only_while_it_lasts` failed once at cc82e530, on the wheel with Python 3.14, on a busy machine. The job had not ended 30 s after the session had.
 A copy of it then passed 320 times on that build, 48 at once. The test is unchanged.
