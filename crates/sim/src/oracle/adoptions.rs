@@ -1,7 +1,6 @@
 //! Which launch each run answers to now. An adopted run has its adopter's ancestors.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use hopstep_protocol::debug::{AttemptAt, Clearance, LaunchCommand};
 use hopstep_protocol::{PeerId, TaskId, Ticket};
@@ -11,8 +10,8 @@ use super::{Oracle, RunId};
 #[derive(Default)]
 pub struct Adoptions {
     promised: BTreeMap<AttemptAt, TaskId>,
-    /// The last launch to take each run, and when.
-    adopters: BTreeMap<RunId, (TaskId, Duration)>,
+    /// The last launch to take each run.
+    adopters: BTreeMap<RunId, TaskId>,
 }
 
 impl Oracle {
@@ -26,15 +25,11 @@ impl Oracle {
         let is_it = |id: &RunId| (self.runs[*id].peer, self.runs[*id].ticket) == (peer, ticket);
         let adopter = self.adoptions.promised.remove(&AttemptAt { peer, ticket });
         let run = self.live.iter().copied().find(is_it);
-        self.adoptions.adopters.extend(run.zip(adopter.map(|task| (task, self.now))));
-    }
-
-    pub(super) fn adopted_at(&self, run: RunId) -> Option<Duration> {
-        self.adoptions.adopters.get(&run).map(|it| it.1)
+        self.adoptions.adopters.extend(run.zip(adopter));
     }
 
     pub(super) fn present_task(&self, run: RunId) -> Option<TaskId> {
-        self.adoptions.adopters.get(&run).map(|it| it.0).or(self.runs[run].task.map(|it| it.1))
+        self.adoptions.adopters.get(&run).copied().or(self.runs[run].task.map(|it| it.1))
     }
 
     /// As `line_of_runs`, after all adoptions.

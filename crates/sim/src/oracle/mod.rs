@@ -248,9 +248,6 @@ impl Oracle {
                     self.check_failed_task(from, *task, why)
                 }
                 Debug::Notice(Notice::Launch(notice)) => self.note_launch_notice(from, to, notice),
-                Debug::Notice(Notice::Retrying { task, .. }) => {
-                    self.sent_marked.extend(self.script_of(*task).map(|script| (script, to)))
-                }
                 Debug::Command(Command::Launch(command)) => self.note_launch_command(command),
                 _ => {}
             }
@@ -275,9 +272,6 @@ impl Oracle {
         self.note_host(script, self.runs[by].peer);
         let marked_by = marking.or(self.runs[by].traced);
         self.launches.insert(task, Launch { script, by, at: self.now, marked_by });
-        if !self.checks_only_answers && self.is_in_a_repeated_job(script) {
-            self.pauses.asked.entry(script).or_default().insert(task, self.now);
-        }
     }
 
     pub fn begin_run(

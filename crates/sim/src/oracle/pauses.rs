@@ -107,16 +107,6 @@ impl Oracle {
         all.filter(move |(run, _)| self.runs[*run].script == script).map(|(_, span)| span)
     }
 
-    /// For how long its ancestors had been paused when they launched the tasks that lead to it.
-    pub(super) fn inherited_lag(&self, run: RunId) -> Duration {
-        let before = |launch: &Launch| -> Duration {
-            let spans =
-                self.pauses.spans.iter().filter(|(by, span)| *by == launch.by && span.end <= launch.at);
-            spans.map(|(_, span)| span.end - span.start).sum()
-        };
-        self.ancestry(run).map(before).sum()
-    }
-
     pub fn note_request(&mut self, session: PeerId, request: &Request) {
         self.last_request = self.now;
         self.note_order(session, request);
@@ -310,15 +300,6 @@ impl Oracle {
             |time| self.ancestry(copy).next().is_some_and(|it| it.at > time + HEARD_WITHIN);
         if line(copy) < line(paused) {
             return is_launched_after(shown.max(self.pauses.paused_at[&paused]));
-        }
-        // The paused run has gone to a later attempt, so this one's launch needs a run of its own, as with no debugger.
-        let (started, script) = (self.runs[copy].started, self.runs[copy].script);
-        let present = self.present_line(paused);
-        if line(copy) < present
-            && present.iter().any(|run| self.adopted_at(*run).is_some_and(|at| at < started))
-            && !self.pauses_of(script).any(|pause| pause.start < started && started <= pause.end)
-        {
-            return false;
         }
         self.pauses.retries.iter().any(|at| (shown..self.runs[retry].started).contains(at))
             || is_launched_after(shown)

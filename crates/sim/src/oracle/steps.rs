@@ -210,15 +210,18 @@ impl Oracle {
         });
     }
 
-    /// Whether a machine that does not answer could have a copy of it. An attach cannot learn the ancestors of a task
-    /// whose parent had ended, and any node can start a job that a task submits again.
-    fn may_have_an_unseen_copy(&self, session: PeerId, script: ScriptId) -> bool {
-        let is_doubted = |it: &Launch| {
-            let parent = &self.runs[it.by];
-            it.marked_by != Some(session) && parent.ended.is_some()
-                || self.plan.scripts[it.script].is_saved && parent.task.is_some()
+    /// An attach cannot learn the ancestors of a task whose parent had ended, so any retry may have replaced one.
+    fn may_be_taken_for_a_leftover(&self, script: ScriptId) -> bool {
+        let (scripts, depth) = (&self.plan.scripts, |it| self.line_of(it).count());
+        let is_parentless =
+            |run| self.ancestry(run).any(|it| it.marked_by.is_none() && self.runs[it.by].ended.is_some());
+        let name = |it: ScriptId| (scripts[it].job, scripts[it].function, depth(it));
+        let is_rival = |it: &Launch| {
+            name(it.script) == name(script)
+                && self.line_of_runs(it.by).iter().any(|run| self.runs[*run].attempt > 1)
         };
-        (0..self.runs.len()).any(|run| self.runs[run].script == script && self.ancestry(run).any(is_doubted))
+        (0..self.runs.len()).any(|run| self.runs[run].script == script && is_parentless(run))
+            && self.launches.values().any(is_rival)
     }
 
     pub(super) fn check_step_error(
@@ -246,8 +249,7 @@ impl Oracle {
         let is_flaky = !self.kin_of(way.clone()).is_disjoint(&self.flaked);
         let has_reason = match error {
             Error::MachineLost(why) => {
-                let is_refused = why.contains("does not answer, and")
-                    && way.iter().any(|it| self.may_have_an_unseen_copy(session, *it));
+                let may_be_leftover = way.iter().any(|it| self.may_be_taken_for_a_leftover(*it));
                 let blame = self.blames_rightly(session, why, since);
                 // A task that waited to adopt its lost attempt fails for that loss only when it cannot.
                 let child = step.and_then(|it| {
@@ -263,7 +265,7 @@ impl Oracle {
                     || excuse!(
                         self,
                         "steps that fail for a machine off their way",
-                        is_refused && blame == Some(true)
+                        may_be_leftover && blame == Some(true)
                     )
             }
             Error::TaskFinished(_) => was_harmed || is_flaky || !had_to_land,

@@ -84,8 +84,7 @@ impl Oracle {
             |it: &Run| needed.contains(&it.script) && it.first_shown.is_some_and(|it| it.1 <= wait.since);
         let is_late = first_shown.is_some() || self.runs.iter().any(came_before);
         let makers = wait.on.iter().map(|thing| self.plan.things[*thing].maker).collect();
-        let since = if is_late { *started } else { wait.since };
-        self.faults_explain(run, makers, since.saturating_sub(self.inherited_lag(run)))
+        self.faults_explain(run, makers, if is_late { *started } else { wait.since })
     }
 
     pub fn check_timed_out_wait(&mut self, run: RunId) {
@@ -98,7 +97,7 @@ impl Oracle {
         let Some(id) = self.runs.iter().rposition(|run| run.task.map(|(_, own)| own) == task) else { return };
         let Run { script, started, .. } = self.runs[id];
         let hangs = matches!(self.plan.scripts[script].lines[0][0], Op::Hang { .. });
-        if !hangs && !self.faults_explain(id, vec![script], started.saturating_sub(self.inherited_lag(id))) {
+        if !hangs && !self.faults_explain(id, vec![script], started) {
             self.broken("a pause makes no task time out", self.name(id));
         }
     }
@@ -112,8 +111,6 @@ impl Oracle {
     pub(super) fn note_launch_notice(&mut self, from: PeerId, session: PeerId, notice: &LaunchNotice) {
         if let LaunchNotice::Adopted(ticket) = notice {
             self.note_adopted(from, *ticket);
-        } else if let LaunchNotice::Cancelled(task) = notice {
-            self.pauses.gaps.cancelled.insert(*task, from);
         } else if let LaunchNotice::Asks(question) = notice {
             let Some(task) = question.chain.last().map(|who| who.task) else { return };
             if let Some(script) = self.script_of(task) {
@@ -121,12 +118,6 @@ impl Oracle {
                 self.pauses.asked.entry(script).or_default().insert(task, self.now);
             }
         }
-    }
-
-    /// A guard holds such a launch back, with no question to the session.
-    pub(super) fn is_in_a_repeated_job(&self, script: ScriptId) -> bool {
-        let top = self.line_of(script).find(|it| self.plan.scripts[*it].is_saved);
-        top.is_some_and(|top| self.launches.values().filter(|it| it.script == top).count() > 1)
     }
 
     /// Below a retry, a launch waits to hear from the machine of any task of its function that is above a pause.
@@ -146,15 +137,11 @@ impl Oracle {
     }
 
     /// Below a retry, a launch may wait for any task of its function that is paused or in a step, and its callers
-    /// wait with it. So may one that is left over from a failed attempt, for a task of its depth that is above those.
+    /// wait with it.
     fn held_for_twin(&self, script: ScriptId) -> Option<Duration> {
         let scripts = &self.plan.scripts;
-        let name = |it: ScriptId| (scripts[it].job, scripts[it].function, self.line_of(it).count());
-        let is_left_over = self.line_of(script).skip(1).any(|it| self.flaked.contains(&it));
-        let alike = self.pauses.touched.iter().filter(|(it, _)| {
-            scripts[**it].function == scripts[script].function
-                || is_left_over && self.line_of(**it).any(|above| name(above) == name(script))
-        });
+        let alike =
+            self.pauses.touched.iter().filter(|(it, _)| scripts[**it].function == scripts[script].function);
         let in_hand =
             alike.map(|(it, at)| self.pauses.stepped.get(it).map_or(*at, |stepped| *stepped.max(at)));
         let until = in_hand.max().map(|at| at.saturating_add(TWIN_PATIENCE));

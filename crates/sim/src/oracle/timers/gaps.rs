@@ -34,8 +34,6 @@ type Dependant = (PeerId, Timer, Vec<RequestKey>);
 
 #[derive(Default)]
 pub struct Gaps {
-    /// The tasks that have failed as cancelled, and their owners.
-    pub cancelled: BTreeMap<TaskId, PeerId>,
     open: BTreeMap<RequestKey, Request>,
     /// By the run and the start of the pause that has stopped them.
     stopped: BTreeMap<(PeerId, Timer, RunId, Duration), Vec<RequestKey>>,
@@ -148,11 +146,6 @@ impl Oracle {
                 .iter()
                 .any(|it| it.maker == self.runs[id].script && matches!(it.fate, Fate::Unsure))
         };
-        // Its caller has cancelled it, and got that answer when their channel was lost.
-        let is_given_up = |id: RunId| {
-            let cancelled_by = self.present_task(id).and_then(|task| self.pauses.gaps.cancelled.get(&task));
-            cancelled_by.is_some_and(|owner| self.lost_touch(*owner, self.runs[id].peer).is_some())
-        };
         // A hold that passes over an ended task is sent again when its channel is lost.
         let is_cut_off =
             self.severed.get(&self.runs[ancestor].peer).is_some_and(|at| self.now < *at + LATENESS);
@@ -163,7 +156,6 @@ impl Oracle {
         let mut between = (0..self.runs.len()).filter(|id| scripts.contains(&self.runs[*id].script));
         let is_attached = self.ancestry(paused).any(|it| it.marked_by != self.runs[paused].seen_by);
         self.line_of_runs(ancestor).into_iter().any(|id| is_lost(id) || is_retried(id))
-            || is_given_up(paused)
             || between
                 .any(|id| is_cancelled(id) || has_ended(id) && (is_lost(id) || is_attached || is_cut_off))
     }
