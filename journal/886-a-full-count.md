@@ -21,3 +21,8 @@ At 00def2bf, 120,000 storms had one, so a later fix may have added a cause.
 **1800005986.** An owner ends its channel to a node, and retries a marked task elsewhere. The retry stops, and is shown at once. That node has not yet heard of the cut and still has its lease,
 so its worker starts the first attempt 18 ms later. Only a catch's stop asks the other nodes first (`show_when_originals_are_stopped`). The likely fix, not built, is that
 a stop below an attempt that was cut off waits until that node has dropped the attempt, or its lease has ended.
+
+## Without the six excuses
+
+A review had found them reasonable, but each made a rule looser, so 8a708ddf took them out. On the same seeds, **36 then broke a rule, 11 of them with a second copy.**
+The nine more are two second copies, three steps that fail and four timeouts that do not fire: 800170310, 800245648, 800374586, 800514745, 800643555, 1800050748, 1800218604, 1800249680, 1800275003. They are not traced.

@@ -37,3 +37,5 @@ It was only read: no seed was replayed. The generator, the timings and the fixed
 | A step may be refused for a silent machine, with no real retry | Looser, but that is the rule for a stop that may have a copy. The machine must really be harmed |
 | Faults count from a run's start less its ancestors' pauses | Sound, as the undebugged run would have met them. It is the widest: the window grows, and does not move |
 | A cancelled task whose channel was lost need not hold its ancestors | Sound, as its caller already has its answer |
+
+These excuses of the oracle were [later taken out](886-a-full-count.md#without-the-six-excuses).
