@@ -101,14 +101,16 @@ def test_a_task_that_fits_no_node_fails_and_the_others_run(run):
     script = """
 import tariffs
 print(call(at_once, node="n1"))
-print({type(call(it, max_retries=-1)).__name__ for it in [at_once, by_helper] * 3}, call(abs, 0))
+# The error is that of the last node tried, which may be the one with no such package.
+errors = [call(it, max_retries=-1) for it in [at_once, by_helper] * 3]
+print({isinstance(it, VersionMismatchError) for it in errors}, call(abs, 0))
 print(isinstance(call(at_once, node="n5"), ModuleNotFoundError))
 """
     assert run(script, "2.2.0").stdout.splitlines() == [
         "the client has freight-tariffs 2.2.0, and node n1 has 1.0.0. Install"
         " freight-tariffs==2.2.0 on the nodes,"
         ' or call hopstep.init(allow_versions=["freight-tariffs"])',
-        "{'VersionMismatchError'} 0",
+        "{True} 0",
         "True",
     ]
 
