@@ -44,6 +44,8 @@ An expected failure on that event was tried. A model that reviewed it found that
 ## Two that are not traced
 
 `test_a_client_that_fills_its_link_sends_its_arguments_once` once carried 20.3 MB, where it allows 18. It is unchanged.
+With 14 clusters on three cores, a copy that counted by connection carried 15.3 MB in 47 runs of 48. In the other, a second connection carried 3.0 MB more, and the run took 11.8 s and not 7.4.
+So the client had changed its gateway, and sent again what was on its way. By reading, it does that only after 1.5 s with no receipt, as it should. That the gateway stalled so long was not seen directly.
 
 `test_a_pause_holds_a_ring_only_while_it_lasts` failed once at cc82e530, on the wheel with Python 3.14, on a busy machine. The job had not ended 30 s after the session had.
 A copy of it then passed 320 times on that build, 48 at once. The test is unchanged.
