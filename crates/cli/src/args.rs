@@ -96,6 +96,9 @@ pub struct UpArgs {
     /// The memory that each node's tasks may use [default: as last time, or else what the machine has free]
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
+    /// Put the first N/K nodes in zone z0, the next in z1, and so on [default: as last time, or else no zones]
+    #[arg(long, value_name = "K", value_parser = value_parser!(u32).range(1..=MAX_LOCAL_NODES))]
+    pub zones: Option<u32>,
     /// The folder for cluster.json, the credentials and each node's data [default: the cluster file's]
     #[arg(long)]
     pub dir: Option<PathBuf>,
@@ -123,6 +126,9 @@ pub struct NodeArgs {
     /// This node's name, unique in its cluster [default: the host name]
     #[arg(long, value_parser = node_name)]
     pub name: Option<String>,
+    /// The machines that can fail together with this one. Voters and retries are spread over zones
+    #[arg(long, value_name = "NAME", value_parser = zone_name)]
+    pub zone: Option<String>,
     /// The folder for this node's log and its share of the saved jobs
     #[arg(long, visible_alias = "dir", value_name = "DIR")]
     pub data_dir: PathBuf,
@@ -226,6 +232,10 @@ pub fn node_name(text: &str) -> Result<String, String> {
     } else {
         Err(format!("a node's name is 1 to {MAX_NAME_BYTES} letters, digits and . _ -"))
     }
+}
+
+fn zone_name(text: &str) -> Result<String, String> {
+    node_name(text).map_err(|why| why.replace("node", "zone"))
 }
 
 fn address(text: &str) -> Result<String, String> {

@@ -45,6 +45,9 @@ struct Row {
     incarnation: u64,
     voter: bool,
     draining: bool,
+    zone: Option<String>,
+    version: Option<String>,
+    left: bool,
 }
 
 pub async fn status(args: StatusArgs, cluster: Option<&Path>) -> Result<()> {
@@ -58,6 +61,7 @@ async fn gather(net: &mut Net) -> Result<Status> {
     let group_status = admin::group_status(net).await?;
     // With no majority nobody is evicted, so the list of members cannot say who is lost.
     let silent = if group_status.has_lease { HashSet::new() } else { probe(net).await };
+    let given = |text: &str| (!text.is_empty()).then(|| text.to_owned());
     let row = |member: &Member| Row {
         name: member.name.clone(),
         address: member.address.clone(),
@@ -68,6 +72,9 @@ async fn gather(net: &mut Net) -> Result<Status> {
         incarnation: member.incarnation,
         draining: member.is_draining(),
         voter: group_status.voters.contains(&member.name),
+        zone: given(&member.zone),
+        version: given(&member.version),
+        left: member.left,
     };
     let mut nodes: Vec<_> = net.members().map(row).collect();
     // Shorter names first, so that n2 comes before n10.
@@ -96,16 +103,32 @@ async fn probe(net: &mut Net) -> HashSet<PeerId> {
     silent
 }
 
+/// The zone whose loss would stop saving, in a cluster that has zones.
+fn zone_with_majority(nodes: &[Row]) -> Option<&str> {
+    let voters: Vec<_> = nodes.iter().filter(|node| node.voter).map(|node| node.zone.as_deref()).collect();
+    let has_majority = |zone: &&str| voters.iter().filter(|it| **it == Some(zone)).count() * 2 > voters.len();
+    voters.iter().flatten().copied().find(has_majority)
+}
+
 fn text(status: &Status) -> String {
+    let has_zones = status.nodes.iter().any(|node| node.zone.is_some());
     let rows = status.nodes.iter().map(|node| {
         let leads = status.leader.as_ref() == Some(&node.name);
         let part = [(leads, "leader"), (node.voter, "voter")].into_iter().find(|(plays, _)| *plays);
         let (slots, pid) =
             (if node.draining { "draining".into() } else { node.workers.to_string() }, node.pid.to_string());
         let part = part.map_or("-", |(_, part)| part);
-        [&node.name, node.state, &node.address, &slots, part, &pid, &node.data_dir].map(String::from).into()
+        let zone = has_zones.then(|| node.zone.as_deref().unwrap_or("-"));
+        let cells = [&node.name, node.state, &node.address, &slots, part, &pid].into_iter().chain(zone);
+        cells.chain([&*node.data_dir]).map(String::from).collect()
     });
-    let mut text = table(&["NAME", "STATE", "ADDRESS", "SLOTS", "CONTROL", "PID", "DATA"], rows);
+    let heads = ["NAME", "STATE", "ADDRESS", "SLOTS", "CONTROL", "PID", "ZONE", "DATA"];
+    let mut text = table(&Vec::from_iter(heads.into_iter().filter(|it| has_zones || *it != "ZONE")), rows);
+    if let Some(zone) = zone_with_majority(&status.nodes) {
+        text += &format!(
+            "\nZone {zone} has most of the voters, so its loss would stop saving. Three zones of two nodes each avoid that."
+        );
+    }
     if status.leader.is_none() {
         text += "\nThe control group has no leader: tasks run on, but saved jobs and joins wait.";
     }

@@ -21,8 +21,17 @@ fn connect(on_guest: impl Fn(&mut Net) + Send + 'static) -> (Client, mpsc::Recei
     let nodes = vec![NodeAddress { name: name.clone(), address: address.clone() }];
     Cluster { nodes, credential, embedded: false }.save(&file).unwrap();
 
-    let member =
-        Member { name, peer, incarnation: 1, address, slots: 1, pid: 1, data_dir: String::new(), up: true };
+    let member = Member {
+        name,
+        peer,
+        incarnation: 1,
+        address,
+        slots: 1,
+        pid: 1,
+        data_dir: String::new(),
+        up: true,
+        ..Member::default()
+    };
     std::thread::spawn(move || {
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
             let mut net = Net::node(peer, listener);

@@ -1,6 +1,7 @@
 //! What a node gives to the control group, and what it hears back.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_net::Credential;
@@ -22,7 +23,7 @@ pub const NEEDS_OPERATOR: &str = "the voters may lack saved results, and no othe
 
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// This life, with a fresh `peer` and the advertised address. The group sets `incarnation` and `up`.
+    /// This life, with a fresh `peer` and the advertised address. The group sets `incarnation`, `number` and `up`.
     pub me: Member,
     /// Its files go in `control/` under this.
     pub data_dir: PathBuf,
@@ -49,6 +50,11 @@ pub enum Event {
     /// Every known name before `Joined`, this node's too, then each change.
     /// A name's old life is reported down before its new one is reported.
     Member(Member),
+    /// These names, all reported down, are no longer listed. Nor may be any other whose `number` is at most `lives`.
+    Forgotten {
+        names: Vec<Arc<str>>,
+        lives: u64,
+    },
     /// The whole set of nodes that are to get no work that another could do. It starts empty.
     Dedicated(Vec<PeerId>),
     /// This life is a member. It comes once.

@@ -47,7 +47,8 @@ pub fn is_majority(raft_membership: &RaftMembership, has: impl Fn(RaftNodeId) ->
 /// Before the first `StartClock`, as in format 1, they are since 1970 by the leader's wall clock.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
-    Join(#[serde(with = "stored")] Member),
+    /// As formats 1 to 3 wrote it.
+    PlainJoin(stored::PlainMember),
     Evict(Vec<PeerId>),
     /// Its jobs wait for the next `Sweep`, as the other nodes may be stopping too.
     Leave(PeerId),
@@ -78,6 +79,9 @@ pub enum Command {
     TakeOver(Box<Handover>, Option<Box<Interim>>),
     /// Only in an interim group's log.
     Interim(InterimChange),
+    Join(#[serde(with = "stored")] Member),
+    /// Drops the names whose lives ended by this log index, except those of replicas.
+    Forget(u64),
 }
 
 impl fmt::Display for Command {

@@ -39,7 +39,7 @@ struct Crowd {
 
 fn member(index: usize, address: String, data_dir: String) -> Member {
     let (name, peer) = (format!("n{index}"), PeerId::node(rand::random()));
-    Member { name, peer, incarnation: 0, address, slots: 1, pid: 1, data_dir, up: true }
+    Member { name, peer, incarnation: 0, address, slots: 1, pid: 1, data_dir, up: true, ..Member::default() }
 }
 
 async fn beat(me: Arc<StandIn>, mut connection: Connection) -> std::io::Result<()> {

@@ -53,6 +53,7 @@ pub struct Handover {
     pub revoked: BTreeSet<String>,
     /// It counts only if no life has changed since this entry of the log that takes it.
     pub after: u64,
+    pub lives: u64,
 }
 
 impl Handover {
@@ -64,6 +65,7 @@ impl Handover {
             members,
             revoked: roster.revoked.clone(),
             after,
+            lives: roster.lives,
         }
     }
 }

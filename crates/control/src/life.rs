@@ -203,13 +203,17 @@ impl Life {
             self.tell(Event::SavingWaits(notice(&news)));
         }
         let lapses = news.lapses_since(roster.version);
-        let (was_dedicated, changes) = (roster.dedicated(), roster.merge(news));
+        let (was_dedicated, forgotten_to) = (roster.dedicated(), roster.forgotten_to);
+        let (changes, forgotten) = roster.merge(news);
         let me = &self.config.me;
         if roster.living(&me.name).is_none_or(|record| record.member.peer != me.peer) {
             self.end();
         }
         if !self.lease.has_ended() {
             changes.into_iter().for_each(|member| self.tell(Event::Member(member)));
+            if roster.forgotten_to != forgotten_to {
+                self.tell(Event::Forgotten { names: forgotten, lives: roster.lives });
+            }
             lapses.into_iter().for_each(|(_, lapse)| self.tell(Event::Lapse(lapse)));
             let dedicated = roster.dedicated();
             if dedicated != was_dedicated {
@@ -254,8 +258,7 @@ impl Life {
         match self.sightings.lock().get(&raft_id_of(&raft_node.name)) {
             Some((address, Some(when))) if when.elapsed() < SIGHTING_LASTS => address.clone(),
             _ => roster
-                .records
-                .get(&raft_node.name)
+                .record(&raft_node.name)
                 .map_or(&raft_node.address, |record| &record.member.address)
                 .clone(),
         }

@@ -1,6 +1,6 @@
 //! Who is in the cluster: the part of the replicated state that every node keeps a copy of.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 
 use hopstep_protocol::{Lapse, Member, PeerId, stored};
@@ -36,6 +36,8 @@ pub struct Record {
     pub changed_at: u64,
     /// When it was last given another's jobs, or 0.
     pub inherited_at: u64,
+    /// The name's life before this one was stopped on purpose.
+    pub is_restart: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -45,7 +47,12 @@ pub struct Roster {
     /// `None` in the real group.
     pub interim: Option<Interim>,
     pub took_over: Option<TookOver>,
-    pub records: BTreeMap<String, Record>,
+    /// Shared, as each change is made to a copy of the roster.
+    pub records: BTreeMap<Arc<str>, Arc<Record>>,
+    /// The `number` of the latest life.
+    pub lives: u64,
+    /// Lives that ended by this log index may have no record.
+    pub forgotten_to: u64,
     pub raft_membership: RaftMembership,
     /// The voters' lives that have caught up.
     pub ready: Vec<PeerId>,
@@ -58,34 +65,12 @@ pub struct Roster {
     /// Every beat and push asks for it.
     #[serde(skip)]
     live_count: OnceLock<usize>,
-}
-
-/// The roster's row in the store. The lapses have a row of their own, which 0.3.0 did not write.
-#[derive(Default, Serialize, Deserialize)]
-pub struct RosterRow {
-    version: u64,
-    records: BTreeMap<String, Record>,
-    raft_membership: RaftMembership,
-    ready: Vec<PeerId>,
-    revoked: BTreeSet<String>,
+    /// Every batch of saved jobs asks for it.
+    #[serde(skip)]
+    live_peers: OnceLock<Arc<HashSet<PeerId>>>,
 }
 
 impl Roster {
-    pub fn from_row(row: RosterRow, lapses: Vec<(u64, Lapse)>) -> Self {
-        let RosterRow { version, records, raft_membership, ready, revoked } = row;
-        Self { version, records, raft_membership, ready, revoked, lapses, ..Self::default() }
-    }
-
-    pub fn row(&self) -> RosterRow {
-        RosterRow {
-            version: self.version,
-            records: self.records.clone(),
-            raft_membership: self.raft_membership.clone(),
-            ready: self.ready.clone(),
-            revoked: self.revoked.clone(),
-        }
-    }
-
     pub fn group(&self) -> GroupId {
         self.interim.as_ref().map(|interim| interim.id)
     }
@@ -109,7 +94,13 @@ impl Roster {
     }
 
     pub fn live(&self) -> impl Iterator<Item = &Record> {
-        self.records.values().filter(|record| record.member.up)
+        self.records.values().map(Arc::as_ref).filter(|record| record.member.up)
+    }
+
+    pub fn is_member(&self, peer: PeerId) -> bool {
+        self.live_peers
+            .get_or_init(|| Arc::new(self.live().map(|it| it.member.peer).collect()))
+            .contains(&peer)
     }
 
     pub fn live_count(&self) -> usize {
@@ -128,7 +119,11 @@ impl Roster {
 
     /// The life of this name, if it is up.
     pub fn living(&self, name: &str) -> Option<&Record> {
-        self.records.get(name).filter(|record| record.member.up)
+        self.record(name).filter(|record| record.member.up)
+    }
+
+    pub fn record(&self, name: &str) -> Option<&Record> {
+        self.records.get(name).map(Arc::as_ref)
     }
 
     /// A life that keeps `member` from joining. One at the same address cannot, as it has lost its port.
@@ -144,27 +139,32 @@ impl Roster {
 
     /// Starts a life, and returns the one that its name had before.
     pub fn join(&mut self, mut member: Member, index: u64) -> Option<PeerId> {
-        let before = self.records.get(&member.name).map(|record| &record.member);
+        let before = self.record(&member.name).map(|record| &record.member);
         if before.is_some_and(|before| before.peer == member.peer) || self.rival(&member).is_some() {
             return None;
         }
         member.incarnation = before.map_or(1, |before| before.incarnation + 1);
-        member.up = true;
+        let is_restart = before.is_some_and(|before| before.left || before.slots == 0);
+        self.lives += 1;
+        (member.up, member.number) = (true, self.lives);
         self.note_change(&member.name, index);
-        let record = Record { member, joined_at: index, changed_at: index, inherited_at: 0 };
-        self.records.insert(record.member.name.clone(), record).map(|before| before.member.peer)
+        let record = Record { member, joined_at: index, changed_at: index, inherited_at: 0, is_restart };
+        self.insert(record.into()).map(|before| before.member.peer)
+    }
+
+    pub fn insert(&mut self, record: Arc<Record>) -> Option<Arc<Record>> {
+        self.records.insert(record.member.name.as_str().into(), record)
     }
 
     /// Takes a name's life as another group had it, and returns the life that thereby ends.
     pub fn take_over(&mut self, mut member: Member, index: u64) -> Option<PeerId> {
-        let before = self.records.get(&member.name);
+        let before = self.record(&member.name);
         let same = before.filter(|before| before.member.peer == member.peer);
         member.up &= same.is_none_or(|same| same.member.up);
-        let inherited_at = same.map_or(0, |same| same.inherited_at);
+        let (inherited_at, is_restart) = same.map_or((0, false), |same| (same.inherited_at, same.is_restart));
         let ended = before.filter(|_| same.is_none() || !member.up).map(|before| before.member.peer);
         self.note_change(&member.name, index);
-        let record = Record { member, joined_at: index, changed_at: index, inherited_at };
-        self.records.insert(record.member.name.clone(), record);
+        self.insert(Record { member, joined_at: index, changed_at: index, inherited_at, is_restart }.into());
         ended
     }
 
@@ -173,12 +173,23 @@ impl Roster {
         let mut changed = Vec::new();
         for (name, record) in &mut self.records {
             if record.member.up && peers.contains(&record.member.peer) {
+                let record = Arc::make_mut(record);
                 change(record);
                 record.changed_at = index;
                 changed.push(name.clone());
             }
         }
         changed.iter().for_each(|name| self.note_change(name, index));
+    }
+
+    /// Drops the names whose lives ended by this log index. A replica's is kept, as it says where to look for it.
+    pub fn forget(&mut self, up_to: u64) -> Vec<Arc<str>> {
+        self.forgotten_to = self.forgotten_to.max(up_to);
+        let is_replica = |name: &str| self.raft_membership.nodes().any(|(_, it)| it.name == name);
+        let old = self
+            .records
+            .extract_if(.., |name, it| !it.member.up && it.changed_at <= up_to && !is_replica(name));
+        old.map(|(name, _)| name).collect()
     }
 
     fn note_change(&mut self, name: &str, index: u64) {
@@ -191,12 +202,16 @@ impl Roster {
         self.recent.push_back((index, name.into()));
         self.version = index;
         self.live_count.take();
+        self.live_peers.take();
     }
 
     /// What a copy at `version` lacks: all but the records that it already has.
     pub fn since(&self, version: u64) -> Self {
-        let copy = |(name, record): (&String, &Record)| (name.clone(), record.clone());
-        let records = if self.recent.front().is_some_and(|(oldest, _)| *oldest <= version) {
+        let copy = |(name, record): (&Arc<str>, &Arc<Record>)| (name.clone(), record.clone());
+        let records = if version < self.forgotten_to {
+            // The copy may have missed a life's end, which now shows only in that it is not listed.
+            self.records.clone()
+        } else if self.recent.front().is_some_and(|(oldest, _)| *oldest <= version) {
             let changes = self.recent.iter().rev().take_while(|(at, _)| *at > version);
             changes.filter_map(|(_, name)| self.records.get_key_value(&**name)).map(copy).collect()
         } else {
@@ -207,36 +222,52 @@ impl Roster {
             interim: self.interim.clone(),
             took_over: self.took_over,
             records,
-            recent: VecDeque::new(),
-            live_count: OnceLock::new(),
+            lives: self.lives,
+            forgotten_to: self.forgotten_to,
             raft_membership: self.raft_membership.clone(),
             ready: self.ready.clone(),
             revoked: self.revoked.clone(),
             lapses: self.lapses_since(version),
+            ..Self::default()
         }
     }
 
-    /// Takes in a newer `since`, and returns the lives that began or ended, in order.
-    pub fn merge(&mut self, mut news: Self) -> Vec<Member> {
+    /// Takes in a newer `since`, and returns the lives that began or ended, in order, and the names that it forgot.
+    pub fn merge(&mut self, mut news: Self) -> (Vec<Member>, Vec<Arc<str>>) {
+        let (mut changes, mut forgotten) = (Vec::new(), Vec::new());
+        if self.version < news.forgotten_to {
+            for (name, record) in self.records.extract_if(.., |name, _| !news.records.contains_key(name)) {
+                changes.extend(record.member.up.then(|| Member { up: false, ..record.member.clone() }));
+                forgotten.push(name);
+            }
+        }
+        let has_forgotten = news.forgotten_to != self.forgotten_to;
         let mut records: Vec<_> = std::mem::take(&mut news.records).into_values().collect();
         records.sort_by_key(|record| record.changed_at);
         news.records = std::mem::take(&mut self.records);
         self.add_lapses(news.lapses_since(self.version));
-        *self = Self { live_count: OnceLock::new(), lapses: std::mem::take(&mut self.lapses), ..news };
+        *self = Self {
+            live_count: OnceLock::new(),
+            live_peers: OnceLock::new(),
+            lapses: std::mem::take(&mut self.lapses),
+            ..news
+        };
 
-        let mut changes = Vec::new();
         for record in records {
             let member = record.member.clone();
-            match self.records.insert(member.name.clone(), record).map(|record| record.member) {
-                Some(before) if before == member => continue,
+            match self.insert(record).as_ref().map(|record| &record.member) {
+                Some(before) if *before == member => continue,
                 Some(before) if before.up && before.peer != member.peer => {
-                    changes.push(Member { up: false, ..before });
+                    changes.push(Member { up: false, ..before.clone() });
                 }
                 _ => {}
             }
             changes.push(member);
         }
-        changes
+        if has_forgotten {
+            forgotten.extend(self.forget(self.forgotten_to));
+        }
+        (changes, forgotten)
     }
 }
 
@@ -251,7 +282,20 @@ mod tests {
         for n in 1..=nodes {
             let (name, (address, data_dir)) = (format!("n{n}"), Default::default());
             let (peer, slots) = (PeerId(n), if n <= 5 { voter_slots } else { 1 });
-            roster.join(Member { name, peer, incarnation: 0, address, slots, pid: 1, data_dir, up: true }, n);
+            roster.join(
+                Member {
+                    name,
+                    peer,
+                    incarnation: 0,
+                    address,
+                    slots,
+                    pid: 1,
+                    data_dir,
+                    up: true,
+                    ..Member::default()
+                },
+                n,
+            );
         }
         let voters = roster.live().map(|it| &it.member).filter(|it| it.peer.0 <= 5);
         let raft_nodes: BTreeMap<_, _> = voters.map(|it| (raft_id_of(&it.name), RaftNode::of(it))).collect();
@@ -284,7 +328,17 @@ mod tests {
             let (name, (address, data_dir)) = (format!("n{}", index % 700), Default::default());
             let peer = PeerId(index);
             roster.join(
-                Member { name, peer, incarnation: 0, address, slots: 1, pid: 1, data_dir, up: true },
+                Member {
+                    name,
+                    peer,
+                    incarnation: 0,
+                    address,
+                    slots: 1,
+                    pid: 1,
+                    data_dir,
+                    up: true,
+                    ..Member::default()
+                },
                 2 * index,
             );
             roster.change(&[PeerId(index / 2), PeerId(index - 1)], 2 * index + 1, |it| {

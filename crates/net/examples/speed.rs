@@ -16,7 +16,17 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (near, _) = Listener::bind("127.0.0.1:0", &credential)?;
     let (far, _) = Listener::bind("127.0.0.1:0", &credential)?;
     let (name, address, data_dir) = ("far".into(), far.local_addr().to_string(), String::new());
-    let member = Member { name, peer: FAR, incarnation: 1, address, slots: 1, pid: 0, data_dir, up: true };
+    let member = Member {
+        name,
+        peer: FAR,
+        incarnation: 1,
+        address,
+        slots: 1,
+        pid: 0,
+        data_dir,
+        up: true,
+        ..Member::default()
+    };
     let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
     let far_runtime = runtime()?;
     std::thread::spawn(move || far_runtime.block_on(echo(far)));

@@ -249,14 +249,17 @@ impl Guest {
         if self.wants_guests {
             self.ask_guests(shared);
         }
-        if shared.members.era != welcome.era {
-            // The cluster counts lives anew, as after a restore. Those that it does not list are over.
-            let listed: rustc_hash::FxHashSet<_> = welcome.members.iter().map(|it| it.peer).collect();
-            let is_listed = |member: &Member| listed.contains(&member.peer);
-            for member in Vec::from_iter(shared.members.iter().filter(|it| !is_listed(it)).cloned()) {
-                self.on_member(&Member { up: false, ..member }, shared);
-            }
-            shared.members.begin(welcome.era, is_listed);
+        // After a restore the cluster counts lives anew. And it may have forgotten one that ended while we were away.
+        let is_new_era = shared.members.era != welcome.era;
+        let listed: rustc_hash::FxHashSet<_> = welcome.members.iter().map(|it| it.peer).collect();
+        let is_over = |it: &Member| {
+            !listed.contains(&it.peer) && (is_new_era || it.number <= welcome.lives && welcome.lives > 0)
+        };
+        for member in Vec::from_iter(shared.members.iter().filter(|it| it.up && is_over(it)).cloned()) {
+            self.on_member(&Member { up: false, ..member }, shared);
+        }
+        if is_new_era {
+            shared.members.begin(welcome.era, |member| listed.contains(&member.peer));
         }
         for member in &welcome.members {
             self.on_member(member, shared);

@@ -50,6 +50,8 @@ pub(crate) struct Welcome {
     pub members: Vec<Member>,
     pub dedicated: Vec<PeerId>,
     pub era: u64,
+    /// A life up to this `number` that is not listed is over.
+    pub lives: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

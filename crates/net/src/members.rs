@@ -7,8 +7,10 @@ use rustc_hash::FxHashMap;
 
 #[derive(Default)]
 pub(crate) struct Members {
-    /// Incarnations can be compared only within one.
+    /// Lives' numbers can be compared only within one.
     pub era: u64,
+    /// On a node: a life up to this `number` that it does not list is over.
+    pub lives: u64,
     by_name: BTreeMap<String, Member>,
     /// Of those that are up.
     addresses: FxHashMap<PeerId, String>,
@@ -22,6 +24,10 @@ impl Members {
     pub fn begin(&mut self, era: u64, is_listed: impl Fn(&Member) -> bool) {
         self.era = era;
         self.by_name.retain(|_, member| is_listed(member));
+    }
+
+    pub fn forget(&mut self, name: &str) {
+        self.by_name.remove(name);
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Member> {
@@ -49,7 +55,11 @@ impl Members {
     pub fn update(&mut self, member: &Member) -> Vec<Member> {
         let mut news = Vec::new();
         match self.by_name.get(&member.name) {
-            Some(old) if old == member || old.incarnation > member.incarnation => return news,
+            Some(old)
+                if old == member || (old.number, old.incarnation) > (member.number, member.incarnation) =>
+            {
+                return news;
+            }
             Some(old) if old.peer == member.peer && !old.up => return news,
             Some(old) if old.peer != member.peer && old.up => news.push(Member { up: false, ..old.clone() }),
             _ => {}

@@ -268,6 +268,12 @@ impl Net {
         self.as_node(|node, shared| node.set_member(member, shared));
     }
 
+    /// For a node: drops names that are down. It has heard of every life up to the `number` `lives`.
+    pub fn forget(&mut self, names: &[impl AsRef<str>], lives: u64) {
+        names.iter().for_each(|name| self.shared.members.forget(name.as_ref()));
+        self.shared.members.lives = lives;
+    }
+
     /// For a node: the whole set of nodes that are to be no relay or gateway if another can. Its guests are told.
     pub fn set_dedicated(&mut self, nodes: &[PeerId]) {
         self.as_node(|node, shared| node.set_dedicated(nodes, shared));

@@ -94,8 +94,9 @@ impl Node {
         Accepted { socket, holder, hello }: Accepted,
         shared: &mut Shared,
     ) -> std::io::Result<()> {
-        let (dedicated, era) = (shared.members.dedicated.clone(), shared.members.era);
-        let welcome = |members| Ok(Welcome { node: self.me, members, dedicated, era });
+        let (dedicated, era, lives) =
+            (shared.members.dedicated.clone(), shared.members.era, shared.members.lives);
+        let welcome = |members| Ok(Welcome { node: self.me, members, dedicated, era, lives });
         match hello {
             Hello::Node(node) => {
                 self.mesh.on_accepted(shared.links.accept(socket, &welcome(Vec::new()))?, node)

@@ -162,6 +162,7 @@ impl Driver {
                     self.begin_drain();
                 }
             }
+            control::Event::Forgotten { names, lives } => self.runtime.host.net.forget(&names, lives),
             control::Event::Dedicated(nodes) => {
                 self.runtime.host.net.set_dedicated(&nodes);
                 self.runtime.on_dedicated(nodes);

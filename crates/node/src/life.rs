@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use hopstep_control::{self as control, Control};
 use hopstep_net::{Credential, Incoming, Listener, Net};
-use hopstep_protocol::{Member, PeerId};
+use hopstep_protocol::{Member, PeerId, Zone};
 use hopstep_runtime::{Runtime, Settings};
 use rustix::process::{Resource, Rlimit, getpgrp, getpid, getrlimit, setpgid, setrlimit};
 use rustix::termios::tcgetpgrp;
@@ -33,6 +33,7 @@ const NEXT_WAITING_NOTICES: Duration = Duration::from_secs(30);
 
 pub struct Config {
     pub name: String,
+    pub zone: Zone,
     pub listen: String,
     /// Where others reach this node, if not at the address that it listens on.
     pub advertise: Option<String>,
@@ -106,6 +107,9 @@ impl Node {
             pid: std::process::id(),
             data_dir: config.data_dir.to_string_lossy().into_owned(),
             up: true,
+            zone: config.zone.clone(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            ..Member::default()
         };
         Ok(Self { config, me, listener, incoming, metrics: metrics.transpose()?, _lock: lock })
     }

@@ -1,8 +1,12 @@
 //! Who is in the cluster.
 
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
 
 use crate::PeerId;
+
+/// The name of a set of machines that can fail together. It is empty for a node that was given none.
+pub type Zone = SmolStr;
 
 /// One life of a named node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +22,34 @@ pub struct Member {
     pub data_dir: String,
     /// False once this life is over. It never turns true again.
     pub up: bool,
+    /// Its life is over, and it said so itself.
+    pub left: bool,
+    /// Counts the lives of all names, from 1. Unlike `incarnation`, it goes on rising when a name is forgotten.
+    pub number: u64,
+    pub zone: Zone,
+    /// The release that it runs.
+    pub version: SmolStr,
+}
+
+impl Default for Member {
+    fn default() -> Self {
+        let (name, incarnation, address, slots, pid, data_dir, up, left, number, zone, version) =
+            Default::default();
+        Self {
+            name,
+            peer: PeerId(0),
+            incarnation,
+            address,
+            slots,
+            pid,
+            data_dir,
+            up,
+            left,
+            number,
+            zone,
+            version,
+        }
+    }
 }
 
 impl Member {

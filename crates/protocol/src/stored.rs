@@ -4,6 +4,7 @@
 //! or variant of a live type does not compile until it is given a place here. Add a variant at the end of its enum.
 //! A struct cannot grow, so a field needs a new variant, as in `options`, or a row of its own.
 
+mod member;
 mod options;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smol_str::SmolStr;
 
+pub use self::member::{Member, PlainMember};
 pub use self::options::Options;
 use crate::{self as live, BlobId, JobId, ObjectId, PeerId, TaskId, Ticket, saved};
 
@@ -116,17 +118,6 @@ form!(struct SavedJob of saved::SavedJob {
 });
 
 form!(struct SavedResult of saved::SavedResult { outcome: Outcome, objects: Vec<(ObjectId, Outcome)> });
-
-form!(struct Member of live::Member {
-    name: String,
-    peer: PeerId,
-    incarnation: u64,
-    address: String,
-    slots: u32,
-    pid: u32,
-    data_dir: String,
-    up: bool,
-});
 
 form!(enum Lapse of live::Lapse { Expired(session: PeerId), Released { session: PeerId, peer: PeerId } });
 

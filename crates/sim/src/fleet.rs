@@ -84,7 +84,7 @@ fn plan_for(nodes: usize, rng: &mut SmallRng) -> Plan {
 fn member(index: usize, rng: &mut SmallRng) -> Member {
     let (name, peer, (address, data_dir)) =
         (format!("n{index}"), PeerId::node(rng.random()), Default::default());
-    Member { name, peer, incarnation: 1, address, slots: 1, pid: 0, data_dir, up: true }
+    Member { name, peer, incarnation: 1, address, slots: 1, pid: 0, data_dir, up: true, ..Member::default() }
 }
 
 fn resident_kib() -> f64 {

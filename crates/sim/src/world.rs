@@ -168,7 +168,17 @@ impl World {
         let slots = self.cx.rng.random_range(1..=2);
         self.add_node(peer, &name, slots, Some(index));
         let (address, data_dir) = Default::default();
-        self.admit(Member { name, peer, incarnation, address, slots, pid: 0, data_dir, up: true });
+        self.admit(Member {
+            name,
+            peer,
+            incarnation,
+            address,
+            slots,
+            pid: 0,
+            data_dir,
+            up: true,
+            ..Member::default()
+        });
         self.peer(peer).news.clear();
         self.members().into_iter().for_each(|member| self.input(peer, Input::Member(member)));
         self.lapses().into_iter().for_each(|lapse| self.input(peer, Input::Lapse(lapse)));

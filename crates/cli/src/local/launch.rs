@@ -24,6 +24,7 @@ pub struct Launcher<'a> {
     dir: &'a Path,
     workers: u32,
     memory: Option<u64>,
+    zones: &'a [u32],
     pub accept_data_loss: Option<u32>,
 }
 
@@ -33,12 +34,13 @@ impl<'a> Launcher<'a> {
         dir: &'a Path,
         workers: u32,
         memory: Option<u64>,
+        zones: &'a [u32],
         accept_data_loss: Option<u32>,
     ) -> Self {
         // Whoever ran this command may wait for the end of a pipe that it passed, so no node may inherit one.
         // SAFETY: this takes no pointers and closes nothing: it only marks descriptors close-on-exec.
         unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
-        Self { python, dir, workers, memory, accept_data_loss }
+        Self { python, dir, workers, memory, zones, accept_data_loss }
     }
 
     /// Returns once every node listens. `n0` founds the cluster if `found`.
@@ -58,6 +60,7 @@ impl<'a> Launcher<'a> {
         command.arg("--cluster").arg(self.dir.join(CLUSTER_FILE));
         command.args(["--workers", &self.workers.to_string()]).args(found.then_some("--found"));
         command.args(self.memory.map(|bytes| format!("--memory={bytes}")));
+        command.args(self.zones.get(name[1..].parse::<usize>()?).map(|zone| format!("--zone=z{zone}")));
         command.args(self.accept_data_loss.map(|token| format!("--accept-data-loss={token:08x}")));
         command.stdin(Stdio::null()).stdout(input.try_clone()?).stderr(input);
         // SAFETY: setsid is one system call, which is safe between fork and exec.

@@ -29,10 +29,13 @@ const MEMO_FILE: &str = "up.json";
 const TRIES: usize = 3;
 
 /// What one `up` leaves for the next.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Memo {
     workers: Option<u32>,
     memory: Option<u64>,
+    /// Each node's, from n0 on.
+    #[serde(default)]
+    zones: Vec<u32>,
     /// The cluster has served, so a node with an empty disk must join it and not found another.
     founded: bool,
 }
@@ -53,6 +56,10 @@ pub fn reserve_port(wanted: Option<SocketAddr>) -> io::Result<TcpSocket> {
 }
 
 pub async fn up(args: UpArgs, cluster: Option<&Path>, python: &Path) -> Result<()> {
+    ensure!(
+        args.zones <= Some(args.nodes),
+        "each zone needs a node: give at least as many --nodes as --zones"
+    );
     let dir = folder::make_private(&chosen_dir(args.dir, cluster)?)?;
     let file = dir.join(CLUSTER_FILE);
     ensure!(
@@ -64,10 +71,11 @@ pub async fn up(args: UpArgs, cluster: Option<&Path>, python: &Path) -> Result<(
     hopstep_node::raise_file_limit();
     folder::ensure_credentials(&dir)?;
     let memo = fs::read(dir.join(MEMO_FILE)).ok().and_then(|text| serde_json::from_slice(&text).ok());
-    let memo = memo.unwrap_or(Memo { workers: None, memory: None, founded: dir.join(MEMO_FILE).exists() });
+    let memo = memo.unwrap_or(Memo { founded: dir.join(MEMO_FILE).exists(), ..Memo::default() });
     let workers = args.workers.or(memo.workers).unwrap_or((cores() / args.nodes).max(1));
     let memory = args.memory.map(|size| size.as_u64()).or(memo.memory);
-    let launcher = Launcher::new(python, &dir, workers, memory, args.accept_data_loss);
+    let zones = assign_zones(memo.zones, args.zones, args.nodes);
+    let launcher = Launcher::new(python, &dir, workers, memory, &zones, args.accept_data_loss);
 
     let mut tries = 1;
     while let Err(error) = bring_up(&launcher, &dir, args.nodes, memo.founded).await {
@@ -78,11 +86,21 @@ pub async fn up(args: UpArgs, cluster: Option<&Path>, python: &Path) -> Result<(
     }
     fs::write(
         dir.join(MEMO_FILE),
-        serde_json::to_vec(&Memo { workers: Some(workers), memory, founded: true })?,
+        serde_json::to_vec(&Memo { workers: Some(workers), memory, zones, founded: true })?,
     )?;
     say(format_args!("{} serving. Use --cluster, or set HOPSTEP_CLUSTER, with:", count(args.nodes as usize)));
     say(file.display());
     Ok(())
+}
+
+/// A node keeps its zone as the cluster grows, unless the number of zones changes.
+fn assign_zones(mut zones: Vec<u32>, wanted: Option<u32>, nodes: u32) -> Vec<u32> {
+    let before = zones.iter().max().map(|last| last + 1);
+    if let Some(count) = wanted.or(before) {
+        zones.retain(|_| before == Some(count));
+        zones.extend((zones.len() as u32..nodes).map(|index| index * count / nodes));
+    }
+    zones
 }
 
 /// Starts those of the first `count` nodes that are down or frozen, and waits until all of them serve.

@@ -33,7 +33,7 @@ pub async fn seek_news(life: Arc<Life>) {
         {
             let (roster, random) = (life.roster.borrow(), &mut rand::rng());
             let voters = roster.interim.iter().flat_map(|interim| &interim.wait.voters);
-            let voter = voters.filter_map(|name| roster.records.get(name)).choose(random);
+            let voter = voters.filter_map(|name| roster.record(name)).choose(random);
             let records = roster.live().choose(random).into_iter().chain(voter);
             asked.extend(records.map(|record| record.member.address.clone()));
         }

@@ -187,7 +187,17 @@ mod tests {
         let (name, address, data_dir) = Default::default();
         let mut roster = Roster::default();
         roster.join(
-            Member { name, peer: NODE, incarnation: 0, address, slots: 1, pid: 1, data_dir, up: true },
+            Member {
+                name,
+                peer: NODE,
+                incarnation: 0,
+                address,
+                slots: 1,
+                pid: 1,
+                data_dir,
+                up: true,
+                ..Member::default()
+            },
             1,
         );
         roster

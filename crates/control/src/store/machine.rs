@@ -4,8 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use futures_util::{Stream, TryStreamExt};
-use hopstep_protocol::PeerId;
-use hopstep_protocol::stored::{self, Stored};
+use hopstep_protocol::{Member, PeerId, Zone};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, SnapshotMeta};
@@ -19,16 +18,12 @@ use super::checked::commit_twice;
 use super::jobs::{self, Jobs, Lookup, Tally};
 use super::rows::{Rows, STATE};
 use super::subtable::Subtable;
-use super::{BackupReader, Fallible, Frozen, Image, blocking};
+use super::{BackupReader, Fallible, Frozen, Image, blocking, members};
 use crate::command::{Command, Effect, Entry, LogId, RaftMembership, Types, size_of};
 use crate::interim::{Handover, Interim, TookOver};
-use crate::roster::{Roster, RosterRow};
+use crate::roster::Roster;
 
 const HEAD: Subtable<Head> = Subtable::tagged(b'H');
-const ROSTER: Subtable<RosterRow> = Subtable::tagged(b'R');
-const LAPSES: Subtable<Vec<(u64, stored::Lapse)>> = Subtable::tagged(b'L');
-/// From format 4. Format 3 may have left a row under `S`, which nothing reads.
-const GROUP: Subtable<(Option<TookOver>, Option<Interim>)> = Subtable::tagged(b'F');
 
 /// A lost node's jobs go to at most this many others. Every node is told of each successor.
 const MAX_SUCCESSORS: usize = 32;
@@ -58,6 +53,7 @@ impl Machine {
     pub(super) fn open(file: Database) -> Fallible<Self> {
         let mut rows = Rows::open(&file)?;
         jobs::migrate(&mut rows)?;
+        members::migrate(&mut rows)?;
         let (head, roster) = summary(&rows)?;
         Ok(Self {
             rows: Arc::new(rows.into()),
@@ -118,9 +114,7 @@ impl Machine {
         HEAD.put(&mut rows, 0, &head)?;
         let roster_changed = !Arc::ptr_eq(&roster, &self.roster());
         if roster_changed {
-            GROUP.put(&mut rows, 0, &(roster.took_over, roster.interim.clone()))?;
-            ROSTER.put(&mut rows, 0, &roster.row())?;
-            LAPSES.put(&mut rows, 0, &roster.lapses.store())?;
+            members::write(&mut rows, &self.roster(), &roster)?;
         }
         *self.head.lock() = head;
         if roster_changed {
@@ -145,9 +139,10 @@ impl Machine {
     }
 
     /// Writes out the buffer, and says what the file then holds.
-    fn flush(&self, _writer: &MutexGuard<'_, ()>) -> Fallible<(Head, Roster)> {
+    fn flush(&self, _writer: &MutexGuard<'_, ()>) -> Fallible<(Head, RaftMembership)> {
         let rows = self.rows.read();
-        let (flush, summary) = (rows.begin_flush(), summary(&rows)?);
+        let summary = (HEAD.get(&rows, 0)?.unwrap_or_default(), members::read_raft_membership(&rows)?);
+        let flush = rows.begin_flush();
         drop(rows);
         let written = flush.write(&self.file.read())?;
         self.rows.write().end_flush(&flush, written);
@@ -184,10 +179,8 @@ impl Machine {
         let departed = Jobs { rows: &mut rows, tally: &mut tally }.leave_cluster()?;
         HEAD.put(&mut rows, 0, &Head { applied: Some(applied), tally, departed })?;
         let mut roster = Roster::default();
-        roster.revoked = old.revoked;
-        ROSTER.put(&mut rows, 0, &roster.row())?;
-        LAPSES.remove(&mut rows, 0)?;
-        GROUP.remove(&mut rows, 0)?;
+        roster.revoked = old.revoked.clone();
+        members::write(&mut rows, &old, &roster)?;
         rows.begin_flush().write(&file)?;
         commit_twice(&file, file.begin_write()?)
     }
@@ -195,17 +188,14 @@ impl Machine {
     /// A snapshot is only a read transaction, so it costs nothing until it is sent.
     fn snapshot(&self) -> Fallible<SnapshotOf<Types, Image>> {
         let writer = self.writer.lock();
-        let (head, roster) = self.flush(&writer)?;
-        let meta = SnapshotMeta { last_log_id: head.applied, last_membership: roster.raft_membership };
+        let (head, last_membership) = self.flush(&writer)?;
+        let meta = SnapshotMeta { last_log_id: head.applied, last_membership };
         Ok(Snapshot { meta, snapshot: Image::of(self.file.read().begin_read()?.open_table(STATE)?) })
     }
 }
 
 fn summary(rows: &Rows) -> Fallible<(Head, Roster)> {
-    let (row, lapses) = (ROSTER.get(rows, 0)?.unwrap_or_default(), LAPSES.get(rows, 0)?.unwrap_or_default());
-    let mut roster = Roster::from_row(row, Stored::load(lapses));
-    (roster.took_over, roster.interim) = GROUP.get(rows, 0)?.unwrap_or_default();
-    Ok((HEAD.get(rows, 0)?.unwrap_or_default(), roster))
+    Ok((HEAD.get(rows, 0)?.unwrap_or_default(), members::read(rows)?))
 }
 
 /// The applying of one entry.
@@ -231,21 +221,17 @@ impl Step<'_> {
 
     fn obey(mut self, command: Command) -> Fallible<Vec<Effect>> {
         match command {
-            Command::Join(member) => {
-                let peer = member.peer;
-                if let Some(before) = Arc::make_mut(self.roster).join(member, self.id.index) {
-                    self.jobs.forget_batches(before)?;
-                    self.reassign(before, &[peer])?;
-                }
-            }
+            Command::PlainJoin(member) => self.join(member.into())?,
+            Command::Join(member) => self.join(member)?,
+            Command::Forget(up_to) => drop(self.edit().forget(up_to)),
             Command::Evict(peers) => {
-                self.end(&peers)?;
+                self.end(&peers, false)?;
                 self.find_owners()?;
             }
             Command::Drain(peer) => {
                 Arc::make_mut(self.roster).change(&[peer], self.id.index, |record| record.member.slots = 0)
             }
-            Command::Leave(peer) => self.end(&[peer])?,
+            Command::Leave(peer) => self.end(&[peer], true)?,
             Command::Ready(peers) => self.edit().ready = peers,
             Command::Lapse(lapses) => {
                 let index = self.id.index;
@@ -266,13 +252,13 @@ impl Step<'_> {
             Command::UncheckedWork { now_ms, work } => {
                 let asker = work.asker;
                 self.jobs.apply(work, now_ms, false)?;
-                if !self.is_member(asker) {
+                if !self.roster.is_member(asker) {
                     self.note_departed(asker)?;
                 }
             }
             // A batch can wait in a connection for longer than the retention, and a key then names another job.
             Command::Work { now_ms, batch, work } => {
-                if self.is_member(work.asker) && self.jobs.note_batch(work.asker, batch)? {
+                if self.roster.is_member(work.asker) && self.jobs.note_batch(work.asker, batch)? {
                     return self.jobs.apply(work, now_ms, true);
                 }
             }
@@ -281,7 +267,7 @@ impl Step<'_> {
     }
 
     fn take_over(&mut self, handover: Handover, interim: Option<Box<Interim>>) -> Fallible<()> {
-        let (Handover { from, version, members, revoked, after }, at) = (handover, self.id.index);
+        let (Handover { from, version, members, revoked, after, lives }, at) = (handover, self.id.index);
         if self.roster.follows(from) || self.roster.records.values().any(|it| it.changed_at > after) {
             return Ok(());
         }
@@ -289,6 +275,7 @@ impl Step<'_> {
         (roster.took_over, roster.interim) = (Some(TookOver { from, version, at }), interim.map(|it| *it));
         roster.revoked.extend(revoked);
         roster.ready.clear();
+        roster.lives = roster.lives.max(lives);
         for member in members {
             if let Some(ended) = self.edit().take_over(member, at) {
                 self.jobs.forget_batches(ended)?;
@@ -298,8 +285,13 @@ impl Step<'_> {
         self.find_owners()
     }
 
-    fn is_member(&self, peer: PeerId) -> bool {
-        self.roster.live().any(|record| record.member.peer == peer)
+    fn join(&mut self, member: Member) -> Fallible<()> {
+        let peer = member.peer;
+        if let Some(before) = Arc::make_mut(self.roster).join(member, self.id.index) {
+            self.jobs.forget_batches(before)?;
+            self.reassign(before, &[peer])?;
+        }
+        Ok(())
     }
 
     fn edit(&mut self) -> &mut Roster {
@@ -308,8 +300,9 @@ impl Step<'_> {
         roster
     }
 
-    fn end(&mut self, peers: &[PeerId]) -> Fallible<()> {
-        Arc::make_mut(self.roster).change(peers, self.id.index, |record| record.member.up = false);
+    fn end(&mut self, peers: &[PeerId], left: bool) -> Fallible<()> {
+        Arc::make_mut(self.roster)
+            .change(peers, self.id.index, |it| (it.member.up, it.member.left) = (false, left));
         peers
             .iter()
             .try_for_each(|peer| self.jobs.forget_batches(*peer).and_then(|()| self.note_departed(*peer)))
@@ -325,13 +318,21 @@ impl Step<'_> {
     fn find_owners(&mut self) -> Fallible<()> {
         let all_drain = self.roster.live().all(|record| record.member.is_draining());
         let successors = self.roster.live().filter(|record| all_drain || !record.member.is_draining());
-        let mut live: Vec<_> = successors.map(|record| record.member.peer).collect();
+        let mut live: Vec<_> = successors.map(|it| (it.member.peer, it.member.zone.clone())).collect();
         while !live.is_empty()
             && let Some(owner) = self.departed.pop()
         {
+            // The rest of its zone may be lost too, and not yet evicted.
+            let lost =
+                self.roster.records.values().find(|it| it.member.peer == owner).map(|it| &it.member.zone);
+            let is_suspect = |zone: &Zone| !zone.is_empty() && Some(zone) == lost;
             // Peer ids are random, so this picks other successors for each owner, the same on every replica.
-            live.sort_by_key(|successor| successor.0 ^ owner.0);
-            self.reassign(owner, &live[..live.len().min(MAX_SUCCESSORS)])?;
+            live.sort_by_key(|(successor, zone)| (is_suspect(zone), successor.0 ^ owner.0));
+            let best = live.iter().take_while(|(_, zone)| is_suspect(zone) == is_suspect(&live[0].1));
+            self.reassign(
+                owner,
+                &Vec::from_iter(best.take(MAX_SUCCESSORS).map(|(successor, _)| *successor)),
+            )?;
         }
         Ok(())
     }

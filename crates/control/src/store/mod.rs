@@ -6,6 +6,7 @@ mod image;
 mod jobs;
 mod log;
 mod machine;
+mod members;
 mod rows;
 mod seal;
 mod subtable;

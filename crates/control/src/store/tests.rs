@@ -169,7 +169,17 @@ fn a_late_batch_changes_nothing() {
     };
     let join = |peer: u64| {
         let (name, peer, address, data_dir) = (peer.to_string(), PeerId(peer), String::new(), String::new());
-        Command::Join(Member { name, peer, incarnation: 0, address, slots: 1, pid: 0, data_dir, up: true })
+        Command::Join(Member {
+            name,
+            peer,
+            incarnation: 0,
+            address,
+            slots: 1,
+            pid: 0,
+            data_dir,
+            up: true,
+            ..Member::default()
+        })
     };
     let work = |asker, batch, request: &JobRequest| {
         let work = Work { asker: PeerId(asker), blobs: Vec::new(), requests: vec![Request::of(request)] };

@@ -55,6 +55,9 @@ impl Node {
                 Event::JobStatus(job, status) => drop(self.statuses.insert(job, status)),
                 Event::Lapse(lapse) => self.lapses.push(lapse),
                 Event::Revoked(names) => self.revoked = names,
+                Event::Forgotten { names, .. } => {
+                    self.members.retain(|it| !names.contains(&it.name.as_str().into()))
+                }
                 Event::SavingWaits(_) | Event::Era(_) => {}
             }
         }
@@ -132,6 +135,7 @@ impl Rig {
                 pid: 1,
                 data_dir,
                 up: true,
+                ..Member::default()
             },
             join: (self.addresses.iter().enumerate().take(5))
                 .map(|(index, address)| self.advertised.get(&index).unwrap_or(address).clone())

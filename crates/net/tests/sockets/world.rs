@@ -194,6 +194,7 @@ impl World {
             pid: 1,
             data_dir,
             up: true,
+            ..Member::default()
         });
         Peer::drive(Net::node(peer, listener))
     }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use hopstep_protocol::timing::GRACE;
-use hopstep_protocol::{Member, PeerId};
+use hopstep_protocol::{Member, PeerId, Zone};
 use rustc_hash::FxHashMap;
 
 use super::neighbours;
@@ -16,6 +16,7 @@ const RETURN_PATIENCE: Duration = Duration::from_secs(300);
 
 pub struct Node {
     pub name: String,
+    pub zone: Zone,
     pub slots: u32,
     pub quiet: bool,
     pub is_draining: bool,
@@ -140,6 +141,7 @@ pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
         *life = Some(member.peer);
         let node = Node {
             name: member.name.clone(),
+            zone: member.zone.clone(),
             slots: member.slots,
             quiet: false,
             is_draining: false,

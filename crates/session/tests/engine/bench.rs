@@ -62,7 +62,7 @@ pub fn paused(chain: &[Who], serial: u32, reason: Reason, step: Option<StepId>) 
 
 pub fn member(peer: PeerId, up: bool) -> Member {
     let (name, address, data_dir) = (format!("n{}", peer.0), String::new(), String::new());
-    Member { name, peer, incarnation: 1, address, slots: 1, pid: 1, data_dir, up }
+    Member { name, peer, incarnation: 1, address, slots: 1, pid: 1, data_dir, up, ..Member::default() }
 }
 
 impl Bench {

@@ -35,7 +35,17 @@ const SECOND: Duration = Duration::from_secs(1);
 
 fn the_node() -> Member {
     let (name, address, data_dir) = Default::default();
-    Member { name, peer: NODE, incarnation: 1, address, slots: 1, pid: 0, data_dir, up: true }
+    Member {
+        name,
+        peer: NODE,
+        incarnation: 1,
+        address,
+        slots: 1,
+        pid: 0,
+        data_dir,
+        up: true,
+        ..Member::default()
+    }
 }
 
 /// What a session says to a launch that is to adopt this attempt, or else to run.

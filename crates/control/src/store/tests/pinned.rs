@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use hopstep_protocol::stored::Stored;
 use hopstep_protocol::{
     Ancestor, Blob, Lapse, Options, Origin, ProcessOptions, Submission, TaskId, Tenant, Ticket,
 };
@@ -23,7 +24,17 @@ fn id(serial: u64) -> TaskId {
 
 fn member(name: &str, peer: PeerId) -> Member {
     let (name, address, data_dir) = (name.into(), "host:1".into(), "/data".into());
-    Member { name, peer, incarnation: 2, address, slots: 3, pid: 400, data_dir, up: true }
+    Member {
+        name,
+        peer,
+        incarnation: 2,
+        address,
+        slots: 3,
+        pid: 400,
+        data_dir,
+        up: true,
+        ..Member::default()
+    }
 }
 
 fn payload() -> Payload {
@@ -84,8 +95,11 @@ fn entries() -> Vec<Entry> {
     ];
     let (members, revoked) = (vec![member("n1", other)], ["eve".into()].into());
     let commands = [
-        Command::TakeOver(Handover { from: Some(24), version: 25, members, revoked, after: 26 }.into(), None),
-        Command::Join(member("n0", NODE)),
+        Command::TakeOver(
+            Handover { from: Some(24), version: 25, members, revoked, after: 26, lives: 36 }.into(),
+            None,
+        ),
+        Command::PlainJoin(member("n0", NODE).store().0),
         Command::Ready(vec![NODE]),
         Command::Revoke("mallory".into()),
         Command::UncheckedWork { now_ms: 27, work: work(vec![save(1, options())]) },
@@ -96,6 +110,8 @@ fn entries() -> Vec<Entry> {
         Command::Leave(other),
         Command::Evict(vec![other]),
         Command::Sweep { now_ms: 32, retention_ms: 3300 },
+        Command::Join(Member { zone: "east".into(), version: "0.6.0".into(), ..member("n2", PeerId(37)) }),
+        Command::Forget(4),
     ];
     let at = |index| LogId::new(Vote::new(34, 35).leader_id, index);
     let voters = BTreeMap::from([(35, RaftNode::of(&member("n0", NODE)))]);

@@ -1,0 +1,64 @@
+//! A member, as the fields of formats 1 to 3 and a list that can grow.
+
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use super::Stored;
+use crate::{self as live, PeerId};
+
+/// All that formats 1 to 3 knew of one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PlainMember {
+    name: String,
+    peer: PeerId,
+    incarnation: u64,
+    address: String,
+    slots: u32,
+    pid: u32,
+    data_dir: String,
+    up: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Member(pub PlainMember, Vec<Field>);
+
+/// One that is not listed has its default.
+#[derive(Serialize, Deserialize)]
+enum Field {
+    Left(bool),
+    Number(u64),
+    Zone(SmolStr),
+    Version(SmolStr),
+}
+
+impl From<PlainMember> for live::Member {
+    fn from(PlainMember { name, peer, incarnation, address, slots, pid, data_dir, up }: PlainMember) -> Self {
+        Self { name, peer, incarnation, address, slots, pid, data_dir, up, ..Self::default() }
+    }
+}
+
+impl Stored for live::Member {
+    type Form = Member;
+
+    fn store(&self) -> Member {
+        let Self { name, peer, incarnation, address, slots, pid, data_dir, up, left, number, zone, version } =
+            self.clone();
+        Member(
+            PlainMember { name, peer, incarnation, address, slots, pid, data_dir, up },
+            vec![Field::Left(left), Field::Number(number), Field::Zone(zone), Field::Version(version)],
+        )
+    }
+
+    fn load(Member(plain, fields): Member) -> Self {
+        let mut member = Self::from(plain);
+        for field in fields {
+            match field {
+                Field::Left(left) => member.left = left,
+                Field::Number(number) => member.number = number,
+                Field::Zone(zone) => member.zone = zone,
+                Field::Version(version) => member.version = version,
+            }
+        }
+        member
+    }
+}
