@@ -36,6 +36,7 @@ class _Options(TypedDict, total=False):
     scheduling_strategy: Literal["DEFAULT", "SPREAD"] | None
     node: str | None
     timeout: float | None
+    deadline: float | None
 
 @final
 class ObjectRef(Generic[_T_co]):

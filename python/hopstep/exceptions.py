@@ -29,6 +29,10 @@ class TaskTimeoutError(HopstepError, TimeoutError):
     """The task's last attempt ran for longer than its `timeout` option."""
 
 
+class DeadlineExceededError(HopstepError, TimeoutError):
+    """The `deadline` of the task, or of one above it, passed before it had a result."""
+
+
 class TaskCancelledError(HopstepError):
     """The task was cancelled."""
 

@@ -41,6 +41,15 @@ def test_an_open_loop_offers_its_rate_and_checks_every_answer(shared_cluster, en
     assert "no session stepped" in report["shortfalls"]
 
 
+def test_a_rush_drops_jobs_and_fails_no_check(make_cluster):
+    cluster = make_cluster(1, 1, connect=False)
+    options = ["--rush", 10, "--duration", 2, "--warmup", 2, "--sessions", 0, "--json"]
+    report = json.loads(run_hopstep("bench", *options, cluster=cluster).stdout)
+    assert report["correct"]
+    assert report["rush"]["late_jobs"] > 0
+    assert "of saturation ended in time" in " ".join(render(report).split())
+
+
 def test_with_no_cluster_it_starts_one_finds_saturation_and_leaves_nothing(tmp_path):
     options = ["--nodes", 2, "--workers", 1, "--duration", 1, "--warmup", 0.5, "--sessions", 0]
     text = run_hopstep("bench", *options, env={"TMPDIR": str(tmp_path)}).stdout

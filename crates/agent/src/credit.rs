@@ -106,7 +106,9 @@ pub(crate) fn arrival(rt: &Runtime<impl Host>, id: ObjectId) -> Arrival {
         _ => result.and_then(|it| it.ended).unwrap_or(LONG_AGO),
     };
     // Only these failures come at a point in the task's own work.
-    let is_timed = |it: &Failure| matches!(it, Failure::TimedOut | Failure::Crashed | Failure::OutOfMemory);
+    let is_timed = |it: &Failure| {
+        matches!(it, Failure::TimedOut | Failure::Crashed | Failure::OutOfMemory | Failure::Late)
+    };
     let is_cut_short = matches!(rt.objects.outcome(id), Some(Outcome::Failed(it, _)) if !is_timed(it));
     // Whoever submitted a saved job may have been late with nobody counting.
     let is_job = JobId::with_result(id).is_some() && rt.objects.get(&id).is_some_and(|it| it.task.is_none());

@@ -6,6 +6,7 @@
 //!
 //! Waits can form a ring. So a pace comes with its `Trail`, and an attempt ignores one that has come back to it.
 
+pub(crate) mod deadlines;
 pub(crate) mod pace;
 pub(crate) mod parentless;
 pub(crate) mod reports;
@@ -91,6 +92,7 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         state.paused_at = Some(rt.now);
     }
     state.timer.set_pace(hold.below.max(hold.result), Alarm::Attempt(ticket), &mut rt.timers, rt.now);
+    deadlines::set_pace(&mut state.deadline, hold, rt.now);
     state.time.set_pace(own, result.pace, state.timer.pace, state.marker.is_some(), rt.now);
     let is_owed = std::mem::take(&mut state.unreported);
     race::note_work_on(rt, ticket, work != Pace::Normal && held.max(awaited.pace) == Pace::Normal);
@@ -156,6 +158,9 @@ fn settle_task(rt: &mut Runtime<impl Host>, task: TaskId) {
     let old = std::mem::replace(&mut state.hold, hold);
     state.share = stands_still(hold.result).then(|| rt.room.hold(owned.bytes));
     let (launcher, results) = (owned.launcher, owned.spec.call.results());
+    if deadlines::set_pace(&mut state.deadline, hold, rt.now) {
+        owner::watch_deadline(rt, task);
+    }
     shift_child(rt, launcher, old.below, hold.below);
     parentless::hold_ancestors(rt, task);
     if old.of_result() != result {
@@ -315,6 +320,7 @@ pub(crate) fn on_new_waiter(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: W
 
 #[cold]
 pub(crate) fn on_resolved(rt: &mut Runtime<impl Host>, id: ObjectId, waiters: &[Waiter]) {
+    deadlines::date_if_missed(rt, id);
     let (old, is_lost) = (paced(rt, id), rt.objects.outcome(id).is_some_and(is_lost));
     let Some(watch) = rt.objects.debug_mut(id).map(|object| object.debug.watch_mut()) else { return };
     let was_late = watch.time.clock.is_late(rt.now);

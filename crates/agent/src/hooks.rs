@@ -184,6 +184,11 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     }
 
     #[inline]
+    fn time_taken_from_task(rt: &Runtime<H>, task: TaskId) -> Duration {
+        holds::deadlines::time_taken_from_task(rt, task)
+    }
+
+    #[inline]
     fn launcher_blocked(rt: &mut Runtime<H>, ticket: Ticket, by: Option<Children>) {
         holds::on_launcher_waits(rt, ticket, by)
     }
@@ -238,6 +243,11 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     #[inline]
     fn started(rt: &mut Runtime<H>, ticket: Ticket) {
         holds::on_started(rt, ticket)
+    }
+
+    #[inline]
+    fn time_taken_from_attempt(rt: &Runtime<H>, ticket: Ticket) -> Duration {
+        holds::deadlines::time_taken_from_attempt(rt, ticket)
     }
 
     #[inline]

@@ -165,7 +165,7 @@ fn owned_row(rt: &Runtime<impl Host>, asker: &Asker, owned: &Owned) -> TaskRow {
         at: owned.peer(),
         waits_for: still_pending(rt, &owned.spec.call.deps),
         session: owned.debug.session(),
-        ..row(rt, asker, &owned.spec, owned.attempt, state, owned.debug.launched_at)
+        ..row(rt, asker, &owned.spec, owned.attempt, state, owned.launched_at)
     }
 }
 

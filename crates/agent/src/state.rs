@@ -16,7 +16,7 @@ use crate::adoption::launches::Inquiry;
 use crate::adoption::renaming::GivenRefs;
 use crate::credit::ResultTime;
 use crate::holds::Timed;
-use crate::holds::pace::{PacedTimer, Tally};
+use crate::holds::pace::{Clock, PacedTimer, Tally, stands_still};
 use crate::holds::parentless::Told;
 use crate::holds::reports::Report;
 use crate::race::{AttemptTime, Order};
@@ -105,7 +105,6 @@ impl ObjectDebug {
 
 #[derive(Default)]
 pub struct OwnedDebug {
-    pub(crate) launched_at: Duration,
     /// As `Fingerprint::turn`. Unmarked work keeps it for an attach.
     pub(crate) turn: u32,
     pub(crate) record: Option<Box<TaskRecord>>,
@@ -139,6 +138,8 @@ pub struct TaskRecord {
     pub times_arguments: bool,
     /// What its launcher and its results have been told.
     pub hold: Hold,
+    /// What its deadline goes by.
+    pub deadline: Clock,
     pub share: Option<HeldShare>,
     pub told: Told,
 }
@@ -162,8 +163,8 @@ impl DebugTask for OwnedDebug {
     }
 
     #[inline]
-    fn note_launch(&mut self, now: Duration) {
-        self.launched_at = now;
+    fn is_deadline_held(&self) -> bool {
+        self.record.as_ref().is_some_and(|state| stands_still(state.deadline.pace))
     }
 }
 
@@ -257,6 +258,8 @@ pub struct AttemptRecord {
     /// The owner may believe another `Hold`.
     pub unreported: bool,
     pub timer: PacedTimer,
+    /// What its deadline goes by.
+    pub deadline: Clock,
     pub time: AttemptTime,
     /// When it or a descendant was last paused.
     pub paused_at: Option<Duration>,

@@ -83,7 +83,7 @@ impl Replay {
         names.rename(&mut call.args.bytes, &mut call.args.refs);
         call.deps.iter_mut().for_each(|id| *id = names.new_ids[id]);
         // One run is the point, and the debugger slows it.
-        (call.options.max_retries, call.options.timeout) = (0, None);
+        (call.options.max_retries, call.options.timeout, call.options.deadline) = (0, None, None);
         call.options.returns = call.options.returns.max(1);
         call.task = mint.task(call.options.returns);
         Self { blobs, objects, call }

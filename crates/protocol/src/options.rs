@@ -25,6 +25,8 @@ pub struct Options {
     pub node: Option<Box<str>>,
     pub name: Option<Box<str>>,
     pub timeout: Option<Duration>,
+    /// From its launch. What is left of it, or of an ancestor's, travels in `Haste`.
+    pub deadline: Option<Duration>,
     /// `None` for the defaults, which is nearly always.
     pub process: Option<Box<ProcessOptions>>,
     /// The runtime that takes the launch sets this.
@@ -103,6 +105,7 @@ impl Default for Options {
             node: None,
             name: None,
             timeout: None,
+            deadline: None,
             process: None,
             tenant: Tenant::default(),
             origin: None,
@@ -127,6 +130,8 @@ mod tests {
         full.change_process(|process| process.memory = 1 << 40);
         assert_eq!(Options::load(decode_one(&encode_one(&full.store())).unwrap()), full);
         full.origin = Some(Arc::default());
+        assert_eq!(Options::load(decode_one(&encode_one(&full.store())).unwrap()), full);
+        full.deadline = Some(Duration::from_millis(1500));
         assert_eq!(Options::load(decode_one(&encode_one(&full.store())).unwrap()), full);
     }
 }

@@ -123,6 +123,8 @@ pub enum Message {
     WatchJob(JobId),
     JobStatus(JobId, JobStatus),
     Survey(Box<SurveyMessage>),
+    /// Owner to executor: the task's deadline has passed, so it is not to start.
+    Late(TaskId),
     #[cfg(feature = "debugger")]
     Debug(Box<debug::Debug>),
 }
@@ -135,6 +137,7 @@ pub struct Run {
     /// It should not share its process, though it may: a neighbour has crashed it before, or it may run only once.
     pub solo: bool,
     pub leeway: Leeway,
+    pub haste: Haste,
     /// One for each of `spec.call.deps`.
     pub deps: Vec<Dep>,
     pub loans: Vec<Loan>,
@@ -152,6 +155,15 @@ impl Run {
         }
         self.attempt > 1 || self.spec.call.options.max_retries == 0
     }
+}
+
+/// How soon a task is wanted.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Haste {
+    /// Until its deadline. No moment travels, as no two machines share a clock.
+    pub left: Option<Duration>,
+    /// Its caller is giving up on others like it, so the newest of them go first.
+    pub is_rushed: bool,
 }
 
 /// What an executor may do with a task in place of running it.
@@ -314,6 +326,8 @@ pub enum ReturnedRefState {
         /// Its owners so far. The first sees the task through.
         line: Vec<PeerId>,
         attempt: u32,
+        /// As in `Haste`.
+        left: Option<Duration>,
         #[cfg(feature = "debugger")]
         debug: (Option<Box<debug::Marker>>, debug::Pace),
     },

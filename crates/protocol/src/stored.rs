@@ -94,6 +94,7 @@ form!(enum Failure of live::Failure {
     OutOfMemory,
     Lost,
     Forbidden,
+    Late,
 });
 
 form!(struct Blob of live::Blob { id: BlobId, functions: Vec<String>, bytes: Bytes });

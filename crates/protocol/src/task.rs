@@ -39,6 +39,8 @@ pub enum Failure {
     Lost,
     /// It is another user's saved job, and the reader lacks the role.
     Forbidden,
+    /// Its deadline has passed, or an ancestor's.
+    Late,
 }
 
 impl Failure {
@@ -52,6 +54,7 @@ impl Failure {
             Self::Refused => "RefusedError",
             Self::OutOfMemory => "OutOfMemoryError",
             Self::Forbidden => "PermissionError",
+            Self::Late => "DeadlineExceededError",
         }
     }
 }

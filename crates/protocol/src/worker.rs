@@ -96,6 +96,8 @@ pub enum ToWorker {
     Nudge,
     /// For a client only.
     Print(Printed),
+    /// As `Interrupt`, but the task hears of it only from its own calls of hopstep, so the process stays sound.
+    Recall(Ticket),
     /// Only straight after `Setup`: import these modules before any task starts, or else exit.
     #[cfg(feature = "debugger")]
     Import(Vec<String>),

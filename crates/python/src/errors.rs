@@ -5,6 +5,7 @@ use hopstep_protocol::worker::Reply;
 use pyo3::exceptions::{PyPermissionError, PyRuntimeError};
 use pyo3::{PyErr, import_exception};
 
+import_exception!(hopstep.exceptions, DeadlineExceededError);
 import_exception!(hopstep.exceptions, GetTimeoutError);
 import_exception!(hopstep.exceptions, ObjectLostError);
 import_exception!(hopstep.exceptions, OutOfMemoryError);
@@ -23,6 +24,7 @@ pub fn of_failure(failure: Failure, why: String) -> PyErr {
         Failure::OutOfMemory => OutOfMemoryError::new_err(why),
         Failure::Forbidden => PyPermissionError::new_err(why),
         Failure::Refused => RefusedError::new_err(why),
+        Failure::Late => DeadlineExceededError::new_err(why),
     }
 }
 

@@ -13,7 +13,7 @@ use pyo3::types::{PyBool, PyDict, PyList, PyString, PyTuple, PyType};
 use crate::pickling;
 
 const NAMES: &str = "max_retries, retry_exceptions, num_returns, name, num_cpus, memory, max_calls, \
-                     shares_process, runtime_env, scheduling_strategy, node and timeout";
+                     shares_process, runtime_env, scheduling_strategy, node, timeout and deadline";
 const MAX_CPUS: f64 = 4096.0;
 const MAX_MEMORY: f64 = (1_u64 << 50) as f64;
 const MAX_NAME_BYTES: usize = 1024;
@@ -36,6 +36,7 @@ pub fn parse(base: &Options, keywords: Option<&Bound<'_, PyDict>>) -> PyResult<O
             "node" => options.node = given.map(Given::text).transpose()?,
             "name" => options.name = given.map(Given::text).transpose()?,
             "timeout" => options.timeout = given.map_or(Ok(None), Given::timeout)?,
+            "deadline" => options.deadline = given.map_or(Ok(None), Given::timeout)?,
             "shares_process" => {
                 let shared = given.map_or(Ok(false), |it| it.checked("True or False", |_| true))?;
                 options.change_process(|process| process.shared = shared);

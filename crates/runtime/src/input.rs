@@ -78,6 +78,7 @@ impl<H: Host> Runtime<H> {
             Message::WatchJob(job) => saved::watch_job(self, from, job),
             Message::JobStatus(job, status) => saved::take_job_status(self, from, job, status),
             Message::Survey(message) => survey::on_survey(self, from, *message),
+            Message::Late(task) => executor::take_late(self, from, task),
             Message::JobSaved(job, saved) => saved::take_save_answer(self, job, saved),
             #[cfg(feature = "debugger")]
             Message::Debug(message) => agent::message(self, from, *message),

@@ -86,6 +86,15 @@ pub struct Lanes {
     busy: Vec<WorkerId>,
 }
 
+/// Where an attempt joins the others of its depth.
+#[derive(Clone, Copy)]
+pub enum Place {
+    /// It has had its turn in the queue.
+    First,
+    Last,
+    OnPile,
+}
+
 /// Which list a worker is on. One whose task is blocked is on neither.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub enum Listing {
@@ -100,8 +109,7 @@ impl Lanes {
         self.now = now;
     }
 
-    /// `is_first` is for an attempt that has had its turn in the queue.
-    pub fn push(&mut self, id: LaneId, tenant: &Tenant, depth: u32, ticket: Ticket, is_first: bool) {
+    pub fn push(&mut self, id: LaneId, tenant: &Tenant, depth: u32, ticket: Ticket, place: Place) {
         let lane = self.all.entry(id).or_default();
         if !lane.is_active() {
             self.active.push(id);
@@ -112,7 +120,11 @@ impl Lanes {
         if lane.tenant.client != tenant.client {
             lane.tenant = tenant.clone();
         }
-        if is_first { lane.queue.push_front(depth, ticket) } else { lane.queue.push(depth, ticket) }
+        match place {
+            Place::First => lane.queue.push_front(depth, ticket),
+            Place::Last => lane.queue.push(depth, ticket),
+            Place::OnPile => lane.queue.push_on_pile(depth, ticket, |_| false),
+        }
     }
 
     pub fn peek(&mut self, id: LaneId) -> Option<Ticket> {
@@ -123,6 +135,7 @@ impl Lanes {
     pub fn take(&mut self, id: LaneId, ticket: Ticket) {
         self.all.entry(id).and_modify(|lane| lane.starts += 1.0);
         self.remove(id, ticket);
+        self.all.entry(id).and_modify(|lane| lane.queue.note_served());
     }
 
     /// It is quick for an attempt near the front.

@@ -1,20 +1,47 @@
 //! A queue that serves deeper tasks first, so that jobs finish before more begin.
+//!
+//! At each depth, tasks wait in a line. Those of a rush (`owner::rushes`) go on a pile, whose newest is served first.
 
 use std::collections::VecDeque;
 
 /// Tasks below this depth share one level.
 const DEEPEST: usize = 255;
+/// One turn in so many goes to the bottom of a pile, where a task that nobody gives up on would else wait out the rush.
+const OLDEST_EVERY: u8 = 64;
 
 pub struct DepthQueue<T> {
-    levels: Vec<VecDeque<T>>,
+    levels: Vec<Level<T>>,
     /// No level from here on holds anything.
     top: usize,
     len: usize,
+    /// Counts what has been served. A line and its pile take turns.
+    turn: u8,
+}
+
+struct Level<T> {
+    line: VecDeque<T>,
+    pile: VecDeque<T>,
+}
+
+impl<T> Level<T> {
+    fn len(&self) -> usize {
+        self.line.len() + self.pile.len()
+    }
+
+    /// Where the item is whose turn it is.
+    fn next(&mut self, turn: u8) -> (&mut VecDeque<T>, usize) {
+        match self.pile.len() {
+            0 => (&mut self.line, 0),
+            _ if turn.is_multiple_of(2) && !self.line.is_empty() => (&mut self.line, 0),
+            _ if turn % OLDEST_EVERY == OLDEST_EVERY - 1 => (&mut self.pile, 0),
+            height => (&mut self.pile, height - 1),
+        }
+    }
 }
 
 impl<T> Default for DepthQueue<T> {
     fn default() -> Self {
-        Self { levels: Vec::new(), top: 0, len: 0 }
+        Self { levels: Vec::new(), top: 0, len: 0, turn: 0 }
     }
 }
 
@@ -29,13 +56,13 @@ impl<T: Copy + PartialEq> DepthQueue<T> {
 
     /// How many are not top-level tasks.
     pub fn nested(&self) -> usize {
-        self.len - self.levels.first().map_or(0, VecDeque::len)
+        self.len - self.levels.first().map_or(0, Level::len)
     }
 
-    fn grow(&mut self, depth: u32) -> &mut VecDeque<T> {
+    fn grow(&mut self, depth: u32) -> &mut Level<T> {
         let level = DEEPEST.min(depth as usize);
         if level >= self.levels.len() {
-            self.levels.resize_with(level + 1, VecDeque::new);
+            self.levels.resize_with(level + 1, || Level { line: VecDeque::new(), pile: VecDeque::new() });
         }
         self.top = self.top.max(level + 1);
         self.len += 1;
@@ -43,40 +70,93 @@ impl<T: Copy + PartialEq> DepthQueue<T> {
     }
 
     pub fn push(&mut self, depth: u32, item: T) {
-        self.grow(depth).push_back(item);
+        self.grow(depth).line.push_back(item);
     }
 
     /// For an item that has waited before.
     pub fn push_front(&mut self, depth: u32, item: T) {
-        self.grow(depth).push_front(item);
+        self.grow(depth).line.push_front(item);
+    }
+
+    /// It also drops the items at the bottom that are over, which no turn may reach.
+    pub fn push_on_pile(&mut self, depth: u32, item: T, is_over: impl Fn(T) -> bool) {
+        let pile = &mut self.grow(depth).pile;
+        let over = pile.iter().take_while(|item| is_over(**item)).count();
+        pile.drain(..over);
+        pile.push_back(item);
+        self.len -= over;
+    }
+
+    fn next(&mut self) -> Option<(&mut VecDeque<T>, usize)> {
+        while self.levels[..self.top].last()?.len() == 0 {
+            self.top -= 1;
+        }
+        Some(self.levels[self.top - 1].next(self.turn))
     }
 
     pub fn peek(&mut self) -> Option<T> {
-        while self.levels[..self.top].last()?.is_empty() {
-            self.top -= 1;
-        }
-        self.levels[self.top - 1].front().copied()
+        self.next().map(|(items, index)| items[index])
     }
 
     pub fn pop(&mut self) -> Option<T> {
-        self.peek()?;
+        let item = self.next().and_then(|(items, index)| items.remove(index))?;
         self.len -= 1;
-        self.levels[self.top - 1].pop_front()
+        self.note_served();
+        Some(item)
     }
 
-    /// Takes an item out, wherever it was pushed. It is quick for one near the front.
+    /// For an item that is served by `remove`.
+    pub fn note_served(&mut self) {
+        self.turn = self.turn.wrapping_add(1);
+    }
+
+    /// Takes an item out, wherever it was pushed. It is quick for the next one, and for one of the oldest.
     pub fn remove(&mut self, item: T) {
-        for level in self.levels[..self.top].iter_mut().rev() {
-            if let Some(index) = level.iter().position(|other| *other == item) {
-                level.remove(index);
+        if let Some((items, index)) = self.next().filter(|(items, index)| items[*index] == item) {
+            items.remove(index);
+            self.len -= 1;
+            return;
+        }
+        for items in self.levels[..self.top].iter_mut().rev().flat_map(|it| [&mut it.line, &mut it.pile]) {
+            if let Some(index) = items.iter().position(|other| *other == item) {
+                items.remove(index);
                 self.len -= 1;
                 return;
             }
         }
     }
 
-    /// In the order in which they would be served.
+    /// In about the order in which they would be served.
     pub fn iter(&self) -> impl Iterator<Item = T> + '_ {
-        self.levels[..self.top].iter().rev().flatten().copied()
+        self.levels[..self.top]
+            .iter()
+            .rev()
+            .flat_map(|it| it.line.iter().chain(it.pile.iter().rev()))
+            .copied()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pile_takes_turns_with_its_line_and_yields_to_deeper_tasks() {
+        let mut queue = DepthQueue::default();
+        [1, 2].into_iter().for_each(|item| queue.push(0, item));
+        [11, 12, 13, 14].into_iter().for_each(|item| queue.push_on_pile(0, item, |it| it == 11));
+        queue.push(1, 20);
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.pop())), [20, 14, 1, 13, 2, 12]);
+        assert!(queue.is_empty());
+    }
+
+    #[test]
+    fn the_bottom_of_a_pile_that_never_shrinks_is_served() {
+        let mut queue = DepthQueue::default();
+        queue.push_on_pile(0, 0, |_| false);
+        assert!((1..=OLDEST_EVERY).any(|item| {
+            queue.push_on_pile(0, item, |_| false);
+            queue.pop() == Some(0)
+        }));
     }
 }

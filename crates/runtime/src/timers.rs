@@ -15,6 +15,9 @@ pub enum Alarm<A> {
     Request(u64),
     Attempt(Ticket),
     Loading(Ticket),
+    Deadline(TaskId),
+    /// An attempt that was recalled has had its time to end unaided.
+    Signal(Ticket),
     Tick,
     Outbox,
     Balance,
@@ -101,9 +104,9 @@ impl<A: Copy + Ord + Hash> Timers<A> {
         }
         let due =
             self.in_order.iter().take_while(|(at, _)| *at <= now).filter(|(at, _)| *at > self.put_off_until);
-        let timeouts = due
-            .map(|(_, alarm)| *alarm)
-            .filter(|it| matches!(it, Alarm::Request(_) | Alarm::Attempt(_) | Alarm::Loading(_)));
+        let timeouts = due.map(|(_, alarm)| *alarm).filter(|it| {
+            matches!(it, Alarm::Request(_) | Alarm::Attempt(_) | Alarm::Loading(_) | Alarm::Deadline(_))
+        });
         let timeouts: Vec<_> = timeouts.collect();
         self.put_off_until = now + STALL;
         for alarm in timeouts {

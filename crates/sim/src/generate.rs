@@ -1,5 +1,6 @@
 //! Making a plan from a seed. Each seed turns on its own mix of features, so that rare ones meet.
 
+mod due;
 mod timed;
 mod untidy;
 
@@ -12,8 +13,8 @@ use rand::seq::IndexedRandom;
 
 pub use self::timed::generate_timed;
 use crate::plan::{
-    Audience, BRIEF, FUNCTIONS, Fate, GENEROUS, LONG_RACERS, Op, Plan, SHORT_RACER, Script, ScriptId, Thing,
-    ThingId, Var,
+    AMPLE, Audience, BRIEF, FUNCTIONS, Fate, GENEROUS, LONG_RACERS, Op, Plan, SHORT_RACER, Script, ScriptId,
+    Thing, ThingId, Var,
 };
 
 /// More than any run's faults use up.
@@ -58,6 +59,8 @@ struct Generator<'a> {
     nodes: usize,
     sessions: usize,
     is_storm: bool,
+    /// Tasks may have the option `deadline`. Without this, nothing is drawn for it.
+    is_due: bool,
     /// How many more scripts the current client thread may lead to.
     budget: u32,
 }
@@ -72,10 +75,10 @@ struct Draft {
     jobs: Vec<Var>,
 }
 
-pub fn generate(rng: &mut SmallRng, nodes: usize, sessions: usize, is_storm: bool) -> Plan {
+pub fn generate(rng: &mut SmallRng, nodes: usize, sessions: usize, is_storm: bool, is_due: bool) -> Plan {
     let features = rng.random::<u32>() & if rng.random() { rng.random() } else { u32::MAX };
     let plan = Plan::default();
-    let mut generator = Generator { rng, plan, features, nodes, sessions, is_storm, budget: 0 };
+    let mut generator = Generator { rng, plan, features, nodes, sessions, is_storm, is_due, budget: 0 };
     let size = *[3, 5, 8, 14, 24].choose(generator.rng).unwrap_or(&1);
     let mut clients = vec![vec![generator.client_thread(size, sessions > 0)]];
     if generator.rng.random_bool(0.4) {
@@ -170,6 +173,8 @@ impl Generator<'_> {
         let may_launch = self.budget > 0 && draft.depth < MAX_DEPTH;
         if let Some(job) = draft.jobs.pop_if(|_| self.rng.random()) {
             self.get(draft, vec![job]);
+        } else if may_launch && self.maybe_due(0.1) {
+            self.run_late(draft);
         } else if may_launch && self.maybe(Feature::Hangs, 0.1) {
             self.hang(draft);
         } else if may_launch && self.maybe(Feature::Races, 0.12) {
@@ -283,6 +288,7 @@ impl Generator<'_> {
         self.script(id).deps = dep_things;
         self.script(id).ref_arguments = draft.live.len();
         self.script(id).options.returns = returns;
+        self.script(id).options.deadline = self.maybe_due(0.5).then_some(AMPLE);
         let results = if let Some(error) = error {
             self.script(id).completions = Some(0);
             (0..returns).map(|_| self.thing(id, error, Vec::new())).collect()

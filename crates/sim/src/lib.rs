@@ -39,6 +39,8 @@ use std::sync::Mutex;
 pub const FIRST_STORM: u64 = 1_000_000_000;
 /// Seeds from here on have no faults, but close races and deadlines, and rings of waits.
 pub const FIRST_TIMED: u64 = 5_000_000_000;
+/// Seeds from here on are of each of those kinds in turn, and their tasks have the option `deadline`.
+pub const FIRST_DUE: u64 = 10_000_000_000;
 
 /// How often each thing of note happened, which shows that the checks had something to check.
 pub type Counts = BTreeMap<&'static str, u64>;

@@ -15,6 +15,8 @@ pub type Var = usize;
 
 /// No job takes half as long as this, unless a pause or a fault holds it up.
 pub const GENEROUS: Duration = Duration::from_secs(24);
+/// A `deadline` that only a pause could make a task miss.
+pub const AMPLE: Duration = Duration::from_secs(60);
 /// The timeout on a task that never ends.
 pub const BRIEF: Duration = Duration::from_millis(200);
 pub const SHORT_RACER: Duration = Duration::from_millis(20);
@@ -53,6 +55,8 @@ pub enum Fate {
     RaisedBy(ScriptId),
     /// Its task never ends, and is cancelled or times out.
     Fails,
+    /// Its task never ends, and misses its deadline or an ancestor's.
+    Late,
     /// Its task is cancelled, perhaps too late, or has no retries.
     Unsure,
 }
@@ -193,7 +197,10 @@ impl Plan {
             let Script { job, audience, flaky, deps, vars, options, noise, is_keyless, .. } = script;
             let (function, node, timeout) = (FUNCTIONS[script.function], &options.node, options.timeout);
             println!("s{id} {function} of job s{job}, {audience:?}, on {node:?}, timeout {timeout:?}");
-            println!("    noise {noise:?}, keyless {is_keyless}, flaky {flaky}");
+            println!(
+                "    noise {noise:?}, keyless {is_keyless}, flaky {flaky}, deadline {:?}",
+                options.deadline
+            );
             println!("    deps {deps:?}, vars {vars:?}, lines {:?}", script.lines);
         }
     }

@@ -119,12 +119,15 @@ impl World {
     pub fn new(seed: u64, tracing: bool) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let (nodes, sessions) = (rng.random_range(2..=5), [0, 1, 1, 1, 1, 1, 2][rng.random_range(0..7)]);
-        let (is_storm, is_timed) =
-            ((crate::FIRST_STORM..crate::FIRST_TIMED).contains(&seed), seed >= crate::FIRST_TIMED);
+        let is_due = seed >= crate::FIRST_DUE;
+        let (is_storm, is_timed) = match is_due {
+            true => (seed.is_multiple_of(3), seed % 3 == 1),
+            false => ((crate::FIRST_STORM..crate::FIRST_TIMED).contains(&seed), seed >= crate::FIRST_TIMED),
+        };
         let sessions = if is_storm { rng.random_range(1..=2) } else { sessions };
         let plan = match is_timed {
-            true => crate::generate::generate_timed(&mut rng, nodes, sessions),
-            false => crate::generate::generate(&mut rng, nodes, sessions, is_storm),
+            true => crate::generate::generate_timed(&mut rng, nodes, sessions, is_due),
+            false => crate::generate::generate(&mut rng, nodes, sessions, is_storm, is_due),
         };
         if tracing {
             plan.print();

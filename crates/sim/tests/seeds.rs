@@ -1,10 +1,11 @@
 //! A fixed set of seeds. `hopstep-sim replay SEED` shows any that fails.
 
-use hopstep_sim::{FIRST_STORM, FIRST_TIMED};
+use hopstep_sim::{FIRST_DUE, FIRST_STORM, FIRST_TIMED};
 
 const SEEDS: u64 = 1600;
 const STORMS: u64 = 500;
 const TIMED: u64 = 1000;
+const DUE: u64 = 900;
 
 #[test]
 fn the_promises_hold() {
@@ -43,6 +44,13 @@ fn a_session_changes_no_close_race_or_deadline() {
     assert!(report.violations.is_empty(), "{:#?}", report.violations);
     assert!(report.counts.get("close deadlines after a pause") >= Some(&1000), "{:#?}", report.counts);
     assert!(report.counts.get("races over a paused task") >= Some(&20), "{:#?}", report.counts);
+}
+
+#[test]
+fn a_tasks_deadline_passes_on_time_and_never_for_a_pause() {
+    let report = hopstep_sim::run_all(FIRST_DUE..FIRST_DUE + DUE);
+    assert!(report.violations.is_empty(), "{:#?}", report.violations);
+    assert!(report.counts.get("deadlines that passed") >= Some(&200), "{:#?}", report.counts);
 }
 
 #[test]

@@ -14,6 +14,7 @@ from typing import Any
 from hopstep._pickles import _pickler
 from hopstep._pickles._exception_parts import assemble, builtin_base, fill, has_own_pickle, parts
 from hopstep.exceptions import (
+    DeadlineExceededError,
     TaskCancelledError,
     TaskError,
     TaskTimeoutError,
@@ -33,7 +34,13 @@ _ADDED = {"cause", "function_name", "traceback_str", "_original", "_remote_messa
 # By an error's id: the debugger's session in which it has had its stop. The tracer reads this.
 shown: dict[int, int] = {}
 _SILENT = (SystemExit, KeyboardInterrupt, GeneratorExit, StopIteration, StopAsyncIteration)
-_FROM_ANOTHER_TASK = (TaskError, TaskCancelledError, TaskTimeoutError, WorkerCrashedError)
+_FROM_ANOTHER_TASK = (
+    TaskError,
+    TaskCancelledError,
+    TaskTimeoutError,
+    DeadlineExceededError,
+    WorkerCrashedError,
+)
 
 Reduced = tuple[Callable[..., Any], tuple[Any, ...]]
 

@@ -167,7 +167,7 @@ pub(crate) fn history_of_job(rt: &Runtime<impl Host>, job: JobId) -> Option<Hist
         });
     }
     let history = history_of(rt, job.0.result(0))?;
-    let owned_for = rt.owner.get(&job.0).map(|owned| time(rt.now) - time(owned.debug.launched_at));
+    let owned_for = rt.owner.get(&job.0).map(|owned| time(rt.now) - time(owned.launched_at));
     let setback = owned_for.map_or(ZERO, |most| (history.lag - most).max(ZERO));
     Some(History { setback, is_taken_over, ..history })
 }

@@ -104,7 +104,7 @@ fn time_dispatch(rt: &mut Runtime<impl Host>, task: TaskId, executor: PeerId) {
     let Some(result) = time_of_task(rt, task) else { return };
     let reader =
         Reader { ticket: result.launcher, timeline: result.timeline, saved_job: saved_job_of(&owned.spec) };
-    let launched = time(owned.debug.launched_at) - result.inherited;
+    let launched = time(owned.launched_at) - result.inherited;
     // A later owner's retry was launched long before it came here.
     let mut start = result.clock.read(now).max(if owned.attempt == 1 { launched } else { LONG_AGO });
     let (mut clean, mut is_renewed) = (launched.min(start) - result.timeline.lost, false);
@@ -223,13 +223,13 @@ pub(crate) fn on_verdict(rt: &mut Runtime<impl Host>, task: TaskId, attempt: u32
     }
     if let Some((result, owned)) = time_of_task(rt, task).zip(rt.owner.get(&task)) {
         let clean = result.clock.read(rt.now) - result.timeline.lost;
-        race::tell_submitter(rt, task, clean + result.inherited - time(owned.debug.launched_at));
+        race::tell_submitter(rt, task, clean + result.inherited - time(owned.launched_at));
     }
 }
 
 /// For a task that was retried before anybody timed it. Any of the time since may be a fault's.
 fn launch_before_retries(rt: &Runtime<impl Host>, task: TaskId) -> Option<Time> {
-    rt.owner.get(&task).filter(|it| it.attempt > 1).map(|it| time(it.debug.launched_at))
+    rt.owner.get(&task).filter(|it| it.attempt > 1).map(|it| time(it.launched_at))
 }
 
 /// An exception is the program's own, and so is its time. So is a timeout that no retry beats, or that came in the

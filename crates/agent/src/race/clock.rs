@@ -98,6 +98,11 @@ impl AttemptTime {
         self.clock.lag(now) - self.guesses.lag(now)
     }
 
+    /// What it has gained since it came here.
+    pub fn own_lag(&self, now: Duration) -> Time {
+        self.clock.lag(now) - self.inherited
+    }
+
     /// Its timeout has just been set.
     pub fn start(&mut self, now: Duration) {
         self.uncharged.settle(now);

@@ -66,7 +66,7 @@ pub(super) fn note_wait(rt: &mut Runtime<impl Host>, key: u64) {
     let request = &rt.requests[&key];
     let turn = attempt_state(rt, request.by).and_then(|state| state.time.polls?.turn);
     let Some(turn) = turn.filter(|turn| !turn.has_polled && !request.aside) else { return };
-    if request.objects.iter().filter_map(|id| task_of(rt, *id)).any(|it| it.debug.launched_at < turn.at) {
+    if request.objects.iter().filter_map(|id| task_of(rt, *id)).any(|it| it.launched_at < turn.at) {
         change_attempt(rt, request.by, |state| state.time.come_near_pause().turn = None);
     }
 }

@@ -31,6 +31,7 @@ enum Rest {
     Format1Spread,
     Format2(Format2),
     Format2WithOrigin(Format2, Vec<Ancestor>),
+    Format4WithDeadline(Format2, Option<Vec<Ancestor>>, Duration),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -78,6 +79,7 @@ impl Stored for live::Options {
             node,
             name,
             timeout,
+            deadline,
             process,
             tenant,
             origin,
@@ -89,21 +91,24 @@ impl Stored for live::Options {
             user: tenant.user,
             flags: IS_LOW * u8::from(tenant.is_low) + IS_ENGINEER * u8::from(tenant.is_engineer),
         };
-        let rest = match origin {
-            None => Rest::Format2(added),
-            Some(origin) => Rest::Format2WithOrigin(added, origin.0.store()),
+        let rest = match (origin.map(|origin| origin.0.store()), deadline) {
+            (None, None) => Rest::Format2(added),
+            (Some(line), None) => Rest::Format2WithOrigin(added, line),
+            (line, Some(deadline)) => Rest::Format4WithDeadline(added, line, deadline),
         };
         Options { max_retries, retry_exceptions, returns, milli_cpus, rest, node, name, timeout }
     }
 
     fn load(form: Options) -> Self {
         let Options { max_retries, retry_exceptions, returns, milli_cpus, rest, node, name, timeout } = form;
-        let (Format2 { spread, process, client, user, flags }, origin) = match rest {
-            Rest::Format1 => (Format2::default(), None),
-            Rest::Format1Spread => (Format2 { spread: true, ..Format2::default() }, None),
-            Rest::Format2(added) => (added, None),
-            Rest::Format2WithOrigin(added, line) => (added, Some(live::Origin(Stored::load(line)).into())),
+        let (Format2 { spread, process, client, user, flags }, line, deadline) = match rest {
+            Rest::Format1 => (Format2::default(), None, None),
+            Rest::Format1Spread => (Format2 { spread: true, ..Format2::default() }, None, None),
+            Rest::Format2(added) => (added, None, None),
+            Rest::Format2WithOrigin(added, line) => (added, Some(line), None),
+            Rest::Format4WithDeadline(added, line, deadline) => (added, line, Some(deadline)),
         };
+        let origin = line.map(|line| live::Origin(Stored::load(line)).into());
         let process = process.map(|process| Box::new(Stored::load(process)));
         let (is_low, is_engineer) = (flags & IS_LOW != 0, flags & IS_ENGINEER != 0);
         let tenant = live::Tenant { client: u64::from_le_bytes(client), user, is_low, is_engineer };
@@ -116,6 +121,7 @@ impl Stored for live::Options {
             node,
             name,
             timeout,
+            deadline,
             process,
             tenant,
             origin,

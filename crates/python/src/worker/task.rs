@@ -96,8 +96,9 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
     let _working = Working::on(&attempt, false);
     let mut task = Task { py, worker, started, inputs: SmallVec::new(), is_watched: false };
     // In a shared worker, an import that is cut short would spoil the other tasks' modules.
-    let loaded =
-        if worker.is_on_main_thread() { attempt.interruptibly(py, || task.load()) } else { task.load() };
+    let loaded = task.take_inputs().and_then(|()| {
+        if worker.is_on_main_thread() { attempt.interruptibly(py, || task.load()) } else { task.load() }
+    });
     #[cfg(feature = "debugger")]
     if let Some(matched) = crate::debug::test_catches(&task.started.offer, &loaded) {
         drop(loaded);
@@ -125,7 +126,12 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
         (results, is_unfit) = (Err(error), true);
     }
     let (mut pickles, retry) = match results {
-        _ if attempt.is_interrupted() => (Results::new(), None),
+        // The node keeps this process only if it has let go of the task's refs by its end.
+        unwanted if attempt.is_interrupted() => {
+            drop(unwanted);
+            task.inputs.clear();
+            (Results::new(), None)
+        }
         Ok(results) => (results, None),
         Err(error) => {
             let retry = is_retried(py, worker, task.options(), &error).unwrap_or(false);
@@ -164,7 +170,8 @@ impl<'py> Task<'py> {
             .unwrap_or("a task")
     }
 
-    fn load(&mut self) -> PyResult<Loaded<'py>> {
+    /// Their grants are taken over even if the task is never loaded.
+    fn take_inputs(&mut self) -> PyResult<()> {
         let (py, worker, offer) = (self.py, self.worker, &mut self.started.offer);
         for payload in [std::mem::take(&mut Arc::make_mut(&mut offer.spec).call.args)]
             .into_iter()
@@ -172,6 +179,11 @@ impl<'py> Task<'py> {
         {
             self.inputs.push(Received::new(py, worker.link(), payload)?);
         }
+        Ok(())
+    }
+
+    fn load(&mut self) -> PyResult<Loaded<'py>> {
+        let (py, worker, offer) = (self.py, self.worker, &self.started.offer);
         if let Some(why) = &worker.unfit {
             return Err(PyRuntimeError::new_err(why.clone()));
         }

@@ -66,6 +66,8 @@ hooks! {
     /// True if the task is to wait instead.
     fn task_failing(rt: &mut Runtime<H>, task: TaskId, error: &Outcome) -> bool;
     fn task_removed(rt: &mut Runtime<H>, owned: &Owned<H::Agent>);
+    /// How much later the task's deadline is for the debugger's sake.
+    fn time_taken_from_task(rt: &Runtime<H>, task: TaskId) -> Duration;
     fn launcher_blocked(rt: &mut Runtime<H>, ticket: Ticket, by: Option<Children>);
 
     // The executor.
@@ -84,6 +86,7 @@ hooks! {
     fn claims_arguments(rt: &mut Runtime<H>, ticket: Ticket) -> bool;
     fn offering(rt: &mut Runtime<H>, worker: WorkerId, offer: &mut Offer);
     fn started(rt: &mut Runtime<H>, ticket: Ticket);
+    fn time_taken_from_attempt(rt: &Runtime<H>, ticket: Ticket) -> Duration;
     fn defers_abort(rt: &mut Runtime<H>, ticket: Ticket, why: Abort) -> bool;
     /// It may change or keep the verdict that the owner is to get.
     fn concluding(rt: &mut Runtime<H>, ticket: Ticket, verdict: &mut Option<Verdict>);
@@ -169,7 +172,8 @@ pub trait DebugTask: Default {
     fn is_held(&self) -> bool;
     /// The debugger has had a part in it, so it gets no backup.
     fn is_touched(&self) -> bool;
-    fn note_launch(&mut self, now: Duration);
+    /// Its deadline stands still. The agent calls `owner::watch_deadline` when that ends.
+    fn is_deadline_held(&self) -> bool;
 }
 
 pub trait DebugAttempt: Default {

@@ -1,7 +1,6 @@
 //! The agent of a build without the debugger: every record is empty, and every hook does nothing.
 
 use std::convert::Infallible;
-use std::time::Duration;
 
 use hopstep_protocol::peer::{Message, Resolved};
 use hopstep_protocol::{ObjectId, PeerId};
@@ -58,7 +57,9 @@ impl DebugTask for () {
     }
 
     #[inline]
-    fn note_launch(&mut self, _: Duration) {}
+    fn is_deadline_held(&self) -> bool {
+        false
+    }
 }
 
 impl DebugAttempt for () {

@@ -316,10 +316,16 @@ pub(super) fn readmit(rt: &mut Runtime<impl Host>) {
     let open = admission.deferred.iter().filter(|(class, _)| {
         admission.has_turn(class) && (class.depth > 0 || !intake::has_jobs_enough(rt, class.client))
     });
-    let due = open.flat_map(|(_, queue)| {
-        queue.iter().take(room).take_while(|it| has_memory(rt, **it) || may_step_in(rt, **it))
-    });
-    for ticket in due.copied().collect::<Vec<_>>() {
+    let fits = |ticket: &&Ticket| has_memory(rt, **ticket) || may_step_in(rt, **ticket);
+    let mut due = Vec::new();
+    for (_, queue) in open {
+        let mut queue = queue.iter();
+        due.extend(queue.by_ref().take(room).take_while(fits));
+        let (newest, oldest) = (queue.rev().take(room), due.len());
+        due.extend(newest.take_while(|it| rt.executor.attempts[it].is_rushed).take_while(fits));
+        due[oldest..].reverse();
+    }
+    for ticket in due {
         slots::unschedule(rt, ticket);
         slots::enqueue(rt, ticket, false);
     }

@@ -33,6 +33,9 @@ pub struct Attempt<A: Records> {
     pub known_as: (TaskId, u32),
     pub solo: bool,
     pub leeway: Leeway,
+    /// Its deadline, before the debugger's time is given back.
+    pub(super) due: Option<Duration>,
+    pub(super) is_rushed: bool,
     /// Its owner's `Start` is one of its prerequisites.
     pub(super) awaits_start: bool,
     /// Large arguments are one too, until they have all come.
@@ -109,6 +112,8 @@ impl<A: Records> Attempt<A> {
             owner,
             solo: false,
             leeway: Leeway::None,
+            due: None,
+            is_rushed: false,
             awaits_start: false,
             coming_arguments: None,
             state: AttemptState::Preparing(0),
@@ -202,6 +207,8 @@ pub fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run, has_argu
     (attempt.state, attempt.leeway, attempt.loans) =
         (AttemptState::Preparing(missing), run.leeway, run.loans);
     (attempt.awaits_start, attempt.coming_arguments) = (awaits_start, (!has_arguments).then(Box::default));
+    (attempt.due, attempt.is_rushed) =
+        (run.haste.left.map(|left| rt.now.saturating_add(left)), run.haste.is_rushed);
     rt.executor.attempts.insert(ticket, attempt);
     if run.leeway == Leeway::Detour {
         paused_memory::note_detour(rt, ticket);

@@ -3,6 +3,7 @@
 mod admission;
 mod attempts;
 mod blocking_history;
+mod deadlines;
 mod departures;
 mod drain;
 mod fence;
@@ -30,6 +31,7 @@ pub use self::attempts::{
     attempt_timed_out, change_owner, decline, finish, give_up, limit_loading, loading_timed_out, outcomes_of,
     prerequisite_ready, refs_in, remove_attempt, send_verdict, start_clock, take_start, unlist,
 };
+pub use self::deadlines::{take_late, time_left};
 pub use self::departures::{announce_departure, end_departed_work, end_everywhere, take_departure};
 pub use self::drain::{hand_on_queue, has_work};
 pub use self::fence::{fence_lost_peer, look_for_lease, take_in_touch};
@@ -37,7 +39,9 @@ pub use self::invariants::assert_invariants;
 pub use self::large_arguments::take_arguments;
 pub use self::memory::{MemoryUse, on_memory};
 pub use self::paused_memory::is_over_pause_budget;
-pub use self::running::{attempts_on, begin_wait, end_wait, leave_worker, note_started, on_worker_exit};
+pub use self::running::{
+    attempts_on, begin_wait, end_wait, interrupt_by_signal, leave_worker, note_started, on_worker_exit,
+};
 pub use self::slots::{
     busy_in_production, enqueue, fill_slots, has_light_client, is_stocked, is_ticking, take_offers_back,
     tick, unschedule,

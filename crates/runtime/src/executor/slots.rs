@@ -15,9 +15,9 @@ use hopstep_protocol::{Outcome, Ticket, WorkerId};
 
 use super::blocking_history::BlockingHistory;
 use super::shares::Share;
-use super::{Attempt, AttemptState, admission, fence, intake, running, shares, starting};
+use super::{Attempt, AttemptState, admission, deadlines, fence, intake, running, shares, starting};
 use crate::agent::{DebugAttempt, Records};
-use crate::lanes::LaneId;
+use crate::lanes::{LaneId, Place};
 use crate::timers::Alarm;
 use crate::workers::{Turn, Worker};
 use crate::{Host, Runtime, agent, objects, workers};
@@ -68,7 +68,9 @@ pub fn enqueue(rt: &mut Runtime<impl Host>, ticket: Ticket, again: bool) {
     let (lane, awaited) = (attempt.lane(), attempt.debug.is_awaited());
     attempt.state = AttemptState::Queued { lane };
     let depth = if awaited { u32::MAX } else { attempt.spec.depth };
-    rt.lanes.push(lane, &attempt.spec.call.options.tenant, depth, ticket, awaited || again);
+    let place = if attempt.is_rushed { Place::OnPile } else { Place::Last };
+    let place = if awaited || again { Place::First } else { place };
+    rt.lanes.push(lane, &attempt.spec.call.options.tenant, depth, ticket, place);
 }
 
 /// Takes an attempt out of its queue or its offer cell, so that it is `Preparing`. False if it has started.
@@ -133,6 +135,9 @@ fn fill_lanes(rt: &mut Runtime<impl Host>) {
 fn fill_one(rt: &mut Runtime<impl Host>, share: &mut Share) -> bool {
     let lane = share.lane;
     let Some(ticket) = rt.lanes.peek(lane) else { return false };
+    if deadlines::drops_if_late(rt, ticket) {
+        return true;
+    }
     if rt.host.backlog(rt.executor.attempts[&ticket].owner) > MOST_UNSENT_BYTES {
         rt.timers.set(Alarm::Balance, rt.now + UNSENT_POLL);
         return false;

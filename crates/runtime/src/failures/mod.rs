@@ -69,6 +69,8 @@ pub(crate) fn record_ending(
         Verdict::Returned(_) => (false, false, false),
         Verdict::Raised { error, retry } => (true, !keep_failure(rt, ticket, error, *retry), *retry),
         Verdict::Failed(Failure::Cancelled, _) => return,
+        // It never started, and a rush would push every other failure out.
+        Verdict::Failed(Failure::Late, _) => (true, false, false),
         Verdict::Failed(failure, why) => {
             if *failure != Failure::TimedOut {
                 tracing::warn!("{why:?}");

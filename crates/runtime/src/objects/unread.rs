@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hopstep_protocol::peer::Message;
-use hopstep_protocol::{JobId, ObjectId, Outcome, Printed, Stream, TaskId};
+use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, Printed, Stream, TaskId};
 use rustc_hash::FxHashMap;
 
 use super::Object;
@@ -82,7 +82,9 @@ pub(super) fn expect_reader_of_ref(rt: &mut Runtime<impl Host>, id: ObjectId) {
     let Some(Object { owner, task, maker, outcome: Some(outcome), .. }) = rt.objects.table.get(&id) else {
         return;
     };
-    let holder = maker.and_then(|maker| rt.executor.get(&maker)).filter(|_| *owner == rt.me);
+    // Only the task whose deadline it was is reported, and not all those below it.
+    let is_news = *owner == rt.me && !matches!(outcome, Outcome::Failed(Failure::Late, _));
+    let holder = maker.and_then(|maker| rt.executor.get(&maker)).filter(|_| is_news);
     if let Some(job) = holder.map(|attempt| attempt.spec.job) {
         let error = || Error { job, outcome: outcome.clone(), results: 1 };
         rt.objects.unread.errors.entry(task.unwrap_or(id.0)).or_insert_with(error);

@@ -16,7 +16,7 @@ impl Backlog {
         self.0.iter().all(|(_, queue)| queue.is_empty())
     }
 
-    pub fn push(&mut self, client: u64, depth: u32, task: TaskId) {
+    pub fn queue_of(&mut self, client: u64) -> &mut DepthQueue<TaskId> {
         // An empty queue is used again, for its memory.
         let its = self.0.iter().position(|(owner, _)| *owner == client);
         let entry = match its.or_else(|| self.0.iter().position(|(_, queue)| queue.is_empty())) {
@@ -24,7 +24,7 @@ impl Backlog {
             None => self.0.push_mut((client, DepthQueue::default())),
         };
         entry.0 = client;
-        entry.1.push(depth, task);
+        &mut entry.1
     }
 
     /// The shortest comes first.

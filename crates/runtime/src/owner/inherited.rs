@@ -3,11 +3,12 @@
 //! `objects::owner_chain` has the rule: this peer runs the call again only when no earlier owner can send its results.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hopstep_protocol::peer::{Abort, Resolved, ReturnedRefState};
 use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket};
 
-use super::{AttemptEnd, Owned, OwnedState, tasks};
+use super::{AttemptEnd, Deadline, Owned, OwnedState, tasks};
 use crate::agent::Records;
 use crate::{Host, Runtime, objects};
 
@@ -24,6 +25,7 @@ pub fn inherit_task(
     launcher: Option<Ticket>,
     spec: Arc<Spec>,
     attempt: u32,
+    left: Option<Duration>,
     mut line: Vec<PeerId>,
 ) -> bool {
     if rt.owner.tasks.contains_key(&spec.call.task) {
@@ -31,10 +33,8 @@ pub fn inherit_task(
     }
     line.retain(|owner| *owner != rt.me);
     line.push(rt.me);
-    tasks::own(
-        rt,
-        Owned { attempt, state: OwnedState::Inherited(from), owners: line, ..Owned::new(spec, launcher) },
-    );
+    let (state, deadline) = (OwnedState::Inherited(from), Deadline::new(None, left, rt.now));
+    tasks::own(rt, Owned { attempt, state, deadline, owners: line, ..Owned::new(spec, launcher) });
     true
 }
 

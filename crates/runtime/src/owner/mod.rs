@@ -3,11 +3,13 @@
 mod backlog;
 mod backups;
 mod choice;
+mod deadlines;
 mod inherited;
 mod invariants;
 mod large_arguments;
 mod large_results;
 mod placement;
+mod rushes;
 mod tasks;
 mod unfit;
 
@@ -19,6 +21,7 @@ use rustc_hash::FxHashMap;
 pub use self::backups::{
     backups_lost_peer, keep_only_attempt, look_at_executors, start_backups, withdraw_backup, withdraw_backups,
 };
+pub use self::deadlines::{Deadline, check_deadline, late, time_left, watch_deadline};
 pub use self::inherited::{
     extend_owners, inherit_task, prune_inherited, reclaim_returned_refs_from, takes_over_lost, unless_early,
 };
@@ -46,6 +49,7 @@ pub struct Owner<A: Records> {
     /// Those for which no node has room.
     backlog: backlog::Backlog,
     backups: backups::Backups,
+    rushes: rushes::Rushes,
     unfit: unfit::Unfit,
     uploads: Vec<large_arguments::Upload>,
     downloads: FxHashMap<PeerId, large_results::Download>,

@@ -1,11 +1,11 @@
 //! Choosing a node for each task that is ready, and sending it there.
 
-use hopstep_protocol::peer::{Dep, Message, Run};
+use hopstep_protocol::peer::{Dep, Haste, Message, Run};
 use hopstep_protocol::{Failure, Outcome, PeerId, TaskId};
 use rand::RngExt;
 
 use super::choice::{Choice, JOIN_PATIENCE};
-use super::{Owned, OwnedState, backups, choice, large_arguments, tasks};
+use super::{Owned, OwnedState, backups, choice, deadlines, large_arguments, tasks};
 use crate::agent::DebugTask;
 use crate::cluster::balance::FULL;
 use crate::cluster::{balance, outbox};
@@ -109,9 +109,15 @@ fn place_unblocked(rt: &mut Runtime<impl Host>, task: TaskId) {
     };
     match choice {
         Choice::Node(node) => dispatch(rt, task, node),
-        // New jobs that wait for a process must not crowd out one that they wait for.
-        Choice::Any if rt.owner.tasks[&task].is_needed => rt.owner.backlog.push(client, depth + 1, task),
-        Choice::Any => rt.owner.backlog.push(client, depth, task),
+        Choice::Any => {
+            let (tasks, queue) = (&rt.owner.tasks, rt.owner.backlog.queue_of(client));
+            match &tasks[&task] {
+                // New jobs that wait for a process must not crowd out one that they wait for.
+                owned if owned.is_needed => queue.push(depth + 1, task),
+                owned if owned.is_rushed => queue.push_on_pile(depth, task, |it| !tasks.contains_key(&it)),
+                _ => queue.push(depth, task),
+            }
+        }
         Choice::Later | Choice::Impossible(_) => {
             _ = rt.timers.set(Alarm::Unplaceable(task), rt.now + JOIN_PATIENCE)
         }
@@ -220,6 +226,7 @@ fn cheapest(
 
 fn dispatch(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
     let Some(leeway) = rt.owner.tasks.get(&task).map(|owned| choice::leeway(rt, owned, node)) else { return };
+    let left = deadlines::time_left(rt, task);
     let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
     owned.state = OwnedState::Sent(node);
     owned.avoided.iter_mut().for_each(|avoided| avoided.note_sent());
@@ -228,6 +235,7 @@ fn dispatch(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
         attempt: owned.attempt,
         solo: owned.solo || owned.spec.call.options.max_retries == 0,
         leeway,
+        haste: Haste { left, is_rushed: owned.is_rushed },
         deps: Vec::with_capacity(owned.spec.call.deps.len()),
         loans: Vec::new(),
         #[cfg(feature = "debugger")]

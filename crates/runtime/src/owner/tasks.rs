@@ -2,6 +2,7 @@
 
 use std::hash::BuildHasher;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hopstep_protocol::limits::MAX_DEPTH;
 use hopstep_protocol::peer::{Abort, CancelMode, Message, Resolved, Transfer, Verdict};
@@ -10,9 +11,10 @@ use hopstep_protocol::{Call, Failure, JobId, ObjectId, Outcome, PeerId, Spec, Ta
 use rustc_hash::FxBuildHasher;
 
 use super::choice::Avoided;
-use super::{backups, inherited, placement};
+use super::{Deadline, backups, deadlines, inherited, placement, rushes};
 use crate::agent::{DebugTask, Records};
 use crate::objects::{Waiter, lost};
+use crate::timers::Alarm;
 use crate::workers::Life;
 use crate::{Host, Runtime, agent, executor, objects};
 
@@ -41,6 +43,12 @@ pub struct Owned<A: Records> {
     pub(super) paid_outage: u32,
     /// A process has been lost under it, so from now on it runs in one of its own.
     pub solo: bool,
+    /// When it came to this owner.
+    pub launched_at: Duration,
+    /// `None` too once it has passed.
+    pub(super) deadline: Option<Deadline>,
+    pub(super) is_rushed: bool,
+    /// It is cancelled or late, so it gets no more attempts.
     pub cancelled: bool,
     /// The cancel is not recursive.
     pub(super) keeps_children: bool,
@@ -119,6 +127,9 @@ impl<A: Records> Owned<A> {
             avoided: None,
             paid_outage: 0,
             solo: false,
+            launched_at: Duration::ZERO,
+            deadline: None,
+            is_rushed: false,
             cancelled: false,
             keeps_children: false,
             is_needed: false,
@@ -186,6 +197,8 @@ pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch)
     let callers = parent.map_or(0, |it| {
         FxBuildHasher.hash_one((it.spec.callers, rt.blobs.function_name(&it.spec.call))) as u32
     });
+    let inherited = parent.and_then(|_| executor::time_left(rt, by));
+    let deadline = Deadline::new(launch.call.options.deadline, inherited, rt.now);
     for id in launch.call.results() {
         objects::add_result(rt, id, task, Some(by));
         objects::grant(rt, worker, id);
@@ -198,6 +211,7 @@ pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch)
             debug,
             bytes,
             launched_in,
+            deadline,
             ..Owned::new(Arc::new(Spec { call: launch.call, job, depth, callers }), Some(by))
         },
     );
@@ -213,12 +227,16 @@ pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch)
     await_arguments(rt, task);
 }
 
-pub(super) fn own<H: Host>(rt: &mut Runtime<H>, owned: Owned<H::Agent>) {
-    let (task, launcher) = (owned.spec.call.task, owned.launcher);
+pub(super) fn own<H: Host>(rt: &mut Runtime<H>, mut owned: Owned<H::Agent>) {
+    let (task, launcher, has_deadline) = (owned.spec.call.task, owned.launcher, owned.deadline.is_some());
+    (owned.launched_at, owned.is_rushed) = (rt.now, rushes::joins_rush(rt, &owned));
     owned.spec.call.refs().for_each(|id| objects::retain(rt, id));
     rt.owner.argument_bytes += owned.bytes;
-    rt.owner.tasks.entry(task).insert_entry(Box::new(owned)).into_mut().debug.note_launch(rt.now);
+    rt.owner.tasks.insert(task, Box::new(owned));
     executor::add_child(rt, launcher, task);
+    if has_deadline {
+        deadlines::watch_deadline(rt, task);
+    }
 }
 
 pub(super) fn disown<H: Host>(rt: &mut Runtime<H>, task: TaskId) -> Option<Box<Owned<H::Agent>>> {
@@ -229,6 +247,9 @@ pub(super) fn disown<H: Host>(rt: &mut Runtime<H>, task: TaskId) -> Option<Box<O
     inherited::release_results(rt, &owned.early);
     if !rt.owner.backups.is_empty() {
         backups::abandon_original(rt, task);
+    }
+    if owned.deadline.is_some() {
+        rt.timers.cancel(Alarm::Deadline(task));
     }
     if owned.spec.depth == 0 {
         rt.saved.note_top_ended(owned.spec.job, owned.attempt);
@@ -327,6 +348,10 @@ fn act_on_verdict(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, verdi
         Verdict::Failed(failure @ (Failure::Crashed | Failure::OutOfMemory), why) => {
             retry_or_fail(rt, task, AttemptEnd::Crashed, failed(failure, &why))
         }
+        Verdict::Failed(Failure::Late, why) => {
+            deadlines::note_late(rt, task);
+            fail(rt, task, Outcome::Failed(Failure::Late, why))
+        }
         Verdict::Failed(failure, why) => fail(rt, task, Outcome::Failed(failure, why)),
         // Its arguments are lost. The parent that reads this result is retried, and makes them again.
         Verdict::LostRef if was_given_lost_ref(rt, task) || keeps_losing_refs(rt, task) => {
@@ -419,6 +444,7 @@ pub(super) fn retry_or_fail(rt: &mut Runtime<impl Host>, task: TaskId, end: Atte
         inherited::release_results(rt, &early);
     }
     rt.counters.tasks_retried += 1;
+    deadlines::watch_deadline(rt, task);
     await_arguments(rt, task);
 }
 
@@ -447,9 +473,19 @@ pub fn retry_tasks_on(rt: &mut Runtime<impl Host>, peer: PeerId) {
 }
 
 pub fn abort_producer(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort) {
-    let Some(object) = rt.objects.get(&id).filter(|object| object.outcome.is_none()) else { return };
+    let Some(object) = rt.objects.get(&id) else { return };
     match object.task {
-        Some(task) => abort_unless_kept(rt, task, why),
+        // A late task may still be running.
+        Some(task) if matches!(object.outcome, Some(Outcome::Failed(Failure::Late, _))) => {
+            abort_task(rt, task, why)
+        }
+        _ if object.outcome.is_some() => {}
+        Some(task) => {
+            if why == Abort::Cancelled {
+                rushes::note_cancel(rt, task);
+            }
+            abort_unless_kept(rt, task, why)
+        }
         None if object.owner != rt.me => rt.send(object.owner, Message::Cancel { object: id, why }),
         None => {}
     }
@@ -458,7 +494,9 @@ pub fn abort_producer(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort) {
 /// A call is not abandoned while the process that launched it keeps its ref, as later tasks there may read that.
 pub fn abort_unless_kept(rt: &mut Runtime<impl Host>, task: TaskId, why: Abort) {
     let Some(owned) = rt.owner.tasks.get(&task) else { return };
-    let keeper = owned.launched_in.and_then(|id| rt.workers.get(&id)).filter(|it| it.life == Life::Serving);
+    // A process whose task has been given up serves on only if it lets go of such refs.
+    let keeper = owned.launched_in.and_then(|id| rt.workers.get(&id));
+    let keeper = keeper.filter(|it| it.life == Life::Serving && it.interrupted == 0);
     let is_kept = keeper.is_some_and(|it| owned.spec.call.results().any(|id| it.grants.contains_key(&id)));
     if why == Abort::Cancelled || !is_kept {
         abort_task(rt, task, why);
@@ -504,9 +542,13 @@ pub fn note_needed(rt: &mut Runtime<impl Host>, id: ObjectId) {
     }
 }
 
-/// Takes on a saved job's top-level task, which has no launcher.
-pub fn own_job(rt: &mut Runtime<impl Host>, spec: Arc<Spec>, attempt: u32) {
-    own(rt, Owned { attempt, ..Owned::new(spec, None) });
+/// Takes on a saved job's top-level task, which has no launcher. It has been on its way for `waited`.
+pub fn own_job(rt: &mut Runtime<impl Host>, spec: Arc<Spec>, attempt: u32, waited: Duration) {
+    // An earlier job with its key may have missed its deadline, and be running still.
+    abort_task(rt, spec.call.task, Abort::Abandoned);
+    let deadline =
+        Deadline::new(spec.call.options.deadline.map(|it| it.saturating_sub(waited)), None, rt.now);
+    own(rt, Owned { attempt, deadline, ..Owned::new(spec, None) });
 }
 
 pub fn abandon_owned(rt: &mut Runtime<impl Host>) {

@@ -84,6 +84,7 @@ struct Submitting {
 struct Asker {
     peer: PeerId,
     saving: bool,
+    since: Duration,
 }
 
 #[derive(Default)]
@@ -479,7 +480,7 @@ pub fn relay_job_request(rt: &mut Runtime<impl Host>, peer: PeerId, mut request:
         JobRequest::Find(_) => false,
         JobRequest::Finish(..) | JobRequest::Mark(..) | JobRequest::Inherit(_) => return,
     };
-    rt.saved.askers.entry(request.job()).or_default().push(Asker { peer, saving });
+    rt.saved.askers.entry(request.job()).or_default().push(Asker { peer, saving, since: rt.now });
     explain_wait(rt, peer, request.job());
     rt.host.ask_control(request);
 }
@@ -555,8 +556,8 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, t
     }
     let is_cancelled = rt.cancelled_jobs.covers(job, &saved.user);
     let running = rt.saved.running.entry(job).or_default();
-    running.submitter =
-        rt.saved.askers.get(&job).and_then(|askers| Some(askers.iter().find(|it| it.saving)?.peer));
+    let submitter = rt.saved.askers.get(&job).and_then(|askers| askers.iter().find(|it| it.saving).copied());
+    running.submitter = submitter.map(|it| it.peer);
     (running.user, running.is_user_known) = (saved.user, is_user_known);
     agent::job_loaded(rt, job, true);
     objects::load_stored(rt, saved.objects);
@@ -564,7 +565,7 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, t
     objects::retain(rt, task.result(0));
     objects::wait_for(rt, task.result(0), Waiter::Job(job));
     let spec = Spec { call: saved.call, job, depth: 0, callers: 0 }.into();
-    owner::own_job(rt, spec, takeovers + 1);
+    owner::own_job(rt, spec, takeovers + 1, submitter.map_or(Duration::ZERO, |it| rt.now - it.since));
     saved.blobs.into_iter().for_each(|blob| blobs::store_blob(rt, blob));
     agent::job_assigned(rt, job, saved.marker);
     if is_barred {
@@ -608,7 +609,7 @@ pub fn on_job_status(rt: &mut Runtime<impl Host>, job: JobId, status: JobStatus)
     agent::job_status(rt, job, &status);
     // Answers do not say which request they are for, so each asker takes the first that can be its own.
     let mut askers = rt.saved.askers.remove(&job).unwrap_or_default();
-    askers.retain(|&Asker { peer, saving }| {
+    askers.retain(|&Asker { peer, saving, .. }| {
         let answer = match &status {
             JobStatus::Unknown if saving => return true,
             JobStatus::Refused(why) if saving => Message::JobSaved(job, Err(why.clone())),

@@ -29,9 +29,9 @@ struct Cursor {
     now: Duration,
 }
 
-pub fn generate_timed(rng: &mut SmallRng, nodes: usize, sessions: usize) -> Plan {
+pub fn generate_timed(rng: &mut SmallRng, nodes: usize, sessions: usize, is_due: bool) -> Plan {
     let (plan, budget) = (Plan::default(), rng.random_range(3..10));
-    let generator = Generator { rng, plan, features: 0, nodes, sessions, is_storm: true, budget };
+    let generator = Generator { rng, plan, features: 0, nodes, sessions, is_storm: true, is_due, budget };
     let mut writer = Writer { generator, ends: BTreeMap::new() };
     let audience = if sessions > 0 { Audience::Open } else { Audience::Nobody };
     writer.generator.plan.scripts.push(Script { audience, completions: Some(1), ..Script::default() });
@@ -93,6 +93,10 @@ impl Writer<'_> {
             self.generator.script(child.draft.id).options.timeout = Some(child.now - began + MARGIN);
         }
         self.ends.insert(result, self.last_end(&child, &returned));
+        if self.generator.maybe_due(0.6) {
+            self.generator.script(child.draft.id).options.deadline =
+                Some(self.ends[&result] - parent.now + MARGIN);
+        }
         self.generator.plan.things[result].inner = self.generator.things(&child.draft, &returned);
         self.line(&child, Op::Return(vec![(result, returned)]));
         (if saved { &mut parent.draft.jobs } else { &mut parent.draft.live }).push(var);

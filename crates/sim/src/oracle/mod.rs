@@ -11,6 +11,7 @@ macro_rules! excuse {
 
 mod adoptions;
 mod breakpoints;
+mod due;
 mod harms;
 mod moves;
 mod passes;
@@ -315,6 +316,7 @@ impl Oracle {
         if !self.checks_only_answers {
             self.check_neighbours(id, session.is_some());
             self.check_copies(script);
+            self.check_start(id);
         }
         id
     }

@@ -34,6 +34,7 @@ fn start() -> (Scene, WorkerId, Ticket, ObjectId) {
             attempt: 2,
             solo: false,
             leeway: Leeway::PassOn,
+            haste: Default::default(),
             deps: Vec::new(),
             loans: lent(given),
             marker: Some(Box::new(Marker::new(SessionRoute { session: SESSION, via: NODE }))),

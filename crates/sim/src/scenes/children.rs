@@ -56,6 +56,7 @@ impl Scene {
             attempt: 1,
             solo: false,
             leeway: Leeway::PassOn,
+            haste: Default::default(),
             deps: Vec::new(),
             loans,
             marker,
@@ -211,7 +212,13 @@ fn a_task_that_returns_a_saved_jobs_pending_ref_gives_its_caller_no_right_to_aba
     scene.node.settle();
     let (object, spec) =
         (child.result(0), Spec { call: call(child), job: JobId(top), depth: 1, callers: 0 }.into());
-    let state = ReturnedRefState::Pending { spec, line: vec![OTHER], attempt: 1, debug: Default::default() };
+    let state = ReturnedRefState::Pending {
+        spec,
+        line: vec![OTHER],
+        attempt: 1,
+        left: None,
+        debug: Default::default(),
+    };
     scene.child_returns(top, object, state);
 
     scene.send(vec![Loan { object, owner: OTHER, provenance: Provenance::Original }], None);
@@ -234,7 +241,13 @@ fn a_probe_ends_though_a_faulty_peer_has_made_a_task_its_own_parent() {
     let running = scene.start();
     let child = scene.launch(running, Vec::new());
     let spec = Spec { call, job: JobId(task), depth: 3, callers: 0 }.into();
-    let state = ReturnedRefState::Pending { spec, line: vec![OTHER], attempt: 1, debug: Default::default() };
+    let state = ReturnedRefState::Pending {
+        spec,
+        line: vec![OTHER],
+        attempt: 1,
+        left: None,
+        debug: Default::default(),
+    };
     scene.child_returns(child, task.result(0), state);
 
     scene.node.host.sent.clear();
@@ -367,6 +380,7 @@ fn a_sweep_for_a_job_that_has_ended_marks_nothing_beside_another_sessions_tasks(
             attempt: 1,
             solo: false,
             leeway: Leeway::PassOn,
+            haste: Default::default(),
             deps,
             loans,
             marker,

@@ -47,7 +47,7 @@ impl Scene {
         call.options.max_retries = 0;
         let spec = Arc::new(Spec { call, job: JobId(self.top), depth: 1, callers: 0 });
         let debug = (marker.map(Box::new), Pace::Normal);
-        let state = ReturnedRefState::Pending { spec, line: vec![NODE], attempt: 1, debug };
+        let state = ReturnedRefState::Pending { spec, line: vec![NODE], attempt: 1, left: None, debug };
         let transfer = Transfer {
             returned_refs: vec![ReturnedRef { object, state, history: None }],
             ..Transfer::default()

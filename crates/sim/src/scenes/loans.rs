@@ -25,6 +25,7 @@ fn run(mint: &mut Mint, loan: Loan) -> Message {
         attempt: 1,
         solo: false,
         leeway: Leeway::PassOn,
+        haste: Default::default(),
         deps: Vec::new(),
         loans: vec![loan],
         marker: None,

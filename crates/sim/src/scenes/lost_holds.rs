@@ -236,7 +236,13 @@ fn later_owner() -> (Runtime<SimHost>, ObjectId) {
     let leaf = Mint::new(NODE, WorkerId(1)).task(1);
     let (object, spec) =
         (leaf.result(0), Arc::new(Spec { call: call(leaf), job: JobId(top), depth: 1, callers: 0 }));
-    let state = ReturnedRefState::Pending { spec, line: vec![NODE], attempt: 1, debug: (None, Pace::Paused) };
+    let state = ReturnedRefState::Pending {
+        spec,
+        line: vec![NODE],
+        attempt: 1,
+        left: None,
+        debug: (None, Pace::Paused),
+    };
     let transfer =
         Transfer { returned_refs: vec![ReturnedRef { object, state, history: None }], ..Transfer::default() };
     let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![object], false))].into());

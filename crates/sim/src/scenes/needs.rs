@@ -123,6 +123,7 @@ fn a_step_needs_a_silent_arbiter_of_its_targets_other_argument() {
             attempt: 1,
             solo: false,
             leeway: Leeway::PassOn,
+            haste: Default::default(),
             deps: deps.into(),
             loans: Vec::new(),
             marker,

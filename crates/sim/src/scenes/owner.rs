@@ -49,6 +49,7 @@ impl Scene {
             spec,
             line: vec![MAKER, NODE],
             attempt: 1,
+            left: None,
             debug: Default::default(),
         };
         let (inherited, lent) = refs.split_at(refs.len() - lent);

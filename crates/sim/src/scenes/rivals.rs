@@ -34,7 +34,16 @@ fn a_sweep_hears_that_the_top_of_a_dead_clients_job_runs_on() {
         let (mut scene, task) = (Scene::new(), Mint::new(CLIENT, WorkerId::CLIENT).task(1));
         let (job, (deps, loans, marker)) = (JobId(task), Default::default());
         let spec = Spec { call: call(task), job, depth: 0, callers: 0 }.into();
-        let run = Run { spec, attempt: 1, solo: false, leeway: Leeway::PassOn, deps, loans, marker };
+        let run = Run {
+            spec,
+            attempt: 1,
+            solo: false,
+            leeway: Leeway::PassOn,
+            haste: Default::default(),
+            deps,
+            loans,
+            marker,
+        };
         scene.node.on_message(CLIENT, Message::Run(run));
         scene.node.settle();
         let (worker, ticket) = scene.offered();

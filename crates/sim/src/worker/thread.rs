@@ -323,6 +323,7 @@ impl Turn<'_> {
     }
 
     fn read(&mut self, vars: &[Var], outcomes: &[Outcome], landing: Option<StepId>) {
+        self.cx.oracle.check_lateness(self.thread.run, &self.objects(vars), outcomes);
         let things: Vec<_> =
             vars.iter().map(|var| (self.script().vars[*var], self.thread.vars[*var])).collect();
         let error = things.iter().find(|(thing, _)| self.cx.plan.things[*thing].fate != Fate::Value);
@@ -355,6 +356,7 @@ impl Turn<'_> {
                 self.cx.oracle.may_have_crashed(thing.maker)
             }
             (Fate::Fails, Outcome::Failed(Failure::TimedOut | Failure::Cancelled, _)) => true,
+            (Fate::Late, Outcome::Failed(Failure::Late, _)) => true,
             (Fate::Unsure, Outcome::Failed(Failure::Crashed, _)) => {
                 self.cx.plan.scripts[thing.maker].options.max_retries == 0
                     && self.cx.oracle.may_have_been_lost(thing.maker)
@@ -374,6 +376,14 @@ impl Turn<'_> {
         self.interrupted();
         if !matches!(self.thread.state, State::Hanging { stubborn: true }) {
             self.end(Ending::Interrupted);
+        }
+    }
+
+    /// One that is at work goes on, until it ends or a signal follows.
+    pub fn recall(&mut self) {
+        self.cx.oracle.cut_short(self.thread.run);
+        if matches!(self.thread.state, State::Blocked(_) | State::Answered(_)) {
+            self.interrupt();
         }
     }
 

@@ -19,7 +19,7 @@ from . import report, text
 from .engineers import NODES_PER_COLD_ROUND
 from .entries import ENTRIES
 from .neighbours import NEIGHBOURS
-from .plan import Fault, Plan
+from .plan import AFTER_RUSH_S, Fault, Plan, Rush
 from .run import Stage, run, saturate
 
 MAX_SESSIONS = 60
@@ -55,6 +55,13 @@ def _add_traffic_options(parser: argparse.ArgumentParser) -> None:
     loop("--rate", type=number(float, 1), help="offer this many tasks a second")
     loop("--closed", action="store_true", help="measure saturation: a closed loop")
     add = group.add_argument
+    add(
+        "--rush",
+        type=number(float, 1, 100),
+        metavar="TIMES",
+        help="offer this multiple of saturation for --duration, then --load for"
+        f" {AFTER_RUSH_S:g} s; jobs have deadlines of 1 s",
+    )
     add("--depth", type=number(int, 1), help="jobs in flight in a closed loop")
     add("--size", choices=MEDIAN_TASK_MS, default="typical", help="median task: 1, 0.1 or 0 ms")
     add("--entry", choices=ENTRIES, default="remote", help="by .remote(), or as saved jobs")
@@ -123,6 +130,11 @@ def _check(args: argparse.Namespace) -> None:
         (sharded and not given_cluster(args), "shards need --cluster"),
         (sharded and not args.start_at, "shards need --start-at"),
         (args.start_at and not fixed_load, "--start-at needs --rate or --closed"),
+        (
+            args.rush and fixed_load,
+            "--rush finds saturation, so it cannot go with --rate or --closed",
+        ),
+        (args.rush and args.entry == "saved", "--rush needs --entry remote"),
         ("table" in args.beside and args.entry == "saved", "each saved job would store the table"),
     ]
     for name in args.beside:
@@ -180,6 +192,9 @@ def _measure(args: argparse.Namespace) -> report.Report:
             if not saturation or tally.problems:
                 raise RunError(f"the closed loop failed: {tally.problems or 'no job ended'}")
             plan = replace(plan, rate=round(saturation * (args.load or DEFAULT_LOAD)))
+            if args.rush:
+                rush = Rush(round(saturation * args.rush), plan.duration)
+                plan = replace(plan, rush=rush, duration=plan.duration + AFTER_RUSH_S)
         print(f"Running for {plan.duration:g} s...", file=sys.stderr)
         tally = run(plan, stage)
     tally.counts["saturation"] = round(saturation)

@@ -47,7 +47,8 @@ class Entry(Protocol):
 class Remote:
     """Jobs enter by `.remote()`, and one thread waits for them all."""
 
-    def __init__(self, rate_table: object = None) -> None:
+    def __init__(self, rate_table: object = None, deadline: float | None = None) -> None:
+        self._task = price_route.options(deadline=deadline) if deadline else price_route
         self._rate_table = rate_table
         self._jobs: dict[hopstep.ObjectRef[Price], Job] = {}
 
@@ -58,7 +59,7 @@ class Remote:
         papers = docket(job.number)
         if self._rate_table is not None:
             papers["rates"] = [self._rate_table]
-        self._jobs[price_route.remote(order, papers)] = job
+        self._jobs[self._task.remote(order, papers)] = job
 
     def collect(self, timeout: float) -> Ended:
         if not self._jobs:

@@ -14,6 +14,18 @@ class Fault:
     node: str | None
 
 
+RUSH_DEADLINE_S = 1.0
+AFTER_RUSH_S = 5.0
+
+
+@dataclass(frozen=True)
+class Rush:
+    """For the first `seconds` of the measured time, `rate` tasks a second are offered."""
+
+    rate: float
+    seconds: float
+
+
 @dataclass(frozen=True)
 class Plan:
     """The same for every shard of a run. Rates, depths and sessions are totals over all shards."""
@@ -42,6 +54,8 @@ class Plan:
     """Whether engineers step onto nodes that their sessions have not stopped on."""
     pace: float = 1.0
     """Commands a second, for each engineer."""
+    rush: Rush | None = None
+    """With one, every production job has a deadline."""
 
     def median_steps(self, steps_per_ms: int) -> float:
         return MEDIAN_TASK_MS[self.size] * steps_per_ms

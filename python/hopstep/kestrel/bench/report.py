@@ -26,6 +26,18 @@ def _spread(times: Histogram) -> dict[str, Any]:
     return {"count": len(times)} | {key: times.quantile_ms(q) for key, q in quantiles.items()}
 
 
+def _rush(plan: dict[str, Any], tally: Tally) -> dict[str, Any] | None:
+    if not plan.get("rush"):
+        return None
+    counts, last_ms = tally.counts, tally.times["late after rush"].quantile_ms(1.0)
+    capacity = counts["saturation"] * plan["rush"]["seconds"]
+    return {
+        "share_in_time": _ratio(counts["rush_tasks_in_time"], capacity),
+        "late_jobs": counts["late_jobs"],
+        "last_late_s": round((last_ms or 0) / 1000, 1),
+    }
+
+
 def summarise(plan: dict[str, Any], shards: list[int], tally: Tally) -> Report:
     """`plan`, `shards` and `tally` are in the report too, so that reports can be merged."""
     raw, counts, duration = tally.to_json(), tally.counts, plan["duration"]
@@ -54,6 +66,7 @@ def summarise(plan: dict[str, Any], shards: list[int], tally: Tally) -> Report:
         "batch_slot_share": _ratio(
             counts["batch_tasks"] * BATCH_TASK_S, counts["slots"] * duration
         ),
+        "rush": _rush(plan, tally),
         "nodes": counts["nodes"],
         "machines": len(tally.hosts),
         "commands": {

@@ -1,14 +1,15 @@
 """What the benchmark's helper processes do. Each is a client of its own."""
 
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import Protocol
 
 from ..freight import pricing
 from .engineers import Engineer
-from .entries import ENTRIES, Remote
+from .entries import Remote, Saved
 from .neighbours import check_out, put_rate_table
-from .plan import Plan, Window, sleep_until
+from .plan import RUSH_DEADLINE_S, Plan, Window, sleep_until
 from .tally import Tally
 from .traffic import Traffic, draw_orders
 
@@ -25,7 +26,9 @@ class Generator:
     def __init__(self, plan: Plan, index: int, steps_per_ms: int) -> None:
         self._plan, self._index, self._count = plan, index, plan.shards * plan.generators
         orders = draw_orders(plan.seed, index, plan.median_steps(steps_per_ms))
-        entry = Remote(put_rate_table()) if "table" in plan.beside else ENTRIES[plan.entry]()
+        table = put_rate_table() if "table" in plan.beside else None
+        deadline = RUSH_DEADLINE_S if plan.rush else None
+        entry = Saved() if plan.entry == "saved" else Remote(table, deadline)
         self._traffic = Traffic(plan.seed, index, self._count, orders, entry)
 
     def run(self, window: Window) -> Tally:
@@ -33,6 +36,9 @@ class Generator:
         sleep_until(start)
         if plan.rate is None:
             self._traffic.closed_loop(share(plan.depth, self._index, self._count), window)
+        elif plan.rush:
+            rush = replace(plan.rush, rate=plan.rush.rate / self._count)
+            self._traffic.open_loop(plan.rate / self._count, start, window, rush)
         else:
             self._traffic.open_loop(plan.rate / self._count, start, window)
         return self._traffic.tally

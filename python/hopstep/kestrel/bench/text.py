@@ -50,6 +50,14 @@ def _production(report: Report) -> Iterator[str]:
         "Job ms", f"p50 {_ms(job['p50_ms'])}, p99 {_ms(job['p99_ms'])}, max {_ms(job['max_ms'])}"
     )
     yield _row("p99 by sec", " ".join(map(_ms, report["job_p99_ms_by_second"])))
+    if rush := report["rush"]:
+        offered = report["plan"]["rush"]
+        yield _row(
+            "Rush",
+            f"{offered['rate']:,.0f} tasks/s for {offered['seconds']:g} s:"
+            f" {rush['share_in_time']:.0%} of saturation ended in time; {rush['late_jobs']:,} jobs"
+            f" were late or dropped, the last {rush['last_late_s']:g} s after it",
+        )
     if (retried := report["retried_job"])["count"]:
         yield _row(
             "Retries",

@@ -5,11 +5,13 @@ import random
 import statistics
 import time
 
+from hopstep.exceptions import DeadlineExceededError
+
 from ..freight.answers import Answer, answer
 from ..freight.model import Order
 from ..freight.orders import OrderBook
 from .entries import PATIENCE_S, Entry, Job
-from .plan import Window
+from .plan import RUSH_DEADLINE_S, Rush, Window
 from .tally import Tally
 
 ORDERS = 2048
@@ -33,18 +35,23 @@ class Traffic:
         self._arrivals = random.Random(f"arrivals {seed} {index}")
         self._numbers = itertools.count(1 + index, count)
         self._entry = entry
+        self._rush: Window | None = None
         self.tally = Tally()
 
-    def open_loop(self, tasks_per_s: float, start: float, window: Window) -> None:
+    def open_loop(
+        self, tasks_per_s: float, start: float, window: Window, rush: Rush | None = None
+    ) -> None:
         """Poisson arrivals. A job's time runs from when it was due, however late it is sent."""
         jobs_per_s = tasks_per_s / self._tasks_per_job
+        self._rush = Window(window.opens, window.opens + rush.seconds) if rush else None
         due = start + self._arrivals.expovariate(jobs_per_s)
         while due < window.closes:
             self._collect(max(0.0, due - time.monotonic()), window)
             now = min(time.monotonic(), window.closes)
             while due <= now:
                 self._launch(due)
-                due += self._arrivals.expovariate(jobs_per_s)
+                rate = rush.rate if rush and self._is_in_rush(due) else tasks_per_s
+                due += self._arrivals.expovariate(rate / self._tasks_per_job)
         self._drain(window)
 
     def closed_loop(self, depth: int, window: Window) -> None:
@@ -53,6 +60,9 @@ class Traffic:
                 self._launch(now)
             self._collect(window.closes - now, window)
         self._drain(window)
+
+    def _is_in_rush(self, moment: float) -> bool:
+        return self._rush is not None and moment in self._rush
 
     def _launch(self, due: float) -> None:
         order, right = self._picks.choice(self._orders)
@@ -69,6 +79,14 @@ class Traffic:
         tally, counts = self.tally, self.tally.counts
         for job, price in self._entry.collect(timeout):
             now = time.monotonic()
+            is_dropped = isinstance(price, DeadlineExceededError)
+            if self._rush and job.due in window and (is_dropped or now > job.due + RUSH_DEADLINE_S):
+                counts["late_jobs"] += 1
+                tally.times["late after rush"].add(max(0.0, now - self._rush.closes))
+            elif self._is_in_rush(job.due) and not isinstance(price, Exception):
+                counts["rush_tasks_in_time"] += price["tasks"]
+            if self._rush and is_dropped:
+                continue
             if isinstance(price, Exception):
                 tally.problem("failed_jobs", f"order {job.number}: {price!r}")
                 continue

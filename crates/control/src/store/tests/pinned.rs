@@ -56,6 +56,7 @@ fn options() -> Options {
         node: Some("n1".into()),
         name: Some("route".into()),
         timeout: Some(Duration::new(15, 16)),
+        deadline: None,
         process: Some(ProcessOptions { shared: false, memory: 1 << 40, max_calls: 17, env }.into()),
         tenant: Tenant { client: 18, user: "ada".into(), is_low: false, is_engineer: true },
         origin: Some(Origin::below(None, parent)),

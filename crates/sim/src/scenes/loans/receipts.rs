@@ -60,6 +60,7 @@ impl Scene {
                 attempt: 1,
                 solo: false,
                 leeway: Leeway::PassOn,
+                haste: Default::default(),
                 deps,
                 loans,
                 marker: None,
@@ -85,7 +86,8 @@ impl Scene {
 
     fn executor_returns(&mut self, task: TaskId, object: ObjectId, line: Vec<PeerId>) {
         let spec = Spec { call: call(object.0), job: JobId(task), depth: 2, callers: 0 }.into();
-        let state = ReturnedRefState::Pending { spec, line, attempt: 1, debug: Default::default() };
+        let state =
+            ReturnedRefState::Pending { spec, line, attempt: 1, left: None, debug: Default::default() };
         let transfer = Transfer {
             returned_refs: vec![ReturnedRef { history: None, object, state }],
             ..Transfer::default()
@@ -279,6 +281,7 @@ fn a_maker_whose_copy_holds_a_lost_ref_reads_its_later_owners() {
             attempt: 1,
             solo: false,
             leeway: Leeway::PassOn,
+            haste: Default::default(),
             deps,
             loans,
             marker: None,

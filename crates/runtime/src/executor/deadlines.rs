@@ -1,0 +1,36 @@
+//! The executor's side of a deadline: a late attempt does not start. One that has started runs on.
+
+use std::time::Duration;
+
+use hopstep_protocol::peer::Verdict;
+use hopstep_protocol::{Failure, PeerId, TaskId, Ticket};
+
+use super::{attempts, slots};
+use crate::agent::DebugAttempt;
+use crate::{Host, Runtime, agent, owner};
+
+/// Until the attempt's deadline, if it has one.
+#[inline]
+pub fn time_left(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<Duration> {
+    let due = rt.executor.attempts.get(&ticket)?.due?;
+    Some(due.saturating_add(agent::time_taken_from_attempt(rt, ticket)).saturating_sub(rt.now))
+}
+
+pub fn take_late(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId) {
+    if let Some(ticket) = rt.executor.ticket_of(owner, task) {
+        rt.executor.attempts.entry(ticket).and_modify(|attempt| attempt.due = Some(Duration::ZERO));
+        drops_if_late(rt, ticket);
+    }
+}
+
+#[inline]
+pub(super) fn drops_if_late(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
+    let is_dropped = time_left(rt, ticket) == Some(Duration::ZERO)
+        && !rt.executor[&ticket].debug.is_awaited()
+        && slots::unschedule(rt, ticket);
+    if is_dropped {
+        let why = owner::late(rt, &rt.executor[&ticket].spec.call);
+        attempts::give_up(rt, ticket, Some(Verdict::Failed(Failure::Late, why)));
+    }
+    is_dropped
+}

@@ -1,0 +1,84 @@
+//! The owner's side of a deadline: the task's results fail when it passes, whatever its attempt is doing.
+//!
+//! Every task below a deadline has what was left of it at its own launch. So each owner keeps its own time.
+
+use std::time::Duration;
+
+use hopstep_protocol::peer::Message;
+use hopstep_protocol::{Call, Failure, Outcome, TaskId};
+
+use super::{OwnedState, rushes, tasks};
+use crate::agent::DebugTask;
+use crate::timers::Alarm;
+use crate::{Host, Runtime, agent, objects};
+
+#[derive(Clone, Copy)]
+pub struct Deadline {
+    /// Before the debugger's time is given back.
+    due: Duration,
+    /// It is the task's own, and no ancestor's.
+    pub is_own: bool,
+}
+
+impl Deadline {
+    /// The earlier of the two.
+    #[inline]
+    pub fn new(own: Option<Duration>, inherited: Option<Duration>, now: Duration) -> Option<Self> {
+        let left = own.into_iter().chain(inherited).min()?;
+        Some(Self { due: now.saturating_add(left), is_own: own == Some(left) })
+    }
+}
+
+pub fn late(rt: &Runtime<impl Host>, call: &Call) -> String {
+    format!("{} (task {}) missed its deadline", rt.blobs.function_name(call), call.task)
+}
+
+/// Until the task's deadline, if it has one.
+#[inline]
+pub fn time_left(rt: &Runtime<impl Host>, task: TaskId) -> Option<Duration> {
+    let due = rt.owner.tasks.get(&task)?.deadline?.due;
+    Some(due.saturating_add(agent::time_taken_from_task(rt, task)).saturating_sub(rt.now))
+}
+
+/// Also for a task whose timers run again after a hold.
+pub fn watch_deadline(rt: &mut Runtime<impl Host>, task: TaskId) {
+    if let Some(left) = time_left(rt, task) {
+        rt.timers.set(Alarm::Deadline(task), rt.now.saturating_add(left));
+    }
+}
+
+pub fn check_deadline(rt: &mut Runtime<impl Host>, task: TaskId) {
+    // An earlier owner keeps the time of an inherited task, or its ref could come to have two values.
+    if rt.owner.tasks.get(&task).is_none_or(|owned| owned.debug.is_deadline_held() || owned.is_inherited()) {
+        return;
+    }
+    match time_left(rt, task) {
+        Some(Duration::ZERO) => miss_deadline(rt, task),
+        _ => watch_deadline(rt, task),
+    }
+}
+
+fn miss_deadline(rt: &mut Runtime<impl Host>, task: TaskId) {
+    note_late(rt, task);
+    let owned = &rt.owner.tasks[&task];
+    let error = Outcome::Failed(Failure::Late, late(rt, &owned.spec.call));
+    let (OwnedState::Sent(executor), results) = (owned.state, owned.spec.call.results()) else {
+        return tasks::fail(rt, task, error);
+    };
+    objects::expect_reader_of_task(rt, task, &error);
+    // It is owned until its attempt ends, so that a cancel or its client's end still reaches that.
+    rt.owner.tasks.entry(task).and_modify(|owned| owned.cancelled = true);
+    rt.send(executor, Message::Late(task));
+    results.for_each(|id| objects::resolve_result(rt, id, task, error.clone()));
+}
+
+/// Just before its results fail.
+pub(super) fn note_late(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
+    match owned.deadline.take() {
+        Some(Deadline { is_own: true, .. }) => rushes::note_miss(rt, task),
+        // Only the task whose deadline it was is reported if nobody reads its error.
+        _ => owned.cancelled = true,
+    }
+    rt.timers.cancel(Alarm::Deadline(task));
+}

@@ -1,0 +1,275 @@
+"""The option `deadline`, and what a node does with more work than it can finish."""
+
+import os
+import time
+
+import pytest
+
+import hopstep
+from hopstep.exceptions import DeadlineExceededError, TaskCancelledError
+from support import PATIENCE, eventually
+from support.sessions import stop_in
+from traces import lines, note, until
+
+# No starved machine takes this long to start a task in a warm worker.
+AMPLE = 6
+
+
+@hopstep.remote
+def gated(folder, name):
+    try:
+        note(folder / "began", name)
+        until((folder / name).exists, 600)
+    except KeyboardInterrupt:
+        note(folder / "interrupted", name)
+        raise
+    note(folder / "ended", os.getpid())
+    return os.getpid()
+
+
+@hopstep.remote
+def noted(folder, name, *_):
+    note(folder / "ran", name)
+    return os.getpid()
+
+
+@hopstep.remote
+def reader(folder, box):
+    note(folder / "readers", os.getpid())
+    return hopstep.get(box[0])
+
+
+def occupy(folder, name="gate", **options):
+    ref = gated.options(**options).remote(folder, name)
+    eventually(lambda: name in lines(folder / "began"), PATIENCE)
+    return ref
+
+
+def warm_up(folder):
+    note(folder / "warm")
+    hopstep.get(gated.remote(folder, "warm"), timeout=PATIENCE)
+    (folder / "ended").unlink()
+
+
+def assert_late(ref):
+    with pytest.raises(DeadlineExceededError, match="missed its deadline"):
+        hopstep.get(ref, timeout=PATIENCE)
+
+
+@pytest.mark.parametrize("bad", [0, -1, float("nan"), "soon"])
+def test_a_deadline_is_a_positive_number(bad):
+    with pytest.raises((ValueError, TypeError), match="deadline must be"):
+        noted.options(deadline=bad)
+
+
+@pytest.mark.parametrize("node", [None, "n0"])
+def test_queued_work_that_is_late_never_starts_and_other_work_waits_on(
+    make_cluster, tmp_path, node
+):
+    make_cluster(1, 1)
+    gate = occupy(tmp_path)
+    patient = [noted.remote(tmp_path, "patient") for _ in range(100)]
+    late = [noted.options(deadline=0.2, node=node).remote(tmp_path, "late") for _ in range(300)]
+    late.append(noted.options(deadline=0.2).remote(tmp_path, "late", gate))
+    patient.append(noted.options(deadline=3600).remote(tmp_path, "patient"))
+    for ref in late:
+        assert_late(ref)
+    patient += [noted.remote(tmp_path, "patient") for _ in range(100)]
+    # For the word that they are late to reach the node.
+    time.sleep(1)
+    note(tmp_path / "gate")
+    hopstep.get(patient, timeout=PATIENCE)
+    assert lines(tmp_path / "ran") == ["patient"] * 201
+
+
+def test_a_late_task_finishes_in_a_process_that_is_kept(make_cluster, tmp_path):
+    make_cluster(1, 1)
+    warm_up(tmp_path)
+    ref = occupy(tmp_path, deadline=AMPLE)
+    assert_late(ref)
+    note(tmp_path / "gate")
+    pid = hopstep.get(gated.remote(tmp_path, "gate"), timeout=PATIENCE)
+    assert lines(tmp_path / "ended") == [str(pid)] * 2
+    assert_late(ref)
+
+
+def test_a_late_task_can_still_be_cancelled(make_cluster, tmp_path):
+    make_cluster(1, 1)
+    warm_up(tmp_path)
+    ref = occupy(tmp_path, deadline=AMPLE)
+    assert_late(ref)
+    hopstep.cancel(ref)
+    eventually(lambda: lines(tmp_path / "interrupted"), PATIENCE)
+    assert_late(ref)
+
+
+def test_a_deadline_covers_descendants_and_returned_refs_but_no_submitted_job(
+    make_cluster, tmp_path
+):
+    @hopstep.remote
+    def parent(box):
+        job = hopstep.submit(reader, tmp_path, [hopstep.put(7)])
+        return noted.options(deadline=3600).remote(tmp_path, "child", box[0]), job.id
+
+    @hopstep.remote
+    def straggler():
+        note(tmp_path / "began", "straggler")
+        until((tmp_path / "go").exists)
+        job = hopstep.submit(noted, tmp_path, "job")
+        try:
+            hopstep.get(noted.remote(tmp_path, "child"))
+        except DeadlineExceededError:
+            note(tmp_path / "refused", job.result())
+
+    make_cluster(1, 3)
+    warm_up(tmp_path)
+    gate = occupy(tmp_path)
+    outer = parent.options(deadline=2 * AMPLE).remote([gate])
+    ref = straggler.options(deadline=2 * AMPLE).remote()
+    child, job = hopstep.get(outer)
+    assert_late(child)
+    assert_late(ref)
+    # For the word that it is late to reach the node.
+    time.sleep(1)
+    note(tmp_path / "go")
+    eventually(lambda: lines(tmp_path / "refused"), PATIENCE)
+    assert lines(tmp_path / "ran") == ["job"]
+    assert hopstep.job(job).result(PATIENCE) == 7
+
+
+def test_a_deadline_ends_retries(cluster):
+    @hopstep.remote(deadline=1, max_retries=-1, retry_exceptions=True)
+    def flaky():
+        time.sleep(0.05)
+        raise OSError
+
+    assert_late(flaky.remote())
+
+
+def test_a_saved_job_that_is_late_has_that_result_for_good(make_cluster, tmp_path):
+    make_cluster(1, 1)
+    occupy(tmp_path)
+    job = hopstep.submit(noted.options(deadline=0.2), tmp_path, "late", key="order")
+    with pytest.raises(DeadlineExceededError):
+        job.result(PATIENCE)
+    note(tmp_path / "gate")
+    hopstep.submit(noted.options(deadline=3600), tmp_path, "in time").result(PATIENCE)
+    with pytest.raises(DeadlineExceededError):
+        hopstep.submit(noted, tmp_path, "late", key="order").result(PATIENCE)
+    assert lines(tmp_path / "ran") == ["in time"]
+
+
+def miss_a_deadline(folder):
+    assert_late(noted.options(deadline=AMPLE).remote(folder, "late"))
+    return {"deadline": 3600}
+
+
+def cancel_a_stream(folder):
+    first = noted.remote(folder, "late")
+    # A rush lasts for as long as the cancelled task had been waited for.
+    time.sleep(AMPLE)
+    hopstep.cancel(first)
+    for _ in range(20):
+        hopstep.cancel(ref := noted.remote(folder, "late"))
+    with pytest.raises(TaskCancelledError):
+        hopstep.get(ref, timeout=PATIENCE)
+    return {}
+
+
+@pytest.mark.parametrize("begin_rush", [miss_a_deadline, cancel_a_stream, None])
+def test_the_newest_go_first_only_in_a_rush(make_cluster, tmp_path, begin_rush):
+    make_cluster(1, 1)
+    occupy(tmp_path)
+    options = begin_rush(tmp_path) if begin_rush else {"deadline": 3600}
+    # More than a node takes, so that the client's own queue counts too.
+    refs = [noted.options(**options).remote(tmp_path, index) for index in range(400)]
+    note(tmp_path / "gate")
+    hopstep.get(refs, timeout=PATIENCE)
+    order = list(map(int, lines(tmp_path / "ran")))
+    assert sorted(order) == list(range(400))
+    assert (order.index(390) < order.index(150)) == bool(begin_rush)
+
+
+def test_cancelling_tasks_that_wait_does_not_cost_a_process_each(make_cluster, tmp_path):
+    @hopstep.remote
+    def parent(box):
+        note(tmp_path / "pids", os.getpid())
+        try:
+            hopstep.get(noted.remote(tmp_path, "child", box[0]))
+        finally:
+            note(tmp_path / "unwound")
+
+    make_cluster(1, 2)
+    gate = occupy(tmp_path)
+    for count in range(1, 21):
+        ref = parent.remote([gate])
+        eventually(lambda count=count: len(lines(tmp_path / "pids")) == count, PATIENCE)
+        time.sleep(0.1)
+        hopstep.cancel(ref)
+        with pytest.raises(TaskCancelledError):
+            hopstep.get(ref, timeout=PATIENCE)
+        eventually(lambda count=count: len(lines(tmp_path / "unwound")) == count, PATIENCE)
+    assert len(set(lines(tmp_path / "pids"))) < 20
+    assert not lines(tmp_path / "ran")
+
+
+def test_a_process_that_keeps_the_ref_of_a_cancelled_child_is_not_used_again(
+    make_cluster, tmp_path
+):
+    @hopstep.remote
+    def cached():
+        if not hasattr(os, "kept_ref"):
+            os.kept_ref = gated.remote(tmp_path, "gate")
+        return hopstep.get(os.kept_ref)
+
+    make_cluster(1, 1)
+    first = cached.remote()
+    eventually(lambda: lines(tmp_path / "began"), PATIENCE)
+    hopstep.cancel(first)
+    eventually(lambda: lines(tmp_path / "interrupted"), PATIENCE)
+    note(tmp_path / "gate")
+    assert all(hopstep.get([cached.remote() for _ in range(4)], timeout=PATIENCE))
+
+
+@hopstep.remote
+def leg(km):
+    return 2 * km
+
+
+@hopstep.remote
+def route():
+    first = leg.remote(1)
+    second = leg.remote(first)
+    return hopstep.get(second) + hopstep.get(leg.options(deadline=AMPLE).remote(3))
+
+
+@pytest.mark.debugger
+@pytest.mark.parametrize("place", ["leg", "route"])
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_a_pause_stops_a_deadline(cluster, place, is_saved):
+    from hopstep.debug import Session
+
+    task = route.options(deadline=AMPLE)
+    with Session() as session:
+        point = session.break_at(place)
+        with session.marking():
+            handle = hopstep.submit(task) if is_saved else task.remote()
+        stop = session.wait(PATIENCE)
+        point.remove()
+        time.sleep(AMPLE + 1)
+        stop.resume()
+        assert (
+            handle.result(PATIENCE) if is_saved else hopstep.get(handle, timeout=PATIENCE)
+        ) == 10
+
+
+@pytest.mark.debugger
+def test_a_deadline_runs_on_after_a_pause(cluster, tmp_path):
+    from hopstep.debug import Session
+
+    with Session() as session:
+        ref, stop = stop_in(session, "gated", gated.options(deadline=AMPLE), tmp_path, "gate")
+        assert hopstep.wait([ref], timeout=0) == ([], [ref])
+        stop.resume()
+        assert_late(ref)
+        note(tmp_path / "gate")
