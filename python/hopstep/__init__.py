@@ -32,6 +32,7 @@ from hopstep._core import (
 from hopstep._modules._declared import per_worker, share
 from hopstep._modules._explain import explain
 from hopstep._pickles import _generators
+from hopstep._process import _variables
 
 __all__ = [
     "Connection",
@@ -84,6 +85,7 @@ _core.watch_imports()
 # A worker listens only once its client has written a file.
 if "hopstep._worker" not in sys.orig_argv:
     _core.watch_files()
+    _variables.watch()
 _generators.watch_seeds()
 atexit.register(_core.release_state)
 atexit.register(shutdown)

@@ -10,34 +10,6 @@ def run(shared_cluster, write_script):
     return lambda script: run_script(write_script(script), cluster=shared_cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="to number it would upload the table for each launch")
-@pytest.mark.parametrize(
-    ("size", "call"), [(200_000, "count()"), (1, "hopstep.get(hopstep.remote(count).remote())")]
-)
-def test_two_large_equal_closures_share_nothing(make_cluster, write_script, size, call):
-    """So it is with small ones that a task makes."""
-    script = write_script(f"""
-        import hopstep
-
-        def bump(rows):
-            rows[0] += 1
-
-        def make():
-            table = [0.0] * {size}
-
-            def add():
-                bump(table)
-                return table[0]
-            return add
-
-        def count():
-            return [hopstep.get(hopstep.remote(make()).remote()) for _ in range(4)]
-
-        assert {call} == [1] * 4
-    """)
-    run_script(script, cluster=make_cluster(1, 1, connect=False))
-
-
 @pytest.mark.xfail(strict=True, reason="nothing shows whether a task has kept it")
 def test_a_ref_that_a_native_object_hides_is_freed(make_cluster, write_script):
     script = write_script("""
@@ -63,8 +35,11 @@ def test_a_ref_that_a_native_object_hides_is_freed(make_cluster, write_script):
 
 
 @pytest.mark.xfail(strict=True, reason="only Python's own calls are seen")
-def test_an_imports_subprocess_leaves_the_clients_rows(run, write_script):
-    write_script("import os\nPATH = __file__ + '.csv'\nos.system(f'> {PATH}')", "report.py")
+def test_an_imports_native_code_leaves_the_clients_rows(run, write_script):
+    module = (
+        "import ctypes\nPATH = __file__ + '.csv'\nctypes.CDLL(None).creat(PATH.encode(), 0o666)"
+    )
+    write_script(module, "report.py")
     run("""
         import pathlib, hopstep, report
 

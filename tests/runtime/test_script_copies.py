@@ -173,3 +173,37 @@ def test_a_librarys_object_whose_pickle_does_not_work_fails_its_task(run, librar
     pytest.importorskip(library)
     script = "\ntry: call(lambda: two())\nexcept hopstep.exceptions.TaskError: print(two())"
     assert run(OF_LIBRARIES[library] + script) == "2"
+
+
+@pytest.mark.parametrize("write", ["bump(table)", "Helper.bump(table)"])
+@pytest.mark.parametrize(
+    ("size", "call"), [(200_000, "count()"), (1, "hopstep.get(hopstep.remote(count).remote())")]
+)
+def test_equal_closures_share_nothing_that_a_helper_writes(
+    make_cluster, write_script, size, call, write
+):
+    script = write_script(f"""
+        import hopstep
+
+        def bump(rows):
+            rows[0] += 1
+
+        class Helper:
+            @staticmethod
+            def bump(rows):
+                bump(rows)
+
+        def make():
+            table = [0.0] * {size}
+
+            def add():
+                {write}
+                return table[0]
+            return add
+
+        def count():
+            return [hopstep.get(hopstep.remote(make()).remote()) for _ in range(4)]
+
+        assert {call} == [1] * 4
+    """)
+    run_script(script, cluster=make_cluster(1, 1, connect=False))

@@ -87,3 +87,62 @@ def test_a_module_that_patches_threading_has_the_clients_state(run):
     pytest.importorskip("gevent")
     module = "from gevent import monkey\nmonkey.patch_all()\nDRY = False\ndef f(): return DRY"
     assert run("import m\nm.DRY = True\nprint(call(m.f))", "", {"m": module}) == "True\n"
+
+
+LATE = "import m, sys\nfor it in getattr(sys, 'meeting', ()):\n    it.wait()"
+
+
+@pytest.mark.parametrize(
+    ("write", "place"),
+    [("ROWS.append(1)", "ROWS"), ("ONE.count += 1", "ONE.count"), ("COUNT += 1", "COUNT")],
+)
+def test_a_late_import_keeps_another_threads_work(run, write, place):
+    module = f"""
+import sys, threading
+class Tally: pass
+ROWS, COUNT, ONE = [], 0, Tally()
+ONE.count = 0
+def add():
+    global COUNT
+    sys.meeting[0].wait()
+    {write}
+    sys.meeting[1].wait()
+def f():
+    sys.meeting = threading.Barrier(2), threading.Barrier(2)
+    threading.Thread(target=add).start()
+    import slow
+    return {place}
+"""
+    got = run("import m, slow\nprint(call(m.f))", "", {"m": module, "slow": LATE})
+    assert got == ("[1]\n" if place == "ROWS" else "1\n")
+
+
+NESTED = """
+import sys, threading, time
+from hopstep._modules import _guards
+def load():
+    import slow
+def release(reader):
+    while reader.is_alive() and sys._current_frames()[reader.ident].f_code.co_name != "_initializing":
+        time.sleep(0.01)
+    sys.meeting[1].wait()
+def f(is_released):
+    sys.meeting = threading.Barrier(2), threading.Barrier(2)
+    threading.Thread(target=load).start()
+    sys.meeting[0].wait()
+    if is_released:
+        threading.Thread(target=release, args=[threading.current_thread()]).start()
+    else:
+        _guards.LONGEST_WAIT_SECONDS = 0.1
+    import billing
+    return billing.DRY_RUN, is_released or sys.meeting[1].wait()
+"""
+
+
+@pytest.mark.parametrize(("is_released", "outcome"), [(True, "True"), (False, "StateError")])
+def test_a_thread_finds_the_state_of_a_module_that_another_imports(run, is_released, outcome):
+    """If the import waits for that thread, it cannot."""
+    script = f"import billing, m, slow\nbilling.DRY_RUN = True\ntry: print(call(m.f, {is_released})[0])\n"
+    script += "except hopstep.exceptions.StateError: print('StateError')"
+    modules = {"m": NESTED, "billing": "DRY_RUN = False", "slow": "import billing\n" + LATE}
+    assert run(script, "", modules) == outcome + "\n"

@@ -18,7 +18,8 @@ use pyo3::{ffi, intern};
 
 use crate::errors::StateError;
 use crate::imported;
-use crate::worker::Worker;
+use crate::link::{Link, Port};
+use crate::worker::{Worker, attempts};
 
 /// Not `imported!`, as a task may have replaced `__import__` by its first `open`.
 macro_rules! of_worker {
@@ -74,6 +75,15 @@ fn listen() {
 #[pyfunction]
 pub fn settle_files_soon() {
     ASKED.fetch_add(1, Relaxed);
+}
+
+/// The same in a client and in all its tasks, and in all of one saved job's.
+#[pyfunction]
+pub fn program_id() -> Option<u64> {
+    match &Link::current()?.port {
+        Port::Client(client) => Some(client.origin()),
+        Port::Worker(_) => Some(attempts::of_this_thread()?.job.0.origin),
+    }
 }
 
 /// It rises with each new description.
@@ -144,13 +154,13 @@ pub fn ahead_of_task(py: Python<'_>, work: impl FnOnce() -> PyResult<()>) -> PyR
 }
 
 /// In a worker. It raises if a set-up has tried to change a file of the client's.
-pub fn end_task(py: Python<'_>) -> PyResult<()> {
+pub fn end_task(py: Python<'_>, has_returned: bool) -> PyResult<()> {
     let asked = ASKED.load(Relaxed);
     if asked == SETTLED.load(Relaxed) {
         return Ok(());
     }
     SETTLED.store(asked, Relaxed);
-    in_hook(|| of_worker!(py, "end_task")?.call0()).transpose().map(drop)
+    in_hook(|| of_worker!(py, "end_task")?.call1((has_returned,))).transpose().map(drop)
 }
 
 /// Python's `open`, which spares the files that the client has written.
@@ -195,7 +205,14 @@ unsafe extern "C" fn audit(event: *const c_char, args: *mut ffi::PyObject, _: *m
         let event = CStr::from_ptr(event).to_bytes();
         if !matches!(
             event,
-            b"open" | b"os.rename" | b"os.remove" | b"os.truncate" | b"sqlite3.connect" | b"tempfile.mkdtemp"
+            b"open"
+                | b"os.rename"
+                | b"os.remove"
+                | b"os.truncate"
+                | b"sqlite3.connect"
+                | b"tempfile.mkdtemp"
+                | b"os.system"
+                | b"subprocess.Popen"
         ) || ffi::Py_IsInitialized() == 0
             || ffi::PyInterpreterState_GetID(ffi::PyInterpreterState_Get()) != 0
         {
@@ -211,16 +228,16 @@ unsafe extern "C" fn audit(event: *const c_char, args: *mut ffi::PyObject, _: *m
 }
 
 fn hear_in_client(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
+    let flags = if event == b"open" { args.get_item(2)?.extract::<c_int>()? } else { 0 };
     let file = match event {
-        b"open" if args.get_item(2)?.extract::<c_int>()? & libc::O_ACCMODE != libc::O_RDONLY => {
-            args.get_item(0)?
-        }
+        b"open" if flags & libc::O_ACCMODE != libc::O_RDONLY => args.get_item(0)?,
         b"sqlite3.connect" => args.get_item(0)?,
         b"os.rename" => args.get_item(1)?,
         _ => return Ok(()),
     };
     if !file.is_instance_of::<PyInt>() {
-        hopstep_discreet::import(args.py(), "hopstep._files.client")?.call_method1("note", (file,))?;
+        hopstep_discreet::import(args.py(), "hopstep._files.client")?
+            .call_method1("note", (file, flags & libc::O_TRUNC != 0))?;
     }
     Ok(())
 }
@@ -228,6 +245,10 @@ fn hear_in_client(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
 fn hear_in_worker(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
     let (check, file) = (of_worker!(args.py(), "check")?, args.get_item(0)?);
     match event {
+        b"os.system" => of_worker!(args.py(), "check_command")?.call1((file, args.py().None())),
+        b"subprocess.Popen" => {
+            of_worker!(args.py(), "check_command")?.call1((args.get_item(1)?, args.get_item(2)?))
+        }
         b"os.truncate" if file.is_instance_of::<PyInt>() => {
             check.call1((format!("/proc/self/fd/{file}"), -1))
         }

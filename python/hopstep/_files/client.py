@@ -13,7 +13,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from hopstep import _core
-from hopstep._files import appending, writers
+from hopstep._files import appending, marks, writers
 
 # Each file that is listed makes the next launch of each function pickle it again.
 _MOST_OF_A_FUNCTION = 8
@@ -47,11 +47,13 @@ def _imported() -> list[int]:
     return [writers.key(it) for it in _core.imported_texts() if it != "__main__"]
 
 
-def note(file: Any) -> None:
+def note(file: Any, is_emptied: bool) -> None:
     """The program is about to write it."""
     if not (frames := writers.running()):
         return
     functions, path = tuple(map(writers.of_frame, frames)), os.path.abspath(os.fsdecode(file))
+    if is_emptied and marks.is_anothers(path, marks.of(frames[0])) and os.path.getsize(path):
+        raise marks.error(path)
     is_shared = any(map(writers.is_import, frames)) or writers.calling_package() == "logging"
     if not is_shared and (path, functions) in _listed:
         return

@@ -10,6 +10,7 @@ import io
 import itertools
 import marshal
 import os
+import re
 import stat
 import threading
 import weakref
@@ -19,7 +20,8 @@ from types import CodeType, FrameType
 from typing import Any, Literal, NamedTuple
 
 from hopstep import _core
-from hopstep._files import appending, updating, writers
+from hopstep._context import RuntimeContext
+from hopstep._files import appending, marks, updating, writers
 from hopstep.exceptions import StateError
 
 _REPEATED = (
@@ -28,6 +30,8 @@ _REPEATED = (
 )
 _ARCHIVE = "Processes cannot share an archive: open it in a function that only the client calls"
 _OFFSETS = 'To write at offsets, make the file in the client, and open it with "r+b"'
+_COMMAND = "Run that command only in the client, or give it the file by <, >> or stdin="
+_MOST_REMEMBERED = 1024
 _STORES = "STORE_GLOBAL", "STORE_ATTR"
 
 
@@ -49,6 +53,17 @@ class _Repeat(NamedTuple):
     error: StateError
 
 
+class _First(NamedTuple):
+    """A file that this worker has opened with `"w"`, and the client has not."""
+
+    path: str
+    mark: bytes
+    code: CodeType
+    file: "weakref.ref[Any]"
+    task: str | None
+    is_log: bool
+
+
 plain_open = io.open
 is_ahead_of_task = False
 _written = writers.Written("", 0, {}, [], [])
@@ -56,6 +71,10 @@ _all_writers: set[int] = set()
 # The files and temporary folders that this worker has made.
 _own: set[str] = set()
 _repeats: list[_Repeat] = []
+# By path; and those whose tasks have yet to end.
+_firsts: dict[str, _First] = {}
+_unsettled: list[_First] = []
+_refusals: list[StateError] = []
 _this_thread = threading.local()
 
 
@@ -89,7 +108,7 @@ def _may_repeat() -> bool:
     )
 
 
-def _is_clients(file: Any) -> bool:
+def is_clients(file: Any) -> bool:
     is_listed = bool(_written.files) and writers.key(os.path.realpath(file)) in _written.files
     return is_listed or _is_open_in_client(file)
 
@@ -201,7 +220,7 @@ def note_if_new(file: Any) -> None:
 def check(file: Any, folder: int, replacement: Any = None) -> None:
     """Before it is emptied, removed or replaced in a way that has no stand-in."""
     file = os.path.join(f"/proc/self/fd/{folder}" if folder >= 0 else "", os.fsdecode(file))
-    if not (is_ahead_of_task or _may_repeat() or _is_clients(file)):
+    if not (is_ahead_of_task or _may_repeat() or is_clients(file)):
         return
     path = os.path.realpath(file)
     if is_ahead_of_task and writers.running() and os.path.isfile(path):
@@ -214,12 +233,86 @@ def check(file: Any, folder: int, replacement: Any = None) -> None:
         raise _error(path)
 
 
+def check_command(command: Any, folder: Any) -> None:
+    """Nothing shows what a subprocess does, so one that is repeated may not name such a file."""
+    frames = writers.running() if _written.files else []
+    codes = [it.f_code for it in frames if it.f_code.co_argcount == ("." in it.f_code.co_qualname)]
+    if not (any(map(writers.is_import, frames)) or any(map(_is_set_up, codes))):
+        return
+    parts = list(map(os.fsdecode, command if type(command) is list else [command]))
+    words = re.findall(r"""(>>|<)?\s*['"]?([^\s<>|;&=()'"]+)""", " ".join(parts))
+    quoted = re.findall(r"""(?<![<>]) ['"](.+?)['"]""", " ".join(parts).replace(" > ", " "))
+    rewritten = {it.path for it in getattr(_this_thread, "stand_ins", ())}
+    for word in {*parts[1:], *quoted, *(it for spares, it in words if not spares)}:
+        path = os.path.realpath(os.path.join(os.fsdecode(folder or ""), word))
+        is_listed = path not in rewritten and is_clients(path) and not os.access(path, os.X_OK)
+        if is_listed and _repeater(path) and os.path.getsize(path):
+            raise _error(path, _COMMAND)
+
+
+def _open_first(file: Any, mode: str, *args: Any, **options: Any) -> Any:
+    """It shows whether another worker's set-up has made the file, and may show that to others."""
+    if is_ahead_of_task or not (frames := writers.running()):
+        return None
+    path, mark = os.path.abspath(os.fsdecode(file)), marks.of(frames[0])
+    is_log, is_made = writers.calling_package() == "logging", marks.is_anothers(path, mark)
+    if is_made and not is_log and os.path.getsize(path):
+        raise marks.error(path)
+    if _may_repeat():
+        note_if_new(file)
+    opened = plain_open(
+        file, mode.replace("w", "a") if is_made and is_log else mode, *args, **options
+    )
+    if not (raw := appending.raw_of(opened)) or not os.path.isfile(path):
+        return opened
+    if is_log:
+        marks.put(path, mark)
+        appending.share(raw, is_at_end=True)
+    if len(_firsts) >= _MOST_REMEMBERED:
+        _firsts.clear()
+    task = RuntimeContext().get_task_id()
+    _firsts[path] = _First(path, mark, frames[0].f_code, weakref.ref(opened), task, is_log)
+    _unsettled.append(_firsts[path])
+    _core.settle_files_soon()
+    return opened
+
+
+def _note_rows(file: Any) -> None:
+    """A set-up may write only a header, and leave the rows to code that appends."""
+    first = _firsts.pop(os.path.abspath(os.fsdecode(file)), None)
+    if first and _is_set_up(first.code):
+        if marks.is_anothers(first.path, first.mark):
+            raise marks.error(first.path)
+        marks.put(first.path, first.mark)
+
+
+def _settle_firsts(has_returned: bool) -> None:
+    """A file that outlives its task is a set-up's. An exception's frames may hold any."""
+    task, due, _unsettled[:] = RuntimeContext().get_task_id(), _unsettled[:], []
+    for first in due:
+        if not (raw := appending.raw_of(file := first.file())):
+            if first.is_log:
+                marks.put(first.path, None)
+        elif first.task not in (task, None):
+            _unsettled.append(first)
+            _core.settle_files_soon()
+        elif has_returned and not first.is_log:
+            is_raced = marks.is_anothers(first.path, first.mark)
+            marks.put(first.path, first.mark)
+            if not appending.moves_descriptor(raw):
+                appending.share(raw, is_raced)
+            if is_raced and file and file.tell():
+                refuse(marks.error(first.path))
+
+
 def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     """For `open` with a mode that writes. `None` leaves it to the plain one."""
     if not isinstance(file, str | bytes | os.PathLike) or len(args) > 5 or options.get("opener"):
         return None
-    if not (_may_repeat() or ("w" in mode and _is_clients(os.fsdecode(file)))):
-        return None
+    if "a" in mode:
+        _note_rows(file)
+    if not (_may_repeat() or ("w" in mode and is_clients(os.fsdecode(file)))):
+        return _open_first(file, mode, *args, **options) if "w" in mode else None
     if "w" not in mode:
         note_if_new(file)
         opened = _guard_truncation(plain_open(file, mode, *args, **options), "r" in mode)
@@ -228,7 +321,7 @@ def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
             updating.guard(raw, _error(path))
         return opened
     if not (repeater := _repeater(path := os.path.realpath(os.fsdecode(file)))):
-        return None
+        return _open_first(file, mode, *args, **options)
     package, is_empty = writers.calling_package(), not os.path.getsize(path)
     if repeater == "set-up" and package == "logging":
         return plain_open(file, mode.replace("w", "a"), *args, **options)
@@ -313,11 +406,19 @@ def importing(name: str) -> Iterator[None]:
             raise it.error
 
 
-def end_task() -> None:
+def refuse(error: StateError) -> None:
+    """The task raises it as it ends, whatever it has caught."""
+    _refusals.append(error)
+    _core.settle_files_soon()
+
+
+def end_task(has_returned: bool) -> None:
     """An error from `close` could be lost, so a set-up's file is judged here."""
     appending.settle()
+    _settle_firsts(has_returned)
     due, _repeats[:] = _repeats[:], []
-    if errors := [it.error for it in due if not _is_harmless(it)]:
+    errors, _refusals[:] = _refusals + [it.error for it in due if not _is_harmless(it)], []
+    if errors:
         raise errors[0]
 
 

@@ -1,4 +1,4 @@
-"""In a worker: a global that the client has changed, and has not sent, raises where it is used."""
+"""In a worker: what is not as the client has it raises where it is used, or waits until it is."""
 
 import contextlib
 import importlib
@@ -6,10 +6,14 @@ import inspect
 import opcode
 import sys
 import threading
+import time
+from collections.abc import Iterator
+from importlib.machinery import ModuleSpec
 from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
 
 from hopstep import _core
+from hopstep._files import worker, writers
 from hopstep._modules import _contents
 from hopstep._modules._contents import Unset
 from hopstep._modules._unshipped import Unshipped
@@ -17,6 +21,61 @@ from hopstep.exceptions import StateError
 
 # It has `is_importing` during an import that the client has had, which found the first values.
 this_thread = threading.local()
+# For another thread's import, which may in turn be waiting for this thread.
+LONGEST_WAIT_SECONDS = 20.0
+# By its id here: an object, and the table that has the client's id for it in a key.
+_misplaced: dict[int, tuple[object, str]] = {}
+
+
+def refuse_ids(key: object, objects: list[object], label: str) -> object:
+    if not _misplaced:
+        sys.addaudithook(_check_id)
+    _misplaced.update({id(it): (it, label) for it in objects})
+    return key
+
+
+def _check_id(event: str, args: tuple[Any, ...]) -> None:
+    if event == "builtins.id" and args[0] in _misplaced:
+        is_programs = writers.is_programs(sys._getframe(1).f_code.co_filename)
+        if is_programs and not getattr(this_thread, "is_importing", False):
+            label = _misplaced[args[0]][1]
+            raise StateError(
+                f"a key of {label} has this object's id() in the client, and it has another in a "
+                f'worker. Key the table by the objects, or call hopstep.per_worker("{label}")'
+            )
+
+
+class _Unfilled(ModuleSpec):
+    """Each `import` of a module that is already there asks its spec whether to wait."""
+
+    @property
+    def _initializing(self) -> bool:
+        deadline = time.monotonic() + LONGEST_WAIT_SECONDS
+        while type(self) is _Unfilled and not getattr(this_thread, "is_importing", False):
+            if time.monotonic() > deadline:
+                problem = (
+                    f"{self.name} gets the client's state as the import that began it ends, and "
+                    "that may be waiting for this thread. Import it before starting threads"
+                )
+                worker.refuse(StateError(problem))
+                break
+            time.sleep(0.002)
+        return bool(vars(self).get("_initializing"))
+
+    @_initializing.setter
+    def _initializing(self, value: bool) -> None:
+        vars(self)["_initializing"] = value
+
+
+@contextlib.contextmanager
+def held_back(module: Any) -> Iterator[None]:
+    """Other threads' imports of it wait, as it lacks the client's state until the outermost ends."""
+    spec = module.__spec__
+    kind, spec.__class__ = type(spec), _Unfilled
+    try:
+        yield
+    finally:
+        spec.__class__ = ModuleSpec if kind is _Unfilled else kind
 
 
 def is_a_librarys(name: str) -> bool:

@@ -21,6 +21,7 @@ from typing import Any, NamedTuple
 
 from hopstep import _core
 from hopstep._core import Shape
+from hopstep._files import tables
 from hopstep._files.worker import stands_for
 from hopstep._modules import (
     _connections,
@@ -84,6 +85,10 @@ class _State:
         # By id: the module and the name of those of the worker's own objects that are globals.
         self.names: dict[int, tuple[str, str]] = {}
         self.is_prepared = False
+        # The libraries through which a set-up may change tables.
+        self.databases: list[str] = []
+        # The places that tasks write, if other threads may do so during an import.
+        self.of_threads: list[tuple[Path, str | None]] = []
         # A job that 0.5.0 saved has none, and nobody to mend it if it were refused.
         self.has_rule = False
         # Why no task may run, and the pickle of a hook that has yet to.
@@ -126,7 +131,10 @@ def install(
     _generation: int,
     inherited: dict[str, int] | None = None,
     set_ups: list[_variables.SetUp] | None = None,
+    databases: list[str] | None = None,
+    of_threads: list[tuple[Path, str | None]] | None = None,
 ) -> None:
+    _state.databases, _state.of_threads = databases or [], of_threads or []
     _state.inherited = inherited or {}
     _state.has_rule = set_ups is not None
     _variables.guard(set_ups or [], _state.inherited)
@@ -158,9 +166,11 @@ def _run_hook() -> None:
 
 
 def _prepare() -> None:
-    if _state.settings and not _state.is_prepared:
+    if not _state.is_prepared:
         _state.is_prepared = True
-        _settings.apply_to_process(_state.settings)
+        if _state.settings:
+            _settings.apply_to_process(_state.settings)
+        tables.guard(_state.databases)
 
 
 def begin_task() -> Callable[[str, bool], None] | None:
@@ -199,6 +209,8 @@ def importing(module: ModuleType, name: str) -> Iterator[None]:
             _state.importers[name] = threading.get_native_id()
             stack.callback(_state.importers.pop, name, None)
             stack.enter_context(_outermost())
+        elif name in _state.sections and getattr(_this_thread, "is_importing", False):
+            _this_thread.unfilled.enter_context(_guards.held_back(module))
         if name in _state.imported and _needs_guard(module):
             stack.enter_context(_guarded())
         known = _state.settings if name in _state.imported else None
@@ -236,6 +248,8 @@ def _change_early(path: Path, name: str | None, pickled: bytes) -> None:
 def _outermost() -> Iterator[None]:
     was_importing, _this_thread.is_importing = getattr(_this_thread, "is_importing", False), True
     _state.is_behind, levels = True, _settings.levels()
+    if not was_importing:
+        _this_thread.unfilled = contextlib.ExitStack()
     try:
         with _settings.kept(_state.settings):
             yield
@@ -248,6 +262,8 @@ def _outermost() -> Iterator[None]:
                 _load(name)
         finally:
             _this_thread.is_importing = was_importing
+            if not was_importing:
+                _this_thread.unfilled.close()
             _settings.undo_levels(_state.settings, levels)
         _state.is_behind = False
 
@@ -255,16 +271,24 @@ def _outermost() -> Iterator[None]:
 @contextlib.contextmanager
 def _guarded() -> Iterator[None]:
     """What has the client's contents has the effects of this import already."""
-    before, arrays = _filled()
+    (before, arrays), own = _filled(), defaultdict[int, set[Any]](set)
+    for path, name in _state.of_threads:
+        own[id(_find(path) if _core.is_made(path[0]) else Unset)].add(name)
     _this_thread.is_guarded = True
     try:
         yield
     finally:
         _this_thread.is_guarded = False
     for array, data in arrays:
-        if array.flags.writeable and array.nbytes == len(data) and array.tobytes() != data:
+        is_guarded = id(array) not in own and array.flags.writeable
+        if is_guarded and array.nbytes == len(data) and array.tobytes() != data:
             array.flat = sys.modules["numpy"].frombuffer(data, array.dtype)
-    for holder, contents in before:
+    for holder, contents in [it for it in before if None not in own.get(id(it[0]), ())]:
+        # What tasks write is the worker's own, so it keeps what any thread has made of it.
+        if names_own := own.get(id(holder)):
+            now = _contents.read(holder)
+            for old, new in (contents.variables, now.variables), (contents.fields, now.fields):
+                old.update({it: new.get(it, Unset) for it in names_own if it in old or it in new})
         if issubclass(type(holder), ModuleType):
             names = _state.globals[id(holder)]
             _contents.set_variables(holder, {it: contents.variables.get(it, Unset) for it in names})

@@ -16,6 +16,7 @@ from typing import Any, NamedTuple
 
 from hopstep import _core
 from hopstep._core import Shape
+from hopstep._files import tables
 from hopstep._modules import _caches, _connections, _declared, _sources
 from hopstep._modules._fingerprint import fingerprint
 from hopstep._process import _settings, _variables
@@ -67,6 +68,8 @@ class Verdict(NamedTuple):
     # The ids of the connections in which the task's code stores something.
     connections: set[int]
     set_ups: list[SetUp]
+    # The paths of those that a task's other threads may write during a late import.
+    of_threads: list[tuple[list[str], str | None]]
     errors: list[str]
     # By label: why each is the worker's own.
     reasons: dict[str, str]
@@ -95,18 +98,20 @@ def judge(function: object, passed: list[Any], reach: Reach) -> Verdict:
     errors += _leaks(at_home, reach)
     watched += [it for it in own if it.is_cache and not _core.is_changed(it)]
     watched = [Place(_caches.table(it.holder), None) if it.is_cache else it for it in watched]
-    # Only a worker can tell that one reads a variable which differs there.
-    is_at_risk = found["set_ups"] and _variables.checks(
-        _sources.variables() & _settings.inherited()
-    )
-    set_ups = sorted({SetUp(*it) for it in found["set_ups"] if is_at_risk})
+    set_ups = sorted({SetUp(*it) for it in found["set_ups"]})
+    errors += _variables.changed_since(set_ups) if set_ups else []
+    # Only a worker can tell that one reads a variable which differs there, or changes a table.
+    if set_ups and not _variables.checks(_sources.variables() & _settings.inherited()):
+        set_ups = [it for it in set_ups if it.may_seed and tables.libraries()]
+    origins = [(_core.origin_of(it.holder), it.name) for it in own if not it.is_cache]
+    of_threads = [(it.path, name) for it, name in origins if it]
+    of_threads = sorted(of_threads, key=repr) if of_threads and _sources.imports_late() else []
     reasons = {it.label: why for it, why in zip(own, found["reasons"], strict=True)}
     reasons |= {it: "per_worker says so" for it, is_on in _declared.places.items() if not is_on}
     labels, connections = sorted({it.label for it in at_home}), {*map(id, found["connections"])}
-    key = repr((errors[:1], labels, sorted({*map(id, along)}), sorted(connections), set_ups))
-    return Verdict(
-        key, at_home, along, watched, found["reloaded"], connections, set_ups, errors, reasons
-    )
+    set_apart = connections, set_ups, of_threads
+    key = repr((errors[:1], labels, sorted({*map(id, along)}), sorted(connections), set_apart[1:]))
+    return Verdict(key, at_home, along, watched, found["reloaded"], *set_apart, errors, reasons)
 
 
 def is_data(value: object) -> bool:

@@ -24,12 +24,14 @@ from typing import Any
 
 from hopstep import _core
 from hopstep._core import Shape
+from hopstep._files import tables
 from hopstep._modules import (
     _caches,
     _contents,
     _counters,
     _declared,
     _early,
+    _guards,
     _hashes,
     _restore,
     _sources,
@@ -384,7 +386,7 @@ class Snapshot:
             for name, formula in _hashes.kept_in(holder, attributes).items():
                 attributes[name] = formula
         if origin and (addresses := keys or (type(holder) is set and items)):
-            self._translate(addresses, path[-1][1:])
+            self._translate(addresses, path)
         packed: object = keys, items
         if items and len(items) > 100 and set(map(type, items + (keys or []))) <= CONSTANTS:
             values = items + (keys or [])
@@ -395,11 +397,21 @@ class Snapshot:
             packed = self.screen.items(holder, Contents(keys, items, {}, {}), path, changes)
         return packed, variables, fields, list(changes)
 
-    def _translate(self, keys: list[Any], name: str) -> None:
-        """A key that is the `id()` of an object in reach is that of the worker's."""
-        is_one = type(keys[0]) is int and keys[0] in self._objects
-        if is_one and _sources.is_keyed_by_address(name):
-            keys[:] = [Call(id, self._objects[it]) if it in self._objects else it for it in keys]
+    def _translate(self, keys: list[Any], path: list[str]) -> None:
+        """A key that is the `id()` of an object in reach is that of the worker's, or raises."""
+        if not self._addressed(keys[0]):
+            return
+        is_plain = type(keys[0]) is int and _sources.is_keyed_by_address(path[-1][1:])
+        for at, key in enumerate(keys):
+            if (found := self._addressed(key)) and is_plain and type(key) is int:
+                keys[at] = Call(id, *found)
+            elif found:
+                keys[at] = Call(_guards.refuse_ids, key, found, "".join(path))
+
+    def _addressed(self, key: Any) -> list[object]:
+        if type(key) is tuple:
+            return [each for it in key for each in self._addressed(it)]
+        return [self._objects[key]] if type(key) is int and key in self._objects else []
 
     def entries(self, cached: object, path: list[str]) -> _caches.Entries:
         """Those of a cache that the program shares."""
@@ -484,7 +496,7 @@ def pack(
     settings = _settings.describe(connecting)
     at_home = {name: changed for name, _, _, changed in modules if changed}
     moving = _counters.Moving(snapshot.counters if snapshot else [])
-    if not (snapshot or settings or at_home):
+    if not (snapshot or settings or at_home or verdict.set_ups):
         return of_hook(), moving
     order, reached = [it[0] for it in modules], [it[0] for it in modules if it[2] is not None]
     declarers = (
@@ -512,6 +524,8 @@ def pack(
         generation,
         _variables.checks(_sources.variables() & _settings.inherited() if snapshot else ()),
         verdict.set_ups,
+        tables.libraries() if any(it.may_seed for it in verdict.set_ups) else [],
+        verdict.of_threads,
     )
     return (state, of_hook()), moving
 

@@ -325,6 +325,15 @@ def _imported(text: str, indent: str = r"[ \t]*") -> set[str]:
     return set(re.findall(r"\w+", " ".join(lines)))
 
 
+def imports_late() -> bool:
+    """Whether a function may import one of its modules beside other threads."""
+    found = texts()
+    own = {it.rpartition(".")[2] for it in found}
+    return any(
+        re.search(r"Thread|to_thread|run_in_executor|shares_process", it) for it in found.values()
+    ) and any(own & _imported(it, r"[ \t]+") or "import_module" in it for it in found.values())
+
+
 def imports_own_code(text: str, own: frozenset[str]) -> bool:
     ways = ("from .", "import_module", "__import__", "sys.modules")
     return not own.isdisjoint(_imported(text)) or any(it in text for it in ways)

@@ -7,6 +7,7 @@ closure, they must not find what they did to the first.
 import collections
 import dis
 import functools
+import gc
 import itertools
 import os
 import weakref
@@ -14,6 +15,7 @@ from types import CodeType, FunctionType, MappingProxyType, ModuleType
 from typing import Any, NamedTuple
 
 from hopstep import _core
+from hopstep._files import writers
 
 # A loop may make a function for each launch, and nodes keep each distinct pickle.
 _LARGEST = 1 << 20
@@ -53,10 +55,11 @@ def of_function(function: FunctionType, variables: list[object]) -> list[Edition
     is_needed = False
     if "<" in function.__code__.co_qualname:
         own = *variables, *(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()
+        is_fixed = all(issubclass(type(it), _FIXED) for it in own)
         is_needed = any(map(_is_empty, own)) or _writes_its_own(function)
+        is_needed = is_needed or (not is_fixed and any(map(_writes_given, _callees(function))))
         # Each run of a parent makes its closures again, and a new function is slow to start.
-        is_left = _core.installed_bundle() or all(issubclass(type(it), _FIXED) for it in own)
-        if not is_needed and is_left:
+        if not is_needed and (is_fixed or _core.installed_bundle()):
             return []
     elif _core.installed_bundle():
         return []
@@ -75,6 +78,31 @@ def _writes_its_own(function: FunctionType) -> bool:
     given = code.co_varnames[code.co_argcount - defaults : code.co_argcount]
     names = (*code.co_freevars, *given, *(function.__kwdefaults__ or ()))
     return bool(names) and _writes(code, names)
+
+
+def _callees(first: FunctionType) -> list[FunctionType]:
+    """The program's functions that it may call by name, and so may hand its variables to."""
+    found = [first]
+    for function in found:
+        names = _names(function.__code__)
+        held = [it for cell in function.__closure__ or () for it in gc.get_referents(cell)]
+        held += [*(function.__defaults__ or ()), *map(function.__globals__.get, names)]
+        kinds = [it for each in held for it in type(each).__mro__[:-1] if _core.is_own(it)]
+        holders = [*kinds, *(it for it in held if issubclass(type(it), type | ModuleType))]
+        held += [vars(it).get(name) for it in holders for name in (*names, "__call__")]
+        held = [it.__func__ if type(it) in (staticmethod, classmethod) else it for it in held]
+        own = {it for it in held if type(it) is FunctionType and it not in found}
+        found += [it for it in own if writers.is_programs(it.__code__.co_filename)]
+    return found[1:]
+
+
+def _names(code: CodeType) -> set[str]:
+    return {*code.co_names}.union(*(_names(it) for it in code.co_consts if type(it) is CodeType))
+
+
+def _writes_given(function: FunctionType) -> bool:
+    code = function.__code__
+    return _writes(code, code.co_varnames[: code.co_argcount + code.co_kwonlyargcount])
 
 
 @functools.lru_cache(256)

@@ -1,12 +1,17 @@
-"""A client's logging levels, for its tasks. What they log comes back as they print it."""
+"""A client's logging, for its tasks. On its machine they append to its log files.
+
+What else they log comes back as they print it.
+"""
 
 import contextlib
+import fcntl
 import logging
+import os
 import pickle
 import re
 import sys
 from types import FunctionType
-from typing import Any
+from typing import Any, NamedTuple
 
 import cloudpickle
 
@@ -22,17 +27,34 @@ _FIELDS = {"asctime", "message", *vars(logging.LogRecord("", 0, "", 0, "", None,
 _STYLES = {logging.StrFormatStyle: "{", logging.StringTemplateStyle: "$"}
 
 
-def watched() -> tuple[dict[str, bool], list[logging.Handler]]:
-    """A dict that any `setLevel` or `disable` empties, and the root's handlers."""
+class File(NamedTuple):
+    """It stands among a logger's handlers."""
+
+    host: str
+    path: str
+    encoding: str | None
+    level: int
+    # Of its filters and its formatter.
+    pickled: bytes
+    # On another machine, its records come back as printing.
+    is_printed: bool
+
+
+def _loggers() -> dict[str, logging.Logger]:
+    named = logging.root.manager.loggerDict.copy()
+    return {"": logging.root} | {k: v for k, v in named.items() if isinstance(v, logging.Logger)}
+
+
+def watched() -> list[object]:
+    """A dict that any `setLevel` or `disable` empties, and the handlers that may travel."""
     cache: dict[str, bool] = vars(logging.root)["_cache"]
     cache["hopstep"] = True
-    return cache, logging.root.handlers
+    return [cache, *(it.handlers for name, it in _loggers().items() if it.level or not name)]
 
 
 def callbacks() -> list[object]:
     """The code of its modules' own filters and formatters, which any task that logs may run."""
-    named = logging.root.manager.loggerDict.copy().values()
-    loggers = [logging.root, *(it for it in named if isinstance(it, logging.Logger))]
+    loggers = list(_loggers().values())
     handlers = [it for logger in loggers for it in logger.handlers]
     found: list[Any] = [it for each in loggers + handlers for it in each.filters]
     found += [logging.getLogRecordFactory(), *(it.formatter for it in handlers)]
@@ -41,11 +63,9 @@ def callbacks() -> list[object]:
 
 
 def describe() -> Settings | None:
-    named = logging.root.manager.loggerDict.copy()
-    loggers = {"": logging.root} | {k: v for k, v in named.items() if isinstance(v, logging.Logger)}
     described = {
         name: (logger.level, logger.propagate, _handlers(logger))
-        for name, logger in sorted(loggers.items())
+        for name, logger in sorted(_loggers().items())
         if logger.level != (logging.NOTSET if name else logging.WARNING)
         or (not name and _handlers(logger))
     }
@@ -54,12 +74,27 @@ def describe() -> Settings | None:
 
 
 def _handlers(logger: logging.Logger) -> list[Handler]:
-    """The one that writes to the terminal, or else the first: a task has only its streams."""
+    """Its files, and the one that writes to the terminal, or else the first."""
     handlers = [it for it in logger.handlers if not isinstance(it, logging.NullHandler)]
     if logger is logging.root and logger.level == logging.WARNING:
         handlers = [it for it in handlers if type(it) is logging.StreamHandler]
-    handlers.sort(key=lambda it: type(it) is not logging.StreamHandler)
-    return [_handler(it) for it in handlers[:1]]
+    printed = sorted(handlers, key=lambda it: type(it) is not logging.StreamHandler)[:1]
+    files = [_file(it, it in printed) for it in logger.handlers]
+    return [*filter(None, files), *map(_handler, printed)]
+
+
+def _file(handler: Any, is_printed: bool) -> File | None:
+    """`None` unless it is a plain one, to which other processes can append."""
+    is_plain = type(handler).__module__ in ("logging", "logging.handlers")
+    if is_plain and isinstance(handler, logging.FileHandler):
+        path, stream = handler.baseFilename, handler.stream
+        with contextlib.suppress(Exception):
+            appends = fcntl.fcntl(stream, fcntl.F_GETFL) & os.O_APPEND if stream else False
+            if appends and os.path.isfile(path) and not re.match("/proc/|/dev/(std|fd)", path):
+                pickled = cloudpickle.dumps((handler.filters, handler.formatter))
+                host = os.uname().nodename
+                return File(host, path, stream.encoding, handler.level, pickled, is_printed)
+    return None
 
 
 def _handler(handler: logging.Handler) -> Handler:
@@ -107,6 +142,41 @@ class _StandIn(logging.StreamHandler[Any]):
         return super().handle(record)
 
 
+class _Appender(logging.FileHandler):
+    """It is silent once the program's own set-up has given the logger that file."""
+
+    def __init__(self, logger: logging.Logger, file: File) -> None:
+        super().__init__(file.path, "a", file.encoding, delay=True)
+        self.setLevel(file.level)
+        self._logger, self._pickled = logger, file.pickled
+
+    def handle(self, record: logging.LogRecord) -> Any:
+        paths = [getattr(it, "baseFilename", "") for it in self._logger.handlers if it is not self]
+        if self.baseFilename in paths:
+            return False
+        try:
+            if self._pickled:
+                (self.filters, self.formatter), self._pickled = pickle.loads(self._pickled), b""
+            return super().handle(record)
+        # A filter may need the client's web request.
+        except Exception:
+            return logging.StreamHandler().handle(record)
+
+    def emit(self, record: logging.LogRecord) -> None:
+        # Anew each time, as the client may have rotated it.
+        with self._open() as file:
+            file.write(self.format(record) + self.terminator)
+
+
+def _stand_ins(logger: logging.Logger, handlers: list[Handler]) -> list[logging.Handler]:
+    files = [it for it in handlers if type(it) is File and it.host == os.uname().nodename]
+    files = [it for it in files if os.access(it.path, os.W_OK)]
+    rest = (
+        [] if any(it.is_printed for it in files) else [it for it in handlers if type(it) is tuple]
+    )
+    return [*(_Appender(logger, it) for it in files), *(_StandIn(logger, it) for it in rest)]
+
+
 def apply(settings: Settings, undo: contextlib.ExitStack) -> None:
     disabled, loggers = settings
     undo.callback(logging.disable, logging.root.manager.disable)
@@ -117,6 +187,6 @@ def apply(settings: Settings, undo: contextlib.ExitStack) -> None:
         undo.callback(setattr, logger, "propagate", logger.propagate)
         logger.setLevel(level)
         logger.propagate = propagate
-        for handler in (_StandIn(logger, it) for it in handlers):
+        for handler in _stand_ins(logger, handlers):
             undo.callback(logger.removeHandler, handler)
             logger.addHandler(handler)

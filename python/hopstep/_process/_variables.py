@@ -1,4 +1,4 @@
-"""The environment variables that a worker's imports read, where they are not the client's.
+"""The environment variables that imports and set-ups read, where a worker's would find others.
 
 A connection is the worker's own. If it was made from a variable that differs here, it leads
 elsewhere than the client's.
@@ -9,10 +9,11 @@ import os
 import sys
 import threading
 import zlib
-from collections.abc import Iterable, Iterator
-from types import FrameType
+from collections.abc import Callable, Iterable, Iterator
+from types import CodeType, FrameType
 from typing import Any, NamedTuple
 
+from hopstep._files import writers
 from hopstep.exceptions import StateError
 
 # These say where a process is, so each machine is meant to have its own.
@@ -37,11 +38,20 @@ class SetUp(NamedTuple):
     start: int
     end: int
     label: str
+    # It runs only once, so any rows that it adds in a worker are there already.
+    may_seed: bool = False
+
+    def has(self, code: CodeType, offset: int) -> bool:
+        return self[:2] == (code.co_filename, code.co_qualname) and self.start <= offset < self.end
 
 
 _set_ups: list[SetUp] = []
 # The variables that those must not read.
 _refused: set[str] = set()
+# In a client, by variable: what each place in the program's code last found there.
+_found: dict[bytes, dict[tuple[CodeType, int], bytes | None]] = {}
+# So many of a reader's callers are noted too.
+_MOST_CALLERS = 4
 
 
 def _check(name: str) -> int:
@@ -72,21 +82,75 @@ def guard(set_ups: list[SetUp], theirs: dict[str, int]) -> None:
         os.environ.__class__ = _Noting
 
 
-def _refuse_in_set_up(names: str, reader: str) -> None:
-    """If the code that reads them is in a module whose name begins with `reader`."""
-    frame: FrameType | None = sys._getframe()
-    is_read = False
-    while frame := frame and frame.f_back:
+def running_set_up(counts: Callable[[SetUp], bool], reader: str = "") -> SetUp | None:
+    """If it has called code in a module whose name begins with `reader`."""
+    set_ups, is_read = list(filter(counts, _set_ups)), False
+    for frame in writers.callers():
         is_read |= str(frame.f_globals.get("__name__")).startswith(reader)
-        here = frame.f_code.co_filename, frame.f_code.co_qualname
-        for it in [it for it in _set_ups if is_read and it[:2] == here]:
-            if it.start <= frame.f_lasti < it.end:
-                raise StateError(
-                    f"{it.function} runs again in each worker, and reads the environment variable "
-                    f"{names}, which is not the client's. Put that in runtime_env's env_vars, or "
-                    f'call hopstep.share("{it.label}") to send the client\'s value, or '
-                    f'hopstep.per_worker("{it.label}") to use the node\'s variable'
-                )
+        for it in set_ups if is_read else ():
+            if it.has(frame.f_code, frame.f_lasti):
+                return it
+    return None
+
+
+def _refuse_in_set_up(names: str, reader: str) -> None:
+    if it := running_set_up(bool, reader):
+        raise StateError(
+            f"{it.function} runs again in each worker, and reads the environment variable "
+            f"{names}, which is not the client's. Put that in runtime_env's env_vars, or "
+            f'call hopstep.share("{it.label}") to send the client\'s value, or '
+            f'hopstep.per_worker("{it.label}") to use the node\'s variable'
+        )
+
+
+def watch() -> None:
+    """In a client."""
+    os.environ.__class__ = _Watched
+
+
+def changed_since(set_ups: list[SetUp]) -> list[str]:
+    """In a client: an error for each variable that one of these has read, and has since changed."""
+    return [
+        f"the client has run the set-up in {it.function}, and each worker would run it again, "
+        f"which would use the environment variable {os.fsdecode(name)}, though the client changed "
+        f'that only afterwards. Call hopstep.share("{it.label}") so that tasks find it done, or '
+        f'hopstep.per_worker("{it.label}") if each worker is meant to run it'
+        for name, places in _found.copy().items()
+        for place, value in places.copy().items()
+        if value != os.environb.get(name)
+        for it in set_ups
+        if it.has(*place)
+    ]
+
+
+class _Watched(os._Environ[str]):
+    def __getitem__(self, name: Any) -> str:
+        frame: FrameType | None = sys._getframe()
+        while (frame := frame and frame.f_back) and frame.f_code.co_filename[:7] == "<frozen":
+            pass
+        if frame and type(name) is str and writers.is_programs(frame.f_code.co_filename):
+            places, value = _found.setdefault(key := os.fsencode(name), {}), vars(self)["_data"]
+            for _ in range(_MOST_CALLERS):
+                if frame:
+                    places[frame.f_code, frame.f_lasti], frame = value.get(key), frame.f_back
+        return super().__getitem__(name)
+
+    def __setitem__(self, name: Any, value: Any) -> None:
+        super().__setitem__(name, value)
+        _forget_readers(name)
+
+    def __delitem__(self, name: Any) -> None:
+        super().__delitem__(name)
+        _forget_readers(name)
+
+
+def _forget_readers(name: str) -> None:
+    """Those that are changing it themselves, as a worker's will."""
+    if places := _found.get(os.fsencode(name)):
+        running = {it.f_code for it in writers.running()}
+        _found[os.fsencode(name)] = {
+            k: it for k, it in places.copy().items() if k[0] not in running
+        }
 
 
 class _Noting(os._Environ[str]):

@@ -47,6 +47,11 @@ impl ClientPort {
         self.client.identity()
     }
 
+    /// That of each of its jobs' ids.
+    pub fn origin(&self) -> u64 {
+        self.client.mint().task(1).origin
+    }
+
     pub fn send(&self, message: FromWorker) {
         self.client.send(message);
     }

@@ -22,7 +22,7 @@ use crate::launch::Ration;
 pub struct Attempt {
     pub ticket: Ticket,
     task: TaskId,
-    job: JobId,
+    pub job: JobId,
     depth: u32,
     pub tenant: Tenant,
     number: u32,

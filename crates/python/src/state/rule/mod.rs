@@ -41,8 +41,8 @@ pub struct Findings<'py> {
     reloaded: Vec<Place<'py>>,
     /// The connections in which the task's code stores something.
     connections: Vec<Bound<'py, PyAny>>,
-    /// Those that a worker repeats: a file, a function, two offsets and a label.
-    set_ups: Vec<(String, String, usize, usize, String)>,
+    /// Those that a worker repeats: a file, a function, two offsets, a label, and whether it must add no rows.
+    set_ups: Vec<(String, String, usize, usize, String, bool)>,
     errors: Vec<String>,
     /// The program's classes whose objects the task may return.
     returned: Vec<Bound<'py, PyAny>>,
@@ -125,10 +125,12 @@ pub fn find_own<'py>(
     found.watched = watched.into_iter().filter_map(|it| place_of(&things, it)).collect();
     found.left = changed.iter().filter_map(|(it, _)| place_of(&things, *it)).collect();
     found.returned = task.returned.iter().filter_map(|it| things.object(*it)).collect();
-    for SetUp { guard, frame, block, .. } in set_ups.iter().filter(|it| left.contains(&it.guard)) {
+    for set_up in set_ups.iter().filter(|it| left.contains(&it.guard)) {
+        let SetUp { guard, frame, block, .. } = set_up;
         let code = &task.runs[*frame].code;
         let file = code.object.getattr(py, "co_filename")?.bind(py).str()?.to_string_lossy().into_owned();
-        found.set_ups.push((file, code.path.clone(), block.start, block.end, things.label(*guard)));
+        let (label, may_seed) = (things.label(*guard), set_up.may_seed(&task));
+        found.set_ups.push((file, code.path.clone(), block.start, block.end, label, may_seed));
     }
     Ok(found)
 }

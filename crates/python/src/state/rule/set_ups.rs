@@ -18,6 +18,8 @@ const DESTROYING: [&str; 5] = ["drop table", "drop schema", "drop database", "de
 const CAREFUL: [&str; 3] = ["not exists", "on conflict", "on duplicate"];
 /// With one of these, a set-up looks at its table first, or has its own.
 const HARMLESS: [&str; 2] = ["select ", "create temp"];
+/// A set-up that catches one of these leaves it to the database to refuse a second row.
+const EXPECTING_ROWS: &str = "IntegrityError UniqueViolation";
 const DESTROYERS: &str = "drop_all flushall flushdb rmtree";
 const OF_COMMAND_LINE: &str = "argv parse_args parse_known_args";
 
@@ -28,6 +30,28 @@ pub struct SetUp {
     pub block: Range<usize>,
     /// The step that sets the guard. A cached function has none.
     pub store: Option<usize>,
+}
+
+impl SetUp {
+    /// Whether rows that it adds in a worker would be those that it has added in the client.
+    pub fn may_seed(&self, task: &Facts) -> bool {
+        let code = &task.runs[self.frame].code;
+        // A memo, a counter or a note of the last argument does not make its function run only once.
+        let varies = |it: &Step| match it.verb {
+            Verb::Global(name) | Verb::Attribute(name) => self.guard.1 == Some(name),
+            Verb::Parameter(index) => !is_one_of(&code.parameters[index], "self cls"),
+            _ => false,
+        };
+        let is_memo = self.guard.1.is_none() && !code.parameters.is_empty()
+            || self.store.is_some_and(|it| code.behind(it, 0).into_iter().any(varies));
+        !is_memo && !names_any(&work_of(std::slice::from_ref(self), task).steps, EXPECTING_ROWS)
+    }
+}
+
+fn names_any(steps: &[(Site, &Step)], words: &str) -> bool {
+    steps
+        .iter()
+        .any(|(_, it)| matches!(&it.verb, Verb::Global(it) | Verb::Attribute(it) if is_one_of(it, words)))
 }
 
 /// What some set-ups do, with all that they call.
@@ -143,17 +167,9 @@ impl Repeats<'_, '_, '_> {
     /// If it fills a table that may be there already, with no look at it, whatever the task is given.
     fn seeding(&self, set_up: &SetUp, steps: &[(Site, &Step)]) -> Option<String> {
         let task = self.conflicts.task;
-        let code = &task.runs[set_up.frame].code;
-        // A memo, a counter or a note of the last argument does not make its function run only once.
-        let varies = |it: &Step| match it.verb {
-            Verb::Global(name) | Verb::Attribute(name) => set_up.guard.1 == Some(name),
-            Verb::Parameter(index) => !is_one_of(&code.parameters[index], "self cls"),
-            _ => false,
-        };
-        let is_memo = set_up.guard.1.is_none() && !code.parameters.is_empty()
-            || set_up.store.is_some_and(|it| code.behind(it, 0).into_iter().any(varies));
+        let may_seed = set_up.may_seed(task);
         let mut found = None;
-        for (site, step) in steps.iter().filter(|_| !is_memo) {
+        for (site, step) in steps.iter().filter(|_| may_seed) {
             let is_fixed = task.texts.get(site).is_some_and(|it| !it.is_from_outside());
             let says_if_it_exists =
                 matches!(&step.verb, Verb::Call(names) if names.iter().any(|it| it.ends_with("exists")));
@@ -187,6 +203,7 @@ impl Repeats<'_, '_, '_> {
     fn harm(&mut self, steps: &[(Site, &Step)], writes: &[&Write]) -> PyResult<Option<String>> {
         let py = self.conflicts.things.py;
         let has_new_database = steps.iter().any(|(_, it)| it.text(py) == Some(":memory:"));
+        let has_new_folder = names_any(steps, "mkdtemp");
         for (site, step) in steps {
             let mut texts = self.texts(*site, step).into_iter();
             return Ok(Some(match &step.verb {
@@ -198,6 +215,8 @@ impl Repeats<'_, '_, '_> {
                         text.trim().chars().take(40).collect::<String>()
                     )
                 }
+                // The worker still checks each of the client's files that it removes.
+                Verb::Global(it) | Verb::Attribute(it) if has_new_folder && &**it == "rmtree" => continue,
                 Verb::Global(it) | Verb::Attribute(it) if is_one_of(it, DESTROYERS) => {
                     format!("may destroy the client's work by {it:?}")
                 }

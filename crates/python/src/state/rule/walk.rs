@@ -535,6 +535,9 @@ impl<'a, 'py> Walk<'a, 'py> {
             Verb::Import { module, level, names } => return Some(self.import(module, *level, names)),
             Verb::Computed => inputs.iter().for_each(|it| self.operate(it)),
             Verb::Contains => {
+                for id in inputs[1].known() {
+                    self.facts.reads.entry((id, None)).or_insert(self.clock);
+                }
                 self.facts.readers.extend(inputs[1].known().map(|it| (code.id(), it)));
                 self.hook(&inputs[1], name!(py, "__contains__"), &inputs[..1]);
             }
