@@ -168,6 +168,41 @@ def test_a_launch_with_nothing_changed_runs_no_python_of_ours(run):
     """) == ["[]"]
 
 
+def test_launches_with_refs_and_a_tasks_begin_and_end_run_no_python_of_ours(run):
+    assert run("""
+        SCALE, billing.DRY_RUN = 2, True
+        class Order:
+            size = 3
+
+        def ours(files):
+            return sorted(it for it in files if it.startswith(hopstep.__path__[0]))
+
+        def watch():
+            sys.files = set()
+            sys.setprofile(lambda frame, *_: sys.files.add(frame.f_code.co_filename))
+
+        @hopstep.remote
+        def child(*refs):
+            return billing.DRY_RUN, SCALE, Order.size
+
+        @hopstep.remote
+        def parent(refs):
+            child.remote(*refs)
+            before = ours(getattr(sys, "files", ["first"])), hasattr(sys, "files")
+            watch()
+            return before
+
+        ref = hopstep.put(1)
+        [hopstep.get([child.remote(ref), parent.remote([ref])]) for _ in range(3)]
+        watch()
+        refs = [child.remote(ref) for _ in range(5)]
+        sys.setprofile(None)
+        print(ours(sys.files))
+        # A worker's first tasks load their functions.
+        print(([], True) in [hopstep.get(parent.remote([ref])) for _ in range(40)])
+    """) == ["[]", "True"]
+
+
 @pytest.mark.parametrize(
     ("statement", "words"),
     [

@@ -136,7 +136,7 @@ def test_workers_append_to_a_log_that_only_tasks_open(run):
     [
         "with open(PATH, 'w') as it: it.write('head')\n    open(PATH, 'a').write(row)",
         "it = open(PATH, 'w')\n    it.write('head' + row)\n    raise hopstep.exceptions.StateError",
-        "global lock\n    lock = open(PATH + '.lock', 'w')\n    open(PATH, 'w').write('head' + row)",
+        "global it\n    it = open(PATH + '.lock', 'w')\n    open(PATH, 'w').write('head' + row)",
     ],
     ids=["closed", "failed", "lock"],
 )
@@ -220,7 +220,8 @@ PROGRAMS = [
             "try: db.execute('insert into v values (1)')\nexcept sqlite3.IntegrityError: pass",
             "seed after a look": "if not db.execute('select 1 from t').fetchall():\n"
             "    db.execute(f'insert into t values ({-1})')",
-            "temporary table": "db.executescript(f'create temp table v (a); insert into v select {1}')",
+            "temporary table": "db.execute('create temp table v (a)')\n"
+            "db.execute(f'insert into v values ({1})')",
         }.items()
     ),
     program(
@@ -269,7 +270,8 @@ PROGRAMS = [
     program(
         "address inside a key",
         BOTH,
-        m="ONE = []\nNAMES = {(id(ONE), 'name'): 'one'}\ndef f(): return NAMES.get((id(ONE), 'name'))",
+        m="ONE = []\nNAMES = {(id(ONE), 'name'): 'one'}\n"
+        "def f(): return NAMES.get((id(ONE), 'name'))",
     ),
     program(
         "table that is used by address and by its keys",
@@ -320,8 +322,8 @@ def test_a_value_that_cannot_travel_raises_where_a_result_is_used(check):
             "connection in a partial's dict",
             "import m\nm.get()\nprint(call(lambda: m.get().total_changes))",
             m="import functools, sqlite3\ndef opened(all):\n"
-            "    if 'db' not in all: all['db'] = sqlite3.connect(':memory:')\n    return all['db']\n"
-            "ALL = {}\nget = functools.partial(opened, ALL)",
+            "    if 'db' not in all: all['db'] = sqlite3.connect(':memory:')\n"
+            "    return all['db']\nALL = {}\nget = functools.partial(opened, ALL)",
         ),
     ],
 )

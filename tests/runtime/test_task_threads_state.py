@@ -123,7 +123,7 @@ from hopstep._modules import _guards
 def load():
     import slow
 def release(reader):
-    while reader.is_alive() and sys._current_frames()[reader.ident].f_code.co_name != "_initializing":
+    while sys._current_frames()[reader.ident].f_code.co_name != "_initializing":
         time.sleep(0.01)
     sys.meeting[1].wait()
 def f(is_released):
@@ -142,7 +142,8 @@ def f(is_released):
 @pytest.mark.parametrize(("is_released", "outcome"), [(True, "True"), (False, "StateError")])
 def test_a_thread_finds_the_state_of_a_module_that_another_imports(run, is_released, outcome):
     """If the import waits for that thread, it cannot."""
-    script = f"import billing, m, slow\nbilling.DRY_RUN = True\ntry: print(call(m.f, {is_released})[0])\n"
+    script = "import billing, m, slow\nbilling.DRY_RUN = True\n"
+    script += f"try: print(call(m.f, {is_released})[0])\n"
     script += "except hopstep.exceptions.StateError: print('StateError')"
     modules = {"m": NESTED, "billing": "DRY_RUN = False", "slow": "import billing\n" + LATE}
     assert run(script, "", modules) == outcome + "\n"

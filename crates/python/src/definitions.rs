@@ -8,13 +8,14 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
+use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::PyList;
+use pyo3::types::{PyBool, PyBytes, PyDict, PyFloat, PyInt, PyList, PyString};
 
-use crate::imported;
 use crate::refs::ObjectRef;
 use crate::state::{self, Watch};
 use crate::worker::Worker;
+use crate::{classes, imported};
 
 /// By name, the latest last. Values that are stored while it is unchanged share it.
 static SENT: Mutex<BTreeMap<String, Vec<Weak<Sent>>>> = Mutex::new(BTreeMap::new());
@@ -87,8 +88,7 @@ impl Definitions {
     /// What a launch's arguments must carry, if anything. See `hopstep._pickles._changes`.
     pub fn changes<'py>(&self, py: Python<'py>) -> PyResult<Option<Bound<'py, PyAny>>> {
         if self.is_received && Worker::get().is_some() {
-            let given = imported!(py, "hopstep._pickles._changes", "given")?.call0()?;
-            return Ok((!given.is_none()).then_some(given));
+            return classes::changes_given(py);
         }
         if !self.has_refs || Worker::get().is_some() {
             return Ok(None);
@@ -98,9 +98,50 @@ impl Definitions {
             let object = sent.standing.lock().object.clone();
             object.map(|object| changed.append((&sent.name, &*object))).transpose()?;
         }
+        if changed.is_empty() && !has_new_constants(py)? {
+            return Ok(None);
+        }
         let new = imported!(py, "hopstep._pickles._changes", "new")?.call1((changed,))?;
         Ok((!new.is_none()).then_some(new))
     }
+}
+
+/// Whether `hopstep._pickles._constants.changes` may find any.
+fn has_new_constants(py: Python<'_>) -> PyResult<bool> {
+    let script = imported!(py, "sys", "modules")?.get_item(intern!(py, "__main__"))?;
+    if any_is_new(imported!(py, "hopstep._pickles._constants", "_of_globals")?, &script)? {
+        return Ok(true);
+    }
+    let classes =
+        imported!(py, "hopstep._pickles._constants", "_of_classes")?.getattr(intern!(py, "data"))?;
+    for (class, sent) in classes.cast::<PyDict>()?.copy()? {
+        if any_is_new(&sent, &class.call0()?)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn any_is_new(sent: &Bound<'_, PyAny>, holder: &Bound<'_, PyAny>) -> PyResult<bool> {
+    let Some(now) = state::dict_of(holder) else { return Ok(false) };
+    let longest: usize = imported!(sent.py(), "hopstep._pickles._constants", "_LONGEST")?.extract()?;
+    let is_constant = |it: &Bound<'_, PyAny>| {
+        it.is_none()
+            || it.is_exact_instance_of::<PyInt>()
+            || it.is_exact_instance_of::<PyFloat>()
+            || it.is_exact_instance_of::<PyBool>()
+            || (it.is_exact_instance_of::<PyString>() || it.is_exact_instance_of::<PyBytes>())
+                && it.len().is_ok_and(|it| it <= longest)
+    };
+    // No Python runs meanwhile, so the dict stays as it is.
+    for (name, before) in sent.cast::<PyDict>()? {
+        if let Some(it) = now.get_item(name)?.filter(|it| !it.is(&before) && is_constant(it))
+            && !(it.get_type().is(before.get_type()) && it.eq(&before)?)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// In a client's `put`, the pickler calls this for each of the script's classes, and each global that a function reads.

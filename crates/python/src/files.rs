@@ -203,6 +203,9 @@ unsafe extern "C" fn audit(event: *const c_char, args: *mut ffi::PyObject, _: *m
     // SAFETY: CPython passes a C string and a tuple, and holds its lock.
     let (event, args) = unsafe {
         let event = CStr::from_ptr(event).to_bytes();
+        if event == b"os.chdir" {
+            crate::state::note_chdir();
+        }
         if !matches!(
             event,
             b"open"

@@ -22,8 +22,8 @@ _DRIVERS = {
     "django": ("django.db.backends.utils", "CursorWrapper", "execute executemany"),
     "psycopg": ("psycopg", "Cursor", "execute executemany"),
     "pymysql": ("pymysql.cursors", "Cursor", "execute"),
-    "sqlalchemy": ("sqlalchemy.engine.base", "Connection", "_exec_single_context _exec_insertmany_context"),
-}  # fmt: skip
+    "sqlalchemy": ("sqlalchemy", "Connection", "_exec_single_context _exec_insertmany_context"),
+}
 _TABLE = r"\s+(?:if\s+exists\s+)?([^\s(;]+)"
 _CHANGE = re.compile(
     rf"(?im)(?:^|;)\s*(insert\s+into|delete\s+from|drop\s+table|truncate(?:\s+table)?){_TABLE}([^;]*)"

@@ -69,7 +69,7 @@ class _Unfilled(ModuleSpec):
 
 @contextlib.contextmanager
 def held_back(module: Any) -> Iterator[None]:
-    """Other threads' imports of it wait, as it lacks the client's state until the outermost ends."""
+    """Other threads' imports of it wait, as it gets its state only as the outermost ends."""
     spec = module.__spec__
     kind, spec.__class__ = type(spec), _Unfilled
     try:

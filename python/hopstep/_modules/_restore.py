@@ -110,6 +110,8 @@ class _State:
         self.classes = _classes.Held()
         # A load has failed, so some module may lack its state.
         self.is_behind = False
+        # `begin_task` has nothing left to do.
+        self.is_ready = False
         # By outermost import: the thread that is to fill that module, as others wait for its lock.
         self.importers: dict[str, int] = {}
 
@@ -181,12 +183,11 @@ def begin_task() -> Callable[[str, bool], None] | None:
     if _state.is_behind or (PATCHES in _state.sections and PATCHES not in _state.shared):
         with _outermost():
             pass
-    if _state.classes.contents:
-        _state.classes.restore()
     if _state.settings:
         _settings.apply_to_thread(_state.settings)
     if _state.hook:
         _run_hook()
+    _state.is_ready = not (_state.is_behind or (_state.settings and _state.settings.are_renewed()))
     return _note_import if _state.settings and _state.settings.may_fail_imports() else None
 
 
@@ -247,7 +248,7 @@ def _change_early(path: Path, name: str | None, pickled: bytes) -> None:
 @contextlib.contextmanager
 def _outermost() -> Iterator[None]:
     was_importing, _this_thread.is_importing = getattr(_this_thread, "is_importing", False), True
-    _state.is_behind, levels = True, _settings.levels()
+    _state.is_behind, _state.is_ready, levels = True, False, _settings.levels()
     if not was_importing:
         _this_thread.unfilled = contextlib.ExitStack()
     try:

@@ -78,9 +78,3 @@ def _load(
             pickle.loads(pickled)
         turn.changes = _Given(pickled, refs, refusals, constants)
         turn.refusals, turn.constants = refusals, constants or {}
-
-
-def given() -> object:
-    """In a task: what its children must have, if it passes refs on."""
-    turn = _turns.current()
-    return turn and turn.changes

@@ -63,6 +63,7 @@ class Held:
 
     def __init__(self) -> None:
         self.contents: dict[type, Contents] = {}
+        self.copies: dict[type, _Copy] = {}
         self.script: _turns.Script | None = None
 
     def __enter__(self) -> None:
@@ -74,16 +75,9 @@ class Held:
         self.script = vars(_script_globals.loaded).pop("script", None)
         _script_globals.loaded.script = self._outer_script
 
-    def restore(self) -> None:
-        """Makes them as this pickle's last task left them."""
-        # In a shared worker, what a neighbour is lent would change a waiting task's globals.
-        if _turns.alone and self.script:
-            _turns.alone.script = self.script
-        for cls, contents in list(self.contents.items()):
-            copy = _copies[cls]
-            if copy.holder is None or copy.holder() is not self:
-                _replace(cls, contents, self)
-            copy.turn = _turns.count
+    def take_back(self, cls: type) -> None:
+        """As a task begins, if another pickle has given it its attributes."""
+        _replace(cls, self.contents[cls], self)
 
 
 def is_by_value(cls: type) -> bool:
@@ -278,7 +272,7 @@ def _replace(cls: type, contents: Contents, holder: Held | None) -> None:
     for subclass in virtual_subclasses:
         cls.register(subclass)  # type: ignore[attr-defined]
     if holder:
-        holder.contents[cls], copy.holder = contents, weakref.ref(holder)
+        holder.contents[cls], holder.copies[cls], copy.holder = contents, copy, weakref.ref(holder)
 
 
 def reduce_attribute(value: object, cls: type, name: str) -> object:

@@ -1,6 +1,9 @@
 """What all the pickles that one task loads have in common."""
 
+import functools
 import threading
+from collections.abc import Mapping
+from types import MappingProxyType
 from typing import Any
 
 
@@ -18,6 +21,9 @@ class Script:
 
 
 class Turn:
+    """Rust makes one as each task begins, and runs no Python for that."""
+
+    number: int
     script: Script | None = None
     # See `_changes`.
     changes: object = None
@@ -25,13 +31,12 @@ class Turn:
     # See `_constants`: a name that a ref's value has had renewed, and one whose data is old there.
     renewed: str | None = None
     outdated: str | None = None
+    constants: Mapping[str | None, dict[str, object]] = MappingProxyType({})
 
-    def __init__(self) -> None:
-        self.number = count
-        # The globals that its arguments and values came with, whether or not they were lent.
-        self.given: dict[str, object] = {}
-        # See `_constants`.
-        self.constants: dict[str | None, dict[str, object]] = {}
+    @functools.cached_property
+    def given(self) -> dict[str, object]:
+        """The globals that its arguments and values came with, whether or not they were lent."""
+        return {}
 
     def check(self, definition: str) -> None:
         if self.refusals and definition in self.refusals:
@@ -40,19 +45,10 @@ class Turn:
 
 # Of the tasks that this process has begun.
 count = 0
-_of_thread = threading.local()
+of_thread = threading.local()
 # That of a task which has the process to itself. Its threads share it.
 alone: Turn | None = None
 
 
-def begin() -> None:
-    global count, alone
-    count += 1
-    if threading.current_thread() is threading.main_thread():
-        alone = Turn()
-    else:
-        _of_thread.turn = Turn()
-
-
 def current() -> Turn | None:
-    return alone or getattr(_of_thread, "turn", None)
+    return alone or getattr(of_thread, "turn", None)

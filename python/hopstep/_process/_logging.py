@@ -93,7 +93,7 @@ def _file(handler: Any, is_printed: bool) -> File | None:
             if appends and os.path.isfile(path) and not re.match("/proc/|/dev/(std|fd)", path):
                 pickled = cloudpickle.dumps((handler.filters, handler.formatter))
                 host = os.uname().nodename
-                return File(host, path, stream.encoding, handler.level, pickled, is_printed)
+                return File(host, path, handler.encoding, handler.level, pickled, is_printed)
     return None
 
 

@@ -162,6 +162,7 @@ def _search() -> None:
         if any(word in text for text in texts.values() for word in known.words)
     }
     assigned = {it for it in _sources.assigned_in_imported(texts) if it[0] not in _OWN}
+    assigned = {it for it in assigned if it[:2] != ("os", "environ")}
     _set = sorted(it for it in found | assigned if _core.is_library(it[0]))
 
 

@@ -2,10 +2,7 @@
 
 import abc
 import contextlib
-import functools
-import linecache
 import logging
-import operator
 import os
 import re
 import sys
@@ -108,6 +105,10 @@ class Settings(NamedTuple):
     # By module: `decimal`'s as its import began, if it was not the first.
     precisions: dict[str, int] | None = None
 
+    def are_renewed(self) -> bool:
+        """Whether `apply_to_thread` has any to set."""
+        return bool(self.may_fail_imports() or self.recursion_limit or self.options)
+
     def may_fail_imports(self) -> bool:
         return bool(self.warning_filters or self.decimal or self.numpy_errors)
 
@@ -125,22 +126,12 @@ def glance() -> tuple[object, ...]:
 
 
 def probes() -> list[_options.Probe]:
-    """While each gives what it gave, so would `glance`. They run none of our Python."""
-    found = [
-        _options.probe(os.getcwd),
-        _options.probe(sys.getrecursionlimit),
-        _options.probe(abc.get_cache_token),
-        _options.probe(functools.partial(getattr, warnings, "filters")),
-        _options.probe(_locales.glance),
-        _options.probe(sys.modules.__len__),
-        _options.probe(linecache.cache.__len__),
-    ]
-    if decimal := _decimal():
-        read = operator.attrgetter("prec", "rounding", "Emin", "Emax", "capitals", "clamp", "traps")
-        context = sys.modules["decimal"].getcontext
-        found.append(([context, read], (*decimal[0], decimal[1])))
+    """While these and Rust's own checks hold, so would `glance`. They run none of our Python."""
+    found = [_options.probe(abc.get_cache_token)]
     if _numpy_errors():
-        found.append(_options.probe(sys.modules["numpy"].geterr))
+        # numpy 2 puts a new object there for each change.
+        variable = getattr(sys.modules.get("numpy._core.umath"), "_extobj_contextvar", None)
+        found.append(_options.probe(variable.get if variable else sys.modules["numpy"].geterr))
     return found + _options.probes()
 
 

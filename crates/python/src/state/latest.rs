@@ -146,8 +146,7 @@ pub fn code(function: &Bound<'_, RemoteFunction>, scope: &Scope, has_refs: bool)
         match judged.state.for_launch(py, stamp_now(py)?, checked)? {
             None => judged.state.retire(py),
             Some(found)
-                if judged.settings_serial == settings::current(py)?.serial
-                    && !judged.watch.has_changed(py) =>
+                if judged.settings_serial == settings::serial(py)? && !judged.watch.has_changed(py) =>
             {
                 return Ok(found);
             }

@@ -34,13 +34,16 @@ pub use code::{importable_as, is_function};
 use hopstep_protocol::ObjectId;
 pub use latest::{code, release_state};
 pub use origins::{note_import_began, record, record_late, reloads};
+pub use part::dict_of;
+use pyo3::intern;
 use pyo3::prelude::*;
 pub use reach::{Scope, note_pickled, watch_by_value};
+pub use settings::note_chdir;
 pub use watch::Watch;
 
 use crate::link::Link;
 use crate::refs::ObjectRef;
-use crate::{bundle, imported, pickling};
+use crate::{bundle, classes, imported, pickling};
 
 /// The key of `runtime_env` for a function that each worker runs first.
 pub const HOOK: &str = "worker_process_setup_hook";
@@ -162,7 +165,12 @@ pub fn install(py: Python<'_>, link: &Arc<Link>, state: Bytes) -> PyResult<()> {
 
 /// In a worker, before each task.
 pub fn begin_task(py: Python<'_>) -> PyResult<()> {
-    if INSTALLED.get().is_some() {
+    if INSTALLED.get().is_none() {
+        return Ok(());
+    }
+    let state = imported!(py, "hopstep._modules._restore", "_state")?;
+    classes::restore(&state.getattr(intern!(py, "classes"))?)?;
+    if !state.getattr(intern!(py, "is_ready"))?.is_truthy()? {
         let listener = imported!(py, "hopstep._modules._restore", "begin_task")?.call0()?;
         if !listener.is_none() {
             IMPORTS_LISTENER.get_or_init(|| listener.unbind());

@@ -363,6 +363,12 @@ impl Part {
         (values.len() <= most).then(|| Self::keyless(kind, object, values.into_iter()))
     }
 
+    /// For a dict that is no object's `__dict__`, however small it is.
+    pub fn versioned(self, py: Python<'_>) -> Self {
+        let version = self.store.bind(py).cast::<PyDict>().ok().and_then(version);
+        Self { version: version.filter(|_| self.is_current(py, true)).map(AtomicU64::new), ..self }
+    }
+
     /// Its values are the code that it holds.
     pub fn whole(object: &Bound<'_, PyAny>) -> PyResult<Self> {
         let (digest, reading) = Digest::of(object)?;

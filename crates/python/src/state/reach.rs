@@ -419,7 +419,7 @@ pub fn explore<'py>(py: Python<'py>, left: &Left<'py>) -> PyResult<Reached<'py>>
     for store in imported!(py, "hopstep._process._settings", "stores")?.call0()?.try_iter()? {
         let store = store?;
         let kind = if store.is_instance_of::<PyDict>() { Kind::Items } else { Kind::Sequence };
-        found.settings.extend(Part::container(&store, kind, usize::MAX - 1));
+        found.settings.extend(Part::container(&store, kind, usize::MAX - 1).map(|it| it.versioned(py)));
     }
     found.sort_unreached(left)?;
     Ok(found)

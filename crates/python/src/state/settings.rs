@@ -1,23 +1,36 @@
 //! Sees a change to the settings that travel, and runs none of the package's Python until there is one.
+//!
+//! Every launch asks, so the settings that any program has are read natively. See journal/1013-what-a-launch-costs.md.
 
+use std::ffi::{CStr, CString};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyList, PyString};
+use pyo3::{ffi, intern};
 
 use super::part::unset;
+use super::version::list_holds;
 use crate::imported;
 
 /// See `hopstep._process._options.Probe`.
 type Probe = (Vec<Py<PyAny>>, Py<PyAny>);
 
+const OF_DECIMAL: [&str; 7] = ["prec", "rounding", "Emin", "Emax", "capitals", "clamp", "traps"];
+
 static SERIALS: AtomicU64 = AtomicU64::new(0);
 static LATEST: Mutex<Option<Arc<Settings>>> = Mutex::new(None);
+/// It stays set, as the event comes before the change, and another thread may launch in between.
+static HAS_CHANGED_FOLDER: AtomicBool = AtomicBool::new(false);
 
 pub struct Settings {
+    process: Process,
+    decimal: Option<Decimal>,
     probes: Vec<Probe>,
     /// From `hopstep._process._settings.glance`.
     pub glance: Py<PyAny>,
@@ -26,17 +39,37 @@ pub struct Settings {
     pub serial: u64,
 }
 
-/// The same one as before, unless something has changed.
-pub fn current(py: Python<'_>) -> PyResult<Arc<Settings>> {
+struct Process {
+    folder: Option<PathBuf>,
+    locale: CString,
+    numbers: [usize; 3],
+    warning_filters: Vec<Py<PyAny>>,
+}
+
+struct Decimal {
+    get: Py<PyAny>,
+    /// The traps below point into it.
+    _copy: Py<PyAny>,
+    attributes: Vec<(Py<PyString>, Py<PyAny>)>,
+}
+
+/// As `os.chdir` is called.
+pub fn note_chdir() {
+    HAS_CHANGED_FOLDER.store(true, Relaxed);
+}
+
+/// The serial of the settings as they now are.
+pub fn serial(py: Python<'_>) -> PyResult<u64> {
     let known = LATEST.lock().clone();
     match known {
-        Some(known) if known.holds(py)? => Ok(known),
-        _ => read(py),
+        Some(known) if known.holds(py)? => Ok(known.serial),
+        _ => Ok(read(py)?.serial),
     }
 }
 
 pub fn read(py: Python<'_>) -> PyResult<Arc<Settings>> {
-    // The probes come first, so that they show what another thread changes meanwhile.
+    // These come first, so that they show what another thread changes meanwhile.
+    let (process, decimal) = (Process::read(py)?, Decimal::read(py)?);
     let probes = imported!(py, "hopstep._process._settings", "probes")?.call0()?.extract()?;
     let glance = imported!(py, "hopstep._process._settings", "glance")?.call0()?.unbind();
     let cells = imported!(py, "hopstep._modules._sources", "texts")?.call0()?.len()?;
@@ -45,23 +78,88 @@ pub fn read(py: Python<'_>) -> PyResult<Arc<Settings>> {
         Some(it) if it.cells == cells && glance.bind(py).eq(&it.glance)? => it.serial,
         _ => SERIALS.fetch_add(1, Relaxed),
     };
-    let settings = Arc::new(Settings { probes, glance, cells, serial });
+    let settings = Arc::new(Settings { process, decimal, probes, glance, cells, serial });
     let earlier = LATEST.lock().replace(settings.clone());
     drop(earlier);
     Ok(settings)
 }
 
+fn is_same(now: &Bound<'_, PyAny>, before: &Py<PyAny>) -> PyResult<bool> {
+    Ok(now.is(before) || now.eq(before)?)
+}
+
 impl Settings {
     fn holds(&self, py: Python<'_>) -> PyResult<bool> {
+        if !self.process.holds(py)? || !self.decimal.as_ref().map_or(Ok(true), |it| it.holds(py))? {
+            return Ok(false);
+        }
         for (calls, before) in &self.probes {
             let first = calls[0].bind(py).call0();
             let now =
                 first.and_then(|it| calls[1..].iter().try_fold(it, |it, call| call.bind(py).call1((it,))));
-            match now.and_then(|now| Ok(now.is(before) || now.eq(before)?)) {
+            match now.and_then(|now| is_same(&now, before)) {
                 Ok(true) => {}
                 Err(error) if !error.is_instance_of::<PyException>(py) => return Err(error),
                 Err(_) if unset(py)?.is(before) => {}
                 _ => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+}
+
+impl Process {
+    fn read(py: Python<'_>) -> PyResult<Self> {
+        Ok(Self {
+            folder: std::env::current_dir().ok(),
+            locale: with_locale(py, CStr::to_owned),
+            numbers: numbers(py)?,
+            warning_filters: warning_filters(py)?.iter().flatten().map(Bound::unbind).collect(),
+        })
+    }
+
+    fn holds(&self, py: Python<'_>) -> PyResult<bool> {
+        Ok(self.numbers == numbers(py)?
+            && warning_filters(py)?.is_some_and(|it| list_holds(&it, &self.warning_filters))
+            && with_locale(py, |it| it == &*self.locale)
+            && (!HAS_CHANGED_FOLDER.load(Relaxed) || self.folder == std::env::current_dir().ok()))
+    }
+}
+
+/// The recursion limit, and the counts of modules and of cached texts.
+fn numbers(py: Python<'_>) -> PyResult<[usize; 3]> {
+    // SAFETY: Python's lock is held.
+    let limit = unsafe { ffi::Py_GetRecursionLimit() } as usize;
+    Ok([limit, imported!(py, "sys", "modules")?.len()?, imported!(py, "linecache", "cache")?.len()?])
+}
+
+/// `catch_warnings` puts another list there.
+fn warning_filters(py: Python<'_>) -> PyResult<Option<Bound<'_, PyList>>> {
+    let variables = imported!(py, "warnings", "__dict__")?.cast::<PyDict>()?;
+    Ok(variables.get_item(intern!(py, "filters"))?.and_then(|it| it.cast_into().ok()))
+}
+
+fn with_locale<T>(_: Python<'_>, read: impl FnOnce(&CStr) -> T) -> T {
+    // SAFETY: a query gives a string that lasts until the next change, and Python makes those under its lock.
+    read(unsafe { CStr::from_ptr(libc::setlocale(libc::LC_ALL, std::ptr::null())) })
+}
+
+impl Decimal {
+    fn read(py: Python<'_>) -> PyResult<Option<Self>> {
+        let module = imported!(py, "sys", "modules")?.get_item("decimal").ok();
+        let Some(get) = module.and_then(|it| it.getattr("getcontext").ok()) else { return Ok(None) };
+        let copy = get.call0()?.call_method0("copy")?;
+        let names = OF_DECIMAL.into_iter().map(|it| PyString::intern(py, it));
+        let attributes = names.map(|it| Ok((it.clone().unbind(), copy.getattr(it)?.unbind())));
+        let attributes = attributes.collect::<PyResult<_>>()?;
+        Ok(Some(Self { get: get.unbind(), _copy: copy.unbind(), attributes }))
+    }
+
+    fn holds(&self, py: Python<'_>) -> PyResult<bool> {
+        let context = self.get.bind(py).call0()?;
+        for (name, before) in &self.attributes {
+            if !is_same(&context.getattr(name)?, before)? {
+                return Ok(false);
             }
         }
         Ok(true)

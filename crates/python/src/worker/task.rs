@@ -223,7 +223,8 @@ impl<'py> Task<'py> {
         let value = self.call_in(&context, loaded);
         let ended = context.end();
         // A later task would find the refused set-up done, and its file closed.
-        let spared = crate::files::end_task(self.py, value.is_ok()).inspect_err(|_| self.worker.leave_unless(|| false));
+        let spared = crate::files::end_task(self.py, value.is_ok())
+            .inspect_err(|_| self.worker.leave_unless(|| false));
         ended.and(spared).and(value)
     }
 
