@@ -160,8 +160,13 @@ impl World {
     fn reassign_jobs(&mut self) {
         for job in self.control.running.keys().copied().collect::<Vec<_>>() {
             let (owner, assigned) = &self.control.running[&job];
-            if self.peers[owner].is_evicted
-                && let Some(&later_owner) = self.cx.choose(self.control.silences.keys())
+            if !self.peers[owner].is_evicted {
+                continue;
+            }
+            let (live, lost) = (self.control.silences.keys(), self.zone_of(*owner));
+            let elsewhere: Vec<_> = live.clone().filter(|it| self.zone_of(**it) != lost).collect();
+            if let Some(&later_owner) =
+                if elsewhere.is_empty() { self.cx.choose(live) } else { self.cx.choose(elsewhere) }
             {
                 self.assign(later_owner, Assigned { takeovers: assigned.takeovers + 1, ..assigned.clone() });
             }

@@ -120,6 +120,7 @@ impl World {
         let kinds = if self.faults.is_storm && self.cx.chance(0.5) { 0..3 } else { 0..14 };
         let clients: Vec<_> = guests.iter().filter(|it| !self.peers[it].is_session()).collect();
         match (self.cx.choose(kinds).unwrap_or_default(), other) {
+            _ if self.has_zones && self.cx.chance(0.7) => self.strike_zone(node, &nodes),
             _ if self.cx.chance(0.08) => {
                 self.cx.choose(clients).into_iter().for_each(|client| self.suspend(*client))
             }
@@ -146,6 +147,34 @@ impl World {
             self.plan_fault(&[0, 2, 10, 50, 3_500]);
         } else if self.cx.chance(0.4) {
             self.plan_fault(&[0, 50, 3_500]);
+        }
+    }
+
+    /// All of `nodes` in this one's zone crash, freeze, or reach only each other.
+    fn strike_zone(&mut self, node: PeerId, nodes: &[PeerId]) {
+        let zone = self.zone_of(node);
+        let inside: Vec<_> = nodes.iter().copied().filter(|it| self.zone_of(*it) == zone).collect();
+        let outside: Vec<_> = self.peers.keys().copied().filter(|it| !inside.contains(it)).collect();
+        let cut_off = |node: &PeerId| {
+            let (node, others) = (*node, outside.iter());
+            others
+                .flat_map(move |it| [Fault::Cut(node, *it), Fault::Cut(*it, node)])
+                .chain([Fault::CutFromControl(node)])
+        };
+        let (faults, name): (Vec<_>, _) = match self.cx.rng.random_range(0..3) {
+            0 => (inside.iter().flat_map(cut_off).collect(), "faults: zone cut off"),
+            1 => (inside.iter().map(|it| Fault::Freeze(*it)).collect(), "faults: zone frozen"),
+            _ => {
+                trace!(self.cx, "FAULT: {inside:?} are killed");
+                inside.iter().for_each(|it| self.kill(*it));
+                (Vec::new(), "faults: zone killed")
+            }
+        };
+        self.cx.oracle.count(name);
+        let at = self.cx.within_any(&LENGTHS_MS);
+        for fault in faults {
+            self.apply(fault, 1);
+            self.plan_action(at, Action::Heal(fault));
         }
     }
 

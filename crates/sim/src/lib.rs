@@ -37,6 +37,8 @@ use std::sync::Mutex;
 
 /// Seeds from here on are storms: deep jobs, in which the tasks above a stop fail again and again.
 pub const FIRST_STORM: u64 = 1_000_000_000;
+/// Seeds from here on have three zones, and most of their faults strike a whole one.
+pub const FIRST_ZONED: u64 = 4_000_000_000;
 /// Seeds from here on have no faults, but close races and deadlines, and rings of waits.
 pub const FIRST_TIMED: u64 = 5_000_000_000;
 /// Seeds from here on are of each of those kinds in turn, and their tasks have the option `deadline`.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use hopstep_protocol::debug::SessionRoute;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::{Assigned, JobStatus};
-use hopstep_protocol::{Guest, GuestKind, JobId, Lapse, Member, PeerId, WorkerId};
+use hopstep_protocol::{Guest, GuestKind, JobId, Lapse, Member, PeerId, WorkerId, Zone};
 use hopstep_runtime::{Runtime, Settings};
 use hopstep_session::Output;
 use rand::rngs::SmallRng;
@@ -94,6 +94,7 @@ pub struct World {
     pub control: Control,
     pub faults: Faults,
     pub events: u64,
+    pub has_zones: bool,
     /// Off where the runtimes' own costs are measured.
     pub checks_invariants: bool,
     /// When the last session or fault ended, and when the last task or client thread did.
@@ -110,6 +111,7 @@ impl World {
             control,
             faults,
             events,
+            has_zones: false,
             checks_invariants: true,
             calm_since,
             idle_since,
@@ -122,8 +124,10 @@ impl World {
         let is_due = seed >= crate::FIRST_DUE;
         let (is_storm, is_timed) = match is_due {
             true => (seed.is_multiple_of(3), seed % 3 == 1),
-            false => ((crate::FIRST_STORM..crate::FIRST_TIMED).contains(&seed), seed >= crate::FIRST_TIMED),
+            false => ((crate::FIRST_STORM..crate::FIRST_ZONED).contains(&seed), seed >= crate::FIRST_TIMED),
         };
+        let has_zones = (crate::FIRST_ZONED..crate::FIRST_TIMED).contains(&seed);
+        let nodes = if has_zones { nodes + 3 } else { nodes };
         let sessions = if is_storm { rng.random_range(1..=2) } else { sessions };
         let plan = match is_timed {
             true => crate::generate::generate_timed(&mut rng, nodes, sessions, is_due),
@@ -133,6 +137,7 @@ impl World {
             plan.print();
         }
         let mut world = Self::empty(rng, plan, tracing);
+        world.has_zones = has_zones;
         (0..nodes).for_each(|index| world.start_node(index));
         (0..sessions).for_each(|index| world.start_session(index));
         (0..world.cx.plan.clients.len())
@@ -153,6 +158,11 @@ impl World {
 
     pub fn peer(&mut self, id: PeerId) -> &mut Peer {
         self.peers.get_mut(&id).expect("only peers that have lived are named")
+    }
+
+    pub fn zone_of(&self, peer: PeerId) -> Zone {
+        let index = self.peers[&peer].node_index.filter(|_| self.has_zones);
+        index.map_or("", |index| ["a", "b", "c"][index % 3]).into()
     }
 
     fn runtime_for(&mut self, me: PeerId, name: &str, slots: u32, gateway: PeerId) -> Box<Runtime<SimHost>> {
@@ -180,6 +190,7 @@ impl World {
             pid: 0,
             data_dir,
             up: true,
+            zone: self.zone_of(peer),
             ..Member::default()
         });
         self.peer(peer).news.clear();

@@ -1,9 +1,10 @@
 //! A fixed set of seeds. `hopstep-sim replay SEED` shows any that fails.
 
-use hopstep_sim::{FIRST_DUE, FIRST_STORM, FIRST_TIMED};
+use hopstep_sim::{FIRST_DUE, FIRST_STORM, FIRST_TIMED, FIRST_ZONED};
 
 const SEEDS: u64 = 1600;
 const STORMS: u64 = 500;
+const ZONED: u64 = 400;
 const TIMED: u64 = 1000;
 const DUE: u64 = 900;
 
@@ -36,6 +37,15 @@ fn the_promises_hold_in_storms() {
     assert!(report.violations.is_empty(), "{:#?}", report.violations);
     assert!(report.counts.get("paused tasks adopted") >= Some(&200), "{:#?}", report.counts);
     assert!(report.counts.get("launches that waited for a twin") >= Some(&20), "{:#?}", report.counts);
+}
+
+#[test]
+fn the_promises_hold_when_zones_are_lost() {
+    let report = hopstep_sim::run_all(FIRST_ZONED..FIRST_ZONED + ZONED);
+    assert!(report.violations.is_empty(), "{:#?}", report.violations);
+    for what in ["faults: zone cut off", "faults: zone frozen", "faults: zone killed", "losses reported"] {
+        assert!(report.counts.get(what) >= Some(&20), "too few {what}: {:#?}", report.counts);
+    }
 }
 
 #[test]

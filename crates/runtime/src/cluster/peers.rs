@@ -44,8 +44,8 @@ pub struct Peers {
     pub live: FxHashMap<PeerId, Node>,
     /// Every name that has ever joined, with its life if it has one.
     names: BTreeMap<String, Option<PeerId>>,
-    /// Lives that are over, with their names.
-    gone: FxHashMap<PeerId, String>,
+    /// Lives that are over, with their names and zones.
+    gone: FxHashMap<PeerId, (String, Zone)>,
     absences: BTreeMap<String, Absence>,
     /// How often this client has reached no node, and until when a lost node is put down to the last time.
     outages: u32,
@@ -75,7 +75,7 @@ impl Peers {
     }
 
     pub fn note_witnessed(&mut self, life: PeerId, patience: Duration, now: Duration) {
-        let absence = self.gone.get(&life).and_then(|name| self.absences.get_mut(name));
+        let absence = self.gone.get(&life).and_then(|(name, _)| self.absences.get_mut(name));
         if let Some(absence) = absence.filter(|it| it.life == life && !it.was_witnessed) {
             (absence.was_witnessed, absence.until) = (true, now + patience.min(RETURN_PATIENCE));
         }
@@ -101,8 +101,13 @@ impl Peers {
     }
 
     pub fn name_of(&self, peer: PeerId) -> &str {
-        let name = self.live.get(&peer).map(|node| &node.name).or_else(|| self.gone.get(&peer));
+        let name = self.live.get(&peer).map(|node| &node.name).or_else(|| Some(&self.gone.get(&peer)?.0));
         name.map_or("the client", String::as_str)
+    }
+
+    pub fn zone_of(&self, peer: PeerId) -> Option<&Zone> {
+        let zone = self.live.get(&peer).map(|node| &node.zone).or_else(|| Some(&self.gone.get(&peer)?.1));
+        zone.filter(|zone| !zone.is_empty())
     }
 
     pub fn live_names(&self) -> Vec<String> {
@@ -166,7 +171,7 @@ pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
             let absence = Absence { life: member.peer, slots, was_witnessed: known.is_some(), until };
             peers.absences.insert(member.name.clone(), absence);
         }
-        peers.gone.insert(member.peer, member.name.clone());
+        peers.gone.insert(member.peer, (member.name.clone(), member.zone.clone()));
         peers.live.remove(&member.peer);
         rt.on_peer_lost(member.peer);
     }

@@ -12,7 +12,7 @@ use hopstep_protocol::peer::{Abort, Message};
 use hopstep_protocol::{PeerId, TaskId};
 use rustc_hash::FxHashMap;
 
-use super::{Owned, OwnedState, tasks};
+use super::{Owned, OwnedState, choice, tasks};
 use crate::agent::{DebugTask, Records};
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
@@ -116,6 +116,7 @@ pub fn start_backups(rt: &mut Runtime<impl Host>, node: PeerId) {
         rt.owner.backups.originals.insert(task, Original { node, attempt: owned.attempt });
         owned.attempt = rt.owner.backups.last_attempt(task, owned.attempt).saturating_add(1);
         rt.counters.tasks_backed_up += 1;
+        choice::avoid_zone_of(rt, task, node);
         tasks::await_arguments(rt, task);
     }
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::peer::Leeway;
-use hopstep_protocol::{Failure, Member, PeerId};
+use hopstep_protocol::{Failure, Member, PeerId, TaskId, Zone};
 
 use super::Owned;
 use crate::agent::DebugTask;
@@ -31,6 +31,8 @@ pub struct Avoided {
     /// Those that have given it back, the latest last.
     detours: Vec<PeerId>,
     failed: Vec<PeerId>,
+    /// Those in which a node was lost or fell silent with it. Their other nodes may be next.
+    zones: Vec<Zone>,
     failed_starts: u32,
     unreached: u32,
     /// How many lacked the client's version of a package.
@@ -75,6 +77,10 @@ impl Avoided {
         self.failed.push(node);
     }
 
+    pub fn has_zone(&self, zone: &Zone) -> bool {
+        self.zones.contains(zone)
+    }
+
     /// False once it has been on its way to too many nodes as they were lost.
     pub fn note_unreached(&mut self) -> bool {
         self.unreached += 1;
@@ -83,6 +89,16 @@ impl Avoided {
 
     pub fn has(&self, node: PeerId) -> bool {
         self.declined.contains(&node) || self.paused == Some(node) || self.failed.contains(&node)
+    }
+}
+
+/// The task's node has been lost, or has fallen silent.
+pub(super) fn avoid_zone_of(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
+    let (zone, Some(owned)) = (rt.peers.zone_of(node), rt.owner.tasks.get_mut(&task)) else { return };
+    if let Some(zone) = zone {
+        let zones = &mut owned.avoided.get_or_insert_default().zones;
+        zones.retain(|other| other != zone);
+        zones.push(zone.clone());
     }
 }
 
@@ -104,6 +120,8 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
     let cpus = f64::from(options.milli_cpus) / 1000.0;
     if let Some(name) = &options.node {
         match rt.peers.named(name) {
+            // A saved job's earlier owner knew the name, which the cluster has since forgotten.
+            None if owned.attempt > 1 => {}
             None => return Choice::Impossible(format!("the cluster has no node named {name:?}")),
             Some(Some(node)) if !rt.peers.live[&node].keeps_pinned_tasks() => {}
             Some(Some(node)) if fits(rt.peers.live[&node].slots) => return Choice::Node(node),
@@ -124,6 +142,7 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
         && rt.peers.neighbours.is_empty()
         && rt.peers.live.values().any(|node| node.is_draining);
     let unfit = rt.owner.unfit.nodes(&owned.spec.call);
+    let is_elsewhere = |peer: &&PeerId| !avoided.has_zone(&rt.peers.live[peer].zone);
     // A node that was lost is no reason to look at every other.
     if !is_last_call
         && fits(1)
@@ -132,14 +151,24 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
         && avoided.paused.is_none()
         && avoided.failed.iter().all(|it| rt.peers.is_gone(*it))
     {
-        return Choice::Any;
+        if avoided.zones.is_empty() {
+            return Choice::Any;
+        }
+        // It does not queue again. With a whole zone's tasks to place, looking at every node would take too long.
+        let others = rt.peers.neighbours.iter().filter(is_elsewhere);
+        if let Some(&node) = others.min_by_key(|peer| balance::pressure(rt, **peer, client)) {
+            return Choice::Node(node);
+        }
+        if rt.peers.live.iter().all(|(peer, _)| !is_elsewhere(&peer) || !is_open(peer)) {
+            return Choice::Any;
+        }
     }
     // An idle neighbour is as good as any node, and saves looking at them all.
     let is_idle = |peer: &&PeerId| {
         let is_fresh = !avoided.has(**peer) && !avoided.detours.contains(peer) && !unfit.contains(peer);
         fits(rt.peers.live[peer].slots) && is_fresh && balance::pressure(rt, **peer, client) == 0
     };
-    if let Some(&node) = rt.peers.neighbours.iter().find(is_idle) {
+    if let Some(&node) = rt.peers.neighbours.iter().filter(is_elsewhere).find(is_idle) {
         return Choice::Node(node);
     }
     let rank = |(peer, node): &(&PeerId, &Node)| {
@@ -158,6 +187,7 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
             is_paused,
             failed_last,
             is_dedicated,
+            avoided.has_zone(&node.zone),
             gave_back,
             pressure,
             is_far,

@@ -157,7 +157,7 @@ fn can_take(rt: &Runtime<impl Host>, idle: PeerId, task: TaskId) -> bool {
     };
     let is_willing = !node.quiet && !node.is_draining && !rt.peers.dedicated.contains(&idle);
     let (depth, client) = (owned.spec.depth, owned.spec.call.options.tenant.client);
-    let is_avoided = owned.avoided.as_ref().is_some_and(|it| it.has(idle));
+    let is_avoided = owned.avoided.as_ref().is_some_and(|it| it.has(idle) || it.has_zone(&node.zone));
     is_willing && !is_avoided && balance::has_room(rt, idle, client, depth) && !balance::is_slow(rt, idle)
 }
 

@@ -459,6 +459,7 @@ pub fn retry_tasks_on(rt: &mut Runtime<impl Host>, peer: PeerId) {
     let jobs = cancelled.filter(|it| it.spec.depth == 0).map(|it| it.spec.job).collect();
     executor::end_everywhere(rt, jobs);
     for task in lost {
+        super::choice::avoid_zone_of(rt, task, peer);
         if rt.owner.tasks.get_mut(&task).is_some_and(|owned| owned.goes_again_free(peer)) {
             await_arguments(rt, task);
             continue;

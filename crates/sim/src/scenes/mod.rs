@@ -19,6 +19,7 @@ mod owner;
 mod races;
 mod rivals;
 mod slow_programs;
+mod zones;
 
 use std::time::Duration;
 
