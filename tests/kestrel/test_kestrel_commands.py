@@ -128,6 +128,13 @@ def test_every_answer_is_right_through_an_outage(fault):
     assert f"{fault} n3" in report["events"][0]
 
 
+def test_every_answer_is_right_through_the_loss_of_a_zone():
+    options = ["--nodes", 6, "--workers", 1, "--rate", 300, "--duration", 6, "--sessions", 0]
+    report = bench(*options, "--zones", 3, "--entry", "saved", "--fault", "freeze:z0@1")
+    assert report["correct"]
+    assert [event.split()[3] for event in report["events"]] == ["n0,", "n1,"]
+
+
 def test_shards_start_together_and_merge(shared_cluster, tmp_path):
     options = [*LIGHT, "--rate", 800, "--duration", 2, "--sessions", 0]
     options += ["--start-at", time.time() + 15]

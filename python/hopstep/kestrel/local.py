@@ -55,6 +55,7 @@ class LocalCluster:
     folder: Path
     nodes: int
     workers: int
+    zones: int | None
 
     @property
     def file(self) -> str:
@@ -62,18 +63,20 @@ class LocalCluster:
 
     def up(self) -> None:
         """Starts the nodes that are not running."""
-        _hopstep("up", "--nodes", self.nodes, "--workers", self.workers, "--dir", self.folder)
+        zones = ["--zones", self.zones] if self.zones else []
+        size = "--nodes", self.nodes, "--workers", self.workers
+        _hopstep("up", *size, *zones, "--dir", self.folder)
 
-    def pids(self) -> dict[str, int]:
-        status = json.loads(_hopstep("status", "--json", "--cluster", self.file))
-        return {node["name"]: node["pid"] for node in status["nodes"]}
+    def pids(self, zone: str | None = None) -> dict[str, int]:
+        rows = json.loads(_hopstep("status", "--json", "--cluster", self.file))["nodes"]
+        return {row["name"]: row["pid"] for row in rows if zone in (None, row["zone"])}
 
 
 @contextlib.contextmanager
-def local_cluster(nodes: int, workers: int | None) -> Iterator[LocalCluster]:
+def local_cluster(nodes: int, workers: int | None, zones: int | None) -> Iterator[LocalCluster]:
     """Unless `workers` is given, the nodes share this host's cores."""
     with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
-        cluster = LocalCluster(Path(folder), nodes, workers or max(1, cores() // nodes))
+        cluster = LocalCluster(Path(folder), nodes, workers or max(1, cores() // nodes), zones)
         try:
             cluster.up()
             yield cluster

@@ -56,6 +56,7 @@ def add_cluster_options(parser: argparse.ArgumentParser, nodes: int, least_nodes
         type=number(int, 1),
         help="task slots on each local node (default: its share of the cores)",
     )
+    group.add_argument("--zones", type=number(int, 1), help="put local nodes in zones z0, z1...")
     parser.set_defaults(default_nodes=nodes)
 
 
@@ -68,9 +69,11 @@ def connect(args: argparse.Namespace) -> Iterator[tuple[str, LocalCluster | None
     """Connects to the cluster that the options name, and gives its file. Starts it if need be."""
     with contextlib.ExitStack() as cleanup:
         file, local = given_cluster(args), None
+        if file and args.zones:
+            raise RunError("--zones is for a local cluster: a running one has its own")
         if file is None:
             nodes = args.nodes or args.default_nodes
-            local = cleanup.enter_context(local_cluster(nodes, args.workers))
+            local = cleanup.enter_context(local_cluster(nodes, args.workers, args.zones))
             file = local.file
         try:
             hopstep.init(file)

@@ -14,6 +14,7 @@ import hopstep
 from ..errors import RunError, UsageError
 from ..freight import market
 from ..freight.orders import MEDIAN_TASK_MS
+from ..local import LocalCluster
 from ..options import add_cluster_options, connect, given_cluster, has_debugger, number
 from . import report, text
 from .engineers import NODES_PER_COLD_ROUND
@@ -101,7 +102,7 @@ def _add_engineer_options(parser: argparse.ArgumentParser) -> None:
         type=_fault,
         action="append",
         default=[],
-        metavar="KIND[:NODE]@SECOND",
+        metavar="KIND[:NODE|ZONE]@SECOND",
         help="kill or freeze a local node, or attach to a running job; may be repeated",
     )
     add("--outside-faults", action="store_true", help="expect nodes to be lost by other means")
@@ -145,11 +146,15 @@ def _check(args: argparse.Namespace) -> None:
             raise UsageError(why)
 
 
-def _plan(args: argparse.Namespace) -> Plan:
-    nodes, shards = hopstep.nodes(), args.shard[1]
+def _plan(args: argparse.Namespace, local: LocalCluster | None) -> Plan:
+    nodes, shards, faults = hopstep.nodes(), args.shard[1], list[Fault]()
     for fault in args.fault:
-        if fault.node and fault.node not in nodes:
-            raise UsageError(f"there is no node {fault.node!r}")
+        if not fault.node or fault.node in nodes:
+            faults.append(fault)
+        elif local and fault.kind != "attach" and (zone := local.pids(fault.node)):
+            faults += [replace(fault, node=node) for node in zone]
+        else:
+            raise UsageError(f"there is no node {fault.node!r}, and no such zone")
     slots = round(hopstep.cluster_resources()["CPU"])
     generators = args.generators or math.ceil(slots / SLOTS_PER_GENERATOR[args.size] / shards)
     default_sessions = MAX_SESSIONS if args.undebugged or has_debugger() else 0
@@ -169,7 +174,7 @@ def _plan(args: argparse.Namespace) -> Plan:
         sessions=sessions,
         debugged=not args.undebugged,
         pause=args.pause,
-        faults=tuple(args.fault),
+        faults=tuple(faults),
         shards=shards,
         generators=generators,
         outside_faults=args.outside_faults,
@@ -183,7 +188,7 @@ def _measure(args: argparse.Namespace) -> report.Report:
     _check(args)
     steps_per_ms = args.steps_per_ms or market.steps_per_ms()
     with connect(args) as (cluster, local):
-        plan = _plan(args)
+        plan = _plan(args, local)
         stage = Stage(cluster, local, args.shard[0], args.start_at, steps_per_ms)
         saturation = 0.0
         if not (args.rate or args.closed):
