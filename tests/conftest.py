@@ -88,8 +88,9 @@ def make_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Callable[
             connect: bool = True,
             node: str | None = None,
             memory: str | None = None,
+            zones: int | None = None,
         ) -> Cluster:
-            cluster = Cluster(tmp_path_factory.mktemp("private"), nodes, workers, memory)
+            cluster = Cluster(tmp_path_factory.mktemp("private"), nodes, workers, memory, zones)
             cleanup.callback(cluster.close)
             cleanup.callback(hopstep.shutdown)
             cluster.up()

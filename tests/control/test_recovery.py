@@ -41,8 +41,10 @@ def replace_the_first_voters(machines):
     machines.settle()
     for name in machines.names[1:5]:
         machines.stop(name)
-        machines.start(name)
         machines.settle()
+    # Only now, or they would be given each other's votes.
+    machines.start(*machines.names[1:5])
+    machines.settle()
     assert machines.voters() == machines.names[5:10]
     eventually(lambda: not any(machines.store(name).exists() for name in machines.names[1:5]))
 

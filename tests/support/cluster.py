@@ -29,12 +29,20 @@ class Node:
 class Cluster:
     """Nodes `n0`.. under one folder. As a path, it is its `cluster.json`."""
 
-    def __init__(self, folder: Path, nodes: int, workers: int, memory: str | None = None) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        nodes: int,
+        workers: int,
+        memory: str | None = None,
+        zones: int | None = None,
+    ) -> None:
         self.dir = folder
         self.file = str(folder / "cluster.json")
         self.names = [f"n{index}" for index in range(nodes)]
         self.workers = workers
         self._options = ["--memory", memory] if memory else []
+        self._options += ["--zones", str(zones)] if zones else []
         self._started: dict[str, Node] = {}
         self._leaders: dict[str, psutil.Process] = {}
         # Its input ends when this process does, so even a killed test run leaves no cluster.

@@ -93,7 +93,7 @@ pub struct Wait {
 pub struct Group {
     pub leader: Option<String>,
     pub voters: Vec<String>,
-    /// As many voters as the live nodes call for are up and have caught up.
+    /// As many voters as the live nodes call for are up and have caught up, and are spread over the zones.
     pub complete: bool,
     /// Saved jobs wait, while all else goes on.
     pub wait: Option<Wait>,

@@ -118,28 +118,35 @@ impl Crowd {
         stand_in
     }
 
-    /// The CPU time of the first voter's control thread, in seconds.
-    async fn cpu(&self) -> f64 {
-        let time =
-            self.voters[0].runtime.spawn(async { clock_gettime(ClockId::ThreadCPUTime) }).await.unwrap();
-        Duration::try_from(time).unwrap().as_secs_f64()
+    /// The CPU time of the first voter's control thread and of its thread for heartbeats, in seconds.
+    async fn cpu(&self) -> [f64; 2] {
+        let read = async || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap().as_secs_f64();
+        let Control { runtime, life, .. } = &self.voters[0];
+        [runtime.spawn(read()).await.unwrap(), life.start_beat_thread().unwrap().spawn(read()).await.unwrap()]
     }
 
     /// Waits until at most this many are members, and all of `nodes` know it. Then prints what that took.
-    async fn report(&self, what: &str, (began, cpu): (Instant, f64), nodes: &[Arc<StandIn>], live: usize) {
+    async fn report(
+        &self,
+        what: &str,
+        (began, cpu): (Instant, [f64; 2]),
+        nodes: &[Arc<StandIn>],
+        live: usize,
+    ) {
         let roster = || self.voters[0].life.supervisor.replica().unwrap().store.machine.roster();
         while Some(roster()).is_some_and(|it| {
             it.live().count() > live || nodes.iter().any(|node| node.seen.load(Relaxed) < it.version)
         }) {
             sleep(Duration::from_millis(20)).await;
         }
-        let (took, cpu) = (began.elapsed().as_secs_f64(), self.cpu().await - cpu);
+        let (took, now) = (began.elapsed().as_secs_f64(), self.cpu().await);
         sleep(BEAT_EVERY).await;
         let wait = nodes.iter().map(|node| node.longest_wait_ms.swap(0, Relaxed)).max().unwrap();
-        let (share, wronged) = (100.0 * cpu / took, live - roster().live().count());
+        let [raft, beats] = [0, 1].map(|thread| 100.0 * (now[thread] - cpu[thread]) / took);
+        let wronged = live - roster().live().count();
         let term = self.leader().life.leader.borrow().map_or(0, |vote| vote.leader_id.term);
         println!(
-            "{what}: {took:.2} s, term {term}, {share:.0}% busy, a beat waited {wait} ms, {wronged} wrongly evicted"
+            "{what}: {took:.2} s, term {term}, {raft:.0}% + {beats:.0}% busy, a beat waited {wait} ms, {wronged} wrongly evicted"
         );
     }
 }

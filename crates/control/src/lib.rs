@@ -1,8 +1,8 @@
 //! Membership, leases and saved jobs, on Raft.
 //!
 //! Every node is a `member`: it joins, sends heartbeats and asks the leader for things. Up to five also run
-//! a `replica` on a `store`. All of it runs on one thread of its own, and disk work on others, so neither
-//! a busy node nor a slow sync delays a heartbeat.
+//! a `replica` on a `store`. It runs on a thread of its own. A replica answers heartbeats on a second, and does
+//! disk work on others, so neither a busy node, Raft nor a slow sync delays a heartbeat.
 
 mod api;
 mod command;
@@ -84,6 +84,7 @@ impl Control {
                 tokio::spawn(begin(shared.clone(), store, incoming, asked));
                 stopped.await
             });
+            drop(shared.beat_thread.lock().take());
             drop(runtime);
             shared.supervisor.vacate();
         });
@@ -180,7 +181,7 @@ impl Control {
         Group {
             leader: leader.and_then(name),
             voters: wait.as_ref().map_or(voters, |wait| wait.voters.clone()),
-            complete: roster.is_complete() && wait.is_none(),
+            complete: roster.is_complete() && replica::is_spread(&roster) && wait.is_none(),
             wait,
         }
     }

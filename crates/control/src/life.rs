@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use hopstep_protocol::{Guest, PeerId, Silence};
 use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{mpsc, watch};
 
 use crate::command::{RaftNode, RaftNodeId, Vote, raft_id_of};
@@ -50,6 +51,8 @@ pub struct Life {
     /// The replicas that have looked for a leader, and when each last did so with a sealed store.
     sightings: Mutex<HashMap<RaftNodeId, (String, Option<Instant>)>>,
     events: mpsc::UnboundedSender<Event>,
+    /// From when this node first has a replica.
+    pub beat_thread: Mutex<Option<Runtime>>,
 }
 
 impl Life {
@@ -73,7 +76,22 @@ impl Life {
             invited: Mutex::default(),
             sightings: Mutex::default(),
             events,
+            beat_thread: Mutex::default(),
         }
+    }
+
+    /// Where a replica answers heartbeats. On Raft's thread, a crowd of either would hold up the other.
+    pub fn start_beat_thread(&self) -> io::Result<Handle> {
+        let runtime = match &mut *self.beat_thread.lock() {
+            Some(runtime) => runtime.handle().clone(),
+            none => {
+                let mut builder = Builder::new_multi_thread();
+                none.insert(builder.worker_threads(1).thread_name("control-beats").enable_all().build()?)
+                    .handle()
+                    .clone()
+            }
+        };
+        Ok(runtime)
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

@@ -210,6 +210,8 @@ pub struct Progress {
     /// The most that has arrived of a snapshot, in any try.
     pub received_bytes: u64,
     pub is_installing: bool,
+    /// How late its timers have lately fired.
+    pub lateness: Duration,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -268,6 +270,14 @@ impl Connection {
     pub fn pair() -> (Self, Self) {
         let ((to_far, from_near), (to_near, from_far)) = (mpsc::channel(4), mpsc::channel(4));
         (Self::Local(to_far, from_far), Self::Local(to_near, from_near))
+    }
+
+    /// Moves it to the current runtime.
+    pub fn adopt(self) -> io::Result<Self> {
+        match self {
+            Self::Remote(stream) => Ok(Self::Remote(stream.adopt()?.into())),
+            local => Ok(local),
+        }
     }
 
     /// Drop the connection if this is cut short.

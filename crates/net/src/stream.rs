@@ -40,6 +40,14 @@ impl Stream {
         let (socket, writer) = tokio::io::split(socket);
         Self { reader: StreamReader { socket, buffer: BytesMut::new() }, writer: StreamWriter(writer) }
     }
+
+    /// Moves it to the current runtime, so that the one that it came from is never woken for it again.
+    pub fn adopt(self) -> io::Result<Self> {
+        let mut socket = self.reader.socket.unsplit(self.writer.0);
+        handshake::adopt(&mut socket)?;
+        let (socket, writer) = tokio::io::split(socket);
+        Ok(Self { reader: StreamReader { socket, buffer: self.reader.buffer }, writer: StreamWriter(writer) })
+    }
 }
 
 impl StreamReader {

@@ -39,6 +39,8 @@ pub const LEASE: Duration = SUSPECT_AFTER.saturating_sub(Duration::from_millis(5
 pub const LONGEST_BEAT_ROUND: Duration = Duration::from_micros(1_666_666);
 /// The most that one tick counts for. A voter that was frozen or starved did not hear silence.
 pub const LONGEST_VOTER_TICK: Duration = Duration::from_millis(250);
+/// In place of `SUSPECT_AFTER`, for the voters alone, while a large share of the nodes is silent.
+pub const SUSPECT_CROWD_AFTER: Duration = Duration::from_secs(8);
 /// A voter counts a node as alive for this long after its heartbeat.
 pub const RECENTLY_HEARD: Duration = Duration::from_secs(2);
 /// The voters expire a silent session once no node has listed it as a guest for this long.
@@ -58,7 +60,11 @@ const _: () = {
         is_shorter(&[LONGEST_BEAT_ROUND], REPEAT_LAPSE_AFTER),
         "a report can be withdrawn before it counts twice"
     );
-    assert!(is_shorter(&[SUSPECT_AFTER], GRACE), "a silent node is evicted before its channels end");
+    assert!(
+        is_shorter(&[SUSPECT_AFTER], SUSPECT_CROWD_AFTER),
+        "a crowd's leases end before any eviction too"
+    );
+    assert!(is_shorter(&[SUSPECT_CROWD_AFTER], GRACE), "a silent node is evicted before its channels end");
 };
 
 // What a peer makes of another's silence.
@@ -193,7 +199,7 @@ const _: () = {
         !is_shorter(&[ERROR_WITHIN], ATTACH_WITHIN.saturating_add(SHORTEST_ATTACH_WAIT.saturating_mul(2))),
         "an attach ends in time"
     );
-    assert!(is_shorter(&[SUSPECT_AFTER], MATCH_WAITS), "a match outwaits an eviction");
+    assert!(is_shorter(&[SUSPECT_CROWD_AFTER], MATCH_WAITS), "a match outwaits an eviction");
     assert!(is_shorter(&[MATCH_ROUND], KEEP_MATCH_FOR), "a match is renewed before it runs on");
     assert!(
         is_shorter(&[MATCH_WAITS, KEEP_MATCH_FOR], KEEP_FAILED_FRAMES_FOR),

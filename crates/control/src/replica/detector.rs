@@ -3,11 +3,12 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use hopstep_protocol::timing::{LONGEST_VOTER_TICK, RECENTLY_HEARD, SUSPECT_AFTER};
+use hopstep_protocol::timing::{LONGEST_VOTER_TICK, RECENTLY_HEARD, SUSPECT_AFTER, SUSPECT_CROWD_AFTER};
 use hopstep_protocol::{Guest, Member, PeerId, Silence};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use super::lateness::Lateness;
 use super::sessions::Leases;
 use crate::roster::{Record, Roster};
 use crate::wire::Report;
@@ -20,6 +21,8 @@ const FIRST_BEAT_GRACE: Duration = Duration::from_secs(5);
 const KNOCK_EVERY: Duration = Duration::from_secs(1);
 /// A node that beats is suspected once its port has been shut this many times in a row.
 const MOST_FAILED_KNOCKS: u32 = 5;
+/// Silent nodes are a crowd if they are more than this many, and more than one in this many.
+const CROWD: (usize, usize) = (20, 5);
 
 /// Times are on the failure detector's own clock.
 #[derive(Default)]
@@ -44,6 +47,7 @@ struct Notes {
     asked_at: Option<Duration>,
     files: HashMap<PeerId, File>,
     leases: Leases,
+    lateness: Lateness,
 }
 
 #[derive(Default)]
@@ -55,10 +59,16 @@ pub struct Listening<'w>(&'w Detector, PeerId);
 impl Detector {
     pub async fn keep_time(&self) {
         loop {
-            let before = Instant::now();
-            sleep(TICK).await;
+            // Uneven, or it would fall into step with a throttle, and never be late.
+            let (before, pause) = (Instant::now(), TICK.mul_f64(0.5 + rand::random::<f64>()));
+            sleep(pause).await;
             self.tick(before.elapsed());
+            self.0.lock().lateness.note(pause, before.elapsed());
         }
+    }
+
+    pub fn lateness(&self) -> Duration {
+        self.0.lock().lateness.reported()
     }
 
     fn tick(&self, elapsed: Duration) {
@@ -108,12 +118,13 @@ impl Detector {
         accused: &[PeerId],
         shut: &[PeerId],
     ) -> (Report, Vec<&'r Member>) {
-        let Notes { now, asked_at, files, leases } = &mut *self.0.lock();
+        let Notes { now, asked_at, files, leases, .. } = &mut *self.0.lock();
         let (now, last_asked) = (*now, asked_at.replace(*now));
         let was_isolated = last_asked.is_none_or(|at| now > at + ISOLATED_AFTER);
         let (mut report, mut to_knock) = (Report::default(), Vec::new());
         // Lives that come from an interim group have to find this one first.
         let has_moved = roster.took_over.is_some_and(|it| it.from.is_some() && it.at > newcomers_after);
+        let (patience, accused) = (patience(roster, files, now), HashSet::<&PeerId>::from_iter(accused));
         for Record { member, joined_at, .. } in roster.live() {
             let is_new = (has_moved || !was_isolated) && *joined_at > newcomers_after;
             let first_due = if is_new { now + FIRST_BEAT_GRACE } else { now };
@@ -128,7 +139,7 @@ impl Detector {
                 file.failed_knocks = 0;
             }
             let is_unreachable = file.is_gone || file.failed_knocks >= MOST_FAILED_KNOCKS;
-            if file.is_condemned || is_unreachable || now >= file.excused_until + SUSPECT_AFTER {
+            if file.is_condemned || is_unreachable || now >= file.excused_until + patience {
                 file.is_condemned |= accused.contains(&member.peer);
                 report.suspects.push(member.peer);
                 report.condemned.extend(file.is_condemned.then_some(member.peer));
@@ -155,6 +166,21 @@ impl Detector {
         let Notes { now, files, .. } = &mut *self.0.lock();
         change(files.entry(peer).or_default(), *now)
     }
+}
+
+/// When many fall silent together and no one zone explains it, the voters may be starved, and evicting them all
+/// would bring them all back at once.
+fn patience(roster: &Roster, files: &HashMap<PeerId, File>, now: Duration) -> Duration {
+    let is_overdue = |file: &File| !file.is_gone && now >= file.excused_until + RECENTLY_HEARD;
+    let mut zones = HashMap::<&str, usize>::new();
+    for Record { member, .. } in roster.live().filter(|it| files.get(&it.member.peer).is_some_and(is_overdue))
+    {
+        *zones.entry(&member.zone).or_default() += 1;
+    }
+    let explained = zones.iter().filter(|(zone, _)| !zone.is_empty()).map(|(_, count)| *count).max();
+    let unexplained = zones.values().sum::<usize>() - explained.unwrap_or(0);
+    let is_crowd = unexplained > CROWD.0 && unexplained * CROWD.1 > roster.live_count();
+    if is_crowd { SUSPECT_CROWD_AFTER } else { SUSPECT_AFTER }
 }
 
 impl Listening<'_> {
@@ -240,6 +266,37 @@ mod tests {
         assert_eq!(after(&detector, TICK, &[NODE]).suspects, []);
         (0..600).for_each(|_| detector.tick(TICK));
         assert_eq!(after(&detector, TICK, &[NODE]).suspects, []);
+    }
+
+    #[test]
+    fn a_silent_crowd_gets_longer_unless_one_zone_explains_it() {
+        // 150 nodes, of which the first few are silent. Gives the time until they are all suspects.
+        let suspected_after = |silent: u64, zone: fn(u64) -> &'static str| {
+            let (detector, mut roster) = (Detector::default(), Roster::default());
+            for n in 0..150 {
+                let member = Member {
+                    name: n.to_string(),
+                    peer: PeerId(n),
+                    zone: zone(n).into(),
+                    ..Member::default()
+                };
+                roster.join(member, n + 1);
+            }
+            let links: Vec<_> = (0..150).map(|n| detector.listen(PeerId(n))).collect();
+            let mut waited = Duration::ZERO;
+            while detector.report(&roster, 0, &[], &[]).0.suspects.len() as u64 != silent {
+                detector.tick(TICK);
+                waited += TICK;
+                links[silent as usize..].iter().for_each(|link| assert!(link.hear(None, Vec::new())));
+            }
+            waited
+        };
+        let in_blocks = |n| ["a", "b", "c"][n as usize / 50];
+        assert_eq!(suspected_after(30, |_| ""), SUSPECT_AFTER);
+        assert_eq!(suspected_after(31, |_| ""), SUSPECT_CROWD_AFTER);
+        assert_eq!(suspected_after(60, in_blocks), SUSPECT_AFTER);
+        assert_eq!(suspected_after(100, in_blocks), SUSPECT_CROWD_AFTER);
+        assert_eq!(suspected_after(60, |n| ["a", "b", "c"][n as usize % 3]), SUSPECT_CROWD_AFTER);
     }
 
     #[test]

@@ -28,15 +28,16 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
 type Reports = BTreeMap<RaftNodeId, Report>;
 
-/// What is on a majority's lists.
+/// What is on a majority's lists, in order.
 fn agreed<T: Ord + Copy>(
     raft_membership: &RaftMembership,
     reports: &Reports,
     list: fn(&Report) -> &Vec<T>,
 ) -> Vec<T> {
-    let named: BTreeSet<_> = reports.values().flat_map(list).copied().collect();
-    let lists =
-        |raft_node, item: &T| reports.get(&raft_node).is_some_and(|report| list(report).contains(item));
+    let lists: BTreeMap<_, BTreeSet<_>> =
+        reports.iter().map(|(id, it)| (*id, list(it).iter().collect())).collect();
+    let named: BTreeSet<_> = lists.values().flatten().map(|item| **item).collect();
+    let lists = |raft_node, item: &T| lists.get(&raft_node).is_some_and(|list| list.contains(item));
     named
         .into_iter()
         .filter(|item| is_majority(raft_membership, |raft_node| lists(raft_node, item)))
@@ -59,8 +60,10 @@ impl Replica {
             let condemned = agreed(&raft_membership, &reports.borrow(), |report| &report.condemned);
             let roster = self.store.machine.roster();
             let live = roster.live().map(|record| &record.member);
-            let (names, peers): (Vec<_>, Vec<_>) =
-                live.filter(|it| condemned.contains(&it.peer)).map(|it| (it.name.as_str(), it.peer)).unzip();
+            let (names, peers): (Vec<_>, Vec<_>) = live
+                .filter(|it| condemned.binary_search(&it.peer).is_ok())
+                .map(|it| (it.name.as_str(), it.peer))
+                .unzip();
             // A leader that evicted itself would restart in time to go on leading, and would admit itself.
             // A successor cannot call this node, so it needs a majority of the others.
             let is_staying = |voter: &_| {
@@ -147,7 +150,8 @@ impl Replica {
             let (is_sealed, applied) =
                 (self.store.seal_state() == Seal::Whole, self.store.machine.applied().index());
             let (received_bytes, is_installing) = *self.receiving.lock();
-            let progress = Progress { is_sealed, applied, received_bytes, is_installing };
+            let lateness = self.supervisor.detector.lateness();
+            let progress = Progress { is_sealed, applied, received_bytes, is_installing, lateness };
             connection.send(Report { free_bytes: self.store.free_bytes(), progress, ..report }).await?;
         }
     }

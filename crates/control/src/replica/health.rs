@@ -8,9 +8,10 @@ use openraft::LogIdOptionExt;
 use tokio::time::{Instant, sleep};
 
 use super::Replica;
+use super::lateness::can_relieve;
 use super::rpc::time_for;
 use crate::command::{RaftMembership, RaftNodeId, is_majority, raft_id_of};
-use crate::roster::Roster;
+use crate::roster::{self, Roster};
 use crate::wire::Progress;
 
 /// A voter that restarts within this time stays a voter, which saves copying the store.
@@ -23,6 +24,8 @@ const REST_FOR: Duration = Duration::from_secs(60);
 const CHECK_EVERY: Duration = Duration::from_millis(200);
 /// How long a leader may be stuck behind another voter, or get no reports from a majority.
 const HAND_OVER_AFTER: Duration = Duration::from_secs(3);
+/// How long it may be slow beside voters that are not.
+const RELIEVE_AFTER: Duration = Duration::from_millis(1500);
 
 /// The leader's notes on one replica.
 #[derive(Clone, Copy)]
@@ -98,9 +101,26 @@ impl Replica {
         all
     }
 
-    /// A leader whose disk hangs, or that reaches too few voters, still sends heartbeats, so nobody would replace it.
+    /// The voter to take over from this leader, if that is slow and half of the others are not.
+    fn relief(&self, all: &BTreeMap<RaftNodeId, Progress>) -> Option<RaftNodeId> {
+        let (own, roster) = (self.supervisor.detector.lateness(), self.store.machine.roster());
+        let is_ready =
+            |it: &&roster::Record| roster.ready.contains(&it.member.peer) && !it.member.is_draining();
+        let quick = roster.raft_membership.voter_ids().filter_map(|voter| {
+            let progress = all.get(&voter).filter(|it| can_relieve(it.lateness, own))?;
+            roster.living(&roster.raft_membership.get_node(&voter)?.name).filter(is_ready)?;
+            (voter != self.life.raft_node).then_some((progress.applied, voter))
+        });
+        let quick: Vec<_> = quick.collect();
+        let are_enough = quick.len() >= roster.raft_membership.voter_ids().count() / 2;
+        quick.into_iter().max().filter(|_| are_enough).map(|(_, voter)| voter)
+    }
+
+    /// A leader that is slow, whose disk hangs, or that reaches too few voters still sends heartbeats, so nobody
+    /// would replace it.
     pub(super) async fn hand_over_when_unfit(&self) {
         let (me, mut reached, mut well_at) = (self.life.raft_node, None, Instant::now());
+        let mut quick_at = Instant::now();
         loop {
             sleep(CHECK_EVERY).await;
             let (all, raft_membership) = (self.progress_of_all(), self.raft_membership());
@@ -118,6 +138,18 @@ impl Replica {
                 // An error from Raft means that it has stopped, which ends this task too.
                 let _ = self.raft.trigger().transfer_leader(successor).await;
                 well_at = Instant::now();
+            }
+            match self.relief(&all) {
+                Some(successor) if quick_at.elapsed() > RELIEVE_AFTER => {
+                    tracing::warn!(
+                        "{} hands on its leadership, as its machine is slow",
+                        self.life.config.me.name
+                    );
+                    let _ = self.raft.trigger().transfer_leader(successor).await;
+                    quick_at = Instant::now();
+                }
+                Some(_) => {}
+                None => quick_at = Instant::now(),
             }
         }
     }

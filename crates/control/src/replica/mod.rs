@@ -2,15 +2,18 @@
 
 mod admission;
 mod backups;
+mod chunks;
 mod clock;
 mod compaction;
 mod detector;
 mod election;
 mod eviction;
 mod feed;
+mod forgetting;
 mod founding;
 mod health;
 mod interim;
+mod lateness;
 mod leader;
 mod leaving;
 mod ports;
@@ -18,6 +21,7 @@ mod recovery;
 mod repair;
 mod rpc;
 mod sessions;
+mod spread;
 mod successor;
 mod supervisor;
 mod verdict;
@@ -36,7 +40,9 @@ use openraft::raft::ClientWriteResponse;
 use openraft::{Raft, RaftMetrics};
 use parking_lot::Mutex;
 pub use recovery::{answer_recovery, keep_floor};
+pub use spread::is_spread;
 pub use supervisor::{Source, Supervisor, hold_post};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -48,6 +54,7 @@ use crate::wire::{Backoff, Connection, Progress, Purpose, Service};
 pub struct Replica {
     life: Arc<Life>,
     supervisor: Arc<Supervisor>,
+    beat_thread: Handle,
     pub store: Store,
     pub raft: Raft<Types, Machine>,
     /// The vote of the leader that this replica follows, or is.
@@ -59,7 +66,7 @@ pub struct Replica {
     /// While this one leads: the nodes whose ports it cannot connect to.
     shut_ports: Mutex<Vec<PeerId>>,
     /// The most that has arrived of a snapshot since one was installed, and whether that is being done.
-    receiving: Mutex<(u64, bool)>,
+    receiving: Arc<Mutex<(u64, bool)>>,
     drains: tokio::sync::Mutex<()>,
     /// Jobs that have been let in but are not yet applied.
     admitted_bytes: AtomicU64,
@@ -70,17 +77,25 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub async fn serve(&self, service: Service, connection: Connection) -> io::Result<()> {
-        // Boxed, so that each of a thousand heartbeat tasks is no larger than it needs to be.
-        let serving = async move {
-            match service {
-                Service::Heartbeat { name, peer } => Box::pin(self.feed(&name, peer, connection)).await,
-                Service::Orders { relayed } => Box::pin(self.take_orders(relayed, connection)).await,
-                Service::Reports => Box::pin(self.give_reports(connection)).await,
-                Service::Floor => Box::pin(self.give_floor(connection)).await,
-                Service::Raft => Box::pin(self.answer_raft(connection)).await,
+    pub async fn serve(self: Arc<Self>, service: Service, connection: Connection) -> io::Result<()> {
+        match service {
+            Service::Heartbeat { name, peer } => {
+                let thread = self.beat_thread.clone();
+                let feeding =
+                    async move { self.until_stopped(self.feed(&name, peer, connection.adopt()?)).await };
+                thread.spawn(feeding).await?
             }
-        };
+            // Boxed, so that each of a thousand heartbeat tasks is no larger than it needs to be.
+            Service::Orders { relayed } => {
+                self.until_stopped(Box::pin(self.take_orders(relayed, connection))).await
+            }
+            Service::Reports => self.until_stopped(Box::pin(self.give_reports(connection))).await,
+            Service::Floor => self.until_stopped(Box::pin(self.give_floor(connection))).await,
+            Service::Raft => self.until_stopped(Box::pin(self.answer_raft(connection))).await,
+        }
+    }
+
+    async fn until_stopped(&self, serving: impl Future<Output = io::Result<()>>) -> io::Result<()> {
         let mut stopped = self.stopped.subscribe();
         tokio::select! {
             result = serving => result,
@@ -149,6 +164,7 @@ impl Replica {
                     self.find_shut_ports(),
                     self.repair(),
                     self.sweep(),
+                    self.forget_old_names(),
                     self.hand_over_when_unfit()
                 )
             };

@@ -11,7 +11,8 @@ use tokio::time::timeout;
 
 use super::Replica;
 use super::health::Troubles;
-use crate::command::{Command, LogId, RaftMembership, RaftNode, RaftNodeId, raft_id_of};
+use super::spread::Spread;
+use crate::command::{Command, LogId, RaftMembership, RaftNode, RaftNodeId};
 use crate::roster::{Roster, voters_for};
 
 const CHECK_EVERY: Duration = Duration::from_millis(200);
@@ -27,6 +28,8 @@ struct Survey<'a> {
     matched: BTreeMap<RaftNodeId, Option<LogId>>,
     /// Nodes that should not be replicas.
     unfit: BTreeSet<RaftNodeId>,
+    /// One of those is only in too crowded a zone.
+    is_swap: bool,
     strikes: &'a BTreeMap<RaftNodeId, u32>,
 }
 
@@ -51,7 +54,9 @@ impl Survey<'_> {
         if learners != all_learners {
             return Some(Change::RemoveNodes(&all_learners - &learners));
         }
-        let candidates = self.candidates(vacancies - learners.len());
+        let spread =
+            Spread { roster: self.roster, raft_membership: self.raft_membership, unfit: &self.unfit };
+        let candidates = spread.candidates(vacancies - learners.len(), self.strikes, self.is_swap);
         if !candidates.is_empty() {
             return Some(Change::AddNodes(candidates));
         }
@@ -80,28 +85,6 @@ impl Survey<'_> {
         self.raft_membership.voter_ids().filter(is_ready).max_by_key(|raft_node| self.matched.get(raft_node))
     }
 
-    /// The longest-lived nodes that are not replicas, on other hosts than the replicas where there is a choice.
-    /// Those that have got stuck before come last.
-    fn candidates(&self, count: usize) -> BTreeMap<RaftNodeId, RaftNode> {
-        let mut chosen = BTreeMap::new();
-        for _ in 0..count {
-            let replicas = self.raft_membership.nodes().chain(&chosen);
-            let hosts: Vec<_> = replicas.map(|(_, raft_node)| host_of(&raft_node.address)).collect();
-            let free = self.roster.live().filter(|record| {
-                let raft_node = raft_id_of(&record.member.name);
-                self.raft_membership.get_node(&raft_node).is_none()
-                    && !chosen.contains_key(&raft_node)
-                    && !self.unfit.contains(&raft_node)
-            });
-            let best = free.min_by_key(|it| {
-                let strikes = self.strikes.get(&raft_id_of(&it.member.name));
-                (strikes, hosts.contains(&host_of(&it.member.address)), it.joined_at)
-            });
-            chosen.extend(best.map(|it| (raft_id_of(&it.member.name), RaftNode::of(&it.member))));
-        }
-        chosen
-    }
-
     /// The voters' lives whose logs reach their own joining.
     fn ready(&self) -> Vec<PeerId> {
         let is_voter = |raft_node| {
@@ -116,10 +99,6 @@ impl Survey<'_> {
     }
 }
 
-fn host_of(address: &str) -> &str {
-    address.rsplit_once(':').map_or(address, |(host, _)| host)
-}
-
 impl Replica {
     pub(super) async fn repair(&self) {
         let (mut troubles, mut rosters) = (Troubles::default(), self.store.machine.watch_roster());
@@ -132,12 +111,22 @@ impl Replica {
                 tracing::debug!("the number of voters is {logged}");
             }
             let progress = self.progress_of_all();
-            let unfit = troubles.unfit(&roster, &raft_membership, &progress);
+            let mut unfit = troubles.unfit(&roster, &raft_membership, &progress);
+            // It votes on until its successor has caught up, as a voter that is draining does.
+            let spread = Spread { roster: &roster, raft_membership: &raft_membership, unfit: &unfit };
+            let surplus = spread.surplus(self.life.raft_node).filter(|_| roster.is_complete());
+            unfit.extend(surplus);
             let mut matched = self.metrics(|metrics| metrics.replication.clone()).unwrap_or_default();
             matched.retain(|raft_node, _| progress.get(raft_node).is_some_and(|it| it.is_sealed));
-            let strikes = &troubles.strikes;
-            let survey =
-                Survey { roster: &roster, raft_membership: &raft_membership, matched, unfit, strikes };
+            let (strikes, is_swap) = (&troubles.strikes, surplus.is_some());
+            let survey = Survey {
+                roster: &roster,
+                raft_membership: &raft_membership,
+                matched,
+                unfit,
+                is_swap,
+                strikes,
+            };
             let ready = survey.ready();
             // A roster from before this leader's term may lack what is already committed.
             let is_current = self.store.machine.applied().map(|id| id.leader_id)
@@ -158,7 +147,7 @@ impl Replica {
             if let Err(why) = outcome {
                 tracing::debug!("the voters stay as they are for now: {why}");
             }
-            let pause = if roster.is_complete() { CHECK_EVERY } else { CHECK_WHILE_CHANGING };
+            let pause = if roster.is_complete() && !is_swap { CHECK_EVERY } else { CHECK_WHILE_CHANGING };
             let _ = timeout(pause, rosters.changed()).await;
         }
     }

@@ -16,10 +16,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
+use super::chunks::{self, CHUNK_WITHIN};
 use crate::command::{LogId, RaftNode, RaftNodeId, Types, Vote, size_of};
 use crate::interim::GroupId;
 use crate::life::Life;
-use crate::store::{Chunk, Image, Machine, Spool, blocking};
+use crate::store::{Image, Machine, Spool, blocking};
 use crate::wire::{Connection, Purpose, Service, within};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
@@ -27,8 +28,6 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 const SLOWEST_SYNCS: Duration = Duration::from_secs(12);
 /// A follower that stores data more slowly than this is taken to be stuck.
 const SLOWEST_BYTES_PER_SECOND: u64 = 2 << 20;
-/// For a snapshot's chunk of about 1 MiB, however slow the link.
-const CHUNK_WITHIN: Duration = Duration::from_secs(120);
 
 pub(super) fn time_for(bytes: u64) -> Duration {
     ANSWER_WITHIN + Duration::from_secs(bytes / SLOWEST_BYTES_PER_SECOND)
@@ -40,7 +39,7 @@ enum Call {
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     Transfer(TransferLeaderRequest<Types>),
-    /// Chunks follow, and then an empty one.
+    /// Chunks follow, each once the last is answered, and then an empty one.
     Snapshot(Vote, SnapshotMetaOf<Types>),
 }
 
@@ -98,18 +97,20 @@ impl Replica {
 
     async fn receive_image(&self, connection: &mut Connection) -> io::Result<Image> {
         let folder = self.store.folder.clone();
-        let mut spool = blocking(move || Spool::new(&folder)).await?;
-        let mut bytes = 0;
-        loop {
-            let chunk: Chunk = within(CHUNK_WITHIN, connection.recv()).await?;
-            if chunk.is_empty() {
-                return blocking(move || spool.finish()).await;
-            }
-            bytes += size_of(&chunk);
-            spool = blocking(move || spool.push(&chunk).map(|()| spool)).await?;
-            let mut receiving = self.receiving.lock();
-            receiving.0 = receiving.0.max(bytes);
-        }
+        let spool = blocking(move || Spool::new(&folder)).await?;
+        let (spool, ..) = chunks::receive(
+            connection,
+            (spool, 0, self.receiving.clone()),
+            |(spool, bytes, receiving), chunk| {
+                spool.push(&chunk)?;
+                *bytes += size_of(&chunk);
+                let mut receiving = receiving.lock();
+                receiving.0 = receiving.0.max(*bytes);
+                Ok(())
+            },
+        )
+        .await?;
+        blocking(move || spool.finish()).await
     }
 }
 
@@ -179,10 +180,10 @@ impl Caller {
             bytes += size_of(&chunk);
             if chunk.is_empty() {
                 drop(image);
-                // The socket may still be full of earlier chunks, and installing copies them all.
+                // The last chunk may still be on its way to the disk, and installing copies them all.
                 return within(time_for(bytes) + CHUNK_WITHIN, connection.call(chunk)).await;
             }
-            within(CHUNK_WITHIN, connection.send(chunk)).await?;
+            chunks::send(&mut connection, chunk).await?;
         }
     }
 }

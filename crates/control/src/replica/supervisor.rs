@@ -11,6 +11,7 @@ use openraft::storage::RaftLogStorage;
 use openraft::{Raft, SnapshotPolicy, StorageHelper};
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::task::JoinSet;
 
 use super::Replica;
 use super::detector::Detector;
@@ -316,7 +317,10 @@ async fn serve_term(
 
     let replica = start(life, supervisor, store, floor, founds).await?;
     supervisor.state.send_replace(State::Running(replica.clone()));
-    let duties = async { tokio::join!(replica.lead(), replica.compact(), supervisor.detector.keep_time()).0 };
+    // Silence counts only while the thread that would hear a heartbeat runs.
+    let (mut clock, timed) = (JoinSet::new(), supervisor.clone());
+    clock.spawn_on(async move { timed.detector.keep_time().await }, &replica.beat_thread);
+    let duties = async { tokio::join!(replica.lead(), replica.compact()).0 };
     let ending = tokio::select! {
         why = replica.follow_leader() => Err(why),
         why = replica.store.damage() => Err(why),
@@ -396,6 +400,7 @@ async fn start(
     floor: Floor,
     founds: bool,
 ) -> io::Result<Arc<Replica>> {
+    let beat_thread = life.start_beat_thread()?;
     let promise = Vote { committed: false, ..floor.vote };
     if !founds && store.log.vote() < Some(promise) {
         store.log.save_vote(&promise).await?;
@@ -413,13 +418,14 @@ async fn start(
     Ok(Arc::new(Replica {
         life: life.clone(),
         supervisor: supervisor.clone(),
+        beat_thread,
         store,
         raft,
         leader: watch::Sender::default(),
         free_bytes: Mutex::default(),
         reported: Mutex::default(),
         shut_ports: Mutex::default(),
-        receiving: Mutex::default(),
+        receiving: Arc::default(),
         drains: Default::default(),
         admitted_bytes: 0.into(),
         backups: Default::default(),

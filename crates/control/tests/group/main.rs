@@ -6,3 +6,4 @@ mod figures;
 mod jobs;
 mod membership;
 mod rig;
+mod spread;

@@ -71,6 +71,8 @@ pub struct Rig {
     pub addresses: Vec<String>,
     /// Where the others are told to find a node, if not where it listens.
     pub advertised: HashMap<usize, String>,
+    /// Each node's, if they have any.
+    pub zones: Vec<&'static str>,
     credential: Credential,
     folder: TempDir,
 }
@@ -88,6 +90,7 @@ impl Rig {
             store_limit_bytes: DEFAULT_STORE_LIMIT_BYTES,
             addresses: ports.iter().map(|port| port.local_addr().unwrap().to_string()).collect(),
             advertised: HashMap::new(),
+            zones: Vec::new(),
             credential: Authority::create().unwrap().issue(&identity).unwrap(),
             folder: TempDir::new().unwrap(),
         }
@@ -135,6 +138,7 @@ impl Rig {
                 pid: 1,
                 data_dir,
                 up: true,
+                zone: self.zones.get(index).copied().unwrap_or_default().into(),
                 ..Member::default()
             },
             join: (self.addresses.iter().enumerate().take(5))

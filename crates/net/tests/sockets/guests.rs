@@ -83,6 +83,31 @@ async fn a_new_life_of_a_name_ends_the_old_one() {
 }
 
 #[tokio::test]
+async fn a_guest_learns_that_a_forgotten_name_has_gone_and_that_it_has_come_back() {
+    let (world, [mut first, second]) = World::start(&[]).await;
+    let old = Member {
+        name: "old".into(),
+        peer: PeerId::node(7),
+        incarnation: 5,
+        number: 3,
+        ..world.members[0].clone()
+    };
+    let unheard = Member { name: "unheard".into(), peer: PeerId::node(8), number: 5, ..old.clone() };
+    let told = [old.clone(), unheard];
+    first.ask(move |net| told.iter().for_each(|it| net.set_member(it))).await;
+    second.ask(|net| net.forget(&["old"], 4)).await;
+    let mut guest = world.guest("ada", "n0").await;
+    first.kill().await;
+    guest.expect(PATIENCE, Event::Member(Member { up: false, ..old.clone() })).await;
+    assert!(guest.ask(|net| net.members().any(|it| it.name == "unheard" && it.up)).await);
+
+    let back = Member { peer: PeerId::node(9), incarnation: 1, number: 6, ..old };
+    let told = back.clone();
+    second.tell(move |net| net.set_member(&told));
+    guest.expect(PATIENCE, Event::Member(back)).await;
+}
+
+#[tokio::test]
 async fn the_directory_finds_a_guest() {
     let (world, [mut gateway, mut far]) = World::start(&[]).await;
     let mut guest = world.guest("ada", "n0").await;
