@@ -108,6 +108,17 @@ class Machines:
         for name in names:
             self.processes.pop(name).wait()
 
+    def reboot(self) -> None:
+        """As `kill` of all, but the machines also forget the voters' notes, as real ones do."""
+        self.kill()
+        heads = [file.read_text().split()[2] for file in self.dir.glob("*/control/voters")]
+        clusters = tuple(f"{int(head.rstrip(','), 16):x}-" for head in heads)
+        for note in Path("/dev/shm").glob("hopstep-note-*-synced"):
+            with contextlib.suppress(FileNotFoundError):
+                if note.readlink().name.startswith(clusters):
+                    note.unlink()
+                    note.with_name(note.name.replace("synced", "salt")).unlink()
+
     def stop(self, name: str) -> None:
         self.processes[name].terminate()
         assert self.processes[name].wait(PATIENCE) == 0

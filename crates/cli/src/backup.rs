@@ -110,5 +110,9 @@ pub fn restore(RestoreArgs { file, data_dir }: RestoreArgs) -> Result<()> {
     let contents = restored.with_context(|| format!("cannot restore {}", file.display()))?;
     say(format_args!("Restored {contents} to {}.", data_dir.display()));
     say("Start the new cluster's first node on that folder, and the others on empty ones.");
+    say(
+        "Move the old nodes' data folders out of their reach before they boot, or give the new cluster and all its",
+    );
+    say("clients new credentials. Otherwise the old nodes save again, and a key can then have two results.");
     Ok(())
 }

@@ -38,6 +38,6 @@ pub async fn recover(args: RecoverArgs, cluster: Option<&Path>) -> Result<()> {
         .await
         .ok()
         .context("the token was taken, but the voters are not yet complete: see `hopstep status`")?;
-    say("Saving goes on.");
+    say(format_args!("Saving goes on.\n{}.", hopstep_control::MOVE_OLD_FOLDERS));
     Ok(())
 }

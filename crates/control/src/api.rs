@@ -16,6 +16,11 @@ pub const DEFAULT_RETENTION: Duration = Duration::from_secs(24 * 60 * 60);
 pub const DEFAULT_STORE_LIMIT_BYTES: u64 = 8 << 30;
 /// A piece may pass this by one row.
 pub const MAX_BACKUP_PIECE_BYTES: usize = 2 << 20;
+/// In the data folder of a node that waits. It may hold a token.
+pub const TOKEN_FILE: &str = "accept-data-loss";
+/// What an operator must do about nodes that a token or a restore leaves out. Nothing else can tell them.
+pub const MOVE_OLD_FOLDERS: &str = "Move the data folders of the nodes that are given up out of their reach before they \
+                                    boot, or they may save again as a second cluster";
 /// Begins a line of the log that says which voters are missing.
 pub const NEEDS_VOTERS: &str = "waiting for a majority of the voters with their own stores";
 /// Begins one that says that waiting longer will not help.
@@ -35,7 +40,7 @@ pub struct Config {
     pub is_first_start: bool,
     /// The cluster has no other nodes than this one and those on its join list.
     pub lists_all: bool,
-    /// Go on without the missing voters. It acts only on the log that a waiting node printed it for.
+    /// Go on without the missing voters. It acts once, on the log that a waiting node printed it for.
     pub accept_data_loss: Option<u32>,
     /// How long a result is kept. The leader's setting counts.
     pub retention: Duration,
@@ -80,7 +85,7 @@ pub enum Event {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Wait {
     pub voters: Vec<String>,
-    /// Those of them that do not answer.
+    /// Those of them that do not answer. For an only voter, the nodes that it waits for.
     pub missing: Vec<String>,
     /// What `--accept-data-loss` must say.
     pub token: u32,

@@ -32,7 +32,7 @@ use hopstep_protocol::{Guest, PeerId, Silence};
 use interim::InterimChange;
 use life::Life;
 pub use member::boot_time;
-use store::Store;
+use store::{Notes, Store};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
@@ -87,6 +87,10 @@ impl Control {
             drop(shared.beat_thread.lock().take());
             drop(runtime);
             shared.supervisor.vacate();
+            // A script's own cluster would leave them behind at every run.
+            if shared.has_joined() && shared.config.join.is_empty() && !shared.has_fellow_voters() {
+                let _ = shared.notes.forget();
+            }
         });
         let thread = Some((stop, thread.map_err(Error::Thread)?));
         Ok((Self { life, runtime: handle, requests, thread }, events))
@@ -257,6 +261,7 @@ async fn begin(
     if let Some(store) = store.as_ref().filter(|store| !may_found && !store.is_restored()) {
         life.set_cluster(store.cluster.id);
     }
+    tokio::task::spawn_blocking(Notes::sweep);
     tokio::spawn(serve::accept(life.clone(), incoming));
     if let Some(store) = store.as_ref().filter(|store| store.is_restored())
         && let Err(why) = replica::found_restored(&life, store).await

@@ -13,10 +13,10 @@ use tokio::sync::{mpsc, watch};
 
 use crate::command::{RaftNode, RaftNodeId, Vote, raft_id_of};
 use crate::interim::GroupId;
-use crate::member::{Known, Lease, VOTERS_FILE, Vigil};
+use crate::member::{Known, Lease, VOTERS_FILE};
 use crate::replica::{Supervisor, run_interim};
 use crate::roster::Roster;
-use crate::store::ClusterId;
+use crate::store::{ClusterId, Notes};
 use crate::wire::{Connection, Hello, Purpose, Service};
 use crate::{Config, Event, serve};
 
@@ -36,7 +36,9 @@ pub struct Life {
     /// The vote of the newest leader heard of.
     pub leader: watch::Sender<Option<Vote>>,
     pub lease: Lease,
-    pub vigil: Vigil,
+    pub notes: Arc<Notes>,
+    /// The token that an operator has written in the data folder.
+    pub offered: Mutex<Option<u32>>,
     pub guests: watch::Sender<Vec<Guest>>,
     pub silences: Mutex<Vec<Silence>>,
     /// The voter that was last asked for the whole cluster's guests, and the last answer.
@@ -60,13 +62,14 @@ impl Life {
         let known = Known::read(&config.data_dir.join(FOLDER).join(VOTERS_FILE));
         Self {
             raft_node: raft_id_of(&config.me.name),
+            notes: Notes::of(&config.data_dir, raft_id_of(&config.me.name)).into(),
             config,
             cluster: known.as_ref().and_then(|known| Some(known.seen?.0)).into(),
             known,
             roster: watch::Sender::default(),
             leader: watch::Sender::default(),
             lease: Lease::default(),
-            vigil: Vigil::default(),
+            offered: Mutex::default(),
             guests: watch::Sender::default(),
             silences: Mutex::default(),
             asked_for_guests: watch::Sender::default(),

@@ -1,6 +1,5 @@
 //! What nodes say to each other about the control group, and the connections that carry it.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -129,6 +128,8 @@ pub struct ReplicaStatus {
     /// From the real group.
     pub has_lease: bool,
     pub interim: Option<InterimState>,
+    /// Goes into each token for its store, so that one can be spent.
+    pub salt: u64,
     /// The tokens that an operator has given to it or to its interim group.
     pub accepted: Vec<u32>,
     /// Where it knows or has heard of replicas.
@@ -160,10 +161,8 @@ pub struct Disk {
     pub may_be_restored: bool,
     /// It has had a leader's floor since it was opened.
     pub is_running: bool,
-    /// If it is running: the voters that it has had in sight since they last answered, and what each had then synced.
-    pub watched: BTreeMap<RaftNodeId, Option<LogId>>,
-    /// If it is running: the replicas whose lives are over in its roster.
-    pub evicted: Vec<RaftNodeId>,
+    /// It is known to hold all that its voter has acknowledged, so it was not rolled back.
+    pub is_intact: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -182,7 +181,6 @@ pub enum Pulse {
     /// Answers a beat. If it vouches, this voter will not condemn the sender before its lease ends.
     Ack {
         vouches: bool,
-        synced: Option<LogId>,
     },
     News(Box<Roster>),
     /// As `News::Moved`. Nothing follows it.

@@ -129,7 +129,11 @@ async fn bring_up(launcher: &Launcher<'_>, dir: &Path, count: u32, founded: bool
     let with_process = |node: NodeAddress| Some((*running.get(&node.name)?, node));
     let wanted: Vec<(Process, _)> =
         listed.into_iter().filter(|node| names.contains(&node.name)).filter_map(with_process).collect();
-    readiness::wait(dir, &wanted, are_all, launcher.accept_data_loss).await
+    readiness::wait(dir, &wanted, are_all, launcher.accept_data_loss).await?;
+    if launcher.accept_data_loss.is_some() {
+        eprintln!("hopstep: {}", hopstep_control::MOVE_OLD_FOLDERS);
+    }
+    Ok(())
 }
 
 fn has_store(data_dir: &Path) -> bool {

@@ -79,7 +79,8 @@ async fn sees_all(
     pids: &HashSet<u32>,
     token: Option<u32>,
 ) -> Result<Option<String>> {
-    let is_started = |name: &String| nodes.iter().any(|(_, node)| node.name == *name);
+    let is_started =
+        |name: &String| nodes.iter().any(|(_, node)| [&node.name, &node.address].contains(&name));
     loop {
         let group_status = admin::group_status(net).await?;
         while net.try_next().is_some() {}

@@ -64,9 +64,6 @@ async fn keep_link(life: Arc<Life>, raft_node: RaftNodeId, schedule: Arc<Mutex<B
         sleep(leeway(&life)).await;
         if let Err(why) = beat(&life, raft_node, &schedule, &mut backoff).await {
             tracing::trace!("the heartbeat link to {raft_node:x} ended: {why}");
-            if life.group().is_none() {
-                life.vigil.note_failure(raft_node, &why);
-            }
         }
         life.lease.record(&life.roster.borrow().raft_membership, raft_node, None);
         backoff.pause().await;
@@ -96,15 +93,12 @@ async fn beat(
                 Pulse::Moved(cluster, roster) => life.move_to(cluster, *roster),
                 Pulse::Leader(vote) => life.note_leader(vote),
                 Pulse::Guests(all) => drop(life.all_guests.send_replace(all)),
-                Pulse::Ack { vouches: true, synced } => {
-                    if let (None, Some(asked_at)) = (group, unanswered) {
-                        life.vigil.note_answer(raft_node, synced, asked_at);
-                    }
+                Pulse::Ack { vouches: true } => {
                     life.lease.record(&life.roster.borrow().raft_membership, raft_node, unanswered.take());
                     *backoff = Backoff::default();
                     due = next_turn(life, schedule, raft_node);
                 }
-                Pulse::Ack { vouches: false, .. } => {
+                Pulse::Ack { vouches: false } => {
                     let soon = Instant::now() + backoff.next_pause() + leeway(life);
                     (unanswered, due) = (None, soon.min(next_turn(life, schedule, raft_node)));
                 }

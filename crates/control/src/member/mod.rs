@@ -8,7 +8,6 @@ mod line;
 mod news;
 mod orders;
 mod schedule;
-mod vigil;
 
 use std::sync::Arc;
 
@@ -19,7 +18,6 @@ pub use line::order;
 pub use news::{CLOSE_WITHIN, close_interim};
 pub use orders::list_guests;
 use tokio::sync::mpsc;
-pub use vigil::Vigil;
 
 use crate::Event;
 use crate::life::Life;

@@ -40,7 +40,7 @@ impl Replica {
                     let may_be_member = (is_member || seen > roster.version) && !roster.is_closed();
                     let vouches = listening.hear(guests, silences) && may_be_member && self.has_caught_up();
                     pulses.extend(wants_guests.then(|| Pulse::Guests(self.supervisor.detector.guests(&roster))));
-                    Some(Pulse::Ack { vouches, synced: self.store.log.synced() })
+                    Some(Pulse::Ack { vouches })
                 }
                 _ = leaders.changed() => {
                     pulses.extend(leaders.borrow_and_update().map(Pulse::Leader));

@@ -1,6 +1,5 @@
 //! Founding an interim group, and this node's replica in one.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
@@ -8,6 +7,7 @@ use std::{fs, io};
 use super::Replica;
 use super::recovery::ask_leader_for_floors;
 use super::supervisor::{Source, Supervisor, hold_post};
+use super::verdict::FEWEST_COPIES;
 use crate::Wait;
 use crate::command::{Command, Vote};
 use crate::interim::{Handover, Interim, InterimChange};
@@ -64,13 +64,30 @@ impl Replica {
 
     /// A token leaves one voter at first, and the jobs that have waited must not be confirmed by its disk alone.
     pub(super) fn is_regrowing(&self) -> bool {
-        let roster = self.store.machine.roster();
-        let is_small = |voters: &BTreeSet<_>| voters.len() < voters_for(roster.live_count());
-        self.store.cluster.origin.is_some()
-            && self.began.elapsed() < REGROW_WITHIN
-            // Until the log has been replayed, the roster is the old cluster's, or empty.
-            && (self.store.machine.applied() <= self.store.cluster.origin.map(|(_, last)| last)
-            || roster.raft_membership.get_joint_config().iter().any(is_small))
+        let (roster, cluster) = (self.store.machine.roster(), self.store.cluster);
+        let Some((_, taken_over)) = cluster.origin else { return false };
+        let hoped_for =
+            if self.began.elapsed() < REGROW_WITHIN { voters_for(roster.live_count()) } else { 1 };
+        let needed = hoped_for.max(if cluster.needs_copies { FEWEST_COPIES } else { 1 });
+        // Until the log has been replayed, the roster is the old cluster's, or empty.
+        self.store.machine.applied() <= Some(taken_over)
+            || roster.raft_membership.get_joint_config().iter().any(|voters| voters.len() < needed)
+    }
+
+    /// If the nodes that were to get votes have gone, the next life says that saving waits, and gives a token.
+    pub(super) async fn end_if_left_alone(&self) {
+        while !self.is_interim() && self.store.cluster.needs_copies {
+            tokio::time::sleep(REGROW_WITHIN).await;
+            if self.raft_membership().voter_ids().count() >= FEWEST_COPIES {
+                return;
+            }
+            if self.store.machine.roster().live_count() < FEWEST_COPIES {
+                tracing::warn!(
+                    "this node starts again, as too few others are left to hold copies of its store"
+                );
+                return self.life.end();
+            }
+        }
     }
 
     /// Gives the reason if it refuses.

@@ -57,6 +57,8 @@ pub struct Replica {
     beat_thread: Handle,
     pub store: Store,
     pub raft: Raft<Types, Machine>,
+    /// What its log must reach to hold all that its voter had acknowledged, if it may have lost some.
+    owed: Option<LogId>,
     /// The vote of the leader that this replica follows, or is.
     leader: watch::Sender<Option<Vote>>,
     /// While this one leads: the free disk space of each replica that answers.
@@ -165,6 +167,7 @@ impl Replica {
                     self.repair(),
                     self.sweep(),
                     self.forget_old_names(),
+                    self.end_if_left_alone(),
                     self.hand_over_when_unfit()
                 )
             };

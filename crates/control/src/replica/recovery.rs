@@ -20,9 +20,9 @@ use crate::command::{Command, RaftNode};
 use crate::interim::{Handover, InterimChange};
 use crate::life::Life;
 use crate::roster::Roster;
-use crate::store::Seal;
+use crate::store::{Seal, blocking};
 use crate::wire::{Backoff, Connection, Floor, InterimState, Order, Purpose, ReplicaStatus, Service, within};
-use crate::{Wait, member};
+use crate::{MOVE_OLD_FOLDERS, TOKEN_FILE, Wait, member};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// Of the addresses where no store is known, a round asks this many.
@@ -72,6 +72,7 @@ pub(super) async fn ask_leader_for_floors(life: &Arc<Life>, supervisor: &Supervi
 async fn recover(life: &Arc<Life>) {
     let (mut answers, mut hints) = (BTreeMap::<String, ReplicaStatus>::new(), BTreeSet::new());
     let (mut backoff, mut since, mut notices) = (Backoff::default(), None, Notices::default());
+    let mut needs_copies = false;
     while let (opening, Ok(me)) = (life.supervisor.opening(), status(life))
         && let Some(disk) = &me.disk
         && !(me.has_lease && life.supervisor.has_leaders_floor())
@@ -107,7 +108,7 @@ async fn recover(life: &Arc<Life>) {
         }
 
         let (listed, lists_all) = (&life.config.join, life.config.lists_all);
-        let verdict = Answers { me: &me, disk, all: &answers, listed, lists_all }.verdict();
+        let mut verdict = Answers { me: &me, disk, all: &answers, listed, lists_all }.verdict();
         let is_served =
             answers.values().any(|it| it.interim == Some(InterimState::Serving) && it.cluster == me.cluster);
         let needs_interim =
@@ -115,6 +116,14 @@ async fn recover(life: &Arc<Life>) {
         let kind = (std::mem::discriminant(&verdict), needs_interim);
         since = since.filter(|(before, _)| *before == kind).or(Some((kind, Instant::now())));
         let lasted = since.map_or(Duration::ZERO, |(_, since): (_, Instant)| since.elapsed());
+        match &mut verdict {
+            // A node that misses one round must not leave the new cluster with one copy.
+            Verdict::Restart { floor, .. } => {
+                needs_copies |= floor.cluster.needs_copies;
+                floor.cluster.needs_copies = needs_copies;
+            }
+            _ => needs_copies = false,
+        }
         match verdict {
             Verdict::CarryOn { floor, patience } if lasted >= patience => {
                 let handover = end_interim(life, &answers, floor).await;
@@ -130,7 +139,7 @@ async fn recover(life: &Arc<Life>) {
                 } else if take_floor(life, opening, floor, end_interim(life, &answers, floor).await, Source::Alone) {
                     let listed = life.config.join.iter().filter_map(|address| answers.get(address));
                     *life.invited.lock() = listed.map(|status| status.peer).collect();
-                    tracing::warn!("the control group starts again from this node's store: {why}");
+                    tracing::warn!("the control group starts again from this node's store: {why}. {MOVE_OLD_FOLDERS}");
                 } else if life.has_joined() {
                     notices.give(format!(
                         "restart every node, and the control group starts again from this one's store: {why}"
@@ -143,6 +152,7 @@ async fn recover(life: &Arc<Life>) {
             }
             Verdict::Wait { wait, is_mine, .. } => {
                 notices.give(wait.notice.clone());
+                *life.offered.lock() = token_in_folder(life).await;
                 if is_mine && life.roster.borrow().interim.as_ref().is_some_and(|it| it.wait != wait) {
                     let telling = member::order(life, || Order::Interim(InterimChange::Wait(wait.clone())));
                     let _ = timeout(ANSWER_WITHIN, telling).await;
@@ -160,6 +170,13 @@ async fn recover(life: &Arc<Life>) {
         }
         backoff.pause().await;
     }
+}
+
+/// For a node that cannot be started with another option unless its notes go, as in a container.
+async fn token_in_folder(life: &Life) -> Option<u32> {
+    let path = life.config.data_dir.join(TOKEN_FILE);
+    let text = within(ANSWER_WITHIN, blocking(move || Ok(std::fs::read_to_string(path)?))).await.ok()?;
+    u32::from_str_radix(text.trim(), 16).ok()
 }
 
 /// The present reason to wait, and when it is next logged.
@@ -233,6 +250,7 @@ fn status(life: &Life) -> io::Result<ReplicaStatus> {
         peer: life.config.me.peer,
         cluster: life.cluster(),
         origins: lineage.iter().flat_map(|lineage| lineage.origins()).map(|(cluster, _)| cluster).collect(),
+        salt: if disk.is_some() && !life.has_real_lease() { life.notes.salt() } else { 0 },
         disk,
         has_been_member: life.known.is_some(),
         may_found: life.supervisor.is_founding(),
@@ -246,6 +264,7 @@ fn status(life: &Life) -> io::Result<ReplicaStatus> {
             .config
             .accept_data_loss
             .into_iter()
+            .chain(*life.offered.lock())
             .chain(interim.and_then(|it| it.accepted))
             .collect(),
         addresses: life.known_addresses(),

@@ -17,7 +17,7 @@ use super::Replica;
 use super::detector::Detector;
 use super::rpc::Dialer;
 use super::successor::find_successor;
-use crate::command::{Command, LogId, RaftNode, RaftNodeId, Vote};
+use crate::command::{Command, LogId, RaftNode, Vote};
 use crate::interim::GroupId;
 use crate::life::Life;
 use crate::store::{Lineage, Seal, Store, blocking};
@@ -160,8 +160,7 @@ impl Supervisor {
                 raft_membership: (*replica.raft_membership()).clone(),
                 seal: replica.store.seal_state(),
                 may_be_restored: true,
-                watched: replica.life.vigil.watched(),
-                evicted: replica.evicted(),
+                is_intact: replica.last_log() >= replica.owed,
                 is_running: self.has_leaders_floor(),
             })),
         }
@@ -280,10 +279,10 @@ async fn serve_term(
     let store =
         blocking(move || Ok(store.map_or_else(|| Store::open_sound(&folder, has_peers), |it| Ok(Some(it)))?))
             .await?;
-    let mut log = None;
+    let (mut log, mut is_intact) = (None, false);
     if let Some(store) = &store {
-        let disk = read_disk(store.clone()).await?;
-        log = disk.log;
+        let disk = read_disk(life, store.clone()).await?;
+        (log, is_intact) = (disk.log, disk.is_intact);
         if !life.has_joined() && supervisor.floor().is_none() {
             life.set_cluster(store.cluster.id);
         }
@@ -304,6 +303,11 @@ async fn serve_term(
             .await?
         }
     };
+    let owed = floor.log.filter(|_| !is_intact || store.cluster.id != floor.cluster.id);
+    if supervisor.group.is_none() {
+        life.notes.spend_tokens()?;
+        store.log.note_in(life.notes.clone(), floor.cluster.id, log.max(owed))?;
+    }
     match source {
         _ if store.cluster.id == floor.cluster.id => {}
         _ if !floor.cluster.succeeds(store.cluster.id, log) => {
@@ -315,7 +319,7 @@ async fn serve_term(
         Source::Leader | Source::Peers => store.follow(floor.cluster).await?,
     }
 
-    let replica = start(life, supervisor, store, floor, founds).await?;
+    let replica = start(life, supervisor, store, floor, owed, founds).await?;
     supervisor.state.send_replace(State::Running(replica.clone()));
     // Silence counts only while the thread that would hear a heartbeat runs.
     let (mut clock, timed) = (JoinSet::new(), supervisor.clone());
@@ -334,6 +338,9 @@ async fn serve_term(
     };
     replica.stop().await?;
     ending?;
+    if supervisor.group.is_none() {
+        life.notes.forget()?;
+    }
     let folder = supervisor.folder(life);
     blocking(move || Ok(Store::remove(&folder)?)).await
 }
@@ -366,7 +373,7 @@ async fn until_floor(
     }
 }
 
-async fn read_disk(store: Store) -> io::Result<Disk> {
+async fn read_disk(life: &Life, store: Store) -> io::Result<Disk> {
     let (seal, may_be_restored) = (store.seal_state(), store.may_be_restored().await?);
     let Store { cluster, mut log, mut machine, .. } = store;
     let state = log.get_log_state().await?;
@@ -388,8 +395,7 @@ async fn read_disk(store: Store) -> io::Result<Disk> {
         seal,
         may_be_restored,
         is_running: false,
-        watched: BTreeMap::new(),
-        evicted: Vec::new(),
+        is_intact: seal == Seal::Whole && life.notes.vouch_for(cluster.id, last),
     })
 }
 
@@ -398,6 +404,7 @@ async fn start(
     supervisor: &Arc<Supervisor>,
     mut store: Store,
     floor: Floor,
+    owed: Option<LogId>,
     founds: bool,
 ) -> io::Result<Arc<Replica>> {
     let beat_thread = life.start_beat_thread()?;
@@ -421,6 +428,7 @@ async fn start(
         beat_thread,
         store,
         raft,
+        owed,
         leader: watch::Sender::default(),
         free_bytes: Mutex::default(),
         reported: Mutex::default(),
@@ -452,12 +460,6 @@ impl Replica {
         drop(gone.await);
     }
 
-    fn evicted(&self) -> Vec<RaftNodeId> {
-        let roster = self.store.machine.roster();
-        let replicas = roster.raft_membership.nodes().filter(|_| self.has_caught_up());
-        replicas.filter(|(_, it)| roster.living(&it.name).is_none()).map(|(id, _)| *id).collect()
-    }
-
     /// From when it has caught up.
     async fn keep_sealed(&self) -> io::Result<()> {
         let mut changes = self.raft.metrics();
@@ -473,6 +475,9 @@ impl Replica {
             let marked = self.store.mark(&format!("{run:016x}-{voters_changed_at}")).await;
             if self.store.is_deleted().await {
                 return Err(io::Error::other("its files have been deleted"));
+            }
+            if self.life.has_real_lease() {
+                self.life.notes.spend_tokens()?;
             }
             // The store itself is open and sound, so a shortage of descriptors or room must not end it.
             let renewed = marked.and(self.store.renew_seal().await);

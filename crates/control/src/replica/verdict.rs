@@ -2,12 +2,12 @@
 //!
 //! Only a sealed store is a witness. An empty disk may be that of a voter that has handed on its vote, and a copy may
 //! be of any age, so neither shows that no later entry was acknowledged. A disk that was rolled back in place
-//! still looks sealed, so once every voter has stopped, every voter must answer.
+//! still looks sealed, so every voter must answer, unless a majority is known to be intact and one of them never stopped.
 
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hopstep_protocol::BlobId;
@@ -15,12 +15,14 @@ use openraft::LogIdOptionExt;
 
 use crate::command::{RaftNodeId, Vote, is_majority, raft_id_of};
 use crate::roster::MOST_VOTERS;
-use crate::store::Seal;
+use crate::store::{Lineage, Seal};
 use crate::wire::{Disk, Floor, ReplicaStatus};
-use crate::{NEEDS_OPERATOR, NEEDS_VOTERS, Wait};
+use crate::{MOVE_OLD_FOLDERS, NEEDS_OPERATOR, NEEDS_VOTERS, TOKEN_FILE, Wait};
 
 /// How long those who could carry on wait for nodes that they do not know to hold a store.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// The smallest group that outlasts the loss of a disk.
+pub const FEWEST_COPIES: usize = 3;
 
 /// Each is acted on only once it has held for its `patience`.
 pub enum Verdict {
@@ -50,11 +52,11 @@ pub struct Answers<'a> {
     pub lists_all: bool,
 }
 
-/// What `--accept-data-loss` must say for this store. Any later entry changes it, so a forgotten option does nothing.
-/// So does the node's name, as another survivor may have the same log.
+/// What `--accept-data-loss` must say for this store. Any later entry changes it, and so does the node's name, as
+/// another survivor may have the same log. The salt is not on the disk, so a forgotten option does nothing after a rollback.
 /// A sealed majority's also names the voters to go on `without`, or one disk that went back would make it good again.
 fn token_of(holder: &ReplicaStatus, disk: &Disk, without: Option<&[String]>) -> u32 {
-    let named = postcard::to_stdvec(&(&holder.name, disk.cluster.id, disk.log, without));
+    let named = postcard::to_stdvec(&(&holder.name, holder.salt, disk.cluster.id, disk.log, without));
     u128::from_be_bytes(BlobId::of(&named.expect("ids have an encoding")).0) as u32
 }
 
@@ -64,6 +66,13 @@ fn names_of_voters(disk: &Disk, is_wanted: impl Fn(RaftNodeId) -> bool) -> Vec<S
         wanted.filter_map(|voter| Some(disk.raft_membership.get_node(&voter)?.name.clone())).collect();
     names.sort();
     names
+}
+
+fn in_words(missing: &[String]) -> String {
+    match missing.split_at_checked(MOST_VOTERS) {
+        Some((first, rest @ [_, ..])) => format!("{} and {} more", first.join(" and "), rest.len()),
+        _ => missing.join(" and "),
+    }
 }
 
 impl Answers<'_> {
@@ -111,7 +120,10 @@ impl Answers<'_> {
         };
         match newest.log {
             Some(last) if holder.peer == self.me.peer => {
-                let cluster = newest.cluster.restarted_at(last);
+                let cluster = Lineage {
+                    needs_copies: self.count() >= FEWEST_COPIES,
+                    ..newest.cluster.restarted_at(last)
+                };
                 let term = self.newest_vote().leader_id.term.max(last.leader_id.term) + 1;
                 let vote = Vote::new(term, raft_id_of(&holder.name));
                 let floor = Floor { cluster, vote, log: newest.log };
@@ -143,6 +155,9 @@ impl Answers<'_> {
 
     fn carry_on(&self, newest: &Disk) -> Option<Verdict> {
         let voters = &newest.raft_membership;
+        if !self.awaited_by_only_voter(newest).is_empty() {
+            return None;
+        }
         let have_all_answered = self.silent_voters(newest).is_empty();
         // A disk from when there were fewer voters must not settle it alone.
         let is_everybody = voters.voter_ids().count() >= MOST_VOTERS || self.silent_addresses().is_empty();
@@ -151,24 +166,31 @@ impl Answers<'_> {
         (have_all_answered || self.has_run_on(newest)).then_some(Verdict::CarryOn { floor, patience })
     }
 
-    /// Whether the voters that never stopped can account for a majority, so that nothing was saved behind their backs.
+    /// A majority that is intact has every acknowledged entry. One that stopped as a whole may have been given up.
     fn has_run_on(&self, newest: &Disk) -> bool {
         let voters = &newest.raft_membership;
         let sealed = |voter| self.disks_of(voter).filter(|disk| disk.seal == Seal::Whole);
-        let running = || voters.voter_ids().flat_map(sealed).filter(|disk| disk.is_running);
-        let latest = running().map(|disk| disk.log).max();
-        let is_evicted = |voter| running().any(|it| Some(it.log) == latest && it.evicted.contains(&voter));
-        let synced = |voter| running().filter_map(|it| it.watched.get(&voter).copied()).max();
-        // A voter that runs out of reach counts the evicted ones for its own side.
-        let none_may_run =
-            voters.voter_ids().all(|it| self.has_answered(it) || is_evicted(it) || synced(it).is_some());
-        let is_intact = |voter, disk: &Disk| {
-            synced(voter).is_some_and(|synced| disk.log >= synced) && (none_may_run || !is_evicted(voter))
-        };
-        is_majority(voters, |voter| match self.has_answered(voter) {
-            true => sealed(voter).any(|disk| disk.is_running || is_intact(voter, disk)),
-            false => is_evicted(voter),
-        })
+        voters.voter_ids().flat_map(sealed).any(|disk| disk.is_running)
+            && is_majority(voters, |voter| sealed(voter).any(|disk| disk.is_intact))
+    }
+
+    /// An only voter's disk may be from before the cluster grew, and then only its join list says whom to ask.
+    fn awaited_by_only_voter(&self, disk: &Disk) -> Vec<String> {
+        let is_alone = disk.raft_membership.voter_ids().count() == 1 && !disk.is_running;
+        let silent = Vec::from_iter(self.silent_addresses().into_iter().cloned());
+        match self.lacks_copies(disk) {
+            true if is_alone && silent.is_empty() => ["a second node", "a third node"]
+                [self.count().max(1) - 1..]
+                .iter()
+                .map(|it| it.to_string())
+                .collect(),
+            lacks_copies if is_alone && (lacks_copies || !disk.is_intact) => silent,
+            _ => Vec::new(),
+        }
+    }
+
+    fn lacks_copies(&self, disk: &Disk) -> bool {
+        disk.cluster.needs_copies && self.count() < FEWEST_COPIES
     }
 
     fn is_accepted(&self, holder: &ReplicaStatus, disk: &Disk) -> bool {
@@ -194,16 +216,25 @@ impl Answers<'_> {
 
     fn wait(&self, holder: &ReplicaStatus, newest: &Disk, majority: Option<&Disk>) -> Verdict {
         let disk = majority.unwrap_or(newest);
-        let (voters, missing) = (names_of_voters(disk, |_| true), self.silent_voters(disk));
+        let awaited = majority.map(|disk| self.awaited_by_only_voter(disk)).unwrap_or_default();
+        let voters = names_of_voters(disk, |_| true);
+        let missing = if awaited.is_empty() { self.silent_voters(disk) } else { awaited };
         let token = token_of(holder, newest, majority.map(|_| self.silent_voters(newest)).as_deref());
         let notice = match majority {
             None => self.explain(holder, newest),
-            Some(_) => format!(
-                "saving waits for {0}, as most voters had stopped and the others' disks may be old. Start {0}, with \
-                 an empty data folder where a disk is lost. Or go on without, and give up any result that is \
-                 nowhere else: hopstep recover --accept-data-loss={token:08x}",
-                missing.join(" and ")
-            ),
+            Some(disk) => {
+                let why = match (voters.len(), self.lacks_copies(disk)) {
+                    (1, true) => "the only voter's disk would be the only copy of each new result",
+                    (1, false) => "the only voter's disk may be from before others had votes",
+                    _ => "most voters had stopped and the others' disks may be old",
+                };
+                format!(
+                    "saving waits for {0}, as {why}. Start {0}, with an empty data folder where a disk is lost. Or go \
+                     on without, and give up any result that is nowhere else: hopstep recover \
+                     --accept-data-loss={token:08x}",
+                    in_words(&missing)
+                )
+            }
         };
         let wait = Wait { voters, missing, token, notice };
         Verdict::Wait { wait, is_mine: holder.peer == self.me.peer, may_serve: majority.is_some() }
@@ -239,12 +270,13 @@ impl Answers<'_> {
             format!("restart {name}, which has the newest log and will say how to go on from it")
         } else {
             format!(
-                "start {name}, which has the newest log, with --accept-data-loss={:08x}",
+                "start {name}, which has the newest log, with --accept-data-loss={0:08x} (in a container, leave it \
+                 running and write {0:08x} to the file {TOKEN_FILE} in its data folder)",
                 token_of(holder, newest, None)
             )
         };
         let advice = format!(
-            "If the missing stores are gone for good, {how}. Results that only they hold are then lost"
+            "If the missing stores are gone for good, {how}. Results that only they hold are then lost. {MOVE_OLD_FOLDERS}"
         );
         if silent.is_empty() && self.silent_voters(newest).is_empty() {
             format!("{NEEDS_OPERATOR}: {states}. {advice}")
@@ -256,6 +288,11 @@ impl Answers<'_> {
     /// A node with an empty disk is in no cluster, and may be a voter of this one.
     fn ours(&self) -> impl Iterator<Item = &ReplicaStatus> {
         self.all.values().filter(|it| it.cluster.is_none_or(|cluster| cluster == self.disk.cluster.id))
+    }
+
+    /// One node can answer at two addresses.
+    fn count(&self) -> usize {
+        BTreeSet::from_iter(self.ours().map(|it| &it.name)).len()
     }
 
     fn disks(&self) -> impl Iterator<Item = (&ReplicaStatus, &Disk)> {

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 
 use super::checked::commit_twice;
 use super::seal::FileId;
-use super::{FORMAT, Fallible, Lineage, blocking, decode, encode};
+use super::{ClusterId, FORMAT, Fallible, Lineage, Notes, blocking, decode, encode};
 use crate::command::{Entry, LogId, Types, Vote, size_of};
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
@@ -44,7 +44,8 @@ struct Memory {
     tail: BTreeMap<u64, Entry>,
     /// The size of its first entries, which are on disk.
     synced_bytes: u64,
-    synced: Option<LogId>,
+    /// Where each synced entry is noted, for which cluster, and the entry that no note may be below.
+    notes: Option<(Arc<Notes>, ClusterId, Option<LogId>)>,
     queue: Vec<(Vec<Change>, IOFlushed<Types>)>,
     is_writing: bool,
     appended_bytes: u64,
@@ -58,10 +59,7 @@ impl Memory {
     /// Follows a change that has reached the disk.
     fn note_synced(&mut self, change: &Change) {
         match change {
-            Change::Append(new) => {
-                self.synced_bytes += new.iter().map(size_of).sum::<u64>();
-                self.synced = new.last().map(|entry| entry.log_id).or(self.synced);
-            }
+            Change::Append(new) => self.synced_bytes += new.iter().map(size_of).sum::<u64>(),
             Change::Truncate { .. } | Change::Purge(_) => self.forget_synced(0),
             Change::Vote(_) | Change::Fact(..) => {}
         }
@@ -113,7 +111,8 @@ impl Log {
         }
         let id = fact(&file, "cluster")?.ok_or("it names no cluster")?;
         let earlier = fact(&file, "earlier origins")?.unwrap_or_default();
-        let cluster = Lineage { id, origin: fact(&file, "origin")?, earlier };
+        let needs_copies = fact::<()>(&file, "needs copies")?.is_some();
+        let cluster = Lineage { id, origin: fact(&file, "origin")?, earlier, needs_copies };
         let memory = Memory { vote: fact(&file, "vote")?, ..Memory::default() };
         Ok((Self { file: file.into(), memory: Arc::new(memory.into()) }, cluster))
     }
@@ -122,9 +121,11 @@ impl Log {
         self.memory.lock().vote
     }
 
-    /// The last entry that has reached the disk since the log was opened.
-    pub fn synced(&self) -> Option<LogId> {
-        self.memory.lock().synced
+    /// Notes how far the log has got from now on. It must reach `owed` to hold all that its voter has acknowledged.
+    pub fn note_in(&self, notes: Arc<Notes>, cluster: ClusterId, owed: Option<LogId>) -> io::Result<()> {
+        owed.map(|owed| notes.note_synced(cluster, owed)).transpose()?;
+        self.memory.lock().notes = Some((notes, cluster, owed));
+        Ok(())
     }
 
     /// Counts from when the log was opened.
@@ -188,10 +189,12 @@ impl Log {
         self.memory.lock().failure.clone().map_or(Ok(()), Err)?;
         let writing = self.file.begin_write()?;
         let (mut entries, mut facts) = (writing.open_table(ENTRIES)?, writing.open_table(FACTS)?);
+        let mut last = None;
         for change in changes {
             match change {
                 Change::Append(new) => {
                     for entry in new {
+                        last = Some(entry.log_id);
                         entries.insert(entry.log_id.index, &encode(entry)?[..])?;
                     }
                 }
@@ -207,6 +210,10 @@ impl Log {
         }
         drop((entries, facts));
         commit_twice(&self.file, writing)?;
+        let notes = self.memory.lock().notes.clone();
+        if let (Some((notes, cluster, owed)), Some(last)) = (notes, last) {
+            notes.note_synced(cluster, owed.map_or(last, |owed| owed.max(last)))?;
+        }
         let mut memory = self.memory.lock();
         changes.iter().for_each(|change| memory.note_synced(change));
         memory.forget_synced(RECENT_BYTES);

@@ -36,6 +36,8 @@ pub struct Lineage {
     pub origin: Option<Origin>,
     /// Those before that, newest first.
     pub earlier: [Option<Origin>; 7],
+    /// It started again from one voter among enough nodes for three, so one disk never confirms a result.
+    pub needs_copies: bool,
 }
 
 pub type ClusterId = u64;
@@ -44,14 +46,14 @@ pub type Origin = (ClusterId, LogId);
 
 impl Lineage {
     pub const fn first(id: ClusterId) -> Self {
-        Self { id, origin: None, earlier: [None; 7] }
+        Self { id, origin: None, earlier: [None; 7], needs_copies: false }
     }
 
     /// That of a new cluster which starts from this one's log up to `last`.
     pub fn restarted_at(&self, last: LogId) -> Self {
         let mut origins = self.origins().map(|(id, taken)| (id, taken.min(last)));
         let earlier = std::array::from_fn(|_| origins.next());
-        Self { id: rand::random(), origin: Some((self.id, last)), earlier }
+        Self { id: rand::random(), origin: Some((self.id, last)), earlier, needs_copies: false }
     }
 
     pub fn origins(&self) -> impl Iterator<Item = Origin> + use<> {
@@ -63,11 +65,12 @@ impl Lineage {
         self.origins().any(|(id, last)| id == cluster && log <= Some(last))
     }
 
-    pub(super) fn facts(&self) -> Fallible<[Fact; 3]> {
+    pub(super) fn facts(&self) -> Fallible<[Fact; 4]> {
         Ok([
             ("cluster", Some(encode(&self.id)?)),
             ("origin", self.origin.as_ref().map(encode).transpose()?),
             ("earlier origins", self.earlier[0].map(|_| encode(&self.earlier)).transpose()?),
+            ("needs copies", self.needs_copies.then(Vec::new)),
         ])
     }
 }

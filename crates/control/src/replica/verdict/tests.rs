@@ -20,7 +20,8 @@ enum Voter {
     MovedOn,
     Stopped(Seal, u64),
     RanOn(u64),
-    Slept(u64),
+    /// Its process stopped, and its machine's note vouches for its disk.
+    Noted(u64),
 }
 use Voter::*;
 
@@ -32,7 +33,7 @@ const STATES: [Voter; 12] = [
     Stopped(Seal::Whole, NEW),
     Stopped(Seal::Copied, NEW),
     RanOn(OLD),
-    Slept(OLD),
+    Noted(OLD),
     RanOn(NEW),
     Stopped(Seal::Copied, OLD),
     Stopped(Seal::Missing, NEW),
@@ -44,7 +45,7 @@ impl Voter {
         match self {
             Silent | Empty | MovedOn => None,
             Stopped(seal, log) => Some((seal, log)),
-            RanOn(log) | Slept(log) => Some((Seal::Whole, log)),
+            RanOn(log) | Noted(log) => Some((Seal::Whole, log)),
         }
     }
 
@@ -56,13 +57,8 @@ impl Voter {
             raft_membership: raft_membership.clone(),
             seal,
             may_be_restored: true,
-            is_running: matches!(self, RanOn(_) | Slept(_)),
-            watched: raft_membership
-                .voter_ids()
-                .filter(|_| matches!(self, RanOn(_)))
-                .map(|it| (it, None))
-                .collect(),
-            evicted: Vec::new(),
+            is_running: matches!(self, RanOn(_)),
+            is_intact: matches!(self, RanOn(_) | Noted(_)),
         });
         ReplicaStatus {
             name: name(place),
@@ -73,6 +69,7 @@ impl Voter {
             has_been_member: self != Empty,
             may_found: false,
             seen: None,
+            salt: 0,
             has_lease: false,
             interim: None,
             accepted: Vec::new(),
@@ -103,8 +100,8 @@ fn check(voters: &[Voter], raft_membership: &RaftMembership) {
     let stores = || voters.iter().filter_map(|voter| voter.store());
     let sealed = || stores().filter(|(seal, _)| *seal == Seal::Whole).map(|(_, log)| log);
     let (newest, has_majority) = (stores().map(|(_, log)| log).max(), sealed().count() * 2 > voters.len());
-    let running = voters.iter().filter(|voter| matches!(voter, RanOn(_) | Slept(_))).count();
-    let has_run_on = voters.iter().any(|voter| matches!(voter, RanOn(_))) || running * 2 > voters.len();
+    let intact = voters.iter().filter(|voter| matches!(voter, RanOn(_) | Noted(_))).count();
+    let has_run_on = voters.iter().any(|voter| matches!(voter, RanOn(_))) && intact * 2 > voters.len();
     let carries_on = has_majority && (silent.is_empty() || has_run_on);
     let is_restored = voters.iter().all(|voter| matches!(voter, Stopped(Seal::Copied, _)));
     let one_restarts = |verdicts: Vec<Verdict>| {
@@ -145,6 +142,8 @@ fn check(voters: &[Voter], raft_membership: &RaftMembership) {
         assert!(verdicts(&all, &listed).iter().all(agrees), "{voters:?}");
         all.first_entry().unwrap().get_mut().accepted = vec![said.token];
         assert!(one_restarts(verdicts(&all, &listed)), "{voters:?}");
+        all.values_mut().for_each(|it| it.salt = 1);
+        assert!(verdicts(&all, &listed).iter().all(|it| matches!(it, Verdict::Wait { .. })), "{voters:?}");
     }
 }
 
@@ -178,29 +177,32 @@ fn of_five_voters() {
     check_all(5, &STATES[..8]);
 }
 
-/// Those that ran on have watched some places, which had synced `OLD`, and know others to be evicted.
-fn goes_on(voters: &[Voter], watched: &[usize], evicted: &[usize]) -> bool {
-    let (group, id) = (group_of(voters.len()), |place: &usize| raft_id_of(&name(*place)));
-    let answering = voters.iter().enumerate().filter(|(_, voter)| **voter != Silent);
-    let mut all: BTreeMap<_, _> = answering.map(|(at, voter)| (name(at), voter.status(at, &group))).collect();
-    for disk in all.values_mut().filter_map(|it| it.disk.as_mut()).filter(|disk| disk.is_running) {
-        disk.watched = watched.iter().map(|place| (id(place), disk.log)).collect();
-        disk.evicted = evicted.iter().map(id).collect();
+/// Whom the only voter waits for, with three nodes listed, of which so many others answer.
+fn only_voter_awaits(voter: Voter, needs_copies: bool, others: usize) -> Vec<String> {
+    let state = |at| if at == 0 { voter } else { Empty };
+    let mut all: BTreeMap<_, _> =
+        (0..=others).map(|at| (name(at), state(at).status(at, &group_of(1)))).collect();
+    all.get_mut("n0").unwrap().disk.as_mut().unwrap().cluster.needs_copies = needs_copies;
+    match verdicts(&all, &[name(1), name(2)]).remove(0) {
+        Verdict::CarryOn { .. } => Vec::new(),
+        Verdict::Wait { wait, may_serve: true, .. } => {
+            all.get_mut("n0").unwrap().accepted = vec![wait.token];
+            let found = verdicts(&all, &[name(1), name(2)]);
+            assert!(matches!(found[..], [Verdict::Restart { floor, .. }] if !floor.cluster.needs_copies));
+            wait.missing
+        }
+        _ => panic!("{voter:?}"),
     }
-    verdicts(&all, &[]).iter().any(|it| matches!(it, Verdict::CarryOn { .. }))
 }
 
 #[test]
-fn a_minority_that_ran_on_must_account_for_a_majority() {
-    let (ran, back, rolled_back) = (RanOn(OLD), Stopped(Seal::Whole, OLD), Stopped(Seal::Whole, OLD - 1));
-    assert!(goes_on(&[ran, back, Silent], &[1], &[]));
-    assert!(!goes_on(&[ran, back, Silent], &[2], &[]));
-    assert!(!goes_on(&[ran, rolled_back, Silent], &[1, 2], &[]));
-    assert!(goes_on(&[ran, rolled_back, Silent], &[], &[2]));
-    assert!(goes_on(&[ran, back, Silent], &[1, 2], &[1]));
-    assert!(!goes_on(&[ran, back, Silent], &[1], &[1]));
-    assert!(goes_on(&[ran, ran, back, Silent, Silent], &[], &[3, 4]));
-    assert!(!goes_on(&[ran, back, back, back, Silent], &[], &[4]));
+fn an_only_voter_waits_for_its_join_list_if_its_disk_may_be_old_or_needs_copies() {
+    for (voter, needs_copies) in [(Stopped(Seal::Whole, OLD), false), (Noted(OLD), true)] {
+        assert_eq!(only_voter_awaits(voter, needs_copies, 0), ["n1", "n2"]);
+        assert_eq!(only_voter_awaits(voter, needs_copies, 1), ["n2"]);
+        assert!(only_voter_awaits(voter, needs_copies, 2).is_empty());
+    }
+    assert!(only_voter_awaits(Noted(OLD), false, 0).is_empty());
 }
 
 #[test]
