@@ -59,3 +59,13 @@ Both stop, and A's disk is rolled back. A meets L, who counts itself and the evi
 `tests/control/test_old_disks.py`. `Machines.reboot` removes the notes, so the token and the founder are tested with and without them.
 The moment after a token was too short to hit from outside. A limit on file size now holds it open, as the other nodes answer but cannot make a store.
 The test of the token had waited for its node to serve, which a lost majority never does. It now expects another token, and then the first value.
+
+## What `store_run.py` found
+
+These ran on three cores beside a compiler and up to 18 other tests, with a load average near 100.
+
+**Seed 100001, 10 episodes: 13 breaks, all from two jobs.** Each was confirmed after a backup began, so the restore rightly gave it up. But a client went on answering polls from its own copy for up to 0.6 s after the restore,
+while no node was up. It dropped its copies only once it had given a node up, which takes seconds. It now hands out none while it has no gateway. That fault is older than the notes.
+
+**Seed 100002, behind proxies, never became whole.** Running nodes did not answer each other within a second. The proxy takes one connection at a time, and searches every node's descriptors for its owner.
+For a caller that had given up it searched them all, so once it was a second behind, it stayed so. One of nine runs of the rejecting cut failed the same way. The proxy now skips that search. This cause was read, and not measured.

@@ -13,10 +13,12 @@ import pytest
 from test_missing_voters import go_on, waiting
 
 import hopstep
+from hopstep.exceptions import GetTimeoutError
 from support import PATIENCE, eventually, run_hopstep
 from support.machines import TOKEN, Machines, connected, snapshot_now
 from support.proxied_links import Links
 
+pytestmark = pytest.mark.timeout(280)
 GIVEN_UP = "out of their reach before they boot"
 
 
@@ -185,6 +187,21 @@ def test_a_majority_that_was_given_up_as_the_notice_says_saves_nothing(make_mach
     machines.wipe("n0")
     machines.start(*machines.names)
     assert machines.order("paid", "n1") == first
+
+
+def test_a_client_with_no_node_hands_out_no_result_that_a_restore_may_give_up(make_machines):
+    def poll():
+        with contextlib.suppress(GetTimeoutError, ConnectionError):
+            return hopstep.job(job.id).result(0)
+
+    machines = make_machines(1)
+    machines.found()
+    with connected(machines.file):
+        job = hopstep.submit(uuid.uuid4)
+        eventually(poll, PATIENCE)
+        machines.kill()
+        # Well before the client would give its node up.
+        eventually(lambda: not poll(), 10)
 
 
 def test_old_nodes_that_were_given_up_as_a_restore_says_save_nothing(make_machines, tmp_path):

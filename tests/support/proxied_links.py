@@ -83,7 +83,10 @@ class Links:
                     threading.Thread(target=self._pass_on, args=(flow, *way), daemon=True).start()
 
     def _owner_of(self, near):
-        link = f"socket:[{inode_of_far_end(near)}]"
+        if not (inode := inode_of_far_end(near)):
+            # Its caller has given up. Searching for each such would keep a starved proxy behind.
+            return None
+        link = f"socket:[{inode}]"
         for name, node in list(self.machines.processes.items()):
             for file in Path(f"/proc/{node.pid}/fd").glob("*"):
                 with contextlib.suppress(OSError):

@@ -76,6 +76,10 @@ impl Host for ClientHost {
         self.net.gateway()
     }
 
+    fn has_gateway(&self) -> bool {
+        self.net.has_gateway()
+    }
+
     fn route_hint(&mut self, guest: PeerId, via: PeerId) {
         self.net.route_hint(guest, via);
     }

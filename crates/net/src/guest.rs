@@ -150,6 +150,10 @@ impl Guest {
         self.search.is_some()
     }
 
+    pub fn has_gateway(&self) -> bool {
+        self.link.is_some()
+    }
+
     /// Whether `connect` found a gateway.
     pub fn outcome(&mut self) -> Result<(), Error> {
         match self.trouble.take() {

@@ -119,6 +119,11 @@ impl Net {
         self.shared.peers.here.node
     }
 
+    /// False while a guest has lost its gateway, and has no other yet.
+    pub fn has_gateway(&self) -> bool {
+        !matches!(&self.side, Side::Guest(guest) if !guest.has_gateway())
+    }
+
     /// The latest life of every name, up or not.
     pub fn members(&self) -> impl Iterator<Item = &Member> {
         self.shared.members.iter()

@@ -32,6 +32,11 @@ pub trait Host: Sized {
     /// The node through which a guest is connected, or a node's own id.
     fn gateway(&self) -> PeerId;
 
+    /// False while a guest is between gateways.
+    fn has_gateway(&self) -> bool {
+        true
+    }
+
     /// A node through which `guest` could lately be reached.
     fn route_hint(&mut self, guest: PeerId, via: PeerId);
 

@@ -283,7 +283,8 @@ pub fn doubt_answer(rt: &mut Runtime<impl Host>, job: JobId) {
 fn drop_if_stale(rt: &mut Runtime<impl Host>, job: JobId) {
     match rt.saved.answers.get_mut(&job) {
         Some((once @ Freshness::Once, _)) => *once = Freshness::Until(rt.now),
-        Some((Freshness::Until(end), _)) if *end <= rt.now => {
+        // With no gateway, nothing would tell of a restore.
+        Some((Freshness::Until(end), _)) if *end <= rt.now || !rt.host.has_gateway() => {
             // The user stays on record, for a task that has just read the answer.
             *end = Duration::MAX;
             if rt.objects.outcome(job.result()).is_some() {
