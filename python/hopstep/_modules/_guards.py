@@ -64,7 +64,8 @@ class _Unfilled(ModuleSpec):
 
     @_initializing.setter
     def _initializing(self, value: bool) -> None:
-        vars(self)["_initializing"] = value
+        # The hook there tells the node that the import has ended.
+        vars(ModuleSpec)["_initializing"].__set__(self, value)
 
 
 @contextlib.contextmanager
