@@ -6,10 +6,12 @@
 pub(crate) mod keys;
 pub(crate) mod launches;
 pub(crate) mod lent;
+pub(crate) mod newcomers;
 pub(crate) mod orphans;
 pub(crate) mod renaming;
 pub(crate) mod retries;
 pub(crate) mod siblings;
+pub(crate) mod strays;
 pub(crate) mod twin_jobs;
 
 use std::collections::BTreeMap;
@@ -182,6 +184,16 @@ pub(crate) fn keep_for_adoption(
         _ => end_watch(rt, ticket, LaunchNotice::Over),
     }
     verdict.filter(|_| !is_orphan)
+}
+
+/// The attempt is ending or losing its marker, so it cannot stop again. Its copies may be waiting for that.
+pub(crate) fn tell_ended(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let Some((attempt, route)) = rt.executor.get(&ticket).zip(route_of(rt, ticket)) else { return };
+    let was_adopted = attempt.known_as != (attempt.spec.call.task, attempt.number);
+    let was_paused = attempt_state(rt, ticket).is_some_and(|state| state.paused_at.is_some());
+    if was_adopted || was_paused && rt.agent.guards.has(route.session, attempt.spec.job) {
+        launches::tell_launch(rt, route.session, LaunchNotice::Ended(ticket));
+    }
 }
 
 fn end_watch(rt: &mut Runtime<impl Host>, ticket: Ticket, notice: fn(Ticket) -> LaunchNotice) {

@@ -47,6 +47,7 @@ pub struct ResultTime {
     is_taken_over: bool,
     /// It comes from work whose lag nobody counted, or it was cancelled.
     is_misdated: bool,
+    pub is_adopted: bool,
     pub timeline: Timeline,
     pub saved_job: Option<JobId>,
     /// The attempt that launched it, until that is renewed.
@@ -82,6 +83,11 @@ pub struct Arrival {
 impl Arrival {
     pub fn unknown(at: Time) -> Self {
         Self { at, lost: ZERO, is_known: false, not_before: LONG_AGO, allowed: ZERO }
+    }
+
+    /// Of an unknown result, nothing says that faults delayed it any less than they did its reader.
+    pub fn lost_for(self, readers: Time) -> Time {
+        if self.is_known { self.lost } else { self.lost.max(readers) }
     }
 
     /// An unknown result may have been held up by all the pauses that gave its reader this `lag`.

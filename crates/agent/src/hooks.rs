@@ -14,7 +14,7 @@ use hopstep_runtime::view::room::Children;
 use hopstep_runtime::{Records, Runtime};
 use rustc_hash::FxHashSet;
 
-use crate::adoption::{launches, lent, orphans, renaming, retries, siblings, twin_jobs};
+use crate::adoption::{launches, lent, newcomers, orphans, renaming, retries, siblings, twin_jobs};
 use crate::attach::{recall, reservations};
 use crate::marking::{origins, preforks, warm_nodes};
 use crate::runtime::{Host, Object, Owned, Request};
@@ -66,6 +66,7 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
 
     #[inline]
     fn node_joined(rt: &mut Runtime<H>, node: PeerId) {
+        newcomers::lend_guards_if_paused(rt, node);
         stored::announce_to_newcomer(rt, node)
     }
 
@@ -134,6 +135,7 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
 
     #[inline]
     fn dispatching(rt: &mut Runtime<H>, run: &mut Run, node: PeerId) -> bool {
+        newcomers::lend_guards_ahead_of(rt, run, node);
         !rt.agent.is_dormant() && marking::mark_run(rt, run, node)
     }
 

@@ -5,7 +5,7 @@ use hopstep_protocol::{PeerId, WorkerId};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::requests;
 
-use crate::adoption::{launches, lent, orphans, renaming, retries, twin_jobs};
+use crate::adoption::{launches, lent, newcomers, orphans, renaming, retries, twin_jobs};
 use crate::attach::{catch, leave, recall, reservations};
 use crate::credit::jobs::Submission;
 use crate::holds::{parentless, reports, showing, unheard};
@@ -132,6 +132,7 @@ fn on_agent_message(rt: &mut Runtime<impl Host>, from: PeerId, message: AgentMes
         AgentMessage::ShutDown => scripts::end_workers_of(rt, from),
         AgentMessage::Prepare { route, prefork } => preforks::expect_step(rt, from, route, prefork),
         AgentMessage::Describe { id, object, route } => listing::describe(rt, route, id, object),
+        AgentMessage::Guards { route, guards } => newcomers::borrow_guards(rt, route, guards),
     }
 }
 
@@ -216,6 +217,7 @@ pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
 
 pub(crate) fn on_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
     fence::note_eviction(rt, peer);
+    rt.agent.lent_guards.remove(&peer);
     claims::claims_lost_peer(rt, peer);
     recall::recalls_lost_peer(rt, peer);
     parentless::parentless_lost_peer(rt, peer);

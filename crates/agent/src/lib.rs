@@ -72,8 +72,11 @@ pub struct Agent {
     claims: FxHashMap<u64, steps::claims::Claim>,
     recalls: BTreeMap<u64, attach::recall::Recall>,
     adoptions: adoption::Adoptions,
+    dropped: adoption::strays::Dropped,
     catches: Vec<attach::catch::Catching>,
     guards: adoption::twin_jobs::Guards,
+    /// The nodes that have been sent those since they last changed.
+    lent_guards: FxHashSet<PeerId>,
     reservations: attach::reservations::Reservations,
     /// Each record on an attempt or a task holds a clone.
     records: Arc<()>,

@@ -17,7 +17,7 @@ use hopstep_protocol::{ObjectId, PeerId, Spec, TaskId, Ticket, WorkerId};
 use hopstep_runtime::view::{executor, workers};
 use hopstep_runtime::{DebugAttempt, Runtime};
 
-use crate::adoption::{launches, renaming, siblings, twin_jobs};
+use crate::adoption::{launches, renaming, siblings, strays, twin_jobs};
 use crate::attach::catch;
 use crate::holds::Timed;
 use crate::runtime::Host;
@@ -98,7 +98,7 @@ pub(crate) fn mark_task(rt: &mut Runtime<impl Host>, task: TaskId, marker: Marke
         siblings::bare_fingerprint(rt, &owned.spec.call, owned.debug.turn),
         marker.fingerprint.is_parentless,
     );
-    let fingerprint = Fingerprint { is_parentless, ..bare };
+    let fingerprint = Fingerprint { is_parentless, strays: strays::withdrawn_backups(rt, task), ..bare };
     set_marker(rt, task, Marker { fingerprint, ..marker });
 }
 
@@ -172,6 +172,7 @@ pub(crate) fn mark_arrival(rt: &mut Runtime<impl Host>, ticket: Ticket, mut mark
     let is_retry = rt.executor[&ticket].number > 1 || marker.version > 0;
     change_attempt(rt, ticket, |state| state.unreported = is_retry);
     if subscriptions::subscribe(rt, marker.route) {
+        strays::hold_if_dropped(rt, marker.route.session, ticket);
         let step = marker.step.take();
         change_attempt(rt, ticket, |state| {
             (state.marker, state.step, state.awaits_landing) = (Some(marker), step, true);

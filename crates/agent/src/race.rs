@@ -20,7 +20,7 @@ use std::time::Duration;
 pub use clock::{AFTERMATH, AttemptTime, Reading};
 use hopstep_protocol::debug::Pace;
 use hopstep_protocol::worker::Reply;
-use hopstep_protocol::{ObjectId, Outcome, Ticket};
+use hopstep_protocol::{JobId, ObjectId, Outcome, Ticket};
 use hopstep_runtime::view::requests;
 use hopstep_runtime::view::requests::Goal;
 use hopstep_runtime::{DebugRequest, Runtime};
@@ -48,7 +48,6 @@ pub(crate) use self::timelines::{arrival_for, reader, renew, renew_work_of, take
 use self::turns::{begin_turn, finish_turn, take_turn};
 pub(crate) use self::turns::{end_turns, expect_turn, tell_client_of_hold};
 use self::uncharged::charge_wait;
-use crate::credit::Arrival;
 use crate::holds::pace::{LONG_AGO, NEGLIGIBLE, TOLERANCE, Time, ZERO, duration, stands_still, time};
 use crate::runtime::{Host, Request};
 use crate::send::{cancel_alarm, set_alarm};
@@ -67,6 +66,8 @@ pub struct Order {
     sure_lag: Option<Time>,
     /// How much of its asker's time faults had taken.
     lost: Time,
+    /// `Stalls::outages` then.
+    outages: Time,
     /// The reading of its asker's `Uncharged`.
     uncharged: Time,
     timeout: Option<Time>,
@@ -161,6 +162,7 @@ fn order_request(
         lag,
         sure_lag,
         lost: ZERO,
+        outages: rt.agent.stalls.outages(),
         uncharged: ZERO,
         timeout: timeout.map(time),
         is_beside_a_hold: false,
@@ -236,16 +238,24 @@ pub(crate) fn catch_up(rt: &mut Runtime<impl Host>, key: u64, request: &Request)
     };
     let ended = end(order.began(), arrivals.iter().map(|it| it.earliest(order.lag)).collect());
     if clock_of(rt, request.by).is_some() {
-        // Of an unknown result, nothing says that a fault delayed it any less than its reader.
-        let lost = |it: &Arrival| if it.is_known { it.lost } else { it.lost.max(order.lost) };
-        let clean = arrivals.iter().map(|it| it.earliest(order.lag) - lost(it)).collect();
-        let lost = ended - end(order.began() - order.lost, clean);
+        let clean = arrivals.iter().map(|it| it.earliest(order.lag) - it.lost_for(order.lost)).collect();
+        let mut lost = ended - end(order.began() - order.lost, clean);
+        // No saved job's result comes while the voters do not answer.
+        let outage = (rt.agent.stalls.outages() - order.outages).min(ended - order.began());
+        if outage > ZERO && objects.iter().any(|id| JobId::with_result(*id).is_some()) {
+            lost = lost.max(order.lost + outage);
+        }
         if is_future(request) {
             charge_wait(rt, request.by, order.uncharged, Some(ended - order.began()));
         } else if !order.is_beside_a_hold {
             charge_wait(rt, request.by, order.uncharged, None);
         } else {
             doubt(rt, request.by, ended - order.began());
+        }
+        let is_adopted = |id: &&ObjectId| credit::result_time(rt, **id).is_some_and(|it| it.is_adopted);
+        if let Some(came) = objects.iter().filter(is_adopted).map(|id| arrival_for(rt, reader, *id).at).max()
+        {
+            replay::charge_adopted(rt, request.by, came.min(ended));
         }
         forget_future(rt, request.by, key, order);
         end_request_at(rt, request.by, key, (ended, lost), is_future(request), order.is_beside_a_hold);

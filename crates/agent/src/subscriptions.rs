@@ -264,6 +264,7 @@ pub(crate) fn drop_subscription(rt: &mut Runtime<impl Host>, session: PeerId) {
 }
 
 pub(crate) fn unmark_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    adoption::tell_ended(rt, ticket);
     halt::free_launches(rt, ticket, None);
     change_attempt(rt, ticket, |state| {
         (state.marker, state.entry, state.step, state.tracing) = (None, None, None, Pace::Normal);

@@ -14,7 +14,7 @@ use hopstep_runtime::Runtime;
 use hopstep_runtime::view::{objects, owner};
 
 use crate::adoption::keys::Inputs;
-use crate::adoption::{keys, orphans};
+use crate::adoption::{keys, orphans, strays};
 use crate::holds::pace::{Clock, Time, ZERO, stands_still};
 use crate::marking::retry_above;
 use crate::runtime::{Host, Owned};
@@ -89,6 +89,7 @@ pub(crate) fn on_launch_command(rt: &mut Runtime<impl Host>, session: PeerId, co
         }
         LaunchCommand::Watch { ticket, was_lost } => adoption::watch_orphan(rt, session, ticket, was_lost),
         LaunchCommand::Abandon(ticket) => orphans::abandon_orphan(rt, session, ticket),
+        LaunchCommand::Drop(stray) => strays::drop_stray(rt, session, stray),
     }
 }
 

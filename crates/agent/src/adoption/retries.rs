@@ -1,13 +1,13 @@
 //! The owner's side of a marked task's failure, which the session hears of before the next attempt.
 
-use hopstep_protocol::debug::{Fate, Hold, Notice, Pace, StepError};
+use hopstep_protocol::debug::{Fate, Hold, Notice, Pace, StepError, Stray};
 use hopstep_protocol::{Outcome, PeerId, TaskId};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::owner;
 use hopstep_runtime::view::owner::{AttemptEnd, OwnedState};
 
-use crate::adoption::launches;
 use crate::adoption::launches::Inquiry;
+use crate::adoption::{launches, strays};
 use crate::credit;
 use crate::runtime::{Host, Owned};
 use crate::send::{fail_step, notify};
@@ -76,6 +76,12 @@ pub(crate) fn on_attempt_failed(
     credit::time_failure(rt, task, end, retry);
     let Some(marker) = rt.owner.debug_mut(task).and_then(|it| it.debug.marker_mut()) else { return };
     marker.step = None;
+    if let (Fate::CutOff, Some(node)) = (fate, on) {
+        strays::note_cut_off(
+            &mut marker.fingerprint.strays,
+            Stray { owner: rt.me, node, task, attempt: failed },
+        );
+    }
     let session = marker.route.session;
     let follows = if loss { follow::tokens_on_results(rt, task) } else { Vec::new() };
     for token in child_step.into_iter().chain(follows) {

@@ -51,8 +51,18 @@ impl Guards {
         self.0.is_empty()
     }
 
+    pub fn has(&self, session: PeerId, job: JobId) -> bool {
+        self.0.contains_key(&(session, job))
+    }
+
     pub fn has_any_of(&self, session: PeerId) -> bool {
         self.0.keys().any(|(its, _)| *its == session)
+    }
+
+    pub fn by_session(&self) -> BTreeMap<PeerId, Vec<Guard>> {
+        let mut all: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        self.0.iter().for_each(|((session, _), it)| all.entry(*session).or_default().push(it.guard.clone()));
+        all
     }
 
     pub fn holds_work_for(&self, session: PeerId) -> bool {
@@ -105,6 +115,12 @@ pub(crate) fn set_guards(rt: &mut Runtime<impl Host>, session: PeerId, id: u64, 
     if !guards.is_empty() {
         subscriptions::welcome(rt, session);
     }
+    replace_guards(rt, session, guards);
+    subscriptions::answer_broadcast(rt, session, Notice::Guarded(id));
+}
+
+pub(super) fn replace_guards(rt: &mut Runtime<impl Host>, session: PeerId, guards: Vec<Guard>) {
+    rt.agent.lent_guards.clear();
     let mut old: BTreeMap<_, _> = rt.agent.guards.0.extract_if(.., |key, _| key.0 == session).collect();
     for guard in guards {
         let key = (session, guard.job);
@@ -118,7 +134,6 @@ pub(crate) fn set_guards(rt: &mut Runtime<impl Host>, session: PeerId, id: u64, 
         }
     }
     review_twins(rt);
-    subscriptions::answer_broadcast(rt, session, Notice::Guarded(id));
 }
 
 pub(crate) fn end_guards(rt: &mut Runtime<impl Host>, session: PeerId) {

@@ -111,7 +111,7 @@ fn time_dispatch(rt: &mut Runtime<impl Host>, task: TaskId, executor: PeerId) {
     for id in &owned.spec.call.deps {
         let argument = race::arrival_for(rt, reader, *id);
         let at = argument.earliest(result.inherited);
-        (start, clean) = (start.max(at), clean.max(at - argument.lost));
+        (start, clean) = (start.max(at), clean.max(at - argument.lost_for(result.timeline.lost)));
         // It sets out after that fault, as the retry did.
         is_renewed |= result_time(rt, *id).is_some_and(|it| it.timeline.is_renewed);
     }
@@ -197,6 +197,7 @@ pub(crate) fn take_head_start(rt: &mut Runtime<impl Host>, task: TaskId, Elapsed
         let (start, late_by) = *result.attempts.dispatched.get_or_insert((now, ZERO));
         // As of the dispatch, since this word may have been slower to come than the next.
         (result.untold, result.attempts.heard_from) = (Some(late_by - age - lag), attempt);
+        result.is_adopted = true;
         start + age
     });
 }

@@ -7,7 +7,7 @@ use hopstep_protocol::Ticket;
 use hopstep_runtime::Runtime;
 
 use super::{charge_wait, set_clock};
-use crate::holds::pace::{LONG_AGO, time};
+use crate::holds::pace::{LONG_AGO, Time, time};
 use crate::runtime::Host;
 
 /// Before anything reads the attempt's clock for good: a launch, the end of the replay, or the attempt's own end.
@@ -21,6 +21,14 @@ pub(crate) fn bound_replay(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let to = it.clock.read(rt.now).min(bound);
     charge_wait(rt, ticket, LONG_AGO, None);
     set_clock(rt, ticket, to);
+}
+
+/// An adopted attempt is not done again, so the time that the retry has waited for its result is the program's own.
+pub(super) fn charge_adopted(rt: &mut Runtime<impl Host>, ticket: Ticket, came: Time) {
+    let Some(attempt) = rt.executor.debug_mut(ticket) else { return };
+    let arrived = time(attempt.arrived);
+    let Some(it) = attempt.debug.record.as_mut().map(|state| &mut state.time) else { return };
+    it.replays_from = it.replays_from.map(|age| age.max(came - (arrived - it.inherited)));
 }
 
 /// Notes the start or the end of a replay.

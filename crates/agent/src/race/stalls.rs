@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hopstep_protocol::debug::Pace;
+use hopstep_protocol::timing::LEASE;
 use hopstep_protocol::{PeerId, Ticket};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::executor::AttemptState;
@@ -41,9 +42,16 @@ pub struct Stalls {
     /// The peers that do not answer, and when one last fell silent, answered again or was lost.
     silent: BTreeSet<PeerId>,
     last_silence: Duration,
+    /// For how long the voters have not answered, in all, and whether they did not at the last beat.
+    outages: Time,
+    is_in_outage: bool,
 }
 
 impl Stalls {
+    pub(super) fn outages(&self) -> Time {
+        self.outages
+    }
+
     pub(crate) fn note_silence(&mut self, peer: PeerId, goes_on: bool, now: Duration) {
         if goes_on {
             self.silent.insert(peer)
@@ -113,9 +121,17 @@ pub(crate) fn note_sleep(rt: &mut Runtime<impl Host>, ticket: Ticket, length: Du
 
 fn beat(rt: &mut Runtime<impl Host>) {
     cancel_alarm(rt, Alarm::Beat);
-    if rt.host.has_lease() {
+    let has_lease = rt.host.has_lease();
+    if has_lease {
         rt.agent.leases.held_at = rt.host.clock();
     }
+    let stalls = &mut rt.agent.stalls;
+    stalls.outages += match (std::mem::replace(&mut stalls.is_in_outage, !has_lease), has_lease) {
+        (true, _) if stalls.next_beat.is_some() => time(rt.now - stalls.last_beat),
+        // They had been silent for as long as the lease lasted.
+        (false, false) => time(LEASE),
+        _ => ZERO,
+    };
     let mut running = std::mem::take(&mut rt.agent.stalls.running);
     running.retain(|ticket| {
         rt.executor.is_working(*ticket) && clock_of(rt, *ticket).is_some_and(|it| it.pace == Pace::Normal)

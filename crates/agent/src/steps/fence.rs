@@ -11,7 +11,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Motion, Notice, StepId, StopId};
+use hopstep_protocol::debug::{Motion, Notice, Reason, StepId, StopId, ToTracer};
 use hopstep_protocol::timing::{ADRIFT_AFTER, ASSURANCE, GRACE, VOUCHES_AFTER_END};
 use hopstep_protocol::{PeerId, TaskId, Ticket};
 use hopstep_runtime::view::executor::AttemptState;
@@ -21,7 +21,7 @@ use crate::adoption::orphans;
 use crate::holds::pace::stands_still;
 use crate::marking::unmarking;
 use crate::runtime::Host;
-use crate::send::{notify, set_alarm};
+use crate::send::{notify, set_alarm, tell_tracer};
 use crate::state::{attempts_where, change_attempt, change_task, route_of};
 use crate::steps::permits::Permits;
 use crate::steps::{halt, permits, stops};
@@ -59,6 +59,8 @@ impl Release {
 pub struct Fence {
     pub permits: Permits,
     waiting: VecDeque<Release>,
+    /// Orders to pause a thread whose move is waiting. Sooner, they would only find the stop that it is leaving.
+    pauses: Vec<(Ticket, StepId, Reason)>,
     asked: Option<(u64, Duration)>,
     sure_until: Duration,
     /// It kept the last attempt from starting.
@@ -69,7 +71,16 @@ impl Fence {
     /// The step has failed or been cancelled, so its thread stays where it is.
     pub fn call_off(&mut self, failed: StepId) {
         self.waiting.retain(|it| it.step() != Some(failed));
+        self.pauses.retain(|(_, step, _)| *step != failed);
         self.permits.end(failed);
+    }
+
+    fn holds_move_of(&self, ticket: Ticket) -> bool {
+        self.waiting.iter().any(|it| match it {
+            Release::Move { stop, .. } => stop.ticket == ticket,
+            Release::Armed(step) => self.permits.stop_of(*step).is_some_and(|stop| stop.ticket == ticket),
+            _ => false,
+        })
     }
 
     /// A session refuses by silence, and an answer that is later than `ASSURANCE` would be of no use.
@@ -108,6 +119,26 @@ pub(crate) fn pass_fence(rt: &mut Runtime<impl Host>, session: PeerId, release: 
         None => return let_through(rt, session, release),
     }
     open_fence(rt, session);
+}
+
+pub(crate) fn pause_thread(rt: &mut Runtime<impl Host>, ticket: Ticket, step: StepId, reason: Reason) {
+    let subscription = route_of(rt, ticket).and_then(|route| rt.agent.sessions.get_mut(&route.session));
+    match subscription.filter(|it| it.fence.holds_move_of(ticket)) {
+        Some(subscription) => subscription.fence.pauses.push((ticket, step, reason)),
+        None => {
+            if let Some(worker) = rt.executor.get(&ticket).and_then(|attempt| attempt.worker()) {
+                tell_tracer(rt, worker, ToTracer::Pause { ticket, step, reason });
+            }
+        }
+    }
+}
+
+/// After a move has gone through, or has been called off.
+pub(crate) fn retry_pauses(rt: &mut Runtime<impl Host>, session: PeerId) {
+    let pauses = rt.agent.sessions.get_mut(&session).map(|it| std::mem::take(&mut it.fence.pauses));
+    for (ticket, step, reason) in pauses.unwrap_or_default() {
+        pause_thread(rt, ticket, step, reason);
+    }
 }
 
 pub(crate) fn fences_start(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
@@ -213,6 +244,7 @@ pub(crate) fn open_fence(rt: &mut Runtime<impl Host>, session: PeerId) {
         overdue.into_iter().for_each(|step| notify(rt, session, Notice::Overdue(step)));
     }
     free.into_iter().for_each(|release| let_through(rt, session, release));
+    retry_pauses(rt, session);
 }
 
 fn let_through(rt: &mut Runtime<impl Host>, session: PeerId, release: Release) {

@@ -241,7 +241,7 @@ pub(crate) fn stop_soonest(rt: &mut Runtime<impl Host>, ticket: Ticket, step: St
         if scheduled {
             executor::enqueue(rt, ticket, true);
         }
-    } else if let Some(worker) = rt.executor[&ticket].worker() {
-        tell_tracer(rt, worker, ToTracer::Pause { ticket, step, reason });
+    } else {
+        super::fence::pause_thread(rt, ticket, step, reason);
     }
 }

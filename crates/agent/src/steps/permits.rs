@@ -40,6 +40,10 @@ impl Permits {
         self.0.contains_key(&step)
     }
 
+    pub fn stop_of(&self, step: StepId) -> Option<StopId> {
+        self.0.get(&step).map(|permit| permit.stop)
+    }
+
     /// True if the session has yet to be asked.
     pub fn ask(&mut self, step: StepId) -> bool {
         self.0.get_mut(&step).is_some_and(|permit| !std::mem::replace(&mut permit.has_asked, true))

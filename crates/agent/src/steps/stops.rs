@@ -157,6 +157,7 @@ pub(crate) fn forget_landing(rt: &mut Runtime<impl Host>, ticket: Ticket, step: 
 
 pub(crate) fn disarm(rt: &mut Runtime<impl Host>, session: PeerId, step: StepId) {
     rt.agent.sessions.entry(session).and_modify(|subscription| subscription.fence.call_off(step));
+    super::fence::retry_pauses(rt, session);
     follow::unfollow(rt, session, step);
     rt.agent.arming.remove(&(session, step));
     for task in stepping::tasks(rt) {
@@ -235,6 +236,7 @@ pub(crate) fn on_concluding(
     catch::report_untaken(rt, ticket, "it was cancelled, or lost its worker or its parent");
     halt::free_launches(rt, ticket, None);
     end_step_of(rt, ticket, verdict.as_ref());
+    adoption::tell_ended(rt, ticket);
     adoption::keep_for_adoption(rt, ticket, verdict)
 }
 

@@ -338,4 +338,9 @@ pub enum AgentMessage {
         object: ObjectId,
         route: SessionRoute,
     },
+    /// To a node that may have joined since the session's order, ahead of a retry's work.
+    Guards {
+        route: SessionRoute,
+        guards: Vec<super::Guard>,
+    },
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{AttemptAt, StepId, Who};
 use crate::peer::Loan;
-use crate::{JobId, ObjectId, Series, TaskId, Ticket};
+use crate::{JobId, ObjectId, PeerId, Series, TaskId, Ticket};
 
 /// How a launch differs from its siblings. It decides who waits, and never who gets a result.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +26,16 @@ pub struct Fingerprint {
     pub earlier: Arc<[u64]>,
     /// Its parent had ended when an attach found it, so nothing has confirmed that the attempts above it still count.
     pub is_parentless: bool,
+    pub strays: Vec<Stray>,
+}
+
+/// Another attempt of the task, which its owner has given up without knowing that its node has heard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stray {
+    pub owner: PeerId,
+    pub node: PeerId,
+    pub task: TaskId,
+    pub attempt: u32,
 }
 
 /// All that a call's result can depend on.
@@ -188,6 +198,8 @@ pub enum LaunchCommand {
     },
     /// End this attempt if its owner has gone, or goes. A paused one ends when it resumes, unless it is adopted first.
     Abandon(Ticket),
+    /// Act as if its owner's word had come. Answered by `Dropped`.
+    Drop(Stray),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -219,6 +231,9 @@ pub enum LaunchNotice {
     ReplayEnded(TaskId),
     /// From the owner of a marked task that has ended as cancelled.
     Cancelled(TaskId),
+    Dropped(Stray),
+    /// An attempt cannot stop again, which was adopted, or was paused in a guarded job.
+    Ended(Ticket),
 }
 
 #[cfg(test)]

@@ -36,4 +36,6 @@ pub enum GuardNotice {
     Leaves(JobId, Leaves),
     /// Whenever that changes.
     Twins(JobId, Twins),
+    /// It has taken a peer's copy of the guards, which may be out of date.
+    Borrowed,
 }

@@ -59,6 +59,15 @@ pub(super) fn take_ref_back(rt: &mut Runtime<impl Host>, id: ObjectId) {
     wake_readers(rt, id);
 }
 
+/// A value is about to come from the store. Its last owner has read that one, so it replaces any that is withheld here.
+pub(super) fn give_way_to_store(rt: &mut Runtime<impl Host>, id: ObjectId) {
+    let Some(object) = rt.objects.table.get_mut(&id) else { return };
+    let Some(receipts) = object.receipts.as_mut().filter(|it| !it.awaited.is_empty()) else { return };
+    receipts.awaited.clear();
+    let withheld = object.outcome.take();
+    values::release_all(rt, withheld.iter().flat_map(|outcome| outcome.refs()).copied());
+}
+
 /// Wakes those waiters that may have an outcome that has just come.
 #[cold]
 pub(super) fn wake_later_owners(rt: &mut Runtime<impl Host>, id: ObjectId, waiters: SmallVec<[Waiter; 1]>) {

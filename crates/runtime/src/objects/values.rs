@@ -420,7 +420,10 @@ pub fn resolve_result(rt: &mut Runtime<impl Host>, id: ObjectId, task: TaskId, o
 
 /// Makes gathered values into objects again. They last the turn unless something holds them.
 pub fn load_stored(rt: &mut Runtime<impl Host>, objects: Vec<(ObjectId, Outcome)>) {
-    for (id, _) in &objects {
+    for (id, outcome) in &objects {
+        if !is_lost(outcome) {
+            receipts::give_way_to_store(rt, *id);
+        }
         let object = object_or_new(rt, *id, rt.me);
         if object.is_ownerless || object.provenance < Provenance::Original {
             revive(rt, *id, rt.me);

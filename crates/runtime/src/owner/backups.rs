@@ -26,8 +26,8 @@ const WATCH_FOR: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct Backups {
     originals: FxHashMap<TaskId, Original>,
-    /// The number of each task's withdrawn backup, which no retry may use again.
-    withdrawn: FxHashMap<TaskId, u32>,
+    /// The number of each task's last withdrawn backup, which no retry may use again, and those that had been sent.
+    withdrawn: FxHashMap<TaskId, (u32, Vec<(PeerId, u32)>)>,
     /// When a task was last placed, while the looks go on.
     placed_at: Option<Duration>,
 }
@@ -46,7 +46,7 @@ impl Backups {
 
     /// The highest number that an attempt of the task has had.
     pub fn last_attempt(&self, task: TaskId, current: u32) -> u32 {
-        self.withdrawn.get(&task).map_or(current, |number| current.max(*number))
+        self.withdrawn.get(&task).map_or(current, |(number, _)| current.max(*number))
     }
 
     fn with_original_on(&self, node: PeerId) -> Vec<TaskId> {
@@ -135,12 +135,19 @@ pub fn withdraw_backup(rt: &mut Runtime<impl Host>, task: TaskId) {
     };
     let (backup, is_cancelled) = (owned.peer(), owned.cancelled);
     debug_assert_ne!(backup, Some(original.node), "a silent node gets no backup");
-    rt.owner.backups.withdrawn.insert(task, owned.attempt);
+    let (last, sent) = rt.owner.backups.withdrawn.entry(task).or_default();
+    *last = owned.attempt;
+    sent.extend(backup.map(|node| (node, owned.attempt)));
     (owned.state, owned.attempt) = (OwnedState::Sent(original.node), original.attempt);
     backup.into_iter().for_each(|node| rt.send(node, Message::Abort { task, why: Abort::Abandoned }));
     if is_cancelled {
         tasks::abort_task(rt, task, Abort::Cancelled);
     }
+}
+
+/// Their nodes and numbers. A node that is silent runs its backup on.
+pub fn withdrawn_backups(rt: &Runtime<impl Host>, task: TaskId) -> &[(PeerId, u32)] {
+    rt.owner.backups.withdrawn.get(&task).map_or(&[], |(_, sent)| sent)
 }
 
 /// A verdict can come from a node that still seems silent, as when it does not hear.

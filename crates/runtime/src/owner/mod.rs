@@ -19,7 +19,8 @@ use hopstep_protocol::{PeerId, TaskId};
 use rustc_hash::FxHashMap;
 
 pub use self::backups::{
-    backups_lost_peer, keep_only_attempt, look_at_executors, start_backups, withdraw_backup, withdraw_backups,
+    backups_lost_peer, keep_only_attempt, look_at_executors, start_backups, withdraw_backup,
+    withdraw_backups, withdrawn_backups,
 };
 pub use self::deadlines::{Deadline, check_deadline, late, time_left, watch_deadline};
 pub use self::inherited::{

@@ -6,5 +6,6 @@ pub(crate) mod orphans;
 pub(crate) mod relatives;
 pub(crate) mod retries;
 pub(crate) mod rivals;
+pub(crate) mod strays;
 pub(crate) mod twin_jobs;
 pub(crate) mod twins;

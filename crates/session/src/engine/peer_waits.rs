@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Admin, Command, Notice};
+use hopstep_protocol::debug::{Admin, Command, Notice, Stray};
 use hopstep_protocol::saved::JobStatus;
 use hopstep_protocol::timing::{ACK_WITHIN, ATTACH_WITHIN, SHORTEST_ATTACH_WAIT};
 use hopstep_protocol::{Guest, JobId, PeerId, TaskId};
@@ -23,12 +23,14 @@ pub(crate) enum Heard {
     Admin(Admin),
     Resumed(StopKey),
     Lost(StopKey),
+    Dropped(Stray),
 }
 
 pub(crate) enum Expect {
     Configured(u64),
     Ended,
     Guarded(u64),
+    Dropped(Stray),
     Tasks(u64),
     /// An `Answer` or an `Object`, from any peer, unless this stop is lost first.
     Answer(u64, Option<StopKey>),
@@ -59,6 +61,7 @@ impl Expect {
                 Bearing::SenderDone
             }
             (Self::Guarded(asked), Heard::Notice(Notice::Guarded(id))) if id == asked => Bearing::SenderDone,
+            (Self::Dropped(asked), Heard::Dropped(stray)) if stray == asked => Bearing::SenderDone,
             (Self::Tasks(asked), Heard::Notice(Notice::Tasks(id, _) | Notice::HasWork(id, _)))
                 if id == asked =>
             {

@@ -61,6 +61,10 @@ impl Peers {
         self.names.keys().copied().filter(|peer| !self.is_evicted(*peer))
     }
 
+    pub fn is_known_node(&self, peer: PeerId) -> bool {
+        self.names.contains_key(&peer)
+    }
+
     pub fn name(&self, peer: PeerId) -> String {
         match self.names.get(&peer) {
             Some(name) => name.clone(),

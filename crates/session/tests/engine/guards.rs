@@ -154,3 +154,52 @@ fn a_step_that_came_to_it_fails_when_it_is_given_back() {
     assert!(sent.iter().any(|(_, command)| matches!(command, Command::Disarm(it) if *it == step)));
     assert!(!sent.iter().any(|(_, command)| matches!(command, Command::Pause { .. })));
 }
+
+fn last_order_to(bench: &mut Bench, peer: PeerId) -> Option<Vec<Guard>> {
+    bench.sent().into_iter().rev().find_map(|(to, command)| match command {
+        Command::Guard { guards, .. } if to == peer => Some(guards),
+        _ => None,
+    })
+}
+
+fn resume(bench: &mut Bench) {
+    bench.tell(N1, Notice::Resumed(StopId { ticket: who(1, N1).at.ticket, serial: 1 }));
+}
+
+#[test]
+fn a_node_that_is_not_yet_known_to_have_joined_hears_when_its_guards_end() {
+    let (mut bench, newcomer) = (Bench::new(), PeerId::node(77));
+    pause_in_submitted_job(&mut bench);
+    bench.tell(newcomer, Notice::Guard(GuardNotice::Borrowed));
+    assert_eq!(last_order_to(&mut bench, newcomer).map(|it| it.len()), Some(1));
+    resume(&mut bench);
+    bench.pass(5 * SECOND);
+    assert_eq!(last_order_to(&mut bench, newcomer), Some(Vec::new()));
+}
+
+#[test]
+fn the_client_above_the_submitter_has_the_guard_for_as_long_as_the_nodes() {
+    let (mut bench, mut stopped, client) = (Bench::new(), in_submitted_job(), JOB.client().unwrap());
+    let submitter = stopped.origin.as_ref().and_then(|it| it.submitters().next()).unwrap().clone();
+    (stopped.origin, stopped.job) =
+        (Some(Origin::below(None, Ancestor { job: JOB, ..submitter })), JobId::saved(b"key"));
+    bench.tell(N1, Notice::Paused(stopped));
+    assert_eq!(last_order_to(&mut bench, client).map(|it| it.len()), Some(1));
+    resume(&mut bench);
+    bench.pass(5 * SECOND);
+    assert_eq!(last_order_to(&mut bench, client), Some(Vec::new()));
+}
+
+#[test]
+fn a_twins_tasks_do_not_wait_for_one_that_has_ended() {
+    let mut bench = Bench::new();
+    pause_in_submitted_job(&mut bench);
+    let twins = Twins { started: [JobId::saved(b"twin")].into(), waiting: None };
+    bench.tell(N2, Notice::Guard(GuardNotice::Twins(JOB, twins)));
+    resume(&mut bench);
+    bench.pass(SECOND);
+    assert_eq!(last_order_to(&mut bench, N2).unwrap()[0].tasks.len(), 1);
+    bench.tell(N1, Notice::Launch(Box::new(LaunchNotice::Ended(who(1, N1).at.ticket))));
+    bench.pass(SECOND);
+    assert_eq!(last_order_to(&mut bench, N2).unwrap()[0].tasks.len(), 0);
+}

@@ -566,3 +566,127 @@ fn an_adopter_whose_retry_ran_before_word_of_the_adoption_does_not_stop() {
         assert_eq!(is_shown(&mut bench, &second), !is_retried);
     }
 }
+
+/// The launch of the last of the chain, as it stands.
+fn ask_as(bench: &mut Bench, chain: &[Who], key: CallKey) -> TaskId {
+    let own = chain.last().unwrap();
+    let question = Question { job: JOB, chain: chain.to_vec(), submitters: Default::default() };
+    tell(bench, own, LaunchNotice::Asks(question));
+    tell(bench, own, LaunchNotice::LaunchKey(own.task, key));
+    own.task
+}
+
+/// Another task for the same call.
+fn again(who: &Who, offset: u64) -> Who {
+    let at = AttemptAt { peer: N1, ticket: Ticket(who.at.ticket.0 + offset) };
+    Who { at, task: TaskId { origin: offset, ..who.task }, ..who.clone() }
+}
+
+#[test]
+fn an_adopter_whose_twin_ran_before_word_of_the_adoption_does_not_stop() {
+    for has_twin in [false, true] {
+        let (mut bench, chain) = orphaned(&[1], at_turn(1));
+        [0, 1]
+            .into_iter()
+            .for_each(|it| tell(&mut bench, &chain[it], LaunchNotice::Over(chain[it].at.ticket)));
+        let top = Who { task: chain[0].task, attempt: 2, ..again(&chain[0], 100) };
+        let second = [top.clone(), again(&chain[1], 100), again(&chain[2], 100)];
+        ask_as(&mut bench, &second, key(&[1]));
+        bench.tell(N2, failed(&top, Fate::CutOff));
+        if has_twin {
+            ask_as(&mut bench, &[Who { attempt: 3, ..top }, again(&chain[1], 200)], key(&[]));
+        }
+        tell(&mut bench, &chain[2], LaunchNotice::Adopted(chain[2].at.ticket));
+        tell(&mut bench, &second[0], LaunchNotice::Over(second[0].at.ticket));
+        assert_eq!(is_shown(&mut bench, &second[..2]), !has_twin);
+    }
+}
+
+#[test]
+fn what_a_raise_has_left_running_repeats_an_adopted_call_only_once_that_has_ended() {
+    let (mut bench, chain) = (Bench::new(), family());
+    bench.stop_at(&chain);
+    bench.tell(N2, failed(&chain[0], Fate::Raised));
+    send_key(&mut bench, &chain[2], key(&[1]));
+    ask(&mut bench, &chain, at_turn(1), key(&[1]));
+    tell(&mut bench, &chain[2], LaunchNotice::Adopted(chain[2].at.ticket));
+    bench.tell(N3, Notice::Resumed(StopId { ticket: chain[2].at.ticket, serial: 1 }));
+    bench.pass(100 * SECOND);
+    let parent = Who { task: chain[1].task, attempt: 2, ..again(&chain[1], 300) };
+    for (function, runs) in [("task3", false), ("other", true)] {
+        bench.sent();
+        let launch = Who { function: function.into(), ..again(&chain[2], 300 + u64::from(runs)) };
+        ask_as(&mut bench, &[chain[0].clone(), parent.clone(), launch], key(&[1]));
+        assert_eq!(cleared(&mut bench).len(), usize::from(runs));
+    }
+    tell(&mut bench, &chain[2], LaunchNotice::Ended(chain[2].at.ticket));
+    assert_eq!(cleared(&mut bench), [(again(&chain[2], 300).task, None)]);
+}
+
+#[test]
+fn what_a_raise_has_left_running_does_not_wait_for_the_repeat_of_its_own_earlier_call() {
+    for is_known in [false, true] {
+        let (mut bench, [top, parent, own]) = (Bench::new(), family());
+        bench.tell(N2, failed(&top, Fate::Raised));
+        let retry = Who { task: top.task, attempt: 2, ..again(&top, 100) };
+        bench.stop_at(&[retry, again(&parent, 100), Who { fingerprint: at_turn(1), ..again(&own, 100) }]);
+        let fingerprint = Fingerprint { earlier: [u64::from(is_known)].into(), ..at_turn(2) };
+        ask_as(&mut bench, &[top, parent, Who { fingerprint, ..own }], key(&[]));
+        assert_eq!(cleared(&mut bench).len(), usize::from(is_known));
+    }
+}
+
+#[test]
+fn a_launch_that_has_only_waited_as_a_twin_does_not_keep_its_timers_stopped() {
+    let (mut bench, [top, mut parent, own]) = (Bench::new(), family());
+    parent.fingerprint = at_turn(1);
+    let chain = [top, parent, own];
+    bench.stop_at(&chain[..2]);
+    bench.tell(N2, failed(&chain[0], Fate::Ended));
+    send_key(&mut bench, &chain[1], key(&[]));
+    let [twin, other] = [1, 2].map(|turn| ask(&mut bench, &chain[..2], at_turn(turn), key(&[turn])));
+    bench.pass(SECOND);
+    bench.tell(N2, Notice::Resumed(StopId { ticket: chain[1].at.ticket, serial: 1 }));
+    bench.stop_at(&chain);
+    let sent = bench.sent();
+    let replaying = sent.iter().rev().find_map(|(_, command)| match command {
+        Command::Configure(config) => Some([twin, other].map(|it| config.replaying.contains(&it))),
+        _ => None,
+    });
+    assert_eq!(replaying, Some([true, false]));
+}
+
+/// An attach to a job whose top-level task has ended, of which only these nodes answer the sweep.
+fn sweep(bench: &mut Bench, answering: &[hopstep_protocol::PeerId]) {
+    let client = JOB.client().unwrap();
+    bench.tell(client, Notice::Subscribe);
+    bench.ask(hopstep_session::Request::Attach(JOB));
+    bench.tell(client, Notice::AttachRefused(JOB, Refusal::Finished));
+    for (node, command) in bench.sent().into_iter().filter(|(node, _)| answering.contains(node)) {
+        if let Command::Sweep { id, .. } = command {
+            bench.tell(node, Notice::Swept(id, vec![(JOB, Ok(Vec::new()))]));
+        }
+    }
+    (0..10).for_each(|_| bench.pass(SECOND));
+}
+
+#[test]
+fn a_parentless_task_that_was_shown_stops_again_though_a_later_sweep_meets_silence() {
+    let mut bench = Bench::new();
+    sweep(&mut bench, &[N1, N2, N3]);
+    let stop = bench.stop_at(&[who(3, N3)]);
+    sweep(&mut bench, &[N1, N3]);
+    bench.tell(N3, Notice::Resumed(stop.id()));
+    assert!(is_shown(&mut bench, &[who(3, N3)]));
+}
+
+#[test]
+fn a_parentless_task_waits_for_the_eviction_of_a_node_that_has_long_owed_its_answer() {
+    let mut bench = Bench::new();
+    sweep(&mut bench, &[N1, N3]);
+    assert!(!is_shown(&mut bench, &[who(3, N3)]));
+    bench.pass(SECOND);
+    bench.engine.on_member(&member(N2, false));
+    bench.pass(SECOND);
+    assert!(bench.collect().is_some());
+}

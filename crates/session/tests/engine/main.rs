@@ -9,4 +9,5 @@ mod parsing;
 mod retries;
 mod steps;
 mod stops;
+mod strays;
 mod timing;

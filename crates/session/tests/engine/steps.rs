@@ -353,15 +353,3 @@ fn a_step_lands_on_a_pause_that_is_first_reported_for_a_step_that_has_ended() {
     assert!(matches!(bench.reply(call), Some(Ok(Reply::Stop(_)))));
     assert!(!bench.sent().iter().any(|sent| matches!(sent, (N2, Command::Move { .. }))));
 }
-
-/// An expected failure. Nothing paces these rounds while the thread's move waits for a lease.
-#[test]
-fn a_step_that_comes_to_a_thread_which_cannot_move_yet_still_asks_at_every_round_trip() {
-    let (mut bench, _, step) = following();
-    let reader = bench.stop_at(&[who(2, N2)]);
-    bench.step(&reader, Motion::Next);
-    for _ in 0..100 {
-        bench.tell(N2, paused(&[who(2, N2)], 1, Reason::Pause, Some(step)));
-        assert!(bench.sent().iter().any(|it| matches!(it, (N2, Command::Pause { .. }))));
-    }
-}

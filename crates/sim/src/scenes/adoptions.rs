@@ -4,13 +4,16 @@ use std::num::Saturating;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{
-    Adoption, AgentMessage, AttemptAt, Command, Config, Debug, FromTracer, History, Hold, LaunchCommand,
-    LaunchNotice, Marker, Notice, Pace, Paused, Reason, SessionRoute, Start, StopId, Time, Timeline,
+    Adoption, AgentMessage, AttemptAt, Command, Config, Debug, Elapsed, FromTracer, History, Hold,
+    LaunchCommand, LaunchNotice, Marker, Notice, Pace, Paused, Reason, SessionRoute, Start, StopId, Time,
+    Timeline,
 };
-use hopstep_protocol::peer::{Leeway, Loan, Message, Provenance, Resolved, Run, Transfer};
+use hopstep_protocol::peer::{Leeway, Loan, Message, Provenance, Resolved, Run, Transfer, Verdict};
 use hopstep_protocol::saved::{JobStatus, SavedResult};
 use hopstep_protocol::worker::{FromWorker, Launch, Reply, ToWorker, Waiting};
-use hopstep_protocol::{JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, Ticket, WorkerId};
+use hopstep_protocol::{
+    Call, JobId, Member, Mint, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId,
+};
 use hopstep_runtime::view::objects;
 
 use super::executor::Scene;
@@ -182,6 +185,11 @@ fn age_after_a_stall(is_seen_to_sleep: bool) -> f64 {
     if is_seen_to_sleep {
         scene.tracer_says(worker, FromTracer::Slept { ticket, length: 3 * SECOND, took: 3 * SECOND });
     }
+    final_age(&mut scene, worker, ticket)
+}
+
+/// Ends the attempt, and gives the seconds that an adopter would be charged for it.
+fn final_age(scene: &mut Scene, worker: WorkerId, ticket: Ticket) -> f64 {
     scene.returns(worker, ticket);
     let ages = scene.debug_messages().filter_map(|it| match it {
         Debug::Agent(AgentMessage::Hold { lag, .. }) => Some(lag.age.0 as f64 / 1e9),
@@ -243,4 +251,80 @@ fn a_retry_is_not_charged_for_the_outage_that_delayed_the_job_that_it_submits_ag
         _ => None,
     });
     assert!(matches!(reply, Some(Reply::Got(_))), "{reply:?}");
+}
+
+const OTHER: PeerId = PeerId::node(2);
+
+fn plain() -> Outcome {
+    Outcome::Value(Value::plain(0).pickle(Vec::new(), false))
+}
+
+fn get(scene: &mut Scene, worker: WorkerId, by: Ticket, object: ObjectId) {
+    let waiting =
+        Waiting { by, request: 1, objects: vec![object], timeout: None, aside: false, marking: true };
+    scene.worker_says(worker, FromWorker::Get(waiting));
+}
+
+fn launch_on_other(scene: &mut Scene, worker: WorkerId, by: Ticket, deps: Vec<ObjectId>) -> TaskId {
+    scene.node.on_member(&Member { name: "other".into(), peer: OTHER, ..the_node() });
+    let task = Mint::new(NODE, worker).task(1);
+    let mut call = Call { deps, ..call(task) };
+    call.options.node = Some("other".into());
+    scene.worker_says(worker, FromWorker::Launch(Launch { by, call, debug: None }));
+    task
+}
+
+#[test]
+fn an_adopter_is_not_charged_for_a_wait_for_a_saved_job_while_the_voters_are_down() {
+    for has_lease in [true, false] {
+        let ((mut scene, worker, by, _), job) = (start(), JobId::saved(b"key"));
+        begin_late(&mut scene, by, 0);
+        scene.worker_says(worker, FromWorker::OpenJob(job));
+        get(&mut scene, worker, by, job.result());
+        run_until(&mut scene, 5 * SECOND);
+        scene.node.host.has_lease = has_lease;
+        run_until(&mut scene, 30 * SECOND);
+        scene.node.host.has_lease = true;
+        let result = SavedResult { outcome: plain(), objects: Vec::new() };
+        scene.node.on_job_status(job, JobStatus::Done(result, Default::default()));
+        scene.node.settle();
+        let age = final_age(&mut scene, worker, by);
+        assert!(if has_lease { age > 29.0 } else { (2.0..4.0).contains(&age) }, "{age}");
+    }
+}
+
+#[test]
+fn an_argument_that_nobody_timed_does_not_turn_a_faults_time_into_work() {
+    let (mut scene, worker, by, given) = start();
+    let (task, attempt) = scene.node.executor[&by].known_as;
+    let timeline = Timeline { lost: seconds(25), is_renewed: true, ..Timeline::default() };
+    let start = Start { lag: seconds(0), timeline, lasts: 60 * SECOND };
+    hear(&mut scene, CLIENT, AgentMessage::KeepTime { task, attempt, start });
+    let child = launch_on_other(&mut scene, worker, by, vec![given]);
+    let (value, transfer) = (Resolved { outcome: plain(), arbiter: None }, Transfer::default());
+    scene.node.on_message(CLIENT, Message::Value { object: given, value, transfer });
+    scene.node.settle();
+    scene.command(clear(child, None, false));
+    let lost = scene.debug_messages().find_map(|it| match it {
+        Debug::Agent(AgentMessage::KeepTime { start, .. }) => Some(start.timeline.lost),
+        _ => None,
+    });
+    assert_eq!(lost, Some(seconds(25)));
+}
+
+#[test]
+fn a_retry_on_its_way_to_a_pause_is_charged_for_all_of_the_child_that_it_adopts() {
+    let (mut scene, worker, by, _) = start();
+    begin_late(&mut scene, by, 0);
+    let replaying = [scene.node.executor[&by].known_as.0].into();
+    scene.command(Command::Configure(Config { version: 2, replaying, ..Config::default() }));
+    let task = launch_on_other(&mut scene, worker, by, Vec::new());
+    get(&mut scene, worker, by, task.result(0));
+    scene.command(clear(task, Some(AttemptAt { peer: OTHER, ticket: Ticket(7) }), true));
+    let elapsed = Elapsed { age: seconds(3), ..Elapsed::default() };
+    hear(&mut scene, OTHER, AgentMessage::HeadStart { task, by: elapsed });
+    let (verdict, transfer) = (Verdict::Returned([plain()].into()), Transfer::default());
+    scene.node.on_message(OTHER, Message::Done { task, attempt: 1, verdict, transfer });
+    scene.node.settle();
+    assert_eq!(final_age(&mut scene, worker, by), 3.0);
 }

@@ -1,7 +1,7 @@
 //! The owner of a job whose node falls silent, and the races between its two attempts and an attach.
 
 use hopstep_protocol::debug::{
-    Access, AgentMessage, Command, Debug, Halt, Hold, Pace, Reason, SessionRoute, StepId, Token,
+    Access, AgentMessage, Command, Debug, Guard, Halt, Hold, Pace, Reason, SessionRoute, StepId, Stray, Token,
 };
 use hopstep_protocol::peer::{Message, Transfer, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch};
@@ -81,10 +81,14 @@ impl Scene {
         self.sent()
     }
 
+    fn command(&mut self, command: Command) {
+        self.client.on_message(SESSION, Message::Debug(Box::new(Debug::Command(command))));
+    }
+
     fn attach(&mut self) -> Vec<Sent> {
         let job = JobId(self.task);
         for command in [Command::Attach { job, passive: false }, Command::Confirm { job, is_wanted: true }] {
-            self.client.on_message(SESSION, Message::Debug(Box::new(Debug::Command(command))));
+            self.command(command);
         }
         self.sent()
     }
@@ -187,4 +191,47 @@ fn a_node_that_once_failed_to_start_a_worker_is_asked_again_before_a_lost_one_is
     scene.client.on_member(&Member { name: other.to_string(), peer: other, up: false, ..the_node() });
     assert_eq!(scene.sent(), [Sent::Run(first, 2)]);
     assert_eq!(scene.done(first, 2, Verdict::Declined(Failure::Crashed)), []);
+}
+
+#[test]
+fn an_attach_names_a_backup_that_was_withdrawn_before_it() {
+    let mut scene = Scene::backed_up();
+    assert_eq!(scene.quiet(false), [Sent::Abort(scene.other)]);
+    scene.command(Command::Attach { job: JobId(scene.task), passive: true });
+    let marker = scene.client.owner[&scene.task].debug.marker().expect("the task is marked");
+    assert_eq!(
+        marker.fingerprint.strays,
+        [Stray { owner: CLIENT, node: scene.other, task: scene.task, attempt: 2 }]
+    );
+}
+
+#[test]
+fn a_marked_retry_names_the_attempt_that_was_cut_off() {
+    let mut scene = Scene::new(3);
+    scene.attach();
+    scene.client.on_peer_lost(scene.first);
+    let marker = scene.client.owner[&scene.task].debug.marker().expect("the task is marked");
+    assert_eq!(
+        marker.fingerprint.strays,
+        [Stray { owner: CLIENT, node: scene.first, task: scene.task, attempt: 1 }]
+    );
+}
+
+#[test]
+fn a_client_sends_its_guards_ahead_of_a_retry() {
+    let mut scene = Scene::new(3);
+    let (origin, leaves, started, tasks) = Default::default();
+    let guards = vec![Guard { job: JobId::saved(b"old"), origin, leaves, started, tasks }];
+    scene.command(Command::Guard { id: 0, guards });
+    scene.client.on_member(&Member {
+        name: scene.first.to_string(),
+        peer: scene.first,
+        up: false,
+        ..the_node()
+    });
+    scene.client.settle();
+    let mut sent = scene.client.host.sent.iter().filter(|(to, _)| *to == scene.other).map(|(_, it)| it);
+    let is_guards = |it: &Debug| matches!(it, Debug::Agent(AgentMessage::Guards { .. }));
+    assert!(matches!(sent.next(), Some(Message::Debug(it)) if is_guards(it)));
+    assert!(matches!(sent.next(), Some(Message::Run(_))));
 }

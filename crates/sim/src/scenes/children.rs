@@ -1,10 +1,11 @@
 //! A node whose tasks have children that run elsewhere.
 
 use std::num::Saturating;
+use std::sync::Arc;
 
 use hopstep_protocol::debug::{
-    AgentMessage, Command, Debug, Elapsed, Guard, Hold, Marker, Notice, Pace, ProbeId, Refusal, SessionRoute,
-    StepId, SweepTarget, Token,
+    AgentMessage, Command, Debug, Elapsed, Guard, GuardNotice, Hold, Marker, Notice, Pace, ProbeId, Refusal,
+    SessionRoute, StepId, SweepTarget, Token,
 };
 use hopstep_protocol::peer::{
     Leeway, Loan, Message, Provenance, Resolved, ReturnedRef, ReturnedRefState, Run, TrailMessage, Transfer,
@@ -486,30 +487,42 @@ fn a_jobs_ref_that_nobody_timed_is_still_credited_with_the_hold_of_another() {
     assert_eq!(lags.last(), Some(Saturating(2_000_000_000)));
 }
 
-/// An expected failure. A node takes work as soon as it has joined, and a session sends it the guards only then.
+fn submitted_by(task: TaskId, number: u32) -> Arc<Origin> {
+    let submitted = Some(Submission { function: "f".into(), turn: 1 });
+    let attempt = (OTHER, Ticket(number.into()));
+    Origin::below(None, Ancestor { job: JobId(task), task, depth: 0, attempt, number, submitted })
+}
+
+/// Whether a node that has just joined starts a retry's twin of a paused job, after this word of the job's guard.
+fn starts_twin_job(takeovers: u32, word: impl Fn(&mut Scene, Vec<Guard>)) -> bool {
+    let mut scene = Scene::new();
+    let (task, [old, new]) = (scene.mint.task(1), [b"old", b"new"].map(|it| JobId::saved(it)));
+    let (origin, (leaves, started, tasks)) = (Origin::clone(&submitted_by(task, 1)), Default::default());
+    word(&mut scene, vec![Guard { job: old, origin, leaves, started, tasks }]);
+    let (mut call, (user, blobs, objects, marker)) = (call(new.0), Default::default());
+    (call.options.node, call.options.origin) = (Some("other".into()), Some(submitted_by(task, 2)));
+    scene.node.on_job_assigned(Assigned { job: SavedJob { call, user, blobs, objects, marker }, takeovers });
+    scene.node.settle();
+    scene.node.host.sent.iter().any(|(_, it)| matches!(it, Message::Run(_)))
+}
+
 #[test]
-fn a_node_that_has_just_joined_still_starts_a_twin_job_ahead_of_its_guard() {
-    for is_guarded_first in [true, false] {
-        let mut scene = Scene::new();
-        let (task, [old, new]) = (scene.mint.task(1), [b"old", b"new"].map(|it| JobId::saved(it)));
-        let origin = |number: u32| {
-            let submitted = Some(Submission { function: "f".into(), turn: 1 });
-            let attempt = (OTHER, Ticket(number.into()));
-            Origin::below(None, Ancestor { job: JobId(task), task, depth: 0, attempt, number, submitted })
-        };
-        if is_guarded_first {
-            let (leaves, started, tasks) = Default::default();
-            let guards = vec![Guard { job: old, origin: Origin::clone(&origin(1)), leaves, started, tasks }];
-            let command = Debug::Command(Command::Guard { id: 0, guards });
-            scene.node.on_message(SESSION, Message::Debug(Box::new(command)));
-        }
-        let (mut call, (user, blobs, objects, marker)) = (call(new.0), Default::default());
-        (call.options.node, call.options.origin) = (Some("other".into()), Some(origin(2)));
+fn a_node_that_has_just_joined_holds_a_twin_job_on_the_word_of_the_retrys_owner() {
+    assert!(!starts_twin_job(0, |scene, guards| {
+        let route = SessionRoute { session: SESSION, via: NODE };
+        scene.hear_agent(CLIENT, AgentMessage::Guards { route, guards });
+        let asks = |it: &Debug| matches!(it, Debug::Notice(Notice::Guard(GuardNotice::Borrowed)));
+        assert!(scene.sent_to(SESSION).any(asks));
+    }));
+}
+
+/// An expected failure. The voters know of no guards, and their word can come before that of the pause's node.
+#[test]
+fn a_node_that_takes_over_a_twin_job_as_it_joins_still_starts_it_ahead_of_its_guard() {
+    assert!(!starts_twin_job(1, |scene, guards| {
         scene
             .node
-            .on_job_assigned(Assigned { job: SavedJob { call, user, blobs, objects, marker }, takeovers: 0 });
-        scene.node.settle();
-        let has_started = scene.node.host.sent.iter().any(|(_, it)| matches!(it, Message::Run(_)));
-        assert_eq!(has_started, !is_guarded_first);
-    }
+            .on_message(SESSION, Message::Debug(Box::new(Debug::Command(Command::Guard { id: 0, guards }))))
+    }));
+    assert!(starts_twin_job(1, |_, _| {}));
 }

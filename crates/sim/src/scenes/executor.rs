@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::{
     Adoption, AgentMessage, Command, Config, Debug, FromTracer, LaunchCommand, LaunchNotice, Marker, Motion,
-    Notice, Pace, Paused, Progress, Reason, SessionRoute, StepId, StopId, ToTracer, Token,
+    Notice, Pace, Paused, Progress, Reason, SessionRoute, StepId, StopId, Stray, ToTracer, Token,
 };
 use hopstep_protocol::peer::{Abort, Leeway, Loan, Message, Provenance, Run, Verdict};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, Reply, ToWorker, Waiting};
@@ -671,4 +671,54 @@ fn the_owner_that_loses_a_task_to_an_adopter_is_told_so_and_not_that_a_machine_h
     scene.adopt(stop.ticket, version);
     let says_so = |it: &Message| matches!(it, Message::Done { verdict: Verdict::Failed(_, why), .. } if why.contains("was replaced"));
     assert!(scene.node.host.sent.iter().any(|(_, it)| says_so(it)));
+}
+
+#[test]
+fn an_order_to_pause_waits_at_the_node_while_the_threads_move_does() {
+    for is_called_off in [false, true] {
+        let mut scene = Scene::new();
+        let (_, stop) = scene.pause_a_task();
+        scene.node.host.has_lease = false;
+        scene.command(Command::Move { stop, motion: Motion::Next, step: StepId(1), by: None });
+        let task = scene.node.executor[&stop.ticket].known_as.0;
+        scene.command(Command::Pause { task, step: StepId(2) });
+        let pauses = |orders: Vec<ToWorker>| {
+            let last = orders
+                .into_iter()
+                .filter_map(|it| if let ToWorker::Debug(it) = it { Some(*it) } else { None });
+            last.filter_map(|it| match it {
+                ToTracer::Move { .. } => Some(false),
+                ToTracer::Pause { .. } => Some(true),
+                _ => None,
+            })
+            .collect::<Vec<_>>()
+        };
+        assert!(pauses(scene.orders()).is_empty());
+        if is_called_off {
+            scene.command(Command::Disarm(StepId(1)))
+        } else {
+            scene.vouch()
+        }
+        assert_eq!(pauses(scene.orders()), if is_called_off { &[true][..] } else { &[false, true] });
+    }
+}
+
+#[test]
+fn an_attempt_that_was_cut_off_never_starts_once_its_node_has_dropped_it() {
+    for (is_dropped, has_come) in [(true, true), (true, false), (false, true)] {
+        let (mut scene, task) = (Scene::new(), Mint::new(CLIENT, WorkerId::CLIENT).task(1));
+        let stray = Stray { owner: CLIENT, node: NODE, task, attempt: if is_dropped { 1 } else { 2 } };
+        if has_come {
+            scene.send_a_marked_task();
+        }
+        scene.command(Command::Launch(Box::new(LaunchCommand::Drop(stray))));
+        let is_answer =
+            |it: &Notice| matches!(it, Notice::Launch(it) if matches!(**it, LaunchNotice::Dropped(_)));
+        assert!(scene.notices().any(is_answer));
+        if !has_come {
+            scene.send_a_marked_task();
+        }
+        scene.command(Command::Configure(Config { version: 1, ..Config::default() }));
+        assert_eq!(scene.offers_a_task_by(1), !is_dropped);
+    }
 }

@@ -108,6 +108,11 @@ impl Fates {
         self.adopters.contains_key(&at)
     }
 
+    /// The present chain of an adopted attempt.
+    pub fn adopter_of(&self, at: AttemptAt) -> Option<Vec<&Who>> {
+        self.adopters.get(&at).map(|chain| self.chain(chain))
+    }
+
     /// `None` unless the attempt has been replaced. A report also stands for the earlier attempts that had none.
     pub fn of(&self, who: &Who) -> Option<Fate> {
         self.failures.range((who.task, who.attempt)..=(who.task, u32::MAX)).next().map(|(_, it)| it.fate)

@@ -11,12 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{
-    AttemptAt, CallKey, Clearance, Comparison, LaunchCommand, LaunchNotice, Question, Renames, Who,
+    AttemptAt, CallKey, Clearance, Comparison, LaunchCommand, LaunchNotice, Question, Renames, Stray, Who,
 };
 use hopstep_protocol::{JobId, PeerId, Series, TaskId};
 
 use crate::engine::Engine;
 use crate::engine::adoption::orphans::{Disposition, Orphan, Promise};
+use crate::engine::peer_waits::Heard;
 use crate::limits::{REPORT_TWIN_AFTER, TWIN_PATIENCE};
 use crate::{EventKind, Stop, StopKey};
 
@@ -109,6 +110,15 @@ impl Engine {
             LaunchNotice::Over(ticket) => self.close_orphan(at(ticket), false),
             LaunchNotice::ReplayEnded(task) => self.on_replay_ended(task),
             LaunchNotice::Cancelled(task) => self.on_cancelled(task),
+            LaunchNotice::Ended(ticket) => {
+                self.guards.ended.insert(at(ticket));
+                self.retries.orphans.adopted.remove(&at(ticket));
+            }
+            LaunchNotice::Dropped(stray) => {
+                let stray = Stray { node: from, ..stray };
+                self.retries.dropped.insert(stray);
+                self.hear(from, Heard::Dropped(stray));
+            }
         }
     }
 
@@ -227,8 +237,11 @@ impl Engine {
                 return Decision::Abandon;
             }
             Disposition::LeftRunning => {
+                let otherwise = || {
+                    if self.repeats_adopted(&launch.question) { Decision::Wait(None) } else { Decision::Run }
+                };
                 let successor = self.paused_successor(&launch.question);
-                return successor.map_or(Decision::Run, |(stop, until)| Decision::Relative(stop, until));
+                return successor.map_or_else(otherwise, |(stop, until)| Decision::Relative(stop, until));
             }
             Disposition::Replaced => return Decision::Abandon,
         }
@@ -368,8 +381,11 @@ impl Engine {
         self.retries.rivals.note_launch(job, &launch.question.chain);
         let (mut outwaited, mut was_held) = (Vec::new(), false);
         for (at, orphan) in self.retries.orphans.all.iter_mut().filter(|(_, it)| it.stop.job == job) {
-            if let Some(Promise { chain, superseded, .. }) = &mut orphan.promised {
-                superseded.extend(chain.iter().filter(|who| who.task == launch.task).map(|who| who.at));
+            // The adopter's ancestors enter the table only with the adoption.
+            if let Some(Promise { chain: adopter, superseded, .. }) = &mut orphan.promised {
+                let twin = self.retries.siblings.counterpart(&fates.chain(&*adopter), &chain, fates);
+                superseded.extend(twin.map(|who| who.at));
+                superseded.extend(adopter.iter().filter(|who| who.task == launch.task).map(|who| who.at));
             }
             let old = orphan.chain(*at, fates);
             let is_in_place =
@@ -383,6 +399,10 @@ impl Engine {
                 .extend((has_waited && is_let_go && is_late && orphan.promised.is_none()).then_some(*at));
             if is_in_place && own_depth > depth {
                 orphan.awaited_by.insert(launch.task);
+                orphan.stand_ins.insert(depth);
+            } else if own_depth > depth && orphan.stand_ins.contains(&depth) {
+                // It has only waited, as a possible twin of that ancestor.
+                orphan.awaited_by.remove(&launch.task);
             } else if own_depth == depth {
                 orphan.awaited_by.remove(&launch.task);
                 orphan.is_superseded |=

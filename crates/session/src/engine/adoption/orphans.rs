@@ -24,6 +24,8 @@ pub(crate) struct Orphans {
     closed: BTreeSet<AttemptAt>,
     /// The tasks that have lost an attempt to another task's launch.
     pub taken_from: BTreeSet<TaskId>,
+    /// The adopted attempts that are still running.
+    pub adopted: BTreeSet<AttemptAt>,
 }
 
 impl Orphans {
@@ -44,6 +46,8 @@ pub(crate) struct Orphan {
     pub in_hand_at: Option<Duration>,
     /// The retry's tasks that stand where it and its ancestors stood.
     pub awaited_by: BTreeSet<TaskId>,
+    /// The depths above it at which a launch has been let run that stands in its ancestor's place.
+    pub stand_ins: BTreeSet<u32>,
     /// A launch that may be its twin runs, so a new stop in it could have a second copy.
     pub is_superseded: bool,
     /// The user has heard that a launch waits for it.
@@ -75,6 +79,7 @@ impl Orphan {
             promised: None,
             in_hand_at: None,
             awaited_by: awaited_by.clone(),
+            stand_ins: BTreeSet::new(),
             is_superseded: false,
             is_relaunched: false,
         }
@@ -184,6 +189,7 @@ impl Engine {
         let robbed =
             old.last().map(|who| who.task).filter(|it| chain.last().is_some_and(|new| new.task != *it));
         orphans.taken_from.extend(robbed);
+        orphans.adopted.extend(orphans.all[&at].is_running.then_some(at));
         let (mut inside, mut shown) = (Vec::new(), Vec::new());
         for (&own, orphan) in &orphans.all {
             let mut between = orphan.chain(own, fates).into_iter().skip_while(|who| who.at != at);

@@ -7,6 +7,7 @@ use hopstep_protocol::debug::{Fate, Question, Who};
 
 use crate::Stop;
 use crate::engine::Engine;
+use crate::engine::adoption::retries::Retries;
 use crate::engine::adoption::rivals::is_unconfirmed;
 
 impl Engine {
@@ -30,15 +31,31 @@ impl Engine {
     ///
     /// A task that has resumed, or that is above a stop, may soon stop, so its copy does not start then either.
     pub(crate) fn paused_successor(&self, question: &Question) -> Option<(Arc<Stop>, Option<Duration>)> {
-        let (fates, own) = (&self.retries.fates, question.chain.last()?);
+        let (Retries { fates, siblings, .. }, own) = (&self.retries, question.chain.last()?);
         let new = fates.chain(&question.chain);
         let (stop, until) = self.stops_in_play().find(|(stop, _)| {
             let old = fates.chain(stop.chain());
             let alike = old.iter().position(|who| (who.depth, &who.function) == (own.depth, &own.function));
-            stop.job == question.job
-                && alike.is_some_and(|at| !self.retries.siblings.are_apart(&old[..=at], &new))
+            // Either side may have got further, and so know the other's call as a sibling of its own.
+            let are_apart =
+                |at: usize| siblings.are_apart(&old[..=at], &new) || siblings.are_apart(&new, &old[..=at]);
+            stop.job == question.job && alike.is_some_and(|at| !are_apart(at))
         })?;
         Some((stop.clone(), until))
+    }
+
+    /// For the same launches: whether this may be the call of an adopted attempt, which can stop again at any time.
+    ///
+    /// The adoption has ended the attempts that were above the call, and this is what their owners' retries come to.
+    pub(crate) fn repeats_adopted(&self, question: &Question) -> bool {
+        let Retries { fates, siblings, orphans, .. } = &self.retries;
+        let own = fates.chain(&question.chain);
+        orphans.adopted.iter().filter_map(|at| fates.adopter_of(*at)).any(|adopter| {
+            siblings
+                .counterpart(&own, &adopter, fates)
+                .is_some_and(|it| own.last().is_some_and(|last| last.task == it.task))
+                && !siblings.are_apart(&adopter, &own)
+        })
     }
 
     /// The launch cannot adopt the stop's task, as one of them is replaced work or has ancestors that nobody knows.

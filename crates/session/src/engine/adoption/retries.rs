@@ -13,6 +13,7 @@ use crate::engine::adoption::fates::Fates;
 use crate::engine::adoption::launches::Launches;
 use crate::engine::adoption::orphans::Orphans;
 use crate::engine::adoption::rivals::Rivals;
+use crate::engine::adoption::strays::Strays;
 use crate::engine::adoption::twins::Siblings;
 use crate::engine::steps::Step;
 use crate::limits::{MAX_LATELY_PAUSED, MAX_PAUSED, STEPPING_TWIN_PATIENCE, TWIN_PATIENCE};
@@ -35,6 +36,7 @@ pub(crate) struct Retries {
     pub launches: Launches,
     pub siblings: Siblings,
     pub rivals: Rivals,
+    pub dropped: Strays,
     /// A stop of each of the latest attempts in attached jobs, whose owners' markers may be passive.
     pub taken: VecDeque<Arc<Stop>>,
     /// As the subscribers were last told.
@@ -98,6 +100,11 @@ impl Engine {
         all.filter(|stop| !self.peers.is_evicted(stop.at().peer))
     }
 
+    pub(crate) fn shown_lately(&self) -> impl Iterator<Item = &Arc<Stop>> {
+        let shown = self.stops.held.values().filter(|held| held.shown).map(|held| &held.stop);
+        shown.chain(self.retries.lately.iter().map(|(_, stop)| stop))
+    }
+
     pub(crate) fn note_held(&mut self, stop: &Arc<Stop>) {
         self.retries.note_change();
         if stop.raw.unattached || self.attached.contains(&stop.job) {
@@ -138,6 +145,7 @@ impl Engine {
     pub(crate) fn forget_orphans(&mut self, peer: PeerId) {
         self.retries.note_change();
         self.retries.orphans.all.retain(|at, _| at.peer != peer);
+        self.retries.orphans.adopted.retain(|at| at.peer != peer);
         self.forget_launches(|owner, _| owner == peer);
     }
 

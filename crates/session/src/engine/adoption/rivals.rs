@@ -5,8 +5,10 @@
 //! Invariant: of such a stop and a launch that may repeat it, the second to come gives way. A launch waits
 //! (`relatives`), and a stop is not shown (here). A node that has not answered the sweep may have any such launch.
 
-use hopstep_protocol::JobId;
+use std::sync::Arc;
+
 use hopstep_protocol::debug::{AttemptAt, Rival, Who};
+use hopstep_protocol::{JobId, PeerId};
 
 use crate::engine::Engine;
 use crate::engine::recent::Recent;
@@ -95,8 +97,19 @@ impl Engine {
         let (chain, job) = (self.retries.fates.chain(stop.chain()), stop.job);
         is_unconfirmed(&chain)
             && !self.retries.rivals.may_repeat(job, &chain)
-            && self.gap_in(job).is_none()
-            && self.unswept_node(job).is_some()
+            && self.silent_beside(stop).is_some_and(|peer| !peer.is_guest())
+    }
+
+    /// A peer that has not answered an attach, and may have a part of the job that launches without asking.
+    ///
+    /// Work that has been shown was swept for then. A later attach that meets silence takes nothing from that.
+    fn silent_beside(&self, stop: &Stop) -> Option<PeerId> {
+        let silent = self.gap_in(stop.job).or(self.unswept_node(stop.job))?;
+        let is_known_alone = |shown: &Arc<Stop>| {
+            stop.chain().any(|who| who.at == shown.at())
+                && is_unconfirmed(&self.retries.fates.chain(shown.chain()))
+        };
+        (!self.shown_lately().any(is_known_alone)).then_some(silent)
     }
 
     /// Only an attach that has failed has marked it, so the rest of its job is retried without asking.
@@ -115,7 +128,7 @@ impl Engine {
             return None;
         } else if self.retries.rivals.may_repeat(job, &chain) {
             (Error::TaskFinished, "a retry may have made the same call".into())
-        } else if let Some(peer) = self.gap_in(job).or(self.unswept_node(job)) {
+        } else if let Some(peer) = self.silent_beside(stop) {
             (
                 Error::MachineLost,
                 format!("{} does not answer, and may have a retry of it", self.peers.title(peer)),

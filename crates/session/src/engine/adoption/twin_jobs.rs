@@ -6,15 +6,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Command, Guard, GuardNotice, Leaves, Twins};
+use hopstep_protocol::debug::{AttemptAt, Command, Guard, GuardNotice, Leaves, Twins};
 use hopstep_protocol::timing::ACK_WITHIN;
 use hopstep_protocol::{JobId, Origin, PeerId};
 
 use crate::engine::Engine;
 use crate::engine::adoption::rivals::is_unconfirmed;
 use crate::engine::peer_waits::Expect;
+use crate::engine::recent::Recent;
 use crate::engine::steps::Landing;
-use crate::limits::{GUARD_WITHIN, MAX_PAUSED, REPORT_TWIN_AFTER};
+use crate::limits::{GUARD_WITHIN, MAX_LATELY_PAUSED, MAX_PAUSED, REPORT_TWIN_AFTER};
 use crate::{Error, EventKind, Stop, StopKey};
 
 /// Past this many jobs' leaves, the older ones are dropped unless the job has a stop.
@@ -28,6 +29,8 @@ pub(crate) struct Guards {
     is_unanswered: bool,
     /// The nodes that have not, however long ago it was sent, and its id.
     silent: BTreeMap<PeerId, u64>,
+    /// Who has that order, but may not be a known node: the submitters' clients, and nodes that have just joined.
+    others: BTreeSet<PeerId>,
     /// The jobs whose guards every node has had.
     confirmed: BTreeSet<JobId>,
     /// Of the jobs that were marked, with the session's serial at that time.
@@ -37,6 +40,8 @@ pub(crate) struct Guards {
     reported: BTreeSet<JobId>,
     /// Stops that wait for the nodes' answers, and since when.
     unshown: Vec<(StopKey, Option<Landing>, Duration)>,
+    /// The attempts that cannot stop again.
+    pub ended: Recent<AttemptAt, MAX_LATELY_PAUSED>,
     /// When a guard or a wait ends by the clock.
     pub next_review: Option<Duration>,
 }
@@ -112,7 +117,8 @@ impl Engine {
             let (job, Some(origin)) = (stop.job, self.origin_to_guard(stop)) else { continue };
             runs_out = runs_out.into_iter().chain(until).min();
             let guard = guards.entry(job).or_insert_with(|| self.guard_of(job, origin));
-            if !guard.started.is_empty() {
+            let has_ended = until.is_some() && self.guards.ended.all().contains(&stop.at());
+            if !guard.started.is_empty() && !has_ended {
                 guard.tasks.insert((stop.raw.who.depth, stop.raw.who.function.clone()));
             }
         }
@@ -136,6 +142,14 @@ impl Engine {
         self.guards.confirmed.retain(|job| jobs.contains(job));
         let (id, nodes) = (self.next_serial(), self.peers.live_nodes().collect::<Vec<_>>());
         nodes.iter().for_each(|node| self.command(*node, Command::Guard { id, guards: guards.clone() }));
+        let above = guards.iter().flat_map(|guard| guard.origin.submitters());
+        let clients: BTreeSet<_> =
+            above.filter_map(|it| it.job.client()).filter(|it| it.is_guest()).collect();
+        let mut others = &self.guards.others | &clients;
+        others.retain(|peer| !self.peers.is_known_node(*peer));
+        others.iter().for_each(|peer| self.command(*peer, Command::Guard { id, guards: guards.clone() }));
+        others.retain(|peer| !guards.is_empty() && (!peer.is_guest() || clients.contains(peer)));
+        self.guards.others = others;
         self.guards.silent = nodes.iter().map(|node| (*node, id)).collect();
         (self.guards.sent, self.guards.is_unanswered) = (guards, true);
         self.gather(nodes, Expect::Guarded(id), GUARD_WITHIN, |engine, _| {
@@ -145,10 +159,15 @@ impl Engine {
 
     pub(crate) fn send_guards_to_newcomer(&mut self, node: PeerId) {
         if !self.guards.sent.is_empty() {
-            // The order that it has yet to answer may have been lost with a channel.
-            let id = self.guards.silent.get(&node).copied().unwrap_or_default();
-            self.command(node, Command::Guard { id, guards: self.guards.sent.clone() });
+            self.repeat_guards(node);
         }
+    }
+
+    fn repeat_guards(&mut self, node: PeerId) {
+        self.guards.others.insert(node);
+        // The order that it has yet to answer may have been lost with a channel.
+        let id = self.guards.silent.get(&node).copied().unwrap_or_default();
+        self.command(node, Command::Guard { id, guards: self.guards.sent.clone() });
     }
 
     pub(crate) fn on_guard_notice(&mut self, from: PeerId, notice: GuardNotice) {
@@ -170,6 +189,7 @@ impl Engine {
                 self.guards.twins.insert((job, from), twins);
             }
             GuardNotice::Twins(..) => {}
+            GuardNotice::Borrowed => self.repeat_guards(from),
         }
     }
 

@@ -5,6 +5,7 @@
 
 use hopstep_protocol::debug::{AttemptAt, Who};
 
+use crate::engine::adoption::fates::Fates;
 use crate::engine::recent::Recent;
 use crate::limits::MAX_SIBLING_DIGESTS;
 
@@ -46,6 +47,13 @@ impl Siblings {
     pub fn are_apart(&self, old: &[&Who], new: &[&Who]) -> bool {
         let parent_of = |who: &Who| old.iter().copied().find(|it| it.depth.saturating_add(1) == who.depth);
         pairs(old, new).any(|(old, new)| self.repeats_sibling(parent_of(old), old, new))
+    }
+
+    /// The attempt in `old` that the last of `new`, which is below a retry, may repeat.
+    pub fn counterpart<'a>(&self, old: &[&'a Who], new: &[&Who], fates: &Fates) -> Option<&'a Who> {
+        let own = new.last()?;
+        let at = old.iter().position(|who| (who.depth, &who.function) == (own.depth, &own.function))?;
+        (fates.is_retry_of(&old[..=at], new) && !self.are_apart(&old[..=at], new)).then_some(old[at])
     }
 
     /// Whether each launch in `new` came after as many others as the one in `old` did.

@@ -21,16 +21,13 @@ type Then = Box<dyn FnOnce(&mut Engine, Result<(), Refusal>) + Send>;
 
 type AfterSweep = Box<dyn FnOnce(&mut Engine) + Send>;
 
-/// A sweep's jobs, and when it began.
-type Asked = (Arc<[JobId]>, Duration);
-
 #[derive(Default)]
 pub(crate) struct Sweeps {
     /// The jobs of the sweep that is under way, and what waits for the nodes' answers to it.
     jobs: Arc<[JobId]>,
     waiting: Vec<AfterSweep>,
     /// The nodes that have yet to answer a sweep that has ended, each with that sweep.
-    overdue: BTreeMap<(PeerId, u64), Asked>,
+    overdue: BTreeMap<(PeerId, u64), Arc<[JobId]>>,
     /// The jobs of which their latest sweep found another session to have a part.
     shared: BTreeSet<JobId>,
     /// Those of them to which an attach has therefore failed. The nodes go on marking their parentless tasks.
@@ -82,16 +79,8 @@ impl Engine {
 
     /// A node that may have a part of the job, which would launch without asking this session.
     pub(crate) fn unswept_node(&self, job: JobId) -> Option<PeerId> {
-        self.unswept(job).next().map(|(node, _)| node)
-    }
-
-    pub(crate) fn unswept_since(&self, job: JobId) -> Option<Duration> {
-        self.unswept(job).map(|(_, since)| since).min()
-    }
-
-    fn unswept(&self, job: JobId) -> impl Iterator<Item = (PeerId, Duration)> {
-        let overdue = self.sweeps.overdue.iter().filter(move |(_, (jobs, _))| jobs.contains(&job));
-        overdue.map(|((node, _), (_, since))| (*node, *since)).filter(|it| !self.peers.is_evicted(it.0))
+        let overdue = self.sweeps.overdue.iter().filter(|(_, jobs)| jobs.contains(&job));
+        overdue.map(|((node, _), _)| *node).find(|node| !self.peers.is_evicted(*node))
     }
 
     pub(crate) fn is_shared(&self, job: JobId) -> bool {
@@ -125,7 +114,7 @@ impl Engine {
         jobs.iter()
             .filter(|it| it.is_ownerless || it.top.is_some())
             .for_each(|it| _ = self.sweeps.ownerless.remove(&it.job));
-        let (id, asked) = (self.next_serial(), self.now);
+        let id = self.next_serial();
         let nodes: Vec<_> = self.peers.live_nodes().filter(|_| self.ending.is_none()).collect();
         nodes.iter().for_each(|node| self.command(*node, Command::Sweep { id, jobs: jobs.clone() }));
         let expect = Expect::Swept(id, Coverage::new(nodes.iter().copied()));
@@ -136,7 +125,7 @@ impl Engine {
             let answered: BTreeSet<_> = answers.map(|(node, _)| node).collect();
             let silent = nodes.iter().filter(|node| !answered.contains(node));
             engine.sweeps.overdue.retain(|(node, _), _| !engine.peers.is_evicted(*node));
-            engine.sweeps.overdue.extend(silent.map(|node| ((*node, id), (jobs.clone(), asked))));
+            engine.sweeps.overdue.extend(silent.map(|node| ((*node, id), jobs.clone())));
             std::mem::take(&mut engine.sweeps.waiting).into_iter().for_each(|then| then(engine));
             engine.begin_sweep();
             // A node has reported before its tracers have acted. They answer an edit only after that.

@@ -1,6 +1,7 @@
 //! Which pauses are shown as stops, and which run on unseen.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{AttemptAt, Command, Motion, Reason, StepId, StopId, Stopped};
@@ -193,27 +194,29 @@ impl Engine {
         if !is_unconfirmed(&self.retries.fates.chain(stop.chain())) {
             return self.show_when_originals_are_stopped(&stop, landing);
         }
-        self.after_sweep(stop.job, move |engine| engine.show_unless_doubted(stop, landing));
+        let until = self.now + ACK_WITHIN;
+        self.after_sweep(stop.job, move |engine| engine.show_unless_doubted(stop, landing, until));
     }
 
     /// A catch can take a backup's work. The original is on a silent node, which starts tasks until its lease ends.
     fn show_when_originals_are_stopped(&mut self, stop: &Stop, landing: Option<Landing>) {
         let key = stop.key;
         if stop.reason != Reason::Caught || stop.chain().all(|who| who.attempt == 1) {
-            return self.show_when_guarded(key, landing);
+            return self.show_when_alone(key, landing);
         }
         let nodes: Vec<_> = self.peers.live_nodes().collect();
-        self.probe(nodes, move |engine, _| engine.show_when_guarded(key, landing));
+        self.probe(nodes, move |engine, _| engine.show_when_alone(key, landing));
     }
 
-    fn show_unless_doubted(&mut self, stop: Arc<Stop>, landing: Option<Landing>) {
-        let is_young = self.unswept_since(stop.job).is_some_and(|since| self.now < since + ACK_WITHIN);
+    fn show_unless_doubted(&mut self, stop: Arc<Stop>, landing: Option<Landing>, until: Duration) {
         match self.rival_of(&stop) {
-            Some(_) if is_young && self.is_doubted(&stop) && self.stops.held.contains_key(&stop.key) => {
-                self.after(REVIEW_DOUBT_EVERY, |engine| engine.show_unless_doubted(stop, landing))
+            Some(_)
+                if self.now < until && self.is_doubted(&stop) && self.stops.held.contains_key(&stop.key) =>
+            {
+                self.after(REVIEW_DOUBT_EVERY, move |engine| engine.show_unless_doubted(stop, landing, until))
             }
             Some((error, why)) => self.give_back(stop.key, error, format!("{why}, so it runs on")),
-            None => self.show_when_guarded(stop.key, landing),
+            None => self.show_when_alone(stop.key, landing),
         }
     }
 

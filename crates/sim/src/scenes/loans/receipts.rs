@@ -316,3 +316,22 @@ fn an_owner_that_has_dropped_a_value_takes_no_loan_of_it_from_its_own_borrower()
     let sent = &scene.node.host.sent;
     assert!(matches!(sent[..], [(READER, Message::Fetch(_)), (READER, Message::Repay(_)), ..]), "{sent:?}");
 }
+
+#[test]
+fn a_saved_jobs_copy_of_a_value_needs_no_receipt_at_the_node_that_made_it() {
+    for has_ended in [true, false] {
+        let mut scene = Scene::new();
+        if has_ended {
+            scene.child_ends();
+        }
+        let stored = Outcome::Value(Value::plain(2).pickle(Vec::new(), false));
+        hopstep_runtime::view::objects::load_stored(&mut scene.node, vec![(scene.returned, stored.clone())]);
+        scene.node.on_member(&Member { up: false, ..member(LATER_OWNER) });
+        scene.node.settle();
+        let read = scene.node.host.sent.iter().rev().find_map(|(to, message)| match message {
+            Message::Value { value, .. } if *to == READER => Some(format!("{:?}", value.outcome)),
+            _ => None,
+        });
+        assert_eq!(read, Some(format!("{stored:?}")));
+    }
+}
