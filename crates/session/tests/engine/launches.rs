@@ -690,3 +690,13 @@ fn a_parentless_task_waits_for_the_eviction_of_a_node_that_has_long_owed_its_ans
     bench.pass(SECOND);
     assert!(bench.collect().is_some());
 }
+
+#[test]
+fn a_task_does_not_stop_beside_a_copy_whose_parent_ended_during_the_sweep() {
+    let (mut bench, [_, parent, own]) = (Bench::new(), family());
+    let (depth, function, retry_above) = (own.depth, own.function.clone(), Some(who(5, N2).at));
+    let rival =
+        Rival { job: JOB, depth, function, callers: 0, retry_above, has_known_parent: true, retry: None };
+    tell(&mut bench, &own, LaunchNotice::Found(rival));
+    assert!(!is_shown(&mut bench, &[parent, own]));
+}

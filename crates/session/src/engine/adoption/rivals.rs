@@ -63,13 +63,15 @@ impl Rivals {
 
     /// A copy of the last of the chain has ancestors that are copies of its own, as far up as both are known.
     fn may_repeat(&self, job: JobId, chain: &[&Who]) -> bool {
-        for who in chain.iter().rev() {
+        for (height, who) in chain.iter().rev().enumerate() {
             let later = self.0.all().range(rival(job, who, None, false)..);
             let alike = later.take_while(|it| {
                 (it.job, it.depth, &it.function, it.callers) == (job, who.depth, &who.function, who.callers)
             });
             let replaces = |(task, attempt)| task == who.task && attempt > who.attempt;
-            if alike.clone().any(|it| it.retry.is_some_and(replaces)) {
+            // The parent of work below a retry is reported too, unless it has ended before the sweep came to its owner.
+            let has_ended = height > 0 && alike.clone().next().is_none();
+            if has_ended || alike.clone().any(|it| it.retry.is_some_and(replaces)) {
                 break;
             }
             match alike
