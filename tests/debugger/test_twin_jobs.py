@@ -170,8 +170,8 @@ def tour(log, gates):
     note(log, f"tour-{attempt}")
     await_file(gates / str(attempt))
     hopstep.get(ship.remote(log, f"ship-{attempt}"))
-    # The twin's goes to a node that has yet to fetch its code.
-    hopstep.get(leg.options(node=f"n{attempt + 1}").remote(log, attempt), timeout=2)
+    # The twin's goes to a node that has yet to fetch its code, which can take seconds.
+    hopstep.get(leg.options(node=f"n{attempt + 1}").remote(log, attempt), timeout=8)
     return attempt
 
 
@@ -199,7 +199,7 @@ def test_a_twin_that_began_before_the_stop_does_not_repeat_the_paused_task(
     stop = s.wait(PATIENCE)
     (tmp_path / "2").touch()
     assert event(s, "relaunched").task_id == stop.task_id
-    assert_no_stop(s, 3)
+    assert_no_stop(s, 9)
     assert notes(log)[2:] == ["ship-1", "ship-2"]
     stop.resume()
     assert result(ref) == 2
@@ -217,7 +217,7 @@ def test_an_earlier_attempts_job_does_not_repeat_the_paused_task_either(s, log, 
     stop = s.wait(PATIENCE)
     (tmp_path / "1").touch()
     assert event(s, "relaunched").task_id == stop.task_id
-    assert_no_stop(s, 3)
+    assert_no_stop(s, 9)
     assert notes(log)[2:] == ["ship-2", "ship-1"]
     stop.resume()
     assert (result(ref), hopstep.job(earlier).result(timeout=PATIENCE)) == (2, 1)
