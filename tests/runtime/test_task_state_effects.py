@@ -243,6 +243,11 @@ PROGRAMS = [
     ),
     program("variable and a reset", f"import m\nm.f()\n{SET}m.f.cache_clear()\n{BOTH}", m=ZONE),
     program(
+        "variable that no code names, in a copy",
+        f"import m\nm.f()\nos.environ['R' + 'ate'.upper()] = '8'\n{BOTH}",
+        m="@functools.cache\ndef f(): return bool(os.environ.copy())",
+    ),
+    program(
         "variable that the set-up sets",
         BOTH,
         m="@functools.cache\ndef f():\n    if 'ZONE' not in os.environ: " + SET + "    return 5",

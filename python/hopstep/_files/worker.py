@@ -74,7 +74,8 @@ _repeats: list[_Repeat] = []
 # By path; and those whose tasks have yet to end.
 _firsts: dict[str, _First] = {}
 _unsettled: list[_First] = []
-_refusals: list[StateError] = []
+# By task.
+_refusals: dict[str | None, StateError] = {}
 _this_thread = threading.local()
 
 
@@ -299,7 +300,7 @@ def _settle_firsts(has_returned: bool) -> None:
         elif has_returned and not first.is_log:
             is_raced = marks.is_anothers(first.path, first.mark)
             marks.put(first.path, first.mark)
-            if not appending.moves_descriptor(raw):
+            if type(file) is io.TextIOWrapper and not raw.readable():
                 appending.share(raw, is_raced)
             if is_raced and file and file.tell():
                 refuse(marks.error(first.path))
@@ -408,7 +409,7 @@ def importing(name: str) -> Iterator[None]:
 
 def refuse(error: StateError) -> None:
     """The task raises it as it ends, whatever it has caught."""
-    _refusals.append(error)
+    _refusals.setdefault(RuntimeContext().get_task_id(), error)
     _core.settle_files_soon()
 
 
@@ -417,7 +418,10 @@ def end_task(has_returned: bool) -> None:
     appending.settle()
     _settle_firsts(has_returned)
     due, _repeats[:] = _repeats[:], []
-    errors, _refusals[:] = _refusals + [it.error for it in due if not _is_harmless(it)], []
+    errors = [_refusals.pop(it) for it in {RuntimeContext().get_task_id(), None} & {*_refusals}]
+    errors += [it.error for it in due if not _is_harmless(it)]
+    if _refusals:
+        _core.settle_files_soon()
     if errors:
         raise errors[0]
 

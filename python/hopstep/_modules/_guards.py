@@ -21,7 +21,7 @@ from hopstep.exceptions import StateError
 
 # It has `is_importing` during an import that the client has had, which found the first values.
 this_thread = threading.local()
-# For another thread's import, which may in turn be waiting for this thread.
+# For another thread's import that has stopped, and so may be waiting for this thread.
 LONGEST_WAIT_SECONDS = 20.0
 # By its id here: an object, and the table that has the client's id for it in a key.
 _misplaced: dict[int, tuple[object, str]] = {}
@@ -50,8 +50,10 @@ class _Unfilled(ModuleSpec):
 
     @property
     def _initializing(self) -> bool:
-        deadline = time.monotonic() + LONGEST_WAIT_SECONDS
+        count, deadline = 0, 0.0
         while type(self) is _Unfilled and not getattr(this_thread, "is_importing", False):
+            if count != len(sys.modules):
+                count, deadline = len(sys.modules), time.monotonic() + LONGEST_WAIT_SECONDS
             if time.monotonic() > deadline:
                 problem = (
                     f"{self.name} gets the client's state as the import that began it ends, and "

@@ -99,7 +99,7 @@ def judge(function: object, passed: list[Any], reach: Reach) -> Verdict:
     watched += [it for it in own if it.is_cache and not _core.is_changed(it)]
     watched = [Place(_caches.table(it.holder), None) if it.is_cache else it for it in watched]
     set_ups = sorted({SetUp(*it) for it in found["set_ups"]})
-    errors += _variables.changed_since(set_ups) if set_ups else []
+    errors += _variables.changed_since(set_ups, _sources.variables()) if set_ups else []
     # Only a worker can tell that one reads a variable which differs there, or changes a table.
     if set_ups and not _variables.checks(_sources.variables() & _settings.inherited()):
         set_ups = [it for it in set_ups if it.may_seed and tables.libraries()]

@@ -393,9 +393,6 @@ class _Program:
         self.variables_behind = functools.cache(self._find_variables)
         self._verdicts = defaultdict[frozenset[str], dict[Global, bool]](dict)
 
-    def has_module(self, last_name: str) -> bool:
-        return last_name in self._by_last
-
     def _find_binders(self, module: str) -> dict[str, list[_Statement]]:
         binders = defaultdict(list)
         for statement in _parse(self.texts.get(module, "")):

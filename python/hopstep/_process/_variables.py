@@ -52,6 +52,7 @@ _refused: set[str] = set()
 _found: dict[bytes, dict[tuple[CodeType, int], bytes | None]] = {}
 # So many of a reader's callers are noted too.
 _MOST_CALLERS = 4
+_PLUMBING = "os", "collections.abc", "_collections_abc"
 
 
 def _check(name: str) -> int:
@@ -108,14 +109,15 @@ def watch() -> None:
     os.environ.__class__ = _Watched
 
 
-def changed_since(set_ups: list[SetUp]) -> list[str]:
-    """In a client: an error for each variable that one of these has read, and has since changed."""
+def changed_since(set_ups: list[SetUp], named: set[str]) -> list[str]:
+    """In a client: an error for each of those variables that has changed since one read it."""
     return [
         f"the client has run the set-up in {it.function}, and each worker would run it again, "
         f"which would use the environment variable {os.fsdecode(name)}, though the client changed "
         f'that only afterwards. Call hopstep.share("{it.label}") so that tasks find it done, or '
         f'hopstep.per_worker("{it.label}") if each worker is meant to run it'
         for name, places in _found.copy().items()
+        if os.fsdecode(name) in named
         for place, value in places.copy().items()
         if value != os.environb.get(name)
         for it in set_ups
@@ -126,7 +128,7 @@ def changed_since(set_ups: list[SetUp]) -> list[str]:
 class _Watched(os._Environ[str]):
     def __getitem__(self, name: Any) -> str:
         frame: FrameType | None = sys._getframe()
-        while (frame := frame and frame.f_back) and frame.f_code.co_filename[:7] == "<frozen":
+        while (frame := frame and frame.f_back) and frame.f_globals.get("__name__") in _PLUMBING:
             pass
         if frame and type(name) is str and writers.is_programs(frame.f_code.co_filename):
             places, value = _found.setdefault(key := os.fsencode(name), {}), vars(self)["_data"]
