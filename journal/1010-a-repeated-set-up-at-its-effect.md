@@ -41,6 +41,7 @@ A task that opens a file with `"w"` pays a `getxattr`, a `stat`, and a Python ca
 
 SQLite's trace callback cannot raise. It interrupts the statement, and the task raises as it ends, whatever it has caught. An authorizer could refuse, but has no text, so `insert or ignore` would fail too. Only a database file that the client has opened is traced, and only in a state with a repeated set-up.
 For servers, the `execute` of SQLAlchemy, Django, psycopg 3 and PyMySQL is wrapped. A set-up that looks first never sends its `insert`, so no guess is needed for it.
+Each was tried once against PostgreSQL, but for PyMySQL, which had no server. The tests have only SQLite.
 A profile function would see any Python driver, but slows every call and displaces the user's. **Computed statements through psycopg2 alone, and stores that have no SQL, have no fix**: that a call to a server destroys something cannot be seen from outside it.
 
 ## Variables

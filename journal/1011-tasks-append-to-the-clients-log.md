@@ -11,7 +11,7 @@
 The handler's level, filters and formatter travel, or a JSON log would get plain lines and a redacting filter would be passed. If they cannot be loaded, or a filter raises, the record is printed.
 The stand-in is silent once the logger has its own handler for that file, as after a set-up with a flag. It opens the file for each record, since the client may rotate it.
 
-Only the root and loggers with a level are described, as before. A launch must watch each such list of handlers, or a task would write to the last job's file.
+Only the root and loggers with a level are described, as before. A launch must watch each such list of handlers, or a task would write to the last job's file. The first build did so on Python 3.14, whose `removeHandler` makes a new list.
 On another machine the records still come back as printing.
 
 **Tests.** `test_a_log_file_has_the_tasks_records` and the two after it.

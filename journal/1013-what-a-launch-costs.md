@@ -53,4 +53,6 @@ In the new profile the checks are 30% of `.remote()`, and the client's driver th
 
 ## The size of the package
 
-The aim of 7,300 lines of Python is missed. See the count in [830](830-one-rule-for-module-state.md) for why: what is left carries values, and the rule does not replace that.
+The aim of 7,300 lines of Python is missed, and the checks of [1010](1010-a-repeated-set-up-at-its-effect.md) added about 450 to the 11,400.
+To find what the rule had made needless, the tests of state ran under a line counter, in clients and workers. In the folders for modules, settings and files, they entered all but twelve functions, of under 60 lines together. Those handle rare failures, and none is dead. What is left carries values, which the rule does not replace.
+Two readers of bytecode in Python, for closures and for computed imports, gave way to the one in Rust. The next cut would be the 300 lines that trace which variable a global was made from. Programs that are right today would then raise, so they stay.

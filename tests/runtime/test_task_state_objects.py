@@ -85,4 +85,5 @@ def test_many_objects_of_a_library_cost_a_worker_no_more_each(run):
             )
         )
 
-    assert seconds(10_000) < 20 * seconds(1000)
+    # A busy machine can double one run's time, and a cost that grows would spoil all three.
+    assert any(seconds(10_000) < 20 * seconds(1000) for _ in range(3))

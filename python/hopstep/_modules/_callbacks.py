@@ -1,12 +1,10 @@
 """Code that a task can run though no task's code names it."""
 
 import ast
-import dis
 import functools
-import itertools
 import sys
 from collections.abc import Iterator
-from types import CodeType, ModuleType
+from types import ModuleType
 
 from hopstep import _core
 from hopstep._core import Shape
@@ -15,9 +13,6 @@ from hopstep._modules import _sources
 # What these are given runs apart from any task, or gathers what the client itself does.
 _APART = {"atexit", "signal", "Thread", "Timer", "finalize", "addHandler", "submit"}
 _REGISTERING = ("register", "listens_for", "receiver")
-# Importers whose argument goes on beyond the module.
-_OF_OBJECTS = ("resolve_name", "import_string")
-_STEPS_IN_A_CALL = ("PUSH_NULL", "EXTENDED_ARG")
 _PLAIN = (str, int, float, bool, bytes, complex, type(None))
 
 
@@ -117,17 +112,3 @@ def _flags(text: str) -> set[str]:
                 case ast.Assign([ast.Name(name)], ast.Constant(True)) if name in tested:
                     found.add(name)
     return found
-
-
-def computes_import(code: CodeType, importers: list[str]) -> bool:
-    """Whether it calls one of these with anything but a module's name as a constant."""
-    steps = [it for it in dis.get_instructions(code) if it.opname not in _STEPS_IN_A_CALL]
-    triples = zip(steps, steps[1:], itertools.islice(steps, 2, None), strict=False)
-    return any(
-        it.opname.startswith("LOAD_")
-        and it.argval in importers
-        and (
-            it.argval in _OF_OBJECTS or first.opname != "LOAD_CONST" or "CALL" not in second.opname
-        )
-        for it, first, second in triples
-    )

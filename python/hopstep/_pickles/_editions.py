@@ -5,13 +5,12 @@ closure, they must not find what they did to the first.
 """
 
 import collections
-import dis
 import functools
 import gc
 import itertools
 import os
 import weakref
-from types import CodeType, FunctionType, MappingProxyType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from hopstep import _core
@@ -20,12 +19,8 @@ from hopstep._files import writers
 # A loop may make a function for each launch, and nodes keep each distinct pickle.
 _LARGEST = 1 << 20
 _FIXED = (str, bytes, int, float, type(None), FunctionType, type, ModuleType, _core.RemoteFunction)
-_STORES = "STORE_SUBSCR", "STORE_SLICE", "STORE_ATTR", "DELETE_SUBSCR", "DELETE_ATTR"
-_MUTATORS = tuple(
-    {name for it in (list, dict, set, collections.deque) for name in vars(it) if name[0] != "_"}
-    - {*dir(tuple), *dir(frozenset), *dir(MappingProxyType), "fromkeys", "maxlen"}
-)
 
+_uses = functools.lru_cache(1024)(_core.Uses)
 _count = itertools.count(1)
 _numbers: weakref.WeakKeyDictionary[object, int] = weakref.WeakKeyDictionary()
 
@@ -84,7 +79,7 @@ def _callees(first: FunctionType) -> list[FunctionType]:
     """The program's functions that it may call by name, and so may hand its variables to."""
     found = [first]
     for function in found:
-        names = _names(function.__code__)
+        names = _uses(function.__code__).names
         held = [it for cell in function.__closure__ or () for it in gc.get_referents(cell)]
         held += [*(function.__defaults__ or ()), *map(function.__globals__.get, names)]
         kinds = [it for each in held for it in type(each).__mro__[:-1] if _core.is_own(it)]
@@ -96,31 +91,13 @@ def _callees(first: FunctionType) -> list[FunctionType]:
     return found[1:]
 
 
-def _names(code: CodeType) -> set[str]:
-    return {*code.co_names}.union(*(_names(it) for it in code.co_consts if type(it) is CodeType))
-
-
 def _writes_given(function: FunctionType) -> bool:
     code = function.__code__
     return _writes(code, code.co_varnames[: code.co_argcount + code.co_kwonlyargcount])
 
 
-@functools.lru_cache(256)
 def _writes(code: CodeType, names: tuple[str, ...]) -> bool:
-    """Whether it assigns such a variable, stores in what that holds, or calls a mutator there."""
-    # In the text, `table[0].rows.append` begins where `table` does.
-    starts = set()
-    for it in dis.get_instructions(code):
-        start = it.positions and (it.positions.lineno, it.positions.col_offset)
-        if it.opname.startswith(("LOAD_DEREF", "LOAD_FAST")):
-            if (it.argval[0] if type(it.argval) is tuple else it.argval) in names:
-                starts.add(start)
-        elif it.opname in ("STORE_DEREF", "DELETE_DEREF"):
-            if it.argval in code.co_freevars and it.argval in names:
-                return True
-        elif start in starts and (it.opname.startswith(_STORES) or it.argval in _MUTATORS):
-            return True
-    return any(_writes(it, names) for it in code.co_consts if type(it) is CodeType)
+    return not _uses(code).variables_written.isdisjoint(names)
 
 
 def append(file: Any, editions: list[Edition]) -> None:

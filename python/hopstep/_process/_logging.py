@@ -49,7 +49,9 @@ def watched() -> list[object]:
     """A dict that any `setLevel` or `disable` empties, and the handlers that may travel."""
     cache: dict[str, bool] = vars(logging.root)["_cache"]
     cache["hopstep"] = True
-    return [cache, *(it.handlers for name, it in _loggers().items() if it.level or not name)]
+    loggers = [it for name, it in _loggers().items() if it.level or not name]
+    # Python 3.14's `removeHandler` gives its logger another list.
+    return [cache, *(it.handlers for it in loggers), *(it for it in loggers if it.handlers)]
 
 
 def callbacks() -> list[object]:

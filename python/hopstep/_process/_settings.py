@@ -114,7 +114,7 @@ class Settings(NamedTuple):
 
 
 def stores() -> list[object]:
-    """The dicts and lists that change when a variable or a logger does."""
+    """The dicts, lists and objects that change when a variable or a logger does."""
     return [_store, *_logging.watched()]
 
 

@@ -104,8 +104,7 @@ impl Mentions {
             }
         }
         if names.iter().any(|it| IMPORTERS.contains(&it.as_str())) {
-            let computes = imported!(py, "hopstep._modules._callbacks", "computes_import")?;
-            self.computes_import |= computes.call1((code, IMPORTERS))?.is_truthy()?;
+            self.computes_import |= super::rule::Code::of(code)?.computes_import(py, &IMPORTERS);
         }
         if names.iter().any(|it| OPENERS.contains(&it.as_str())) {
             self.opened.extend(super::rule::Code::of(code)?.opened(py));

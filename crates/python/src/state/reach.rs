@@ -418,8 +418,13 @@ pub fn explore<'py>(py: Python<'py>, left: &Left<'py>) -> PyResult<Reached<'py>>
     let mut found = explore_from(py, reach, left)?;
     for store in imported!(py, "hopstep._process._settings", "stores")?.call0()?.try_iter()? {
         let store = store?;
-        let kind = if store.is_instance_of::<PyDict>() { Kind::Items } else { Kind::Sequence };
-        found.settings.extend(Part::container(&store, kind, usize::MAX - 1).map(|it| it.versioned(py)));
+        found.settings.extend(if store.is_instance_of::<PyDict>() {
+            Part::container(&store, Kind::Items, usize::MAX - 1).map(|it| it.versioned(py))
+        } else if store.is_instance_of::<PyList>() {
+            Part::container(&store, Kind::Sequence, usize::MAX - 1)
+        } else {
+            Part::vars(&store)
+        });
     }
     found.sort_unreached(left)?;
     Ok(found)

@@ -13,6 +13,7 @@ mod set_ups;
 mod stale;
 mod steps;
 mod things;
+mod uses;
 mod walk;
 
 use pyo3::prelude::*;
@@ -20,9 +21,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::conflicts::{Client, Conflicts};
 use self::set_ups::{Repeats, SetUp, set_ups_of, work_of};
-pub use self::steps::{Code, Uses};
+pub use self::steps::Code;
 use self::steps::{How, Name};
 use self::things::{Key, Things};
+pub use self::uses::Uses;
 use self::walk::{Facts, Walk, Write};
 use super::shape::Shape;
 

@@ -44,14 +44,14 @@ impl SetUp {
         };
         let is_memo = self.guard.1.is_none() && !code.parameters.is_empty()
             || self.store.is_some_and(|it| code.behind(it, 0).into_iter().any(varies));
-        !is_memo && !names_any(&work_of(std::slice::from_ref(self), task).steps, EXPECTING_ROWS)
+        let work = work_of(std::slice::from_ref(self), task);
+        // From Python 3.12, a handler lies at its function's end.
+        !is_memo && !names_any(work.steps.iter().map(|it| it.1).chain(&code.steps), EXPECTING_ROWS)
     }
 }
 
-fn names_any(steps: &[(Site, &Step)], words: &str) -> bool {
-    steps
-        .iter()
-        .any(|(_, it)| matches!(&it.verb, Verb::Global(it) | Verb::Attribute(it) if is_one_of(it, words)))
+fn names_any<'a>(mut steps: impl Iterator<Item = &'a Step>, words: &str) -> bool {
+    steps.any(|it| matches!(&it.verb, Verb::Global(it) | Verb::Attribute(it) if is_one_of(it, words)))
 }
 
 /// What some set-ups do, with all that they call.
@@ -203,7 +203,7 @@ impl Repeats<'_, '_, '_> {
     fn harm(&mut self, steps: &[(Site, &Step)], writes: &[&Write]) -> PyResult<Option<String>> {
         let py = self.conflicts.things.py;
         let has_new_database = steps.iter().any(|(_, it)| it.text(py) == Some(":memory:"));
-        let has_new_folder = names_any(steps, "mkdtemp");
+        let has_new_folder = names_any(steps.iter().map(|it| it.1), "mkdtemp");
         for (site, step) in steps {
             let mut texts = self.texts(*site, step).into_iter();
             return Ok(Some(match &step.verb {
