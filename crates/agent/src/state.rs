@@ -288,6 +288,11 @@ impl DebugAttempt for AttemptDebug {
     }
 
     #[inline]
+    fn is_touched(&self) -> bool {
+        self.record.is_some()
+    }
+
+    #[inline]
     fn has_own_pause(&self) -> bool {
         self.is_paused()
     }

@@ -125,6 +125,7 @@ pub enum Message {
     Survey(Box<SurveyMessage>),
     /// Owner to executor: the task's deadline has passed, so it is not to start.
     Late(TaskId),
+    Survivor(Box<SurvivorMessage>),
     #[cfg(feature = "debugger")]
     Debug(Box<debug::Debug>),
 }
@@ -245,6 +246,19 @@ pub enum TrailMessage {
     Beyond(Ticket, PeerId, Ticket),
     /// The node that knew of the trail is lost, and the sender takes its place.
     TakeOver(Ticket),
+}
+
+/// About an attempt at a saved job's top-level task, which may outlive its owner. The ticket is its executor's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SurvivorMessage {
+    /// Executor to owner, ahead of a `Done`: it keeps a copy until the result is saved.
+    Keeps(JobId, Ticket),
+    /// To the job's next owner. It is repeated until that answers.
+    Offer { job: JobId, ticket: Ticket, attempt: u32, left: Option<Duration> },
+    /// The attempt is the sender's from now on. The loans are of the refs in its arguments.
+    TakeOver { job: JobId, ticket: Ticket, attempt: u32, loans: Vec<Loan> },
+    /// It is not wanted.
+    Forget(Ticket),
 }
 
 /// The keywords of `cancel`.

@@ -79,6 +79,7 @@ impl<H: Host> Runtime<H> {
             Message::JobStatus(job, status) => saved::take_job_status(self, from, job, status),
             Message::Survey(message) => survey::on_survey(self, from, *message),
             Message::Late(task) => executor::take_late(self, from, task),
+            Message::Survivor(message) => saved::on_survivor_message(self, from, *message),
             Message::JobSaved(job, saved) => saved::take_save_answer(self, job, saved),
             #[cfg(feature = "debugger")]
             Message::Debug(message) => agent::message(self, from, *message),
@@ -160,6 +161,7 @@ impl<H: Host> Runtime<H> {
         self.balance.note_input();
         self.peers.note_lost_channel(peer, self.now);
         agent::peer_lost(self, peer);
+        executor::survivors_lost_peer(self, peer);
         executor::abandon_attempts_of(self, peer);
         executor::fence_lost_peer(self, peer);
         executor::trails_lost_peer(self, peer);
@@ -232,6 +234,7 @@ impl<H: Host> Runtime<H> {
     }
 
     pub fn on_job_status(&mut self, job: JobId, status: JobStatus) {
+        executor::offer_survivors(self, job, &status);
         if !survey::has_inherited(self, job) {
             saved::on_job_status(self, job, status)
         }

@@ -221,6 +221,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Fence => executor::look_for_lease(self),
             Alarm::Trails => executor::clear_trails(self),
             Alarm::Departures => executor::end_departed_work(self),
+            Alarm::Survivors => executor::ask_for_heirs(self),
             Alarm::Arguments => owner::send_arguments(self),
             Alarm::Pieces => objects::send_pieces(self),
             Alarm::Copies => objects::check_copies(self),

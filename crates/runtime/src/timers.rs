@@ -27,6 +27,7 @@ pub enum Alarm<A> {
     Fence,
     Trails,
     Departures,
+    Survivors,
     Copies,
     Blob(BlobId),
     /// More pieces of large values may be sent.

@@ -181,6 +181,8 @@ pub trait DebugAttempt: Default {
     fn lane(&self) -> Option<PeerId>;
     /// An engineer waits for it to start, so it does not queue for a slot.
     fn is_awaited(&self) -> bool;
+    /// The debugger has had a part in it.
+    fn is_touched(&self) -> bool;
     fn has_own_pause(&self) -> bool;
     /// It, a descendant or a task that it waits for is paused.
     fn has_pause(&self) -> bool;

@@ -74,6 +74,11 @@ impl DebugAttempt for () {
     }
 
     #[inline]
+    fn is_touched(&self) -> bool {
+        false
+    }
+
+    #[inline]
     fn has_own_pause(&self) -> bool {
         false
     }

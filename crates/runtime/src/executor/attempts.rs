@@ -16,7 +16,7 @@ use hopstep_protocol::{
 };
 
 use super::admission::{Footprint, Need};
-use super::{drain, large_results, paused_memory, running, slots, trails};
+use super::{drain, large_results, paused_memory, running, slots, survivors, trails};
 use crate::agent::{DebugAttempt, Records};
 use crate::cluster::outbox;
 use crate::lanes::LaneId;
@@ -355,12 +355,14 @@ fn conclude(rt: &mut Runtime<impl Host>, ticket: Ticket, mut verdict: Option<Ver
     agent::concluding(rt, ticket, &mut verdict);
     let Some(attempt) = rt.executor.attempts.get(&ticket) else { return };
     let (owner, known_as) = (attempt.owner, attempt.known_as);
+    let is_saved_job = attempt.spec.depth == 0 && !owner.is_guest();
     if attempt.spec.call.options.timeout.is_some() {
         rt.timers.cancel(Alarm::Attempt(ticket));
         rt.timers.cancel(Alarm::Loading(ticket));
     }
     unlist(rt, ticket, owner, known_as.0);
     trails::lay(rt, ticket, verdict.is_some());
+    let verdict = if is_saved_job { survivors::keep_verdict(rt, ticket, verdict) } else { verdict };
     if let Some(verdict) = verdict {
         send_verdict(rt, owner, known_as, ticket, verdict);
     }
@@ -407,7 +409,11 @@ pub fn abandon_attempts_of(rt: &mut Runtime<impl Host>, owner: PeerId) {
     let listed = rt.executor.tickets.iter().filter(|((its_owner, _), _)| *its_owner == owner);
     let mut orphans: Vec<_> = listed.map(|((_, task), ticket)| (*ticket, *task)).collect();
     orphans.sort_unstable();
-    orphans.into_iter().for_each(|(_, task)| abort_attempt(rt, owner, task, Abort::Abandoned));
+    for (ticket, task) in orphans {
+        if rt.executor.is_working(ticket) && !survivors::survives(rt, ticket) {
+            abort_attempt(rt, owner, task, Abort::Abandoned);
+        }
+    }
 }
 
 /// Ends an attempt that has not started, and cannot on this node.

@@ -35,6 +35,7 @@ pub(super) fn put_off_unless_awaited(rt: &mut Runtime<impl Host>, ticket: Ticket
 pub fn has_work(rt: &Runtime<impl Host>) -> bool {
     !rt.outbox.is_empty()
         || !rt.executor.attempts.is_empty()
+        || !rt.executor.survivors.is_empty()
         || !rt.owner.is_empty()
         || rt.saved.unfinished().next().is_some()
 }

@@ -19,6 +19,7 @@ mod shares;
 mod slots;
 mod stalls;
 mod starting;
+mod survivors;
 mod trails;
 
 use hopstep_protocol::peer::CancelMode;
@@ -46,6 +47,9 @@ pub use self::slots::{
     busy_in_production, enqueue, fill_slots, has_light_client, is_stocked, is_ticking, take_offers_back,
     tick, unschedule,
 };
+pub use self::survivors::{
+    ask_for_heirs, forget_survivor, hand_survivor_to, offer_survivors, survivors_lost_peer,
+};
 pub use self::trails::{clear_trails, on_trail_message, trails_lost_peer};
 use crate::agent::Records;
 
@@ -61,6 +65,7 @@ pub struct Executor<A: Records> {
     fence: fence::Fence,
     trails: trails::Trails,
     departures: departures::Departures,
+    survivors: survivors::Survivors,
 }
 
 read_only!(Executor<A>.attempts: FxHashMap<Ticket, Box<Attempt<A>>>);
@@ -112,7 +117,10 @@ impl<A: Records> Executor<A> {
     }
 
     pub fn has_leftovers(&self) -> bool {
-        !self.tickets.is_empty() || !self.admission.is_empty() || !self.trails.is_empty()
+        !self.tickets.is_empty()
+            || !self.admission.is_empty()
+            || !self.trails.is_empty()
+            || !self.survivors.is_empty()
     }
 
     #[inline]

@@ -150,6 +150,27 @@ pub fn withdrawn_backups(rt: &Runtime<impl Host>, task: TaskId) -> &[(PeerId, u3
     rt.owner.backups.withdrawn.get(&task).map_or(&[], |(_, sent)| sent)
 }
 
+/// Makes an attempt of an earlier owner's the current one, and ends any that this owner has begun. False if it may not.
+pub fn take_over_attempt(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId, attempt: u32) -> bool {
+    let is_free = !rt.owner.backups.has(task) && rt.peers.live.contains_key(&node);
+    let Some(owned) = rt.owner.tasks.get_mut(&task).filter(|it| is_free && !it.cancelled) else {
+        return false;
+    };
+    let newer = owned.peer();
+    // The verdicts of the two must not be taken for each other.
+    if owned.debug.is_touched() || newer == Some(node) && attempt == owned.attempt {
+        return false;
+    }
+    let last = rt.owner.backups.last_attempt(task, owned.attempt).max(attempt);
+    let withdrawn = rt.owner.backups.withdrawn.entry(task).or_default();
+    withdrawn.0 = last;
+    withdrawn.1.extend(newer.map(|node| (node, owned.attempt)));
+    (owned.state, owned.attempt) = (OwnedState::Sent(node), attempt);
+    owned.unstarted = None;
+    newer.into_iter().for_each(|node| rt.send(node, Message::Abort { task, why: Abort::Abandoned }));
+    true
+}
+
 /// A verdict can come from a node that still seems silent, as when it does not hear.
 #[cold]
 pub(super) fn withdraw_backup_if_beaten(

@@ -47,6 +47,17 @@ pub fn watch_deadline(rt: &mut Runtime<impl Host>, task: TaskId) {
     }
 }
 
+/// An attempt that is taken over has kept count since before its owner was lost.
+pub fn shorten_deadline(rt: &mut Runtime<impl Host>, task: TaskId, left: Option<Duration>) {
+    if let Some((deadline, left)) =
+        rt.owner.tasks.get_mut(&task).and_then(|it| it.deadline.as_mut()).zip(left)
+    {
+        deadline.due = deadline.due.min(rt.now.saturating_add(left));
+        rt.timers.cancel(Alarm::Deadline(task));
+        watch_deadline(rt, task);
+    }
+}
+
 pub fn check_deadline(rt: &mut Runtime<impl Host>, task: TaskId) {
     // An earlier owner keeps the time of an inherited task, or its ref could come to have two values.
     if rt.owner.tasks.get(&task).is_none_or(|owned| owned.debug.is_deadline_held() || owned.is_inherited()) {

@@ -19,10 +19,10 @@ use hopstep_protocol::{PeerId, TaskId};
 use rustc_hash::FxHashMap;
 
 pub use self::backups::{
-    backups_lost_peer, keep_only_attempt, look_at_executors, start_backups, withdraw_backup,
-    withdraw_backups, withdrawn_backups,
+    backups_lost_peer, keep_only_attempt, look_at_executors, start_backups, take_over_attempt,
+    withdraw_backup, withdraw_backups, withdrawn_backups,
 };
-pub use self::deadlines::{Deadline, check_deadline, late, time_left, watch_deadline};
+pub use self::deadlines::{Deadline, check_deadline, late, shorten_deadline, time_left, watch_deadline};
 pub use self::inherited::{
     extend_owners, inherit_task, prune_inherited, reclaim_returned_refs_from, takes_over_lost, unless_early,
 };

@@ -16,8 +16,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::gathering;
 use super::gathering::Purpose;
-use crate::agent::Records;
+use super::heirs::{OFFER_PATIENCE, Succession};
+use crate::agent::{DebugTask, Records};
 use crate::objects::Waiter;
+use crate::owner::OwnedState;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, agent, blobs, executor, objects, owner, requests, survey};
 
@@ -45,7 +47,8 @@ pub struct Saved<A: Records> {
     unmissed: FxHashSet<ObjectId>,
     /// For each answer that is still held here: for how long it can be given again, and whose job it is.
     answers: FxHashMap<JobId, (Freshness, Option<String>)>,
-    /// New jobs whose id was cancelled a moment ago, and when they may start. Until then nodes would end their tasks.
+    /// Jobs that may not start yet, and when they may. Nodes would still end the tasks of one whose id was cancelled a
+    /// moment ago, and one that has had another owner may be running somewhere.
     postponed: Vec<(JobId, Duration)>,
     /// Who waits for the control group's next word on a job.
     askers: FxHashMap<JobId, Vec<Asker>>,
@@ -96,6 +99,7 @@ pub struct Running<A: Records> {
     /// The number of its top-level task's last attempt, once that task has ended.
     pub last_attempt: u32,
     submitter: Option<PeerId>,
+    succession: Succession,
     /// Kept until it is on disk, and whether it has yet to be offered.
     result: Option<(SavedResult, bool)>,
 }
@@ -138,6 +142,10 @@ impl<A: Records> Saved<A> {
 
     pub fn running(&self, job: JobId) -> Option<&Running<A>> {
         self.running.get(&job)
+    }
+
+    pub(super) fn succession(&mut self, job: JobId) -> Option<&mut Succession> {
+        self.running.get_mut(&job).map(|running| &mut running.succession)
     }
 
     /// The user of a job whose result is held here.
@@ -442,7 +450,9 @@ pub fn ask_again_for_jobs(rt: &mut Runtime<impl Host>) {
     }
     let now = rt.now;
     for (job, _) in rt.saved.postponed.extract_if(.., |(_, start)| *start <= now).collect::<Vec<_>>() {
-        owner::await_arguments(rt, job.0);
+        if rt.owner.get(&job.0).is_some_and(|top| top.state == OwnedState::Ready) {
+            owner::await_arguments(rt, job.0);
+        }
     }
     if !rt.saved.postponed.is_empty() {
         rt.timers.set(Alarm::Jobs, now + ASK_AGAIN);
@@ -559,6 +569,7 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, t
     let running = rt.saved.running.entry(job).or_default();
     let submitter = rt.saved.askers.get(&job).and_then(|askers| askers.iter().find(|it| it.saving).copied());
     running.submitter = submitter.map(|it| it.peer);
+    running.succession.is_open = takeovers > 0 && !is_cancelled;
     (running.user, running.is_user_known) = (saved.user, is_user_known);
     agent::job_loaded(rt, job, true);
     objects::load_stored(rt, saved.objects);
@@ -574,6 +585,9 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, t
         owner::abort_task(rt, task, Abort::Cancelled);
     } else if let Some(end) = rt.timers.due(Alarm::CancelledJob(job)).filter(|_| is_cancelled) {
         rt.saved.postponed.push((job, end + CANCEL_SKEW));
+        rt.timers.set(Alarm::Jobs, rt.now + ASK_AGAIN);
+    } else if takeovers > 0 && !rt.owner[&task].debug.is_touched() {
+        rt.saved.postponed.push((job, rt.now + OFFER_PATIENCE));
         rt.timers.set(Alarm::Jobs, rt.now + ASK_AGAIN);
     } else {
         owner::await_arguments(rt, task);
@@ -632,9 +646,11 @@ pub fn on_job_status(rt: &mut Runtime<impl Host>, job: JobId, status: JobStatus)
     }
     match (&status, rt.saved.running.get_mut(&job)) {
         (JobStatus::Done(..), Some(_)) => {
-            for watcher in rt.saved.running.remove(&job).map(|running| running.watchers).unwrap_or_default() {
+            let Some(Running { watchers, succession, .. }) = rt.saved.running.remove(&job) else { return };
+            for watcher in watchers {
                 rt.send(watcher, Message::JobStatus(job, status.clone()));
             }
+            succession.end(rt);
         }
         (JobStatus::Refused(_), Some(Running { result: Some((_, refused)), .. })) => {
             *refused = true;

@@ -1,11 +1,13 @@
 //! Saved jobs, which the control group stores, and the values that go to the store with them.
 
 mod gathering;
+mod heirs;
 mod jobs;
 
 pub use self::gathering::{
     Gatherings, Purpose, advance_gathering, advance_gatherings_with, withdraw_submits,
 };
+pub use self::heirs::on_survivor_message;
 pub use self::jobs::{
     Running, Saved, ask_again_for_jobs, doubt_answer, free_submitters_slots, gather_result, jobs_lost_peer,
     on_job_assigned, on_job_status, on_saving_waits, open_job, relay_job_request, save_result, submit_job,

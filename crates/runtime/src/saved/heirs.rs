@@ -1,0 +1,66 @@
+//! A saved job's next owner takes over the attempt that has outlived the last one (`executor::survivors`).
+
+use std::time::Duration;
+
+use hopstep_protocol::peer::{Message, SurvivorMessage};
+use hopstep_protocol::{JobId, PeerId, Ticket};
+
+use crate::{Host, Runtime, executor, objects, owner};
+
+/// How long it waits for an offer before it starts the job again. A later offer still ends the new attempt.
+pub(super) const OFFER_PATIENCE: Duration = Duration::from_millis(250);
+
+#[derive(Default)]
+pub(super) struct Succession {
+    /// The job has had another owner, and no offer has been taken yet.
+    pub is_open: bool,
+    /// The copies of its result that executors keep.
+    copies: Vec<(PeerId, Ticket)>,
+}
+
+impl Succession {
+    /// Its result is saved.
+    pub(super) fn end(self, rt: &mut Runtime<impl Host>) {
+        self.copies.into_iter().for_each(|(node, ticket)| send(rt, node, SurvivorMessage::Forget(ticket)));
+    }
+}
+
+fn send(rt: &mut Runtime<impl Host>, to: PeerId, message: SurvivorMessage) {
+    rt.send(to, Message::Survivor(message.into()));
+}
+
+pub fn on_survivor_message(rt: &mut Runtime<impl Host>, from: PeerId, message: SurvivorMessage) {
+    match message {
+        _ if from.is_guest() || rt.me.is_guest() => {}
+        SurvivorMessage::Keeps(job, ticket) => match rt.saved.succession(job) {
+            Some(succession) => succession.copies.push((from, ticket)),
+            None => send(rt, from, SurvivorMessage::Forget(ticket)),
+        },
+        SurvivorMessage::Offer { job, ticket, attempt, left } => {
+            take_offer(rt, from, job, ticket, attempt, left)
+        }
+        SurvivorMessage::TakeOver { job, ticket, attempt, loans } => {
+            executor::hand_survivor_to(rt, from, job, ticket, attempt, loans)
+        }
+        SurvivorMessage::Forget(ticket) => executor::forget_survivor(rt, ticket),
+    }
+}
+
+fn take_offer(
+    rt: &mut Runtime<impl Host>,
+    from: PeerId,
+    job: JobId,
+    ticket: Ticket,
+    attempt: u32,
+    left: Option<Duration>,
+) {
+    // The job itself may have yet to come.
+    let Some(succession) = rt.saved.succession(job) else { return };
+    if !std::mem::take(&mut succession.is_open) || !owner::take_over_attempt(rt, job.0, from, attempt) {
+        return send(rt, from, SurvivorMessage::Forget(ticket));
+    }
+    owner::shorten_deadline(rt, job.0, left);
+    let refs = rt.owner[&job.0].spec.call.args.refs.clone();
+    let loans = refs.into_iter().map(|id| objects::lend(rt, from, id)).collect();
+    send(rt, from, SurvivorMessage::TakeOver { job, ticket, attempt, loans });
+}
