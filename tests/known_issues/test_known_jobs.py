@@ -1,6 +1,5 @@
 """Open bugs of cancels and limits."""
 
-import json
 import subprocess
 import sys
 import time
@@ -9,7 +8,6 @@ from open_bugs import expect, first_line, known, outcome, result
 
 import hopstep
 from hopstep.exceptions import TaskCancelledError, WorkerCrashedError
-from support import PATIENCE, eventually, run_hopstep
 from support.by_hand import NodesByHand
 from support.machines import connected
 from traces import lines, note, until
@@ -34,8 +32,8 @@ def test_tasks_that_work_beside_a_future_keep_to_the_slots(make_cluster, tmp_pat
     expect(is_over_limit, False)
 
 
-@known("only the lost node knew the way from the cancelled task to those below its ended children")
-def test_a_tasks_cancel_is_not_lost_with_its_childs_node(make_cluster, tmp_path):
+@known("a task names only its outermost 16 ancestors, and the lost node alone knew the way")
+def test_a_deep_tasks_cancel_is_not_lost_with_its_node(make_cluster, tmp_path):
     @hopstep.remote(node="n2")
     def leaf():
         try:
@@ -51,55 +49,21 @@ def test_a_tasks_cancel_is_not_lost_with_its_childs_node(make_cluster, tmp_path)
         time.sleep(60)
 
     @hopstep.remote(node="n0")
-    def customer():
+    def customer(depth):
+        if depth:
+            return hopstep.get(customer.remote(depth - 1))
         ref = order.remote()
         until((tmp_path / "frozen").exists)
         hopstep.cancel(ref)
         return outcome(lambda: result(ref), TaskCancelledError)
 
     cluster = make_cluster(4, 2, node="n0")
-    ref = customer.remote()
+    ref = customer.remote(16)
     first_line(tmp_path / "began")
     first_line(tmp_path / "returned")
     cluster.freeze("n3")
     note(tmp_path / "frozen")
     assert result(ref) == "TaskCancelledError"
-    expect(until((tmp_path / "ended").exists, 3), True)
-
-
-@known("a trail's owner knows only the nearest trails below it on other nodes", always=False)
-def test_a_cancel_reaches_below_two_nodes_that_were_lost_together(make_cluster, tmp_path):
-    @hopstep.remote
-    def pass_on(way):
-        if way:
-            pass_on.options(node=way[0]).remote(way[1:])
-            return
-        try:
-            note(tmp_path / "began")
-            time.sleep(60)
-        finally:
-            note(tmp_path / "ended")
-
-    @hopstep.remote(node="n0")
-    def order():
-        hopstep.get(pass_on.options(node="n3").remote(["n4", "n1", "n2"]))
-        time.sleep(60)
-
-    def count_up():
-        rows = json.loads(run_hopstep("status", "--json", cluster=cluster).stdout)["nodes"]
-        return sum(row["state"] == "up" for row in rows)
-
-    cluster = make_cluster(5, 2, node="n0")
-    ref = order.remote()
-    first_line(tmp_path / "began")
-    # For the last ancestor's end to be heard of.
-    time.sleep(1)
-    # A node whose port refuses is evicted at once, and the other could then be asked.
-    cluster.freeze("n3", "n4")
-    cluster.kill("n3", "n4")
-    eventually(lambda: count_up() == 3, PATIENCE)
-    hopstep.cancel(ref)
-    assert outcome(lambda: result(ref), TaskCancelledError) == "TaskCancelledError"
     expect(until((tmp_path / "ended").exists, 3), True)
 
 

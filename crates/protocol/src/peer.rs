@@ -107,7 +107,7 @@ pub enum Message {
     /// Takes the way of the `Cancel` or `Abort` that follows it, if that has other keywords than the defaults.
     CancelMode(ObjectId, CancelMode),
     Trail(TrailMessage),
-    /// These jobs' client has shut down, or has cancelled them. It goes down from owner to executor, and along trails.
+    /// These jobs' client has shut down. It goes down from owner to executor, and along trails.
     Departed(Vec<JobId>),
     /// Climbs from owner to owner, so it reaches the client before the result does.
     Output {
@@ -126,6 +126,8 @@ pub enum Message {
     /// Owner to executor: the task's deadline has passed, so it is not to start.
     Late(TaskId),
     Survivor(Box<SurvivorMessage>),
+    /// To every node: these tasks are cancelled, and their trails may not lead to all below them.
+    CancelBelow(Vec<(JobId, TaskId)>, CancelMode),
     #[cfg(feature = "debugger")]
     Debug(Box<debug::Debug>),
 }
@@ -246,6 +248,8 @@ pub enum TrailMessage {
     Beyond(Ticket, PeerId, Ticket),
     /// The node that knew of the trail is lost, and the sender takes its place.
     TakeOver(Ticket),
+    /// Executor to owner: a node below the trail was lost, so it may not lead to all.
+    Broken(Ticket),
 }
 
 /// About an attempt at a saved job's top-level task, which may outlive its owner. The ticket is its executor's.

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::limits::{MAX_DEPTH, MAX_WAITING_PRINT_BYTES, at_most};
 use crate::{BlobId, JobId, ObjectId, Options, TaskId};
@@ -132,6 +133,36 @@ pub struct Spec {
     pub depth: u32,
     /// A hash of its ancestors' functions. It outlasts them, so a debugger that comes later can tell branches apart.
     pub callers: u32,
+    pub lineage: Lineage,
+}
+
+/// The outermost of a task's ancestors below its job's top. A cancel goes by these when a lost node has broken its way.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage(SmallVec<[[u8; 8]; 2]>);
+
+impl Lineage {
+    /// Each costs every task below it eight bytes.
+    const MOST: usize = 16;
+
+    /// No two tasks of one job are at all likely to have the same.
+    fn mark(task: TaskId) -> [u8; 8] {
+        (task.origin.wrapping_mul(0xd6e8_feb8_6659_fd93) ^ task.serial).to_le_bytes()
+    }
+}
+
+impl Spec {
+    pub fn lineage_of_child(&self) -> Lineage {
+        let mut lineage = self.lineage.clone();
+        if self.depth > 0 && lineage.0.len() < Lineage::MOST {
+            lineage.0.push(Lineage::mark(self.call.task));
+        }
+        lineage
+    }
+
+    /// For another task of its job. It is wrongly false for one that is deeper than a `Lineage` goes.
+    pub fn is_below(&self, task: TaskId) -> bool {
+        self.depth > 0 && task == self.job.0 || self.lineage.0.contains(&Lineage::mark(task))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

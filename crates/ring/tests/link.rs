@@ -59,7 +59,13 @@ fn offer(cell: OfferCell) -> ToWorker {
     let function = Function { group: code, index: 0 };
     let call =
         Call { task, code, function, args: Payload::default(), deps: vec![], options: Options::default() };
-    let spec = std::sync::Arc::new(Spec { call, job: JobId(task), depth: 0, callers: 0 });
+    let spec = std::sync::Arc::new(Spec {
+        call,
+        job: JobId(task),
+        depth: 0,
+        callers: 0,
+        lineage: Default::default(),
+    });
     // The marker's field exists only in some builds, and zeros decode as its absence.
     let mut bytes = Vec::new();
     hopstep_protocol::wire::encode(&(Ticket(2), cell, spec, 1u32, [0u8; 3]), &mut bytes);

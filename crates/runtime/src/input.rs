@@ -72,6 +72,7 @@ impl<H: Host> Runtime<H> {
                 owner::pass_cancel_mode_on(self, from, object, cancel_mode)
             }
             Message::Trail(message) => executor::on_trail_message(self, from, message),
+            Message::CancelBelow(tasks, mode) => executor::cancel_below(self, from, tasks, mode),
             Message::Departed(jobs) => executor::take_departure(self, from, jobs),
             Message::Output { job, below, printed } => output::pass_output_up(self, job, below, printed),
             Message::JobRequest(request) => saved::relay_job_request(self, from, request),

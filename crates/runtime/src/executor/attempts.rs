@@ -58,6 +58,8 @@ pub struct Attempt<A: Records> {
     pub(super) need: Need,
     /// It may list children that have ended.
     pub children: Vec<TaskId>,
+    /// A node was lost that had a trail below it.
+    pub(super) has_broken_trail: bool,
     pub debug: A::Attempt,
 }
 
@@ -127,6 +129,7 @@ impl<A: Records> Attempt<A> {
             footprint: None,
             need: Need::Ordinary,
             children: Vec::new(),
+            has_broken_trail: false,
             debug: Default::default(),
         })
     }
@@ -142,8 +145,12 @@ impl<A: Records> Attempt<A> {
             deps: Vec::new(),
             options: Options { name: Some("<module>".into()), ..Options::default() },
         };
-        let mut attempt =
-            Self::new(Arc::new(Spec { call, job: JobId(task), depth: 0, callers: 0 }), 1, me, Duration::ZERO);
+        let mut attempt = Self::new(
+            Arc::new(Spec { call, job: JobId(task), depth: 0, callers: 0, lineage: Default::default() }),
+            1,
+            me,
+            Duration::ZERO,
+        );
         attempt.state = AttemptState::Running(WorkerId::CLIENT);
         attempt
     }

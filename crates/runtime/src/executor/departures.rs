@@ -26,14 +26,6 @@ pub fn announce_departure(rt: &mut Runtime<impl Host>) {
     pass_on(rt, |job| job.client() == Some(me));
 }
 
-/// The same for jobs that this client has cancelled, when their trails may be broken.
-pub fn end_everywhere(rt: &mut Runtime<impl Host>, jobs: Vec<JobId>) {
-    if rt.me.is_guest() && !jobs.is_empty() {
-        let nodes: BTreeSet<_> = rt.peers.live.keys().copied().collect();
-        nodes.into_iter().for_each(|node| rt.send(node, Message::Departed(jobs.clone())));
-    }
-}
-
 pub fn take_departure(rt: &mut Runtime<impl Host>, from: PeerId, jobs: Vec<JobId>) {
     let may_say = |job: &JobId| job.client().is_some_and(|client| client == from || !from.is_guest());
     let is_news = |job: &JobId| !rt.me.is_guest() && !rt.executor.departures.contains_key(job);

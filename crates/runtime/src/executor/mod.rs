@@ -33,7 +33,7 @@ pub use self::attempts::{
     prerequisite_ready, refs_in, remove_attempt, send_verdict, start_clock, take_start, unlist,
 };
 pub use self::deadlines::{take_late, time_left};
-pub use self::departures::{announce_departure, end_departed_work, end_everywhere, take_departure};
+pub use self::departures::{announce_departure, end_departed_work, take_departure};
 pub use self::drain::{hand_on_queue, has_work};
 pub use self::fence::{fence_lost_peer, look_for_lease, take_in_touch};
 pub use self::invariants::assert_invariants;
@@ -50,7 +50,7 @@ pub use self::slots::{
 pub use self::survivors::{
     ask_for_heirs, forget_survivor, hand_survivor_to, offer_survivors, survivors_lost_peer,
 };
-pub use self::trails::{clear_trails, on_trail_message, trails_lost_peer};
+pub use self::trails::{cancel_below, cancel_everywhere, clear_trails, on_trail_message, trails_lost_peer};
 use crate::agent::Records;
 
 #[derive(Default)]

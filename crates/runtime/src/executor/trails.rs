@@ -3,7 +3,8 @@
 //! An attempt that ends before its descendants leaves a trail here, and tells its owner. That adds it to the trail of
 //! the attempt's parent. A trail is cleared once all below it has ended.
 //!
-//! An owner also knows the next trails on other nodes, so it can go round a node that is lost or has left.
+//! An owner also knows the next trails on other nodes, so it can go round a node that is lost or has left. That may
+//! not be enough, so the trails above such a node are *broken*, and a cancel that meets one is told to every node.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -32,6 +33,9 @@ struct Trail {
     below: BTreeSet<Place>,
     /// A child may have ended before the cancel reached it, and its trail has yet to come.
     cancelled: Option<CancelMode>,
+    /// The attempt's task, once that has ended.
+    task: Option<(JobId, TaskId)>,
+    is_broken: bool,
 }
 
 #[derive(Default)]
@@ -65,16 +69,61 @@ pub(super) fn lay(rt: &mut Runtime<impl Host>, ticket: Ticket, has_verdict: bool
     let attempt = &rt.executor.attempts[&ticket];
     let children = attempt.children.iter().copied().filter(|child| is_unfinished_child(rt, ticket, *child));
     let children: Vec<_> = children.collect();
-    if children.is_empty() && !rt.executor.trails.all.contains_key(&ticket) {
+    let (is_broken, name) = (attempt.has_broken_trail, (attempt.spec.job, attempt.spec.call.task));
+    if children.is_empty() && !is_broken && !rt.executor.trails.all.contains_key(&ticket) {
         return;
     }
     let has_caller = attempt.spec.depth > 0 || attempt.owner.is_guest();
     let (owner, task) = ((has_verdict && has_caller).then_some(attempt.owner), attempt.known_as.0);
     let trail = rt.executor.trails.all.entry(ticket).or_default();
-    (trail.owner, trail.children) = (owner, children);
+    (trail.owner, trail.children, trail.task) = (owner, children, Some(name));
     owner.into_iter().for_each(|owner| rt.send(owner, Message::Trail(TrailMessage::Laid(task, ticket))));
     tell_all_beyond(rt, ticket);
+    if is_broken {
+        note_broken(rt, ticket);
+    }
     rt.timers.set(Alarm::Trails, rt.now + LOOK_EVERY);
+}
+
+/// The news climbs to the nearest live attempt, as the trails on the way may be cleared before a cancel comes.
+fn note_broken(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let Some(trail) = rt.executor.trails.all.get_mut(&ticket).filter(|trail| trail.task.is_some()) else {
+        rt.executor.attempts.entry(ticket).and_modify(|attempt| attempt.has_broken_trail = true);
+        return;
+    };
+    if std::mem::replace(&mut trail.is_broken, true) {
+        return;
+    }
+    match (trail.cancelled.zip(trail.task), trail.owner.filter(|owner| !owner.is_guest())) {
+        (Some((mode, task)), _) => cancel_everywhere(rt, vec![task], mode),
+        (None, Some(owner)) => rt.send(owner, Message::Trail(TrailMessage::Broken(ticket))),
+        (None, None) => {}
+    }
+}
+
+pub fn cancel_everywhere(rt: &mut Runtime<impl Host>, tasks: Vec<(JobId, TaskId)>, mode: CancelMode) {
+    if !tasks.is_empty() {
+        let nodes: BTreeSet<_> = rt.peers.live.keys().copied().collect();
+        nodes.into_iter().for_each(|node| rt.send(node, Message::CancelBelow(tasks.clone(), mode)));
+    }
+}
+
+/// Cancels the tasks owned here that are below these, and whose parents have ended. The rest follow their parents.
+pub fn cancel_below(
+    rt: &mut Runtime<impl Host>,
+    from: PeerId,
+    tasks: Vec<(JobId, TaskId)>,
+    mode: CancelMode,
+) {
+    let mut by_job = BTreeMap::<_, Vec<_>>::new();
+    for (job, task) in tasks.into_iter().filter(|(job, _)| !from.is_guest() || job.client() == Some(from)) {
+        by_job.entry(job).or_default().push(task);
+    }
+    let below = rt.owner.values().filter(|owned| {
+        by_job.get(&owned.spec.job).is_some_and(|tasks| tasks.iter().any(|task| owned.spec.is_below(*task)))
+    });
+    let parents: BTreeSet<_> = below.filter_map(|owned| owned.launcher).collect();
+    parents.into_iter().for_each(|parent| cancel_own(rt, parent, mode));
 }
 
 fn tell_beyond(rt: &mut Runtime<impl Host>, ticket: Ticket, (node, below): Place) {
@@ -111,7 +160,15 @@ fn change_owner(rt: &mut Runtime<impl Host>, ticket: Ticket, owner: PeerId) {
 
 /// Cancels all that an ended attempt has launched.
 pub(super) fn cancel(rt: &mut Runtime<impl Host>, ticket: Ticket, mode: CancelMode) {
-    let Some(trail) = rt.executor.trails.all.get_mut(&ticket) else { return };
+    let broken = rt.executor.trails.all.get(&ticket).filter(|it| it.is_broken && it.cancelled.is_none());
+    cancel_everywhere(rt, broken.and_then(|trail| trail.task).into_iter().collect(), mode);
+    cancel_own(rt, ticket, mode);
+}
+
+fn cancel_own(rt: &mut Runtime<impl Host>, ticket: Ticket, mode: CancelMode) {
+    let Some(trail) = rt.executor.trails.all.get_mut(&ticket).filter(|trail| trail.task.is_some()) else {
+        return;
+    };
     trail.cancelled = Some(mode);
     let (children, below) = (trail.children.clone(), trail.below.clone());
     below.into_iter().for_each(|place| cancel_at(rt, place, mode));
@@ -136,6 +193,11 @@ pub fn on_trail_message(rt: &mut Runtime<impl Host>, from: PeerId, message: Trai
         TrailMessage::Cleared(ticket) => forget(rt, (from, ticket)),
         TrailMessage::Cancel(ticket, mode) => cancel(rt, ticket, mode),
         TrailMessage::Beyond(ticket, node, below) => note_beyond(rt, (from, ticket), (node, below)),
+        TrailMessage::Broken(ticket) => {
+            if let Some(&(parent, _)) = rt.executor.trails.parents.get(&(from, ticket)) {
+                note_broken(rt, parent);
+            }
+        }
         TrailMessage::TakeOver(ticket) => change_owner(rt, ticket, from),
     }
 }
@@ -200,6 +262,7 @@ pub fn trails_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
                 rt.send(node, Message::Trail(TrailMessage::TakeOver(ticket)));
             }
         }
+        note_broken(rt, parent.0);
         forget(rt, place);
     }
 }

@@ -197,6 +197,7 @@ pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch)
     let callers = parent.map_or(0, |it| {
         FxBuildHasher.hash_one((it.spec.callers, rt.blobs.function_name(&it.spec.call))) as u32
     });
+    let lineage = parent.map(|it| it.spec.lineage_of_child()).unwrap_or_default();
     let inherited = parent.and_then(|_| executor::time_left(rt, by));
     let deadline = Deadline::new(launch.call.options.deadline, inherited, rt.now);
     for id in launch.call.results() {
@@ -212,7 +213,7 @@ pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch)
             bytes,
             launched_in,
             deadline,
-            ..Owned::new(Arc::new(Spec { call: launch.call, job, depth, callers }), Some(by))
+            ..Owned::new(Arc::new(Spec { call: launch.call, job, depth, callers, lineage }), Some(by))
         },
     );
     if unwanted {
@@ -289,7 +290,10 @@ pub fn replace_call(rt: &mut Runtime<impl Host>, call: Call) {
     old.call.deps.iter().for_each(|id| objects::stop_waiting(rt, *id, Waiter::Task(task)));
     call.refs().for_each(|id| objects::retain(rt, id));
     objects::release_all(rt, old.call.refs());
-    rt.owner.tasks.entry(task).and_modify(|owned| owned.spec = Arc::new(Spec { call, ..*old }));
+    rt.owner
+        .tasks
+        .entry(task)
+        .and_modify(|owned| owned.spec = Arc::new(Spec { call, lineage: old.lineage.clone(), ..*old }));
     await_arguments(rt, task);
 }
 
@@ -453,11 +457,11 @@ pub fn retry_tasks_on(rt: &mut Runtime<impl Host>, peer: PeerId) {
     let mut lost: Vec<_> = lost.map(|(task, _)| *task).collect();
     lost.sort_unstable();
     lost.retain(|task| inherited::source_of(rt, *task).is_none());
-    // The cancel may have been lost too, and with it the way to the job's tasks whose parents have ended.
+    // The cancel may have been lost too, and with it the way to the tasks below whose parents have ended.
     let cancelled =
         lost.iter().map(|task| &rt.owner.tasks[task]).filter(|it| it.cancelled && !it.keeps_children);
-    let jobs = cancelled.filter(|it| it.spec.depth == 0).map(|it| it.spec.job).collect();
-    executor::end_everywhere(rt, jobs);
+    let cancelled: Vec<_> = cancelled.map(|it| (it.spec.job, it.spec.call.task)).collect();
+    executor::cancel_everywhere(rt, cancelled, CancelMode::default());
     for task in lost {
         super::choice::avoid_zone_of(rt, task, peer);
         if rt.owner.tasks.get_mut(&task).is_some_and(|owned| owned.goes_again_free(peer)) {

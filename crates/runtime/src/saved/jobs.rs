@@ -576,7 +576,7 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, t
     objects::add_result(rt, task.result(0), task, None);
     objects::retain(rt, task.result(0));
     objects::wait_for(rt, task.result(0), Waiter::Job(job));
-    let spec = Spec { call: saved.call, job, depth: 0, callers: 0 }.into();
+    let spec = Spec { call: saved.call, job, depth: 0, callers: 0, lineage: Default::default() }.into();
     owner::own_job(rt, spec, takeovers + 1, submitter.map_or(Duration::ZERO, |it| rt.now - it.since));
     saved.blobs.into_iter().for_each(|blob| blobs::store_blob(rt, blob));
     agent::job_assigned(rt, job, saved.marker);

@@ -33,7 +33,7 @@ fn start() -> (Scene, WorkerId, Ticket, ObjectId) {
     scene.node.on_message(
         CLIENT,
         Message::Run(Run {
-            spec: Spec { call, job: JobId(task), depth: 0, callers: 0 }.into(),
+            spec: Spec { call, job: JobId(task), depth: 0, callers: 0, lineage: Default::default() }.into(),
             attempt: 2,
             solo: false,
             leeway: Leeway::PassOn,

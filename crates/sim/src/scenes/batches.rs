@@ -16,7 +16,14 @@ impl Scene {
     fn after_jobs(jobs: usize) -> Self {
         let (mut scene, mut mint) = (Self::new(), Mint::new(CLIENT, WorkerId::CLIENT));
         for task in std::iter::repeat_with(|| mint.task(1)).take(jobs) {
-            let spec = Spec { call: call(task), job: JobId(task), depth: 0, callers: 0 }.into();
+            let spec = Spec {
+                call: call(task),
+                job: JobId(task),
+                depth: 0,
+                callers: 0,
+                lineage: Default::default(),
+            }
+            .into();
             let run = Run {
                 spec,
                 attempt: 1,
@@ -76,7 +83,7 @@ fn a_clients_deferred_tasks_take_no_room_from_another() {
         call.options.process = Some(Box::new(ProcessOptions { memory: 1, ..Default::default() }));
         call.options.tenant.client = 7;
         call.options.milli_cpus = 0;
-        let spec = Spec { call, job: JobId(task), depth: 0, callers: 0 }.into();
+        let spec = Spec { call, job: JobId(task), depth: 0, callers: 0, lineage: Default::default() }.into();
         let run = Run {
             spec,
             attempt: 1,

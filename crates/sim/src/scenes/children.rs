@@ -51,7 +51,9 @@ impl Scene {
 
     fn send(&mut self, loans: Vec<Loan>, marker: Option<Marker>) {
         let (task, marker) = (self.mint.task(1), marker.map(Box::new));
-        let spec = Spec { call: call(task), job: JobId(task), depth: 2, callers: 0 }.into();
+        let spec =
+            Spec { call: call(task), job: JobId(task), depth: 2, callers: 0, lineage: Default::default() }
+                .into();
         self.hear(Message::Run(Run {
             spec,
             attempt: 1,
@@ -211,8 +213,10 @@ fn a_task_that_returns_a_saved_jobs_pending_ref_gives_its_caller_no_right_to_aba
     job.call.options.node = Some("other".into());
     scene.node.on_job_assigned(Assigned { job, takeovers: 0 });
     scene.node.settle();
-    let (object, spec) =
-        (child.result(0), Spec { call: call(child), job: JobId(top), depth: 1, callers: 0 }.into());
+    let (object, spec) = (
+        child.result(0),
+        Spec { call: call(child), job: JobId(top), depth: 1, callers: 0, lineage: Default::default() }.into(),
+    );
     let state = ReturnedRefState::Pending {
         spec,
         line: vec![OTHER],
@@ -241,7 +245,7 @@ fn a_probe_ends_though_a_faulty_peer_has_made_a_task_its_own_parent() {
     scene.returns((worker, by), vec![task.result(0)]);
     let running = scene.start();
     let child = scene.launch(running, Vec::new());
-    let spec = Spec { call, job: JobId(task), depth: 3, callers: 0 }.into();
+    let spec = Spec { call, job: JobId(task), depth: 3, callers: 0, lineage: Default::default() }.into();
     let state = ReturnedRefState::Pending {
         spec,
         line: vec![OTHER],
@@ -373,8 +377,11 @@ fn a_sweep_for_a_job_that_has_ended_marks_nothing_beside_another_sessions_tasks(
     let job = JobId(scene.mint.task(1));
     let marker = Marker { passive: true, ..Marker::new(SessionRoute { session: SESSION, via: NODE }) };
     for marker in [None, Some(Box::new(marker))] {
-        let (spec, ends) =
-            (Spec { call: call(scene.mint.task(1)), job, depth: 1, callers: 0 }.into(), marker.is_none());
+        let (spec, ends) = (
+            Spec { call: call(scene.mint.task(1)), job, depth: 1, callers: 0, lineage: Default::default() }
+                .into(),
+            marker.is_none(),
+        );
         let (deps, loans) = Default::default();
         scene.hear(Message::Run(Run {
             spec,

@@ -59,7 +59,9 @@ impl Scene {
 
     pub fn send_with(&mut self, marker: Marker) {
         let task = self.tasks.task(1);
-        let spec = Spec { call: call(task), job: JobId(task), depth: 0, callers: 0 }.into();
+        let spec =
+            Spec { call: call(task), job: JobId(task), depth: 0, callers: 0, lineage: Default::default() }
+                .into();
         let marker = Some(Box::new(marker));
         let run = Run {
             spec,
@@ -440,7 +442,7 @@ fn a_step_into_the_read_of_a_lost_ref_waits_a_minute_for_an_adoption_and_no_long
     scene.node.on_member(&member);
     let call = Call { args: Value::plain(0).pickle(vec![object], false), ..call(task) };
     let (spec, marker) = (
-        Spec { call, job: JobId(task), depth: 1, callers: 0 },
+        Spec { call, job: JobId(task), depth: 1, callers: 0, lineage: Default::default() },
         Marker::new(SessionRoute { session: SESSION, via: NODE }),
     );
     let (loans, marker) =
@@ -515,7 +517,7 @@ fn a_maker_that_now_only_borrows_a_ref_does_not_keep_its_later_owner_waiting() {
     let (object, later_owner) = (Mint::new(NODE, WorkerId(9)).object(), PeerId::node(2));
     let task = scene.tasks.task(1);
     let (spec, loans) = (
-        Spec { call: call(task), job: JobId(task), depth: 0, callers: 0 },
+        Spec { call: call(task), job: JobId(task), depth: 0, callers: 0, lineage: Default::default() },
         vec![Loan { object, owner: later_owner, provenance: Provenance::Original }],
     );
     let run = Run {

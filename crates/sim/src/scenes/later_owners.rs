@@ -45,7 +45,8 @@ impl Scene {
     fn inherit(&mut self, marker: Option<Marker>) {
         let (object, mut call) = (self.leaf.result(0), call(self.leaf));
         call.options.max_retries = 0;
-        let spec = Arc::new(Spec { call, job: JobId(self.top), depth: 1, callers: 0 });
+        let spec =
+            Arc::new(Spec { call, job: JobId(self.top), depth: 1, callers: 0, lineage: Default::default() });
         let debug = (marker.map(Box::new), Pace::Normal);
         let state = ReturnedRefState::Pending { spec, line: vec![NODE], attempt: 1, left: None, debug };
         let transfer = Transfer {

@@ -19,7 +19,8 @@ const OTHER: PeerId = PeerId::node(3);
 
 fn run(mint: &mut Mint, loan: Loan) -> Message {
     let task = mint.task(1);
-    let spec = Spec { call: call(task), job: JobId(task), depth: 0, callers: 0 }.into();
+    let spec =
+        Spec { call: call(task), job: JobId(task), depth: 0, callers: 0, lineage: Default::default() }.into();
     Message::Run(Run {
         spec,
         attempt: 1,

@@ -234,8 +234,16 @@ fn later_owner() -> (Runtime<SimHost>, ObjectId) {
     client.on_worker(WorkerId::CLIENT, FromWorker::Launch(launch));
     client.settle();
     let leaf = Mint::new(NODE, WorkerId(1)).task(1);
-    let (object, spec) =
-        (leaf.result(0), Arc::new(Spec { call: call(leaf), job: JobId(top), depth: 1, callers: 0 }));
+    let (object, spec) = (
+        leaf.result(0),
+        Arc::new(Spec {
+            call: call(leaf),
+            job: JobId(top),
+            depth: 1,
+            callers: 0,
+            lineage: Default::default(),
+        }),
+    );
     let state = ReturnedRefState::Pending {
         spec,
         line: vec![NODE],

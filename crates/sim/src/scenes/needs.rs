@@ -114,6 +114,7 @@ fn a_step_needs_a_silent_arbiter_of_its_targets_other_argument() {
             job: JobId(task),
             depth: 0,
             callers: 0,
+            lineage: Default::default(),
         };
         let deps = [CLIENT, OTHER].map(|it| Dep::Inline(Resolved { outcome: value(), arbiter: Some(it) }));
         let marker =

@@ -44,7 +44,7 @@ impl Scene {
         let mut call = call(child);
         call.options.returns = returns;
         let (returned_ref, refs): (_, Vec<_>) = (child.result(0), call.results().collect());
-        let spec = Spec { call, job: JobId(task), depth: 1, callers: 0 }.into();
+        let spec = Spec { call, job: JobId(task), depth: 1, callers: 0, lineage: Default::default() }.into();
         let state = ReturnedRefState::Pending {
             spec,
             line: vec![MAKER, NODE],

@@ -33,7 +33,7 @@ fn a_sweep_hears_that_the_top_of_a_dead_clients_job_runs_on() {
     for has_ended in [false, true] {
         let (mut scene, task) = (Scene::new(), Mint::new(CLIENT, WorkerId::CLIENT).task(1));
         let (job, (deps, loans, marker)) = (JobId(task), Default::default());
-        let spec = Spec { call: call(task), job, depth: 0, callers: 0 }.into();
+        let spec = Spec { call: call(task), job, depth: 0, callers: 0, lineage: Default::default() }.into();
         let run = Run {
             spec,
             attempt: 1,

@@ -51,7 +51,9 @@ impl Scene {
 
     fn start_on(&mut self, owner: PeerId, child: TaskId, childs_node: String) -> (WorkerId, Ticket) {
         let task = Mint::new(owner, WorkerId(1)).task(1);
-        let spec = Spec { call: call(task), job: JobId(task), depth: 0, callers: 0 }.into();
+        let spec =
+            Spec { call: call(task), job: JobId(task), depth: 0, callers: 0, lineage: Default::default() }
+                .into();
         let (deps, loans) = Default::default();
         self.hear(
             owner,
@@ -85,7 +87,14 @@ impl Scene {
     }
 
     fn executor_returns(&mut self, task: TaskId, object: ObjectId, line: Vec<PeerId>) {
-        let spec = Spec { call: call(object.0), job: JobId(task), depth: 2, callers: 0 }.into();
+        let spec = Spec {
+            call: call(object.0),
+            job: JobId(task),
+            depth: 2,
+            callers: 0,
+            lineage: Default::default(),
+        }
+        .into();
         let state =
             ReturnedRefState::Pending { spec, line, attempt: 1, left: None, debug: Default::default() };
         let transfer = Transfer {
@@ -272,7 +281,7 @@ fn a_maker_whose_copy_holds_a_lost_ref_reads_its_later_owners() {
     let task = Mint::new(LATER_OWNER, WorkerId(1)).task(2);
     let mut call = call(task);
     call.args = Value::plain(0).pickle(vec![returned], false);
-    let spec = Spec { call, job: JobId(task), depth: 0, callers: 0 }.into();
+    let spec = Spec { call, job: JobId(task), depth: 0, callers: 0, lineage: Default::default() }.into();
     let (deps, loans) = (Default::default(), [loan(returned, LATER_OWNER)].into_iter().collect());
     scene.hear(
         LATER_OWNER,
