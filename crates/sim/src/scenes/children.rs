@@ -510,7 +510,8 @@ fn starts_twin_job(takeovers: u32, word: impl Fn(&mut Scene, Vec<Guard>)) -> boo
     (call.options.node, call.options.origin) = (Some("other".into()), Some(submitted_by(task, 2)));
     scene.node.on_job_assigned(Assigned { job: SavedJob { call, user, blobs, objects, marker }, takeovers });
     scene.node.settle();
-    scene.node.host.sent.iter().any(|(_, it)| matches!(it, Message::Run(_)))
+    // A later owner first waits for an offer of the running job.
+    scene.at(1).node.host.sent.iter().any(|(_, it)| matches!(it, Message::Run(_)))
 }
 
 #[test]
