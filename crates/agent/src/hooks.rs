@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hopstep_protocol::peer::{Abort, Resolved, ReturnedRef, Run, Verdict};
 use hopstep_protocol::saved::JobStatus;
+use hopstep_protocol::timing::GRACE;
 use hopstep_protocol::worker::{FromWorker, Launch, Offer, Waiting};
 use hopstep_protocol::{JobId, Lapse, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId, debug};
 use hopstep_runtime::view::objects::Waiter;
@@ -166,6 +167,10 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     #[inline]
     fn attempt_failed(rt: &mut Runtime<H>, task: TaskId, end: AttemptEnd, error: &Outcome, will_retry: bool) {
         retries::on_attempt_failed(rt, task, end, error, will_retry)
+    }
+
+    fn awaits_news_of_loss(rt: &mut Runtime<H>, task: TaskId) -> bool {
+        lent::awaits_news(rt, task, rt.now + GRACE)
     }
 
     #[inline]

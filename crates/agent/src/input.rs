@@ -204,6 +204,7 @@ pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
         Alarm::Orphan(ticket) => orphans::end_orphan(rt, ticket),
         Alarm::Kept(ticket) => adoption::drop_kept(rt, ticket),
         Alarm::Keys => adoption::renew_keys(rt),
+        Alarm::NewsOfLoss(task, attempt, until) => lent::judge_unless_awaiting_news(rt, task, attempt, until),
         Alarm::LostArgument(task) => lent::fail_unless_put_off(rt, task),
         Alarm::LostReads(ticket) => renaming::resume_lost_reads(rt, ticket),
         Alarm::Catches(session) => catch::drop_catches(rt, session),

@@ -100,6 +100,8 @@ pub enum Alarm {
     Keys,
     LostReads(Ticket),
     LostArgument(TaskId),
+    /// An attempt's `Verdict::LostRef` waits for news until this time.
+    NewsOfLoss(TaskId, u32, std::time::Duration),
     Catches(PeerId),
     Untaken(Ticket),
     SweepTarget(JobId),

@@ -254,7 +254,11 @@ fn inputs(
 
 /// Has `Alarm::Keys` ring when one of the missing values comes.
 pub(crate) fn fetch_inputs(rt: &mut Runtime<impl Host>, inputs: &Inputs) {
-    for &id in &inputs.pending {
+    fetch(rt, &inputs.pending)
+}
+
+pub(crate) fn fetch(rt: &mut Runtime<impl Host>, refs: &[ObjectId]) {
+    for &id in refs {
         if rt.objects.get(&id).is_some_and(|object| !object.waiters.contains(&Waiter::Agent)) {
             objects::wait_for(rt, id, Waiter::Agent);
         }

@@ -3,6 +3,7 @@
 //! Such a ref counts as read, unless the child still waits here for its arguments, or has ended and says otherwise.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use hopstep_protocol::debug::{AgentMessage, Hold, Pace, Renames};
 use hopstep_protocol::peer::Verdict;
@@ -12,13 +13,15 @@ use hopstep_runtime::view::executor::refs_in;
 use hopstep_runtime::view::objects::{self, Waiter, is_lost};
 use hopstep_runtime::view::owner::{self, OwnedState};
 
-use crate::adoption::keys::is_a_clients;
+use crate::adoption::keys::{self, is_a_clients};
 use crate::adoption::orphans;
 use crate::adoption::renaming::{LOOK_AGAIN, Use, given_refs, is_stuck, note_use, rename_in, search_for};
 use crate::runtime::{Host, Owned};
 use crate::send::{cancel_alarm, set_alarm, tell_agent};
 use crate::state::{change_attempt, change_task};
 use crate::{Alarm, adoption, holds};
+
+const LOOK_FOR_NEWS: Duration = Duration::from_millis(50);
 
 fn borrowers<H: Host>(rt: &Runtime<H>, by: Ticket) -> impl Iterator<Item = &Owned> {
     let tasks = given_refs(rt, by).into_iter().flat_map(|given| &given.borrowers);
@@ -79,18 +82,51 @@ pub(crate) fn on_child_ended(rt: &mut Runtime<impl Host>, child: &Owned) {
     }
 }
 
+/// The refs of a child's that an adoption of its parent may yet replace.
+fn replaceable(rt: &Runtime<impl Host>, task: TaskId) -> Option<(Ticket, Vec<ObjectId>)> {
+    let child = rt.owner.get(&task).filter(|it| !it.cancelled && !it.is_inherited())?;
+    let by = child.launcher.filter(|by| rt.executor.is_working(*by))?;
+    let given = given_refs(rt, by).filter(|given| given.borrowers.contains(&task))?;
+    let is_given = |id: &ObjectId| rt.objects.get(id).is_some_and(|it| it.maker != Some(by));
+    let unused = child.spec.call.refs().filter(|id| given.use_of(*id).is_none() && is_given(id));
+    orphans::may_be_adopted(rt, by).then(|| (by, unused.collect()))
+}
+
+/// A child's node can hear of a loss before this one. Its verdict then waits, or the child would fail for good.
+pub(crate) fn awaits_news(rt: &mut Runtime<impl Host>, task: TaskId, until: Duration) -> bool {
+    let Some((_, mut refs)) = replaceable(rt, task).filter(|_| rt.now < until) else { return false };
+    let has_news = objects::leads_to_lost_ref(rt, refs.iter().copied());
+    refs.retain(|id| !is_a_clients(*id) && rt.objects.outcome(*id).is_none_or(|it| !it.refs().is_empty()));
+    if has_news || refs.is_empty() {
+        return false;
+    }
+    // An owner that is alive tells only those who ask.
+    keys::fetch(rt, &refs);
+    change_task(rt, task, |state| state.reported = Hold::new(Pace::Normal, Pace::Stopped));
+    set_alarm(rt, Alarm::NewsOfLoss(task, rt.owner[&task].attempt, until), LOOK_FOR_NEWS);
+    true
+}
+
+pub(crate) fn judge_unless_awaiting_news(
+    rt: &mut Runtime<impl Host>,
+    task: TaskId,
+    attempt: u32,
+    until: Duration,
+) {
+    let state = rt.owner.get(&task).filter(|it| it.attempt == attempt).map(|it| it.state);
+    if let Some(OwnedState::Sent(from)) = state
+        && !awaits_news(rt, task, until)
+    {
+        change_task(rt, task, |state| state.reported = Hold::default());
+        owner::judge_lost_ref(rt, from, task);
+    }
+}
+
 /// A child that would fail for a lost ref waits instead, for as long as an adoption may replace that.
 #[cold]
 pub(crate) fn puts_off_failure(rt: &mut Runtime<impl Host>, task: TaskId, error: &Outcome) -> bool {
-    let child = rt.owner.get(&task).filter(|it| is_lost(error) && !it.cancelled && !it.is_inherited());
-    let Some((child, by)) = child.and_then(|it| Some((it, it.launcher?))) else { return false };
-    let Some(given) = given_refs(rt, by).filter(|given| given.borrowers.contains(&task)) else {
-        return false;
-    };
-    let is_given = |id: &ObjectId| rt.objects.get(id).is_some_and(|it| it.maker != Some(by));
-    let unused = child.spec.call.refs().filter(|id| given.use_of(*id).is_none() && is_given(id));
-    let may_come = rt.executor.is_working(by) && orphans::may_be_adopted(rt, by);
-    if !may_come || !objects::leads_to_lost_ref(rt, unused) || is_stuck(rt, by) {
+    let Some((by, refs)) = is_lost(error).then(|| replaceable(rt, task)).flatten() else { return false };
+    if !objects::leads_to_lost_ref(rt, refs.into_iter()) || is_stuck(rt, by) {
         return false;
     }
     owner::await_other_arguments(rt, task, error);

@@ -63,6 +63,8 @@ hooks! {
     /// True makes the retry free for now. `cost` is the error to fail with if it cannot be paid for later.
     fn defers_retry(rt: &mut Runtime<H>, task: TaskId, end: AttemptEnd, cost: Option<&Outcome>) -> bool;
     fn attempt_failed(rt: &mut Runtime<H>, task: TaskId, end: AttemptEnd, error: &Outcome, will_retry: bool);
+    /// For `Verdict::LostRef`. True if the agent will call `judge_lost_ref` later.
+    fn awaits_news_of_loss(rt: &mut Runtime<H>, task: TaskId) -> bool;
     /// True if the task is to wait instead.
     fn task_failing(rt: &mut Runtime<H>, task: TaskId, error: &Outcome) -> bool;
     fn task_removed(rt: &mut Runtime<H>, owned: &Owned<H::Agent>);

@@ -28,7 +28,7 @@ pub mod objects {
 pub mod owner {
     pub use crate::owner::{
         AttemptEnd, Owned, OwnedMut, OwnedState, abort_task, await_other_arguments, cancelled, fail,
-        keep_only_attempt, replace_call, watch_deadline, withdraw_backup, withdrawn_backups,
+        judge_lost_ref, keep_only_attempt, replace_call, watch_deadline, withdraw_backup, withdrawn_backups,
     };
 }
 

@@ -33,8 +33,8 @@ pub use self::placement::{place_for_the_last_time, place_tasks};
 pub use self::tasks::{
     AttemptEnd, Owned, OwnedMut, OwnedState, abandon_owned, abort_producer, abort_task, abort_unless_kept,
     allow_start, argument_ready, await_arguments, await_other_arguments, cancelled, change_launcher, fail,
-    inherit_options, launch, note_needed, own_job, pass_cancel_mode_on, replace_call, retry_tasks_on,
-    take_verdict,
+    inherit_options, judge_lost_ref, launch, note_needed, own_job, pass_cancel_mode_on, replace_call,
+    retry_tasks_on, take_verdict,
 };
 pub use self::unfit::note_unfit;
 use crate::agent::Records;

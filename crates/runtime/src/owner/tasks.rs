@@ -357,17 +357,9 @@ fn act_on_verdict(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, verdi
             fail(rt, task, Outcome::Failed(Failure::Late, why))
         }
         Verdict::Failed(failure, why) => fail(rt, task, Outcome::Failed(failure, why)),
-        // Its arguments are lost. The parent that reads this result is retried, and makes them again.
-        Verdict::LostRef if was_given_lost_ref(rt, task) || keeps_losing_refs(rt, task) => {
-            fail(rt, task, objects::lost_input(task))
-        }
-        Verdict::Bystander | Verdict::LostRef => {
-            let why = format!(
-                "task {task} lost its worker, or a ref that it needed, on {}",
-                rt.peers.name_of(from)
-            );
-            retry_or_fail(rt, task, AttemptEnd::Bystander, failed(Failure::Crashed, &why));
-        }
+        Verdict::LostRef if agent::awaits_news_of_loss(rt, task) => {}
+        Verdict::LostRef => judge_lost_ref(rt, from, task),
+        Verdict::Bystander => retry_bystander(rt, from, task),
         Verdict::Bounced(_) | Verdict::Declined(_)
             if rt.owner.tasks.get(&task).is_some_and(|owned| owned.cancelled) =>
         {
@@ -382,6 +374,20 @@ fn act_on_verdict(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, verdi
             await_arguments(rt, task);
         }
     }
+}
+
+pub fn judge_lost_ref(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId) {
+    if was_given_lost_ref(rt, task) || keeps_losing_refs(rt, task) {
+        // The parent that reads this result is retried, and makes the arguments again.
+        fail(rt, task, objects::lost_input(task))
+    } else {
+        retry_bystander(rt, from, task)
+    }
+}
+
+fn retry_bystander(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId) {
+    let why = format!("task {task} lost its worker, or a ref that it needed, on {}", rt.peers.name_of(from));
+    retry_or_fail(rt, task, AttemptEnd::Bystander, Outcome::Failed(Failure::Crashed, why));
 }
 
 /// Whether a task with ref arguments has lost one twice. A node that lends a client's ref cannot report losing it.

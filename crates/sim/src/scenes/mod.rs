@@ -12,6 +12,7 @@ mod executor;
 mod landings;
 mod last_word;
 mod later_owners;
+mod lent_refs;
 mod loans;
 mod lost_holds;
 mod needs;
