@@ -147,10 +147,37 @@ def dispatches_with_keys(log, fails):
     raise_once(fails)
 
 
-def test_a_retrys_job_with_another_key_and_call_is_not_held(s, log, fails):
+def test_a_retry_that_goes_on_to_other_keys_has_only_one_held(s, log, fails):
     catch_oslo(s, dispatches_with_keys, log, fails)
     fails.touch()
-    eventually(lambda: sorted(notes(log)) == ["bern", "rome"])
+    event(s, "relaunched")
+    eventually(lambda: notes(log) == ["rome"] or notes(log) == ["bern"])
+    s.detach()
+    eventually(lambda: sorted(notes(log)) == sorted(CITIES))
+
+
+@hopstep.remote(num_cpus=0)
+def books(log, at):
+    note(log, "booked")
+
+
+@hopstep.remote(node="n1", retry_exceptions=True)
+def books_with_a_new_key(log, fails):
+    job = hopstep.submit(books, log, time.time(), key=uuid.uuid4().hex)
+    raise_once(fails)
+    job.result()
+
+
+def test_a_retrys_job_with_a_new_key_and_time_waits_for_the_paused_one(s, log, fails):
+    s.catch("books")
+    ref = books_with_a_new_key.remote(log, fails)
+    stop = s.wait(PATIENCE)
+    fails.touch()
+    event(s, "relaunched")
+    assert notes(log) == []
+    stop.resume()
+    result(ref)
+    eventually(lambda: notes(log) == ["booked"] * 2)
 
 
 def test_the_jobs_of_other_submitters_are_not_held(s, log, fails, tmp_path):

@@ -1,8 +1,6 @@
 """Open bugs: after a fault, debugged work runs twice, or differs from its new caller's."""
 
 import os
-import time
-import uuid
 
 import pytest
 from open_bugs import crash_first_attempt, expect, known, new_session, result
@@ -54,27 +52,29 @@ def test_a_set_of_reordered_refs_has_one_order_in_an_adopted_task(cluster, tmp_p
     expect(*views_after_a_retry_in_another_order(tmp_path, lambda it: hopstep.get(list(set(it)))))
 
 
-@known("a job with another key and other arguments is taken for another job")
-def test_a_retrys_job_with_a_new_key_and_time_waits_for_the_paused_one(cluster, tmp_path):
+@known("a retry's closest saved job may be the paused one with a new key and time, so it waits")
+def test_a_retrys_unrelated_job_is_not_held_by_a_pause(cluster, tmp_path):
     @hopstep.remote(num_cpus=0)
-    def book(city, at):
-        note(tmp_path / "booked", city)
+    def price(city):
+        note(tmp_path / "priced", city)
 
     @hopstep.remote
-    def order():
-        job = hopstep.submit(book, "Oslo", time.time(), key=uuid.uuid4().hex)
+    def dispatcher():
+        # As if from a queue, so a retry goes on with the next order.
+        city = "Oslo" if hopstep.current().attempt == 1 else "Lisbon"
+        job = hopstep.submit(price, city, key=f"{tmp_path} {city}")
         note(tmp_path / "pids", os.getpid())
         job.result()
 
     with new_session() as s:
-        s.catch("book")
-        ref = order.remote()
+        s.catch("price", "city == 'Oslo'")
+        ref = dispatcher.remote()
         s.wait(PATIENCE)
         crash_first_attempt(tmp_path / "pids")
         eventually(
-            lambda: lines(tmp_path / "booked") or "relaunched" in {e.kind for e in s.events()},
+            lambda: lines(tmp_path / "priced") or "relaunched" in {e.kind for e in s.events()},
             PATIENCE,
         )
-        booked = lines(tmp_path / "booked")
+        priced = lines(tmp_path / "priced")
     result(ref)
-    expect(booked, [])
+    expect(priced, ["Lisbon"])

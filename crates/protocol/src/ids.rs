@@ -11,8 +11,6 @@ const SAVED: u64 = 1 << 62;
 const OF_ATTEMPT: u64 = 1 << 63;
 /// The bits of such an id's origin that a ref's text leaves out.
 const UNSHOWN: u64 = (1 << 30) - 1;
-/// The bits of a saved job's serial that are zero if it has no key.
-const KEYED: u64 = 0xff_ffff << 32;
 /// It is odd, so multiplying by it keeps numbers apart.
 const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -99,16 +97,6 @@ impl JobId {
     pub fn saved(key: &[u8]) -> Self {
         let TaskId { origin, serial } = TaskId::from_bytes(BlobId::of(key).0);
         Self(TaskId { origin: origin & !GUEST | SAVED, serial })
-    }
-
-    pub fn keyless(random: [u8; 32]) -> Self {
-        let Self(id) = Self::saved(&random);
-        Self(TaskId { serial: id.serial & !KEYED, ..id })
-    }
-
-    /// It is wrongly false for one key in 2^24.
-    pub fn has_key(self, user: &str) -> bool {
-        [self, self.for_user(user)].iter().all(|it| it.0.serial & KEYED != 0)
     }
 
     /// Turns a key's id into that of one user's job with the key, and back. Up to format 2, all users shared the first.

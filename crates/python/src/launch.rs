@@ -336,7 +336,7 @@ fn saved_id(key: Option<&Bound<'_, PyAny>>) -> PyResult<JobId> {
         // From the system, as a generator's state would be shared with forked processes.
         let mut random = [0; 32];
         getrandom::fill(&mut random).map_err(|error| PyOSError::new_err(error.to_string()))?;
-        return Ok(JobId::keyless(random));
+        return Ok(JobId::saved(&random));
     };
     let key = if let Ok(text) = key.cast::<PyString>() {
         text.to_str()?.as_bytes()

@@ -174,11 +174,8 @@ fn consider_job(
     };
     let concerned: Vec<_> = guards.iter().filter(is_concerned).collect();
     let leaves = concerned.first().and_then(|_| leaves_of(rt, spec.job.0));
-    // A key is the program's own word on which jobs are the same. Only an equal call overrules it.
-    let keyed = leaves.as_ref().filter(|_| spec.job.has_key(&spec.call.options.tenant.user));
-    let is_another = |old: &Guard| old.job != spec.job && keyed.is_some_and(|new| !old.leaves.is_subset(new));
     for key in &concerned {
-        let guarded = rt.agent.guards.0.get_mut(key).filter(|it| !is_another(&it.guard));
+        let guarded = rt.agent.guards.0.get_mut(key);
         guarded.into_iter().for_each(|it| it.consider(spec.job, &origin, leaves.as_ref(), has_started));
     }
     !concerned.is_empty()

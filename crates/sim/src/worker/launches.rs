@@ -59,7 +59,7 @@ impl Turn<'_> {
         let task = match (saved, is_keyless) {
             (false, _) => self.process.mint.task(options.returns),
             (true, false) => JobId::saved(&script.to_le_bytes()).0,
-            (true, true) => JobId::keyless(self.cx.rng.random()).0,
+            (true, true) => JobId::saved(&self.cx.rng.random::<[u8; 32]>()).0,
         };
         let call = Call {
             task,
