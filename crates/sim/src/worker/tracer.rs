@@ -372,12 +372,7 @@ impl Turn<'_> {
             });
             *made += 1;
         }
-        Some(LaunchDebug {
-            edits: 0,
-            marking: None,
-            frames: Vec::new(),
-            held: matches!(trace.mode, Mode::Search { .. }),
-        })
+        Some(LaunchDebug { held: matches!(trace.mode, Mode::Search { .. }), ..Default::default() })
     }
 
     pub(super) fn launched(&mut self) {
