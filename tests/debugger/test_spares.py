@@ -124,6 +124,8 @@ def test_a_sessions_tasks_keep_to_one_node_until_they_overlap(session, log):
 
 
 def test_a_spare_that_another_task_takes_is_replaced(session, make_tasks, log):
+    # A function's first launch adds to the client's version, and a spare serves only one version.
+    result(meet.remote(log.with_name("rehearsal"), 1))
     tasks = make_tasks("DEFAULT")
     _, stop = stop_in(session, at("launch", tasks), tasks.parent)
     await_imports(log, 2)
