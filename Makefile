@@ -32,7 +32,7 @@ overhead: tools ## Compare the builds with and without the debugger (options in 
 	$(BIN)/python benchmarks/overhead.py $(ARGS)
 
 sessions: release ## Compare production beside 60 sessions with the same run undebugged (options in ARGS)
-	$(BIN)/python benchmarks/sessions.py --sizes short --duration 15 $(ARGS)
+	$(BIN)/python benchmarks/sessions.py $(ARGS)
 
 instructions: tools ## Count their instructions for each task, with Valgrind (options in ARGS)
 	$(BIN)/python benchmarks/instructions.py $(ARGS)

@@ -1,6 +1,7 @@
 """Optimised builds of hopstep with and without the debugger, each in an environment of its own."""
 
 import os
+import shutil
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -9,6 +10,8 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 FOLDER = ROOT / "target" / "overhead"
 BUILDS = {"debugger": "", "plain": "--no-default-features"}
+CONTROL = "control"
+"""A copy of "plain", of which only `python` is its own."""
 
 
 def program(build: str, name: str) -> Path:
@@ -29,3 +32,6 @@ def install() -> None:
     print("Building with and without the debugger...", file=sys.stderr)
     with ThreadPoolExecutor() as pool:
         list(pool.map(_install, BUILDS))
+    # Files of its own, as where the kernel has put a build's pages can matter by some percent.
+    shutil.rmtree(FOLDER / CONTROL, ignore_errors=True)
+    shutil.copytree(FOLDER / "plain", FOLDER / CONTROL, symlinks=True)

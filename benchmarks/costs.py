@@ -32,6 +32,24 @@ def cost(worse: list[float], better: list[float]) -> dict[str, float]:
     return {name: math.expm1(value) for name, value in ends.items()}
 
 
+def root(ends: dict[str, float], dose: float) -> dict[str, float]:
+    """The cost of one dose, from that of so many."""
+    return {name: math.expm1(math.log1p(value) / dose) for name, value in ends.items()}
+
+
+def through(load: dict[str, float], dosed: dict[str, float], extra_load: float) -> dict[str, float]:
+    """What a cost in `load` comes to, given that `extra_load` costs `dosed`.
+
+    Its interval takes the worst pair of ends, so it is wider than 95%.
+    """
+
+    def scaled(one: str, other: str) -> float:
+        return math.expm1(math.log1p(load[one]) * math.log1p(dosed[other]) / math.log1p(extra_load))
+
+    ends = [scaled(one, other) for one in ("low", "high") for other in ("low", "high")]
+    return {"mean": scaled("mean", "mean"), "low": min(ends), "high": max(ends)}
+
+
 def verdict(costly: dict[str, float], control: dict[str, float] | None) -> str:
     """Nothing is shown by a comparison in which a build differs from itself."""
     if control and not control["low"] <= 0 <= control["high"]:

@@ -80,7 +80,7 @@ def run_cluster(folder: Path, build: str) -> None:
     place = ["--dir", str(folder / "cluster")]
     setup = {"cluster": f"{place[1]}/cluster.json", "node": "n0", "share": [0, 1], "seed": 0}
     setup |= {"median_steps": 6, "session": False}
-    generator = profiled(folder, build, "python", HERE / "overhead_client.py", json.dumps(setup))
+    generator = profiled(folder, build, "python", HERE / "slice_generator.py", json.dumps(setup))
     with contextlib.ExitStack() as stack:
         stack.callback(stop, folder)
         up = profiled(folder, build, "hopstep", "up", "--nodes", 3, "--workers", 1, *place)

@@ -1,8 +1,10 @@
 """What the debugger costs when nobody uses it: the builds with and without it, timed in turn.
 
-The host is cut into tracks of a few cores, which run rounds side by side. A round starts a fresh
-cluster for each series, and gives them short slices of the same seeded load in a shuffled order. So
-drift and the luck of the draw meet every series alike, and rounds are independent samples.
+The host is cut into tracks of a few cores, which run rounds side by side. A round starts and warms
+a cluster for each series, and gives them slices in turn. So rounds are independent samples.
+
+Latency is too noisy to show 3% directly. So one cluster also gets 10% more load, which tells what
+a cost in throughput does to latency.
 """
 
 import argparse
@@ -15,39 +17,27 @@ import statistics
 import subprocess
 import sys
 import tempfile
-import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple
 
 import builds
-from costs import LOAD, cost, interval, table, verdict
+import slices
+from costs import LOAD, cost, interval, table, through, verdict
+from slices import SIZES, Played, Player, Size, quantile
 
-
-class Size(NamedTuple):
-    median_steps: int | None
-    """Of Kestrel's simulation, at about 6,000 a millisecond. None is a tree of empty tasks."""
-    jobs_per_core: int
-    slice_s: float
-
-
-SIZES = {"empty": Size(None, 16, 0.1), "short": Size(600, 4, 0.2), "typical": Size(6000, 2, 1.0)}
-SERIES = {"plain": "plain", "control": "plain", "debugger": "debugger", "after": "debugger"}
+SERIES = {"plain": "plain", "control": builds.CONTROL, "debugger": "debugger", "after": "debugger"}
 """Each one's build. In "after", a session has come and gone."""
-CLIENT = Path(__file__).with_name("overhead_client.py")
+DOSED, EXTRA_LOAD = "dosed", 0.1
+"""The cluster of "plain" again, with that much more load."""
 NODES = 4
 CORES_PER_GENERATOR = 4
-LEAST_ROUNDS = 16
+LEAST_ROUNDS = 8
 """With fewer, one stall decides the result."""
-WARM_UP_S = 0.3
-RAMP = 0.2
-"""Before each slice, the load runs for this share of its length, unmeasured."""
-CLOSED_S, OPEN_S = 0.8, 2.4
-"""How long a round measures each series."""
+CLOSED_TURNS, OPEN_TURNS = 4, 3
+SATURATION = "tasks/s at saturation"
 
-Generators = list[subprocess.Popen[str]]
 Figures = dict[str, dict[str, float]]
 """By measure, and then by series."""
 
@@ -60,22 +50,16 @@ def for_each(order: list[str], folder: str, *words: object) -> None:
     """Runs a `hopstep` command for all clusters at once."""
 
     def run(series: str) -> None:
-        command = [builds.program(SERIES[series], "hopstep"), *words, "--dir", f"{folder}/{series}"]
+        python = builds.program(SERIES[series], "python")
+        command = [python, "-m", "hopstep", *words, "--dir", f"{folder}/{series}"]
         subprocess.run(list(map(str, command)), check=True, stdout=subprocess.DEVNULL)
 
     with ThreadPoolExecutor() as pool:
         list(pool.map(run, order))
 
 
-def answers(generators: Generators) -> list[Any]:
-    lines = [each.stdout.readline() for each in generators if each.stdout]
-    if not all(lines):
-        raise SystemExit("A generator has failed.")
-    return list(map(json.loads, lines))
-
-
 @contextlib.contextmanager
-def fresh_clusters(size: Size, seed: int) -> Iterator[dict[str, Generators]]:
+def fresh_clusters(size: Size, seed: int) -> Iterator[dict[str, list[Player]]]:
     order = random.Random(f"starts {seed}").sample(list(SERIES), len(SERIES))
     with contextlib.ExitStack() as stack:
         folder = stack.enter_context(tempfile.TemporaryDirectory(prefix="overhead-"))
@@ -83,45 +67,23 @@ def fresh_clusters(size: Size, seed: int) -> Iterator[dict[str, Generators]]:
         for_each(order, folder, "up", "--nodes", NODES, "--workers", max(1, cores() // NODES))
         count = math.ceil(cores() / CORES_PER_GENERATOR)
 
-        def start(series: str, index: int) -> subprocess.Popen[str]:
-            setup = {
-                "cluster": f"{folder}/{series}/cluster.json",
-                "node": f"n{index % NODES}",
-                "share": [index, count],
-                "seed": seed,
-                "median_steps": size.median_steps,
-                "session": series == "after",
-            }
-            command = [
-                str(builds.program(SERIES[series], "python")),
-                str(CLIENT),
-                json.dumps(setup),
-            ]
-            pipe = subprocess.PIPE
-            return stack.enter_context(
-                subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True)
+        def start(series: str, index: int) -> Player:
+            return slices.hire(
+                stack,
+                builds.program(SERIES[series], "python"),
+                "slice_generator.py",
+                cluster=f"{folder}/{series}/cluster.json",
+                node=f"n{index % NODES}",
+                share=[index, count],
+                seed=seed,
+                median_steps=size.median_steps,
+                session=series == "after",
             )
 
         clusters = {series: [start(series, index) for index in range(count)] for series in order}
         for generators in clusters.values():
-            answers(generators)
+            slices.answers(generators)
         yield clusters
-
-
-def play(generators: Generators, seconds: float, load: dict[str, Any]) -> list[float]:
-    """One slice. Gives the tasks a second, and then the time of each job."""
-    starts = time.monotonic() + 0.002
-    opens = starts + RAMP * seconds
-    piece = json.dumps(load | {"starts": starts, "opens": opens, "closes": opens + seconds})
-    for each in generators:
-        print(piece, file=each.stdin, flush=True)
-    parts = answers(generators)
-    rate = sum(part["tasks"] for part in parts) / seconds
-    return [rate, *(ms for part in parts for ms in part["times_ms"])]
-
-
-def quantile(times: list[float], share: float) -> float:
-    return sorted(times)[math.ceil(share * len(times)) - 1]
 
 
 def play_round(size: Size, track: list[int], seed: int) -> Figures:
@@ -130,42 +92,56 @@ def play_round(size: Size, track: list[int], seed: int) -> Figures:
     rng, depth = random.Random(seed), size.jobs_per_core * cores()
     with fresh_clusters(size, seed) as clusters:
 
-        def in_turn(total_s: float, slice_s: float, rate: float | None) -> dict[str, list[Any]]:
-            slices: dict[str, list[Any]] = {series: [] for series in SERIES}
-            for _ in range(math.ceil(total_s / slice_s)):
-                load = {"seed": rng.getrandbits(32), "rate": rate, "depth": depth}
-                for series in rng.sample(list(SERIES), len(SERIES)):
-                    slices[series].append(play(clusters[series], slice_s, load))
-            return slices
+        def in_turn(series: list[str], turns: int, rate: float | None) -> dict[str, list[Played]]:
+            def play(name: str, seed: int) -> Played:
+                its = rate and rate * (1 + EXTRA_LOAD * (name == DOSED))
+                players = clusters["plain" if name == DOSED else name]
+                return slices.play(players, seed=seed, rate=its, depth=depth)
 
-        in_turn(WARM_UP_S, WARM_UP_S, None)
-        closed = in_turn(CLOSED_S, size.slice_s, None)
-        rates = {name: statistics.fmean(each[0] for each in closed[name]) for name in SERIES}
-        opened = in_turn(OPEN_S, size.slice_s, LOAD * (rates["plain"] + rates["control"]) / 2)
-    pooled = {name: [ms for each in opened[name] for ms in each[1:]] for name in SERIES}
-    sliced = {name: [quantile(each[1:], 0.99) for each in opened[name]] for name in SERIES}
+            return slices.in_turn(series, turns, rng, play)
+
+        in_turn([*SERIES], 1, None)
+        closed = in_turn([*SERIES], CLOSED_TURNS, None)
+        rates = {name: statistics.fmean(it.tasks_per_s for it in closed[name]) for name in SERIES}
+        rate = LOAD * (rates["plain"] + rates["control"]) / 2
+        opened = in_turn([*SERIES, DOSED], OPEN_TURNS, rate)
     return {
-        "tasks/s at saturation": rates,
-        "p99 of a round, ms": {name: quantile(pooled[name], 0.99) for name in SERIES},
-        "p99 of a slice, ms": {name: statistics.geometric_mean(sliced[name]) for name in SERIES},
-        "p50, ms": {name: quantile(pooled[name], 0.5) for name in SERIES},
+        SATURATION: rates,
+        "p99 at 70%, ms": {name: quantile(each, 0.99) for name, each in opened.items()},
+        "p50 at 70%, ms": {name: quantile(each, 0.5) for name, each in opened.items()},
     }
 
 
-def row(measure: str, rounds: list[Figures]) -> list[object]:
-    sign = -1 if "/s" in measure else 1
-    badness = {name: [each[measure][name] ** sign for each in rounds] for name in SERIES}
+def costs(measure: str, rounds: list[Figures]) -> dict[str, dict[str, float]]:
+    """Of each series. Those with the debugger are against both of the clusters without it."""
+    sign = -1 if measure == SATURATION else 1
+    badness = {name: [it[measure][name] ** sign for it in rounds] for name in rounds[0][measure]}
     both = [math.sqrt(a * b) for a, b in zip(badness["plain"], badness["control"], strict=True)]
-    control = cost(badness["control"], badness["plain"])
-    costs = [cost(badness[name], both) for name in ("debugger", "after")]
-    worse = {end: max(ends[end] for ends in costs) for end in ("low", "high")}
-    without = f"{statistics.median(both) ** sign:,.1f}"
-    return [measure, without, *map(interval, [*costs, control]), verdict(worse, control)]
+    return {
+        name: cost(each, both if SERIES.get(name) == "debugger" else badness["plain"])
+        for name, each in badness.items()
+    }
+
+
+def row(measure: str, without: str, found: dict[str, dict[str, float]]) -> list[object]:
+    worse = {end: max(found["debugger"][end], found["after"][end]) for end in ("low", "high")}
+    ends = (interval(found[name]) for name in ("debugger", "after", "control"))
+    return [measure, without, *ends, verdict(worse, found["control"])]
+
+
+def rows(rounds: list[Figures]) -> Iterator[list[object]]:
+    for measure in rounds[0]:
+        found, without = costs(measure, rounds), (it[measure]["plain"] for it in rounds)
+        yield row(measure, f"{statistics.median(without):,.1f}", found)
+        if dosed := found.get(DOSED):
+            loads = costs(SATURATION, rounds).items()
+            derived = {name: through(load, dosed, EXTRA_LOAD) for name, load in loads}
+            yield row("the same, from throughput", f"{interval(dosed)} for 10% of load", derived)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--rounds", type=int, default=160, help="of each size (default: 160)")
+    parser.add_argument("--rounds", type=int, default=48, help="of each size (default: 48)")
     parser.add_argument("--sizes", nargs="+", choices=SIZES, default=["empty", "short"])
     parser.add_argument("--cores", type=int, default=4, help="in each track (default: 4)")
     parser.add_argument("--record", type=Path, help="a file of earlier rounds, to count and add to")
@@ -190,8 +166,8 @@ def main() -> None:
             if args.record:
                 args.record.write_text(json.dumps(record))
     heads = ["tasks", "rounds", "measure", "without", "cost (95% interval)", "after a session"]
-    rows = [[size, len(it), *row(name, it)] for size, it in record.items() for name in it[0]]
-    print(table([*heads, "control", "within 3%"], *rows))
+    lines = [[size, len(it), *line] for size, it in record.items() for line in rows(it)]
+    print(table([*heads, "control", "within 3%"], *lines))
 
 
 if __name__ == "__main__":

@@ -1,163 +1,173 @@
-"""What debugging sessions cost production.
+"""What debugging sessions cost production, on one warm cluster.
 
-Alternates `hopstep bench` with the same run --undebugged. A second series of the latter is the
-control: it shows what noise alone does to a comparison.
+At their own pace the cost is smaller than the noise. So the engineers work `--dose` times as fast,
+and that root of the cost is taken. It errs high, as queues grow faster than load.
+
+A pause that lasts costs the same at any pace, so it has a series of its own. Cold starts are
+counted apart, on the idle cluster.
 """
 
 import argparse
 import contextlib
 import json
+import math
+import os
+import random
 import statistics
 import subprocess
 import sys
+import time
 from collections.abc import Callable
 from typing import Any
 
+import slices
 from apart import cluster_apart
-from costs import LOAD, cost, interval, table, verdict
+from costs import LOAD, cost, interval, root, table, verdict
+from slices import SIZES, Played, Player, quantile
 
-Series = dict[str, list[object]]
-"""The command of "without", "with" and "control"."""
-Reports = dict[str, list[Any]]
-APART = "--nodes-apart"
-"""In a command, in place of `--nodes`: the cluster has cores of its own."""
+from hopstep.kestrel.bench import cpu
+from hopstep.kestrel.bench.report import COMMANDS
+from hopstep.kestrel.bench.tally import Tally
+from hopstep.kestrel.local import HOPSTEP, children, cores
+
+SERIES = ("without", "control", "with", "paused")
+"""In all but "with", the engineers' jobs run undebugged. In "paused", each has a stop too."""
+CORES_PER_GENERATOR = 4
+SETTLE_S = 0.5
+"""A fork that follows a stop is over by then."""
+
+Slices = dict[str, list[Played]]
 
 
-def series(sessions: int, control: bool) -> Series:
-    costly: list[object] = [
-        sys.executable,
-        "-m",
-        "hopstep",
-        "bench",
-        "--json",
-        "--sessions",
-        sessions,
+def cold_starts(cluster: str, engineers: list[Player], begins: str) -> list[object]:
+    """The workers and the nodes' CPU time that each one's first round takes, one at a time."""
+    status = subprocess.check_output([*HOPSTEP, "status", "--json", "--cluster", cluster])
+    nodes = [node["pid"] for node in json.loads(status)["nodes"]]
+
+    def measure(act: Callable[[], object]) -> tuple[int, float, float]:
+        def look() -> tuple[set[int], float, float]:
+            servers = [server for node in nodes for server in children(node)]
+            workers = {worker for server in servers for worker in children(server)}
+            return workers, sum(cpu.sample("", node).cpu_s for node in nodes), time.monotonic()
+
+        before = look()
+        act()
+        time.sleep(SETTLE_S)
+        after = look()
+        return len(after[0] - before[0]), after[1] - before[1], after[2] - before[2]
+
+    _, idle_s, seconds = measure(lambda: time.sleep(2))
+    starts = [measure(lambda: slices.ask([it], begins=begins)) for it in engineers]  # noqa: B023
+    workers = [count for count, _, _ in starts]
+    spent = [used - took * idle_s / seconds for _, used, took in starts]
+    return [
+        f"{statistics.median(workers):g} ({min(workers)} to {max(workers)})",
+        f"{statistics.median(spent):.3f} ({min(spent):.3f} to {max(spent):.3f})",
     ]
-    baseline = [*costly, "--undebugged"]
-    return {"without": baseline, "with": costly} | ({"control": baseline} if control else {})
 
 
-def bench(command: list[object]) -> Any:
-    """The report of one run, on a cluster of its own. A wrong answer ends the comparison."""
-    words = list(map(str, command))
-    with contextlib.ExitStack() as stack:
-        if APART in words:
-            at = words.index(APART)
-            words[at : at + 2] = "--cluster", stack.enter_context(cluster_apart(int(words[at + 1])))
-            # The nodes of a shared cluster have seen the checkouts' libraries.
-            warm_up = [*words, "--undebugged", "--warmup", "0", "--duration", "3"]
-            subprocess.run(warm_up, check=True, stdout=subprocess.DEVNULL)
-        done = subprocess.run(words, capture_output=True, text=True)
-    if done.returncode:
-        sys.exit(f"{' '.join(words)} failed:\n{done.stderr}{done.stdout[:2000]}")
-    return json.loads(done.stdout)
+def rows(measure: str, played: Slices, figure: Callable[[Played], float], dose: float) -> list[Any]:
+    sign = -1 if "/s" in measure else 1
+    badness = {name: [figure(it) ** sign for it in each] for name, each in played.items()}
+    both = [math.sqrt(a * b) for a, b in zip(badness["without"], badness["control"], strict=True)]
+    dosed, control = cost(badness["with"], both), cost(badness["control"], badness["without"])
+    ends = dosed, root(dosed, dose), root(control, dose), cost(badness["paused"], both)
+    without = f"{statistics.median(both) ** sign:,.1f}"
+    return [measure, without, *map(interval, ends), verdict(ends[1], ends[2])]
 
 
-def alternate(commands: Series, rounds: int, options: list[object]) -> Reports:
-    """Each round runs every series on one seed. The order rotates, so drift favours none."""
-    names = list(commands)
-    reports: Reports = {name: [] for name in names}
-    for turn in range(rounds):
-        print(f"Round {turn + 1} of {rounds}: {' '.join(map(str, options))}", file=sys.stderr)
-        first = turn % len(names)
-        for name in names[first:] + names[:first]:
-            reports[name].append(bench([*commands[name], *options, "--seed", turn]))
-    return reports
-
-
-def row(measure: str, reports: Reports, figure: Callable[[Any], float], sign: int) -> Any:
-    """`sign` is 1 if more is worse, and -1 if less is."""
-    runs = {name: list(map(figure, each)) for name, each in reports.items()}
-    badness = {name: [value**sign for value in values] for name, values in runs.items()}
-    baseline = badness.pop("without")
-    costs = {name: cost(values, baseline) for name, values in badness.items()}
-    return {"measure": measure, "runs": runs, **costs}
-
-
-def steps(reports: list[Any]) -> Any:
-    """The times of each command, over all of these runs."""
-    from hopstep.kestrel.bench.report import COMMANDS, VISITS
-    from hopstep.kestrel.bench.tally import Tally
-
+def engineers_tally(played: list[Played]) -> Tally:
     total = Tally()
-    for report in reports:
-        total.merge(Tally.from_json(report["tally"]))
-    return {
-        name: [len(total.times[name]), *map(total.times[name].quantile_ms, (0.5, 0.99, 1))]
-        for name in (*COMMANDS, *VISITS)
-    }
+    for answer in (it for each in played for it in each.answers if "tally" in it):
+        total.merge(Tally.from_json(answer["tally"]))
+    return total
 
 
-def cores_in_task_code(report: Any) -> float:
-    """Throughput in a unit that does not drift with the speed of a shared machine's cores."""
-    return float(report["cores_used"] * report["task_code_cpu_share"])
-
-
-def compare(commands: Series, rounds: int, options: list[object]) -> Any:
-    closed = alternate(commands, rounds, [*options, "--closed"])
-    saturation = row("saturation, tasks/s", closed, lambda run: run["tasks_per_s"], -1)
-    rate = round(LOAD * statistics.median(saturation["runs"]["without"]))
-    opened = alternate(commands, rounds, [*options, "--rate", rate])
-    rows = [saturation]
-    if closed["without"][0]["plan"]["size"] != "none":
-        rows.append(row("saturation, cores in task code", closed, cores_in_task_code, -1))
-    rows += [
-        row("p99 at 70%, ms", opened, lambda run: run["job"]["p99_ms"], 1),
-        row("p50 at 70%, ms", opened, lambda run: run["job"]["p50_ms"], 1),
-        row("cores used at 70%", opened, lambda run: run["cores_used"], 1),
-    ]
-    return {"rows": rows, "steps": steps(opened["with"])}
-
-
-def render(sizes: dict[str, Any]) -> str:
-    costs: list[list[object]] = []
-    times: list[list[object]] = []
-    for size, result in sizes.items():
-        for each in result["rows"]:
-            # The cost is the ratio of these two. That of two medians can be far from it.
-            means = (statistics.geometric_mean(each["runs"][it]) for it in ("without", "with"))
-            figures = (f"{mean:,.1f}" for mean in means)
-            ends = each["with"], each.get("control")
-            costs.append(
-                [size, each["measure"], *figures, *(interval(it) for it in ends), verdict(*ends)]
+def compare(args: argparse.Namespace, cluster: str, size: str, engineers: list[Player]) -> str:
+    rng, count = random.Random(args.seed), math.ceil(cores() / CORES_PER_GENERATOR)
+    with contextlib.ExitStack() as stack:
+        setup = {"cluster": cluster, "seed": args.seed, "session": False}
+        setup["median_steps"] = SIZES[size].median_steps
+        generators = [
+            slices.hire(
+                stack,
+                sys.executable,
+                "slice_generator.py",
+                node=f"n{index % args.nodes}",
+                share=[index, count],
+                **setup,
             )
-        times += [[size, name, *spread] for name, spread in result["steps"].items()]
-    heads = ["tasks", "measure", "without", "with", "cost (95% interval)", "control", "within 3%"]
-    tables = [table([*heads], *costs)]
-    if times:
-        tables.append(table(["tasks", "at 70%", "count", "p50, ms", "p99, ms", "most, ms"], *times))
-    return "\n\n".join(tables)
+            for index in range(count)
+        ]
+        slices.answers(generators)
+
+        def in_turn(turns: int, rate: float | None) -> Slices:
+            print(f"{size}: {turns} turns at {rate or 'saturation'}", file=sys.stderr)
+            load: Any = {"rate": rate, "depth": SIZES[size].jobs_per_core * cores()}
+            players = generators + engineers
+            return slices.in_turn(
+                SERIES,
+                turns,
+                rng,
+                lambda name, seed: slices.play(
+                    players, series=name, seed=seed, pace=args.dose, **load
+                ),
+            )
+
+        in_turn(2, None)
+        closed = in_turn(args.turns // 2, None)
+        rate = round(LOAD * statistics.median(it.tasks_per_s for it in closed["without"]))
+        opened = in_turn(args.turns, rate)
+    tally = engineers_tally(opened["with"])
+    # Engineers who fall behind give a smaller dose than was asked for.
+    dose = tally.counts["commands"] / (args.turns * slices.SLICE_S * len(engineers))
+    heads = ["without", f"at {dose:.1f} times the pace", "cost (95% interval)", "control"]
+    costs = table(
+        [f"{size} tasks", *heads, "beside pauses", "within 3%"],
+        rows("tasks/s at saturation", closed, lambda it: it.tasks_per_s, dose),
+        rows("p99 of a slice at 70%, ms", opened, lambda it: quantile([it], 0.99), dose),
+        rows("p50 at 70%, ms", opened, lambda it: quantile([it], 0.5), dose),
+    )
+    times = {name: tally.times[name] for name in COMMANDS}
+    steps: Any = [
+        [name, len(it), *map(it.quantile_ms, (0.5, 0.99, 1))] for name, it in times.items()
+    ]
+    return f"{costs}\n\n{table(['at 70%', 'count', 'p50, ms', 'p99, ms', 'most, ms'], *steps)}"
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--sessions", type=int, default=60)
-    parser.add_argument("--rounds", type=int, default=12, help="at least 3 (default: 12)")
-    parser.add_argument("--sizes", nargs="+", default=["none", "short", "typical"])
-    parser.add_argument("--nodes", type=int, default=4)
-    parser.add_argument("--duration", type=float, default=8, help="seconds in each run")
-    parser.add_argument("--pace", type=float, default=1, help="each engineer's commands a second")
-    parser.add_argument("--steps-per-ms", type=int, help="simulation speed (default: calibrate)")
-    parser.add_argument(
-        "--apart",
-        action="store_true",
-        help="each engineer has a process and a checkout, and the cluster has half of the cores",
-    )
-    parser.add_argument("--no-control", action="store_true", help="leave out the third series")
-    parser.add_argument("--json", action="store_true", help="print every run's figure too")
+    parser.add_argument("--dose", type=float, default=6, help="commands a second (default: 6)")
+    parser.add_argument("--turns", type=int, default=50, help="at least 6 (default: 50)")
+    parser.add_argument("--sizes", nargs="+", choices=SIZES, default=["short"])
+    parser.add_argument("--nodes", type=int, default=max(1, cores() // 2))
+    parser.add_argument("--seed", type=int, default=0)
     args = parser.parse_args()
-    if args.rounds < 3:
-        parser.error("an interval needs at least 3 rounds")
-    commands = series(args.sessions, control=not args.no_control)
-    # One calibration for all, so that every series does exactly the same work.
-    shared: list[object] = (
-        [APART, args.nodes, "--beside", "checkouts"] if args.apart else ["--nodes", args.nodes]
-    )
-    trial = [*commands["without"], *shared, "--closed", "--duration", 1]
-    speed = args.steps_per_ms or bench(trial)["steps_per_ms"]
-    shared += ["--pace", args.pace, "--duration", args.duration, "--steps-per-ms", speed]
-    sizes = {size: compare(commands, args.rounds, [*shared, "--size", size]) for size in args.sizes}
-    print(json.dumps(sizes) if args.json else render(sizes))
+    if args.turns < 6 or args.sessions < 2 or args.dose < 1 or len(os.sched_getaffinity(0)) < 2:
+        parser.error("this needs 6 turns, 2 sessions, 2 cores and a dose of 1, or more")
+    with cluster_apart(args.nodes) as cluster, contextlib.ExitStack() as stack:
+        engineers = [
+            slices.hire(
+                stack,
+                sys.executable,
+                "slice_engineer.py",
+                cluster=cluster,
+                node=f"n{index % args.nodes}",
+                index=index,
+            )
+            for index in range(args.sessions)
+        ]
+        slices.answers(engineers)
+        first = cold_starts(cluster, engineers[:1], "job")
+        starts = [
+            ["the first checkout's job, with the nodes' imports", *first],
+            ["a checkout's first job, undebugged", *cold_starts(cluster, engineers[1:], "job")],
+            ["a session's first round", *cold_starts(cluster, engineers, "session")],
+        ]
+        print(table(["cold start: median (range)", "workers", "core-seconds"], *starts), flush=True)
+        for size in args.sizes:
+            print(f"\n{compare(args, cluster, size, engineers)}", flush=True)
 
 
 if __name__ == "__main__":

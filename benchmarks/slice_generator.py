@@ -1,4 +1,4 @@
-"""A generator for overhead.py. Each line of its input is a slice of load, to play and report on."""
+"""A generator for slices.py. Each line of its input is a slice of load, to play and report on."""
 
 import gc
 import json
