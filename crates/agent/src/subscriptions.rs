@@ -79,10 +79,24 @@ pub(crate) fn subscribe(rt: &mut Runtime<impl Host>, route: SessionRoute) -> boo
     true
 }
 
+/// For a catch, which every node has. Until it matches, only the session's gateway needs its edits, or pings it.
+pub(crate) fn subscribe_at_rest(rt: &mut Runtime<impl Host>, session: PeerId) {
+    if rt.host.is_gateway_of(session) {
+        welcome(rt, session);
+    } else if let Entry::Vacant(new) = rt.agent.sessions.entry(session) {
+        new.insert(Subscription { is_resting: true, ..Subscription::default() });
+        rt.host.hold_open(session, true);
+        rt.host.set_idle(session, true);
+    }
+}
+
 /// For a question that went to every node. They must not all go on pinging the session.
 pub(crate) fn answer_broadcast(rt: &mut Runtime<impl Host>, session: PeerId, answer: Notice) {
     if !rt.agent.sessions.contains_key(&session) {
         rt.host.set_idle(session, true);
+    } else if rt.agent.catches.iter().any(|it| it.session == session) {
+        // A session puts a question to each new gateway.
+        subscribe_at_rest(rt, session);
     }
     notify(rt, session, answer);
 }

@@ -26,6 +26,9 @@ pub struct SimHost {
     /// Held open since the last tick, so that a silence is reported afresh.
     pub newly_held: BTreeSet<PeerId>,
     pub silences: Vec<Silence>,
+    /// For scenes: the guests that have another gateway, and those that it would seldom ping.
+    pub strangers: BTreeSet<PeerId>,
+    pub idle: BTreeSet<PeerId>,
 }
 
 pub fn identity() -> Identity {
@@ -54,6 +57,8 @@ impl SimHost {
             held_open,
             newly_held,
             silences,
+            strangers: BTreeSet::new(),
+            idle: BTreeSet::new(),
         }
     }
 }
@@ -91,8 +96,12 @@ impl Host for SimHost {
         self.silences = silences;
     }
 
-    fn is_gateway_of(&self, _guest: PeerId) -> bool {
-        true
+    fn is_gateway_of(&self, guest: PeerId) -> bool {
+        !self.strangers.contains(&guest)
+    }
+
+    fn set_idle(&mut self, guest: PeerId, idle: bool) {
+        _ = if idle { self.idle.insert(guest) } else { self.idle.remove(&guest) };
     }
 
     fn unanswering(&self, at_least: Duration) -> Vec<PeerId> {

@@ -39,7 +39,7 @@ pub(crate) fn set_catches(
             Notice::CatchRefused("catch needs a credential with the oncall role".into()),
         );
     }
-    subscriptions::welcome(rt, session);
+    subscriptions::subscribe_at_rest(rt, session);
     let mut old: Vec<_> = rt.agent.catches.extract_if(.., |catching| catching.session == session).collect();
     let waits_for_failures = catches.iter().any(|(catch, _)| catch.moment == Moment::Raise);
     for (catch, only) in catches {
@@ -193,6 +193,7 @@ fn offer_match(rt: &mut Runtime<impl Host>, ticket: Ticket, session: PeerId, cat
     if !rt.agent.catches.iter().any(|it| (it.session, it.catch.id) == (session, catch) && !it.is_suspended) {
         return let_caught_go(rt, ticket);
     }
+    subscriptions::welcome(rt, session);
     notify(rt, session, Notice::Matched { ticket, catch, job, task });
     set_alarm(rt, Alarm::Untaken(ticket), KEEP_MATCH_FOR);
 }

@@ -15,6 +15,9 @@ use crate::link::BULK_PATIENCE;
 
 /// The same, once it has been silent for `SUSPECT_AFTER`.
 const SLOW_PROBE_EVERY: Duration = Duration::from_secs(1);
+/// A session that has asked every node would flood a busy cluster with probes. So the time between them grows by
+/// `PROBE_EVERY` for each so many that owe an answer.
+const PROBED_TOGETHER: u32 = 32;
 /// Two nodes stop pinging after this long without data, so that their link can close. Eviction covers them.
 const DORMANT_AFTER: Duration = Duration::from_secs(60);
 const HINT_LIFE: Duration = Duration::from_secs(600);
@@ -43,6 +46,8 @@ impl Peers {
         }
         let ping_nodes_for = self.ping_nodes_for();
         let patience = self.patience();
+        let owing = self.table.values().filter(|it| self.is_session && it.channel.waited(now).is_some());
+        let probe_every = (PROBE_EVERY * (1 + owing.count() as u32 / PROBED_TOGETHER)).min(SLOW_PROBE_EVERY);
         let is_gateway_sound = now - self.gateway_stalled >= PROBE_EVERY;
         let in_touch_for = self.cut_off.map_or(Duration::MAX, |at| now - at);
         let mut findings = Findings { busy: !self.expected.is_empty(), ..Findings::default() };
@@ -73,7 +78,7 @@ impl Peers {
                 continue;
             }
             let (is_expected, unheard) = (self.expected.binary_search(&id).is_ok(), now - peer.channel.heard);
-            if peer.is_ping_due(id, ping_nodes_for, now)
+            if peer.is_ping_due(id, ping_nodes_for, probe_every, now)
                 || is_expected && waited.is_none() && unheard >= EXPECTED_WITHIN
             {
                 peer.channel.ping();
@@ -164,12 +169,18 @@ impl Peers {
 }
 
 impl Peer {
-    fn is_ping_due(&self, id: PeerId, ping_nodes_for: Duration, now: Duration) -> bool {
+    fn is_ping_due(
+        &self,
+        id: PeerId,
+        ping_nodes_for: Duration,
+        probe_every: Duration,
+        now: Duration,
+    ) -> bool {
         let channel = &self.channel;
         let since_ping = now - channel.pinged;
         match channel.waited(now) {
             Some(waited) if waited >= SUSPECT_AFTER => since_ping >= SLOW_PROBE_EVERY,
-            Some(waited) => waited.min(since_ping) >= PROBE_EVERY,
+            Some(waited) => waited.min(since_ping) >= probe_every,
             None if self.watched_since.is_some() => now - channel.answered >= CHECK_AFTER,
             None if self.idle => now - channel.heard >= DORMANT_AFTER,
             None => {
