@@ -84,6 +84,8 @@ pub struct Lanes {
     backlogged: Vec<LaneId>,
     /// The workers that have a runnable attempt.
     busy: Vec<WorkerId>,
+    /// How many clients have a worker for unmarked work.
+    clients: u32,
 }
 
 /// Where an attempt joins the others of its depth.
@@ -211,14 +213,26 @@ impl Lanes {
         self.all.get(&id).map_or(0, |lane| lane.workers)
     }
 
+    pub fn count_clients(&self) -> u32 {
+        self.clients
+    }
+
+    /// How many attempts the lane has queued, or has lately started.
+    pub fn count_latest(&self, id: LaneId) -> usize {
+        self.all.get(&id).map_or(0, |lane| lane.queue.len() + lane.starts_at(self.now) as usize)
+    }
+
     pub fn add_worker(&mut self, id: LaneId) {
-        self.all.entry(id).or_default().workers += 1;
+        let lane = self.all.entry(id).or_default();
+        self.clients += u32::from(lane.workers == 0 && id.is_production());
+        lane.workers += 1;
     }
 
     /// For a worker that is unlisted.
     pub fn remove_worker(&mut self, id: LaneId) {
         let Some(lane) = self.all.get_mut(&id) else { return };
         lane.workers -= 1;
+        self.clients -= u32::from(lane.workers == 0 && id.is_production());
         if lane.workers == 0 && lane.queue.is_empty() {
             self.all.remove(&id);
         }

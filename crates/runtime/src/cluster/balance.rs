@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 use super::load::own_load;
 use super::round_trip::{RoundTrip, UsualRoundTrip};
 use crate::timers::Alarm;
+use crate::workers::thrift;
 use crate::{Host, Runtime, executor};
 
 /// The pressure on a node with as many runnable tasks as slots.
@@ -215,8 +216,9 @@ fn shed_load(rt: &mut Runtime<impl Host>) {
                 leeway == Leeway::PassOn && options.node.is_none() && options.milli_cpus <= 1000
             },
         );
-    let (mut waited, fresh): (Vec<_>, Vec<_>) =
-        movable.partition(|ticket| rt.now >= rt.executor[ticket].arrived + patience(rt));
+    let (mut waited, fresh): (Vec<_>, Vec<_>) = movable.partition(|ticket| {
+        rt.now >= rt.executor[ticket].arrived + patience(rt) && !thrift::keeps(rt, *ticket)
+    });
     let mut look_again = !fresh.is_empty();
     rt.peers.choose_neighbours(rt.me);
     let goes_far = waited.iter().any(|ticket| rt.now >= rt.executor[ticket].arrived + FAR_PATIENCE);

@@ -11,8 +11,11 @@ use crate::agent::DebugAttempt;
 use crate::workers::Life;
 use crate::{Host, Runtime, workers};
 
-/// How long an idle worker is kept, once workers use half of the memory that they may.
-const PRESSED_IDLE_LIFE: Duration = Duration::from_secs(2);
+/// Idle workers are kept while all workers use at most so many times the memory that is left.
+const BUDGET: u64 = 2;
+/// A worker that has been idle for less is in use, and one that has been for more is not likely to be again.
+const IN_USE_FOR: Duration = Duration::from_secs(2);
+const STALE_AFTER: Duration = Duration::from_secs(30);
 /// How long a process has to end by itself, once no memory is left.
 const PRESSED_EXIT_TIME: Duration = Duration::from_secs(1);
 /// Ending a task that has less than this would not help.
@@ -32,7 +35,7 @@ pub struct MemoryUse {
 pub fn on_memory(rt: &mut Runtime<impl Host>, memory: MemoryUse) {
     admission::note_memory(rt, &memory);
     rt.tally.memory = Some(Memory { used: memory.used, total: memory.used + memory.left });
-    if memory.used <= memory.left {
+    if memory.used <= BUDGET * memory.left {
         return;
     }
     let mut sizes = memory.workers;
@@ -40,15 +43,22 @@ pub fn on_memory(rt: &mut Runtime<impl Host>, memory: MemoryUse) {
     sizes.sort_by_key(|(id, _)| rt.workers[id].idle_since);
     let is_leaving = |(id, _): &&(WorkerId, u64)| rt.workers[id].life >= Life::Exiting;
     let mut freed: u64 = sizes.iter().filter(is_leaving).map(|(_, bytes)| bytes).sum();
-    // Under three quarters, a worker is worth its memory until it has gone unused for a while.
+    // Under three quarters, no worker that is in use goes.
     let is_pressed = memory.used > 3 * memory.left;
-    for &(id, bytes) in &sizes {
+    // Of clients that come in turn, the last to have come is needed last. Ending the oldest would leave none warm.
+    let mut in_order = sizes.clone();
+    in_order.sort_by_key(|(id, _)| match rt.now.saturating_sub(rt.workers[id].idle_since) {
+        idle if idle >= STALE_AFTER => (0, Duration::ZERO),
+        idle if idle >= IN_USE_FOR => (1, idle),
+        _ => (2, Duration::ZERO),
+    });
+    for (id, bytes) in in_order {
         let worker = &rt.workers[&id];
-        let is_unused = is_pressed || rt.now >= worker.idle_since + PRESSED_IDLE_LIFE;
+        let is_unused = is_pressed || rt.now >= worker.idle_since + IN_USE_FOR;
         if worker.alive == 0
             && worker.life == Life::Serving
             && is_unused
-            && memory.used > memory.left + 2 * freed
+            && memory.used > BUDGET * (memory.left + freed) + freed
         {
             freed += bytes;
             workers::drain(rt, id);

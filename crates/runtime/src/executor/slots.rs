@@ -161,6 +161,9 @@ fn fill_one(rt: &mut Runtime<impl Host>, share: &mut Share) -> bool {
         spot = find_spot(rt, &rt.executor.attempts[&ticket], history, share, &usage, true);
     }
     let Some(spot) = spot else { return false };
+    if matches!(spot, Spot::NewWorker) && workers::thrift::puts_off_fork(rt, lane, ticket) {
+        return false;
+    }
     rt.lanes.take(lane, ticket);
     if must_claim && agent::claims_arguments(rt, ticket) {
         return true;

@@ -56,6 +56,7 @@ pub struct Owner<A: Records> {
     downloads: FxHashMap<PeerId, large_results::Download>,
     /// Goes round the neighbours.
     turn: usize,
+    last_node: crate::workers::thrift::LastNode,
     /// The share of the tasks to be spread that have lately stayed here.
     home_share: f32,
 }

@@ -13,6 +13,7 @@ use crate::lanes::LaneId;
 use crate::objects::INLINE_BYTES;
 use crate::queue::DepthQueue;
 use crate::timers::Alarm;
+use crate::workers::thrift;
 use crate::{Host, Runtime, agent, objects};
 
 /// The most bytes of argument values inside one submission.
@@ -175,8 +176,14 @@ fn least_loaded(
     }
     let stays = !spread && neighbours[0] == rt.me && balance::has_room(rt, rt.me, client, depth);
     let here = balance::pressure(rt, rt.me, client);
-    if stays && here < FULL {
+    if stays && (here < FULL || thrift::is_thrifty(rt, LaneId::Client(client))) {
         return Some(rt.me);
+    }
+    let last = rt.owner.last_node.after_a_lull(rt.now).filter(|it| !spread && neighbours.contains(it));
+    if let Some(last) = last
+        .filter(|it| balance::pressure(rt, *it, client) < FULL && balance::has_room(rt, *it, client, depth))
+    {
+        return Some(last);
     }
     rt.owner.turn = (rt.owner.turn + 1) % rt.peers.near;
     if outbox::may_batch(rt, LaneId::Client(client)) {
@@ -259,6 +266,9 @@ fn dispatch(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
     run.loans = lent.into_iter().map(|id| objects::lend(rt, node, id)).collect();
     backups::watch_executors(rt);
     rt.balance.note_sent(node, rt.now);
+    if rt.me.is_guest() {
+        rt.owner.last_node.note(node, rt.now);
+    }
     let is_marked = agent::dispatching(rt, &mut run, node);
     let unstarted = (node != rt.me && run.asks_to_start()).then_some((node, run.attempt));
     rt.owner.tasks.entry(task).and_modify(|owned| owned.unstarted = unstarted);

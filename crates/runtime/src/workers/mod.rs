@@ -2,6 +2,7 @@
 
 mod life;
 mod loaded;
+pub mod thrift;
 mod turns;
 mod worker;
 

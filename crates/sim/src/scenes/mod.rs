@@ -13,6 +13,7 @@ mod landings;
 mod last_word;
 mod later_owners;
 mod lent_refs;
+mod light_clients;
 mod loans;
 mod lost_holds;
 mod needs;
@@ -20,6 +21,7 @@ mod owner;
 mod races;
 mod rivals;
 mod slow_programs;
+mod standing_catches;
 mod zones;
 
 use std::time::Duration;
