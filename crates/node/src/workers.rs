@@ -142,7 +142,12 @@ impl Workers {
                 link.fill()?;
                 while let Some(message) = link.next_message()? {
                     match message {
-                        FromWorker::Imports(imports) => self.servers.note_imports(id, &imports),
+                        FromWorker::Imports(imports, cpu) => self.servers.note_imports(id, &imports, cpu),
+                        FromWorker::LongImport(imports) => self.servers.note_long_import(id, &imports),
+                        FromWorker::GivesWay(variables) => {
+                            self.servers.note_variables(id, &variables);
+                            messages.push((id, FromWorker::GivesWay(variables)));
+                        }
                         message => messages.push((id, message)),
                     }
                 }
@@ -208,6 +213,7 @@ impl Workers {
     fn read_news(&mut self, context: &mut Context, messages: &mut Vec<(WorkerId, FromWorker)>) {
         for news in self.servers.read_news(context) {
             match news {
+                News::Overtaken(worker) => self.tell(worker, ToWorker::GiveWay),
                 News::Started(worker, pid) => {
                     debug!("worker {} has pid {pid}", worker.0);
                     self.pids.lock().insert(worker, pid);

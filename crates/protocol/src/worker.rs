@@ -98,6 +98,8 @@ pub enum ToWorker {
     Print(Printed),
     /// As `Interrupt`, but the task hears of it only from its own calls of hopstep, so the process stays sound.
     Recall(Ticket),
+    /// Answers `LongImport`: a fork server is making the same imports, so give way if that is still harmless.
+    GiveWay,
     /// Only straight after `Setup`: import these modules before any task starts, or else exit.
     #[cfg(feature = "debugger")]
     Import(Vec<String>),
@@ -248,8 +250,8 @@ pub enum FromWorker {
     /// A call of this function ran for over `BRIEF_TURN` before it blocked or ended.
     LongTurn(Function),
     Readiness(Readiness),
-    /// For the fork servers, which the runtime knows nothing of.
-    Imports(Vec<crate::Import>),
+    /// For the fork servers, which the runtime knows nothing of. With the CPU time that imports took since the last.
+    Imports(Vec<crate::Import>, Duration),
     /// It starts no more tasks, as one has left a thread running.
     Leaving,
     /// Answers `Interrupt`, and so shows that nothing is stuck holding Python's lock.
@@ -259,6 +261,11 @@ pub enum FromWorker {
         stream: Stream,
         text: String,
     },
+    /// For the fork servers too: its imports have cost much, and these are still to come.
+    LongImport(Vec<crate::Import>),
+    /// It waits to be killed, having called no task, and another worker is to have them. That one's libraries must be
+    /// imported under these variables.
+    GivesWay(crate::Variables),
     #[cfg(feature = "debugger")]
     Debug(Box<debug::FromTracer>),
 }

@@ -120,6 +120,7 @@ mod _core {
         worker::core_pin::untie,
         worker::output::print_for_task,
         worker::serve,
+        worker::variables::expect_variables,
     };
 
     #[pymodule_init]

@@ -69,6 +69,10 @@ impl ForkServer {
         })
     }
 
+    pub fn pid(&self) -> u32 {
+        self.process.id()
+    }
+
     pub fn start(&mut self, worker: WorkerId, descriptors: Descriptors) {
         self.backlog.push_back((Request::Start(worker), Some(descriptors)));
         self.send_backlog();

@@ -145,7 +145,8 @@ impl<H: Host> Runtime<H> {
             FromWorker::Finished { ticket, ending, spent } => executor::finish(self, ticket, ending, spent),
             FromWorker::LongTurn(function) => self.executor.note_long_turn(function),
             FromWorker::Readiness(readiness) => self.workers.note_readiness(worker, readiness, self.now),
-            FromWorker::Imports(_) => {}
+            FromWorker::Imports(..) | FromWorker::LongImport(_) => {}
+            FromWorker::GivesWay(_) => executor::start_elsewhere(self, worker),
             FromWorker::Leaving => workers::drain(self, worker),
             FromWorker::Interrupted(_) => self.workers.note_responsive(worker),
             FromWorker::Output { by, stream, text } => output::print(self, by, stream, text),

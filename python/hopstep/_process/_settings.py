@@ -213,8 +213,10 @@ def apply_to_process(settings: Settings) -> None:
 
 
 def _set_variables(variables: dict[bytes, bytes | None]) -> None:
+    variables = {k: it for k, it in variables.items() if os.fsdecode(k) not in _variables.fixed}
+    _core.expect_variables(variables)
     for name, value in variables.items():
-        if os.fsdecode(name) in _variables.fixed or value == _store.get(name):
+        if value == _store.get(name):
             continue
         if value is None:
             del os.environb[name]

@@ -2,9 +2,9 @@
 
 import contextlib
 import gc
-import importlib
 import linecache
 import os
+import pickle
 import random
 import re
 import sys
@@ -18,8 +18,13 @@ from hopstep import _core
 
 # The generators that imports have seeded from the system, each with its state then.
 _generators: dict[random.Random, object] = {}
-# What draws random bytes as it is imported, but is seeded again after a fork.
-_RESEEDED = ("numpy.random.", "random.")
+# The same for numpy's.
+_bit_generators: dict[Any, bytes] = {}
+# What draws random bytes that a worker draws again, or for a docstring or a passing file's name.
+_RESEEDED = ("numpy.random.", "random.", "multiprocessing.process.")
+_HARMLESS = (*_RESEEDED, "scipy.stats._new_distributions.", "ctypes.util.")
+# It keeps the name of a semaphore that it has made and removed.
+_SPENT_PIDS = {"joblib._multiprocessing_helpers"}
 
 
 class _NoCluster:
@@ -36,26 +41,28 @@ def _resources() -> tuple[int, set[str], str]:
 def _importing() -> str:
     """The module whose own statements have led here."""
     frame: Any = sys._getframe()
-    while frame and frame.f_code.co_name != "<module>":
+    while frame and frame.f_code.co_name not in ("<module>", "find_library"):
         frame = frame.f_back
     return str(frame and frame.f_globals.get("__name__"))
 
 
 @contextlib.contextmanager
-def _watching(drawers: list[str]) -> Iterator[None]:
+def _watching(drawers: dict[int, str]) -> Iterator[None]:
     """Notes who takes random bytes, which every worker would share."""
     urandom, seed, connecting = os.urandom, random.Random.seed, hopstep._connecting
     is_watching = True
 
     def draw(size: int, /) -> bytes:
-        if is_watching and not f"{_importing()}.".startswith(_RESEEDED):
-            drawers.append(_importing())
-        return urandom(size)
+        drawn = urandom(size)
+        if is_watching and not f"{_importing()}.".startswith(_HARMLESS):
+            drawers[int.from_bytes(drawn)] = _importing()
+        return drawn
 
     def note_seed(self: random.Random, a: Any = None, version: int = 2) -> None:
         seed(self, a, version)
         _generators.pop(self, None)
-        if a is None:
+        # Each of tempfile's is replaced in a new process.
+        if a is None and sys._getframe(2).f_globals is not vars(tempfile):
             _generators[self] = self.getstate()
 
     def patch(draw: object, seed: object, connecting: object) -> None:
@@ -64,10 +71,11 @@ def _watching(drawers: list[str]) -> Iterator[None]:
         random.Random.seed = seed  # type: ignore[assignment, method-assign]
 
     patch(draw, note_seed, _NoCluster())
+    vars(tempfile)["_name_sequence"] = iter(lambda: draw(6).hex(), None)
     try:
         yield
     finally:
-        is_watching = False
+        is_watching, vars(tempfile)["_name_sequence"] = False, None
         patch(urandom, seed, connecting)
 
 
@@ -89,25 +97,32 @@ def load(name: str) -> str | None:
     """In the fork server. Says why it must not fork any more, if so."""
     # It draws names to try the folder, which would count against the library.
     tempfile.gettempdir()
-    vars(tempfile)["_name_sequence"] = None
-    before, drawers, first_state = _resources(), list[str](), random.getstate()
+    before, drawers, first_state = _resources(), dict[int, str](), random.getstate()
     modules = set(sys.modules)
     try:
         with _watching(drawers):
-            importlib.import_module(name)
+            # As `from a import b` does, in which `b` need not be the module of that name.
+            __import__(name.rpartition(".")[0] or name, fromlist=name.split(".")[1:][-1:])
     except ModuleNotFoundError:
         pass
     except BaseException as error:
         return f"its import raised {type(error).__name__}"
     gc.collect()
+    if drawers and (numpy := sys.modules.get("numpy.random")):
+        for bits in [it for it in gc.get_objects() if issubclass(type(it), numpy.BitGenerator)]:
+            entropy = getattr(bits.seed_seq, "entropy", None)
+            if type(entropy) is int and drawers.pop(entropy, ""):
+                _bit_generators[bits] = pickle.dumps(type(bits)(entropy).state)
     # A collection would write to every shared object, and so copy its page.
     gc.freeze()
     if drawers:
-        return f"{drawers[0]:.100} draws random bytes"
+        return f"{min(drawers.values()):.100} draws random bytes"
     has_drawn = any(generator.getstate() != state for generator, state in _generators.items())
+    for bits, state in _bit_generators.items():
+        has_drawn |= pickle.dumps(bits.state) != state or bits.seed_seq.n_children_spawned > 0
     if has_drawn or random.getstate() != first_state:
         return "it draws random numbers"
-    if keeper := next(filter(_keeps_pid, sys.modules.keys() - modules), None):
+    if keeper := next(filter(_keeps_pid, sys.modules.keys() - modules - _SPENT_PIDS), None):
         return f"{keeper:.100} keeps its process's id"
     if _resources() != before:
         return "it leaves a thread, a process or an open file"
@@ -117,6 +132,11 @@ def load(name: str) -> str | None:
 def prepare_worker() -> None:
     for generator in _generators:
         generator.seed()
+    for bits in _bit_generators:
+        bits.seed_seq.__init__()
+        bits.state = type(bits)(bits.seed_seq).state
+    if process := sys.modules.get("multiprocessing.process"):
+        process.current_process().authkey = os.urandom(32)
     if numpy_random := sys.modules.get("numpy.random"):
         numpy_random.seed()
     if torch := sys.modules.get("torch"):

@@ -1,20 +1,25 @@
 //! Which server forks a worker, and when.
 //!
-//! A library is imported about twice on a node, however many workers need it at once: by the first, and by a server.
-//! The others wait for that server. See journal/230-one-import-for-a-node.md.
+//! A library is imported once on a node, however many workers need it at once. They wait for the server that imports
+//! it, and the first gives way unless its task has begun. See journal/230-one-import-for-a-node.md.
 
 use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hopstep_protocol::{BlobId, WorkerId};
+use hopstep_protocol::{BlobId, Needs, WorkerId};
 use hopstep_ring::Descriptors;
 
 use super::preloads::Preload;
 use super::{Environment, ForkServers, Forked, News, Server};
 
-/// Nobody waits for a server that has been importing for this long. It may never finish.
+/// Nobody waits for a server whose import has stood still for this long. It may never finish.
 const PATIENCE: Duration = Duration::from_secs(15);
+/// Nor for one that has spent this much CPU time. Until then it is only slow, as a worker's own import would be.
+const MOST_CPU: Duration = Duration::from_secs(60);
+/// A server that has spent this much more has moved on. One that polls for something spends less.
+const PROGRESS: Duration = Duration::from_millis(500);
 /// An older worker is not replaced by a warmer one, as its tasks may have cached something dearer than an import.
 const YOUNG_FOR: Duration = Duration::from_secs(15);
 
@@ -23,8 +28,7 @@ pub struct Order {
     pub worker: WorkerId,
     pub environment: Environment,
     pub code: BlobId,
-    /// As in `Needs`.
-    pub named: Option<BTreeSet<String>>,
+    pub needs: Arc<Needs>,
     pub descriptors: Descriptors,
 }
 
@@ -32,10 +36,9 @@ impl ForkServers {
     /// Forks the worker, unless a server will soon have libraries that it would have to import.
     pub(super) fn place(&mut self, order: Order) -> io::Result<()> {
         let is_fit = |it: &&Server| {
-            let allows = |named| self.lessons.allows(order.code, named, &it.preload);
             it.environment == order.environment
                 && !it.is_outdated
-                && (it.is_plain() || order.named.as_ref().is_some_and(allows))
+                && self.lessons.allows(order.code, &order.needs, &it.preload)
         };
         let ready = self.all.iter().enumerate().filter(|(_, it)| is_fit(it) && !it.is_importing());
         let warmest = ready.max_by_key(|(_, it)| (it.preload.libraries.len(), it.imported));
@@ -43,16 +46,19 @@ impl ForkServers {
         let at_hand = warmest.map_or(&nothing, |(_, it)| &it.preload.libraries);
         let is_worth_the_wait = |it: &Server| {
             let libraries = &it.preload.libraries;
-            libraries.len() > at_hand.len()
-                && libraries.difference(at_hand).all(|name| self.lessons.is_likely_needed(order.code, name))
+            it.awaited_by.contains(&order.code)
+                || libraries.len() > at_hand.len()
+                    && libraries
+                        .difference(at_hand)
+                        .all(|name| self.lessons.is_likely_needed(order.code, name))
         };
         if self.all.iter().filter(is_fit).any(|it| it.is_awaited() && is_worth_the_wait(it)) {
             self.waiting.push(order);
             return Ok(());
         }
-        let Order { worker, environment, code, named, descriptors } = order;
+        let Order { worker, environment, code, needs, descriptors } = order;
         let warmest = warmest.map(|(index, _)| index);
-        let lacking = named.iter().flat_map(|named| named.difference(at_hand)).cloned().collect();
+        let lacking = needs.libraries.iter().flat_map(|named| named.difference(at_hand)).cloned().collect();
         self.lessons.note_forked_without(code, lacking);
         self.uses += 1;
         let uses = self.uses;
@@ -61,7 +67,7 @@ impl ForkServers {
             None => self.spawn(environment)?,
         };
         (server.has_forked, server.last_use) = (true, uses);
-        let forked = Forked { code, named, imports: Preload::default(), at: Instant::now() };
+        let forked = Forked { code, needs, imports: Preload::default(), at: Instant::now() };
         server.workers.insert(worker, forked);
         server.process.get_mut().start(worker, descriptors);
         Ok(())
@@ -69,6 +75,7 @@ impl ForkServers {
 
     /// Call this when a server has finished its imports or has gone, and now and then.
     pub(super) fn place_waiting(&mut self) {
+        self.all.iter_mut().filter(|it| it.is_importing()).for_each(Server::look_for_progress);
         for order in std::mem::take(&mut self.waiting) {
             let worker = order.worker;
             if let Err(error) = self.place(order) {
@@ -88,10 +95,7 @@ impl ForkServers {
                     self.lessons.has_imported(it.code, name) && !it.imports.libraries.contains(name)
                 };
                 it.at.elapsed() < YOUNG_FOR
-                    && it
-                        .named
-                        .as_ref()
-                        .is_some_and(|named| self.lessons.allows(it.code, named, &warm.preload))
+                    && self.lessons.allows(it.code, &it.needs, &warm.preload)
                     && warm.preload.libraries.is_superset(&cold.preload.libraries)
                     && warm.preload.libraries.is_superset(&it.imports.libraries)
                     && lacking.clone().any(is_due)
@@ -103,7 +107,20 @@ impl ForkServers {
 }
 
 impl Server {
-    fn is_awaited(&self) -> bool {
-        self.is_importing() && self.importing_since.elapsed() < PATIENCE
+    pub(super) fn is_awaited(&self) -> bool {
+        self.is_importing() && self.moved_at.elapsed() < PATIENCE
+    }
+
+    pub(super) fn cpu_time(&self) -> Duration {
+        let figures = std::fs::read_to_string(format!("/proc/{}/schedstat", self.process.get_ref().pid()));
+        let nanos = figures.ok().and_then(|it| it.split(' ').next()?.parse().ok());
+        Duration::from_nanos(nanos.unwrap_or(0))
+    }
+
+    fn look_for_progress(&mut self) {
+        let cpu = self.cpu_time();
+        if (self.cpu + PROGRESS..MOST_CPU).contains(&cpu) {
+            (self.cpu, self.moved_at) = (cpu, Instant::now());
+        }
     }
 }

@@ -6,21 +6,22 @@
 mod choice;
 mod preloads;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 use std::task::Context;
 use std::task::Poll::Ready;
 use std::time::{Duration, Instant};
 
 use hopstep_net::Credential;
 use hopstep_protocol::worker::Profile;
-use hopstep_protocol::{BlobId, Import, Needs, WorkerId};
-use hopstep_ring::{Descriptors, FILES_VARIABLE, ForkServer, Report};
-use rustc_hash::FxHashMap;
+use hopstep_protocol::{BlobId, Import, Needs, Variables, WorkerId};
+use hopstep_ring::{Descriptors, FILES_VARIABLE, ForkServer, GIVEN_VARIABLE, Report, encode_given};
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tracing::{debug, info, warn};
@@ -52,14 +53,18 @@ pub enum News {
     Started(WorkerId, i32),
     /// It should take no more tasks: a new worker would have libraries that it has yet to import.
     Cold(WorkerId),
+    /// A server is making the imports that it is in, and its successor would wait for that.
+    Overtaken(WorkerId),
     /// It has been reaped, or was never forked. The text says how.
     Exited(WorkerId, String),
 }
 
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
 struct Environment {
     threads: u32,
     variables: BTreeMap<String, String>,
+    /// What the code sets itself, and its libraries may read as they are imported.
+    given: Variables,
 }
 
 struct Server {
@@ -68,7 +73,13 @@ struct Server {
     preload: Preload,
     /// How many of its imports it has finished.
     imported: usize,
-    importing_since: Instant,
+    /// When its imports began or last made progress, and its CPU time then.
+    moved_at: Instant,
+    cpu: Duration,
+    /// What its workers have spent on imports of their own.
+    forks_cpu: Duration,
+    /// The versions that are known to need what it is importing.
+    awaited_by: FxHashSet<BlobId>,
     /// It forks no more: another has all that it has, or its libraries have changed on disk.
     is_outdated: bool,
     has_forked: bool,
@@ -88,7 +99,8 @@ impl Server {
 
     fn import(&mut self, more: &Preload) {
         if !self.is_importing() {
-            self.importing_since = Instant::now();
+            self.moved_at = Instant::now();
+            self.awaited_by.clear();
         }
         for import in more.imports.iter().filter(|import| self.preload.add(import)) {
             self.process.get_mut().import(import.module.clone());
@@ -98,8 +110,7 @@ impl Server {
 
 struct Forked {
     code: BlobId,
-    /// As in `Needs`.
-    named: Option<BTreeSet<String>>,
+    needs: Arc<Needs>,
     /// What it has imported for itself.
     imports: Preload,
     at: Instant,
@@ -151,7 +162,7 @@ impl ForkServers {
             next_look: Instant::now(),
             news,
         };
-        servers.spawn(Environment { threads: 1, variables: BTreeMap::new() })?;
+        servers.spawn(Environment { threads: 1, ..Environment::default() })?;
         Ok(servers)
     }
 
@@ -182,6 +193,7 @@ impl ForkServers {
         command.envs(defaults.filter(|(name, _)| std::env::var_os(name).is_none()));
         command
             .envs(&environment.variables)
+            .env(GIVEN_VARIABLE, encode_given(&environment.given))
             .env(FILES_VARIABLE, &self.files)
             .env("HOPSTEP_NODE_FOLDER", &self.folder);
         let process = watch(ForkServer::spawn(command)?)?;
@@ -191,7 +203,10 @@ impl ForkServers {
             environment,
             preload,
             imported,
-            importing_since: Instant::now(),
+            moved_at: Instant::now(),
+            cpu: Duration::ZERO,
+            forks_cpu: Duration::ZERO,
+            awaited_by: FxHashSet::default(),
             is_outdated,
             has_forked,
             last_use,
@@ -204,13 +219,25 @@ impl ForkServers {
         &mut self,
         worker: WorkerId,
         profile: &Profile,
-        needs: Needs,
+        mut needs: Needs,
         descriptors: Descriptors,
     ) -> io::Result<()> {
-        let (code, Needs { env: mut variables, libraries: named }) = (profile.code, needs);
+        let (code, mut variables) = (profile.code, std::mem::take(&mut needs.env));
         variables.extend(profile.env.clone());
-        let environment = Environment { threads: profile.threads, variables };
-        self.place(Order { worker, environment, code, named, descriptors })
+        let given = self.lessons.variables(code);
+        needs.libraries.take_if(|_| given.is_none());
+        let environment =
+            Environment { threads: profile.threads, variables, given: given.unwrap_or_default() };
+        let mut asked_for = Preload::default();
+        for module in needs.preload.iter().cloned() {
+            asked_for.add(&Import { module, is_chosen: true });
+        }
+        if !asked_for.imports.is_empty() {
+            self.provide(&environment, code, &needs, &asked_for)
+                .into_iter()
+                .for_each(|it| _ = it.awaited_by.insert(code));
+        }
+        self.place(Order { worker, environment, code, needs: Arc::new(needs), descriptors })
     }
 
     pub fn kill(&mut self, worker: WorkerId) {
@@ -223,27 +250,82 @@ impl ForkServers {
     }
 
     /// A worker has begun these imports. A server makes them too, so that later workers need not.
-    pub fn note_imports(&mut self, worker: WorkerId, imports: &[Import]) {
-        let Some(parent) = self.all.iter_mut().find(|server| server.workers.contains_key(&worker)) else {
-            return;
-        };
-        let Some(forked @ Forked { named: Some(_), .. }) = parent.workers.get_mut(&worker) else { return };
-        imports.iter().for_each(|import| _ = forked.imports.add(import));
-        let mut wanted = parent.preload.clone();
-        forked.imports.imports.iter().for_each(|import| _ = wanted.add(import));
-        let (environment, code, named) = (parent.environment.clone(), forked.code, forked.named.clone());
-        self.lessons.note_imports(code, &wanted);
-        let (wanted, named) = (self.lessons.safe_part(&wanted), named.unwrap_or_default());
-        let serves = |it: &Server| {
-            it.environment == environment && !it.is_outdated && self.lessons.allows(code, &named, &it.preload)
-        };
-        if !self.all.iter().any(|it| serves(it) && it.preload.covers(&wanted)) {
-            self.preload(environment, wanted);
+    pub fn note_imports(&mut self, worker: WorkerId, imports: &[Import], cpu: Duration) {
+        self.follow_imports(worker, imports, cpu);
+    }
+
+    /// They are so dear that the version's workers had better wait for that server, this one too.
+    pub fn note_long_import(&mut self, worker: WorkerId, imports: &[Import]) {
+        if let Some((code, server)) = self.follow_imports(worker, imports, Duration::MAX) {
+            server.awaited_by.insert(code);
+            self.news.push(News::Overtaken(worker));
         }
     }
 
-    fn preload(&mut self, environment: Environment, mut wanted: Preload) {
-        let alike = |it: &Server| it.environment == environment && !it.is_plain() && !it.is_outdated;
+    /// A worker has given way, as its server's libraries should have been imported under these.
+    pub fn note_variables(&mut self, worker: WorkerId, variables: &Variables) {
+        let parent =
+            self.all.iter().find_map(|it| Some((it.workers.get(&worker)?.code, &it.environment.given)));
+        if let Some((code, given)) = parent.filter(|_| !variables.is_empty()) {
+            self.lessons.note_variables(code, given, variables);
+        }
+    }
+
+    /// Gives the worker's version, and the server that is on its way to have all of its imports.
+    fn follow_imports(
+        &mut self,
+        worker: WorkerId,
+        imports: &[Import],
+        cpu: Duration,
+    ) -> Option<(BlobId, &mut Server)> {
+        let parent = self.all.iter_mut().find(|server| server.workers.contains_key(&worker))?;
+        let forked = parent.workers.get_mut(&worker)?;
+        imports
+            .iter()
+            .filter(|it| forked.needs.permits(it))
+            .for_each(|import| _ = forked.imports.add(import));
+        let mut wanted = parent.preload.clone();
+        forked.imports.imports.iter().for_each(|import| _ = wanted.add(import));
+        // A new server repeats all of this one's imports. For a few more modules, that must first have paid.
+        parent.forks_cpu = parent.forks_cpu.saturating_add(cpu);
+        if wanted.libraries == parent.preload.libraries && parent.forks_cpu < parent.cpu {
+            return None;
+        }
+        let (environment, code, needs) = (parent.environment.clone(), forked.code, forked.needs.clone());
+        Some((code, self.provide(&environment, code, &needs, &wanted)?))
+    }
+
+    /// Has a server import what it can of `wanted`, and gives that server while it is worth waiting for.
+    fn provide(
+        &mut self,
+        environment: &Environment,
+        code: BlobId,
+        needs: &Needs,
+        wanted: &Preload,
+    ) -> Option<&mut Server> {
+        needs.libraries.as_ref()?;
+        self.lessons.note_imports(code, wanted);
+        let wanted = self.lessons.safe_part(environment, wanted);
+        let serves = |lessons: &Lessons, it: &Server| {
+            it.environment == *environment
+                && !it.is_outdated
+                && it.preload.covers(&wanted)
+                && lessons.allows(code, needs, &it.preload)
+        };
+        if !self.all.iter().any(|it| serves(&self.lessons, it)) {
+            self.preload(environment.clone(), wanted.clone(), needs);
+        }
+        let serving = self.all.iter_mut().filter(|it| serves(&self.lessons, it));
+        serving.min_by_key(|it| it.is_importing()).filter(|it| it.is_awaited())
+    }
+
+    fn preload(&mut self, environment: Environment, mut wanted: Preload, needs: &Needs) {
+        let alike = |it: &Server| {
+            it.environment == environment
+                && !it.is_plain()
+                && !it.is_outdated
+                && it.preload.imports.iter().all(|import| needs.permits(import))
+        };
         // Libraries that two sets have in common are worth a server of their own, for a third.
         let is_common = |part: &Preload| {
             let has_more = |it: &Server| it.preload.libraries.len() > part.libraries.len();
@@ -279,7 +361,7 @@ impl ForkServers {
     }
 
     /// Every worker that was started gets one `Exited`. The task is woken when a server has more.
-    pub fn read_news(&mut self, context: &mut Context) -> impl Iterator<Item = News> {
+    pub fn read_news(&mut self, context: &mut Context) -> Vec<News> {
         let mut index = 0;
         while index < self.all.len() {
             match self.read_server(index, context) {
@@ -298,7 +380,7 @@ impl ForkServers {
             // A server that this has started has yet to be polled.
             context.waker().wake_by_ref();
         }
-        self.news.drain(..)
+        std::mem::take(&mut self.news)
     }
 
     pub fn has_news(&self) -> bool {
@@ -315,6 +397,7 @@ impl ForkServers {
                 Report::Imported(Ok(())) => {
                     server.imported += 1;
                     if !server.is_importing() {
+                        server.cpu = server.cpu_time();
                         self.outdate_by(index);
                         self.replace_cold_workers(index);
                         self.next_look = Instant::now();
@@ -344,8 +427,9 @@ impl ForkServers {
         let mut server = self.all.remove(index);
         if let Some(culprit) = server.preload.imports.get(server.imported) {
             info!("each worker will import {} for itself, as {why}", culprit.module);
-            self.lessons.note_unsafe(culprit.module.clone());
-            self.preload(server.environment.clone(), self.lessons.safe_part(&server.preload));
+            self.lessons.note_unsafe(server.environment.clone(), culprit.module.clone());
+            let rest = self.lessons.safe_part(&server.environment, &server.preload);
+            self.preload(server.environment.clone(), rest, &Needs::default());
         } else {
             warn!("{} workers are lost, as {why}", server.workers.len());
         }

@@ -4,13 +4,17 @@
 
 use std::collections::BTreeSet;
 
-use hopstep_protocol::{BlobId, Import};
+use hopstep_protocol::{BlobId, Import, Needs, Variables};
 use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::Environment;
 
 const MAX_MODULES: usize = 2048;
 const MAX_NAME_BYTES: usize = 200;
 /// Past this many, what has been learned of versions, or of unsafe modules, is learned again.
 const MAX_REMEMBERED: usize = 4096;
+/// They are given to a server in one variable of its own.
+const MAX_VARIABLE_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Default)]
 pub struct Preload {
@@ -46,7 +50,10 @@ pub struct Lessons {
     imported_by: FxHashMap<BlobId, BTreeSet<String>>,
     /// The libraries that a version names, and that a worker of it has started without.
     forked_without: FxHashMap<BlobId, BTreeSet<String>>,
-    unsafe_modules: FxHashSet<String>,
+    /// What a version sets that its libraries may read. `None` if no server could have that.
+    variables: FxHashMap<BlobId, Option<Variables>>,
+    /// A library may start threads, or fail, under some variables only.
+    unsafe_modules: FxHashMap<Environment, FxHashSet<String>>,
 }
 
 impl Lessons {
@@ -74,25 +81,48 @@ impl Lessons {
             || self.forked_without.get(&code).is_none_or(|all| !all.contains(library))
     }
 
-    pub fn note_unsafe(&mut self, module: String) {
-        if self.unsafe_modules.len() >= MAX_REMEMBERED {
-            self.unsafe_modules.clear();
+    /// A worker has set these, and its server imported under `given`.
+    pub fn note_variables(&mut self, code: BlobId, given: &Variables, set: &Variables) {
+        if self.variables.len() >= MAX_REMEMBERED {
+            self.variables.clear();
         }
-        self.unsafe_modules.insert(module);
+        let known = self.variables.entry(code).or_insert_with(|| Some(Variables::new()));
+        known.iter_mut().for_each(|known| known.extend(set.clone()));
+        let bytes = |all: &Variables| {
+            all.iter().map(|(k, it)| k.len() + it.as_ref().map_or(0, Vec::len)).sum::<usize>()
+        };
+        // With two values for one variable, only the code knows which a library is to find.
+        let has_two_values = set.keys().any(|name| given.contains_key(name));
+        known.take_if(|known| has_two_values || bytes(known) > MAX_VARIABLE_BYTES);
     }
 
-    /// Whether a version that names these libraries may start with `preload`.
-    pub fn allows(&self, code: BlobId, named: &BTreeSet<String>, preload: &Preload) -> bool {
+    /// Those to import a version's libraries under. `None` if each worker must import them itself.
+    pub fn variables(&self, code: BlobId) -> Option<Variables> {
+        self.variables.get(&code).cloned().unwrap_or_else(|| Some(Variables::new()))
+    }
+
+    pub fn note_unsafe(&mut self, environment: Environment, module: String) {
+        if self.unsafe_modules.values().map(FxHashSet::len).sum::<usize>() >= MAX_REMEMBERED {
+            self.unsafe_modules.clear();
+        }
+        self.unsafe_modules.entry(environment).or_default().insert(module);
+    }
+
+    /// Whether a version with these needs may start with `preload`.
+    pub fn allows(&self, code: BlobId, needs: &Needs, preload: &Preload) -> bool {
+        let Some(named) = &needs.libraries else { return preload.imports.is_empty() };
         preload.libraries.iter().all(|name| named.contains(name) || self.has_imported(code, name))
+            && preload.imports.iter().all(|import| needs.permits(import))
     }
 
     /// `preload`, less each module that is unsafe or is in a package that is.
-    pub fn safe_part(&self, preload: &Preload) -> Preload {
+    pub fn safe_part(&self, environment: &Environment, preload: &Preload) -> Preload {
+        let unsafe_modules = self.unsafe_modules.get(environment);
         let mut safe = Preload::default();
         for import in preload.imports.iter().filter(|it| it.module.len() <= MAX_NAME_BYTES) {
             let name = &import.module;
             let mut packages = name.match_indices('.').map(|(end, _)| &name[..end]).chain([name.as_str()]);
-            if !packages.any(|it| self.unsafe_modules.contains(it)) {
+            if !packages.any(|it| unsafe_modules.is_some_and(|all| all.contains(it))) {
                 safe.add(import);
             }
         }

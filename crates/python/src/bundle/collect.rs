@@ -16,6 +16,7 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyModule};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::import_lines::{ahead_of_variables, with_packages};
 use super::named::{Named, Scope};
 use super::{
     Bundle, Extras, MAIN, Modules, RuntimeEnv, Source, Versions, is_word, python_version, too_large,
@@ -339,10 +340,21 @@ impl Collector {
             extras.files.entry(path.clone()).or_insert_with(|| data.clone());
         }
         let is_library = |name: &&String| !self.standard.contains(*name) && !modules.contains_key(*name);
-        let is_own_way = named.prepares_process || env.modules.keys().any(|name| libraries.contains(name));
         let names: BTreeSet<_> = named.names.iter().filter(is_library).cloned().collect();
-        let libraries = (!is_own_way).then(|| names.clone());
-        let needs = Needs { env: extras.env_vars.clone(), libraries };
+        let is_own_way = named.lines.values().any(|it| it.monkey_patches)
+            || env.modules.keys().any(|name| libraries.contains(name));
+        let only =
+            if is_own_way { Some(BTreeSet::new()) } else { ahead_of_variables(&named.lines, &self.imported) };
+        let preload: Vec<_> =
+            env.preload.iter().flat_map(|it| with_packages(it)).map(str::to_owned).collect();
+        let asked_for = preload.iter().filter(|it| !it.contains('.'));
+        let needs = Needs {
+            env: extras.env_vars.clone(),
+            libraries: (!is_own_way || !preload.is_empty())
+                .then(|| names.iter().chain(asked_for).cloned().collect()),
+            only: only.map(|only| only.into_iter().chain(preload.clone()).collect()),
+            preload,
+        };
         let bundle = Bundle { python, modules, extras };
         let mut bytes = wire::encode_one(&bundle);
         self.versions.append_to(&mut bytes, &names, sites);

@@ -15,6 +15,7 @@ use pyo3::types::PyBytes;
 use rustc_hash::FxHashMap;
 
 use super::bytecode::Entry;
+use super::import_lines::ImportLines;
 use super::{Bundle, MAIN, is_word, mirror, python_version};
 use crate::imported;
 
@@ -63,6 +64,21 @@ pub fn installed_bundle() -> Option<&'static Py<Installed>> {
 
 pub fn is_bundled(module: &str) -> bool {
     INSTALLED.get().is_some_and(|installed| installed.get().bundle.modules.contains_key(module))
+}
+
+/// The other modules that these of the bundle are sure to import, directly or through more of its own, in order.
+pub fn imported_at_top(modules: impl DoubleEndedIterator<Item = String>) -> Vec<String> {
+    let Some(Installed { bundle, .. }) = INSTALLED.get().map(Py::get) else { return Vec::new() };
+    let (mut unvisited, mut visited, mut found) =
+        (Vec::from_iter(modules.rev()), BTreeSet::new(), Vec::new());
+    while let Some(name) = unvisited.pop() {
+        match bundle.modules.get(&name) {
+            _ if name == MAIN || !visited.insert(name.clone()) => {}
+            Some(source) => unvisited.extend(ImportLines::of(&name, source).at_top.into_iter().rev()),
+            None => found.extend((!is_bundled(super::top_level(&name))).then_some(name)),
+        }
+    }
+    found
 }
 
 #[pymethods]

@@ -3,6 +3,7 @@
 mod bytecode;
 mod collect;
 mod hooks;
+mod import_lines;
 mod installed;
 mod mirror;
 mod named;
@@ -21,7 +22,7 @@ pub use collect::{
 };
 pub use hooks::watch_imports;
 use hopstep_protocol::{Blob, BlobId, Needs, wire};
-pub use installed::{Installed, install, installed_bundle, is_bundled};
+pub use installed::{Installed, imported_at_top, install, installed_bundle, is_bundled};
 use pyo3::prelude::*;
 pub use runtime_env::RuntimeEnv;
 use serde::{Deserialize, Serialize};
@@ -114,10 +115,8 @@ pub fn with_state(bundle: &Blob, state: &[u8]) -> Blob {
 
 /// The bundle and the state, if it has one.
 pub fn split(code: &Bytes) -> (Bytes, Option<Bytes>) {
-    let mut needs = Vec::new();
-    Needs::of(code).append_to(&mut needs);
     let find = || {
-        let (rest, length) = code.strip_suffix(&*needs)?.strip_suffix(STATE_MARK)?.split_last_chunk()?;
+        let (rest, length) = Needs::split(code).0.strip_suffix(STATE_MARK)?.split_last_chunk()?;
         let start = rest.len().checked_sub(usize::try_from(u64::from_le_bytes(*length)).ok()?)?;
         Some((code.slice(..start), Some(code.slice(start..rest.len()))))
     };

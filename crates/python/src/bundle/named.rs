@@ -1,7 +1,7 @@
 //! Finds what a client has not imported but its tasks might: the modules that its code names in an import, and
 //! the rest of each package. Nothing else that lies beside them is read.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -9,6 +9,7 @@ use hopstep_protocol::limits::MAX_CODE_BYTES;
 use pyo3::PyResult;
 use rustc_hash::FxHashSet;
 
+use super::import_lines::{ImportLines, constants};
 use super::{Files, MAIN, Modules, Source, is_word, too_large};
 
 /// The most entries that are read from a folder with no `__init__.py`, which may well hold only data.
@@ -34,8 +35,7 @@ pub struct Named {
     pub files: Files,
     bytes: usize,
     pub names: BTreeSet<String>,
-    /// Some code that workers run sets variables or patches modules, which libraries may read as they are imported.
-    pub prepares_process: bool,
+    pub lines: BTreeMap<String, ImportLines>,
     /// The quoted words of the modules that read a package's resources.
     resources: FxHashSet<String>,
     /// The modules whose text has been searched.
@@ -93,9 +93,7 @@ impl Named {
             };
             let text = String::from_utf8_lossy(text);
             self.names.extend(imported_names(&text).map(str::to_owned));
-            // Workers never run the script's own statements.
-            let mut lines = text.lines().filter(|line| name != MAIN || line.starts_with([' ', '\t']));
-            self.prepares_process |= lines.any(prepares_process);
+            self.lines.insert(name.clone(), ImportLines::of(name, source));
             if text.contains("get_data(") || text.contains("importlib") && text.contains("resources") {
                 let quoted = text.split(['"', '\'']).filter_map(|it| it.rsplit('/').next());
                 self.resources.extend(quoted.filter(|it| !it.contains('\n')).map(str::to_owned));
@@ -173,22 +171,6 @@ fn listing(folder: &Path, most: usize) -> BTreeSet<String> {
     names.filter(|name| !name.starts_with('.') && name != "__pycache__" && name != "__init__.py").collect()
 }
 
-fn prepares_process(line: &str) -> bool {
-    const CALLS: [&str; 6] =
-        ["environ.setdefault(", "environ.update(", "putenv(", "load_dotenv(", "patch_all(", "monkey_patch("];
-    let assigns = |rest: &str| {
-        let after_keys = rest.strip_prefix('[').into_iter().flat_map(|it| it.split(']').skip(1));
-        after_keys.chain([rest]).map(str::trim_start).any(|it| {
-            it.starts_with("|=") || it.starts_with("+=") || it.starts_with('=') && !it.starts_with("==")
-        })
-    };
-    let is_code =
-        |before: &str| ['"', '\''].iter().all(|quote| before.matches(*quote).count().is_multiple_of(2));
-    line.match_indices("environ")
-        .any(|(start, word)| is_code(&line[..start]) && assigns(&line[start + word.len()..]))
-        || CALLS.iter().any(|it| line.contains(it))
-}
-
 /// The top-level names in `import` statements, and the constants that `import_module` and `__import__` are given.
 fn imported_names(text: &str) -> impl Iterator<Item = &str> {
     let code = text.lines().filter_map(|line| line.split('#').next());
@@ -197,8 +179,6 @@ fn imported_names(text: &str) -> impl Iterator<Item = &str> {
         Some(rest) => rest.split_once(" import").map(|(module, _)| module),
         None => statement.strip_prefix("import "),
     });
-    let calls = code.flat_map(|line| ["import_module(", "__import__("].map(|call| line.split(call).skip(1)));
-    let constants = calls.flatten().filter_map(|rest| rest.trim_start_matches('f').strip_prefix(['"', '\'']));
-    let names = lists.flat_map(|list| list.split(',')).map(str::trim_start).chain(constants);
+    let names = lists.flat_map(|list| list.split(',')).map(str::trim_start).chain(code.flat_map(constants));
     names.filter_map(|name| name.split(|letter| !is_word(letter)).next()).filter(|name| !name.is_empty())
 }

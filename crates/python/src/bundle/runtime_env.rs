@@ -9,9 +9,10 @@ use ignore::WalkBuilder;
 use ignore::gitignore::{Gitignore, GitignoreBuilder};
 use pyo3::exceptions::{PyOSError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PyModule};
+use pyo3::types::{PyDict, PyModule, PyString};
 
-use super::{Extras, Modules, Source, is_word, too_large};
+use super::{Extras, Modules, Source, is_installed, is_word, too_large, top_level};
+use crate::imported;
 
 #[derive(Default)]
 pub struct RuntimeEnv {
@@ -20,6 +21,7 @@ pub struct RuntimeEnv {
     pub(super) roots: Vec<PathBuf>,
     pub(super) modules: Modules,
     pub(super) extras: Extras,
+    pub(super) preload: Vec<String>,
     bytes: usize,
 }
 
@@ -62,6 +64,28 @@ impl RuntimeEnv {
             env.take(&place, place.parent().unwrap_or(&place))?;
         }
         Ok(env)
+    }
+
+    /// From `init(preload=)`. A library need not be installed where the client is.
+    pub fn preload(&mut self, given: &Bound<'_, PyAny>) -> PyResult<()> {
+        let py = given.py();
+        let names = given.try_iter().and_then(|names| names.map(|it| it?.extract()).collect()).ok();
+        let names = names.filter(|_| !given.is_instance_of::<PyString>());
+        self.preload =
+            names.ok_or_else(|| PyTypeError::new_err("preload must be a list of modules' names"))?;
+        for name in &self.preload {
+            if !name.split('.').all(|part| !part.is_empty() && part.chars().all(is_word)) {
+                return Err(PyValueError::new_err(format!("preload takes names of modules, not {name:?}")));
+            }
+            let spec = imported!(py, "importlib.util", "find_spec")?.call1((top_level(name),))?;
+            let file = spec.getattr("origin").and_then(|it| it.extract::<PathBuf>()).ok();
+            if file.is_some_and(|file| file.is_absolute() && !is_installed(py, &file)) {
+                return Err(PyValueError::new_err(format!(
+                    "preload takes installed libraries, and {name} is the program's own: each worker imports it"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// Whether `path` stays at home. Patterns are relative to each folder that was asked for, and each of `roots`.

@@ -65,9 +65,7 @@ impl Versions {
 }
 
 fn of_client(bundle: &[u8]) -> Option<Vec<Package>> {
-    let mut needs = Vec::new();
-    hopstep_protocol::Needs::of(bundle).append_to(&mut needs);
-    let (rest, length) = bundle.strip_suffix(&*needs)?.strip_suffix(MARK)?.split_last_chunk()?;
+    let (rest, length) = hopstep_protocol::Needs::split(bundle).0.strip_suffix(MARK)?.split_last_chunk()?;
     wire::decode_one(&rest[rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..]).ok()
 }
 

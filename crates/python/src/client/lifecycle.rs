@@ -86,12 +86,13 @@ pub fn init(
     ignore_reinit_error: bool,
     others: Option<&Bound<'_, PyDict>>,
 ) -> PyResult<Connection> {
-    let (mut drops_printing, mut runtime_env) = (false, None);
+    let (mut drops_printing, mut runtime_env, mut preload) = (false, None, None);
     let mut versions = bundle::Versions::default();
     for (key, value) in others.into_iter().flatten() {
         match key.extract()? {
             "allow_versions" => versions = bundle::Versions::allowing(&value)?,
             "log_to_driver" => drops_printing = !value.is_none() && !value.is_truthy()?,
+            "preload" => preload = Some(value).filter(|it| !it.is_none() && Worker::get().is_none()),
             "runtime_env" => runtime_env = Some(value).filter(|it| !it.is_none()),
             other => keywords::check(other, &value)?,
         }
@@ -114,6 +115,8 @@ pub fn init(
     let runtime_env = runtime_env.filter(|_| Worker::get().is_none());
     let (given, runtime_env) =
         (runtime_env.clone(), runtime_env.as_ref().map(RuntimeEnv::parse).transpose()?);
+    let mut runtime_env = runtime_env.unwrap_or_default();
+    preload.iter().try_for_each(|names| runtime_env.preload(names))?;
     let state = crate::state::Choices::parse(py, module_state, given.as_ref())?;
     let (link, is_new) = connect_once(py, &wanted)?;
     // A module that calls `init` as it is imported must still be importable in a task.
@@ -126,7 +129,7 @@ pub fn init(
     if is_new {
         wanted.apply(port);
         state.apply()?;
-        bundle::configure(runtime_env.unwrap_or_default(), versions);
+        bundle::configure(runtime_env, versions);
         // The working folder may change.
         let address = if wanted.names_a_file() { Some(port.cluster_file.clone()) } else { wanted.address };
         *LAST_INIT.lock() = Some(Wanted { address, ..wanted });

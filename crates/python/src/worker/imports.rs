@@ -1,18 +1,31 @@
 //! Tells the node of a worker's slow imports, so that they hold no slot and a fork server makes them too.
+//!
+//! A worker that has called no task yet *gives way* to a fork of that server, so the node makes them only once.
 
 use std::cell::RefCell;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
-use hopstep_protocol::Import;
 use hopstep_protocol::worker::{FromWorker, Readiness};
+use hopstep_protocol::{Import, Variables};
 use pyo3::intern;
 use pyo3::prelude::*;
+use rustix::time::{ClockId, clock_gettime};
 
 use super::{Worker, loading};
 use crate::{bundle, imported};
 
 /// Imports that take less than this together are worth no message.
 const SLOW: Duration = Duration::from_millis(5);
+/// Giving way costs about a server's start. So it is for imports that have taken this much CPU, beyond half of what
+/// a new server would have to repeat.
+const LONG: Duration = Duration::from_millis(100);
+
+/// What this process's fork server spent on its imports.
+static SERVERS_MICROS: AtomicU64 = AtomicU64::new(0);
+static IS_ASKED_TO_GIVE_WAY: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static IMPORTS: RefCell<Imports> = RefCell::default();
@@ -20,33 +33,42 @@ thread_local! {
 
 #[derive(Default)]
 struct Imports {
-    /// Whether each that is under way is a library's, the outermost first.
-    under_way: Vec<bool>,
+    /// The outermost first, with the name of each that is not a library's.
+    under_way: Vec<Option<String>>,
     outermost_began: Option<Instant>,
     is_slow: bool,
+    /// By this thread's CPU time. `None` once that has been reported.
+    is_long_at: Option<Duration>,
     unreported: Vec<Import>,
     /// Spent in libraries' imports since the last report, up to `counted_until`.
     library_time: Duration,
-    counted_until: Option<Instant>,
+    library_cpu: Duration,
+    counted_until: Option<(Instant, Duration)>,
 }
 
 impl Imports {
     fn is_in_library(&self) -> bool {
-        self.under_way.contains(&true)
+        self.under_way.contains(&None)
     }
 
     /// Call this just before `under_way` changes.
     fn report(&mut self, worker: &Worker) {
-        let now = Instant::now();
-        let since = self.counted_until.replace(now).filter(|_| self.is_in_library());
-        self.library_time += since.map_or(Duration::ZERO, |since| now - since);
+        let (now, cpu) = (Instant::now(), cpu_time());
+        if let Some(since) = self.counted_until.replace((now, cpu)).filter(|_| self.is_in_library()) {
+            self.library_time += now - since.0;
+            self.library_cpu += cpu - since.1;
+        }
         if self.library_time >= SLOW && !self.unreported.is_empty() {
-            worker.post(&FromWorker::Imports(std::mem::take(&mut self.unreported)));
+            worker.post(&FromWorker::Imports(
+                std::mem::take(&mut self.unreported),
+                std::mem::take(&mut self.library_cpu),
+            ));
             worker.announce();
             self.library_time = Duration::ZERO;
         }
         if !self.is_slow && now - *self.outermost_began.get_or_insert(now) >= SLOW {
             self.is_slow = true;
+            self.is_long_at = Some(cpu + LONG + Duration::from_micros(SERVERS_MICROS.load(Relaxed) / 2));
             worker.post(&FromWorker::Readiness(Readiness::Importing));
             worker.announce();
         }
@@ -67,16 +89,43 @@ impl Worker {
         let module: String = spec.getattr(intern!(py, "name"))?.extract()?;
         let is_library = !bundle::is_bundled(&module);
         let is_root = is_library && !IMPORTS.with_borrow(Imports::is_in_library);
+        let own = (!is_library).then(|| module.clone());
         let import = if is_root { describe(spec, module)? } else { None };
-        IMPORTS.with_borrow_mut(|imports| {
+        let is_long = IMPORTS.with_borrow_mut(|imports| {
             imports.report(self);
             if imports.under_way.is_empty() {
                 loading::note_importing(self, true);
             }
-            imports.under_way.push(is_library);
+            imports.under_way.push(own);
             imports.unreported.extend(import);
+            is_library && imports.is_long_at.take_if(|at| cpu_time() >= *at).is_some()
         });
+        if is_long {
+            let (mut all, own) =
+                IMPORTS.with_borrow_mut(|it| (std::mem::take(&mut it.unreported), it.under_way.clone()));
+            let to_come = bundle::imported_at_top(own.into_iter().flatten());
+            all.extend(to_come.into_iter().filter_map(|module| foresee(py, module)));
+            self.post(&FromWorker::LongImport(all));
+            self.announce();
+        }
+        if is_library && IS_ASKED_TO_GIVE_WAY.load(Relaxed) && self.can_give_way() {
+            self.give_way(Variables::new());
+        }
         Ok(())
+    }
+
+    pub(super) fn can_give_way(&self) -> bool {
+        self.is_linked() && !self.is_committed.load(Relaxed)
+    }
+
+    /// With Python's lock, so that no other thread commits the worker meanwhile.
+    pub(super) fn give_way(&self, variables: Variables) -> ! {
+        self.post(&FromWorker::GivesWay(variables));
+        self.announce();
+        // The node kills it. It would forget a worker that had ended before it read this.
+        loop {
+            std::thread::park();
+        }
     }
 
     pub fn note_import_ended(&self) {
@@ -89,7 +138,10 @@ impl Worker {
                 loading::note_importing(self, false);
             }
             if imports.under_way.is_empty() {
-                imports.outermost_began = None;
+                if imports.library_cpu >= SLOW {
+                    self.post(&FromWorker::Imports(Vec::new(), std::mem::take(&mut imports.library_cpu)));
+                }
+                (imports.outermost_began, imports.is_long_at) = (None, None);
                 if std::mem::take(&mut imports.is_slow) {
                     self.send(&FromWorker::Readiness(Readiness::Ready));
                 }
@@ -98,14 +150,63 @@ impl Worker {
     }
 }
 
+pub(super) fn ask_to_give_way() {
+    IS_ASKED_TO_GIVE_WAY.store(true, Relaxed);
+}
+
+/// False for what any worker says as it loads a task.
+pub(super) fn commits(message: &FromWorker) -> bool {
+    use FromWorker::{Imports, Keep, Loading, LongImport, Output, Release};
+    #[cfg(feature = "debugger")]
+    if let FromWorker::Debug(message) = message {
+        use hopstep_protocol::debug::FromTracer::{Configured, Imported};
+        return !matches!(**message, Configured { .. } | Imported);
+    }
+    !matches!(
+        message,
+        FromWorker::Readiness(_)
+            | Imports(..)
+            | LongImport(_)
+            | Loading(..)
+            | Output { .. }
+            | Keep(_)
+            | Release(_)
+    )
+}
+
+pub(super) fn count_as_servers<T>(import: impl FnOnce() -> T) -> T {
+    let (before, imported) = (cpu_time(), import());
+    SERVERS_MICROS.fetch_add((cpu_time() - before).as_micros() as u64, Relaxed);
+    imported
+}
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+/// For a name in an import statement. `None` unless it is a module of an installed library.
+fn foresee(py: Python<'_>, module: String) -> Option<Import> {
+    let top = bundle::top_level(&module);
+    let finder = imported!(py, "importlib.machinery", "PathFinder").ok()?;
+    let origin: PathBuf =
+        finder.call_method1("find_spec", (top,)).ok()?.getattr("origin").ok()?.extract().ok()?;
+    let place = origin.parent()?.parent()?.join(module.replace('.', "/"));
+    let is_module = module == top
+        || origin.ends_with("__init__.py") && (place.is_dir() || place.with_extension("py").exists());
+    let is_standard = imported!(py, "sys", "stdlib_module_names").ok()?.contains(top).ok()?;
+    let is_wanted = is_module && !is_standard && top != "hopstep" && bundle::is_installed(py, &origin);
+    is_wanted.then_some(Import { module, is_chosen: true })
+}
+
 /// `None` for a module that a fork server would not find, or that may change while it lives.
 fn describe(spec: &Bound<'_, PyAny>, module: String) -> PyResult<Option<Import>> {
     let (py, top) = (spec.py(), bundle::top_level(&module));
-    let origin = spec.getattr(intern!(py, "origin"))?.extract::<std::path::PathBuf>().ok();
+    let origin = spec.getattr(intern!(py, "origin"))?.extract::<PathBuf>().ok();
     if top != "hopstep" && !origin.is_some_and(|it| bundle::is_installed(py, &it)) {
         return Ok(None);
     }
-    let is_standard = imported!(py, "sys", "stdlib_module_names")?.contains(top)?;
+    let is_standard =
+        module.starts_with("hopstep._") || imported!(py, "sys", "stdlib_module_names")?.contains(top)?;
     Ok(Some(Import { is_chosen: !is_standard && !is_asked_by_library(py)?, module }))
 }
 

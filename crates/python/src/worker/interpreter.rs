@@ -6,6 +6,7 @@ use std::time::SystemTime;
 
 use pyo3::prelude::*;
 
+use super::{imports, variables};
 use crate::imported;
 
 pub struct Interpreter<'py> {
@@ -23,8 +24,10 @@ impl<'py> Interpreter<'py> {
         if self.folders.is_empty() {
             let folders: Vec<PathBuf> = self.py.import("site")?.call_method0("getsitepackages")?.extract()?;
             self.folders = folders.into_iter().map(|it| (it.clone(), changed_at(&it))).collect();
+            variables::watch_writes(self.py)?;
         }
-        imported!(self.py, "hopstep._workers._preload", "load")?.call1((module,))?.extract()
+        let load = imported!(self.py, "hopstep._workers._preload", "load")?;
+        imports::count_as_servers(|| variables::around_import(self.py, || load.call1((module,))?.extract()))
     }
 }
 

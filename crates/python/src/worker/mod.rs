@@ -20,6 +20,7 @@ mod stats;
 mod stopwatch;
 mod task;
 mod turnstile;
+pub mod variables;
 mod versions;
 
 use std::io;
@@ -69,6 +70,8 @@ pub struct Worker {
     /// Whether more work waits here for the slot, so that the node need not hurry.
     has_backlog: AtomicBool,
     has_run_marked_task: AtomicBool,
+    /// It has done what another worker could not simply do again, so it never gives way.
+    is_committed: AtomicBool,
     /// Taken only without Python's lock, which its holder may wait for.
     incoming: Mutex<Incoming>,
     schedule: Mutex<Schedule>,
@@ -93,6 +96,7 @@ struct Incoming {
 #[pyfunction]
 pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
     hopstep_discreet::guard_tracemalloc(py)?;
+    variables::take_given(py)?;
     let WorkerEnd { sender, mut receiver, signals, crash_report } =
         hopstep_ring::serve(interpreter::Interpreter::new(py))?;
     let first = loop {
@@ -124,6 +128,7 @@ pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
         unannounced: AtomicBool::new(false),
         has_backlog: AtomicBool::new(false),
         has_run_marked_task: AtomicBool::new(false),
+        is_committed: AtomicBool::new(false),
         incoming: Mutex::new(Incoming { receiver, groups: FxHashMap::default() }),
         schedule: Mutex::new(Schedule::new(main.as_ref().map(|main| main.sleeper.clone()))),
         main,
@@ -188,6 +193,9 @@ impl Worker {
 
     /// Writes a message, and leaves the node asleep.
     pub fn post(&self, message: &FromWorker) {
+        if !self.is_committed.load(Relaxed) && imports::commits(message) {
+            self.is_committed.store(true, Relaxed);
+        }
         self.sender.lock().send(message).expect("values are limited so that every message fits");
         self.unannounced.store(true, SeqCst);
     }
@@ -409,6 +417,7 @@ impl Worker {
                     ids.iter().for_each(|id| drop(incoming.groups.remove(id)));
                     task::note_dropped_functions();
                 }
+                ToWorker::GiveWay => imports::ask_to_give_way(),
                 ToWorker::Nudge => self.schedule.lock().resume_all(),
                 ToWorker::Interrupt(ticket) => self.interrupt(ticket),
                 ToWorker::Recall(ticket) => {

@@ -101,6 +101,7 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
     let loaded = task.take_inputs().and_then(|()| {
         if worker.is_on_main_thread() { attempt.interruptibly(py, || task.load()) } else { task.load() }
     });
+    worker.is_committed.store(true, Relaxed);
     #[cfg(feature = "debugger")]
     if let Some(matched) = crate::debug::test_catches(&task.started.offer, &loaded) {
         drop(loaded);

@@ -47,6 +47,7 @@ pub use self::slots::{
     busy_in_production, enqueue, fill_slots, has_light_client, is_stocked, is_ticking, take_offers_back,
     tick, unschedule,
 };
+pub use self::starting::start_elsewhere;
 pub use self::survivors::{
     ask_for_heirs, forget_survivor, hand_survivor_to, offer_survivors, survivors_lost_peer,
 };
