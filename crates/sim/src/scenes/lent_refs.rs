@@ -27,7 +27,14 @@ fn hear_the_verdict() -> (Scene, TaskId) {
         call
     };
     let run = Run {
-        spec: Spec { call: takes_the_ref(task), job: JobId(task), depth: 1, callers: 0 }.into(),
+        spec: Spec {
+            call: takes_the_ref(task),
+            job: JobId(task),
+            depth: 1,
+            callers: 0,
+            lineage: Default::default(),
+        }
+        .into(),
         attempt: 1,
         solo: false,
         haste: Default::default(),
