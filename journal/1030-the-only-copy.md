@@ -1,7 +1,7 @@
 # Showing a stop only when it is the only copy
 
 [The full count](886-a-full-count.md) had 11 second copies in 1,320,000 seeds, and one was traced. A model traced all of them at d67ae994. They have five causes, and fresh seeds found a sixth.
-The oracle, the generator and the simulation's models are unchanged.
+The oracle and the generator are unchanged.
 
 Any new message changes what a seed does, so a seed that passes proves little. Each cause has a scene or an engine test, and each fix was seen to be needed: with the fixes disabled, those tests failed.
 
@@ -36,13 +36,15 @@ The order to drop can come before the attempt does, so the node remembers it for
 | option | why not |
 |---|---|
 | The new node asks its peers | It cannot know that there is a session, so work with none would pay a round trip. The oracle forbids that, and asking by a message that is not the debugger's would only hide it |
-| The guards come with the membership | Exact, but the voters know nothing of guards, and would have to commit each order |
+| The guards come with the membership | The voters would have to commit each order, or a node could join just before one |
 | The new node waits for a fixed time | It delays work with no session, and proves nothing |
 
 Chosen: whoever sends a node a retry, or work below one, sends its guards first on the same channel. The session now also gives a guard to the client above the job's submitter, as that client sent the retry in both seeds.
 The node takes the copy, and asks the session for the present one. A task's path gains one test of an empty map.
 
-**Still open:** the voters can hand a saved job to a node as it joins, with no sender in between. The node of a pause sends the guards as it hears of the join, which narrows that but does not order it. A scene expects the fault.
+The voters can also hand a saved job to a node as it joins, with no such sender. Their leader is a node, though, and has had the guards since before the stop was shown. So its agent leaves a copy with its replica, which puts that
+*briefing* in the receipt that lists the jobs. Nothing is committed, and with no guards nothing is sent. The simulation's control group passes the briefing on too, which is the only change to its models.
+What is left needs a leader that joined after the stop, and has won an election without hearing from the session, the pause's node or any sender of a retry.
 
 A node that got its guards before the session knew it as a member never heard of their end, and held a job for ever (1800282012). The session now remembers all who have an order.
 

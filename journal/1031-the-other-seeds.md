@@ -30,3 +30,13 @@ So any rule is wrong for one of them, and the other mistake is a false timeout. 
 | 5800109969 | The same with 11 tasks and a pause. The pause lasted 0.47 s and was credited with 0.476 s. The job's own time was 5.52 s against 5.5 s |
 | 800243757 | The quick racer's machine froze for 1.4 s just after its resume, and a fault may decide a race. The oracle takes the freeze to be within that script's pause, but that pause is an earlier attempt's, on an evicted node |
 | 800069956 | The paused task's parent crashed. Its retry cancelled the call and returned, so nothing waits for the pause, as the session says. The oracle still links the client's wait to it, through a `get` of three refs that is open for the other two |
+
+## Fresh seeds
+
+Before the last two fixes of 1030, 50,000 storms from 1,810,000,000 and 60,000 plain seeds from 810,000,000 had one failure, the second copy that 1030 lists last.
+At 8f64fc5a, which lacks only the briefing, 60,000 storms, 30,000 plain and 20,000 timed seeds had two. These samples are too small to show a rate.
+
+| seed | cause |
+|---|---|
+| 5820005640 | The generator's margin again. Without its pause the job took 10.57 s against 10.5 s |
+| 1820010340 | A cancelled task that is recalled runs on for a moment, and its `submit` is refused. The simulated worker takes any refused `submit` for a wrong answer |

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_net::Credential;
+use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::{Assigned, JobStatus};
 use hopstep_protocol::{JobId, Lapse, Member, PeerId};
 use serde::{Deserialize, Serialize};
@@ -68,6 +69,8 @@ pub enum Event {
     Evicted,
     /// This node cannot be a member, and trying again will not help. Show the error and exit.
     Failed(Error),
+    /// From the leader's `set_briefing`, ahead of the jobs that this node takes over.
+    Briefing(Box<Message>),
     /// Comes once for a job in one life, and before the status that answers its `Save`.
     JobAssigned(Assigned),
     JobStatus(JobId, JobStatus),

@@ -27,6 +27,7 @@ use std::time::Duration;
 pub use api::*;
 use futures_util::TryFutureExt;
 use hopstep_net::Incoming;
+use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::{Guest, PeerId, Silence};
 use interim::InterimChange;
@@ -110,6 +111,11 @@ impl Control {
     /// Replaces the list of guests that are connected to this node.
     pub fn set_guests(&self, guests: Vec<Guest>) {
         self.life.guests.send_if_modified(|known| std::mem::replace(known, guests) != *known);
+    }
+
+    /// Replaces the `Event::Briefing`s that go ahead of the jobs which this node hands to new owners while it leads.
+    pub fn set_briefing(&self, briefing: Vec<Message>) {
+        *self.life.briefing.lock() = briefing;
     }
 
     /// Replaces what this node tells the voters of silent sessions. `Event::Lapse` follows if they act on it.

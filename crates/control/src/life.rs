@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use hopstep_protocol::peer::Message;
 use hopstep_protocol::{Guest, PeerId, Silence};
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -41,6 +42,7 @@ pub struct Life {
     pub offered: Mutex<Option<u32>>,
     pub guests: watch::Sender<Vec<Guest>>,
     pub silences: Mutex<Vec<Silence>>,
+    pub briefing: Mutex<Vec<Message>>,
     /// The voter that was last asked for the whole cluster's guests, and the last answer.
     pub asked_for_guests: watch::Sender<RaftNodeId>,
     pub all_guests: watch::Sender<Vec<Guest>>,
@@ -72,6 +74,7 @@ impl Life {
             offered: Mutex::default(),
             guests: watch::Sender::default(),
             silences: Mutex::default(),
+            briefing: Mutex::default(),
             asked_for_guests: watch::Sender::default(),
             all_guests: watch::Sender::default(),
             supervisor: Supervisor::new(None).into(),

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hopstep_net::Stream;
+use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobStatus;
 use hopstep_protocol::{Blob, Guest, Lapse, Member, PeerId, Silence};
 use serde::de::DeserializeOwned;
@@ -241,6 +242,8 @@ pub struct Receipt {
     /// Stored jobs that the asker owns, and their code.
     pub owned: Vec<Pending>,
     pub blobs: Vec<Blob>,
+    /// The leader's, if there are any such jobs.
+    pub briefing: Vec<Message>,
     /// The last serial that the search for inherited jobs covered, and whether more are left.
     pub inherited_to: Option<(u64, bool)>,
     pub retention: std::time::Duration,

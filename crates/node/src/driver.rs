@@ -167,6 +167,7 @@ impl Driver {
                 self.runtime.host.net.set_dedicated(&nodes);
                 self.runtime.on_dedicated(nodes);
             }
+            control::Event::Briefing(message) => self.runtime.on_message(self.runtime.me, *message),
             control::Event::JobAssigned(assigned) => self.runtime.on_job_assigned(assigned),
             control::Event::JobStatus(job, status) => self.runtime.on_job_status(job, status),
             control::Event::Lapse(lapse) => self.runtime.on_lapse(lapse),

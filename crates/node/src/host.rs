@@ -90,6 +90,10 @@ impl Host for NodeHost {
         self.net.hold_open(session, on);
     }
 
+    fn set_briefing(&mut self, briefing: Vec<Message>) {
+        self.control.set_briefing(briefing);
+    }
+
     fn report_silences(&mut self, silences: Vec<Silence>) {
         self.control.set_silences(silences);
     }

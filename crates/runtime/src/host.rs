@@ -57,6 +57,9 @@ pub trait Host: Sized {
     /// Replaces what this node tells the control group of silent sessions. `on_lapse` may follow.
     fn report_silences(&mut self, _silences: Vec<Silence>) {}
 
+    /// Replaces what a node is to hear, as if from itself, just before it takes over jobs that this node hands out as leader.
+    fn set_briefing(&mut self, _briefing: Vec<Message>) {}
+
     /// Whether the guest is connected to this node.
     fn is_gateway_of(&self, _guest: PeerId) -> bool {
         false

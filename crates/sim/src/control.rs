@@ -168,8 +168,19 @@ impl World {
             if let Some(&later_owner) =
                 if elsewhere.is_empty() { self.cx.choose(live) } else { self.cx.choose(elsewhere) }
             {
-                self.assign(later_owner, Assigned { takeovers: assigned.takeovers + 1, ..assigned.clone() });
+                let assigned = Assigned { takeovers: assigned.takeovers + 1, ..assigned.clone() };
+                self.brief(later_owner);
+                self.assign(later_owner, assigned);
             }
+        }
+    }
+
+    /// The leader is some node that answers. It is not the heir, whose own briefing would tell it nothing.
+    fn brief(&mut self, heir: PeerId) {
+        let leader = self.control.silences.keys().copied().find(|it| *it != heir && self.is_heard(*it));
+        let briefing = leader.and_then(|it| Some(self.peer(it).runtime()?.host.briefing.clone()));
+        for message in briefing.unwrap_or_default() {
+            self.tell_news(heir, Input::Message(heir, message.into()));
         }
     }
 

@@ -29,6 +29,7 @@ pub struct SimHost {
     /// For scenes: the guests that have another gateway, and those that it would seldom ping.
     pub strangers: BTreeSet<PeerId>,
     pub idle: BTreeSet<PeerId>,
+    pub briefing: Vec<Message>,
 }
 
 pub fn identity() -> Identity {
@@ -59,6 +60,7 @@ impl SimHost {
             silences,
             strangers: BTreeSet::new(),
             idle: BTreeSet::new(),
+            briefing: Vec::new(),
         }
     }
 }
@@ -90,6 +92,10 @@ impl Host for SimHost {
     fn hold_open(&mut self, session: PeerId, on: bool) {
         self.newly_held.extend(on.then_some(session));
         _ = if on { self.held_open.insert(session) } else { self.held_open.remove(&session) };
+    }
+
+    fn set_briefing(&mut self, briefing: Vec<Message>) {
+        self.briefing = briefing;
     }
 
     fn report_silences(&mut self, silences: Vec<Silence>) {

@@ -1,17 +1,17 @@
 //! Guards for a node that has joined since their session's order. It takes work at once, and cannot know what to ask for.
 //!
 //! So whoever sends it a retry's work sends the guards first. That is a node, or the client above the guarded job's
-//! submitter, and both have the order. A job that the voters hand to it has no such sender, so the node of a pause also
-//! sends them as it joins.
+//! submitter, and both have the order. Ahead of a job that it takes over, they come from the voters' leader, which is a
+//! node too. In case that has only just joined itself, the node of a pause also sends them to each node that joins.
 
 use hopstep_protocol::PeerId;
-use hopstep_protocol::debug::{AgentMessage, Guard, GuardNotice, Notice, SessionRoute};
-use hopstep_protocol::peer::Run;
+use hopstep_protocol::debug::{AgentMessage, Debug, Guard, GuardNotice, Notice, SessionRoute};
+use hopstep_protocol::peer::{Message, Run};
 use hopstep_runtime::Runtime;
 
 use crate::adoption::twin_jobs;
 use crate::runtime::Host;
-use crate::send::{notify, route_to, tell_agent};
+use crate::send::{notify, route_to};
 use crate::subscriptions;
 
 #[inline]
@@ -32,10 +32,25 @@ pub(crate) fn lend_guards_if_paused(rt: &mut Runtime<impl Host>, node: PeerId) {
 #[cold]
 fn lend_guards(rt: &mut Runtime<impl Host>, node: PeerId) {
     if node != rt.me && rt.agent.lent_guards.insert(node) {
-        for (session, guards) in rt.agent.guards.by_session() {
-            tell_agent(rt, node, AgentMessage::Guards { route: route_to(rt, session), guards });
-        }
+        copies_of_guards(rt).into_iter().for_each(|message| rt.send(node, message));
     }
+}
+
+fn copies_of_guards(rt: &Runtime<impl Host>) -> Vec<Message> {
+    let copy = |(session, guards)| AgentMessage::Guards { route: route_to(rt, session), guards };
+    rt.agent
+        .guards
+        .by_session()
+        .into_iter()
+        .map(|it| Message::Debug(Box::new(Debug::Agent(copy(it)))))
+        .collect()
+}
+
+/// Before the session hears that this node has them.
+pub(crate) fn on_guards_changed(rt: &mut Runtime<impl Host>) {
+    rt.agent.lent_guards.clear();
+    let briefing = copies_of_guards(rt);
+    rt.host.set_briefing(briefing);
 }
 
 pub(crate) fn borrow_guards(rt: &mut Runtime<impl Host>, route: SessionRoute, guards: Vec<Guard>) {

@@ -12,7 +12,7 @@ use hopstep_runtime::Runtime;
 use hopstep_runtime::view::executor;
 use hopstep_runtime::view::executor::AttemptState;
 
-use crate::adoption::keys;
+use crate::adoption::{keys, newcomers};
 use crate::runtime::{Host, Owned};
 use crate::send::notify;
 use crate::state::{attempt_state, change_attempt, change_task, tasks_where};
@@ -120,7 +120,6 @@ pub(crate) fn set_guards(rt: &mut Runtime<impl Host>, session: PeerId, id: u64, 
 }
 
 pub(super) fn replace_guards(rt: &mut Runtime<impl Host>, session: PeerId, guards: Vec<Guard>) {
-    rt.agent.lent_guards.clear();
     let mut old: BTreeMap<_, _> = rt.agent.guards.0.extract_if(.., |key, _| key.0 == session).collect();
     for guard in guards {
         let key = (session, guard.job);
@@ -133,12 +132,14 @@ pub(super) fn replace_guards(rt: &mut Runtime<impl Host>, session: PeerId, guard
             consider_running_jobs(rt, key);
         }
     }
+    newcomers::on_guards_changed(rt);
     review_twins(rt);
 }
 
 pub(crate) fn end_guards(rt: &mut Runtime<impl Host>, session: PeerId) {
     if rt.agent.guards.has_any_of(session) {
         rt.agent.guards.0.retain(|key, _| key.0 != session);
+        newcomers::on_guards_changed(rt);
         review_twins(rt);
     }
 }

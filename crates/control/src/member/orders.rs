@@ -134,6 +134,7 @@ impl Outbox {
     /// Hands out the answers. False if the receipt brought no progress.
     fn settle(&mut self, life: &Life, mut receipt: Receipt, inherited_at: Option<u64>) -> bool {
         let code: HashMap<_, _> = receipt.blobs.into_iter().map(|blob| (blob.id, blob)).collect();
+        receipt.briefing.into_iter().for_each(|message| life.tell(Event::Briefing(message.into())));
         for Pending { packed, takeovers } in receipt.owned {
             let blobs = packed.blobs.iter().filter_map(|id| code.get(id).cloned()).collect();
             self.assign(life, Assigned { job: SavedJob { blobs, ..packed.job }, takeovers });

@@ -128,7 +128,7 @@ impl Replica {
             let answers = plans.into_iter().filter_map(|(_, plan)| plan.into_answer()).collect();
             return Ok(Receipt { answers, retention, ..Receipt::default() });
         }
-        let machine = self.store.machine.clone();
+        let (machine, life) = (self.store.machine.clone(), self.life.clone());
         blocking(move || {
             let receipt = Receipt { retention, ..Receipt::default() };
             let mut clerk = Clerk { jobs: machine.lookup(), asker, now_ms, receipt, bytes: 0 };
@@ -137,6 +137,9 @@ impl Replica {
                 clerk.receipt.answers.push(answer);
             }
             inherited_after.map(|after| clerk.list_inherited(after)).transpose()?;
+            if !clerk.receipt.owned.is_empty() {
+                clerk.receipt.briefing = life.briefing.lock().clone();
+            }
             Ok(clerk.receipt)
         })
         .await

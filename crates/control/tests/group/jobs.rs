@@ -121,3 +121,16 @@ fn a_result_ages_across_leaders_that_each_last_less_than_the_retention_time() {
     }
     assert!(began.elapsed() >= rig.retention);
 }
+
+#[test]
+fn the_leaders_briefing_comes_ahead_of_a_job_that_is_taken_over() {
+    let mut rig = Rig::up(3);
+    let owner = rig.leader();
+    rig.ask(owner, save("a", "first"));
+    let briefing = vec![hopstep_protocol::peer::Message::AskInTouch];
+    rig.nodes.values().for_each(|node| node.control.set_briefing(briefing.clone()));
+    rig.kill(owner);
+    rig.until(|rig| rig.nodes.values().any(|node| !node.assigned.is_empty()));
+    let heir = rig.nodes.values().find(|node| !node.assigned.is_empty()).unwrap();
+    assert_eq!(heir.briefed_after.first(), Some(&0));
+}

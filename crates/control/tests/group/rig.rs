@@ -29,6 +29,8 @@ pub struct Node {
     pub failure: Option<Error>,
     pub members: Vec<Member>,
     pub assigned: Vec<Assigned>,
+    /// How many jobs it had been assigned as each briefing came.
+    pub briefed_after: Vec<usize>,
     pub statuses: HashMap<JobId, JobStatus>,
     pub revoked: Vec<String>,
     pub dedicated: Vec<PeerId>,
@@ -48,6 +50,7 @@ impl Node {
                 Event::Joined => self.joined = true,
                 Event::Evicted => self.evicted = true,
                 Event::Failed(why) => self.failure = Some(why),
+                Event::Briefing(_) => self.briefed_after.push(self.assigned.len()),
                 Event::JobAssigned(assigned) => self.assigned.push(assigned),
                 Event::JobStatus(job, JobStatus::Done(result, _)) => {
                     self.statuses.insert(job, JobStatus::Done(result, Default::default()));
@@ -166,6 +169,7 @@ impl Rig {
             failure,
             members,
             assigned,
+            briefed_after: Vec::new(),
             statuses,
             revoked,
             dedicated,

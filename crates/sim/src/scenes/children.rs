@@ -524,13 +524,18 @@ fn a_node_that_has_just_joined_holds_a_twin_job_on_the_word_of_the_retrys_owner(
     }));
 }
 
-/// An expected failure. The voters know of no guards, and their word can come before that of the pause's node.
 #[test]
-fn a_node_that_takes_over_a_twin_job_as_it_joins_still_starts_it_ahead_of_its_guard() {
-    assert!(!starts_twin_job(1, |scene, guards| {
-        scene
-            .node
-            .on_message(SESSION, Message::Debug(Box::new(Debug::Command(Command::Guard { id: 0, guards }))))
-    }));
-    assert!(starts_twin_job(1, |_, _| {}));
+fn a_node_that_takes_over_a_twin_job_as_it_joins_holds_it_on_the_leaders_briefing() {
+    for has_ended in [false, true] {
+        let starts = starts_twin_job(1, |scene, guards| {
+            let mut leader = Scene::new();
+            for command in
+                [Command::Guard { id: 0, guards }].into_iter().chain(has_ended.then_some(Command::End))
+            {
+                leader.node.on_message(SESSION, Message::Debug(Box::new(Debug::Command(command))));
+            }
+            leader.node.host.briefing.drain(..).for_each(|message| scene.node.on_message(NODE, message));
+        });
+        assert_eq!(starts, has_ended);
+    }
 }
