@@ -34,7 +34,7 @@ So any rule is wrong for one of them, and the other mistake is a false timeout. 
 ## Fresh seeds
 
 Before the last two fixes of 1030, 50,000 storms from 1,810,000,000 and 60,000 plain seeds from 810,000,000 had one failure, the second copy that 1030 lists last.
-At 8f64fc5a, which lacks only the briefing, 60,000 storms, 30,000 plain and 20,000 timed seeds had two. These samples are too small to show a rate.
+At 8f64fc5a, which lacks only the briefing, 60,000 storms, 30,000 plain and 20,000 timed seeds had two. At 0dd58a82, 25,000 storms, 25,000 plain and 10,000 timed seeds had none. These samples are too small to show a rate.
 
 | seed | cause |
 |---|---|
