@@ -44,7 +44,9 @@ def through(load: dict[str, float], dosed: dict[str, float], extra_load: float) 
     """
 
     def scaled(one: str, other: str) -> float:
-        return math.expm1(math.log1p(load[one]) * math.log1p(dosed[other]) / math.log1p(extra_load))
+        exponent = math.log1p(load[one]) * math.log1p(dosed[other]) / math.log1p(extra_load)
+        # Intervals that show nothing would overflow.
+        return math.expm1(min(exponent, 10))
 
     ends = [scaled(one, other) for one in ("low", "high") for other in ("low", "high")]
     return {"mean": scaled("mean", "mean"), "low": min(ends), "high": max(ends)}

@@ -25,6 +25,11 @@ Development builds, with the nodes on three cores and all 600 clients on one, on
 | the same, for 40 s | 688 | 11, 2,518; from the twentieth second 11, 21 |
 | the same | 1,307 on all three | 8, 12 |
 | 1 to 4, as committed | 526 | 125, 1,780 |
+| the same, two more runs | 294; 499 | 91, 1,814; 61, 1,111 |
+
+**So the aim of a p99 under 100 ms is not shown.** In the last run the clients' core was never idle, and the nodes' were idle 1 to 3% of the time. An optimised build has not been run. With 512 MiB a slot the committed build had a p50 of 158 ms and a p99 of 1.8 s, against 3.4 and 18 s, but its clients sent only 1,136 of 1,800 jobs.
+
+The three nodes of that last run had 201, 503 and 767 processes. Every new client's first choice is the same rank among its neighbours, which in a small cluster seems to favour some nodes, and rule 3 then keeps it there. Starting each client at a random rank is the next thing to try.
 
 My first test of "light" was the slots that a client had lately kept busy. A worker that is slow to start counts as busy, so the rule let go just when forks were the trouble. It now counts tasks.
 

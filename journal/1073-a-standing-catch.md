@@ -12,5 +12,17 @@ A catch goes to every node, and each treated it as marked work. It subscribed, f
 
 Sending catches down the backbone as one list would make setting one cheap for the session too. But each node checks the asker's role itself, and would have to trust another's word. Not built.
 
+## Figures
+
+150 idle nodes and 60 sessions on four cores, development builds, on a busy host, one run each. The two changes were not timed apart.
+
+| | before | after |
+|---|---|---|
+| 60 catches at once: median, slowest | 4.25 s, 13.5 s | 0.57 s, 1.56 s |
+| the nodes' CPU for those and 60 listings of jobs | 123 s | 31 s |
+| the median node's share of a core: calm, then with the catches | 1.40%, 2.16 to 2.36% | 1.71%, 1.99% |
+| detach: median | 0.65 s | 1.61 s |
+
+So the catches added 0.27 points, against 0.75 to 0.95. The aim is 0.2, and this run cannot show it: the calm figure itself moved by 0.3 between the two runs. An optimised build and 300 nodes have not been run. Why the detach was slower was not found.
 
 **Tests.** `crates/sim/src/scenes/standing_catches.rs`. The seeds treat every node as a gateway, so they do not cover a node at rest.

@@ -20,3 +20,10 @@ The control of `overhead.py` is now a separate copy of the build, as two copies 
 
 Idle sessions stay connected in every series, so their heartbeats are in the baseline too.
 
+## Runs
+
+Both have only been tried small, with a development build on a busy host. So they have given no verdict on the promises yet, and their real width is not known.
+
+`sessions.py --sessions 4 --turns 8`, on two nodes of one slot, kept a dose of 6.1. The cost in p99 was -3.3% (-9.6 to +3.5), where the undivided figure was -18% (-46 to +23). A session's first round started 6 workers for 0.44 core-seconds, and an undebugged first job 4 for 0.25.
+
+`overhead.py` played two short rounds with one build in every series. Intervals from two rounds are so wide that scaling them overflowed, so the scaled figure is now capped.
