@@ -15,6 +15,7 @@ Five known issues of module state were left after [the rule](830-one-rule-for-mo
 
 **The waiting import.** [To hold the module's lock](716-state-beside-another-thread.md) would hang an import that waits for a thread. But each `import` of a loaded module reads its spec's `_initializing`, so a property there can wait, and give up. Python 3.11 swallows an error from it, so the task raises as it ends. A thread that is itself importing does not wait, which rules out a cycle.
 A thread that begins its own `import` in the moment between another's taking the lock and listing the module is not held back.
+The first property hid hopstep's own hook on that attribute, so the node took the worker for importing ever after. No test of state showed that; one of priorities did.
 
 **The undone work.** The guard [cannot tell whose a change was](528-a-late-import-undid-a-threads-work.md), and need not. What a task's threads write is, by the rule, the worker's own. Had the client's import changed that, it would have stayed at home. So the guard leaves those places alone.
 The list of them is part of the state, which parts workers between functions. So it is sent only if the program mentions threads and has a late import of its own.
