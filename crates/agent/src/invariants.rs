@@ -43,6 +43,6 @@ pub fn assert_invariants(rt: &Runtime<impl Host>) {
     for (id, object) in rt.objects.iter() {
         let Some(token) = object.debug.token() else { continue };
         let followed = agent.followed.get(&(token.route.session, token.step));
-        assert!(followed.is_some_and(|objects| objects.contains(id)), "a step's end disarms its results");
+        assert!(followed.is_some_and(|objects| objects.contains(&id)), "a step's end disarms its results");
     }
 }

@@ -53,6 +53,11 @@ pub struct Watch {
 
 impl DebugObject for ObjectDebug {
     #[inline]
+    fn unwatched_copy(&self) -> Option<Self> {
+        self.watch.is_none().then_some(Self { watch: None, ..*self })
+    }
+
+    #[inline]
     fn is_watched(&self) -> bool {
         self.watch.is_some()
     }

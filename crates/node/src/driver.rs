@@ -1,5 +1,6 @@
 //! The hot loop. Each turn drains every input into the runtime, settles it, and flushes once.
 
+use std::collections::VecDeque;
 use std::pin::Pin;
 use std::task::Poll::{self, Pending, Ready};
 use std::task::{Context, ready};
@@ -16,7 +17,7 @@ use hopstep_runtime::Runtime;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, Sleep, sleep};
-use tracing::debug;
+use tracing::{Level, debug, enabled};
 
 use crate::drain::{self, Drain};
 use crate::host::NodeHost;
@@ -34,6 +35,17 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 /// `hopstep top` names a node that has gone this long without taking in a message.
 const STALL: Duration = Duration::from_millis(500);
 
+/// The most that one turn takes. A ring can hold 15,000.
+const WORKER_MESSAGES: usize = 1024;
+/// `HOPSTEP_LOG=turns=debug` logs each turn that is longer than this.
+const LONG_TURN: Duration = Duration::from_millis(10);
+const TURNS: &str = "turns";
+
+/// Of this thread, so a busy machine does not show in it.
+fn cpu_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
 /// What the control group has answered, for the net to pass on.
 enum Answer {
     Directory(Vec<Guest>),
@@ -47,8 +59,8 @@ pub struct Driver {
     scrapes: mpsc::Receiver<Scrape>,
     memory: Measurements,
     answers: JoinSet<Answer>,
-    /// Kept between turns for its capacity.
-    from_workers: Vec<(WorkerId, FromWorker)>,
+    from_workers: VecDeque<(WorkerId, FromWorker)>,
+    exits: Vec<(WorkerId, String)>,
     has_lease: bool,
     core_claim: CoreClaim,
     born: Instant,
@@ -73,7 +85,8 @@ impl Driver {
             scrapes,
             memory,
             answers: JoinSet::new(),
-            from_workers: Vec::new(),
+            from_workers: VecDeque::new(),
+            exits: Vec::new(),
             has_lease: true,
             born: Instant::now(),
             idle_watch: IdleWatch::new(Instant::now()),
@@ -87,6 +100,7 @@ impl Driver {
     /// One turn. It is ready only when this life is over.
     pub fn turn(&mut self, context: &mut Context) -> Poll<Result<Ending>> {
         let now = Instant::now();
+        let cpu_before = enabled!(target: TURNS, Level::DEBUG).then(cpu_time);
         self.runtime.wake(now - self.born);
         self.runtime.host.control.note_turn();
         if now >= self.next_turn_by + STALL {
@@ -117,8 +131,12 @@ impl Driver {
         }
         // The net must be polled after a flush, to finish its writes and set its timers.
         let idle = !self.drain_net(context)
+            && self.from_workers.is_empty()
             && self.set_alarm(context, now).is_pending()
             && self.runtime.host.workers.may_sleep(self.woken_by());
+        if let Some(took) = cpu_before.map(|before| cpu_time() - before).filter(|took| *took > LONG_TURN) {
+            debug!(target: TURNS, "a turn took {} ms of CPU, with {} objects", took.as_millis(), self.runtime.objects.len());
+        }
         self.next_turn_by = if idle { self.alarm.deadline() } else { now };
         if !idle {
             context.waker().wake_by_ref();
@@ -237,14 +255,20 @@ impl Driver {
         for moved in self.runtime.host.files.written(context.waker()) {
             self.runtime.on_value_moved(moved.id, &moved.from, moved.to);
         }
-        let exits = self.runtime.host.workers.drain(context, &mut self.from_workers);
-        for (worker, message) in self.from_workers.drain(..) {
+        // The rest of a long burst waits as if it were still in its ring, and so do the exits behind it.
+        if self.from_workers.is_empty() {
+            self.exits = self.runtime.host.workers.drain(context, &mut self.from_workers);
+        }
+        for (worker, message) in self.from_workers.drain(..self.from_workers.len().min(WORKER_MESSAGES)) {
             if let FromWorker::Loading(..) = message {
                 self.runtime.host.stacks.prepare(worker, &self.runtime.host.workers);
             }
             self.runtime.on_worker(worker, message);
         }
-        for (worker, how) in exits {
+        if !self.from_workers.is_empty() {
+            return;
+        }
+        for (worker, how) in self.exits.drain(..) {
             self.runtime.on_worker_exit(worker, &how);
             self.runtime.host.workers.forget(worker);
         }

@@ -62,6 +62,10 @@ impl Host for NodeHost {
         self.files.keep(id, value)
     }
 
+    fn keep_waiting(&mut self, bytes: Bytes) -> Bytes {
+        self.files.keep_unnamed(bytes)
+    }
+
     fn has_room_for(&self, bytes: u64) -> bool {
         self.files.has_room_for(bytes)
     }

@@ -146,20 +146,14 @@ impl Node {
             listener.set_nonblocking(true)?;
             tokio::spawn(metrics::serve(tokio::net::TcpListener::from_std(listener)?, scraper));
         }
-        let memory = crate::memory::watch(workers.pids(), config.memory)?;
+        let files = hopstep_ring::Files::new(config.data_dir.clone(), 0, true);
+        let memory = crate::memory::watch(workers.pids(), files.in_files(), config.memory)?;
         let stacks = crate::stacks::StackReaders::new()?;
         let user = config.credential.identity().user.clone();
         let settings =
             Settings { me: me.peer, name: me.name.clone(), slots: me.slots, user, seed: rand::random() };
         let net = Net::node(me.peer, listener);
-        let host = NodeHost {
-            stacks,
-            workers,
-            files: hopstep_ring::Files::new(config.data_dir.clone(), 0, true),
-            net,
-            control,
-            print_gates: Default::default(),
-        };
+        let host = NodeHost { stacks, workers, files, net, control, print_gates: Default::default() };
         let mut driver = Driver::new(Runtime::new(settings, host), me.name.clone(), events, scrapes, memory);
         known.into_iter().for_each(|event| driver.on_control(event));
         info!("{} is serving at {}, with {} task slots", me.name, me.address, me.slots);

@@ -1,6 +1,8 @@
-//! Measures the workers' memory and what the machine has left, on a thread of its own.
+//! Measures the memory of the node and its workers, and what the machine has left, on a thread of its own.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -10,10 +12,10 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
-use sysinfo::System;
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::sync::mpsc;
 
-use crate::process_sizes::{Residents, Sizes, is_copy, with_descendants};
+use crate::process_sizes::{Residents, Sizes, is_copy, own_resident, with_descendants};
 
 /// About as fast as tasks can fill memory. The next look comes before that could use up what is left.
 const FILL_BYTES_PER_SECOND: f64 = 8e9;
@@ -31,19 +33,26 @@ pub type Pids = Arc<Mutex<FxHashMap<WorkerId, i32>>>;
 pub type Measurements = mpsc::Receiver<MemoryUse>;
 
 /// The thread ends when the receiver is dropped.
-pub fn watch(pids: Pids, limit: Option<u64>) -> io::Result<Measurements> {
+pub fn watch(pids: Pids, in_files: Arc<AtomicU64>, limit: Option<u64>) -> io::Result<Measurements> {
     let (sender, receiver) = mpsc::channel(1);
-    let (mut system, mut sizes) = (System::new(), Sizes::default());
+    let (mut system, me) =
+        (System::new().map_err(io::Error::other)?, sysinfo::Pid::from_u32(std::process::id()));
+    system.refresh_processes_specifics(
+        ProcessesToUpdate::Some(&[me]),
+        false,
+        ProcessRefreshKind::nothing().without_tasks(),
+    );
+    let mut gauge = Gauge { system, me, sizes: Sizes::default(), in_files, limit };
     // The first report is there before any task, which may ask for more than the limit.
-    let _ = sender.try_send(measure(&mut system, &mut sizes, &[], limit));
+    let _ = sender.try_send(gauge.measure(&[]));
     thread::Builder::new().name("hopstep-memory".into()).spawn(move || {
         loop {
             let (began, workers) = (Instant::now(), Vec::from_iter(pids.lock().clone()));
-            let mut found = measure(&mut system, &mut sizes, &workers, limit);
+            let mut found = gauge.measure(&workers);
             // Processes that start or end during a look can be counted twice, and this one may end a task.
             if found.left == 0 {
                 end_copies(&workers);
-                found = measure(&mut system, &mut sizes, &workers, limit);
+                found = gauge.measure(&workers);
             }
             let gap = Duration::from_secs_f64(found.left as f64 / FILL_BYTES_PER_SECOND);
             let gap = gap.max(began.elapsed() * IDLE_TO_BUSY).clamp(SHORTEST_GAP, LONGEST_GAP);
@@ -66,31 +75,41 @@ fn end_copies(workers: &[(WorkerId, i32)]) {
     }
 }
 
-fn measure(
-    system: &mut System,
-    sizes: &mut Sizes,
-    pids: &[(WorkerId, i32)],
+struct Gauge {
+    system: System,
+    me: sysinfo::Pid,
+    sizes: Sizes,
+    /// The node's values in memory files.
+    in_files: Arc<AtomicU64>,
     limit: Option<u64>,
-) -> MemoryUse {
-    system.refresh_memory();
-    let (mut total, mut available) = (system.total_memory(), system.available_memory());
-    if let Some(container) = system.cgroup_limits().filter(|it| it.total_memory < total) {
-        total = container.total_memory;
-        available = available.min(total.saturating_sub(container.rss));
+}
+
+impl Gauge {
+    fn measure(&mut self, pids: &[(WorkerId, i32)]) -> MemoryUse {
+        let Self { system, sizes, .. } = self;
+        system.refresh_memory();
+        let (mut total, mut available) = (system.total_memory(), system.available_memory());
+        let in_files = self.in_files.load(Relaxed);
+        // The least limit of this process's group and those above it, such as systemd's `MemoryMax=`.
+        let group = system.process(self.me).and_then(sysinfo::Process::cgroup_limits);
+        if let Some(group) = group.filter(|it| it.total_memory < total) {
+            total = group.total_memory;
+            available = available.min(total.saturating_sub(group.rss + in_files));
+        }
+        let (limit, own) = (self.limit.unwrap_or(total - total / KEPT_FREE), own_resident() + in_files);
+        let trees: Vec<_> = pids.iter().map(|&(id, pid)| (id, with_descendants(pid))).collect();
+        let with = |size: &dyn Fn(i32, u64) -> u64| {
+            let sum = |tree: &Residents| tree.iter().map(|&(pid, resident)| size(pid, resident)).sum::<u64>();
+            let workers: Vec<_> = trees.iter().map(|(id, tree)| (*id, sum(tree))).collect();
+            let used = workers.iter().map(|(_, bytes)| bytes).sum();
+            let left = limit.saturating_sub(used + own).min(available.saturating_sub(total / KEPT_FREE));
+            MemoryUse { limit, used, left, workers }
+        };
+        let rough = with(&|_, resident| resident);
+        if rough.used < rough.left {
+            return rough;
+        }
+        sizes.refine(trees.iter().map(|(_, tree)| tree).collect());
+        with(&|pid, resident| sizes.estimate(pid, resident))
     }
-    let limit = limit.unwrap_or(total - total / KEPT_FREE);
-    let trees: Vec<_> = pids.iter().map(|&(id, pid)| (id, with_descendants(pid))).collect();
-    let with = |size: &dyn Fn(i32, u64) -> u64| {
-        let sum = |tree: &Residents| tree.iter().map(|&(pid, resident)| size(pid, resident)).sum::<u64>();
-        let workers: Vec<_> = trees.iter().map(|(id, tree)| (*id, sum(tree))).collect();
-        let used = workers.iter().map(|(_, bytes)| bytes).sum();
-        let left = limit.saturating_sub(used).min(available.saturating_sub(total / KEPT_FREE));
-        MemoryUse { limit, used, left, workers }
-    };
-    let rough = with(&|_, resident| resident);
-    if rough.used < rough.left {
-        return rough;
-    }
-    sizes.refine(trees.iter().map(|(_, tree)| tree).collect());
-    with(&|pid, resident| sizes.estimate(pid, resident))
 }

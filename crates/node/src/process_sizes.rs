@@ -69,6 +69,11 @@ pub fn with_descendants(pid: i32) -> Residents {
     found
 }
 
+/// This process's heap and stacks.
+pub fn own_resident() -> u64 {
+    fs::read_to_string("/proc/self/statm").ok().and_then(|statm| resident(&statm)).unwrap_or(0)
+}
+
 /// Unlike any forked or spawned process, a debugger's copy of a worker sends no signal when it ends.
 pub fn is_copy(pid: i32) -> bool {
     const EXIT_SIGNAL_AFTER_NAME: usize = 35;

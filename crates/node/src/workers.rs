@@ -1,5 +1,6 @@
 //! The node's worker processes and their rings. A turn touches only the rings that have news.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::future::poll_fn;
 use std::io;
@@ -124,7 +125,7 @@ impl Workers {
     pub fn drain(
         &mut self,
         context: &mut Context,
-        messages: &mut Vec<(WorkerId, FromWorker)>,
+        messages: &mut VecDeque<(WorkerId, FromWorker)>,
     ) -> Vec<(WorkerId, String)> {
         while let Ready(Ok(mut rung)) = self.doorbell.poll_read_ready(context) {
             rung.clear_ready();
@@ -146,9 +147,9 @@ impl Workers {
                         FromWorker::LongImport(imports) => self.servers.note_long_import(id, &imports),
                         FromWorker::GivesWay(variables) => {
                             self.servers.note_variables(id, &variables);
-                            messages.push((id, FromWorker::GivesWay(variables)));
+                            messages.push_back((id, FromWorker::GivesWay(variables)));
                         }
-                        message => messages.push((id, message)),
+                        message => messages.push_back((id, message)),
                     }
                 }
                 Ok(())
@@ -200,7 +201,7 @@ impl Workers {
             self.tell(id, ToWorker::Exit);
         }
         let all_gone = poll_fn(|context| {
-            self.drain(context, &mut Vec::new()).into_iter().for_each(|(id, _)| self.forget(id));
+            self.drain(context, &mut VecDeque::new()).into_iter().for_each(|(id, _)| self.forget(id));
             self.flush();
             if !self.may_sleep(Urgency::Now) {
                 context.waker().wake_by_ref();
@@ -210,7 +211,7 @@ impl Workers {
         let _ = tokio::time::timeout(CLEAN_UP_TIME, all_gone).await;
     }
 
-    fn read_news(&mut self, context: &mut Context, messages: &mut Vec<(WorkerId, FromWorker)>) {
+    fn read_news(&mut self, context: &mut Context, messages: &mut VecDeque<(WorkerId, FromWorker)>) {
         for news in self.servers.read_news(context) {
             match news {
                 News::Overtaken(worker) => self.tell(worker, ToWorker::GiveWay),
@@ -218,7 +219,7 @@ impl Workers {
                     debug!("worker {} has pid {pid}", worker.0);
                     self.pids.lock().insert(worker, pid);
                 }
-                News::Cold(worker) => messages.push((worker, FromWorker::Leaving)),
+                News::Cold(worker) => messages.push_back((worker, FromWorker::Leaving)),
                 News::Exited(worker, how) => {
                     let fault = self.all.get(&worker).and_then(|worker| worker.fault.as_ref());
                     let how = fault.map_or(how, |fault| format!("killed by its node: {fault}"));

@@ -217,7 +217,7 @@ pub fn wait<'py>(
     let mut indices: Vec<_> = indices.into_iter().map(|index| index as usize).collect();
     indices.iter().for_each(|index| refs[*index].get().is_ready.store(true, Relaxed));
     indices.truncate(count as usize);
-    part(PyList::new(py, refs)?, &indices)
+    part(&PyList::new(py, refs)?, &indices)
 }
 
 /// So a loop that takes refs from a long list one at a time costs a copy of the list, and no message.
@@ -231,7 +231,7 @@ fn already_found<'py>(refs: &Bound<'py, PyAny>, count: i64) -> PyResult<Option<P
             indices.push(index);
         }
         if indices.len() == count {
-            let parted = part(list.get_slice(0, list.len()), &indices)?;
+            let parted = part(list, &indices)?;
             #[cfg(feature = "debugger")]
             {
                 hopstep_tracer::before_wait(refs.py(), &[])?;
@@ -243,17 +243,17 @@ fn already_found<'py>(refs: &Bound<'py, PyAny>, count: i64) -> PyResult<Option<P
     Ok(None)
 }
 
-/// Moves the items at the ascending `indices` out of `rest`.
-fn part<'py>(rest: Bound<'py, PyList>, indices: &[usize]) -> PyResult<Parted<'py>> {
-    let py = rest.py();
-    let ready = indices.iter().map(|index| rest.get_item(*index)).collect::<PyResult<Vec<_>>>()?;
-    let ready = PyList::new(py, ready)?;
-    if let [only] = indices {
-        return rest.del_item(*only).map(|()| (ready, rest));
+/// The items at the ascending `indices`, and the rest. Those after the last are touched only once, as they may be millions.
+fn part<'py>(all: &Bound<'py, PyList>, indices: &[usize]) -> PyResult<Parted<'py>> {
+    let (py, end) = (all.py(), indices.last().map_or(0, |last| last + 1));
+    let ready = indices.iter().map(|index| all.get_item(*index)).collect::<PyResult<Vec<_>>>()?;
+    // It has the right length, so the passed ones take the places of its first.
+    let (rest, mut taken) = (all.get_slice(indices.len(), all.len()), indices.iter().peekable());
+    let passed = (0..end).filter(|index| taken.next_if_eq(&index).is_none());
+    for (place, index) in passed.enumerate() {
+        rest.set_item(place, all.get_item(index)?)?;
     }
-    let mut indices = indices.iter().peekable();
-    let others = rest.iter().enumerate().filter(|(index, _)| indices.next_if_eq(&index).is_none());
-    Ok((ready, PyList::new(py, others.map(|(_, one)| one).collect::<Vec<_>>())?))
+    Ok((PyList::new(py, ready)?, rest))
 }
 
 /// Has `callback` called on another thread once `get` would not block. Returns an id for `withdraw`.

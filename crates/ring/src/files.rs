@@ -88,6 +88,8 @@ struct Shared {
     /// By the address of each live copy of a value.
     names: Mutex<FxHashMap<usize, FileName>>,
     in_memory: AtomicU64,
+    /// The part of that which has been written to memory files. The rest is on the heap.
+    in_files: Arc<AtomicU64>,
     files: AtomicU64,
     written: Mutex<(Vec<Moved>, Option<Waker>)>,
 }
@@ -98,12 +100,15 @@ struct Stored {
     /// Kept open for workers, which find it by its descriptor.
     _file: Option<Arc<File>>,
     memory: u64,
+    /// Set once `memory` is in its file.
+    written: AtomicU64,
     shared: Arc<Shared>,
 }
 
 impl Drop for Stored {
     fn drop(&mut self) {
         self.shared.in_memory.fetch_sub(self.memory, Relaxed);
+        self.shared.in_files.fetch_sub(*self.written.get_mut(), Relaxed);
         self.shared.files.fetch_sub(self.name.is_some().into(), Relaxed);
     }
 }
@@ -174,6 +179,11 @@ impl Files {
         self.shared.in_memory.load(Relaxed)
     }
 
+    /// The bytes in memory files, which no process's size shows. Any thread may read it.
+    pub fn in_files(&self) -> Arc<AtomicU64> {
+        self.shared.in_files.clone()
+    }
+
     /// Whether a value of this size would leave room to spare, in memory or on the disk.
     pub fn has_room_for(&self, length: u64) -> bool {
         let is_roomy = |disk: StatVfs| {
@@ -193,7 +203,7 @@ impl Files {
     /// Gives the same value. `name_for` now knows a large one: another thread writes it, and then it comes from `written`.
     pub fn keep(&mut self, id: ObjectId, value: Bytes) -> Bytes {
         if value.len() < wire::SHARED_BYTES {
-            return self.keep_small(value);
+            return self.keep_unnamed(value);
         }
         if self.name_of(&value).is_some() {
             return value;
@@ -207,7 +217,7 @@ impl Files {
         self.shared.in_memory.fetch_add(memory, Relaxed);
         self.shared.files.fetch_add(file.is_some().into(), Relaxed);
         let _file = file.clone().filter(|_| self.has_workers);
-        let stored = Arc::new(Stored { name, _file, memory, shared: self.shared.clone() });
+        let stored = Arc::new(Stored { name, _file, memory, written: 0.into(), shared: self.shared.clone() });
         let value = copy_of(value, &stored);
         let has_own_thread =
             |job| value.len() >= SLOW_BYTES && thread::Builder::new().spawn(|| write(job)).is_ok();
@@ -233,7 +243,8 @@ impl Files {
         self.writer.as_ref()
     }
 
-    fn keep_small(&mut self, value: Bytes) -> Bytes {
+    /// Gives the same bytes, which workers cannot map.
+    pub fn keep_unnamed(&mut self, value: Bytes) -> Bytes {
         if self.in_memory() + value.len() as u64 > self.budget
             && let Ok(packed) = self.packs.add(&self.folder, &value)
         {
@@ -287,6 +298,8 @@ fn write((id, value, file, stored): Unwritten) {
     });
     match mapped {
         Ok(pages) => {
+            stored.written.store(stored.memory, Relaxed);
+            stored.shared.in_files.fetch_add(stored.memory, Relaxed);
             let old = value.clone();
             let value = copy_of(Bytes::from_owner(pages), &stored);
             let (values, waiting) = &mut *stored.shared.written.lock();

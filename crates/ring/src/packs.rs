@@ -1,4 +1,4 @@
-//! Small values that memory has no room for. Many share one file, which goes with the last of them.
+//! Small values and waiting jobs that memory has no room for. Many share one file, which goes with the last of them.
 
 use std::fs::File;
 use std::io;
@@ -10,14 +10,15 @@ use bytes::Bytes;
 use memmap2::Mmap;
 use rustix::fs::{FallocateFlags, fallocate};
 
+/// Or the size of one that is larger.
 const PACK_BYTES: usize = 2 << 20;
 /// Each takes one of the process's mappings.
 const MOST_PACKS: usize = 1 << 14;
 
 #[derive(Default)]
 pub(crate) struct Packs {
-    /// The one that is being filled, and its pages that are still unused.
-    open: Option<(File, Bytes)>,
+    /// The one that is being filled, its size, and its pages that are still unused.
+    open: Option<(File, usize, Bytes)>,
     /// Each pack has a clone.
     count: Arc<()>,
 }
@@ -33,22 +34,22 @@ impl AsRef<[u8]> for Pack {
 impl Packs {
     /// Gives the same bytes, in pages that the kernel can drop.
     pub fn add(&mut self, folder: &Path, value: &[u8]) -> io::Result<Bytes> {
-        let (file, unused) = match self.open.take().filter(|(_, unused)| value.len() <= unused.len()) {
+        let (file, size, unused) = match self.open.take().filter(|(.., unused)| value.len() <= unused.len()) {
             Some(open) => self.open.insert(open),
-            None => self.open.insert(self.create(folder)?),
+            None => self.open.insert(self.create(folder, value.len().max(PACK_BYTES))?),
         };
-        file.write_all_at(value, (PACK_BYTES - unused.len()) as u64)?;
+        file.write_all_at(value, (*size - unused.len()) as u64)?;
         Ok(unused.split_to(value.len()))
     }
 
-    fn create(&self, folder: &Path) -> io::Result<(File, Bytes)> {
+    fn create(&self, folder: &Path, size: usize) -> io::Result<(File, usize, Bytes)> {
         if Arc::strong_count(&self.count) > MOST_PACKS {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
         let file = tempfile::tempfile_in(folder)?;
-        fallocate(&file, FallocateFlags::empty(), 0, PACK_BYTES as u64)?;
+        fallocate(&file, FallocateFlags::empty(), 0, size as u64)?;
         // SAFETY: the file has no name, and each part is written once, before anything reads it.
         let pages = unsafe { Mmap::map(&file) }?;
-        Ok((file, Bytes::from_owner(Pack(pages, self.count.clone()))))
+        Ok((file, size, Bytes::from_owner(Pack(pages, self.count.clone()))))
     }
 }

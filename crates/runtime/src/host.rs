@@ -127,6 +127,11 @@ pub trait Host: Sized {
         value
     }
 
+    /// Gives the same bytes of a job that may wait for long. They count against the values' budget, or are on disk.
+    fn keep_waiting(&mut self, bytes: Bytes) -> Bytes {
+        bytes
+    }
+
     /// Whether one more large value of this size would leave room to spare.
     fn has_room_for(&self, _bytes: u64) -> bool {
         true

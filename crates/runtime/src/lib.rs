@@ -33,6 +33,7 @@ mod objects;
 mod output;
 mod owner;
 mod queue;
+mod ref_map;
 mod requests;
 mod room;
 mod saved;
@@ -227,6 +228,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Copies => objects::check_copies(self),
             Alarm::Blob(id) => blobs::ask_another_client(self, id),
             Alarm::Reap => workers::reap_workers(self),
+            Alarm::Leftovers => objects::release_leftovers(self),
             Alarm::Release(object) => objects::release(self, object),
             Alarm::Unclaimed(later_owner) => objects::release_returned_refs_of(self, later_owner),
             Alarm::Unplaceable(task) => owner::place_for_the_last_time(self, task),

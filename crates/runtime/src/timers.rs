@@ -46,6 +46,8 @@ pub enum Alarm<A> {
     SlowSave(JobId),
     Survey(u64),
     CancelledJob(JobId),
+    /// More of what a worker or a peer held at its end may be released.
+    Leftovers,
     Agent(A),
 }
 

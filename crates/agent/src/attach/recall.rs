@@ -165,7 +165,7 @@ fn finish_recall(rt: &mut Runtime<impl Host>, id: u64) {
 
 /// Only the peer knew whether its copies had been read.
 pub(crate) fn recalls_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
-    let lent = rt.objects.loans().get(&peer).into_iter().flat_map(|loans| loans.keys().copied());
+    let lent = rt.objects.loans().get(&peer).into_iter().flat_map(|loans| loans.keys());
     for id in lent.collect::<Vec<_>>() {
         rt.objects.change_debug(id, |it| it.debug.handed_out |= it.debug.has_loose_copies);
     }

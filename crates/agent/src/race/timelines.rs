@@ -97,7 +97,7 @@ fn renew_work(rt: &mut Runtime<impl Host>, ticket: Ticket, by: Time, here: &mut 
     for (id, object) in rt.objects.all_debug_mut().filter(|(_, object)| object.maker == Some(ticket)) {
         if let Some(result) = object.debug.watch.as_mut().map(|watch| &mut watch.time) {
             (result.timeline, result.launcher) = (renewed(result.timeline, by), None);
-            shifted.extend((by != ZERO).then_some(id.to_owned()));
+            shifted.extend((by != ZERO).then_some(id));
         }
     }
     // Before its children hear, as they may have borrowed these.

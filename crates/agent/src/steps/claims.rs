@@ -182,7 +182,7 @@ pub(crate) fn claims_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
     let mut readable = Vec::new();
     for (id, object) in rt.objects.all_debug_mut().filter(|(_, object)| object.debug.arbiter() == Some(peer))
     {
-        readable.extend(object.outcome.is_some().then_some((*id, peer)));
+        readable.extend(object.outcome.is_some().then_some((id, peer)));
         // Only the arbiter knew whether it had been read.
         (object.debug.watch_mut().arbiter, object.debug.handed_out) = (None, true);
     }

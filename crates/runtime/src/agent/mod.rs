@@ -208,6 +208,8 @@ pub enum Recipient {
 pub trait DebugObject: Default {
     /// The agent wants `new_waiter` and `resolved` for it.
     fn is_watched(&self) -> bool;
+    /// `None` if it is watched.
+    fn unwatched_copy(&self) -> Option<Self>;
     /// Its first read has yet to be claimed.
     fn is_unread(&self) -> bool;
     /// The arbiter that must go with the value.

@@ -106,6 +106,11 @@ impl DebugAttempt for () {
 
 impl DebugObject for () {
     #[inline]
+    fn unwatched_copy(&self) -> Option<Self> {
+        Some(())
+    }
+
+    #[inline]
     fn is_watched(&self) -> bool {
         false
     }

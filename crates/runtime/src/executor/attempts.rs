@@ -477,11 +477,18 @@ pub fn remove_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     objects::release_all(rt, attempt.borrowed);
 }
 
+const CHILDREN_AT_ONCE: usize = 8192;
+
 pub fn add_child(rt: &mut Runtime<impl Host>, launcher: Option<Ticket>, task: TaskId) {
     let launcher = launcher.filter(|launcher| *launcher != Ticket::CLIENT);
     let Some(parent) = launcher.and_then(|launcher| rt.executor.attempts.get_mut(&launcher)) else {
         return;
     };
+    // Most end in order, so a long list is kept short from its front, a part at a time.
+    if parent.children.len() % CHILDREN_AT_ONCE == CHILDREN_AT_ONCE - 1 {
+        let oldest = parent.children.iter().take(2 * CHILDREN_AT_ONCE);
+        parent.children.drain(..oldest.take_while(|child| !rt.owner.contains_key(child)).count());
+    }
     // Ended children are dropped in bulk, whenever the list would have to grow.
     if parent.children.len() >= 64 && parent.children.len() == parent.children.capacity() {
         parent.children.retain(|child| rt.owner.contains_key(child));

@@ -105,7 +105,8 @@ pub(super) fn note_finished(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     rt.workers.end_turn(id, rt.now);
     // A later task must not find a ref whose task was given up with this one.
     let is_sound = |id| rt.objects.outcome(id).is_some_and(Outcome::is_value);
-    if attempt.given_up && !rt.workers[&id].grants.keys().copied().all(is_sound) {
+    let grants = &rt.workers[&id].grants;
+    if attempt.given_up && (grants.len() > crate::ref_map::FEW || !grants.keys().all(is_sound)) {
         return workers::drain(rt, id);
     }
     if attempt.footprint.is_none() {

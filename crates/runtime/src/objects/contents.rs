@@ -62,7 +62,7 @@ pub fn offer_loans(rt: &mut Runtime<impl Host>, to: PeerId, holders: Vec<ObjectI
 pub fn take_offer(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId) {
     let is_coming = |it: &Object<_>| it.asked.is_some() && it.outcome.is_none();
     if rt.objects.table.get(&id).is_some_and(|it| is_on_draining_node(rt, it) && !is_coming(it)) {
-        rt.objects.table.entry(id).and_modify(|object| object.owner = from);
+        rt.objects.table.change(id, |object| object.owner = from);
     }
     loans::switch_lender(rt, from, id);
 }

@@ -12,13 +12,12 @@ use hopstep_protocol::{ObjectId, Outcome, PeerId};
 use rustc_hash::FxHashMap;
 
 use super::{Object, contents, is_lost, lost, transfer, values};
-use crate::counts::count_down;
 use crate::{Host, Runtime, agent};
 
 pub fn lend(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) -> Loan {
     if !rt.peers.is_gone(to) {
         values::retain(rt, id);
-        *rt.objects.loans.entry(to).or_default().entry(id).or_default() += 1;
+        rt.objects.loans.entry(to).or_default().count_up(id);
     }
     // A node lends a client's ref in its own name. Otherwise every borrower would turn to the client.
     let object = rt.objects.table.get_mut(&id).filter(|object| !object.owner.is_guest());
@@ -137,25 +136,24 @@ pub fn switch_lender(rt: &mut Runtime<impl Host>, owner: PeerId, id: ObjectId) {
 }
 
 pub fn take_repayment(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId) {
-    if rt.objects.loans.get_mut(&from).is_some_and(|loans| count_down(loans, id)) {
+    if rt.objects.loans.get_mut(&from).is_some_and(|loans| loans.count_down(id)) {
         values::release(rt, id);
     }
 }
 
 /// Writes off all that was lent to a lost peer, and all that it lent us.
 pub fn settle_loans_with(rt: &mut Runtime<impl Host>, peer: PeerId) {
-    for (id, count) in rt.objects.loans.remove(&peer).unwrap_or_default() {
-        values::release_all(rt, std::iter::repeat_n(id, count as usize));
-    }
+    let loans = rt.objects.loans.remove(&peer).unwrap_or_default();
+    values::release_holds(rt, loans);
     let (mut ownerless, mut unanswered) = (Vec::new(), Vec::new());
-    for (id, object) in &mut rt.objects.table {
+    for (id, object) in rt.objects.table.unshelved_mut() {
         object.lender.take_if(|lender| *lender == peer);
         object.waiters.retain(|waiter| waiter.peer() != Some(peer));
         let asked = object.asked.take_if(|asked| *asked == peer).is_some();
         if object.owner == peer {
-            ownerless.push(*id);
+            ownerless.push(id);
         } else if asked {
-            unanswered.push(*id);
+            unanswered.push(id);
         }
     }
     let named = if ownerless.is_empty() { FxHashMap::default() } else { owners_named_to_attempts(rt, peer) };

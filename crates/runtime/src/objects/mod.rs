@@ -6,6 +6,7 @@ mod invariants;
 mod loans;
 mod owner_chain;
 mod receipts;
+mod table;
 mod transfer;
 mod unread;
 mod values;
@@ -27,26 +28,30 @@ pub use self::owner_chain::{
     ask_earlier_owner_for, keep_returned_refs_of, release_returned_refs_of, serve_later_owner,
 };
 pub use self::receipts::{ask_again_for_receipts, take_ask_for_receipt, take_receipt};
+use self::table::Table;
 pub use self::transfer::{
     MAX_CARGO_BYTES, accept_transfer, decline_transfer, leads_to_lost_ref, too_large, transfer_refs,
 };
 pub use self::unread::{expect_reader_of_task, note_read, report_what_is_left, tell_client};
 pub use self::values::{
     INLINE_BYTES, Object, ObjectMut, Waiter, add_result, fetch, free_unheld, grant, hand_out,
-    hand_out_argument, is_lost, keep, load_stored, lost, lost_input, put, release, release_all, reset,
-    resolve, resolve_result, restore, retain, serve_value, stop_waiting, take_grant_back, take_resolved,
-    take_value, wait_for,
+    hand_out_argument, is_lost, keep, load_stored, lost, lost_input, put, release, release_all,
+    release_holds, release_leftovers, reset, resolve, resolve_result, restore, retain, serve_value,
+    stop_waiting, take_grant_back, take_resolved, take_value, wait_for,
 };
 use crate::agent::Records;
+use crate::ref_map::{Holds, Pages};
 
 #[derive(Default)]
 pub struct Objects<A: Records> {
     /// An object is here while something holds it, and until the end of that turn.
-    table: FxHashMap<ObjectId, Object<A>>,
+    table: Table<A>,
     /// Those to free at the end of the turn, unless something holds them by then.
     unheld: Vec<ObjectId>,
     /// What has been lent to each peer, and how often.
-    loans: FxHashMap<PeerId, FxHashMap<ObjectId, u32>>,
+    loans: FxHashMap<PeerId, Holds>,
+    /// The holds of workers and peers that have gone, which were too many for one turn.
+    leftovers: Vec<Pages<u32>>,
     /// The returned refs that are kept for each lost later owner.
     unclaimed: FxHashMap<PeerId, Vec<ObjectId>>,
     /// How often an object has been given a lost outcome.
@@ -55,7 +60,7 @@ pub struct Objects<A: Records> {
     unread: unread::Unread,
 }
 
-read_only!(Objects<A>.table: FxHashMap<ObjectId, Object<A>>);
+read_only!(Objects<A>.table: Table<A>);
 
 impl<A: Records> Objects<A> {
     pub fn outcome(&self, id: ObjectId) -> Option<&Outcome> {
@@ -67,11 +72,7 @@ impl<A: Records> Objects<A> {
         self.losses
     }
 
-    pub fn is_pending(&self, id: ObjectId) -> bool {
-        self.table.get(&id).is_some_and(|object| !object.is_readable())
-    }
-
-    pub fn loans(&self) -> &FxHashMap<PeerId, FxHashMap<ObjectId, u32>> {
+    pub fn loans(&self) -> &FxHashMap<PeerId, Holds> {
         &self.loans
     }
 
@@ -81,12 +82,12 @@ impl<A: Records> Objects<A> {
 
     /// For an object that is pending again, and whose outcome has been asked for already.
     pub fn add_waiter(&mut self, id: ObjectId, waiter: Waiter) {
-        self.table.entry(id).and_modify(|object| object.waiters.push(waiter));
+        self.table.change(id, |object| object.waiters.push(waiter));
     }
 
     /// No peer is going to send the outcome.
     pub fn stop_asking(&mut self, id: ObjectId) {
-        self.table.entry(id).and_modify(|object| object.asked = None);
+        self.table.change(id, |object| object.asked = None);
     }
 
     /// Whether another peer holds a ref of this one's, which it may have yet to read.
@@ -96,7 +97,7 @@ impl<A: Records> Objects<A> {
 
     /// Whether a borrower would lose a value with this peer. A client fetches each as soon as it exists.
     pub fn is_relied_on(&self) -> bool {
-        let is_pending = |id: &ObjectId| self.is_pending(*id);
+        let is_pending = |id| self.is_pending(id);
         self.loans.iter().any(|(peer, loans)| loans.keys().any(|id| !peer.is_guest() || is_pending(id)))
     }
 
@@ -119,7 +120,8 @@ impl<A: Records> Objects<A> {
         }
     }
 
-    pub fn all_debug_mut(&mut self) -> impl Iterator<Item = (&ObjectId, ObjectMut<'_, A>)> {
-        self.table.iter_mut().map(|(id, object)| (id, object.debug_mut()))
+    /// It may leave out those that the agent does not watch.
+    pub fn all_debug_mut(&mut self) -> impl Iterator<Item = (ObjectId, ObjectMut<'_, A>)> {
+        self.table.unshelved_mut().map(|(id, object)| (id, object.debug_mut()))
     }
 }

@@ -32,7 +32,7 @@ pub fn serve_later_owner(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: O
 
 /// Holds the returned refs that a lost peer had not yet repaid.
 pub fn keep_returned_refs_of(rt: &mut Runtime<impl Host>, later_owner: PeerId) {
-    let lent = rt.objects.loans.get(&later_owner).into_iter().flat_map(|loans| loans.keys().copied());
+    let lent = rt.objects.loans.get(&later_owner).into_iter().flat_map(|loans| loans.keys());
     let is_promised = |id: &ObjectId| {
         rt.objects
             .table
@@ -80,7 +80,7 @@ pub fn ask_earlier_owner_for(rt: &mut Runtime<impl Host>, id: ObjectId, task: Ta
         return;
     }
     loans::repay_lender(rt, id);
-    rt.objects.table.entry(id).and_modify(|it| (it.asked, it.lender) = (Some(source), Some(source)));
+    rt.objects.table.change(id, |it| (it.asked, it.lender) = (Some(source), Some(source)));
     rt.send(source, Message::Inherit(id));
     agent::asked_new_source(rt, source, id);
 }

@@ -84,8 +84,8 @@ pub(super) fn wake_later_owners(rt: &mut Runtime<impl Host>, id: ObjectId, waite
 }
 
 pub(super) fn awaiting_receipts_from(rt: &Runtime<impl Host>, later_owner: PeerId) -> Vec<ObjectId> {
-    let awaiting = rt.objects.table.iter().filter(|(_, object)| object.awaits_receipt_from(later_owner));
-    let mut awaiting: Vec<_> = awaiting.map(|(id, _)| *id).collect();
+    let awaiting = rt.objects.table.unshelved().filter(|(_, object)| object.awaits_receipt_from(later_owner));
+    let mut awaiting: Vec<_> = awaiting.map(|(id, _)| id).collect();
     awaiting.sort_unstable();
     awaiting
 }

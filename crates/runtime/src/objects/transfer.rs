@@ -221,7 +221,7 @@ fn reassign_contents(rt: &mut Runtime<impl Host>, id: ObjectId, old_maker: Optio
         let task = object.task;
         unvisited.extend(object.outcome.iter().flat_map(Outcome::refs));
         unvisited.extend(task.and_then(|it| rt.owner.get(&it)).iter().flat_map(|it| it.spec.call.refs()));
-        rt.objects.table.entry(id).and_modify(|object| object.maker = maker);
+        rt.objects.table.change(id, |object| object.maker = maker);
         task.into_iter().for_each(|task| owner::change_launcher(rt, task, maker));
         reassigned.push(id);
     }

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use super::receipts::Receipts;
 use super::{copies, loans, receipts, transfer, unread};
 use crate::agent::{DebugObject, Recipient, Records};
+use crate::ref_map::Holds;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, agent, executor, owner, requests, saved};
 
@@ -16,6 +17,9 @@ use crate::{Host, Runtime, agent, executor, owner, requests, saved};
 pub const INLINE_BYTES: usize = 32 << 10;
 /// How long a fetched large value outlasts its last use here, as the next task often wants it too.
 const LINGER: Duration = Duration::from_secs(1);
+/// One turn releases this many pages of what the departed held, which is up to 2,048 refs.
+const LEFTOVER_PAGES: usize = 64;
+const LEFTOVERS_EVERY: Duration = Duration::from_millis(1);
 
 pub struct Object<A: Records> {
     /// Grants to workers, loans to peers, and calls and values that contain the ref.
@@ -144,7 +148,7 @@ pub(super) fn object_or_new<H: Host>(
     id: ObjectId,
     owner: PeerId,
 ) -> &mut Object<H::Agent> {
-    rt.objects.table.entry(id).or_insert_with(|| {
+    rt.objects.table.get_or_insert_with(id, || {
         rt.objects.unheld.push(id);
         Object::new(owner)
     })
@@ -171,7 +175,7 @@ pub fn retain(rt: &mut Runtime<impl Host>, id: ObjectId) {
         rt.objects.losses += 1;
         Object { outcome: Some(lost(id)), is_ownerless: true, ..Object::new(rt.me) }
     };
-    rt.objects.table.entry(id).or_insert_with(unknown).ref_count += 1;
+    rt.objects.table.get_or_insert_with(id, unknown).ref_count += 1;
 }
 
 pub fn release(rt: &mut Runtime<impl Host>, id: ObjectId) {
@@ -186,15 +190,31 @@ pub fn release_all(rt: &mut Runtime<impl Host>, ids: impl IntoIterator<Item = Ob
     ids.into_iter().for_each(|id| release(rt, id));
 }
 
+/// For a worker or a peer that has gone.
+pub fn release_holds(rt: &mut Runtime<impl Host>, holds: Holds) {
+    holds.few.into_iter().for_each(|(id, count)| release_all(rt, std::iter::repeat_n(id, count as usize)));
+    if !holds.many.is_empty() {
+        rt.objects.leftovers.push(holds.many);
+        rt.timers.set(Alarm::Leftovers, rt.now + LEFTOVERS_EVERY);
+    }
+}
+
+pub fn release_leftovers(rt: &mut Runtime<impl Host>) {
+    for _ in 0..LEFTOVER_PAGES {
+        let Some(pages) = rt.objects.leftovers.last_mut() else { return };
+        match pages.pop_page() {
+            Some(page) => {
+                page.for_each(|(id, count)| release_all(rt, std::iter::repeat_n(id, count as usize)))
+            }
+            None => drop(rt.objects.leftovers.pop()),
+        }
+    }
+    rt.timers.set(Alarm::Leftovers, rt.now + LEFTOVERS_EVERY);
+}
+
 pub fn free_unheld(rt: &mut Runtime<impl Host>) {
     while let Some(id) = rt.objects.unheld.pop() {
-        let std::collections::hash_map::Entry::Occupied(entry) = rt.objects.table.entry(id) else {
-            continue;
-        };
-        if entry.get().ref_count > 0 {
-            continue;
-        }
-        let object = entry.remove();
+        let Some(object) = rt.objects.table.remove_if_unheld(id) else { continue };
         copies::drop_own_copy(rt, id);
         agent::freed(rt, &object);
         unread::report_if_unread(rt, id, &object);
@@ -207,6 +227,7 @@ pub fn free_unheld(rt: &mut Runtime<impl Host>) {
             owner::prune_inherited(rt, object.task);
         }
     }
+    rt.objects.table.shelve(rt.me);
 }
 
 pub fn grant(rt: &mut Runtime<impl Host>, worker: WorkerId, id: ObjectId) {
@@ -236,7 +257,7 @@ pub fn restore(rt: &mut Runtime<impl Host>, worker: WorkerId, objects: Vec<(Obje
 
 /// Registers a waiter and returns true, unless the outcome can be read already.
 pub fn wait_for(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: Waiter) -> bool {
-    let Some(object) = rt.objects.table.get_mut(&id).filter(|object| !object.is_readable()) else {
+    let Some(object) = rt.objects.table.pending_mut(id) else {
         return false;
     };
     object.waiters.push(waiter);
@@ -251,7 +272,7 @@ pub fn wait_for(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: Waiter) -> bo
 }
 
 pub fn stop_waiting(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: Waiter) {
-    if let Some(object) = rt.objects.table.get_mut(&id) {
+    if let Some(object) = rt.objects.table.pending_mut(id) {
         object.waiters.retain(|other| *other != waiter);
     }
 }
@@ -282,6 +303,7 @@ pub fn resolve(rt: &mut Runtime<impl Host>, id: ObjectId, mut outcome: Outcome) 
     if object.debug.is_watched() {
         agent::resolved(rt, id, &waiters);
     }
+    rt.objects.table.note_resolved(id);
     inner.into_iter().for_each(|inner| retain(rt, inner));
     if is_error {
         unread::expect_reader_of_ref(rt, id);
@@ -397,10 +419,8 @@ pub fn take_resolved(rt: &mut Runtime<impl Host>, id: ObjectId, value: Resolved)
 /// Adds a task's pending result. If a faulty peer has used the id already, its reference count carries over.
 #[inline]
 pub fn add_result(rt: &mut Runtime<impl Host>, id: ObjectId, task: TaskId, maker: Option<Ticket>) {
-    let result = Object { maker, task: Some(task), ..Object::new(rt.me) };
-    if let Some(Object { ref_count, .. }) = rt.objects.table.insert(id, result) {
-        rt.objects.table.entry(id).and_modify(|result| result.ref_count = ref_count);
-    }
+    let object = rt.objects.table.get_or_insert_with(id, || Object::new(rt.me));
+    *object = Object { ref_count: object.ref_count, maker, task: Some(task), ..Object::new(rt.me) };
 }
 
 /// Gives an owned task's result its outcome.
@@ -444,8 +464,7 @@ pub fn load_stored(rt: &mut Runtime<impl Host>, objects: Vec<(ObjectId, Outcome)
         // A value that was stored as lost gives way to any later loan of the ref.
         rt.objects
             .table
-            .entry(id)
-            .and_modify(|object| object.is_ownerless |= object.outcome.is_none() && is_lost(&outcome));
+            .change(id, |object| object.is_ownerless |= object.outcome.is_none() && is_lost(&outcome));
         resolve(rt, id, outcome);
         // Anyone may have read it from the store.
         hand_out(rt, id);

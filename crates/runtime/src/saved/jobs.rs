@@ -556,6 +556,11 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, t
         return;
     }
     let is_user_known = saved.known_user().is_some();
+    // Nothing holds a submitter back until the store is full.
+    let new_code = saved.blobs.iter_mut().filter(|blob| rt.blobs.get(blob.id).is_none());
+    for bytes in new_code.map(|blob| &mut blob.bytes).chain([&mut saved.call.args.bytes]) {
+        *bytes = rt.host.keep_waiting(std::mem::take(bytes));
+    }
     // Format 1 has no tenant, so each such job is a client of its own.
     let tenant = &mut saved.call.options.tenant;
     tenant.client = if tenant.client == 0 { task.origin } else { tenant.client };

@@ -138,9 +138,7 @@ pub fn remove_worker(rt: &mut Runtime<impl Host>, id: WorkerId) {
     let Some(worker) = rt.workers.table.remove(&id) else { return };
     debug_assert!(worker.life == Life::Exited && worker.alive == 0);
     rt.lanes.remove_worker(worker.lane);
-    for (object, count) in worker.grants {
-        objects::release_all(rt, std::iter::repeat_n(object, count as usize));
-    }
+    objects::release_holds(rt, worker.grants);
 }
 
 pub fn ship_functions(rt: &mut Runtime<impl Host>, id: WorkerId, group: BlobId) {

@@ -18,7 +18,6 @@ pub use self::life::{
 };
 pub use self::turns::{Leaving, Turn, Waking};
 pub use self::worker::{Life, Worker};
-use crate::counts::count_down;
 
 pub struct Workers {
     /// A worker is here from its fork until its exit has been dealt with.
@@ -38,12 +37,12 @@ impl Workers {
 
     /// The worker gets one more hold on the ref. False if it has exited.
     pub fn add_grant(&mut self, id: WorkerId, object: ObjectId) -> bool {
-        self.table.get_mut(&id).map(|worker| *worker.grants.entry(object).or_default() += 1).is_some()
+        self.table.get_mut(&id).map(|worker| worker.grants.count_up(object)).is_some()
     }
 
     /// False if the worker had no hold on the ref.
     pub fn remove_grant(&mut self, id: WorkerId, object: ObjectId) -> bool {
-        self.table.get_mut(&id).is_some_and(|worker| count_down(&mut worker.grants, object))
+        self.table.get_mut(&id).is_some_and(|worker| worker.grants.count_down(object))
     }
 
     pub fn note_defined(&mut self, id: WorkerId, blob: BlobId) {

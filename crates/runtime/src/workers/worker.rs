@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hopstep_protocol::limits::MAX_OFFERS;
 use hopstep_protocol::worker::{BRIEF_TURN, OfferCell, Profile, Readiness};
-use hopstep_protocol::{BlobId, Call, Function, ObjectId, Ticket, WorkerId};
+use hopstep_protocol::{BlobId, Call, Function, Ticket, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::loaded::LoadedGroups;
@@ -34,7 +34,7 @@ pub struct Worker {
     /// From when it was asked for until it could first run a task. Empty until then.
     pub starting: Range<Duration>,
     listing: Listing,
-    pub grants: FxHashMap<ObjectId, u32>,
+    pub grants: crate::ref_map::Holds,
     /// The function groups that it has been sent, and the blobs that it has made itself.
     pub(super) blobs: LoadedGroups,
     pub(super) defined: FxHashSet<BlobId>,
