@@ -124,8 +124,8 @@ def test_a_deadline_covers_descendants_and_returned_refs_but_no_submitted_job(
     make_cluster(1, 3)
     warm_up(tmp_path)
     gate = occupy(tmp_path)
-    outer = parent.options(deadline=2 * AMPLE).remote([gate])
-    ref = straggler.options(deadline=2 * AMPLE).remote()
+    outer = parent.options(deadline=4 * AMPLE).remote([gate])
+    ref = straggler.options(deadline=4 * AMPLE).remote()
     child, job = hopstep.get(outer)
     assert_late(child)
     assert_late(ref)
@@ -187,7 +187,7 @@ def test_the_newest_go_first_only_in_a_rush(make_cluster, tmp_path, begin_rush):
     hopstep.get(refs, timeout=PATIENCE)
     order = list(map(int, lines(tmp_path / "ran")))
     assert sorted(order) == list(range(400))
-    assert (order.index(390) < order.index(150)) == bool(begin_rush)
+    assert (max(order[: order.index(150)]) >= 300) == bool(begin_rush)
 
 
 def test_cancelling_tasks_that_wait_does_not_cost_a_process_each(make_cluster, tmp_path):

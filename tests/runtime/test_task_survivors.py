@@ -9,6 +9,9 @@ from hopstep.exceptions import TaskCancelledError
 from support import PATIENCE, eventually
 from traces import lines, note, until
 
+# Nothing shows that the next owner has the job. That takes a few round trips after the eviction.
+TAKE_OVER = 6
+
 
 @hopstep.remote(node="n2")
 def part(folder, number):
@@ -47,7 +50,7 @@ def test_a_running_job_goes_on_under_its_next_owner(make_cluster, tmp_path):
     cluster, job = begin(make_cluster, tmp_path)
     lose(cluster, "n4")
     with pytest.raises(TimeoutError):
-        job.result(2)
+        job.result(TAKE_OVER)
     assert "1" not in lines(tmp_path / "ended")
     note(tmp_path / "go")
     assert job.result(PATIENCE) == (1, 45)
@@ -66,7 +69,7 @@ def test_refs_in_its_arguments_come_from_the_next_owner(make_cluster, tmp_path):
     cluster, job = begin(make_cluster, tmp_path, lambda: [hopstep.put(100)])
     lose(cluster, "n4")
     with pytest.raises(TimeoutError):
-        job.result(3)
+        job.result(TAKE_OVER)
     note(tmp_path / "go")
     assert job.result(PATIENCE) == (1, 145)
 
@@ -87,7 +90,7 @@ def test_a_job_that_has_changed_owner_can_be_attached_to(make_cluster, tmp_path)
     cluster, job = begin(make_cluster, tmp_path)
     lose(cluster, "n4")
     with pytest.raises(TimeoutError):
-        job.result(2)
+        job.result(TAKE_OVER)
     with Session() as session:
         session.attach(job.id)
         stop = session.pause(job.id, timeout=PATIENCE)
