@@ -128,6 +128,7 @@ pub enum Message {
     Survivor(Box<SurvivorMessage>),
     /// To every node: these tasks are cancelled, and their trails may not lead to all below them.
     CancelBelow(Vec<(JobId, TaskId)>, CancelMode),
+    Moves(MoveMessage),
     #[cfg(feature = "debugger")]
     Debug(Box<debug::Debug>),
 }
@@ -265,6 +266,41 @@ pub enum SurvivorMessage {
     Forget(Ticket),
 }
 
+/// About tasks that have long waited on one node, and may start sooner on another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MoveMessage {
+    /// Executor to owner: this many of its tasks wait. It replaces the last count.
+    Waiting(Shape, u32),
+    /// Owner to any node: report each slot that comes free for a while. Answered by `Vacancy`.
+    AskVacancy(Shape),
+    /// Whether such a task could start at once, or the asker's own are what keeps it out.
+    Vacancy(bool),
+    /// Owner to executor: bounce up to this many, with the name of this node.
+    GiveBack(Shape, u32, Option<PeerId>),
+}
+
+/// All that decides where a task could start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Shape {
+    #[serde(with = "crate::wire::word")]
+    pub client: u64,
+    pub milli_cpus: u32,
+    pub memory_mib: u32,
+    pub is_top: bool,
+}
+
+impl Shape {
+    pub fn of(spec: &Spec) -> Self {
+        let options = &spec.call.options;
+        Self {
+            client: options.tenant.client,
+            milli_cpus: options.milli_cpus,
+            memory_mib: options.process().memory.div_ceil(1 << 20).try_into().unwrap_or(u32::MAX),
+            is_top: spec.depth == 0,
+        }
+    }
+}
+
 /// The keywords of `cancel`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CancelMode {
@@ -363,6 +399,18 @@ pub struct Load {
     pub received: u32,
     /// The parts of that which other clients' tasks do not wait behind.
     pub backlogs: SmallVec<[Backlog; 1]>,
+    /// While every slot is taken, the clients that have only long tasks in theirs.
+    pub jams: Vec<Jam>,
+    /// What a new task could reserve with `memory=`.
+    pub reservable_mib: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Jam {
+    #[serde(with = "crate::wire::word")]
+    pub client: u64,
+    /// It is 1 if the shortest of those tasks takes an eighth of a second, and one more for each doubling.
+    pub level: u8,
 }
 
 /// What a report of load says of time. Both clocks are in microseconds, and wrap.
@@ -387,6 +435,30 @@ pub struct Backlog {
 }
 
 impl Load {
+    /// The client's level, or 0.
+    pub fn jam(&self, client: u64) -> u8 {
+        self.jams.iter().find(|jam| jam.client == client).map_or(0, |jam| jam.level)
+    }
+
+    /// The slots that no task has or waits for.
+    pub fn free(&self, slots: u32) -> u32 {
+        if self.jams.is_empty() { slots.saturating_sub(self.runnable) } else { 0 }
+    }
+
+    /// How many tasks of this shape could start at once, after `coming` others.
+    pub fn vacancies(&self, slots: u32, coming: u32, shape: Shape) -> u32 {
+        // Children go ahead of the deferred.
+        let passed = if shape.is_top { 0 } else { self.deferred };
+        let free = self.free(slots.saturating_add(passed)).min(slots).saturating_sub(coming);
+        let by_slots = free / shape.milli_cpus.div_ceil(1000).max(1);
+        match shape.memory_mib {
+            0 => by_slots,
+            // What those reserve is not known.
+            _ if coming > 0 => 0,
+            mib => by_slots.min(self.reservable_mib / mib),
+        }
+    }
+
     /// `runnable` and `nested`, as they count against this client. Others' backlogs only fill the slots.
     pub fn before(&self, client: u64, slots: u32) -> (u32, u32) {
         let (mut runnable, mut nested, mut taken) = (self.runnable, self.nested, 0);

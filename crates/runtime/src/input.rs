@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use hopstep_protocol::peer::{Abort, Message};
+use hopstep_protocol::peer::{Abort, Message, MoveMessage};
 use hopstep_protocol::saved::{Assigned, JobStatus};
 use hopstep_protocol::worker::{FromWorker, Reply};
 use hopstep_protocol::{JobId, Lapse, Member, ObjectId, PeerId, WorkerId};
 
-use crate::cluster::{balance, peers};
+use crate::cluster::{balance, peers, vacancies, waiting};
 use crate::lanes::LaneId;
 use crate::requests::Goal;
 use crate::{
@@ -45,6 +45,12 @@ impl<H: Host> Runtime<H> {
             Message::Absent(life, patience) => self.peers.note_witnessed(life, patience, self.now),
             Message::Load(load, stamp) => balance::note_load(self, from, load, stamp),
             Message::HasWork => self.balance.note_has_work(from),
+            Message::Moves(message) => match message {
+                MoveMessage::Waiting(shape, count) => vacancies::note_waiting(self, from, shape, count),
+                MoveMessage::AskVacancy(shape) => waiting::answer_for_vacancy(self, from, shape),
+                MoveMessage::Vacancy(has_one) => vacancies::take_answer(self, from, has_one),
+                MoveMessage::GiveBack(shape, count, to) => waiting::give_back(self, from, shape, count, to),
+            },
             Message::NeedBlob(blob) => blobs::serve_blob(self, from, blob),
             Message::Blob(blob) => blobs::store_blob(self, blob),
             Message::NoBlob(blob) => blobs::take_no_blob(self, from, blob),
@@ -179,6 +185,8 @@ impl<H: Host> Runtime<H> {
         saved::jobs_lost_peer(self, peer);
         survey::surveys_lost_peer(self, peer);
         self.balance.forget(peer);
+        self.vacancies.forget(peer);
+        self.waiting.forget(peer);
         self.outbox.forget(peer);
         workers::drain_lane(self, LaneId::Client(peer.0));
     }

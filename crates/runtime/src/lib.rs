@@ -56,7 +56,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 pub use survey::{StackOrder, Totals};
 
-use crate::cluster::{arrival_rate, balance, outbox, peers};
+use crate::cluster::{arrival_rate, balance, outbox, peers, vacancies, waiting};
 use crate::timers::Alarm;
 
 pub struct Settings {
@@ -103,6 +103,8 @@ pub struct Runtime<H: Host> {
     pub timers: timers::Timers<<H::Agent as Records>::Alarm>,
     pub peers: peers::Peers,
     balance: balance::Balance,
+    waiting: waiting::Waiting,
+    vacancies: vacancies::Vacancies,
     arrival_rate: arrival_rate::ArrivalRate,
     outbox: outbox::Outbox,
     pub blobs: blobs::Blobs,
@@ -142,6 +144,8 @@ impl<H: Host> Runtime<H> {
             timers: Default::default(),
             peers: Default::default(),
             balance: Default::default(),
+            waiting: Default::default(),
+            vacancies: Default::default(),
             arrival_rate: Default::default(),
             outbox: Default::default(),
             blobs: Default::default(),
@@ -194,6 +198,7 @@ impl<H: Host> Runtime<H> {
             }
             executor::fill_slots(self);
             balance::balance_load(self);
+            vacancies::fill_vacancies(self);
             objects::free_unheld(self);
             agent::settle(self);
             if self.inbox.is_empty() && self.owner.is_settled() && self.objects.is_settled() {
@@ -217,6 +222,8 @@ impl<H: Host> Runtime<H> {
             // The end of the turn finds it no longer set.
             Alarm::Outbox | Alarm::Contents(_) => {}
             Alarm::Balance | Alarm::Deadlock => self.balance.note_input(),
+            Alarm::Waiting => waiting::tell_owners(self),
+            Alarm::Vacancies => vacancies::look_again(self),
             Alarm::Stuck(worker) => workers::check_stuck(self, worker),
             Alarm::Admission => executor::admit_if_stalled(self),
             Alarm::Fence => executor::look_for_lease(self),

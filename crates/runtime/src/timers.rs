@@ -21,6 +21,8 @@ pub enum Alarm<A> {
     Tick,
     Outbox,
     Balance,
+    Waiting,
+    Vacancies,
     Deadlock,
     Stuck(WorkerId),
     Admission,

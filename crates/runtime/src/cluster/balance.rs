@@ -6,12 +6,13 @@
 use std::time::Duration;
 
 use hopstep_protocol::PeerId;
-use hopstep_protocol::peer::{Leeway, Load, Message, Stamp, Verdict};
+use hopstep_protocol::peer::{Leeway, Load, Message, Shape, Stamp, Verdict};
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
 use super::load::own_load;
 use super::round_trip::{RoundTrip, UsualRoundTrip};
+use super::waiting;
 use crate::timers::Alarm;
 use crate::workers::thrift;
 use crate::{Host, Runtime, executor};
@@ -36,6 +37,10 @@ const FAR_PATIENCE: Duration = Duration::from_millis(100);
 const STAMP_EVERY: Duration = Duration::from_millis(50);
 /// How many more neighbours hear of our queue at each look.
 const OFFERS_AT_ONCE: usize = 2;
+/// A node is passed over while a neighbour's jam is this many levels lower, so that its slots turn eight times as fast.
+const JAM_MARGIN: u8 = 3;
+/// How long a slot is kept for a task that another node has been told to give back. It may have started there.
+const PROMISE_FOR: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 struct Link {
@@ -45,6 +50,11 @@ struct Link {
     sent: u32,
     /// When it was sent the first task that it has yet to report.
     owes_since: Duration,
+    /// How many more are on their way to it from other nodes, and until when they count.
+    promised: u32,
+    promised_until: Duration,
+    /// Until when it wants to hear of each vacancy here.
+    seeks_until: Duration,
     /// Our last report, and how many tasks it has sent us.
     told: Load,
     next_stamp: Duration,
@@ -60,6 +70,10 @@ struct Link {
 impl Link {
     fn unreported(&self) -> u32 {
         self.sent.wrapping_sub(self.heard.received)
+    }
+
+    fn promised(&self, now: Duration) -> u32 {
+        if now < self.promised_until { self.promised } else { 0 }
     }
 }
 
@@ -89,7 +103,16 @@ impl Balance {
         if link.unreported() == 0 {
             link.owes_since = now;
         }
-        link.sent = link.sent.wrapping_add(1);
+        (link.sent, link.promised) = (link.sent.wrapping_add(1), link.promised.saturating_sub(1));
+    }
+
+    pub(super) fn note_promised(&mut self, to: PeerId, count: u32, now: Duration) {
+        let link = self.links.entry(to).or_default();
+        (link.promised, link.promised_until) = (link.promised(now).saturating_add(count), now + PROMISE_FOR);
+    }
+
+    pub(super) fn note_seeker(&mut self, from: PeerId, until: Duration) {
+        self.links.entry(from).or_default().seeks_until = until;
     }
 
     pub fn note_received(&mut self, from: PeerId) {
@@ -117,7 +140,8 @@ pub fn refresh_own_load(rt: &mut Runtime<impl Host>) {
 }
 
 pub fn note_load(rt: &mut Runtime<impl Host>, from: PeerId, load: Load, stamp: Stamp) {
-    let has_free_slot = load.runnable < slots_of(rt, from);
+    let has_free_slot = load.free(slots_of(rt, from)) > 0;
+    rt.vacancies.note_report(from);
     let link = rt.balance.links.entry(from).or_default();
     (link.heard, link.heard_at) = (load, rt.now);
     link.round_trip.note(stamp, rt.now, &mut rt.balance.usual_round_trip);
@@ -137,7 +161,11 @@ pub fn pressure(rt: &Runtime<impl Host>, peer: PeerId, client: u64) -> u64 {
     let passed =
         if rt.me.is_guest() { 0 } else { link.heard.deferred_before(client).saturating_sub(2 * slots) };
     let ahead = link.heard.before(client, slots).0.saturating_sub(passed);
-    let reported = (u64::from(ahead) * FULL) >> halvings.min(63);
+    // A node says when a jam is over, so that report does not age.
+    let reported = match link.heard.jam(client) {
+        0 => (u64::from(ahead) * FULL) >> halvings.min(63),
+        _ => u64::from(ahead.max(slots)) * FULL,
+    };
     let silent = (rt.now - link.heard_at.max(link.owes_since)).as_micros() / HALF_LIFE.as_micros();
     let weight = (silent as u64).clamp(1, MOST_WEIGHT);
     let queued = reported + u64::from(link.unreported()) * weight * FULL;
@@ -149,6 +177,26 @@ pub fn pressure(rt: &Runtime<impl Host>, peer: PeerId, client: u64) -> u64 {
 pub fn is_slow(rt: &Runtime<impl Host>, peer: PeerId) -> bool {
     let link = rt.balance.links.get(&peer);
     link.is_some_and(|link| link.round_trip.in_tasks(rt.now, &rt.balance.usual_round_trip) >= 1.0)
+}
+
+pub(super) fn jam_at(rt: &Runtime<impl Host>, peer: PeerId, client: u64) -> u8 {
+    rt.balance.links.get(&peer).map_or(0, |link| link.heard.jam(client))
+}
+
+/// Whether the client's tasks keep this node's slots many times as long as those of a neighbour that is large enough.
+pub fn is_passed_over(rt: &Runtime<impl Host>, peer: PeerId, client: u64, milli_cpus: u32) -> bool {
+    jam_at(rt, peer, client).checked_sub(JAM_MARGIN).is_some_and(|most| {
+        let fits = |other| slots_of(rt, other) >= milli_cpus.div_ceil(1000);
+        rt.peers.neighbours.iter().any(|other| jam_at(rt, *other, client) <= most && fits(*other))
+    })
+}
+
+/// How many tasks of this shape could start there at once, by its last report.
+pub(super) fn vacancies_at(rt: &Runtime<impl Host>, peer: PeerId, shape: Shape) -> u32 {
+    rt.balance.links.get(&peer).map_or(0, |link| {
+        let coming = link.unreported().saturating_add(link.promised(rt.now));
+        link.heard.vacancies(slots_of(rt, peer), coming, shape)
+    })
 }
 
 fn patience(rt: &Runtime<impl Host>) -> Duration {
@@ -165,6 +213,7 @@ pub fn has_room(rt: &Runtime<impl Host>, peer: PeerId, client: u64, depth: u32) 
             link.heard.backlogs.iter().all(|it| it.client != client) && !link.heard.backlogs.is_empty();
         let room = QUEUE_PER_SLOT * slots * (1 + u32::from(has_batch_beside));
         link.unreported().saturating_add(if depth == 0 { runnable } else { nested }) < room
+            && (link.heard.jams.is_empty() || !is_passed_over(rt, peer, client, 1000))
     })
 }
 
@@ -173,6 +222,9 @@ pub fn balance_load(rt: &mut Runtime<impl Host>) {
         return;
     }
     let load = own_load(rt);
+    if load.deferred > 0 || rt.lanes.has_production_queue() {
+        waiting::watch_queues(rt);
+    }
     if rt.now < rt.balance.next_look {
         if rt.lanes.has_production_queue()
             || rt.balance.links.iter().any(|(peer, link)| is_misled(rt, *peer, link, &load))
@@ -204,7 +256,19 @@ fn is_misled(rt: &Runtime<impl Host>, peer: PeerId, link: &Link, load: &Load) ->
         overrated(told.0, truth.0) || overrated(told.1, truth.1)
     };
     let mut clients = link.told.backlogs.iter().map(|backlog| backlog.client).chain([LIGHT_CLIENT]);
-    peer != rt.me && (clients.any(misleads) || link.has_work && load.runnable < rt.slots)
+    let has_eased = link.told.jams.iter().any(|jam| load.jam(jam.client) < jam.level);
+    let misses_vacancy = || {
+        let is_more = |is_top| {
+            let shape = Shape { is_top, ..Shape::default() };
+            load.vacancies(rt.slots, 0, shape) > link.told.vacancies(rt.slots, unreported, shape)
+        };
+        is_more(true) || is_more(false) || load.reservable_mib > link.told.reservable_mib
+    };
+    peer != rt.me
+        && (clients.any(misleads)
+            || has_eased
+            || link.has_work && load.free(rt.slots) > 0
+            || rt.now < link.seeks_until && misses_vacancy())
 }
 
 /// Bounces tasks that have waited long to idle neighbours, and tells the others that there is work here.
@@ -230,7 +294,7 @@ fn shed_load(rt: &mut Runtime<impl Host>) {
     for &peer in &others {
         let slots = slots_of(rt, peer);
         let link = rt.balance.links.entry(peer).or_default();
-        let free = slots.saturating_sub(link.heard.runnable.saturating_add(link.unreported()));
+        let free = link.heard.free(slots).saturating_sub(link.unreported());
         let moved = waited.split_off(waited.len().saturating_sub(free as usize));
         link.heard.runnable += moved.len() as u32;
         moved
@@ -258,7 +322,7 @@ pub fn report_load(rt: &mut Runtime<impl Host>) {
         let Some(link) = rt.balance.links.get_mut(&peer) else { continue };
         link.has_traffic = false;
         let load = Load { received: link.received, ..own.clone() };
-        let answers_offer = link.has_work && load.runnable < rt.slots;
+        let answers_offer = link.has_work && load.free(rt.slots) > 0;
         link.has_work &= !answers_offer;
         if load != link.told || answers_offer || rt.now >= link.next_stamp {
             (link.told, link.next_stamp) = (load.clone(), rt.now + STAMP_EVERY);

@@ -2,20 +2,34 @@
 //!
 //! No client waits behind another's long queue, so each such is listed apart.
 
-use hopstep_protocol::peer::{Backlog, Load};
+use std::time::Duration;
+
+use hopstep_protocol::peer::{Backlog, Jam, Load};
+use hopstep_protocol::worker::Readiness;
 use smallvec::SmallVec;
 
 use super::balance::QUEUE_PER_SLOT;
+use crate::workers::Worker;
 use crate::{Host, Runtime, executor};
 
 /// A client's queue is listed from this length for each slot, and so many at most.
 const LONG_QUEUE_PER_SLOT: u32 = 8;
 const MOST_LONG_QUEUES: usize = 8;
+/// A turn of this length makes a jam of level 1.
+const JAM_TURN: Duration = Duration::from_millis(125);
 
 pub(super) fn own_load(rt: &Runtime<impl Host>) -> Load {
-    let in_workers: u32 = executor::busy_in_production(rt).map(|(_, worker)| worker.runnable).sum();
+    let (mut in_workers, mut has_long_turn) = (0, false);
+    for (_, worker) in executor::busy_in_production(rt) {
+        in_workers += worker.runnable;
+        has_long_turn |= likely_turn(worker, rt.now) >= JAM_TURN;
+    }
     let deferred = rt.executor.deferred() as u32;
     let mut load = Load { runnable: in_workers + deferred, deferred, ..Load::default() };
+    load.reservable_mib = (rt.executor.reservable() >> 20).try_into().unwrap_or(u32::MAX);
+    if has_long_turn {
+        load.jams = jams(rt);
+    }
     let mut all = SmallVec::<[Backlog; 4]>::new();
     for (client, is_low, queue) in rt.lanes.client_queues() {
         let (runnable, nested) = (queue.len() as u32, queue.nested() as u32);
@@ -40,6 +54,38 @@ pub(super) fn own_load(rt: &Runtime<impl Host>) -> Load {
     }
     load.backlogs.extend(all);
     load
+}
+
+/// The last turn counts too, or a stream of long tasks would seem quick as each began. A start-up is the same anywhere.
+fn likely_turn(worker: &Worker, now: Duration) -> Duration {
+    if worker.readiness == Readiness::Ready {
+        worker.last_turn.max(now - worker.turn_began)
+    } else {
+        Duration::ZERO
+    }
+}
+
+fn jams(rt: &Runtime<impl Host>) -> Vec<Jam> {
+    let holders = executor::busy_in_production(rt).map(|(_, worker)| worker);
+    let holders = holders.filter(|worker| !worker.is_aside || worker.is_in_long_turn(rt.now));
+    // Work of low priority holds no slot against other work.
+    let is_full_for = [false, true].map(|is_low| {
+        let rivals = holders.clone().filter(|worker| is_low || !worker.profile.is_low);
+        rivals.map(|worker| u64::from(worker.milli_cpus)).sum::<u64>() >= u64::from(rt.slots) * 1000
+    });
+    let mut jams = Vec::<Jam>::new();
+    for worker in holders.filter(|worker| is_full_for[usize::from(worker.profile.is_low)]) {
+        let turns = likely_turn(worker, rt.now).as_millis() / JAM_TURN.as_millis();
+        let (client, level) = (worker.profile.client, turns.checked_ilog2().map_or(0, |it| it as u8 + 1));
+        match jams.iter_mut().find(|jam| jam.client == client) {
+            Some(jam) => jam.level = jam.level.min(level),
+            None => jams.push(Jam { client, level }),
+        }
+    }
+    jams.retain(|jam| jam.level > 0);
+    jams.sort_unstable_by_key(|jam| (std::cmp::Reverse(jam.level), jam.client));
+    jams.truncate(MOST_LONG_QUEUES);
+    jams
 }
 
 fn backlog_of(all: &mut SmallVec<[Backlog; 4]>, client: u64) -> &mut Backlog {

@@ -7,3 +7,5 @@ mod neighbours;
 pub mod outbox;
 pub mod peers;
 mod round_trip;
+pub mod vacancies;
+pub mod waiting;

@@ -21,8 +21,7 @@ const CLIENT_FAR: usize = 4 * GROUP;
 pub(super) fn choose(me: PeerId, mut nodes: Vec<PeerId>, dedicated: &[PeerId]) -> (Vec<PeerId>, usize) {
     // Low bits first, as the backbone's groups share those. So most of these links are open anyway.
     let closeness = |centre: PeerId| move |it: PeerId| (it.0 ^ centre.0).reverse_bits();
-    // Rendezvous hashing: a change of membership moves few links.
-    let luck = |it: PeerId| FxBuildHasher.hash_one(it.0 ^ me.0);
+    let luck = |it: PeerId| luck(me, it);
     let mut chosen = Vec::new();
     if me.is_guest() {
         while chosen.len() < CLIENT_NEAR + CLIENT_FAR
@@ -36,6 +35,16 @@ pub(super) fn choose(me: PeerId, mut nodes: Vec<PeerId>, dedicated: &[PeerId]) -
     }
     let near = chosen.len().min(if me.is_guest() { CLIENT_NEAR } else { NODE_NEAR });
     (chosen, near)
+}
+
+/// The next `count` nodes to turn to. They are always the same, so that an owner's links stay few.
+pub(super) fn choose_strangers(me: PeerId, mut nodes: Vec<PeerId>, count: usize) -> Vec<PeerId> {
+    take_best(&mut nodes, count, &[], |it| luck(me, it))
+}
+
+/// Rendezvous hashing: a change of membership moves few links.
+fn luck(me: PeerId, node: PeerId) -> u64 {
+    FxBuildHasher.hash_one(node.0 ^ me.0)
 }
 
 fn take_best(

@@ -64,6 +64,11 @@ impl Peers {
         self.gone.contains_key(&peer)
     }
 
+    /// Whether it is a node that takes work which another could do.
+    pub fn is_willing(&self, peer: PeerId) -> bool {
+        self.live.get(&peer).is_some_and(|it| !it.quiet && !it.is_draining) && !self.dedicated.contains(&peer)
+    }
+
     /// `None` for a name that has never joined, `Some(None)` for one that is lost.
     pub fn named(&self, name: &str) -> Option<Option<PeerId>> {
         self.names.get(name).copied()

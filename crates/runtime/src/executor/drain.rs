@@ -13,7 +13,9 @@ pub fn hand_on_queue(rt: &mut Runtime<impl Host>) {
     let others = rt.peers.live.values().filter(|node| !node.is_draining && !node.quiet);
     let Some(most_slots) = others.map(|node| node.slots).max() else { return };
     let movable = rt.executor.attempts.iter().filter(|(_, attempt)| {
-        matches!(attempt.state, AttemptState::Queued { .. })
+        // One that other nodes have declined may need this node's memory.
+        let is_deferred = attempt.state == AttemptState::Deferred && attempt.leeway == Leeway::PassOn;
+        (matches!(attempt.state, AttemptState::Queued { .. }) || is_deferred)
             && attempt.debug.lane().is_none()
             && attempt.spec.call.options.node.is_none()
             && attempt.spec.call.options.milli_cpus <= most_slots * 1000

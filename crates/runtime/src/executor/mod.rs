@@ -117,6 +117,17 @@ impl<A: Records> Executor<A> {
         self.admission.deferred_by_client()
     }
 
+    /// The bytes that a new task could reserve with `memory=`.
+    pub fn reservable(&self) -> u64 {
+        self.admission.reservations.left()
+    }
+
+    /// Of the first `most` deferred attempts, those that lack memory.
+    pub fn short_of_memory(&self, most: usize) -> impl Iterator<Item = Ticket> {
+        let lacks = |it: &Ticket| !self.admission.reservations.has_room(*it, &self.attempts[it].spec);
+        self.admission.deferred().take(most).filter(lacks)
+    }
+
     pub fn has_leftovers(&self) -> bool {
         !self.tickets.is_empty()
             || !self.admission.is_empty()

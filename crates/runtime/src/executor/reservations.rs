@@ -49,6 +49,12 @@ impl Reservations {
         self.total + bytes <= limit && self.wanted.iter().find(may_start).is_none_or(leaves_room)
     }
 
+    /// What a newcomer could have, with nobody to pass.
+    pub fn left(&self) -> u64 {
+        let left = |limit| u128::from(limit).saturating_sub(self.total) as u64;
+        if self.wanted.is_empty() { self.limit.map_or(u64::MAX, left) } else { 0 }
+    }
+
     pub fn total(&self) -> u128 {
         self.total
     }

@@ -189,7 +189,7 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
             is_dedicated,
             avoided.has_zone(&node.zone),
             gave_back,
-            pressure,
+            (balance::is_passed_over(rt, **peer, client, options.milli_cpus), pressure),
             is_far,
         )
     };

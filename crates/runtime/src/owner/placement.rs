@@ -1,6 +1,6 @@
 //! Choosing a node for each task that is ready, and sending it there.
 
-use hopstep_protocol::peer::{Dep, Haste, Message, Run};
+use hopstep_protocol::peer::{Dep, Haste, Message, Run, Shape};
 use hopstep_protocol::{Failure, Outcome, PeerId, TaskId};
 use rand::RngExt;
 
@@ -8,7 +8,7 @@ use super::choice::{Choice, JOIN_PATIENCE};
 use super::{Owned, OwnedState, backups, choice, deadlines, large_arguments, tasks};
 use crate::agent::DebugTask;
 use crate::cluster::balance::FULL;
-use crate::cluster::{balance, outbox};
+use crate::cluster::{balance, outbox, vacancies};
 use crate::lanes::LaneId;
 use crate::objects::INLINE_BYTES;
 use crate::queue::DepthQueue;
@@ -75,7 +75,8 @@ fn place_queue(rt: &mut Runtime<impl Host>, client: u64, queue: &mut DepthQueue<
                 .filter(|(node, _)| spread || *node != rt.me)
                 .or_else(|| {
                     Some((least_loaded(rt, client, depth, spread, siblings)?, rt.arrival_rate.longest_run()))
-                });
+                })
+                .or_else(|| Some((vacancies::find(rt, Shape::of(&rt.owner.tasks[&task].spec))?, 1)));
             let Some((node, left)) = next else { break };
             run = Some((node, left - 1));
             if parents.len() == PARENTS_TOGETHER * (NEAR + 1) {
@@ -153,13 +154,12 @@ pub(super) fn place_bounced(rt: &mut Runtime<impl Host>, task: TaskId, from: Pee
 
 /// A bounce names one of the executor's neighbours, which are mostly ours too.
 fn can_take(rt: &Runtime<impl Host>, idle: PeerId, task: TaskId) -> bool {
-    let (Some(owned), Some(node)) = (rt.owner.tasks.get(&task), rt.peers.live.get(&idle)) else {
-        return false;
-    };
-    let is_willing = !node.quiet && !node.is_draining && !rt.peers.dedicated.contains(&idle);
+    let Some(owned) = rt.owner.tasks.get(&task).filter(|_| rt.peers.is_willing(idle)) else { return false };
     let (depth, client) = (owned.spec.depth, owned.spec.call.options.tenant.client);
+    let node = &rt.peers.live[&idle];
+    let fits = node.slots >= owned.spec.call.options.milli_cpus.div_ceil(1000);
     let is_avoided = owned.avoided.as_ref().is_some_and(|it| it.has(idle) || it.has_zone(&node.zone));
-    is_willing && !is_avoided && balance::has_room(rt, idle, client, depth) && !balance::is_slow(rt, idle)
+    fits && !is_avoided && balance::has_room(rt, idle, client, depth) && !balance::is_slow(rt, idle)
 }
 
 /// Without `spread`, a task stays here unless that is clearly worse.

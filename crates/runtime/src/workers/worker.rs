@@ -62,6 +62,7 @@ pub struct Worker {
     turns: u32,
     pub still_ticks: u32,
     pub turn_began: Duration,
+    pub last_turn: Duration,
     /// Its last turn was short, so the next is likely to be.
     pub is_quick: bool,
     last_running: Option<Ticket>,
@@ -100,6 +101,7 @@ impl Worker {
             turns: 0,
             still_ticks: 0,
             turn_began: now,
+            last_turn: Duration::ZERO,
             is_quick: false,
             last_running: None,
             has_woken_tasks: false,
@@ -177,6 +179,7 @@ impl Worker {
     pub(super) fn end_turn(&mut self, now: Duration) {
         self.turns += 1;
         self.is_quick = !self.is_in_long_turn(now);
+        self.last_turn = now - self.turn_began.max(self.starting.end);
         (self.still_ticks, self.turn_began, self.is_aside) = (0, now, false);
     }
 
