@@ -8,7 +8,7 @@ use hopstep_protocol::timing::GRACE;
 use hopstep_protocol::{Member, PeerId, Zone};
 use rustc_hash::FxHashMap;
 
-use super::neighbours;
+use super::neighbours::{self, Candidate};
 use crate::{Host, Runtime, agent, objects, owner};
 
 /// How long a task waits for a lost node, if no other can take it. That is time for a machine to start again.
@@ -126,9 +126,14 @@ impl Peers {
         if !self.neighbours.is_empty() {
             return;
         }
-        let answering =
-            self.live.iter().filter(|(_, node)| !node.quiet && !node.is_draining).map(|(peer, _)| *peer);
-        (self.neighbours, self.near) = neighbours::choose(me, answering.collect(), &self.dedicated);
+        let answering = self.live.iter().filter(|(_, node)| !node.quiet && !node.is_draining);
+        let nodes = answering.map(|(&peer, node)| Candidate {
+            peer,
+            zone: &node.zone,
+            is_dedicated: self.dedicated.contains(&peer),
+        });
+        let zone = self.live.get(&me).map_or("", |node| &node.zone);
+        (self.neighbours, self.near) = neighbours::choose(me, zone, nodes.collect());
         // The last node to drain still has to run its tasks' children.
         if self.neighbours.is_empty() && self.live.contains_key(&me) {
             (self.neighbours, self.near) = (vec![me], 1);
