@@ -120,7 +120,7 @@ def test_undebugged_engineers_run_their_jobs_with_no_session(shared_cluster):
     assert report["commands"]["into"]["count"] == 0
 
 
-@pytest.mark.parametrize("fault", ["kill", "freeze"])
+@pytest.mark.parametrize("fault", ["kill", "freeze", "slow"])
 def test_every_answer_is_right_through_an_outage(fault):
     options = ["--nodes", 5, "--workers", 1, "--rate", 500, "--duration", 8, "--sessions", 0]
     report = bench(*options, "--fault", f"{fault}:n3@1")

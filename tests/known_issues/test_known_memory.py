@@ -9,25 +9,6 @@ from support import PATIENCE, eventually
 from traces import lines, note, until
 
 
-@known("only tasks that wait for a slot are handed on", always=False)
-def test_tasks_that_wait_for_memory_move_to_an_idle_node(make_cluster, tmp_path):
-    @hopstep.remote(memory=700 << 20, node="n0")
-    def long():
-        note(tmp_path / "began")
-        until((tmp_path / "over").exists)
-
-    make_cluster(2, 4, memory="1G")
-    holder = long.remote()
-    eventually(lambda: lines(tmp_path / "began"), PATIENCE)
-    # For the node to measure its memory.
-    time.sleep(2)
-    refs = [hopstep.remote(memory=700 << 20)(abs).remote(0) for _ in range(8)]
-    done = len(hopstep.wait(refs, num_returns=8, timeout=5)[0])
-    note(tmp_path / "over")
-    result([holder, *refs])
-    expect(done, 8)
-
-
 @known("a task that waits may be waiting for the one that lacks memory", always=False)
 def test_another_jobs_child_stays_out_of_a_waiting_tasks_memory(make_cluster, tmp_path):
     @hopstep.remote(memory=700 << 20, node="n0")

@@ -24,6 +24,7 @@ use crate::host::NodeHost;
 use crate::idle_watch::IdleWatch;
 use crate::memory::Measurements;
 use crate::metrics::{self, Scrape};
+use crate::pulse::Pulse;
 use crate::{Ending, admin};
 
 /// While every slot is busy, the network waits this long unless a worker calls, so that batches grow.
@@ -65,6 +66,7 @@ pub struct Driver {
     core_claim: CoreClaim,
     born: Instant,
     idle_watch: IdleWatch,
+    pulse: Pulse,
     drain: Option<Drain>,
     alarm: Pin<Box<Sleep>>,
     next_turn_by: Instant,
@@ -90,6 +92,7 @@ impl Driver {
             has_lease: true,
             born: Instant::now(),
             idle_watch: IdleWatch::new(Instant::now()),
+            pulse: Pulse::default(),
             core_claim: CoreClaim::default(),
             drain: None,
             next_turn_by: Instant::now() + LONGEST_SLEEP,
@@ -116,6 +119,7 @@ impl Driver {
         if self.drain.as_mut().is_some_and(|drain| drain.is_over(&mut self.runtime, now)) {
             return Ready(Ok(Ending::Left));
         }
+        self.pulse.take_if_due(&mut self.runtime);
         self.runtime.settle();
         self.runtime.host.workers.flush();
         self.runtime.host.net.flush();
@@ -260,8 +264,12 @@ impl Driver {
             self.exits = self.runtime.host.workers.drain(context, &mut self.from_workers);
         }
         for (worker, message) in self.from_workers.drain(..self.from_workers.len().min(WORKER_MESSAGES)) {
-            if let FromWorker::Loading(..) = message {
-                self.runtime.host.stacks.prepare(worker, &self.runtime.host.workers);
+            match message {
+                FromWorker::Loading(..) => {
+                    self.runtime.host.stacks.prepare(worker, &self.runtime.host.workers)
+                }
+                FromWorker::Pulse => self.pulse.note_answer(worker, self.runtime.now),
+                _ => {}
             }
             self.runtime.on_worker(worker, message);
         }
@@ -291,9 +299,10 @@ impl Driver {
 
     /// Moving a timer is dearer than waking early once, so the alarm is never put back before it rings.
     fn set_alarm(&mut self, context: &mut Context, now: Instant) -> Poll<()> {
-        let wanted = self.runtime.next_wake().and_then(|wake| self.born.checked_add(wake));
+        let wakes = [self.runtime.next_wake(), self.pulse.due()].into_iter().flatten();
+        let wanted = wakes.filter_map(|wake| self.born.checked_add(wake));
         let longest = if self.is_draining() { drain::LOOK_EVERY } else { LONGEST_SLEEP };
-        let due = wanted.into_iter().fold(now + longest, Instant::min);
+        let due = wanted.fold(now + longest, Instant::min);
         if due <= now {
             return Ready(());
         }

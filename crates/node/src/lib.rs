@@ -13,6 +13,7 @@ mod life;
 mod memory;
 mod metrics;
 mod process_sizes;
+mod pulse;
 mod stacks;
 mod workers;
 

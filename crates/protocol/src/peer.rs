@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use crate::debug;
 use crate::saved::{JobRequest, JobStatus, Submitted};
 use crate::survey::SurveyMessage;
+use crate::usage::Lag;
 use crate::{
     Blob, BlobId, Failure, JobId, ObjectId, Outcome, Payload, PeerId, Printed, Spec, TaskId, Ticket,
 };
@@ -403,6 +404,7 @@ pub struct Load {
     pub jams: Vec<Jam>,
     /// What a new task could reserve with `memory=`.
     pub reservable_mib: u32,
+    pub lag: Lag,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

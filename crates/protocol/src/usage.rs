@@ -22,8 +22,33 @@ pub struct Usage {
     pub functions: Vec<FunctionUsage>,
     /// The longest time within `WINDOW` for which the node took in no message.
     pub stall: Duration,
+    pub lag: Lag,
     /// The few that have run longest, of those that wait for no other task.
     pub old_tasks: Vec<OldTask>,
+}
+
+/// How many milliseconds a node's workers have lately taken to answer it. That does not depend on their tasks.
+///
+/// It is 0 for a node with no worker, and otherwise at least 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Lag(pub u16);
+
+impl Lag {
+    /// The median of those that are known, or of two the shorter.
+    pub fn usual(lags: impl IntoIterator<Item = Self>) -> Self {
+        let mut known: Vec<_> = lags.into_iter().filter(|lag| lag.0 > 0).collect();
+        known.sort_unstable();
+        known.get(known.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    }
+
+    /// A busy core costs a few milliseconds. Where all are slow, none is.
+    pub fn is_slow_beside(self, usual: Self) -> bool {
+        u32::from(self.0) >= 10 + 4 * u32::from(usual.0)
+    }
+
+    pub fn may_be_slow(self) -> bool {
+        self.is_slow_beside(Self(1))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

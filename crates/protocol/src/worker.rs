@@ -100,6 +100,8 @@ pub enum ToWorker {
     Recall(Ticket),
     /// Answers `LongImport`: a fork server is making the same imports, so give way if that is still harmless.
     GiveWay,
+    /// Answered at once by `Pulse`, whatever its tasks do.
+    Pulse,
     /// Only straight after `Setup`: import these modules before any task starts, or else exit.
     #[cfg(feature = "debugger")]
     Import(Vec<String>),
@@ -266,6 +268,7 @@ pub enum FromWorker {
     /// It waits to be killed, having called no task, and another worker is to have them. That one's libraries must be
     /// imported under these variables.
     GivesWay(crate::Variables),
+    Pulse,
     #[cfg(feature = "debugger")]
     Debug(Box<debug::FromTracer>),
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hopstep_protocol::peer::{Abort, Message, MoveMessage};
 use hopstep_protocol::saved::{Assigned, JobStatus};
+use hopstep_protocol::usage::Lag;
 use hopstep_protocol::worker::{FromWorker, Reply};
 use hopstep_protocol::{JobId, Lapse, Member, ObjectId, PeerId, WorkerId};
 
@@ -151,7 +152,7 @@ impl<H: Host> Runtime<H> {
             FromWorker::Finished { ticket, ending, spent } => executor::finish(self, ticket, ending, spent),
             FromWorker::LongTurn(function) => self.executor.note_long_turn(function),
             FromWorker::Readiness(readiness) => self.workers.note_readiness(worker, readiness, self.now),
-            FromWorker::Imports(..) | FromWorker::LongImport(_) => {}
+            FromWorker::Imports(..) | FromWorker::LongImport(_) | FromWorker::Pulse => {}
             FromWorker::GivesWay(_) => executor::start_elsewhere(self, worker),
             FromWorker::Leaving => workers::drain(self, worker),
             FromWorker::Interrupted(_) => self.workers.note_responsive(worker),
@@ -219,6 +220,11 @@ impl<H: Host> Runtime<H> {
     /// The driver has just gone this long without taking in a message.
     pub fn on_stall(&mut self, length: Duration) {
         self.tally.note_stall(length, self.now)
+    }
+
+    /// The driver has timed the workers that `worker_to_time` has named.
+    pub fn on_lag(&mut self, lag: Lag) {
+        self.balance.set_lag(lag)
     }
 
     pub fn on_memory(&mut self, memory: MemoryUse) {

@@ -1,6 +1,10 @@
 //! What a driver can ask of a runtime.
 
+use hopstep_protocol::WorkerId;
+use hopstep_protocol::worker::Readiness;
+
 use crate::cluster::balance;
+use crate::workers::Life;
 use crate::{Host, Runtime, Stats, Totals, agent, executor, objects, owner, room, survey};
 
 impl<H: Host> Runtime<H> {
@@ -82,6 +86,15 @@ impl<H: Host> Runtime<H> {
     /// Whether its one slot runs a stream of short tasks, none of them a light client's.
     pub fn keeps_one_core_busy(&self) -> bool {
         self.slots == 1 && self.arrival_rate.is_at_longest_run() && !executor::has_light_client(self)
+    }
+
+    /// The next worker, in turn, that nothing but its machine keeps from answering at once.
+    pub fn worker_to_time(&self, last: WorkerId) -> Option<WorkerId> {
+        let sound = self.workers.iter().filter(|(_, it)| {
+            let is_plain = it.lane.is_production() && !it.profile.is_low;
+            is_plain && it.life == Life::Serving && it.readiness == Readiness::Ready
+        });
+        sound.map(|(id, _)| *id).min_by_key(|id| (*id <= last, *id))
     }
 
     pub fn is_overloaded(&self) -> bool {

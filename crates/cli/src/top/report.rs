@@ -8,7 +8,7 @@ use anyhow::Result;
 use hopstep_client::{Surveyor, Tool};
 use hopstep_protocol::PeerId;
 use hopstep_protocol::survey::{Answer, Question, Response, Survey};
-use hopstep_protocol::usage::{Activity, FunctionUsage, Histogram, Usage};
+use hopstep_protocol::usage::{Activity, FunctionUsage, Histogram, Lag, Usage};
 use serde::Serialize;
 
 use crate::table::cell;
@@ -56,6 +56,8 @@ pub struct NodeRow {
     pub counts: Counts,
     pub paused: u64,
     pub stalled_seconds: f64,
+    pub lag_ms: Option<u16>,
+    pub slow: bool,
     pub memory_used: Option<u64>,
     pub memory_total: Option<u64>,
 }
@@ -141,6 +143,10 @@ impl Report {
             nodes.push(NodeRow::new(name, usage.as_ref()));
             usage.into_iter().for_each(|usage| add(usage, &mut clients, &mut functions));
         }
+        let usual = Lag::usual(nodes.iter().filter_map(|row| row.lag_ms.map(Lag)));
+        for row in &mut nodes {
+            row.slow = row.lag_ms.is_some_and(|millis| Lag(millis).is_slow_beside(usual));
+        }
         // Most of a flood waits in its client.
         let busy = clients.iter().filter(|(peer, sum)| peer.is_guest() && sum.activity.weight().0 > 0);
         let busy = busy.map(|(peer, _)| *peer).collect();
@@ -202,6 +208,8 @@ impl NodeRow {
             counts: activity.into(),
             paused: usage.paused,
             stalled_seconds: usage.stall.as_secs_f64(),
+            lag_ms: Some(usage.lag.0).filter(|millis| *millis > 0),
+            slow: false,
             memory_used: usage.memory.map(|memory| memory.used),
             memory_total: usage.memory.map(|memory| memory.total),
         }

@@ -59,6 +59,7 @@ pub fn summary(Report { nodes, clients, functions, old_tasks }: &Report) -> Vec<
     name("No answer from", |node| !node.answered);
     let longest = nodes.iter().map(|node| node.stalled_seconds).fold(0.0, f64::max);
     name(&format!("Stalled for up to {longest:.1}s in the last minute"), |node| node.stalled_seconds > 0.0);
+    name("Slow, and so given little work", |node| node.slow);
     name("Short of memory", |node| {
         node.memory_used
             .zip(node.memory_total)

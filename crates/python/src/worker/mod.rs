@@ -419,6 +419,10 @@ impl Worker {
                 }
                 ToWorker::GiveWay => imports::ask_to_give_way(),
                 ToWorker::Nudge => self.schedule.lock().resume_all(),
+                ToWorker::Pulse => {
+                    self.post(&FromWorker::Pulse);
+                    self.announce();
+                }
                 ToWorker::Interrupt(ticket) => self.interrupt(ticket),
                 ToWorker::Recall(ticket) => {
                     self.attempt(ticket).into_iter().for_each(|attempt| attempt.recall());

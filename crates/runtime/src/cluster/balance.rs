@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use hopstep_protocol::PeerId;
 use hopstep_protocol::peer::{Leeway, Load, Message, Shape, Stamp, Verdict};
+use hopstep_protocol::usage::Lag;
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
@@ -39,6 +40,10 @@ const STAMP_EVERY: Duration = Duration::from_millis(50);
 const OFFERS_AT_ONCE: usize = 2;
 /// A node is passed over while a neighbour's jam is this many levels lower, so that its slots turn eight times as fast.
 const JAM_MARGIN: u8 = 3;
+/// A node whose workers are slow to answer is taken to need this many times as long for each task.
+const SLOWDOWN: u64 = 10;
+/// The pressure on such a node while it is idle.
+pub const IDLE_BUT_SLOW: u64 = (SLOWDOWN - 1) * FULL;
 /// How long a slot is kept for a task that another node has been told to give back. It may have started there.
 const PROMISE_FOR: Duration = Duration::from_millis(200);
 
@@ -85,9 +90,37 @@ pub struct Balance {
     changed: bool,
     next_look: Duration,
     usual_round_trip: UsualRoundTrip,
+    lag: Lag,
+    /// Of this node and its links. It is kept up only while one of them may be slow.
+    usual_lag: Option<Lag>,
 }
 
 impl Balance {
+    pub fn lag(&self) -> Lag {
+        self.lag
+    }
+
+    pub fn set_lag(&mut self, lag: Lag) {
+        (self.lag, self.changed) = (lag, true);
+    }
+
+    #[inline]
+    fn note_lag(&mut self, before: Lag, lag: Lag) {
+        if before != lag && (self.usual_lag.is_some() || lag.may_be_slow()) {
+            self.compare_lags();
+        }
+    }
+
+    #[cold]
+    fn compare_lags(&mut self) {
+        let lags = self.links.values().map(|link| link.heard.lag);
+        self.usual_lag = lags.clone().any(Lag::may_be_slow).then(|| Lag::usual(lags));
+    }
+
+    fn lags(&self, link: &Link) -> bool {
+        self.usual_lag.is_some_and(|usual| link.heard.lag.is_slow_beside(usual))
+    }
+
     pub fn note_input(&mut self) {
         self.changed = true;
     }
@@ -125,7 +158,9 @@ impl Balance {
     }
 
     pub fn forget(&mut self, peer: PeerId) {
-        self.links.remove(&peer);
+        if let Some(link) = self.links.remove(&peer) {
+            self.note_lag(link.heard.lag, Lag::default());
+        }
     }
 }
 
@@ -136,16 +171,20 @@ pub fn is_saturated(rt: &Runtime<impl Host>) -> bool {
 pub fn refresh_own_load(rt: &mut Runtime<impl Host>) {
     let load = own_load(rt);
     let link = rt.balance.links.entry(rt.me).or_default();
+    let before = link.heard.lag;
     (link.heard, link.heard_at) = (Load { received: link.received, ..load }, rt.now);
+    rt.balance.note_lag(before, rt.balance.lag);
 }
 
 pub fn note_load(rt: &mut Runtime<impl Host>, from: PeerId, load: Load, stamp: Stamp) {
     let has_free_slot = load.free(slots_of(rt, from)) > 0;
     rt.vacancies.note_report(from);
     let link = rt.balance.links.entry(from).or_default();
+    let (before, lag) = (link.heard.lag, load.lag);
     (link.heard, link.heard_at) = (load, rt.now);
     link.round_trip.note(stamp, rt.now, &mut rt.balance.usual_round_trip);
     link.offered_work &= !has_free_slot;
+    rt.balance.note_lag(before, lag);
 }
 
 fn slots_of(rt: &Runtime<impl Host>, peer: PeerId) -> u32 {
@@ -170,13 +209,16 @@ pub fn pressure(rt: &Runtime<impl Host>, peer: PeerId, client: u64) -> u64 {
     let weight = (silent as u64).clamp(1, MOST_WEIGHT);
     let queued = reported + u64::from(link.unreported()) * weight * FULL;
     let round_trip = link.round_trip.in_tasks(rt.now, &rt.balance.usual_round_trip) * FULL as f32;
-    queued / u64::from(slots.max(1)) + round_trip as u64
+    let queued = queued / u64::from(slots.max(1));
+    round_trip as u64 + if rt.balance.lags(link) { IDLE_BUT_SLOW + SLOWDOWN * queued } else { queued }
 }
 
-/// Whether a task would lose more on the way to this peer than it gains by finding it idle.
+/// Whether a task would lose more on the way to this peer, or on it, than it gains by finding it idle.
 pub fn is_slow(rt: &Runtime<impl Host>, peer: PeerId) -> bool {
     let link = rt.balance.links.get(&peer);
-    link.is_some_and(|link| link.round_trip.in_tasks(rt.now, &rt.balance.usual_round_trip) >= 1.0)
+    link.is_some_and(|link| {
+        rt.balance.lags(link) || link.round_trip.in_tasks(rt.now, &rt.balance.usual_round_trip) >= 1.0
+    })
 }
 
 pub(super) fn jam_at(rt: &Runtime<impl Host>, peer: PeerId, client: u64) -> u8 {
@@ -256,7 +298,8 @@ fn is_misled(rt: &Runtime<impl Host>, peer: PeerId, link: &Link, load: &Load) ->
         overrated(told.0, truth.0) || overrated(told.1, truth.1)
     };
     let mut clients = link.told.backlogs.iter().map(|backlog| backlog.client).chain([LIGHT_CLIENT]);
-    let has_eased = link.told.jams.iter().any(|jam| load.jam(jam.client) < jam.level);
+    let has_eased = link.told.jams.iter().any(|jam| load.jam(jam.client) < jam.level)
+        || link.told.lag.may_be_slow() && load.lag < link.told.lag;
     let misses_vacancy = || {
         let is_more = |is_top| {
             let shape = Shape { is_top, ..Shape::default() };

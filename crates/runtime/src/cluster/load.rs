@@ -27,6 +27,7 @@ pub(super) fn own_load(rt: &Runtime<impl Host>) -> Load {
     let deferred = rt.executor.deferred() as u32;
     let mut load = Load { runnable: in_workers + deferred, deferred, ..Load::default() };
     load.reservable_mib = (rt.executor.reservable() >> 20).try_into().unwrap_or(u32::MAX);
+    load.lag = rt.balance.lag();
     if has_long_turn {
         load.jams = jams(rt);
     }

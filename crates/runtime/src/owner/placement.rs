@@ -7,7 +7,7 @@ use rand::RngExt;
 use super::choice::{Choice, JOIN_PATIENCE};
 use super::{Owned, OwnedState, backups, choice, deadlines, large_arguments, tasks};
 use crate::agent::DebugTask;
-use crate::cluster::balance::FULL;
+use crate::cluster::balance::{FULL, IDLE_BUT_SLOW};
 use crate::cluster::{balance, outbox, vacancies};
 use crate::lanes::LaneId;
 use crate::objects::INLINE_BYTES;
@@ -198,7 +198,10 @@ fn least_loaded(
     let (there, node) = if far.is_empty() {
         // Two different ones, or a node that has fallen silent would now and then have no rival.
         let other = rt.owner.turn + offset;
-        best(&[rt.owner.turn, other].map(|index| near[index % near.len()])).or_else(|| best(near))?
+        let of_two = best(&[rt.owner.turn, other].map(|index| near[index % near.len()]));
+        let is_sound =
+            |&(pressure, node): &(u64, PeerId)| pressure < IDLE_BUT_SLOW || !balance::is_slow(rt, node);
+        of_two.filter(is_sound).or_else(|| best(near))?
     } else {
         // Of equals the first wins, so in a large cluster work keeps to the nodes that are warm for it.
         best(near).into_iter().chain(best(far).map(|(pressure, node)| (pressure + FAR_COST, node))).min()?

@@ -228,6 +228,7 @@ pub(super) fn report_usage(rt: &Runtime<impl Host>) -> Usage {
         unsent: rt.owner.unsent() as u64,
         memory: rt.tally.memory,
         stall: rt.tally.stalls.iter().find(|it| rt.now < it.0 + WINDOW).map(|it| it.1).unwrap_or_default(),
+        lag: rt.balance.lag(),
         old_tasks: old_tasks(rt),
         clients: busiest(clients, |row| &row.activity),
         functions: busiest(functions, |row| &row.activity),

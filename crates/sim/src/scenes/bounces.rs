@@ -10,23 +10,28 @@ use hopstep_runtime::{Runtime, Settings};
 use super::{CLIENT, NODE, call, the_node};
 use crate::host::SimHost;
 
-const NODES: u64 = 200;
+pub const NODES: u64 = 200;
 
-fn client_with(tasks: usize) -> Runtime<SimHost> {
+pub fn client_with(tasks: usize) -> Runtime<SimHost> {
     let settings = Settings { me: CLIENT, name: "client".into(), slots: 0, user: String::new(), seed: 0 };
     let mut client = Runtime::new(settings, SimHost::new(CLIENT, NODE));
     for number in 1..=NODES {
         client.on_member(&Member { name: format!("n{number}"), peer: PeerId::node(number), ..the_node() });
     }
+    launch(&mut client, tasks);
+    client
+}
+
+/// A client can do this once.
+pub fn launch(client: &mut Runtime<SimHost>, tasks: usize) {
     let mut mint = Mint::new(CLIENT, WorkerId::CLIENT);
     for _ in 0..tasks {
         let launch = Launch { by: Ticket::CLIENT, call: call(mint.task(1)), debug: None };
         client.on_worker(WorkerId::CLIENT, FromWorker::Launch(launch));
     }
-    client
 }
 
-fn placements(client: &mut Runtime<SimHost>) -> Vec<(PeerId, TaskId)> {
+pub fn placements(client: &mut Runtime<SimHost>) -> Vec<(PeerId, TaskId)> {
     client.settle();
     let runs = std::mem::take(&mut client.host.sent).into_iter().filter_map(|(to, message)| match message {
         Message::Run(run) => Some((to, run.spec.call.task)),
@@ -45,7 +50,7 @@ fn stranger_to(neighbours: &BTreeSet<PeerId>) -> PeerId {
     (1..=NODES).map(PeerId::node).find(|node| !neighbours.contains(node)).unwrap()
 }
 
-fn nodes_of(placed: &[(PeerId, TaskId)]) -> BTreeSet<PeerId> {
+pub fn nodes_of(placed: &[(PeerId, TaskId)]) -> BTreeSet<PeerId> {
     placed.iter().map(|(node, _)| *node).collect()
 }
 

@@ -16,6 +16,7 @@ mod lent_refs;
 mod light_clients;
 mod loans;
 mod lost_holds;
+mod moves;
 mod needs;
 mod owner;
 mod races;

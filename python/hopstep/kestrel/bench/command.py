@@ -31,7 +31,7 @@ SLOTS_PER_GENERATOR = {"typical": 64, "short": 16, "none": 4}
 
 
 def _fault(word: str) -> Fault:
-    match = re.fullmatch(r"(kill|freeze|attach)(?::([^@]+))?@(\d+(?:\.\d+)?)", word)
+    match = re.fullmatch(r"(kill|freeze|slow|attach)(?::([^@]+))?@(\d+(?:\.\d+)?)", word)
     if not match:
         raise argparse.ArgumentTypeError(f"{word!r} is not like kill@5, freeze:n2@5 or attach@5")
     return Fault(match[1], float(match[3]), match[2])
@@ -103,7 +103,7 @@ def _add_engineer_options(parser: argparse.ArgumentParser) -> None:
         action="append",
         default=[],
         metavar="KIND[:NODE|ZONE]@SECOND",
-        help="kill or freeze a local node, or attach to a running job; may be repeated",
+        help="kill, freeze or slow a local node, or attach to a running job; may be repeated",
     )
     add("--outside-faults", action="store_true", help="expect nodes to be lost by other means")
 

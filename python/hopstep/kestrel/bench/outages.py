@@ -1,4 +1,4 @@
-"""Killing and silencing the nodes of a cluster that the benchmark started itself."""
+"""Killing, silencing and slowing the nodes of a cluster that the benchmark started itself."""
 
 import random
 import signal
@@ -10,6 +10,16 @@ from .tally import Tally
 
 OUTAGE_S = 6.0
 """Long enough for the node to be declared lost."""
+
+
+def _stutter(pids: list[int]) -> None:
+    """For the length of an outage, lets these machines run for a tenth of the time."""
+    end = time.monotonic() + OUTAGE_S
+    while time.monotonic() < end:
+        for seconds, number in (0.09, signal.SIGCONT), (0.01, signal.SIGSTOP):
+            time.sleep(seconds)
+            for pid in pids:
+                signal_machine(pid, number)
 
 
 def inflict(faults: list[Fault], cluster: LocalCluster, seed: int, window: Window) -> Tally:
@@ -24,8 +34,8 @@ def inflict(faults: list[Fault], cluster: LocalCluster, seed: int, window: Windo
             signal_machine(pids[node], signal.SIGKILL if kind == "kill" else signal.SIGSTOP)
             late = time.monotonic() - window.opens
             tally.events.append(f"{late:.1f} s: {kind} {node}, for {OUTAGE_S:g} s")
-        time.sleep(OUTAGE_S)
-        for node in (node for node, kind in kinds.items() if kind == "freeze"):
+        _stutter([pids[node] for node, kind in kinds.items() if kind == "slow"])
+        for node in (node for node, kind in kinds.items() if kind != "kill"):
             signal_machine(pids[node], signal.SIGCONT)
         cluster.up()
     return tally
