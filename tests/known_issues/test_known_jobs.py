@@ -7,7 +7,7 @@ import time
 from open_bugs import expect, first_line, known, outcome, result
 
 import hopstep
-from hopstep.exceptions import TaskCancelledError, WorkerCrashedError
+from hopstep.exceptions import TaskCancelledError
 from support.by_hand import NodesByHand
 from support.machines import connected
 from traces import lines, note, until
@@ -67,34 +67,24 @@ def test_a_deep_tasks_cancel_is_not_lost_with_its_node(make_cluster, tmp_path):
     expect(until((tmp_path / "ended").exists, 3), True)
 
 
-@known("a returned ref's value goes as one message, and one that finds no room ends the channel")
-def test_a_returned_refs_value_with_no_room_harms_no_other_task(tmp_path):
-    @hopstep.remote(node="n1", max_retries=0)
-    def bystander():
-        note(tmp_path / "began")
-        until((tmp_path / "go").exists)
-        return "unharmed"
-
+@known("its earlier owner has the value, so an error would be the ref's second outcome")
+def test_a_returned_refs_value_with_no_room_gives_its_reader_an_error(tmp_path):
     @hopstep.remote(node="n1")
     def table():
         until((tmp_path / "returned").exists)
         return bytes(300 << 20)
 
-    @hopstep.remote(node="n0")
+    @hopstep.remote(node="n0", max_retries=0)
     def parent():
-        running = bystander.remote()
-        first_line(tmp_path / "began")
         ref = hopstep.get(hopstep.remote(node="n1")(lambda: table.remote()).remote())
         note(tmp_path / "returned")
-        hopstep.wait([ref, running], timeout=20)
-        note(tmp_path / "go")
-        return outcome(lambda: result(running), WorkerCrashedError)
+        return len(hopstep.wait([ref], timeout=10)[0])
 
     with NodesByHand(tmp_path, "n0", "n1") as nodes:
         nodes.start("n0", "--workers", 1, "--memory", "256MiB", disk="16m")
         nodes.start("n1", "--workers", 3)
         with connected(nodes.file):
-            expect(result(parent.remote()), "unharmed")
+            expect(result(parent.remote()), 1)
 
 
 @known("a worker's output is a pipe, and only its own Python passes over the error")

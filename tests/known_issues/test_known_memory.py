@@ -6,7 +6,7 @@ from open_bugs import expect, known, result
 
 import hopstep
 from support import PATIENCE, eventually
-from traces import lines, note, until
+from traces import lines, note
 
 
 @known("a task that waits may be waiting for the one that lacks memory", always=False)
@@ -32,18 +32,3 @@ def test_another_jobs_child_stays_out_of_a_waiting_tasks_memory(make_cluster, tm
     # For the node to measure its memory.
     time.sleep(2)
     expect(result([first, parent.remote()])[1], True)
-
-
-@known("a task that polls is not blocked, so its job does not count as stalled", always=False)
-def test_a_parent_that_polls_gets_a_child_that_does_not_fit_beside_it(make_cluster):
-    @hopstep.remote(memory=600 << 20)
-    def parent():
-        # For the node to measure its memory.
-        time.sleep(2)
-        ref = hopstep.remote(memory=600 << 20)(abs).remote(-2)
-        has_run = bool(until(lambda: hopstep.wait([ref], timeout=0)[0], 6))
-        assert hopstep.get(ref) == 2
-        return has_run
-
-    make_cluster(1, 4, memory="1G")
-    expect(result(parent.remote()), True)

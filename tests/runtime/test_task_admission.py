@@ -228,15 +228,30 @@ def test_a_short_wait_lets_no_new_job_into_a_tasks_memory(make_cluster):
     assert second[0] > first[1]
 
 
-def test_a_parent_with_a_progress_loop_gets_its_child(make_cluster):
+@pytest.mark.parametrize("timeout", [0.02, 0])
+def test_a_parent_with_a_progress_loop_gets_its_child(make_cluster, timeout):
     @hopstep.remote(memory=600 * MIB)
     def parent():
         # For the node to measure its memory.
         time.sleep(2)
         ref = echo.options(memory=600 * MIB).remote(7)
-        while not hopstep.wait([ref], timeout=0.02)[0]:
+        while not hopstep.wait([ref], timeout=timeout)[0]:
             time.sleep(0.1)
         return hopstep.get(ref)
 
     make_cluster(1, 2, memory="1G")
     assert hopstep.get(parent.remote(), timeout=PATIENCE) == 7
+
+
+def test_a_task_that_polls_lends_its_memory_to_no_sibling(make_cluster, tmp_path):
+    @hopstep.remote(memory=600 * MIB)
+    def search():
+        (mark := tmp_path / "in use").touch(exist_ok=False)
+        stop = hopstep.remote(num_cpus=0, node="n1")(time.sleep).remote(3)
+        while not hopstep.wait([stop], timeout=0)[0]:
+            time.sleep(0.05)
+        mark.unlink()
+
+    both = hopstep.remote(lambda: hopstep.get([search.options(node="n0").remote() for _ in "ab"]))
+    make_cluster(2, 2, memory="1G")
+    assert hopstep.get(both.remote(), timeout=PATIENCE) == [None, None]

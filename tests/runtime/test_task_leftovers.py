@@ -6,6 +6,7 @@ import subprocess
 import sys
 import threading
 import time
+from pathlib import Path
 
 import psutil
 import pytest
@@ -220,6 +221,66 @@ def test_a_result_too_large_for_its_callers_node_harms_no_other_task(tmp_path, w
         nodes.start("b", "--workers=2")
         with hopstep.init(nodes.file):
             assert hopstep.get(parent.remote(), timeout=60) == (1, b"small", True)
+
+
+def test_a_returned_refs_value_waits_for_room_and_harms_no_other_task(tmp_path):
+    @hopstep.remote(node="a")
+    def hog():
+        ballast = b"x" * (420 << 20)
+        eventually((tmp_path / "free").exists, 4 * PATIENCE)
+        return len(ballast)
+
+    @hopstep.remote(node="b")
+    def table():
+        eventually((tmp_path / "returned").exists, 2 * PATIENCE)
+        with (tmp_path / "runs").open("a") as runs:
+            runs.write("once")
+        return b"x" * (100 << 20)
+
+    @hopstep.remote(node="a", max_retries=0)
+    def parent():
+        bystander = gated.options(node="b", max_retries=0).remote(tmp_path / "gate")
+        ref = hopstep.get(hopstep.remote(node="b")(lambda: table.remote()).remote())
+        (tmp_path / "returned").touch()
+        hopstep.wait([ref])
+        (tmp_path / "gate").touch()
+        return hopstep.get(bystander), len(hopstep.get(ref))
+
+    def used():
+        rows = json.loads(run_hopstep("top", "--json", cluster=nodes).stdout)["nodes"]
+        return max(row["memory_used"] or 0 for row in rows)
+
+    with NodesByHand(tmp_path, "a", "b") as nodes:
+        nodes.start("a", "--workers=2", "--memory=600MiB", disk="16m")
+        nodes.start("b", "--workers=3")
+        with hopstep.init(nodes.file):
+            full = hog.options(max_calls=1).remote()
+            eventually(lambda: used() > 420 << 20, PATIENCE)
+            ref = parent.remote()
+            log = Path(f"/proc/{nodes.running['a'].pid}/root{nodes.dir}/a/node.log")
+            eventually(lambda: "a has no room for a value" in log.read_text(), PATIENCE)
+            (tmp_path / "free").touch()
+            assert hopstep.get([full, ref], timeout=60)[1] == (1, 100 << 20)
+            assert (tmp_path / "runs").read_text() == "once"
+
+
+def test_a_borrowed_value_with_refs_inside_and_no_room_fails_only_its_reader(tmp_path):
+    @hopstep.remote(node="b")
+    def parent():
+        bystander = gated.options(node="a", max_retries=0).remote(tmp_path / "gate")
+        eventually((tmp_path / "gate.began").exists, PATIENCE)
+        read = hopstep.remote(node="a", max_retries=0)(lambda box: len(hopstep.get(box[0])[1]))
+        with pytest.raises(OutOfMemoryError, match="a has no room for a value"):
+            hopstep.get(read.remote([hopstep.put((hopstep.put(1), b"x" * (300 << 20)))]))
+        (tmp_path / "gate").touch()
+        fits = read.remote([hopstep.put((hopstep.put(1), b"x" * (6 << 20)))])
+        return hopstep.get([bystander, fits])
+
+    with NodesByHand(tmp_path, "a", "b") as nodes:
+        nodes.start("a", "--workers=2", "--memory=256MiB", disk="16m")
+        nodes.start("b", "--workers=1")
+        with hopstep.init(nodes.file):
+            assert hopstep.get(parent.remote(), timeout=60) == [1, 6 << 20]
 
 
 def below(cluster):

@@ -39,9 +39,12 @@ def holders(folder, count, **options):
     return refs
 
 
+def top(cluster):
+    return json.loads(run_hopstep("top", "--json", cluster=cluster).stdout)
+
+
 def nodes(cluster):
-    rows = json.loads(run_hopstep("top", "--json", cluster=cluster).stdout)["nodes"]
-    return {row["name"]: row for row in rows}
+    return {row["name"]: row for row in top(cluster)["nodes"]}
 
 
 def test_hung_tasks_stall_nothing_though_no_other_node_is_ever_idle(make_cluster, tmp_path):
@@ -164,9 +167,6 @@ def test_a_long_task_that_keeps_pythons_lock_does_not_make_its_node_lag(make_clu
     ref = in_native_code.remote()
     eventually(lambda: lines(tmp_path / "began"), PATIENCE)
     # An unanswered question would count as all the time since it was put.
-    old_tasks = lambda: json.loads(run_hopstep("top", "--json", cluster=cluster).stdout)[
-        "old_tasks"
-    ]
-    eventually(old_tasks, PATIENCE)
+    eventually(lambda: top(cluster)["old_tasks"], PATIENCE)
     assert 0 < nodes(cluster)["n0"]["lag_ms"] < 1000
     hopstep.cancel(ref, force=True)

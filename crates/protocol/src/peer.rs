@@ -130,6 +130,12 @@ pub enum Message {
     /// To every node: these tasks are cancelled, and their trails may not lead to all below them.
     CancelBelow(Vec<(JobId, TaskId)>, CancelMode),
     Moves(MoveMessage),
+    /// As `LargeDone`, for a `Value`.
+    LargeValue {
+        object: ObjectId,
+        total: u64,
+        lent: Vec<ObjectId>,
+    },
     #[cfg(feature = "debugger")]
     Debug(Box<debug::Debug>),
 }

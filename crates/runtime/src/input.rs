@@ -34,9 +34,12 @@ impl<H: Host> Runtime<H> {
                 owner::take_verdict(self, from, task, attempt, verdict, transfer)
             }
             Message::LargeDone { task, attempt, total, lent } => {
-                owner::expect_verdict(self, from, task, attempt, total, lent)
+                owner::expect_pieces(self, from, owner::Cargo::Verdict { task, attempt }, total, lent)
             }
-            Message::DonePiece(piece) => owner::take_verdict_piece(self, from, &piece.bytes),
+            Message::LargeValue { object, total, lent } => {
+                owner::expect_pieces(self, from, owner::Cargo::Value(object), total, lent)
+            }
+            Message::DonePiece(piece) => owner::take_piece(self, from, &piece.bytes),
             Message::Arrived(task, attempt) => owner::allow_start(self, from, task, attempt),
             Message::Start(task, attempt) => executor::take_start(self, from, task, attempt),
             Message::AskInTouch => self.send(from, Message::InTouch),

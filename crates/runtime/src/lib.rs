@@ -238,6 +238,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Leftovers => objects::release_leftovers(self),
             Alarm::Release(object) => objects::release(self, object),
             Alarm::Unclaimed(later_owner) => objects::release_returned_refs_of(self, later_owner),
+            Alarm::NoRoom(object) => objects::ask_again_for_value(self, object),
             Alarm::Unplaceable(task) => owner::place_for_the_last_time(self, task),
             Alarm::Executors => owner::look_at_executors(self),
             Alarm::Room => room::wake_launchers(self),

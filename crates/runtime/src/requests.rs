@@ -72,6 +72,8 @@ pub fn begin_request(rt: &mut Runtime<impl Host>, worker: WorkerId, waiting: Wai
     let blocks = timeout.is_none_or(|timeout| !timeout.is_zero());
     if blocks {
         executor::begin_wait(rt, by);
+    } else {
+        executor::note_poll(rt, by, &waiting.objects);
     }
     let key = rt.next_serial();
     let debug = agent::new_request(rt, &waiting);

@@ -41,6 +41,7 @@ pub enum Alarm<A> {
     /// Until then, nobody is asked again for the refs inside this value.
     Contents(ObjectId),
     Unclaimed(PeerId),
+    NoRoom(ObjectId),
     Unplaceable(TaskId),
     Executors,
     Room,

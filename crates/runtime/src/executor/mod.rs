@@ -38,6 +38,7 @@ pub use self::drain::{hand_on_queue, has_work};
 pub use self::fence::{fence_lost_peer, look_for_lease, take_in_touch};
 pub use self::invariants::assert_invariants;
 pub use self::large_arguments::take_arguments;
+pub use self::large_results::send_in_pieces;
 pub use self::memory::{MemoryUse, on_memory};
 pub use self::paused_memory::is_over_pause_budget;
 pub use self::running::{
@@ -47,6 +48,7 @@ pub use self::slots::{
     busy_in_production, enqueue, fill_slots, has_light_client, is_stocked, is_ticking, take_offers_back,
     tick, unschedule,
 };
+pub use self::stalls::note_poll;
 pub use self::starting::start_elsewhere;
 pub use self::survivors::{
     ask_for_heirs, forget_survivor, hand_survivor_to, offer_survivors, survivors_lost_peer,

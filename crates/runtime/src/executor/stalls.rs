@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::{JobId, Ticket};
+use hopstep_protocol::{JobId, ObjectId, Ticket};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::admission::Need;
@@ -21,6 +21,8 @@ pub struct Stalls {
     next_look: Duration,
     /// The jobs that had nothing running at the last look, and of which nothing has ended since.
     still: FxHashSet<JobId>,
+    /// The attempts that have polled a child of theirs in vain since the last look.
+    pollers: FxHashSet<Ticket>,
 }
 
 impl Stalls {
@@ -29,6 +31,14 @@ impl Stalls {
         if !self.still.is_empty() {
             self.still.remove(&job);
         }
+    }
+}
+
+/// A task that polls its child is never blocked, but may be waiting for a deeper one all the same.
+pub fn note_poll(rt: &mut Runtime<impl Host>, by: Ticket, objects: &[ObjectId]) {
+    let is_child = |id| rt.objects.get(id).is_some_and(|it| it.outcome.is_none() && it.maker == Some(by));
+    if rt.executor.deferred() > 0 && objects.iter().any(is_child) {
+        rt.executor.admission.stalls.pollers.insert(by);
     }
 }
 
@@ -49,7 +59,9 @@ fn of_a_stalled_job(rt: &mut Runtime<impl Host>) -> Option<Ticket> {
     if rt.now < rt.executor.admission.stalls.next_look {
         return None;
     }
-    let (mut moving, mut deepest) = (FxHashSet::default(), FxHashMap::default());
+    let pollers = std::mem::take(&mut rt.executor.admission.stalls.pollers);
+    // For each job, the depth from which a task could be the one that all its running tasks poll for.
+    let (mut moving, mut deepest) = (FxHashMap::<JobId, u32>::default(), FxHashMap::default());
     for (&ticket, attempt) in &rt.executor.attempts {
         let (job, depth) = (attempt.spec.job, attempt.spec.depth);
         match attempt.state {
@@ -59,18 +71,23 @@ fn of_a_stalled_job(rt: &mut Runtime<impl Host>) -> Option<Ticket> {
                 let rank = (depth, std::cmp::Reverse(ticket));
                 deepest.entry(job).and_modify(|best| *best = rank.max(*best)).or_insert(rank);
             }
-            _ => moving.extend(attempt.is_runnable().then_some(job)),
+            _ if attempt.is_runnable() => {
+                let from = moving.entry(job).or_default();
+                *from =
+                    (*from).max(if pollers.contains(&ticket) { depth.saturating_add(1) } else { u32::MAX });
+            }
+            _ => {}
         }
     }
-    deepest.retain(|job, _| !moving.contains(job));
+    deepest.retain(|job, (depth, _)| moving.get(job).is_none_or(|from| *depth >= *from));
     let (admission, attempts) = (&mut rt.executor.admission, &rt.executor.attempts);
     let were_still = std::mem::replace(&mut admission.stalls.still, deepest.keys().copied().collect());
     admission.stalls.next_look = rt.now + PATIENCE;
     let stalled =
         deepest.into_iter().filter(|(job, _)| were_still.contains(job)).map(|(_, (_, ticket))| ticket.0);
-    // What running tasks have reserved comes free by itself.
-    let is_running = |ticket| attempts[&ticket].is_runnable();
-    stalled.filter(|ticket| fits(rt, *ticket, is_running)).min()
+    // What other jobs' running tasks have reserved comes free by itself.
+    let is_running = |other, job| attempts[&other].is_runnable() && attempts[&other].spec.job != job;
+    stalled.filter(|ticket| fits(rt, *ticket, |other| is_running(other, attempts[ticket].spec.job))).min()
 }
 
 /// A task would be ended if it started in memory that a paused one has reserved. That comes free after the resume.

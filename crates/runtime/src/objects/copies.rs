@@ -370,7 +370,7 @@ fn refuse(rt: &mut Runtime<impl Host>, Label { id, source, total }: Label, error
 }
 
 /// No room is never the ref's value. It counts as lost here, and whoever needs it is tried on another node.
-fn refuse_value(rt: &mut Runtime<impl Host>, id: ObjectId, source: PeerId, why: String) {
+pub(super) fn refuse_value(rt: &mut Runtime<impl Host>, id: ObjectId, source: PeerId, why: String) {
     for waiter in rt.objects.table[&id].waiters.clone() {
         let reader = match waiter {
             Waiter::Attempt(ticket) => {

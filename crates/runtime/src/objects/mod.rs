@@ -25,7 +25,8 @@ pub use self::loans::{
     switch_lender, take_loan, take_repayment, turn_from_draining,
 };
 pub use self::owner_chain::{
-    ask_earlier_owner_for, keep_returned_refs_of, release_returned_refs_of, serve_later_owner,
+    ask_again_for_value, ask_earlier_owner_for, keep_returned_refs_of, lack_room_for,
+    release_returned_refs_of, serve_later_owner,
 };
 pub use self::receipts::{ask_again_for_receipts, take_ask_for_receipt, take_receipt};
 use self::table::Table;

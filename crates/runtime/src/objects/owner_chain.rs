@@ -8,12 +8,14 @@ use std::time::Duration;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::{ObjectId, PeerId, TaskId};
 
-use super::{is_lost, loans, receipts, values};
+use super::{copies, is_lost, loans, receipts, values};
 use crate::timers::Alarm;
 use crate::{Host, Runtime, agent};
 
 /// How long a returned ref is kept after the channel to its later owner is lost, so that it can be asked for again.
 const LATER_OWNER_PATIENCE: Duration = Duration::from_secs(60);
+/// How often a later owner asks for a value that it had no room for.
+const ASK_AGAIN_EVERY: Duration = Duration::from_secs(5);
 
 /// If nothing here has kept the object, it reads as lost, and the later owner goes on without this peer.
 pub fn serve_later_owner(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: ObjectId) {
@@ -83,4 +85,26 @@ pub fn ask_earlier_owner_for(rt: &mut Runtime<impl Host>, id: ObjectId, task: Ta
     rt.objects.table.change(id, |it| (it.asked, it.lender) = (Some(source), Some(source)));
     rt.send(source, Message::Inherit(id));
     agent::asked_new_source(rt, source, id);
+}
+
+/// A borrower's readers are tried on another node. A later owner can only wait for room: the earlier one has a value,
+/// so to fail the ref or run its call again would give it two.
+pub fn lack_room_for(rt: &mut Runtime<impl Host>, id: ObjectId, source: PeerId, why: String) {
+    match rt.objects.table.get(&id).filter(|it| it.outcome.is_none() && it.asked == Some(source)) {
+        Some(object) if object.owner == rt.me => {
+            tracing::warn!("{why}. It is a returned ref's, so its readers wait");
+            rt.timers.set(Alarm::NoRoom(id), rt.now + ASK_AGAIN_EVERY);
+        }
+        Some(_) => copies::refuse_value(rt, id, source, why),
+        None => {}
+    }
+}
+
+pub fn ask_again_for_value(rt: &mut Runtime<impl Host>, id: ObjectId) {
+    let awaited = rt.objects.table.get(&id).filter(|it| it.outcome.is_none() && it.asked == it.lender);
+    if let Some(source) = awaited.filter(|it| it.owner == rt.me).and_then(|it| it.lender) {
+        // The question makes a second loan.
+        rt.send(source, Message::Inherit(id));
+        rt.send(source, Message::Repay(id));
+    }
 }

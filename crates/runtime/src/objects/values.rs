@@ -369,7 +369,10 @@ pub(super) fn send_value(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId, 
         });
     agent::sending_value(rt, id, to);
     if is_later_owner || !copies::serve_copy(rt, to, id, &value) {
-        rt.send(to, Message::Value { object: id, value, transfer });
+        let message = Message::Value { object: id, value, transfer };
+        if !executor::send_in_pieces(rt, to, &message) {
+            rt.send(to, message);
+        }
     }
 }
 

@@ -28,7 +28,7 @@ pub use self::inherited::{
 };
 pub use self::invariants::assert_invariants;
 pub use self::large_arguments::{LARGE_BYTES, send_arguments};
-pub use self::large_results::{drop_download_from, expect_verdict, take_verdict_piece};
+pub use self::large_results::{Cargo, drop_download_from, expect_pieces, take_piece};
 pub use self::placement::{place_for_the_last_time, place_tasks};
 pub use self::tasks::{
     AttemptEnd, Owned, OwnedMut, OwnedState, abandon_owned, abort_producer, abort_task, abort_unless_kept,

@@ -124,7 +124,8 @@ impl Scene {
             let mut call = call(task);
             (call.options.tenant.client, call.options.node) = (CLIENT.0, (index == 1).then(|| "n0".into()));
             let run = Run {
-                spec: Spec { call, job: JobId(task), depth: 0, callers: 0, lineage: Default::default() }.into(),
+                spec: Spec { call, job: JobId(task), depth: 0, callers: 0, lineage: Default::default() }
+                    .into(),
                 attempt: 1,
                 solo: false,
                 leeway: Leeway::PassOn,
