@@ -37,11 +37,11 @@ In the entries, a *twin* is a second copy of a paused task, a *stray* is a task 
 
 | subject | replaced | by |
 |---|---|---|
-| Restarting the store | Going on with a majority after 15 s, and setting later stores aside (309, 312) | 800, as 900 amends it |
-| Module state | The promise of the plain call's answer (123), and the guesses about set-ups in most of that subject's entries from 354 to 719 | 830, 831 |
-| A task's clock | Patches of Python's waits (390) | 855 |
+| Restarting the store | Going on with a majority after 15 s, and setting later stores aside (309, 312) | 800, as 900 and 1000 amend it |
+| Module state | The promise of the plain call's answer (123), and the guesses about set-ups in most of that subject's entries from 354 to 719 | 830, 831, as 1010 extends them |
+| A task's clock | Patches of Python's waits (390) | 855, as 1021 amends it |
 | Races | 92 and 105; 138 | 135; 200 |
-| Adoption | 04 and 90; 89; making only the closest launch wait (131, 408, 641) | 130; 132, which 870 and 871 extend; 872 |
+| Adoption | 04 and 90; 89; making only the closest launch wait (131, 408, 641) | 130; 132, which 870 and 871 extend; 872, as 1023 amends it |
 | Paused memory | Lending it to production (411, 480, 598) | 895 |
 | Steps, sessions and processes | 07; 14; 24 and 25 | 201; 140; 120 |
 
@@ -206,6 +206,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 742 [Three open bugs: idle nodes, a pool's race and a polled result](742-three-open-bugs.md)
 - 750 [A pause times out the caller of a parent that polls](750-the-caller-of-a-poll-was-charged.md)
 - 856 [False timeouts that no clock in the worker mends](856-false-timeouts-at-one-remove.md)
+- 1021 [Plain readings, and other threads in real time](1021-plain-readings.md)
+- 1022 [What no design takes out of a pause](1022-what-no-design-takes-out-of-a-pause.md)
 
 ### Adoption and second copies
 
@@ -234,6 +236,9 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 870 [What a retry repeats of an id](870-ids-that-a-retry-can-repeat.md)
 - 871 [A pending ref that a paused task has passed on](871-a-ref-that-was-lent.md)
 - 872 [No launch runs because another is closer](872-no-closest-launch.md)
+- 1020 [A child's verdict came ahead of the news](1020-a-verdict-ahead-of-the-news.md)
+- 1023 [A new key is no proof of another job](1023-a-new-key-is-no-proof.md)
+- 1030 [Showing a stop only when it is the only copy](1030-the-only-copy.md)
 
 ### The tracer and breakpoints
 
@@ -335,6 +340,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 665 [A task outlived its client's shutdown](665-work-outlived-its-client.md)
 - 669 [A cancel was lost with its task's node](669-a-cancel-was-lost-with-a-node.md)
 - 672 [A future that frees a slot](672-a-future-that-frees-a-slot.md)
+- 1050 [Deadlines, and serving the newest first](1050-deadlines-and-rushes.md)
+- 1052 [A cancel finds descendants by their lineage](1052-a-cancel-by-lineage.md)
 
 ### Refs and large values
 
@@ -385,6 +392,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 590 [A crowded node shared a task that had no retries](590-a-crowded-node-shared-a-task-with-no-retries.md)
 - 666 [A node with no thread to spare crashed](666-no-thread-to-spare.md)
 - 667 [`> /dev/stderr` emptied the node's log](667-a-redirection-emptied-the-log.md)
+- 1070 [Preloading for code that sets variables](1070-preloading-under-variables.md)
+- 1071 [A service that imports scikit-learn never warmed up](1071-one-import-and-no-second.md)
 
 ### Memory
 
@@ -403,6 +412,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 737 [A task that waited for a resume held the queue](737-a-waiter-for-a-resume-held-the-queue.md)
 - 738 [Detours never tried the idle node](738-detours-never-tried-the-idle-node.md)
 - 739 [A short wait lost a reservation](739-a-short-wait-lost-a-reservation.md)
+- 1002 [Millions of refs, and a node's own memory](1002-millions-of-refs-and-a-nodes-own-memory.md)
 
 ### Pickles, errors and a script's values
 
@@ -541,6 +551,9 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 835 [What the rule left silent](835-what-the-rule-left-silent.md)
 - 910 [An outside check of module state, files and versions](910-an-outside-check-of-module-state.md)
 - 911 [Module state, checked again](911-module-state-checked-again.md)
+- 1010 [A repeated set-up is checked where it takes effect](1010-a-repeated-set-up-at-its-effect.md)
+- 1011 [Tasks append to the client's log files](1011-tasks-append-to-the-clients-log.md)
+- 1012 [Addresses, late imports, closures and finalisers](1012-ids-threads-and-closures.md)
 
 ### Links and clients
 
@@ -578,6 +591,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 668 [A table of shards kept a draining node](668-a-table-of-shards-kept-a-draining-node.md)
 - 701 [Shrinking under load refused a node](701-shrinking-under-load-refused-a-node.md)
 - 730 [An evicted leader admitted itself](730-an-evicted-leader-admitted-itself.md)
+- 1040 [Votes follow zones](1040-votes-follow-zones.md)
+- 1041 [Forgetting names](1041-forgetting-names.md)
 
 ### Saved jobs and their store
 
@@ -599,6 +614,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 801 [One flipped bit undid the last commit](801-one-bit-of-the-header.md)
 - 802 [Dropping old entries stopped the leader's heartbeats](802-a-purge-stopped-the-heartbeats.md)
 - 812 [The store's types were the wire's](812-the-stores-own-types.md)
+- 1051 [A saved job started again when the node that accepted it died](1051-a-job-outlives-its-owner.md)
 
 ### Restarts, backups and recovery
 
@@ -622,6 +638,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 811 [A backup needed every node stopped](811-backups-with-no-stop.md)
 - 900 [An outside check of the restart rule found four ways to lose a result](900-an-outside-check-of-the-restart-rule.md)
 - 901 [Each limit of the restart rule loses a result when it is run](901-the-limits-of-the-restart-rule-lose-results.md)
+- 1000 [A disk cannot say that it was rolled back, but its machine can](1000-what-a-disk-cannot-say-of-itself.md)
+- 1001 [Nodes that are given up cannot be told](1001-nodes-that-are-given-up-cannot-be-told.md)
 
 ### Operating and security
 
@@ -658,6 +676,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 242 [Figures of earlier builds](242-figures-of-earlier-builds.md)
 - 472 [What an unmarked task pays](472-what-an-unmarked-task-pays.md)
 - 897 [What the fixes since 0.5.0 cost](897-what-these-fixes-cost.md)
+- 1013 [What a launch costs](1013-what-a-launch-costs.md)
+- 1074 [Measuring 3%](1074-measuring-three-percent.md)
 
 ### Scale
 
@@ -667,6 +687,9 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 104 [Eight hundred machines](104-eight-hundred-machines.md)
 - 173 [0.4.0 on 128 machines](173-0.4.0-on-128-machines.md)
 - 241 [Eight hundred machines again](241-eight-hundred-machines-again.md)
+- 1042 [The voters at 2,000 nodes, and a slow leader](1042-voters-at-two-thousand-nodes.md)
+- 1072 [600 light clients kept forking](1072-many-light-clients.md)
+- 1073 [Sixty catches kept every node busy](1073-a-standing-catch.md)
 
 ### The simulation and fuzzing
 
@@ -687,6 +710,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 880 [Tracing every seed](880-tracing-every-seed.md)
 - 885 [The last nine seeds](885-the-last-nine-seeds.md)
 - 886 [A full count after the fixes](886-a-full-count.md)
+- 1031 [The seeds that were not second copies](1031-the-other-seeds.md)
 
 ### Checks from outside, and users' trials
 
