@@ -69,3 +69,7 @@ while no node was up. It dropped its copies only once it had given a node up, wh
 
 **Seed 100002, behind proxies, never became whole.** Running nodes did not answer each other within a second. The proxy takes one connection at a time, and searches every node's descriptors for its owner.
 For a caller that had given up it searched them all, so once it was a second behind, it stayed so. One of nine runs of the rejecting cut failed the same way. The proxy now skips that search. This cause was read, and not measured.
+
+After those two changes, on quiet cores, seed 100002 had no break in 5,297 `submit` calls. **Seed 100001 stopped in its eighth episode, with no verdict, and that is open.** A token had left out two voters with later entries.
+Both were rightly refused, and the cluster saved on. But a refused node exits only once every node on its join list has refused it, and each of the two waited for the other. The script wipes only a node that has exited.
+By reading, that is older than the notes, and one `LeftBehind` from a named contact should be final. That was not built.

@@ -47,3 +47,6 @@ A development build on three cores of a host with a load average of 70 to 100, o
 - a call with a million ref arguments, or a value with a million refs inside;
 - the loss of a peer, for refs that are pending or borrowed;
 - taking over a dead node's jobs, which writes them to disk as fast as they come.
+
+**A client with no table is still held up by others' tables.** Beside 24 tables of 100 MB, on four nodes that shared three cores with all 25 clients, it waited 22 s in one run and 37 s in another, and most jobs did not end.
+Every node stayed within its memory. The cause was not traced, and the study asks for six cores. A `wait` on a long list now copies it once in place of three times, which was not timed.
