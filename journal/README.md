@@ -342,6 +342,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 672 [A future that frees a slot](672-a-future-that-frees-a-slot.md)
 - 1050 [Deadlines, and serving the newest first](1050-deadlines-and-rushes.md)
 - 1052 [A cancel finds descendants by their lineage](1052-a-cancel-by-lineage.md)
+- 1060 [Tasks that wait while slots are free](1060-tasks-that-wait-while-slots-are-free.md)
+- 1061 [A machine that is alive but slow](1061-a-machine-that-is-alive-but-slow.md)
 
 ### Refs and large values
 
@@ -413,6 +415,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 738 [Detours never tried the idle node](738-detours-never-tried-the-idle-node.md)
 - 739 [A short wait lost a reservation](739-a-short-wait-lost-a-reservation.md)
 - 1002 [Millions of refs, and a node's own memory](1002-millions-of-refs-and-a-nodes-own-memory.md)
+- 1062 [A parent that polls, and values with no room](1062-polls-and-values-with-no-room.md)
 
 ### Pickles, errors and a script's values
 
