@@ -66,14 +66,18 @@ def cold_starts(cluster: str, engineers: list[Player], begins: str) -> list[obje
     ]
 
 
-def rows(measure: str, played: Slices, figure: Callable[[Played], float], dose: float) -> list[Any]:
+def rows(measure: str, played: Slices, figure: Callable[[Played], float], count: int) -> list[Any]:
     sign = -1 if "/s" in measure else 1
+    # Engineers who fall behind, as at saturation, give a smaller dose than was asked for.
+    commands = engineers_tally(played["with"]).counts["commands"]
+    dose = commands / (len(played["with"]) * slices.SLICE_S * count)
     badness = {name: [figure(it) ** sign for it in each] for name, each in played.items()}
     both = [math.sqrt(a * b) for a, b in zip(badness["without"], badness["control"], strict=True)]
     dosed, control = cost(badness["with"], both), cost(badness["control"], badness["without"])
     ends = dosed, root(dosed, dose), root(control, dose), cost(badness["paused"], both)
     without = f"{statistics.median(both) ** sign:,.1f}"
-    return [measure, without, *map(interval, ends), verdict(ends[1], ends[2])]
+    worse = {end: max(ends[1][end], ends[3][end]) for end in ("low", "high")}
+    return [measure, without, f"{dose:.1f}", *map(interval, ends), verdict(worse, ends[2])]
 
 
 def engineers_tally(played: list[Played]) -> Tally:
@@ -119,14 +123,13 @@ def compare(args: argparse.Namespace, cluster: str, size: str, engineers: list[P
         rate = round(LOAD * statistics.median(it.tasks_per_s for it in closed["without"]))
         opened = in_turn(args.turns, rate)
     tally = engineers_tally(opened["with"])
-    # Engineers who fall behind give a smaller dose than was asked for.
-    dose = tally.counts["commands"] / (args.turns * slices.SLICE_S * len(engineers))
-    heads = ["without", f"at {dose:.1f} times the pace", "cost (95% interval)", "control"]
+    sessions = len(engineers)
+    heads = ["without", "dose", "at that dose", "cost (95% interval)", "control"]
     costs = table(
         [f"{size} tasks", *heads, "beside pauses", "within 3%"],
-        rows("tasks/s at saturation", closed, lambda it: it.tasks_per_s, dose),
-        rows("p99 of a slice at 70%, ms", opened, lambda it: quantile([it], 0.99), dose),
-        rows("p50 at 70%, ms", opened, lambda it: quantile([it], 0.5), dose),
+        rows("tasks/s at saturation", closed, lambda it: it.tasks_per_s, sessions),
+        rows("p99 of a slice at 70%, ms", opened, lambda it: quantile([it], 0.99), sessions),
+        rows("p50 at 70%, ms", opened, lambda it: quantile([it], 0.5), sessions),
     )
     times = {name: tally.times[name] for name in COMMANDS}
     steps: Any = [

@@ -197,9 +197,16 @@ def tour(log, gates):
     note(log, f"tour-{attempt}")
     await_file(gates / str(attempt))
     hopstep.get(ship.remote(log, f"ship-{attempt}"))
+    ahead = time.time() - time.monotonic()
     # The twin's goes to a node that has yet to fetch its code, which can take seconds.
     hopstep.get(leg.options(node=f"n{attempt + 1}").remote(log, attempt), timeout=8)
+    note(gates / f"left out of {attempt}", str(time.time() - time.monotonic() - ahead))
     return attempt
+
+
+def left_out(gates, attempt):
+    """Of a tour's clock. Its timeout has room for most of the pause, so would not miss a part."""
+    return float(notes(gates / f"left out of {attempt}")[0])
 
 
 @hopstep.remote(node="n1", retry_exceptions=True)
@@ -230,6 +237,10 @@ def test_a_twin_that_began_before_the_stop_does_not_repeat_the_paused_task(
     assert notes(log)[2:] == ["ship-1", "ship-2"]
     stop.resume()
     assert result(ref) == 2
+    eventually(lambda: notes(tmp_path / "left out of 1"), PATIENCE)
+    assert left_out(tmp_path, 1) > 8
+    # A twin that is not debugged reads the real time.
+    assert not is_marked or left_out(tmp_path, 2) > 8
 
 
 def test_an_earlier_attempts_job_does_not_repeat_the_paused_task_either(s, log, fails, tmp_path):
@@ -248,3 +259,4 @@ def test_an_earlier_attempts_job_does_not_repeat_the_paused_task_either(s, log, 
     assert notes(log)[2:] == ["ship-2", "ship-1"]
     stop.resume()
     assert (result(ref), hopstep.job(earlier).result(timeout=PATIENCE)) == (2, 1)
+    assert left_out(tmp_path, 2) > 8

@@ -1,6 +1,7 @@
 """Open bugs in what a script's classes, functions and generators are in a task."""
 
 import pytest
+from open_bugs import expect, known
 
 from support import run_script
 
@@ -47,3 +48,34 @@ def test_an_imports_native_code_leaves_the_clients_rows(run, write_script):
         hopstep.wait([hopstep.remote(lambda: report.PATH).remote()])
         assert pathlib.Path(report.PATH).read_text() == "row"
     """)
+
+
+@known("the watch holds it until the next launch")
+def test_an_object_that_a_launch_could_reach_ends_when_it_is_dropped(run, write_script):
+    write_script("class Lease: pass\nONE = Lease()", "leases.py")
+    done = run("""
+        import weakref, hopstep, leases
+
+        hopstep.get(hopstep.remote(lambda: leases.ONE is None).remote())
+        one, leases.ONE = weakref.ref(leases.ONE), None
+        print(one() is None)
+    """)
+    expect(done.stdout, "True\n")
+
+
+@known("only the program's own functions are known to change their arguments")
+def test_equal_closures_share_nothing_that_a_library_writes(make_cluster, write_script):
+    script = write_script("""
+        import heapq, hopstep
+
+        def make():
+            table = [0.0] * 200_000
+
+            def add():
+                heapq.heappush(table, 1.0)
+                return len(table) - 200_000
+            return add
+
+        print([hopstep.get(hopstep.remote(make()).remote()) for _ in range(4)])
+    """)
+    expect(run_script(script, cluster=make_cluster(1, 1, connect=False)).stdout, "[1, 1, 1, 1]\n")

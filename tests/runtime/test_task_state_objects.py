@@ -85,5 +85,6 @@ def test_many_objects_of_a_library_cost_a_worker_no_more_each(run):
             )
         )
 
-    # A busy machine can double one run's time, and a cost that grows would spoil all three.
-    assert any(seconds(10_000) < 20 * seconds(1000) for _ in range(3))
+    # A busy machine only adds time, and a slow small run must not excuse a large one.
+    large, small = (min(seconds(count) for _ in range(3)) for count in (10_000, 1000))
+    assert large < 20 * small

@@ -515,6 +515,15 @@ fn starts_twin_job(takeovers: u32, word: impl Fn(&mut Scene, Vec<Guard>)) -> boo
 }
 
 #[test]
+fn a_node_starts_a_twin_job_unless_the_session_has_sent_its_guard() {
+    assert!(starts_twin_job(0, |_, _| {}));
+    assert!(!starts_twin_job(0, |scene, guards| {
+        let command = Debug::Command(Command::Guard { id: 0, guards });
+        scene.node.on_message(SESSION, Message::Debug(Box::new(command)));
+    }));
+}
+
+#[test]
 fn a_node_that_has_just_joined_holds_a_twin_job_on_the_word_of_the_retrys_owner() {
     assert!(!starts_twin_job(0, |scene, guards| {
         let route = SessionRoute { session: SESSION, via: NODE };

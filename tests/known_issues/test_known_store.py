@@ -1,0 +1,51 @@
+"""Open bugs in which a key gives a second value, though a sound disk still has the first."""
+
+import contextlib
+
+import pytest
+from open_bugs import expect, known
+
+from support import run_hopstep
+from support.machines import TOKEN, Machines
+
+
+@pytest.fixture
+def machines(tmp_path):
+    with contextlib.closing(Machines(tmp_path, 5, listed=3)) as machines:
+        yield machines
+
+
+def expect_no_second_value(machines, through, first):
+    """A node may wait, or give the result that was confirmed."""
+    machines.hear(through, "is serving")
+    if not machines.status(through).get("saving_waits"):
+        expect(machines.order("paid", through), first)
+
+
+@known("an empty disk counts as an answer, and only that disk knew of the new cluster")
+def test_a_majority_that_was_given_up_stays_down_beside_its_successors_empty_disk(machines):
+    machines.found(3)
+    machines.kill()
+    machines.start("n0")
+    options = (machines.hear("n0", TOKEN)[0],)
+    machines.kill()
+    machines.start("n0", options=options)
+    machines.start("n3", "n4")
+    machines.settle()
+    first = machines.order("paid")
+    machines.kill()
+    machines.wipe("n0")
+    machines.start("n0", "n1", "n2")
+    expect_no_second_value(machines, "n0", first)
+
+
+@known("nothing tells the old nodes of the restored cluster")
+def test_old_nodes_that_boot_after_a_restore_save_nothing(machines, tmp_path):
+    machines.found(3)
+    run_hopstep("backup", tmp_path / "backup", cluster=machines.file)
+    machines.kill()
+    run_hopstep("restore", tmp_path / "backup", "--data-dir", machines.dir / "n3")
+    machines.start("n3")
+    first = machines.order("paid")
+    machines.start("n0", "n1", "n2")
+    expect_no_second_value(machines, "n0", first)
