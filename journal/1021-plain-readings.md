@@ -1,5 +1,7 @@
 # Plain readings, and other threads in real time
 
+**This design lost,** and [855](855-a-clock-below-python.md) stands. [The last section](#why-it-was-taken-out) says why, and [the patch](1021-plain-readings.patch) has it.
+
 **Problem.** [855](855-a-clock-below-python.md) gave `time.monotonic` a subclass of `float`, and told heartbeats from timeouts by their bytecode. Each had made bugs that 0.5.0 did not have.
 A copied reading was off by the pause, `marshal` refused one, and three shapes of heartbeat stopped.
 
@@ -56,3 +58,11 @@ Two rules with no guess were tried in its place, on 51 tests of timing, in one r
 The second gives no wrong answer, but a parent would stop at its first sleep, with any lease that it renews there, and so would a caught dispatcher. The manual of 0.5.0 says that it runs on.
 A poll, a supervising loop and plain work make the same calls, so a rule that reads no code must get one of them wrong. The guess gets more right than either rule, and
 where it errs it gives [what another machine could](1022-what-no-design-takes-out-of-a-pause.md). So it stays, for polls alone.
+
+## Why it was taken out
+
+The claim above, that only a thread which ran on sees the order break, was wrong. Every process that the pause has not touched is such a thread.
+A program that stamps its events with `time.monotonic()` in several tasks, and sorts them, got a wrong order after any pause. That was right on 0.5.0 and with 855, whose readings keep their real value.
+
+An outside check ([1090](README.md#checks-from-outside-and-users-trials)) has such a record. It counted 124 broken promises in 120 s with this design, and none on the same seed once its stamps came from `clock_gettime`.
+Stamps in logs are commoner than copied deadlines, so the rows that this design mended are open again. Its rules for other threads and for alarms do not need plain readings, and could be taken alone.

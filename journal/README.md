@@ -39,7 +39,7 @@ In the entries, a *twin* is a second copy of a paused task, a *stray* is a task 
 |---|---|---|
 | Restarting the store | Going on with a majority after 15 s, and setting later stores aside (309, 312) | 800, as 900 and 1000 amend it |
 | Module state | The promise of the plain call's answer (123), and the guesses about set-ups in most of that subject's entries from 354 to 719 | 830, 831, as 1010 extends them |
-| A task's clock | Patches of Python's waits (390) | 855, as 1021 amends it |
+| A task's clock | Patches of Python's waits (390), and plain readings (1021) | 855 |
 | Races | 92 and 105; 138 | 135; 200 |
 | Adoption | 04 and 90; 89; making only the closest launch wait (131, 408, 641) | 130; 132, which 870 and 871 extend; 872, as 1023 amends it |
 | Paused memory | Lending it to production (411, 480, 598) | 895 |
@@ -748,6 +748,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 940 [A third review of changed checks](940-a-third-review-of-changed-checks.md)
 - 942 [Review of two rules of the fault run](942-review-of-two-fault-run-rules.md)
 - 943 [Review of the last changed tests of 0.6.0](943-review-of-the-last-changed-tests.md)
+- 1080 [A review of changed checks, and of issues that were dropped](1080-a-review-of-changed-checks-and-dropped-issues.md)
 
 ### The code's structure, and its reviews
 

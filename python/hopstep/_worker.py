@@ -49,7 +49,6 @@ def main() -> None:
     _output.allow_syncs()
     _hardcoded.install()
     _threads.install()
-    _paced.note_timers()
     # A collection would write to every shared object, and so copy its page.
     gc.freeze()
     _core.serve(_prepare_worker)

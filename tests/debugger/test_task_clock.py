@@ -120,14 +120,11 @@ PARENTS_WAITS = WAITS | {
 @hopstep.remote(num_cpus=0)
 def parent(folder, how, seconds):
     ref = child.remote(folder / how, seconds)
-    # On a busy machine the child can take all of the timeout to start. But to wait for that
-    # would move the deadline by as much, and a late child would then meet it.
-    if seconds < TIMEOUT:
-        until((folder / "paused").exists)
+    # On a busy machine the child can take all of the timeout to start.
+    until((folder / "paused").exists)
     try:
         return PARENTS_WAITS[how](ref, folder / how)
     finally:
-        until((folder / "paused").exists)
         hopstep.cancel(ref)
 
 
@@ -290,6 +287,23 @@ def test_timeouts_on_sockets_and_subprocesses_fire_during_a_pause(s, tmp_path, g
     eventually(log.exists, PATIENCE)
     stop.resume()
     result(ref)
+
+
+def test_a_reading_keeps_its_real_value_and_a_difference_leaves_out_the_pause(s, tmp_path):
+    @hopstep.remote
+    def timed():
+        began = time.monotonic()
+        hopstep.get(child.remote(tmp_path / "up", 0))
+        return began, time.monotonic(), time.monotonic() - began
+
+    ref, stop = stop_in(s, "child", timed)
+    time.sleep(1.5)
+    resumed = time.monotonic()
+    stop.resume()
+    began, ended, took = result(ref)
+    assert type(ended) is float
+    assert resumed < ended < time.monotonic()
+    assert 0 < took < ended - began - 1
 
 
 def test_a_native_thread_can_call_python_as_it_exits(s):

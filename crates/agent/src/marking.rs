@@ -6,7 +6,6 @@ pub(crate) mod unmarking;
 pub(crate) mod warm_nodes;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use hopstep_protocol::debug::{
     AttemptAt, Fingerprint, Hop, LaunchDebug, LaunchFrame, Marker, OfferDebug, Pace, Reason, SessionRoute,
@@ -21,7 +20,6 @@ use hopstep_runtime::{DebugAttempt, Runtime};
 use crate::adoption::{launches, renaming, siblings, strays, twin_jobs};
 use crate::attach::catch;
 use crate::holds::Timed;
-use crate::holds::pace::time;
 use crate::runtime::Host;
 use crate::send::tell_tracer;
 use crate::state::{OwnedDebug, attempt_state, change_attempt, change_task, route_of};
@@ -80,21 +78,17 @@ pub(crate) fn mark_launch(
         return;
     }
     credit::inherit_lag(rt, by, task);
-    let LaunchDebug { marking, edits, frames, held, lag } = launch.map(|launch| *launch).unwrap_or_default();
+    let LaunchDebug { marking, edits, frames, held } = launch.map(|launch| *launch).unwrap_or_default();
     let marker = marking.map(|route| Marker { edits, ..Marker::new(route) });
     let marker = marker.or_else(|| child_marker(rt, by, frames));
     let Some(marker) = marker.filter(|marker| subscriptions::subscribe(rt, marker.route)) else { return };
     let (spec, turn) = (rt.owner[&task].spec.clone(), rt.owner[&task].debug.turn);
     let fingerprint = siblings::fingerprint(rt, by, &spec.call, turn);
-    set_marker(rt, task, Marker { fingerprint, unshown_nanos: unshown_nanos(rt, by, lag), ..marker });
+    set_marker(rt, task, Marker { fingerprint, ..marker });
     if held {
         change_task(rt, task, |state| state.held = true);
         change_attempt(rt, by, |state| state.held_launches.push(task));
     }
-}
-
-fn unshown_nanos(rt: &Runtime<impl Host>, launcher: Ticket, shown: Duration) -> i64 {
-    race::clock_of(rt, launcher).map_or(0, |clock| (clock.lag(rt.now) - time(shown)).0)
 }
 
 /// Marks a task that was launched unmarked, with its parent's marker.
@@ -115,8 +109,7 @@ pub(crate) fn submitted_marker(
     route: SessionRoute,
 ) -> Marker {
     let edits = debug.as_ref().map_or(0, |debug| debug.edits);
-    let unshown_nanos = unshown_nanos(rt, *by, debug.as_ref().map(|it| it.lag).unwrap_or_default());
-    let fresh = with_known_edits(rt, Marker { edits, unshown_nanos, ..Marker::new(route) });
+    let fresh = with_known_edits(rt, Marker { edits, ..Marker::new(route) });
     let Some(parent) = child_marker(rt, *by, Vec::new()).filter(|_| *by != Ticket::CLIENT) else {
         return fresh;
     };
@@ -267,19 +260,12 @@ pub(crate) fn debug_offer(
     warm_nodes::prepare_if_it_may_stop(rt, session, ticket);
     preforks::note_worker_taken(rt, session, ticket);
     let cold = !preforks::is_warm_for(rt, ticket);
-    let (now, mut stop, mut lag) = (rt.now, None, 0);
+    let mut stop = None;
     change_attempt(rt, ticket, |state| {
         (state.traced, state.setting_up) = (true, cold);
         stop = state.entry.clone();
-        lag = state
-            .time
-            .clock
-            .lag(now)
-            .0
-            .saturating_sub(state.marker.as_ref().map_or(0, |it| it.unshown_nanos));
     });
-    let lag = Duration::from_nanos(lag.try_into().unwrap_or_default());
-    Some(Box::new(OfferDebug::Marked { session, stop, lag, at: rt.host.clock() }))
+    Some(Box::new(OfferDebug::Marked { session, stop }))
 }
 
 /// A script under `hopstep debug` makes its own code marked work.

@@ -157,8 +157,7 @@ impl Invocation<'_, '_> {
             let edits = marking.map_or(0, |route| crate::session::edits_of(route.session));
             let launching =
                 hopstep_tracer::Launching { task, function, callable, args, kwargs, marking, edits };
-            return hopstep_tracer::launch(launching, |mut debug| {
-                debug.iter_mut().for_each(|it| it.lag = crate::debug::clock::lag_for_launch());
+            return hopstep_tracer::launch(launching, |debug| {
                 send(Launch { by: caller.live_ticket(py)?, call, debug })
             })?;
         }

@@ -261,7 +261,7 @@ fn part<'py>(all: &Bound<'py, PyList>, indices: &[usize]) -> PyResult<Parted<'py
 pub fn when_ready(object_ref: Bound<'_, ObjectRef>, callback: Bound<'_, PyAny>) -> PyResult<RequestId> {
     let (caller, waiting, _) = waiting(&[object_ref], None)?;
     #[cfg(feature = "debugger")]
-    crate::debug::clock::note_future(waiting.request);
+    crate::debug::clock::note_future();
     let request = waiting.request;
     let message = FromWorker::Wait { waiting: Waiting { aside: true, ..waiting }, count: 1 };
     caller.ask_later(request, message, callback).map(|()| request)
@@ -270,6 +270,8 @@ pub fn when_ready(object_ref: Bound<'_, ObjectRef>, callback: Bound<'_, PyAny>) 
 /// Tells a debugged task's clock that a future is about to be made, or is being looked at.
 #[pyfunction]
 pub fn note_future(object_ref: &ObjectRef, is_new: bool) {
+    #[cfg(feature = "debugger")]
+    crate::debug::clock::note_future();
     #[cfg(feature = "debugger")]
     if hopstep_tracer::is_active()
         && let Ok(caller) = Caller::on(object_ref.link.clone())

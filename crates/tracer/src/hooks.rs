@@ -270,7 +270,7 @@ fn before_launch(launching: &Launching<'_, '_>) -> PyResult<Option<Box<LaunchDeb
                 .is_some_and(|search| search.launching(searcher, task, function, names, args))
         }))
     })?;
-    Ok(Some(Box::new(LaunchDebug { marking, edits, frames, held, ..Default::default() })))
+    Ok(Some(Box::new(LaunchDebug { marking, edits, frames, held })))
 }
 
 fn after_launch(py: Python<'_>) -> PyResult<()> {

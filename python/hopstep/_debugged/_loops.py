@@ -8,9 +8,12 @@ import dis
 import enum
 import functools
 import sys
+import threading
+from collections import ChainMap
 from collections.abc import Iterable, Mapping
 from itertools import pairwise, takewhile
-from types import CodeType, FrameType
+from types import CodeType, FrameType, FunctionType, MethodType
+from typing import Any
 
 _NOT_THE_PROGRAMS = sys.stdlib_module_names | {"hopstep"}
 _NO_NEXT = ("RETURN_VALUE", "RETURN_CONST", "RAISE", "RERAISE", "JUMP_FORWARD", "JUMP_BACKWARD")
@@ -30,6 +33,24 @@ class Loop(enum.IntEnum):
     LIMITED = 3
     # A `for` that can be left early.
     COUNTED = 4
+
+
+def is_heartbeat() -> bool:
+    """Whether the calling thread is a daemon, or a `Timer` that may start the next one."""
+    # `current_thread` would make an object for a native thread.
+    thread = threading._active.get(threading.get_ident())  # type: ignore[attr-defined]
+    if thread is None or thread.daemon:
+        return True
+    if not isinstance(thread, threading.Timer):
+        return False
+    ring: Any = getattr(thread.function, "func", thread.function)
+    kinds = type(getattr(ring, "__self__", None)).__mro__
+    near = ChainMap(*map(vars, kinds), getattr(ring, "__globals__", {}))  # type: ignore[arg-type]
+    return any("start" in _mentions(it) for it in (ring, *map(near.get, _mentions(ring))))
+
+
+def _mentions(function: object) -> tuple[str, ...]:
+    return function.__code__.co_names if isinstance(function, FunctionType | MethodType) else ()
 
 
 def around_caller() -> tuple[Loop, bool, int]:

@@ -37,8 +37,6 @@ pub struct Marker {
     pub unattached: bool,
     /// Its refs are to have the text of a lost attempt's, as a paused task below that has kept some.
     pub repeats: Option<Series>,
-    /// The part of its lag that its launcher's `time.monotonic` did not show, and that its own must not.
-    pub unshown_nanos: i64,
 }
 
 impl Marker {
@@ -59,7 +57,6 @@ impl Marker {
             edits: 0,
             unattached: false,
             repeats: None,
-            unshown_nanos: 0,
         }
     }
 }

@@ -2,8 +2,6 @@
 //!
 //! A tracer never resumes a thread by itself: only `Move` and `End` do, and the agent fences both.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -16,8 +14,7 @@ use crate::{ObjectId, PeerId, TaskId, Ticket};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum OfferDebug {
     /// Trace the task, and with `stop`, pause before its first statement. `Configure` came earlier.
-    /// Its `time.monotonic` was `lag` behind the real time as the offer was made, `at` this long after the boot.
-    Marked { session: PeerId, stop: Option<(Option<StepId>, Reason)>, lag: Duration, at: Duration },
+    Marked { session: PeerId, stop: Option<(Option<StepId>, Reason)> },
     /// Test the arguments first. If one matches, send `Matched` in place of running the task.
     /// Catches of a later moment are tested as it comes.
     Test(Vec<(PeerId, Catch)>),
@@ -33,8 +30,6 @@ pub struct LaunchDebug {
     pub frames: Vec<LaunchFrame>,
     /// Keep the child from starting until `Free`.
     pub held: bool,
-    /// How far the launcher's `time.monotonic` is behind the real time.
-    pub lag: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -145,8 +140,8 @@ pub enum FromTracer {
     /// Its own thread has just ended a sleep, which was to last this long and took that long.
     Slept {
         ticket: Ticket,
-        length: Duration,
-        took: Duration,
+        length: std::time::Duration,
+        took: std::time::Duration,
     },
     /// Another thread or a subprocess has worked for this long while its clock stood still.
     Doubts {

@@ -1,4 +1,4 @@
-//! A debugged attempt's clock, which leaves out pauses. `time.monotonic` reads it, and its timeouts go by it.
+//! A debugged attempt's clock, which leaves out pauses. Its threads' timeouts go by it.
 //!
 //! The runtime keeps the clock, and tells of each change. A process that is told of none is left alone.
 
@@ -6,18 +6,17 @@ mod functions;
 mod imports;
 pub mod outside;
 pub mod polls;
-pub mod threads;
 mod waits;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::Duration;
 
 use hopstep_protocol::Ticket;
 use hopstep_protocol::debug::{FromTracer, Pace};
-use hopstep_protocol::worker::{FromWorker, RequestId};
+use hopstep_protocol::worker::FromWorker;
 use hopstep_tracer::import;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
@@ -29,15 +28,13 @@ use crate::worker::{Attempt, Worker, attempts};
 const UNNOTICED: f64 = 0.1;
 
 /// Times are seconds of the real monotonic clock.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Clock {
     rate: f64,
     told_at: f64,
     lag: f64,
     last_read: f64,
-    /// How far behind it was as the task's code began. `lag` is what it has lost since.
-    at_start: f64,
-    /// How far behind it was as a reading last gave the real time, and whether they do so no more.
+    /// What it had lost as `time` last gave a plain number, and whether it gives them no more.
     hidden: f64,
     is_shown: bool,
     /// Its loops may be polling for a paused task.
@@ -46,24 +43,21 @@ struct Clock {
 
 impl Clock {
     /// The runtime's clock can go back, and this one then stands still. It creeps, as code divides by lengths of time.
-    fn read_at(&mut self, now: f64) -> f64 {
+    fn lost_at(&mut self, now: f64) -> f64 {
         let lag = self.lag + (now - self.told_at) * (1.0 - self.rate);
         self.last_read = (now - lag).max((self.last_read + 1e-9).next_up()).min(now);
-        self.last_read
+        now - self.last_read
     }
 
-    fn lost_at(&mut self, now: f64) -> f64 {
-        now - self.read_at(now)
-    }
-
-    /// What `time.monotonic` gives. Until a pause that is the real time, however the debugger slows the task.
+    /// What a reading of `time` leaves out. Until a pause, readings are plain numbers, however tracing slows the task.
     fn shown_at(&mut self, now: f64) -> f64 {
-        // Not `now` less the lag, whose rounding could go back.
-        let reading = self.read_at(now) - self.at_start;
+        let lost = self.lost_at(now);
+        // An event loop may have a tight timeout round a ref.
+        self.is_shown |= ROLE.get() == Some(Role::Awaits);
         if !self.is_shown {
-            self.hidden = now - reading;
+            self.hidden = lost;
         }
-        (reading + self.hidden).min(now)
+        lost - self.hidden
     }
 }
 
@@ -72,8 +66,6 @@ fn real_time() -> f64 {
 }
 
 static CLOCKS: Mutex<BTreeMap<Ticket, Clock>> = Mutex::new(BTreeMap::new());
-/// The bits of the latest reading that any thread has had. Positive floats are in the order of their bits.
-static LATEST: AtomicU64 = AtomicU64::new(0);
 static IS_ARMED: AtomicBool = AtomicBool::new(false);
 
 /// A process that the task forks would never hear of a resume, so it goes by the real time.
@@ -88,46 +80,6 @@ fn clock_of(ticket: Ticket) -> Option<Clock> {
 
 fn lost_by(ticket: Ticket) -> f64 {
     CLOCKS.lock().get_mut(&ticket).map_or(0.0, |clock| clock.lost_at(real_time()))
-}
-
-fn shown_by(ticket: Ticket, now: f64) -> f64 {
-    CLOCKS.lock().get_mut(&ticket).map_or(now, |clock| clock.shown_at(now))
-}
-
-/// From now on its readings leave out what it loses.
-fn show(ticket: Ticket) {
-    CLOCKS.lock().entry(ticket).and_modify(|clock| clock.is_shown = true);
-}
-
-/// An event loop may have a tight timeout round the ref. Production's is noted too, as it may wait for a pause later.
-#[inline]
-pub fn note_future(request: RequestId) {
-    threads::note_future(request);
-    ticket().into_iter().for_each(show);
-}
-
-/// A launch runs unseen, so this cannot go by `ticket`.
-pub fn lag_for_launch() -> Duration {
-    let (now, ticket) = (real_time(), attempts::ticket_of_this_thread().unwrap_or(Ticket::CLIENT));
-    Duration::try_from_secs_f64(now - shown_by(ticket, now)).unwrap_or_default()
-}
-
-/// What `time.monotonic` gives the calling thread at this real time.
-fn reading(now: f64) -> f64 {
-    let reading = match ticket() {
-        None if hopstep_tracer::is_unseen() => return now,
-        Some(ticket) if is_own_thread() => shown_by(ticket, now),
-        Some(ticket) => threads::reading(ticket, now),
-        // Its imports go by its clock too.
-        None => {
-            match attempts::ticket_of_this_thread().filter(|it| is_own_thread() && clock_of(*it).is_some()) {
-                Some(ticket) => shown_by(ticket, now),
-                None => threads::reading_for_no_task(now),
-            }
-        }
-    };
-    LATEST.fetch_max(reading.to_bits(), Relaxed);
-    reading
 }
 
 /// A worker goes back to production after a task that a pause has touched.
@@ -148,13 +100,9 @@ fn ticket() -> Option<Ticket> {
 fn is_own_thread() -> bool {
     match Worker::get() {
         Some(_) => !attempts::is_side_thread(),
-        None => is_main_thread(),
+        // SAFETY: neither call takes anything.
+        None => unsafe { libc::gettid() == libc::getpid() },
     }
-}
-
-fn is_main_thread() -> bool {
-    // SAFETY: neither call takes anything.
-    unsafe { libc::gettid() == libc::getpid() }
 }
 
 fn tell(message: FromTracer) {
@@ -163,12 +111,46 @@ fn tell(message: FromTracer) {
     }
 }
 
+/// What one of a task's other threads goes by.
+#[derive(Clone, Copy, PartialEq)]
+enum Role {
+    /// A daemon, or a thread that has shown itself to be a heartbeat: the real time.
+    Beats,
+    /// The clock, except in a loop that may be a heartbeat.
+    Helps,
+    /// It has taken a ref's future: the clock, except in a loop that cannot give up.
+    Awaits,
+}
+
+thread_local! {
+    static ROLE: Cell<Option<Role>> = const { Cell::new(None) };
+}
+
+fn role(py: Python<'_>) -> Role {
+    if is_own_thread() {
+        return Role::Awaits;
+    }
+    let role = ROLE.get().unwrap_or_else(|| {
+        let _unseen = hopstep_tracer::unseen();
+        // A profiler may read the clock meanwhile.
+        ROLE.set(Some(Role::Beats));
+        let beats = module(py, "hopstep._debugged._loops")
+            .and_then(|it| it.call_method0("is_heartbeat")?.is_truthy());
+        if beats.unwrap_or(true) { Role::Beats } else { Role::Helps }
+    });
+    ROLE.set(Some(role));
+    role
+}
+
+#[inline]
+pub fn note_future() {
+    ROLE.set(Some(Role::Awaits));
+}
+
 /// A thread, or a pool's job, begins or ends its work for a task.
 #[inline]
 pub fn note_side_work(has_ended: bool) {
-    if !has_ended {
-        threads::begin_work();
-    }
+    ROLE.set(None);
     if is_armed() {
         outside::note_work(has_ended);
     }
@@ -200,17 +182,6 @@ pub fn arm(py: Python<'_>) -> PyResult<()> {
     Ok(())
 }
 
-/// A marked task begins as late as its launcher, so that their readings agree. But no reading in this process goes back.
-/// It is called before the task's imports, and again after them.
-pub fn begin(ticket: Ticket, lag: Duration, offered_at: Duration) {
-    let (now, latest) = (real_time(), f64::from_bits(LATEST.load(Relaxed)));
-    let set_up = waits::read(libc::CLOCK_BOOTTIME).saturating_sub(offered_at);
-    let mut clocks = CLOCKS.lock();
-    let clock = clocks.entry(ticket).or_insert(Clock { rate: 1.0, told_at: now, ..Clock::default() });
-    clock.at_start = lag.saturating_add(set_up).as_secs_f64().min(now - latest).max(0.0);
-    clock.is_shown |= lag.as_secs_f64() > UNNOTICED;
-}
-
 pub fn set(py: Python<'_>, ticket: Ticket, pace: Pace, lag_nanos: i64, is_near_pause: bool) {
     let is_running =
         |worker: &Worker| worker.attempt(ticket).is_some_and(|it| it.threads.lock().own.is_some());
@@ -218,10 +189,10 @@ pub fn set(py: Python<'_>, ticket: Ticket, pace: Pace, lag_nanos: i64, is_near_p
         return;
     }
     let (rate, lag, now, lost) = (pace.rate(), lag_nanos as f64 / 1e9, real_time(), lost_by(ticket));
-    let old = clock_of(ticket).unwrap_or_default();
+    let (hidden, is_shown) = clock_of(ticket).map_or((0.0, false), |old| (old.hidden, old.is_shown));
     // A leap comes from a result that an earlier pause has made late.
-    let is_shown = old.is_shown || pace == Pace::Paused || is_near_pause || lag - lost > UNNOTICED;
-    let clock = Clock { rate, told_at: now, lag, last_read: now - lost, is_shown, is_near_pause, ..old };
+    let is_shown = is_shown || pace == Pace::Paused || is_near_pause || lag - lost > UNNOTICED;
+    let clock = Clock { rate, told_at: now, lag, last_read: now - lost, hidden, is_shown, is_near_pause };
     CLOCKS.lock().insert(ticket, clock);
     if !is_armed() && arm(py).is_ok() {
         imports::restart_waits();
@@ -236,5 +207,6 @@ pub fn set(py: Python<'_>, ticket: Ticket, pace: Pace, lag_nanos: i64, is_near_p
 #[cold]
 pub fn forget(ticket: Ticket) {
     CLOCKS.lock().remove(&ticket);
+    ROLE.set(None);
     waits::hold_alarm(false);
 }

@@ -19,7 +19,7 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::PyTuple;
 
-use self::clock::{outside, threads};
+use self::clock::outside;
 use crate::decorated::known_as;
 use crate::link::{Link, Port};
 use crate::refs::ObjectRef;
@@ -73,7 +73,6 @@ fn look_up_marking(py: Python<'_>) -> PyResult<Option<SessionRoute>> {
 pub fn note_waiter(py: Python<'_>, link: &Link, waiting: &Waiting) -> PyResult<()> {
     if clock::is_armed() {
         outside::before_request();
-        threads::catch_up(false);
         clock::polls::before_request(py, &waiting.objects, waiting.timeout == Some(Duration::ZERO))?;
     } else if MARKING.get(py).is_some() && matches!(link.port, Port::Client(_)) {
         clients::note_turn(link, waiting.request);
@@ -85,7 +84,6 @@ pub fn note_waiter(py: Python<'_>, link: &Link, waiting: &Waiting) -> PyResult<(
 pub fn note_wait_ended() {
     if clock::is_armed() {
         outside::note_work(false);
-        threads::catch_up(true);
     }
 }
 
@@ -221,22 +219,13 @@ pub fn is_marked(offer: &Offer) -> bool {
     matches!(offer.debug.as_deref(), Some(OfferDebug::Marked { .. }))
 }
 
-/// Before any of a task's modules is imported, as one may read the clock.
-#[inline]
-pub fn prepare(py: Python<'_>, offer: &Offer) {
-    if let Some(OfferDebug::Marked { lag, at, .. }) = offer.debug.as_deref() {
-        let _ = clock::arm(py);
-        clock::begin(offer.ticket, *lag, *at);
-    }
-}
-
 #[inline]
 pub fn enter(offer: &Offer, function: &Bound<'_, PyAny>) -> PyResult<()> {
     match offer.debug.as_deref() {
         None => {}
         Some(OfferDebug::Test(catches)) => tracer::watch(offer.ticket, catches, &known_as(function))?,
-        Some(OfferDebug::Marked { session, stop, lag, at }) => {
-            clock::begin(offer.ticket, *lag, *at);
+        Some(OfferDebug::Marked { session, stop }) => {
+            let _ = clock::arm(function.py());
             let _ = subprocesses::watch(function.py());
             tracer::enter(offer.ticket, *session, stop.clone(), &known_as(function));
         }

@@ -28,7 +28,7 @@ pub fn run_enlisted(route: &str, own_cluster: Option<PathBuf>, script: &Bound<'_
     // Its text is read now, as the file may be edited during a pause.
     crate::bundle::read_ahead(py);
     py.import("hopstep._debugged._loops")?;
-    py.import("hopstep._debugged._paced")?.call_method0("note_timers")?;
+    py.import("hopstep._debugged._paced")?;
     super::clock::arm(py)?;
     super::subprocesses::watch(py)?;
     ENLISTED.store(true, Relaxed);
@@ -70,7 +70,6 @@ impl Drop for ScriptThread<'_> {
 pub fn start_script_thread(py: Python<'_>) -> bool {
     let is_new = ENLISTED.load(Relaxed) && !hopstep_tracer::is_traced(py);
     if is_new {
-        super::clock::threads::begin_work();
         hopstep_tracer::thread_started(py, Ticket::CLIENT, None);
     }
     is_new

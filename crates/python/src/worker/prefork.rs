@@ -16,7 +16,6 @@ static IS_IMPORTING: AtomicBool = AtomicBool::new(false);
 impl Worker {
     /// On the thread that goes on to run the first task, which is where its imports would have run.
     pub(super) fn import_ahead(&self, py: Python<'_>, modules: &[String]) {
-        let _ = crate::debug::clock::arm(py);
         IS_IMPORTING.store(true, Relaxed);
         let import = || modules.iter().try_for_each(|module| py.import(module).map(drop));
         let has_failed = self.unfit.is_none() && crate::files::ahead_of_task(py, import).is_err();

@@ -95,8 +95,6 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
     seat.begin(attempt.ticket, began);
     let _working = Working::on(&attempt, false);
     let mut task = Task { py, worker, started, inputs: SmallVec::new(), is_watched: false };
-    #[cfg(feature = "debugger")]
-    crate::debug::prepare(py, &task.started.offer);
     // In a shared worker, an import that is cut short would spoil the other tasks' modules.
     let loaded = task.take_inputs().and_then(|()| {
         if worker.is_on_main_thread() { attempt.interruptibly(py, || task.load()) } else { task.load() }

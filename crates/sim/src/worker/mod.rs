@@ -246,7 +246,7 @@ impl Worker {
                 self.process.report(FromTracer::Matched { ticket, session: *session, catch: catch.id });
                 return self.process.release(grants_in(&offer));
             }
-            Some(OfferDebug::Marked { session, stop, .. }) => (Some(*session), stop.clone()),
+            Some(OfferDebug::Marked { session, stop }) => (Some(*session), stop.clone()),
             Some(OfferDebug::Test(_)) | None => (None, None),
         };
         if session.is_some() || call.options.timeout.is_some() {

@@ -372,7 +372,12 @@ impl Turn<'_> {
             });
             *made += 1;
         }
-        Some(LaunchDebug { held: matches!(trace.mode, Mode::Search { .. }), ..Default::default() })
+        Some(LaunchDebug {
+            edits: 0,
+            marking: None,
+            frames: Vec::new(),
+            held: matches!(trace.mode, Mode::Search { .. }),
+        })
     }
 
     pub(super) fn launched(&mut self) {

@@ -8,12 +8,13 @@ use hopstep_protocol::Ticket;
 use hopstep_tracer::import;
 use pyo3::exceptions::PyLookupError;
 use pyo3::ffi::{self, PyObject};
+use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyFloat, PyInt};
 
 use super::polls::{self, Loop};
 use super::waits::Wait;
-use super::{clock_of, imports, is_armed, is_own_thread, is_timed, reading, ticket};
+use super::{CLOCKS, Role, imports, is_armed, is_timed, role, ticket};
 
 /// At exit Python unwinds a daemon thread as it wakes, so nothing may be left to drop across such a call.
 type Function = unsafe extern "C-unwind" fn(*mut PyObject, *mut PyObject) -> *mut PyObject;
@@ -28,9 +29,13 @@ const STAND_INS: [(&str, &CStr, Function); 6] = [
 ];
 
 static ORIGINALS: [OnceLock<Function>; STAND_INS.len()] = [const { OnceLock::new() }; STAND_INS.len()];
+/// The types of readings in seconds, and in nanoseconds.
+static READINGS: OnceLock<(Py<PyAny>, Py<PyAny>)> = OnceLock::new();
 
 pub(super) fn install(py: Python<'_>) -> PyResult<()> {
-    super::module(py, "hopstep._debugged._paced")?.call_method0("install")?;
+    let types = super::module(py, "hopstep._debugged._paced")?
+        .call_method1("install", (wrap_pyfunction!(own_clock, py)?,))?;
+    let _ = READINGS.set(types.extract()?);
     for ((module, name, stand_in), original) in STAND_INS.into_iter().zip(&ORIGINALS) {
         // SAFETY: Python's lock is held. A built-in module's table is static and writable, and ends with a null name.
         // These functions all take one argument or none, so they have this signature.
@@ -61,6 +66,32 @@ fn returned(py: Python<'_>, result: PyResult<Bound<'_, PyAny>>) -> *mut PyObject
     })
 }
 
+/// A thread that goes by the real time has a clock of its own, which leaves out only its own stops.
+fn threads_clock() -> i128 {
+    // SAFETY: it takes nothing.
+    -1 - i128::from(unsafe { libc::gettid() })
+}
+
+#[pyfunction]
+fn own_clock(py: Python<'_>) -> i128 {
+    ticket().filter(|_| role(py) != Role::Beats).map_or_else(threads_clock, |ticket| ticket.0.into())
+}
+
+/// Any other thread's reading notes the task's clock, as the task may compare it with its own.
+fn tag(now: impl FnOnce() -> f64) -> Option<(i128, f64)> {
+    let parked = hopstep_tracer::time_parked();
+    if !parked.is_zero() && Python::attach(own_clock) < 0 {
+        return Some((threads_clock(), parked.as_secs_f64()));
+    }
+    if CLOCKS.lock().is_empty() {
+        return None;
+    }
+    let (own, mut clocks) = (ticket(), CLOCKS.lock());
+    let its = own.or_else(|| clocks.keys().next_back().copied())?;
+    let clock = clocks.get_mut(&its)?;
+    Some((its.0.into(), clock.shown_at(now()))).filter(|(_, lost)| *lost > 0.0)
+}
+
 unsafe extern "C-unwind" fn read<const N: usize>(
     module: *mut PyObject,
     none: *mut PyObject,
@@ -74,26 +105,32 @@ unsafe extern "C-unwind" fn read<const N: usize>(
     }
     // SAFETY: these are its own arguments.
     let real = unsafe { original(N)(module, none) };
-    if real.is_null() || !is_armed() {
+    // SAFETY: it is a live number.
+    let now =
+        || unsafe { ffi::PyFloat_AsDouble(real) / if ffi::PyFloat_Check(real) == 0 { 1e9 } else { 1.0 } };
+    let Some((owner, lost)) = (is_armed() && !real.is_null()).then(|| tag(now)).flatten() else {
         return real;
-    }
-    // SAFETY: the original has given a new reference to a number.
-    unsafe {
-        let (is_float, now) = (ffi::PyFloat_Check(real) != 0, ffi::PyFloat_AsDouble(real));
-        ffi::Py_DECREF(real);
-        match is_float {
-            true => ffi::PyFloat_FromDouble(reading(now)),
-            false => ffi::PyLong_FromLongLong((reading(now / 1e9) * 1e9).round() as i64),
-        }
-    }
+    };
+    Python::attach(|py| {
+        // SAFETY: the original has given a new reference.
+        let (real, (seconds, nanos)) = (unsafe { Bound::from_owned_ptr(py, real) }, READINGS.wait());
+        let tagged = || {
+            let (kind, tag) = match real.is_instance_of::<PyFloat>() {
+                true => (seconds, (owner, lost).into_pyobject(py)?),
+                false => (nanos, (owner, (lost * 1e9) as i64).into_pyobject(py)?),
+            };
+            let reading = kind.bind(py).call1((&real,))?;
+            reading.setattr(intern!(py, "_tag"), tag).map(|()| reading)
+        };
+        returned(py, tagged())
+    })
 }
 
 unsafe extern "C-unwind" fn sleep<const N: usize>(
     module: *mut PyObject,
     length: *mut PyObject,
 ) -> *mut PyObject {
-    let paced =
-        ticket().filter(|ticket| is_timed(*ticket) && (is_own_thread() || polls::has_just_polled(*ticket)));
+    let paced = ticket().filter(|ticket| is_timed(*ticket) && Python::attach(role) != Role::Beats);
     let paced = paced.and_then(|ticket| {
         Python::attach(|py| {
             // SAFETY: the argument outlives the call.
@@ -112,7 +149,7 @@ unsafe extern "C-unwind" fn sleep<const N: usize>(
     paced.unwrap_or_else(|| unsafe { original(N)(module, length) })
 }
 
-/// A sleep goes by the clock. In a pause that is so only if it is in no loop, or its loop may be counting its turns.
+/// A sleep is put off if it may be a timeout: it is in no loop, or its loop may be counting its turns.
 fn sleep_in_parts<T>(
     py: Python<'_>,
     ticket: Ticket,
@@ -124,9 +161,11 @@ fn sleep_in_parts<T>(
     }
     let (kind, rest) = polls::before_sleep(py, ticket)?;
     let is_timeout = kind == Loop::None || rest.as_ref().is_some_and(|rest| rest.is_timeout);
-    let is_running = || clock_of(ticket).is_some_and(|it| it.is_shown && it.rate > 0.0 && !it.is_near_pause);
+    if role(py) == Role::Helps && rest.is_none() {
+        polls::note_if_heartbeat(kind);
+    }
     // A step over a sleep must end, and a paused thread's siblings run on.
-    let is_put_off = || (is_timeout || is_running()) && !hopstep_tracer::is_stopped_or_stepping(ticket);
+    let is_put_off = || is_timeout && !hopstep_tracer::is_stopped_or_stepping(ticket);
     let mut wait = Wait::begin(ticket, length, rest);
     loop {
         let outcome = nap(wait.next_part())?;
