@@ -66,3 +66,4 @@ A program that stamps its events with `time.monotonic()` in several tasks, and s
 
 An outside check ([1090](README.md#checks-from-outside-and-users-trials)) has such a record. It counted 124 broken promises in 120 s with this design, and none on the same seed once its stamps came from `clock_gettime`.
 Stamps in logs are commoner than copied deadlines, so the rows that this design mended are open again. Its rules for other threads and for alarms do not need plain readings, and could be taken alone.
+With 855, a marked twin job's `time.monotonic()` counts its wait beside the paused one, which this design left out. An assertion on that became an expected failure, so that twin is held only to a timeout of 8 s in a pause of 9.

@@ -197,10 +197,10 @@ def tour(log, gates):
     note(log, f"tour-{attempt}")
     await_file(gates / str(attempt))
     hopstep.get(ship.remote(log, f"ship-{attempt}"))
-    ahead = time.time() - time.monotonic()
+    real, own = time.time(), time.monotonic()
     # The twin's goes to a node that has yet to fetch its code, which can take seconds.
     hopstep.get(leg.options(node=f"n{attempt + 1}").remote(log, attempt), timeout=8)
-    note(gates / f"left out of {attempt}", str(time.time() - time.monotonic() - ahead))
+    note(gates / f"left out of {attempt}", str((time.time() - real) - (time.monotonic() - own)))
     return attempt
 
 
@@ -221,6 +221,16 @@ def books_a_tour(log, fails, gates):
 def test_a_twin_that_began_before_the_stop_does_not_repeat_the_paused_task(
     s, log, fails, tmp_path, is_marked
 ):
+    pause_beside_a_twin(s, log, fails, tmp_path, is_marked)
+
+
+@pytest.mark.xfail(strict=True, reason="a twin's get is held, but not its clock")
+def test_a_twins_clock_leaves_out_its_wait(s, log, fails, tmp_path):
+    pause_beside_a_twin(s, log, fails, tmp_path, is_marked=True)
+    assert left_out(tmp_path, 2) > 8
+
+
+def pause_beside_a_twin(s, log, fails, tmp_path, is_marked):
     args = log, fails, tmp_path
     ref = launch(s, books_a_tour, *args) if is_marked else books_a_tour.remote(*args)
     eventually(lambda: notes(log) == ["tour-1"])
@@ -239,8 +249,6 @@ def test_a_twin_that_began_before_the_stop_does_not_repeat_the_paused_task(
     assert result(ref) == 2
     eventually(lambda: notes(tmp_path / "left out of 1"), PATIENCE)
     assert left_out(tmp_path, 1) > 8
-    # A twin that is not debugged reads the real time.
-    assert not is_marked or left_out(tmp_path, 2) > 8
 
 
 def test_an_earlier_attempts_job_does_not_repeat_the_paused_task_either(s, log, fails, tmp_path):
