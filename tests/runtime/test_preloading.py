@@ -146,7 +146,7 @@ def test_a_module_that_a_task_imports_late_sets_its_variables_first(site, write_
 def test_workers_share_no_stream_or_key_that_a_preloaded_library_has_made(site):
     source = (
         "import ctypes.util, multiprocessing, numpy\nctypes.util.find_library('none')\n"
-        "multiprocessing.Lock()\n"
+        "multiprocessing.get_context('fork').Lock()\n"
         "FAIR, LOADED = numpy.random.default_rng(), numpy.random.default_rng(1)"
     )
     site.install(source=source)
