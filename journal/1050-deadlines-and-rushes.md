@@ -37,6 +37,8 @@ Jobs that have begun already went first, by depth and by the limit on young jobs
 
 ## A cancel that keeps the process
 
+This was [taken out again](1091-state-checked-a-third-time.md), as it gave wrong answers. The figures for clients that cancel were taken with it.
+
 A signal can strike anywhere, so its process was ended. But most late tasks are parents in a `get`, where an exception is as ordinary as a child's error. Such a task is now *recalled*: its wait raises, and no signal is sent.
 A short leaf gets 10 ms to end. If either overstays, the signal follows. Three things had leaned on the process's end:
 

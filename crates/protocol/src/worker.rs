@@ -96,8 +96,6 @@ pub enum ToWorker {
     Nudge,
     /// For a client only.
     Print(Printed),
-    /// As `Interrupt`, but the task hears of it only from its own calls of hopstep, so the process stays sound.
-    Recall(Ticket),
     /// Answers `LongImport`: a fork server is making the same imports, so give way if that is still harmless.
     GiveWay,
     /// Answered at once by `Pulse`, whatever its tasks do.

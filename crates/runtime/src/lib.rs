@@ -217,7 +217,6 @@ impl<H: Host> Runtime<H> {
             Alarm::Loading(ticket) => executor::loading_timed_out(self, ticket),
             Alarm::Attempt(ticket) => executor::attempt_timed_out(self, ticket),
             Alarm::Deadline(task) => owner::check_deadline(self, task),
-            Alarm::Signal(ticket) => executor::interrupt_by_signal(self, ticket),
             Alarm::Tick => executor::tick(self),
             // The end of the turn finds it no longer set.
             Alarm::Outbox | Alarm::Contents(_) => {}

@@ -16,8 +16,6 @@ pub enum Alarm<A> {
     Attempt(Ticket),
     Loading(Ticket),
     Deadline(TaskId),
-    /// An attempt that was recalled has had its time to end unaided.
-    Signal(Ticket),
     Tick,
     Outbox,
     Balance,

@@ -31,8 +31,6 @@ pub struct Attempt {
     /// Python's id for the attempt's own thread while that may be interrupted, or else 0.
     interruptible: AtomicU64,
     interrupted: AtomicBool,
-    /// It is to be interrupted wherever it is, and not only in its calls of hopstep.
-    is_signalled: AtomicBool,
     /// Its own thread has had the `KeyboardInterrupt`.
     is_unwinding: AtomicBool,
     ended: AtomicBool,
@@ -69,7 +67,6 @@ impl Attempt {
             is_routine,
             interruptible: AtomicU64::new(0),
             interrupted: AtomicBool::new(false),
-            is_signalled: AtomicBool::new(false),
             is_unwinding: AtomicBool::new(false),
             ended: AtomicBool::new(false),
             side_work: OnceLock::new(),
@@ -91,13 +88,9 @@ impl Attempt {
         self.interrupted.load(SeqCst)
     }
 
-    pub fn is_signalled(&self) -> bool {
-        self.is_signalled.load(SeqCst)
-    }
-
     /// Whether its own thread must still be made to raise.
     pub fn awaits_interrupt(&self) -> bool {
-        self.is_signalled() && self.interruptible.load(SeqCst) != 0 && !self.is_unwinding.load(SeqCst)
+        self.is_interrupted() && self.interruptible.load(SeqCst) != 0 && !self.is_unwinding.load(SeqCst)
     }
 
     pub fn has_ended(&self) -> bool {
@@ -139,15 +132,9 @@ impl Attempt {
         result
     }
 
-    /// Its next call of hopstep raises.
-    pub fn recall(&self) {
-        self.interrupted.store(true, SeqCst);
-    }
-
     /// `main` is the thread that runs it, unless the worker is shared. A signal cannot reach any other.
     pub fn interrupt(&self, main: Option<libc::pthread_t>) {
-        self.recall();
-        self.is_signalled.store(true, SeqCst);
+        self.interrupted.store(true, SeqCst);
         main.into_iter().for_each(super::ending::interrupt);
         hopstep_discreet::attach(|py| {
             let exception = py.get_type::<PyKeyboardInterrupt>();

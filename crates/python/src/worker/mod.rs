@@ -419,10 +419,6 @@ impl Worker {
                     self.announce();
                 }
                 ToWorker::Interrupt(ticket) => self.interrupt(ticket),
-                ToWorker::Recall(ticket) => {
-                    self.attempt(ticket).into_iter().for_each(|attempt| attempt.recall());
-                    self.schedule.lock().give_up(ticket);
-                }
                 ToWorker::Exit => {
                     let live = self.schedule.lock().close().unwrap_or_else(|| ending::exit_now(1));
                     live.into_iter().for_each(|ticket| self.interrupt(ticket));

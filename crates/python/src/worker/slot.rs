@@ -136,13 +136,13 @@ impl Schedule {
     /// Gives the attempts that must be interrupted, or `None` if one is paused and so may not run another line.
     pub fn close(&mut self) -> Option<Vec<Ticket>> {
         self.is_closed = true;
-        let uninterrupted = self.live.iter().filter(|(_, live)| !live.attempt.is_signalled());
+        let uninterrupted = self.live.iter().filter(|(_, live)| !live.attempt.is_interrupted());
         uninterrupted.map(|(ticket, live)| (live.pauses == 0).then_some(*ticket)).collect()
     }
 
     /// The attempts that have been interrupted and have yet to end, and whether the worker has nothing left to do.
     pub fn look_for_ends(&self) -> (Vec<Arc<Attempt>>, bool) {
-        let interrupted = self.live.values().map(|live| &live.attempt).filter(|it| it.is_signalled());
+        let interrupted = self.live.values().map(|live| &live.attempt).filter(|it| it.is_interrupted());
         (interrupted.cloned().collect(), self.is_closed && self.live.is_empty())
     }
 

@@ -127,12 +127,7 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
         (results, is_unfit) = (Err(error), true);
     }
     let (mut pickles, retry) = match results {
-        // The node keeps this process only if it has let go of the task's refs by its end.
-        unwanted if attempt.is_interrupted() => {
-            drop(unwanted);
-            task.inputs.clear();
-            (Results::new(), None)
-        }
+        _ if attempt.is_interrupted() => (Results::new(), None),
         Ok(results) => (results, None),
         Err(error) => {
             let retry = is_retried(py, worker, task.options(), &error).unwrap_or(false);

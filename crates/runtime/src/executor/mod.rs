@@ -41,9 +41,7 @@ pub use self::large_arguments::take_arguments;
 pub use self::large_results::send_in_pieces;
 pub use self::memory::{MemoryUse, on_memory};
 pub use self::paused_memory::is_over_pause_budget;
-pub use self::running::{
-    attempts_on, begin_wait, end_wait, interrupt_by_signal, leave_worker, note_started, on_worker_exit,
-};
+pub use self::running::{attempts_on, begin_wait, end_wait, leave_worker, note_started, on_worker_exit};
 pub use self::slots::{
     busy_in_production, enqueue, fill_slots, has_light_client, is_stocked, is_ticking, take_offers_back,
     tick, unschedule,

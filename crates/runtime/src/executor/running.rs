@@ -1,24 +1,16 @@
 //! An attempt on its worker: it starts, blocks, resumes and ends, or is interrupted, or its worker dies.
 
-use std::time::Duration;
-
 use hopstep_protocol::limits::MAX_OFFERS;
 use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::stacks::with_stack;
 use hopstep_protocol::worker::{CLEAN_UP_TIME, Profile, Readiness, ToWorker};
-use hopstep_protocol::{Failure, Outcome, Ticket, WorkerId};
+use hopstep_protocol::{Failure, Ticket, WorkerId};
 
 use super::{Attempt, AttemptState, admission, attempts, slots};
-use crate::agent::DebugAttempt;
 use crate::lanes::LaneId;
 use crate::timers::Alarm;
 use crate::workers::{Leaving, Life, Waking, Worker};
 use crate::{Host, Runtime, agent, requests, workers};
-
-/// A task that is given up this early in its turn, and is likely to be short, has the rest of this time to end unaided.
-const SHORT_TURN: Duration = Duration::from_millis(10);
-/// One that is given up in a wait has this long to unwind.
-const UNWINDING: Duration = Duration::from_millis(250);
 
 /// A task that a neighbour may have crashed shares only when processes are scarce. One that may run only once would
 /// fail with a neighbour, so it shares only if its own job is what makes them scarce.
@@ -103,34 +95,14 @@ pub(super) fn note_finished(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let Some(attempt) = rt.executor.attempts.get(&ticket) else { return };
     let Some(id) = attempt.worker() else { return };
     rt.workers.end_turn(id, rt.now);
-    // A later task must not find a ref whose task was given up with this one.
-    let is_sound = |id| rt.objects.outcome(id).is_some_and(Outcome::is_value);
-    let grants = &rt.workers[&id].grants;
-    if attempt.given_up && (grants.len() > crate::ref_map::FEW || !grants.keys().all(is_sound)) {
-        return workers::drain(rt, id);
-    }
     if attempt.footprint.is_none() {
         rt.executor.blocking_history.note_never_blocked(attempt.spec.call.function);
     }
 }
 
-/// Until when the attempt may end without a signal. An exception from a call of hopstep harms no process.
-fn time_to_end_unaided(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<Duration> {
-    let attempt = rt.executor.attempts.get(&ticket).filter(|it| it.lane().is_production())?;
-    let worker = &rt.workers[&attempt.worker()?];
-    if worker.profile.is_shared || attempt.cancel_mode.is_forced || attempt.debug.is_protected() {
-        None
-    } else if attempt.waits > 0 {
-        let is_in_wait = rt.requests.values().any(|it| it.by == ticket && it.blocks && !it.aside);
-        is_in_wait.then_some(rt.now + UNWINDING)
-    } else {
-        Some(worker.turn_began + SHORT_TURN).filter(|end| worker.is_quick && rt.now < *end)
-    }
-}
-
-/// Asks a running attempt to end. Its slot goes to another process.
+/// Asks a running attempt to end. Its slot goes to another process, and its own is never used again: even in a wait,
+/// an interrupt can leave a lock held or a transaction open. See journal/1091-state-checked-a-third-time.md.
 pub(super) fn interrupt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    let unaided_until = time_to_end_unaided(rt, ticket);
     let Some(attempt) = rt.executor.attempts.get_mut(&ticket) else { return };
     let Some(id) = attempt.worker() else { return };
     let worker = rt.workers.note_interrupted(id, attempt.is_runnable(), &mut rt.lanes);
@@ -139,16 +111,6 @@ pub(super) fn interrupt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         return;
     }
     requests::drop_requests(rt, |request| request.by == ticket);
-    let Some(until) = unaided_until else { return interrupt_by_signal(rt, ticket) };
-    rt.host.tell(id, ToWorker::Recall(ticket));
-    slots::take_offers_back(rt, id, MAX_OFFERS);
-    rt.timers.set(Alarm::Signal(ticket), until);
-}
-
-/// Its process is never used again: a signal can leave a lock held or a module half imported.
-pub fn interrupt_by_signal(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    let Some(id) = rt.executor.attempts.get(&ticket).and_then(|attempt| attempt.worker()) else { return };
-    rt.workers.note_signalled(id, &mut rt.lanes);
     if rt.executor.attempts[&ticket].cancel_mode.is_forced && rt.workers[&id].alive == 1 {
         return workers::kill(rt, id);
     }

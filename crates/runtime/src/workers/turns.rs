@@ -95,15 +95,10 @@ impl Workers {
         let worker = self.with_attempt(id);
         worker.runnable -= u32::from(was_runnable);
         worker.interrupted += 1;
-        worker.relist(id, lanes);
-        worker
-    }
-
-    pub fn note_signalled(&mut self, id: WorkerId, lanes: &mut Lanes) {
-        let worker = self.with_attempt(id);
         worker.is_unresponsive = true;
         worker.drain();
         worker.relist(id, lanes);
+        worker
     }
 
     pub fn note_left(&mut self, id: WorkerId, leaving: Leaving, lanes: &mut Lanes) -> &Worker {

@@ -195,10 +195,6 @@ impl Worker {
                 self.with_thread(ticket, cx, |turn| turn.interrupt());
                 self.threads.retain(|thread| !matches!(thread.state, State::Ended));
             }
-            ToWorker::Recall(ticket) => {
-                self.with_thread(ticket, cx, |turn| turn.recall());
-                self.threads.retain(|thread| !matches!(thread.state, State::Ended));
-            }
             ToWorker::Exit => self.is_dead = true,
             ToWorker::Setup { profile, .. } => {
                 self.is_shared = profile.is_shared;

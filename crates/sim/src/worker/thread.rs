@@ -379,14 +379,6 @@ impl Turn<'_> {
         }
     }
 
-    /// One that is at work goes on, until it ends or a signal follows.
-    pub fn recall(&mut self) {
-        self.cx.oracle.cut_short(self.thread.run);
-        if matches!(self.thread.state, State::Blocked(_) | State::Answered(_)) {
-            self.interrupt();
-        }
-    }
-
     fn end(&mut self, ending: Ending) {
         let ticket = self.thread.ticket;
         self.leave();
