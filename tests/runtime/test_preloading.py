@@ -112,6 +112,28 @@ def test_a_library_is_preloaded_under_each_value_that_it_reads(site, place):
     assert len(site.imports) == 3
 
 
+def test_a_worker_that_its_node_has_timed_still_gives_way_for_a_variable(site, write_script):
+    site.install(patience=0)
+    assert site.run(options="preload=['rates']") == [None] * 3
+    module = """
+        import os, hopstep
+        if hopstep.is_initialized(): os.environ["RATES_MODE"] = "set"
+        import rates
+        def mode(): return rates.MODE
+    """
+    script = """
+        import time, hopstep, modes
+        # The node times the worker while it loads this, which is no import.
+        class Slow:
+            def __reduce__(self): return time.sleep, (3,)
+        hopstep.init(module_state="fresh")
+        print(hopstep.get(hopstep.remote(lambda _, it: it()).remote(Slow(), modes.mode)))
+    """
+    write_script(module, "timed/modes.py")
+    done = run_script(write_script(script, "timed/script.py"), cluster=site.cluster)
+    assert done.stdout == "set\n"
+
+
 def test_a_variable_that_only_native_code_reads_counts_too(site):
     site.install(source="import numpy")
     assert site.run(value="0") == [0] * 3
@@ -159,11 +181,37 @@ def test_workers_share_no_stream_or_key_that_a_preloaded_library_has_made(site):
 
 
 @pytest.mark.parametrize(
-    "source", ["ID = default_rng().random()", "RNG = default_rng()\nID = RNG.random()"]
+    "source",
+    [
+        "ID = default_rng().random()",
+        "RNG = default_rng()\nID = RNG.random()",
+        "import numpy\nID = numpy.random.rand()",
+    ],
 )
 def test_a_library_that_keeps_what_it_draws_is_left_to_each_worker(site, source):
     site.install(source=f"from numpy.random import default_rng\n{source}", patience=0)
     assert len(set(site.run(value="rates.ID"))) == 3
+
+
+def test_a_seed_that_a_library_gives_numpy_holds_in_each_worker(site):
+    site.install(source="import numpy\nnumpy.random.seed(0)", patience=0)
+    assert site.run(value="round(rates.numpy.random.rand(), 4)") == [0.5488] * 3
+
+
+@pytest.mark.xfail(strict=True, reason="a worker that gives way is killed wherever it imports")
+def test_a_set_up_hook_is_not_cut_short_by_a_slow_import(site, tmp_path):
+    site.install(patience=5)
+    top = f"""
+PATH = {str(tmp_path / "table")!r}
+def hook():
+    if not os.path.exists(PATH):
+        with open(PATH, "a", buffering=1) as table:
+            table.write("first\\n")
+            import rates
+            table.write("last\\n")
+"""
+    options = "runtime_env={'worker_process_setup_hook': tasks.hook}"
+    assert site.run(top, "open(PATH).read().split()", options=options) == [["first", "last"]] * 3
 
 
 def test_threads_under_one_environment_do_not_keep_a_library_from_another(site):

@@ -66,6 +66,20 @@ print([open(f'{__file__}.{it}.out').read() for it in 'ab'])
     check(script, CLEAN, {}, None)
 
 
+def test_two_handlers_of_one_file_each_write_the_tasks_records(check):
+    script = """
+import logging
+log = logging.getLogger('app')
+log.setLevel('INFO')
+for level in 'INFO', 'ERROR':
+    log.addHandler(handler := logging.FileHandler(__file__ + '.out'))
+    handler.setLevel(level)
+call(lambda: [logging.getLogger('app').log(it, it) for it in (20, 40)])
+print(open(__file__ + '.out').read())
+"""
+    check(script, CLEAN, {}, None)
+
+
 def test_on_another_machine_a_log_files_records_come_back_as_printing(run):
     script = """
 import logging, types

@@ -153,8 +153,8 @@ class _Appender(logging.FileHandler):
         self._logger, self._pickled = logger, file.pickled
 
     def handle(self, record: logging.LogRecord) -> Any:
-        paths = [getattr(it, "baseFilename", "") for it in self._logger.handlers if it is not self]
-        if self.baseFilename in paths:
+        own = [it for it in self._logger.handlers if type(it) is not _Appender]
+        if self.baseFilename in [getattr(it, "baseFilename", "") for it in own]:
             return False
         try:
             if self._pickled:

@@ -120,6 +120,10 @@ def load(name: str) -> str | None:
     has_drawn = any(generator.getstate() != state for generator, state in _generators.items())
     for bits, state in _bit_generators.items():
         has_drawn |= pickle.dumps(bits.state) != state or bits.seed_seq.n_children_spawned > 0
+    # numpy's own generator, which has no `seed_seq` once it has been given a seed.
+    if own := getattr(sys.modules.get("numpy.random"), "get_bit_generator", lambda: None)():
+        seed = getattr(own, "_seed_seq", None)
+        has_drawn |= not seed or pickle.dumps(own.state) != pickle.dumps(type(own)(seed).state)
     if has_drawn or random.getstate() != first_state:
         return "it draws random numbers"
     if keeper := next(filter(_keeps_pid, sys.modules.keys() - modules - _SPENT_PIDS), None):

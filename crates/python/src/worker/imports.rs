@@ -156,7 +156,7 @@ pub(super) fn ask_to_give_way() {
 
 /// False for what any worker says as it loads a task.
 pub(super) fn commits(message: &FromWorker) -> bool {
-    use FromWorker::{Imports, Keep, Loading, LongImport, Output, Release};
+    use FromWorker::{Imports, Keep, Loading, LongImport, Output, Pulse, Release};
     #[cfg(feature = "debugger")]
     if let FromWorker::Debug(message) = message {
         use hopstep_protocol::debug::FromTracer::{Configured, Imported};
@@ -171,6 +171,7 @@ pub(super) fn commits(message: &FromWorker) -> bool {
             | Output { .. }
             | Keep(_)
             | Release(_)
+            | Pulse
     )
 }
 
