@@ -714,6 +714,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 885 [The last nine seeds](885-the-last-nine-seeds.md)
 - 886 [A full count after the fixes](886-a-full-count.md)
 - 1031 [The seeds that were not second copies](1031-the-other-seeds.md)
+- 1032 [A count after moves, deadlines and surviving jobs](1032-a-count-after-the-new-features.md)
 
 ### Checks from outside, and users' trials
 
@@ -730,6 +731,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 930 [An outside check of pauses](930-an-outside-check-of-pauses.md)
 - 931 [The outside checks, repeated after the fixes](931-the-outside-checks-repeated.md)
 - 941 [The fault run on starved cores](941-the-fault-run-on-starved-cores.md)
+- 1090 [An outside check of zones, deadlines and the new clocks](1090-an-outside-check-of-zones-deadlines-and-clocks.md)
+- 1091 [State, preloading and cancels, checked from outside](1091-state-checked-a-third-time.md)
 
 ### Tests and their reviews
 
