@@ -11,7 +11,7 @@ from debugging import assert_no_stop, at, event, kinds, result, within
 
 import hopstep
 from hopstep.debug import MachineLost, StillWaiting
-from support import PATIENCE, launch, stop_in
+from support import PATIENCE, eventually, launch, stop_in
 
 both_ways = pytest.mark.parametrize("harm", ["kill", "freeze"])
 
@@ -169,3 +169,11 @@ def test_a_task_with_no_retries_left_drops_its_breakpoints(s, cluster):
     assert kinds(s) == ["machine_lost", "breakpoints_dropped"]
     with pytest.raises(hopstep.exceptions.WorkerCrashedError):
         result(ref)
+
+
+def test_a_follow_names_the_readers_machine_that_was_lost_before_it(s, cluster):
+    _, stop = stop_in(s, "double", parent.options(node="n1", max_retries=0), 21, "n2")
+    cluster.kill("n1")
+    eventually(lambda: "n1" not in hopstep.nodes())
+    with pytest.raises(MachineLost, match="n1"):
+        stop.follow()

@@ -15,7 +15,10 @@ use crate::state::{attempt_state, change_attempt};
 use crate::steps::{halt, needs, stored};
 use crate::{credit, subscriptions};
 
-const ORPHANED: &str = "the task's parent was lost, and no retry of it has taken the task over";
+fn orphaned(rt: &Runtime<impl Host>, owner: PeerId) -> String {
+    let node = rt.peers.name_of(owner);
+    format!("the task's parent on {node} was lost, and no retry of it has taken the task over")
+}
 
 pub(crate) fn follow(rt: &mut Runtime<impl Host>, ticket: Ticket, step: StepId, object: Option<ObjectId>) {
     let Some(token) = halt::begin_arming(rt, ticket, step) else { return };
@@ -27,7 +30,8 @@ pub(crate) fn follow(rt: &mut Runtime<impl Host>, ticket: Ticket, step: StepId, 
         return halt::take_armed(rt, token, halt::too_late("the script has no result to follow"));
     }
     if attempt_state(rt, ticket).is_some_and(|state| state.orphan) {
-        fail_step(rt, token, StepError::MachineLost, ORPHANED);
+        let why = orphaned(rt, attempt.owner);
+        fail_step(rt, token, StepError::MachineLost, why);
         return halt::tell_armed(rt, token.route.session, step, false);
     }
     let objects =
@@ -73,7 +77,7 @@ pub(crate) fn take_arm(
         !rt.owner.contains_key(&id.0) && rt.objects.get(id).is_none_or(|object| object.ref_count == 0)
     };
     if !has_value && !objects.is_empty() && objects.iter().all(is_let_go) {
-        let refusal = Some((StepError::MachineLost, ORPHANED.into()));
+        let refusal = Some((StepError::MachineLost, orphaned(rt, rt.me)));
         return tell_agent(rt, origin, AgentMessage::Armed { token, refusal });
     }
     arm(rt, objects, token, origin);
