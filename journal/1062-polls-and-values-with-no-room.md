@@ -19,3 +19,8 @@ so one must give way. An order among jobs would halve the cases, and refusing wh
 
 **Tasks beside a future take no slot** ([672](672-a-future-that-frees-a-slot.md)). Nothing new was found. A limit for each function hangs tasks that wait for each other to begin. Raising that limit at doubling intervals ends the hang,
 but makes a barrier of twenty such tasks take hours, where it works at once today.
+
+## A client's pieces were dropped
+
+The first build sent a client's large value with refs inside in pieces too. A node takes pieces only from nodes, so it dropped them, and the reader waited for ever.
+The tests of this change sent such values only between nodes. An older test, `test_a_read_only_array_and_one_beside_a_ref_come_back_as_they_went`, hung in all three builds of the whole suite. A client now sends one message, as before.
