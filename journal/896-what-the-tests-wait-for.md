@@ -51,3 +51,9 @@ So the client had changed its gateway, and sent again what was on its way. By re
 A copy of it then passed 320 times on that build, 48 at once. The test is unchanged.
 
 One suspect, from reading only: a stop whose probe gets no answer makes every node presume the job held (`holds/unheard.rs`), and that might outlast the session.
+
+## A cut that leaked
+
+`test_one_outage_costs_a_task_one_retry` failed once, and a copy 2 times in 20, as the cut-off client got its right answer within 2 s. The fault was in the test's relay. It remembered who had dialled by the source port,
+and ports are reused, so a new connection of the client's could pass for an old one of a node's. It now goes by both ends, and the copy passed 80 times in 80.
+A model that reviewed this found it at least as strict. Two races remain if both ends are reused during a look.

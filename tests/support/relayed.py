@@ -123,11 +123,16 @@ class RelayedNodes:
             return set(_own_ends())
         pid = self._clients.get(name) or self._machines.processes[name].pid
         try:
-            return {each.laddr for each in psutil.Process(pid).net_connections("tcp4")}
+            return {(it.laddr, it.raddr) for it in psutil.Process(pid).net_connections("tcp4")}
         except psutil.NoSuchProcess:
             return set()
 
     def _serve(self, near, source, name, address):
+        # Both ends name a connection, as a port serves several at once. It may be a closed one's.
+        source = source, near.getsockname()
+        for key in list(self._dialled):
+            if key[1] == source:
+                self._dialled.pop(key, None)
         self._arrivals.add(source)
         self._near_ends[source] = near
         with near, contextlib.suppress(OSError), socket.create_connection(address) as far:
@@ -160,7 +165,7 @@ def _own_ends():
         with contextlib.suppress(OSError):
             end = socket.socket(fileno=int(number))
             try:
-                yield end.getsockname()
+                yield end.getsockname(), end.getpeername()
             finally:
                 end.detach()
 
