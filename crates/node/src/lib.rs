@@ -14,6 +14,7 @@ mod memory;
 mod metrics;
 mod process_sizes;
 mod pulse;
+mod rings;
 mod stacks;
 mod workers;
 

@@ -29,6 +29,8 @@ pub struct Member {
     pub zone: Zone,
     /// The release that it runs.
     pub version: SmolStr,
+    /// All but its CPUs.
+    pub resources: crate::actors::Resources,
 }
 
 impl Default for Member {
@@ -48,6 +50,7 @@ impl Default for Member {
             number,
             zone,
             version,
+            resources: Default::default(),
         }
     }
 }

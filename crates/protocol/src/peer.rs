@@ -136,6 +136,7 @@ pub enum Message {
         total: u64,
         lent: Vec<ObjectId>,
     },
+    Actors(Box<crate::actors::ActorMessage>),
     #[cfg(feature = "debugger")]
     Debug(Box<debug::Debug>),
 }
@@ -164,7 +165,8 @@ impl Run {
         if self.marker.is_some() {
             return false;
         }
-        self.attempt > 1 || self.spec.call.options.max_retries == 0
+        (self.attempt > 1 || self.spec.call.options.max_retries == 0)
+            && self.spec.call.options.callee().is_none()
     }
 }
 

@@ -29,6 +29,7 @@ enum Field {
     Number(u64),
     Zone(SmolStr),
     Version(SmolStr),
+    Resource(String, u64),
 }
 
 impl From<PlainMember> for live::Member {
@@ -41,11 +42,28 @@ impl Stored for live::Member {
     type Form = Member;
 
     fn store(&self) -> Member {
-        let Self { name, peer, incarnation, address, slots, pid, data_dir, up, left, number, zone, version } =
-            self.clone();
+        let Self {
+            name,
+            peer,
+            incarnation,
+            address,
+            slots,
+            pid,
+            data_dir,
+            up,
+            left,
+            number,
+            zone,
+            version,
+            resources,
+        } = self.clone();
+        let resources = resources.into_iter().map(|(name, amount)| Field::Resource(name, amount));
         Member(
             PlainMember { name, peer, incarnation, address, slots, pid, data_dir, up },
-            vec![Field::Left(left), Field::Number(number), Field::Zone(zone), Field::Version(version)],
+            [Field::Left(left), Field::Number(number), Field::Zone(zone), Field::Version(version)]
+                .into_iter()
+                .chain(resources)
+                .collect(),
         )
     }
 
@@ -57,6 +75,7 @@ impl Stored for live::Member {
                 Field::Number(number) => member.number = number,
                 Field::Zone(zone) => member.zone = zone,
                 Field::Version(version) => member.version = version,
+                Field::Resource(name, amount) => _ = member.resources.insert(name, amount),
             }
         }
         member
