@@ -25,8 +25,8 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 | [15](15-old-disks.md), [800](800-saving-waits-for-every-voter.md) | Raft on disks that come back old or empty, and why saving waits for every voter after a power cut |
 | [50](50-simulation.md) | The simulation, and what a million seeds at a time found |
 | [55](55-independent-check.md) | The fault run on real processes, and what it found |
-| [87](87-where-the-time-goes.md), [1212](1212-measuring-0.6.0.md) | Where a task's time goes, and the aims that are missed |
-| [104](104-eight-hundred-machines.md), [1220](1220-five-hundred-machines.md) | What happened on 800 real machines, and on 500 on their bad days |
+| [87](87-where-the-time-goes.md) | Where a task's time goes, and the aims that are missed |
+| [104](104-eight-hundred-machines.md) | What happened on 800 real machines |
 | [147](147-what-the-untidy-seeds-found.md), [880](880-tracing-every-seed.md) | What untidy programs found, and the rare faults that are still open |
 | [686](686-where-the-promises-end.md) | Where the promises end |
 
@@ -92,12 +92,6 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 855 [A clock below Python](855-a-clock-below-python.md)
 - 895 [A paused task's memory is not lent](895-paused-memory-is-not-lent.md)
 - 686 [Where the promises end](686-where-the-promises-end.md)
-- 1160 [Tapes: what a recorded task leaves, and what that costs](1160-tapes.md)
-- 1161 [A run from a tape is a marked job](1161-a-run-from-a-tape-is-a-marked-job.md)
-- 1170 [Actors and resources](1170-actors.md)
-- 1250 [A vote belongs to one store](1250-a-vote-belongs-to-one-store.md)
-- 1270 [The debugger in actors](1270-the-debugger-in-actors.md)
-- 1271 [Heirs of detached actors](1271-heirs-of-detached-actors.md)
 
 ### The marker, steps and `follow`
 
@@ -142,8 +136,6 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 614 [A step's error named only the healthy end of a lost connection](614-a-step-blamed-the-healthy-end.md)
 - 644 [A step came to a stop that was not yet shown](644-a-step-to-a-stop-that-was-not-yet-shown.md)
 - 673 [A step marked a backup](673-a-step-marked-a-backup.md)
-- 1184 [A step that landed in a finder](1184-a-step-that-landed-in-a-finder.md)
-- 1230 [Why marked tasks started late](1230-why-marked-tasks-started-late.md)
 
 ### Attach, catch and a session's life
 
@@ -216,8 +208,6 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 856 [False timeouts that no clock in the worker mends](856-false-timeouts-at-one-remove.md)
 - 1021 [Plain readings, and other threads in real time](1021-plain-readings.md)
 - 1022 [What no design takes out of a pause](1022-what-no-design-takes-out-of-a-pause.md)
-- 1180 [An outage is counted as it passes, and jobs are compared where their lines part](1180-outages-in-open-waits-and-lines-that-part-above.md)
-- 1113 [A retry's sleep was as long as its way back to a pause](1113-a-retrys-long-sleep.md)
 
 ### Adoption and second copies
 
@@ -249,8 +239,6 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1020 [A child's verdict came ahead of the news](1020-a-verdict-ahead-of-the-news.md)
 - 1023 [A new key is no proof of another job](1023-a-new-key-is-no-proof.md)
 - 1030 [Showing a stop only when it is the only copy](1030-the-only-copy.md)
-- 1120 [A promised orphan counts](1120-a-promised-orphan-counts.md)
-- 1140 [Pins on a node that is cut off, and a second job that was still loading](1140-pins-on-a-cut-off-node-and-a-loading-twin.md)
 
 ### The tracer and breakpoints
 
@@ -298,7 +286,6 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 549 [Beside loguru, each expression printed a traceback](549-a-fork-hook-in-an-expression.md)
 - 656 [An `OrderedDict` was expanded in the wrong order](656-an-ordered-dicts-children.md)
 - 657 [Expanding a console's result failed, or showed another value](657-expanding-a-consoles-result.md)
-- 1264 [The frames of a wrapped error](1264-frames-of-a-wrapped-error.md)
 
 ### Front ends and debugged scripts
 
@@ -357,7 +344,6 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1052 [A cancel finds descendants by their lineage](1052-a-cancel-by-lineage.md)
 - 1060 [Tasks that wait while slots are free](1060-tasks-that-wait-while-slots-are-free.md)
 - 1061 [A machine that is alive but slow](1061-a-machine-that-is-alive-but-slow.md)
-- 1152 [Pins in a zone that is cut off](1152-pins-in-a-zone-that-is-cut-off.md)
 
 ### Refs and large values
 
@@ -410,7 +396,6 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 667 [`> /dev/stderr` emptied the node's log](667-a-redirection-emptied-the-log.md)
 - 1070 [Preloading for code that sets variables](1070-preloading-under-variables.md)
 - 1071 [A service that imports scikit-learn never warmed up](1071-one-import-and-no-second.md)
-- 1110 [A worker gave way in mid-work, and a library saw a later variable](1110-giving-way-and-late-variables.md)
 
 ### Memory
 
@@ -572,7 +557,6 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1010 [A repeated set-up is checked where it takes effect](1010-a-repeated-set-up-at-its-effect.md)
 - 1011 [Tasks append to the client's log files](1011-tasks-append-to-the-clients-log.md)
 - 1012 [Addresses, late imports, closures and finalisers](1012-ids-threads-and-closures.md)
-- 1130 [A set-up that overwrites rows, and records that the script kept from a log](1130-overwritten-rows-and-kept-records.md)
 
 ### Links and clients
 
@@ -659,7 +643,6 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 901 [Each limit of the restart rule loses a result when it is run](901-the-limits-of-the-restart-rule-lose-results.md)
 - 1000 [A disk cannot say that it was rolled back, but its machine can](1000-what-a-disk-cannot-say-of-itself.md)
 - 1001 [Nodes that are given up cannot be told](1001-nodes-that-are-given-up-cannot-be-told.md)
-- 1252 [An interim group beside the real one](1252-an-interim-group-beside-the-real-one.md)
 
 ### Operating and security
 
@@ -678,11 +661,6 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 820 [Listings printed secrets that a repr hides](820-secrets-that-a-repr-hides.md)
 - 920 [Stacks from outside](920-stacks-from-outside.md)
 - 921 [Where a function's time goes](921-where-a-functions-time-goes.md)
-- 1181 [The web view is the commands' JSON in a browser](1181-logs-and-the-web-view.md)
-- 1260 [A log record lists the handlers that it has met](1260-records-for-the-clients-handlers.md)
-- 1261 [Trace context travels in a call's rare options](1261-trace-context.md)
-- 1262 [Another Python for a client, and nodes as pods](1262-another-python-and-pods.md)
-- 1263 [Sixty pages are sixty commands](1263-sixty-web-views.md)
 
 ### Speed and its measurement
 
@@ -703,24 +681,6 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 897 [What the fixes since 0.5.0 cost](897-what-these-fixes-cost.md)
 - 1013 [What a launch costs](1013-what-a-launch-costs.md)
 - 1074 [Measuring 3%](1074-measuring-three-percent.md)
-- 1100 [One node on many cores](1100-one-node-on-many-cores.md)
-- 1111 [What a session starts](1111-what-a-session-starts.md)
-- 1112 [Steps on a saturated node: no gain shown](1112-an-alert-node.md)
-- 1121 [One paused task slowed all the others](1121-gating-hooks-on-each-record.md)
-- 1131 [An `await` with no other thread](1131-an-await-with-no-other-thread.md)
-- 1132 [Fewer cold objects for each task](1132-fewer-cold-objects.md)
-- 1141 [Fewer wake-ups, and an exact share at home](1141-fewer-wake-ups.md)
-- 1182 [A profile-guided build, from a plain `pip install .`](1182-a-profile-that-pip-install-uses.md)
-- 1183 [The faster task path against 0.5.0, as release builds](1183-the-release-builds-side-by-side.md)
-- 1200 [Starts on spare CPU time: built, and no gain](1200-starts-on-spare-time.md)
-- 1201 [Where a session's CPU goes](1201-where-a-sessions-cpu-goes.md)
-- 1202 [An alert node, after all](1202-an-alert-node-after-all.md)
-- 1203 [What sessions cost in the end](1203-what-sessions-cost-in-the-end.md)
-- 1210 [The cost with no session, and what a session left behind](1210-the-cost-with-no-session.md)
-- 1211 [Every feature timed, and a cheaper launch](1211-every-feature-timed.md)
-- 1212 [Measuring 0.6.0, and why aims are missed](1212-measuring-0.6.0.md)
-- 1213 [Figures of 0.4.0 and 0.5.0](1213-figures-of-0.4.0-and-0.5.0.md)
-- 1265 [What recording costs in a release build](1265-recording-in-a-release-build.md)
 
 ### Scale
 
@@ -733,14 +693,6 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1042 [The voters at 2,000 nodes, and a slow leader](1042-voters-at-two-thousand-nodes.md)
 - 1072 [600 light clients kept forking](1072-many-light-clients.md)
 - 1073 [Sixty catches kept every node busy](1073-a-standing-catch.md)
-- 1150 [A slow start for jobs whose table is on its way](1150-a-slow-start-for-tables.md)
-- 1151 [Rehearsing for a thousand machines](1151-rehearsing-for-a-thousand-machines.md)
-- 1220 [Five hundred machines](1220-five-hundred-machines.md)
-- 1221 [Far neighbours in a full cluster](1221-far-neighbours-in-a-full-cluster.md)
-- 1222 [Two thousand joiners](1222-two-thousand-joiners.md)
-- 1223 [Figures of 0.4.0 at scale](1223-figures-of-0.4.0-at-scale.md)
-- 1231 [The bad days, on one host](1231-the-bad-days-on-one-host.md)
-- 1232 [Thirty minutes under faults](1232-a-soak.md)
 
 ### The simulation and fuzzing
 
@@ -763,8 +715,6 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 886 [A full count after the fixes](886-a-full-count.md)
 - 1031 [The seeds that were not second copies](1031-the-other-seeds.md)
 - 1032 [A count after moves, deadlines and surviving jobs](1032-a-count-after-the-new-features.md)
-- 1241 [A count on the faster task path](1241-a-count-on-the-faster-task-path.md)
-- 1272 [Actors in the simulation](1272-actors-in-the-simulation.md)
 
 ### Checks from outside, and users' trials
 
@@ -783,11 +733,6 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 941 [The fault run on starved cores](941-the-fault-run-on-starved-cores.md)
 - 1090 [An outside check of zones, deadlines and the new clocks](1090-an-outside-check-of-zones-deadlines-and-clocks.md)
 - 1091 [State, preloading and cancels, checked from outside](1091-state-checked-a-third-time.md)
-- 1190 [An outside check of the faster task path](1190-an-outside-check-of-the-faster-task-path.md)
-- 1191 [A check of actors, records and logs](1191-a-check-of-actors-and-records.md)
-- 1240 [A check of actors, resources and logs under faults](1240-a-check-of-actors-resources-and-logs-under-faults.md)
-- 1273 [Modin, Hamilton and other Ray idioms](1273-modin-and-hamilton.md)
-- 1290 [The last outside check of 0.6.0](1290-the-last-outside-check-of-0.6.0.md)
 
 ### Tests and their reviews
 
@@ -807,9 +752,6 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 942 [Review of two rules of the fault run](942-review-of-two-fault-run-rules.md)
 - 943 [Review of the last changed tests of 0.6.0](943-review-of-the-last-changed-tests.md)
 - 1080 [A review of changed checks, and of issues that were dropped](1080-a-review-of-changed-checks-and-dropped-issues.md)
-- 1242 [A review of the checks since 0.5.0](1242-a-review-of-the-checks-since-0-5-0.md)
-- 1251 [The last rows with no test, and a twin's clock](1251-the-last-silent-rows.md)
-- 1280 [Tests that failed now and then](1280-tests-that-failed-now-and-then.md)
 
 ### The code's structure, and its reviews
 

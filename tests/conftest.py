@@ -4,7 +4,6 @@ Test files have no package, so each needs a name that no other folder uses.
 """
 
 import contextlib
-import gc
 import importlib
 import os
 import signal
@@ -43,13 +42,6 @@ def pytest_configure(config: pytest.Config) -> None:
     config.addinivalue_line("markers", "alone: runs in a process that has loaded no other test")
     # A shell's background job ignores it, and so would every process that a test interrupts.
     signal.signal(signal.SIGINT, signal.default_int_handler)
-    # A full collection of this process takes half a second, in which a test's relays are silent.
-    gc.set_threshold(*gc.get_threshold()[:2], 1 << 30)
-
-
-def pytest_runtest_logfinish() -> None:
-    if gc.get_count()[2] > 100:
-        gc.collect()
 
 
 @pytest.hookimpl(tryfirst=True)

@@ -13,16 +13,14 @@ from support.relayed import RelayedNodes
 
 
 class Stalling(RelayedNodes):
-    """Holds up a session. The client goes round the relay, which could not tell the two apart."""
+    """Holds up the connections that are made after the client's own, which are the session's."""
 
-    def __enter__(self):
-        super().__enter__()
-        hopstep.shutdown()
-        hopstep.init(str(self._machines.through("n0")))
-        return self
+    def __init__(self, folder):
+        super().__init__(folder, 1)
+        self.clients_own = None
 
     def _caller(self, address):
-        return "session"
+        return "session" if self.clients_own and address not in self.clients_own else None
 
 
 @hopstep.remote
@@ -34,9 +32,10 @@ def price(km, gate=None):
 
 @pytest.fixture
 def stalling(tmp_path):
-    with Stalling(tmp_path, 1) as nodes:
+    with Stalling(tmp_path) as nodes:
         assert result(price.remote(1)) == 120
-        with Session(str(nodes.file)) as session, contextlib.ExitStack() as cleanup:
+        nodes.clients_own = set(nodes._arrivals)
+        with Session() as session, contextlib.ExitStack() as cleanup:
             cleanup.callback(nodes.mend)
             assert result(launch(session, price, 1)) == 120
             yield nodes, session

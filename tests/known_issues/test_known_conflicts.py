@@ -17,7 +17,7 @@ def call(function, *args):
 
 @pytest.fixture
 def compare(shared_cluster, write_script):
-    def compare(script, module, *also_right):
+    def compare(script, module):
         write_script(module + "\n", "m.py")
         path, said = write_script(f"{HEAD}import m\n{script}\n"), []
         for args in ["plain"], []:
@@ -25,7 +25,7 @@ def compare(shared_cluster, write_script):
             done = run_script(path, *args, cluster=shared_cluster, check=bool(args))
             assert not done.returncode or "StateError" in done.stderr
             said.append("StateError" if done.returncode else done.stdout)
-        expect(said[1], said[0], *also_right)
+        expect(said[1], said[0])
 
     return compare
 
@@ -55,50 +55,47 @@ def test_a_harmless_program_gets_no_state_error(compare, script, module):
     compare(script, module)
 
 
-@known("a launch does not look inside a filter")
-def test_a_log_filter_has_what_the_script_put_in_it_after_a_launch(compare):
-    script = """
-import logging
-logging.basicConfig(filename='rows', level='INFO')
-m.log.addFilter(only := logging.Filter('app'))
-call(m.f)
-only.name = 'web'
-call(m.f)
-print(open('rows').read())"""
-    compare(script, "import logging\nlog = logging.getLogger('app')\ndef f(): log.info('4111')")
+LOGS = "import logging\nlog = logging.getLogger('app')\ndef f(): log.info('4111')"
 
 
-@known("only the program's own settings are checked against a cache")
-def test_a_cache_keeps_the_value_that_a_librarys_option_had(compare):
+@known("only levels and handlers travel, and a launch does not watch a handler")
+@pytest.mark.parametrize(
+    "change",
+    [
+        "m.log.addFilter(lambda it: False)",
+        "m.log.propagate = False",
+        "call(m.f)\nlogging.root.handlers[0].setLevel('ERROR')",
+    ],
+    ids=["filter", "propagate", "handler"],
+)
+def test_a_log_file_gets_no_record_that_the_script_has_kept_from_it(compare, change):
+    start = "import logging\nlogging.basicConfig(filename='rows', level='INFO')\n"
+    compare(f"{start}{change}\ncall(m.f)\nprint(open('rows').read())", LOGS)
+
+
+@known("a statement that overwrites rows is not checked")
+def test_a_repeated_set_up_does_not_overwrite_the_clients_row(compare):
     module = """
-import calendar, functools
+import functools, sqlite3
 @functools.cache
-def first_day(): return calendar.firstweekday()
-def f(): return first_day()"""
-    script = "import calendar\nm.first_day()\ncalendar.setfirstweekday(6)\nprint(call(m.f))"
-    compare(script, module, "StateError")
+def db():
+    it = sqlite3.connect('rows', isolation_level=None)
+    it.execute('create table if not exists stock(item primary key, count)')
+    it.execute('insert or replace into stock values (1, 0)')
+    return it
+def count(): return db().execute('select count from stock').fetchone()"""
+    script = """
+m.db().execute('update stock set count = 50')
+try: call(m.count)
+except hopstep.exceptions.StateError: pass
+print(m.count())"""
+    compare(script, module)
 
 
-@known("a late import puts shared places back, and cannot tell whose a change was")
-def test_a_late_import_keeps_another_threads_change_to_a_shared_place(compare, write_script):
-    write_script(
-        "import m, sys\nfor it in getattr(sys, 'meeting', ()):\n    it.wait()\n", "slow.py"
+@known("a worker sets the client's variables before it imports any library")
+def test_a_library_does_not_see_a_variable_that_was_set_after_its_import(compare):
+    module = (
+        "import os, zoneinfo\nos.environ['PYTHONTZPATH'] = '/late'\n"
+        "def f(): return '/late' in zoneinfo.TZPATH"
     )
-    module = """
-import sys, threading
-ROWS = []
-def add():
-    sys.meeting[0].wait()
-    ROWS.append("thread")
-    sys.meeting[1].wait()
-def f(is_imported):
-    sys.meeting = threading.Barrier(2), threading.Barrier(2)
-    threading.Thread(target=add).start()
-    import slow
-    for it in sys.meeting * is_imported:
-        it.wait()
-    return ROWS"""
-    script = (
-        "import slow\nhopstep.share('m.ROWS')\nm.ROWS.append('client')\nprint(call(m.f, PLAIN))"
-    )
-    compare(script, module, "StateError")
+    compare("print(call(m.f))", module)

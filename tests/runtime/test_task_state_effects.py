@@ -80,44 +80,7 @@ print(open(__file__ + '.out').read())
     check(script, CLEAN, {}, None)
 
 
-KEPT = """
-import threading
-log = logging.getLogger('app')
-class Tag(logging.Filter):
-    def __init__(self, lock=None): self.lock = lock
-    def filter(self, record):
-        record.msg = 'tag ' + record.msg
-        return True
-def add(): log.info('4111'), logging.getLogger('late').info('4222')
-"""
-KEEPS = {
-    "filter": "m.log.addFilter(lambda it: False)",
-    "filter that edits": "m.log.addFilter(m.Tag())",
-    "filter with no pickle": "m.log.addFilter(lambda it, lock=m.threading.Lock(): False)",
-    "propagate": "m.log.propagate = False",
-    "new logger": "logging.getLogger('late').propagate = False",
-    "disabled": "m.log.disabled = True",
-    "handler's level": "logging.root.handlers[0].setLevel('ERROR')",
-    "handler's filter": "logging.root.handlers[0].addFilter(logging.Filter('late'))",
-    "handler's format": "logging.root.handlers[0].setFormatter(logging.Formatter('%(name)s'))",
-}
-TO_FILE = "import logging, m\nlogging.basicConfig(filename=m.PATH, level='INFO')\n"
-
-
-@pytest.mark.parametrize("before", ["", "call(m.add)"], ids=["at first", "after a launch"])
-@pytest.mark.parametrize("name", KEEPS)
-def test_a_log_file_gets_no_record_that_the_script_has_kept_from_it(check, name, before):
-    script = f"{TO_FILE}{before}\n{KEEPS[name]}\ncall(m.add)\nprint(open(m.PATH).read())"
-    check(script, CLEAN, {"m": HEAD + KEPT}, None)
-
-
-@pytest.mark.parametrize("tag", ["Tag()", "Tag(threading.Lock())", "lambda it: Tag().filter(it)"])
-def test_a_filter_that_an_import_adds_runs_once(check, tag):
-    script = f"{TO_FILE}call(m.add)\nprint(open(m.PATH).read())"
-    check(script, CLEAN, {"m": f"{HEAD}{KEPT}log.addFilter({tag})"}, None)
-
-
-def test_a_log_file_has_the_records_of_another_machine(run):
+def test_on_another_machine_a_log_files_records_come_back_as_printing(run):
     script = """
 import logging, types
 os.uname = lambda: types.SimpleNamespace(nodename='laptop')
@@ -127,7 +90,7 @@ call(lambda: logging.info('task'))
 hopstep.shutdown()
 print(repr(open(__file__ + '.out').read()))
 """
-    assert run(script, "", {}) == "'INFO:root:task\\n'\n"
+    assert run(script, "", {}) == "INFO:root:task\n''\n"
 
 
 @pytest.mark.parametrize(
@@ -247,37 +210,6 @@ def test_a_repeated_set_up_leaves_a_databases_rows(check, run, name):
     script += "rows = [it for it, in sqlite3.connect(m.PATH).execute('select a from t')]\n"
     script += "print(rows.count(-1) < 2, rows.count(1) >= 2)"
     assert run(script, CLEAN, modules) == "StateError\nTrue True\n"
-
-
-STOCK = """
-import sqlite3
-@functools.cache
-def db():
-    it = sqlite3.connect(PATH, isolation_level=None)
-    it.execute('create table if not exists stock(item primary key, count)')
-    it.execute('insert or ignore into stock values (1, 0)')
-    it.execute({!r})
-    return it
-def count(): return db().execute('select count from stock').fetchone()[0]
-"""
-TRIGGER = "create trigger if not exists t after delete on stock begin\n{};\nend"
-
-
-@pytest.mark.parametrize(
-    ("statement", "outcome"),
-    [
-        ("insert or replace into stock values (1, 0)", "StateError"),
-        ("REPLACE INTO stock VALUES (1, 0)", "StateError"),
-        ("insert into stock values (1, 0) on conflict do update set count = 0", "StateError"),
-        ("update stock set count = 0", "StateError"),
-        ("with zero as (select 0) update stock set count = (select * from zero)", "StateError"),
-        ("insert into stock values (1, 0) on conflict do nothing", "50"),
-        (TRIGGER.format("update stock set count = 0"), "50"),
-    ],
-)
-def test_a_repeated_set_up_does_not_overwrite_the_clients_row(run, statement, outcome):
-    script = "m.db().execute('update stock set count = 50')\nprint(tried(m.count), m.count())"
-    assert run(TRIED + script, "", {"m": HEAD + STOCK.format(statement)}) == f"{outcome} 50\n"
 
 
 def test_a_repeated_set_up_sends_no_seed_to_a_server(check):

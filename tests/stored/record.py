@@ -1,7 +1,6 @@
 """Records what the installed release leaves on disk: `python record.py RELEASE.tar.xz`.
 
 Every later release must open that, so a record is never made again. The credentials are left out.
-From 0.6.0 it also has a backup of the same jobs, and a recorded job that was kept in a file.
 """
 
 import json
@@ -75,9 +74,6 @@ for _ in range(33):
     hopstep.submit(tariffs.quote, False, 0, bytes(1 << 20)).result()
 jobs["finished late"] = submit_each("finished late", False)
 jobs["unfinished late"] = submit_each("unfinished late", True)
-route = price_route.options(record=True).remote(False, Leg(10), [hopstep.put(2)], toll=1)
-hopstep.get(route)
-hopstep.job(route).keep(sys.argv[1])
 print(json.dumps({"python": sys.version_info[:2], "jobs": jobs}), flush=True)
 os.kill(os.getpid(), signal.SIGKILL)
 """
@@ -118,22 +114,19 @@ def refuse(waits):
 
 def record(folder: Path, archive: Path) -> None:
     hopstep = [sys.executable, "-m", "hopstep"]
-    cluster, kept = folder / "cluster", folder / "kept"
-    kept.mkdir()
+    cluster = folder / "cluster"
     (folder / "client.py").write_text(CLIENT)
     (folder / "tariffs.py").write_text(TARIFFS)
     env = os.environ | {"RECORDING": "1", "HOPSTEP_CLUSTER": str(cluster / "cluster.json")}
     subprocess.run([*hopstep, "up", "--nodes=1", "--workers=16", "--dir", cluster], env=env)
     try:
         client = subprocess.run(
-            [sys.executable, folder / "client.py", kept / "route.job"],
-            env=env,
-            stdout=subprocess.PIPE,
+            [sys.executable, folder / "client.py"], env=env, stdout=subprocess.PIPE
         )
         assert client.returncode == -signal.SIGKILL
-        subprocess.run([*hopstep, "backup", kept / "backup"], env=env, check=True)
     finally:
         subprocess.run([*hopstep, "down", "--dir", cluster], check=True)
+    kept = folder / "kept"
     shutil.copytree(cluster / "n0" / "control", kept / "n0" / "control")
     shutil.copy(cluster / "cluster.json", kept)
     (kept / "jobs.json").write_text(json.dumps(json.loads(client.stdout), indent=2))

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -10,7 +11,7 @@ from pathlib import Path
 
 import psutil
 
-from .processes import HOPSTEP, in_session, is_running, run_hopstep, signal_machine
+from .processes import HOPSTEP, is_running, run_hopstep, signal_machine
 from .waiting import eventually
 
 
@@ -87,7 +88,12 @@ class Cluster:
 
     def processes(self, name: str) -> list[int]:
         """Every live process in the node's session, the node too."""
-        return sorted(filter(is_running, in_session(self.pid(name))))
+        session, found = self.pid(name), []
+        for pid in psutil.pids():
+            with contextlib.suppress(ProcessLookupError):
+                if os.getsid(pid) == session and is_running(pid):
+                    found.append(pid)
+        return found
 
     def kill(self, *names: str) -> None:
         """Crashes the machines, and returns when their nodes are gone."""

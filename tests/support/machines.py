@@ -42,16 +42,10 @@ class Machines:
             self.addresses[name] = f"127.0.0.1:{port.getsockname()[1]}"
 
     def start(
-        self,
-        *names: str,
-        options: tuple[str, ...] = (),
-        before: tuple[str, ...] = (),
-        called: str | None = None,
+        self, *names: str, options: tuple[str, ...] = (), before: tuple[str, ...] = ()
     ) -> None:
-        """A machine's node has that machine's name, unless it is `called` by another's."""
         for name in names:
-            words = [f"--name={called or name}", f"--data-dir={self.dir / name}"]
-            words += ["--workers=1", *options]
+            words = [f"--name={name}", f"--data-dir={self.dir / name}", "--workers=1", *options]
             with self._output(name).open("w") as output:
                 self.processes[name] = subprocess.Popen(
                     [*before, *HOPSTEP, "node", f"--listen={self.addresses[name]}", *words],
@@ -117,20 +111,13 @@ class Machines:
     def reboot(self) -> None:
         """As `kill` of all, but the machines also forget the voters' notes, as real ones do."""
         self.kill()
-        for note in self.notes():
-            note.unlink()
-            note.with_name(note.name.replace("synced", "salt")).unlink(missing_ok=True)
-
-    def notes(self) -> dict[Path, Path]:
-        """What the machines' memories say of how far their logs have got."""
-        notes = {}
         heads = [file.read_text().split()[2] for file in self.dir.glob("*/control/voters")]
         clusters = tuple(f"{int(head.rstrip(','), 16):x}-" for head in heads)
         for note in Path("/dev/shm").glob("hopstep-note-*-synced"):
             with contextlib.suppress(FileNotFoundError):
-                if (text := note.readlink()).name.startswith(clusters):
-                    notes[note] = text
-        return notes
+                if note.readlink().name.startswith(clusters):
+                    note.unlink()
+                    note.with_name(note.name.replace("synced", "salt")).unlink()
 
     def stop(self, name: str) -> None:
         self.processes[name].terminate()

@@ -42,26 +42,13 @@ class Links:
         for name in machines.names:
             threading.Thread(target=self._accept, args=(name,), daemon=True).start()
 
-    def found(self, count=None):
-        for name in self.machines.names[:count]:
-            self.start(name, "n0", *["--found"] * (name == "n0"))
-        self.machines.settle()
-
-    def start(self, name, contact, *options, called=None):
+    def found(self):
         at = {name: f"127.0.0.1:{port.getsockname()[1]}" for name, port in self.ports.items()}
-        options = f"--advertise={at[name]}", f"--join={at[contact]}", *options
-        self.machines.start(name, options=options, called=called)
-
-    def order_without(self, apart, key, *others):
-        """The others save the key's result while one voter is cut off, and then they are killed."""
-        self.cuts.update(frozenset((apart, other)) for other in others)
-        result = self.machines.order(key, others[0])
-        self.machines.kill(*others)
-        # What is still on its way must not arrive.
-        for flow in self.flows:
-            flow.is_lost |= flow.ends in self.cuts
-        self.cuts.clear()
-        return result
+        for name in self.machines.names:
+            found = ("--found",) if name == "n0" else ()
+            options = f"--advertise={at[name]}", f"--join={at['n0']}", *found
+            self.machines.start(name, options=options)
+        self.machines.settle()
 
     def cut(self, one, other):
         ends = frozenset((one, other))

@@ -6,20 +6,16 @@ mod cancel;
 mod connect;
 mod credentials;
 mod drain;
-mod equipment;
 mod failures;
 mod folder;
 mod local;
 mod logging;
-mod logs;
 mod node;
 mod recover;
 mod stack;
 mod status;
 mod table;
 mod top;
-#[cfg(feature = "debugger")]
-mod web;
 
 use std::ffi::OsString;
 use std::io::{self, Write};
@@ -66,9 +62,6 @@ fn run(cli: Cli, args: &[OsString], python: &Path) -> Result<u8> {
         Command::Status(status) => block_on(status::status(status, cluster))?,
         Command::Top(top) => top::top(top, cluster)?,
         Command::Stack(stack) => stack::stack(stack, cluster)?,
-        Command::Logs(logs) => logs::logs(logs, cluster)?,
-        #[cfg(feature = "debugger")]
-        Command::Web(web) => web::web(web, cluster)?,
         Command::Failures(failures) => failures::failures(failures, cluster)?,
         Command::Cancel(cancel) => cancel::cancel(cancel, cluster)?,
         Command::Node(node) => block_on(node::node(*node, cluster, python, args))?,
@@ -114,7 +107,7 @@ fn say(line: impl std::fmt::Display) {
     let _ = writeln!(io::stdout(), "{line}");
 }
 
-fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
     // The thread that looks names up is kept, as a node's tasks may leave it no other.
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime = builder.thread_keep_alive(std::time::Duration::MAX).enable_all().build()?;

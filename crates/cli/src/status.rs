@@ -20,19 +20,11 @@ use crate::table::table;
 const PROBE_FOR: Duration = SUSPECT_AFTER.saturating_add(Duration::from_millis(500));
 
 #[derive(Serialize)]
-pub struct Status {
+struct Status {
     nodes: Vec<Row>,
     /// `None` while the control group has no majority.
     leader: Option<String>,
     saving_waits: Option<SavingWaits>,
-}
-
-#[cfg(feature = "debugger")]
-impl Status {
-    /// Whether it has a leader, and as many live nodes as have answered.
-    pub fn is_well(&self, answered: usize) -> bool {
-        self.leader.is_some() && self.nodes.iter().filter(|it| it.state == "up").count() == answered
-    }
 }
 
 #[derive(Serialize)]
@@ -59,14 +51,10 @@ struct Row {
 }
 
 pub async fn status(args: StatusArgs, cluster: Option<&Path>) -> Result<()> {
-    let status = read(cluster_file(cluster)?).await?;
+    let cluster = Cluster::load(cluster_file(cluster)?)?;
+    let status = visit(&cluster, &cluster.load_credential()?, gather).await?;
     say(if args.json { serde_json::to_string_pretty(&status)? } else { text(&status) });
     Ok(())
-}
-
-pub async fn read(cluster_file: &Path) -> Result<Status> {
-    let cluster = Cluster::load(cluster_file)?;
-    visit(&cluster, &cluster.load_credential()?, gather).await
 }
 
 async fn gather(net: &mut Net) -> Result<Status> {

@@ -4,8 +4,6 @@ mod driver;
 mod embedded;
 mod mailbox;
 #[cfg(feature = "debugger")]
-pub mod recordings;
-#[cfg(feature = "debugger")]
 pub mod replay;
 mod surveyor;
 mod tool;
@@ -77,7 +75,7 @@ impl Client {
         Self::connect_as(GuestKind::Client, cluster_file, preferred_node, deliver)
     }
 
-    pub fn connect_as(
+    fn connect_as(
         kind: GuestKind,
         cluster_file: &Path,
         preferred_node: Option<&str>,

@@ -93,7 +93,6 @@ impl Crowd {
                     Purpose::Join(Joiner {
                         member: me.clone(),
                         log: None,
-                        store: None,
                         may_follow: false,
                         is_directed: true,
                     }),

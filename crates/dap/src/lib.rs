@@ -6,7 +6,6 @@
 mod adapter;
 mod arguments;
 mod breakpoints;
-mod completions;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
 mod inspect;

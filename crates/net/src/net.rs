@@ -233,11 +233,9 @@ impl Net {
         self.shared.peers.reset(peer);
     }
 
-    /// A node through which `guest` could lately be reached. One that is not up would only put off the search.
+    /// A node through which `guest` could lately be reached.
     pub fn route_hint(&mut self, guest: PeerId, via: PeerId) {
-        if self.shared.members.address(via).is_some() {
-            self.shared.peers.route_hint(guest, via);
-        }
+        self.shared.peers.route_hint(guest, via);
     }
 
     /// Starts or stops probing a peer, for `Suspected` and `Recovered`.

@@ -132,19 +132,8 @@ impl Host for NodeHost {
         self.net.identity(guest)
     }
 
-    fn start_worker(
-        &mut self,
-        worker: WorkerId,
-        session: Option<PeerId>,
-        profile: &Profile,
-        needs: hopstep_protocol::Needs,
-    ) {
-        self.workers.start(worker, session, profile, needs);
-    }
-
-    fn name_of_gpu(&self, index: u64) -> String {
-        let visible = std::env::var(hopstep_protocol::actors::VISIBLE_DEVICES).unwrap_or_default();
-        visible.split_terminator(',').nth(index as usize).map_or_else(|| index.to_string(), str::to_owned)
+    fn start_worker(&mut self, worker: WorkerId, profile: &Profile, needs: hopstep_protocol::Needs) {
+        self.workers.start(worker, profile, needs);
     }
 
     fn kill_worker(&mut self, worker: WorkerId) {

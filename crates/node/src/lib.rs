@@ -14,7 +14,6 @@ mod memory;
 mod metrics;
 mod process_sizes;
 mod pulse;
-mod rings;
 mod stacks;
 mod workers;
 

@@ -29,8 +29,6 @@ pub struct Member {
     pub zone: Zone,
     /// The release that it runs.
     pub version: SmolStr,
-    /// All but its CPUs.
-    pub resources: crate::actors::Resources,
 }
 
 impl Default for Member {
@@ -50,7 +48,6 @@ impl Default for Member {
             number,
             zone,
             version,
-            resources: Default::default(),
         }
     }
 }

@@ -136,7 +136,6 @@ pub enum Message {
         total: u64,
         lent: Vec<ObjectId>,
     },
-    Actors(Box<crate::actors::ActorMessage>),
     #[cfg(feature = "debugger")]
     Debug(Box<debug::Debug>),
 }
@@ -165,8 +164,7 @@ impl Run {
         if self.marker.is_some() {
             return false;
         }
-        (self.attempt > 1 || self.spec.call.options.max_retries == 0)
-            && self.spec.call.options.callee().is_none()
+        self.attempt > 1 || self.spec.call.options.max_retries == 0
     }
 }
 

@@ -95,8 +95,6 @@ form!(enum Failure of live::Failure {
     Lost,
     Forbidden,
     Late,
-    ActorDied,
-    ActorUnavailable,
 });
 
 form!(struct Blob of live::Blob { id: BlobId, functions: Vec<String>, bytes: Bytes });

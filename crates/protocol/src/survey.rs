@@ -1,6 +1,5 @@
 //! Surveys: one question to many peers, as `top`, `stack`, `failures` and `cancel` ask it. Each peer answers from its own records.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -49,9 +48,6 @@ pub enum Question {
     MayRead(JobId),
     /// Where this task is, or each running task of this job.
     Stacks(TaskId),
-    Tapes(crate::tapes::Wanted),
-    /// What this task or job has printed, after these serials.
-    Logs(TaskId, BTreeMap<PeerId, u64>),
 }
 
 /// Who began some work. A saved job is its submitter's.
@@ -86,8 +82,6 @@ pub enum Answer {
     /// The failure is kept without its arguments, for lack of room.
     NotKept,
     Stacks(Stacks),
-    Tapes(Box<crate::tapes::Found>),
-    Logs(crate::logs::Page),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

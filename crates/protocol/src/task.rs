@@ -42,9 +42,6 @@ pub enum Failure {
     Forbidden,
     /// Its deadline has passed, or an ancestor's.
     Late,
-    ActorDied,
-    /// The call may have run, and its actor may come back.
-    ActorUnavailable,
 }
 
 impl Failure {
@@ -58,8 +55,6 @@ impl Failure {
             Self::Refused => "RefusedError",
             Self::OutOfMemory => "OutOfMemoryError",
             Self::Forbidden => "PermissionError",
-            Self::ActorDied => "ActorDiedError",
-            Self::ActorUnavailable => "ActorUnavailableError",
             Self::Late => "DeadlineExceededError",
         }
     }
@@ -150,7 +145,7 @@ impl Lineage {
     const MOST: usize = 16;
 
     /// No two tasks of one job are at all likely to have the same.
-    pub fn mark(task: TaskId) -> [u8; 8] {
+    fn mark(task: TaskId) -> [u8; 8] {
         (task.origin.wrapping_mul(0xd6e8_feb8_6659_fd93) ^ task.serial).to_le_bytes()
     }
 }
@@ -162,15 +157,6 @@ impl Spec {
             lineage.0.push(Lineage::mark(self.call.task));
         }
         lineage
-    }
-
-    /// `None` for a job's top-level task, and for one that is deeper than a `Lineage` goes.
-    pub fn parents_mark(&self) -> Option<[u8; 8]> {
-        match self.depth as usize {
-            0 => None,
-            1 => Some(Lineage::mark(self.job.0)),
-            depth => self.lineage.0.get(depth - 2).copied(),
-        }
     }
 
     /// For another task of its job. It is wrongly false for one that is deeper than a `Lineage` goes.
@@ -185,15 +171,6 @@ pub enum Stream {
     Stderr,
     /// A line of hopstep's own, which a client shows once.
     Notice,
-    /// A log record: the text to show if no handler takes it, a NUL, and JSON for the client's handlers.
-    Record,
-}
-
-impl Stream {
-    /// What is shown of a text, and a record's JSON.
-    pub fn split(self, text: &str) -> (&str, &str) {
-        (self == Self::Record).then(|| text.rsplit_once('\0')).flatten().unwrap_or((text, ""))
-    }
 }
 
 /// Text that a task printed.
@@ -206,10 +183,6 @@ pub struct Printed {
 }
 
 impl Printed {
-    pub fn shown(&self) -> &str {
-        self.stream.split(&self.text).0
-    }
-
     /// About the memory that it takes while it waits.
     pub fn size(&self) -> usize {
         self.text.len() + 256

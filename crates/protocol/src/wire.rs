@@ -102,7 +102,7 @@ pub fn decode_one<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
 }
 
 /// The messages of a batch. Nothing follows an error.
-pub fn decode<'a, T: Deserialize<'a>>(mut batch: &'a [u8]) -> impl Iterator<Item = Result<T, Malformed>> {
+pub fn decode<T: DeserializeOwned>(mut batch: &[u8]) -> impl Iterator<Item = Result<T, Malformed>> {
     std::iter::from_fn(move || {
         let rest = std::mem::take(&mut batch);
         (!rest.is_empty()).then(|| {

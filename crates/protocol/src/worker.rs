@@ -100,8 +100,6 @@ pub enum ToWorker {
     GiveWay,
     /// Answered at once by `Pulse`, whatever its tasks do.
     Pulse,
-    /// Values with no refs inside, which the attempt is likely to `get` next. It need not ask for them.
-    Results(Ticket, Vec<(ObjectId, Payload)>),
     /// Only straight after `Setup`: import these modules before any task starts, or else exit.
     #[cfg(feature = "debugger")]
     Import(Vec<String>),
@@ -112,14 +110,7 @@ pub enum ToWorker {
 impl ToWorker {
     /// The values of refs that it carries.
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Payload> {
-        let mut letters: &mut [crate::actors::Letter] = &mut [];
         let (deps, outcomes) = match self {
-            Self::Reply { reply: Reply::Actors(reply), .. } => {
-                if let crate::actors::ActorReply::Mail(mail, _) = &mut **reply {
-                    letters = mail;
-                }
-                (None, None)
-            }
             Self::Run(offer) => (Some(&mut offer.deps), None),
             Self::Reply { reply, .. } => (None, reply.outcomes_mut()),
             _ => (None, None),
@@ -128,17 +119,13 @@ impl ToWorker {
             Outcome::Value(payload) => Some(payload),
             _ => None,
         });
-        deps.into_iter().flatten().chain(read).chain(letters.iter_mut().flat_map(|letter| &mut letter.deps))
+        deps.into_iter().flatten().chain(read)
     }
 
     /// Whether the worker must see this at once, even while it runs a task.
     pub fn is_urgent(&self) -> bool {
         match self {
-            Self::Setup { .. }
-            | Self::Functions(_)
-            | Self::DropFunctions(_)
-            | Self::Run(_)
-            | Self::Results(..) => false,
+            Self::Setup { .. } | Self::Functions(_) | Self::DropFunctions(_) | Self::Run(_) => false,
             Self::Reply { aside, .. } => *aside,
             _ => true,
         }
@@ -195,9 +182,10 @@ pub enum Reply {
     /// For `AskRoom`: whether the task may go on launching.
     Room(bool),
     Nodes(Vec<String>),
+    /// Of all live nodes together.
+    Slots(u64),
     /// For `Survey`: one from each peer that was asked.
     Responses(Vec<Response>),
-    Actors(Box<crate::actors::ActorReply>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -237,6 +225,7 @@ pub enum FromWorker {
     /// Asks for one more grant of a ref that one of its attempts holds.
     Keep(ObjectId),
     Nodes(RequestId),
+    Slots(RequestId),
     Survey {
         by: Ticket,
         request: RequestId,
@@ -278,11 +267,6 @@ pub enum FromWorker {
     /// imported under these variables.
     GivesWay(crate::Variables),
     Pulse,
-    Taped(Box<crate::tapes::Taped>),
-    Actors(Box<crate::actors::ActorRequest>),
-    /// A `Get` of one ref, whose asker keeps its own time and may drop the reply. If the debugger must know who reads
-    /// the value, the reply is only `Ready`.
-    Await(Waiting),
     #[cfg(feature = "debugger")]
     Debug(Box<debug::FromTracer>),
 }
@@ -291,13 +275,11 @@ impl FromWorker {
     /// What its reply will name, if it gets one.
     pub fn request(&self) -> Option<RequestId> {
         match self {
-            Self::Get(waiting) | Self::Await(waiting) | Self::Check(waiting) | Self::Wait { waiting, .. } => {
-                Some(waiting.request)
-            }
-            Self::Actors(message) => message.request(),
+            Self::Get(waiting) | Self::Check(waiting) | Self::Wait { waiting, .. } => Some(waiting.request),
             Self::AskRoom(AskRoom { request, .. })
             | Self::Submit { request, .. }
             | Self::Nodes(request)
+            | Self::Slots(request)
             | Self::Survey { request, .. } => Some(*request),
             _ => None,
         }

@@ -38,7 +38,7 @@ type AuditHook = unsafe extern "C" fn(*const c_char, *mut ffi::PyObject, *mut c_
 
 unsafe extern "C" {
     /// Every CPython exports it, though the stable ABI does not list it.
-    pub fn PySys_AddAuditHook(hook: AuditHook, data: *mut c_void) -> c_int;
+    fn PySys_AddAuditHook(hook: AuditHook, data: *mut c_void) -> c_int;
 }
 
 /// A function's pickle begins by pushing the description and popping it: these opcodes, a length in eight bytes,
@@ -173,7 +173,6 @@ pub fn open<'py>(
     let py = args.py();
     let mode = args.iter().nth(1).or_else(|| kwargs?.get_item(intern!(py, "mode")).ok()?);
     if mode.is_some_and(|mode| mode.extract::<&str>().is_ok_and(|mode| mode.contains(['w', 'a', '+']))) {
-        crate::worker::imports::note_write();
         match in_hook(|| of_worker!(py, "open_instead")?.call(args, kwargs)) {
             Some(Ok(file)) if !file.is_none() => return Ok(file),
             Some(Err(error)) => ignore_failure(py, Err(error))?,
@@ -248,9 +247,6 @@ fn hear_in_client(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
 
 fn hear_in_worker(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
     let (check, file) = (of_worker!(args.py(), "check")?, args.get_item(0)?);
-    if event == b"sqlite3.connect" {
-        crate::worker::imports::note_write();
-    }
     match event {
         b"os.system" => of_worker!(args.py(), "check_command")?.call1((file, args.py().None())),
         b"subprocess.Popen" => {

@@ -1,6 +1,5 @@
 //! The Python extension: task API and worker loop.
 
-mod actors;
 mod buffers;
 mod bundle;
 mod callback_thread;
@@ -19,18 +18,15 @@ mod group;
 mod inbox;
 mod launch;
 mod link;
-mod log_records;
 mod memory;
 mod options;
 mod pickle_files;
 mod pickling;
-mod recording;
 mod refs;
 #[cfg(feature = "debugger")]
 mod session;
 mod state;
 mod surveys;
-mod trace_context;
 mod waits;
 mod worker;
 
@@ -109,21 +105,19 @@ mod _core {
     use crate::{
         breakpoint,
         bundle::{Installed, installed_bundle, watch_imports},
-        classes::{is_loading_arguments, turn, turns_begun},
         client::{Connection, disown, init, is_initialized, shutdown},
         definitions::note_definition,
         files::{open, program_id, settle_files_soon, watch_files},
         function::{_function, _with_options, RemoteFunction, WithOptions, remote},
         launch::{Job, job, submit},
-        log_records::send_no_records,
         main,
         pickling::{_dump_plain, _load_plain},
         refs::{_ref, ObjectRef},
-        waits::{call_back, cancel, get, nodes, note_future, put, wait, when_ready, withdraw},
+        waits::{
+            call_back, cancel, cluster_resources, get, nodes, note_future, put, wait, when_ready, withdraw,
+        },
         worker::attempts::{TaskContext, current, launch_depth, owned, unowned},
-        worker::awaits::{ask_in_loop, sleep_in_loop, wake_loop},
         worker::core_pin::untie,
-        worker::executable::change_python,
         worker::output::print_for_task,
         worker::serve,
         worker::variables::expect_variables,
@@ -133,7 +127,6 @@ mod _core {
     fn finish(module: &Bound<'_, PyModule>) -> PyResult<()> {
         #[cfg(feature = "debugger")]
         crate::session::register(module)?;
-        crate::actors::register(module)?;
         crate::state::register(module)?;
         module.add("__version__", env!("CARGO_PKG_VERSION"))
     }

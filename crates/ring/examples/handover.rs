@@ -63,8 +63,7 @@ fn through_rings(window: usize, task: Duration) {
         if doorbell.may_sleep(1, Urgency::Soon) {
             sleep();
         }
-        doorbell.note_awake();
-        doorbell.take_callers(1, u64::MAX, &mut Vec::new());
+        doorbell.take_callers(1, &mut Vec::new());
         node.fill().unwrap();
         answered += std::iter::from_fn(|| node.next_message().unwrap()).count();
     }

@@ -33,7 +33,7 @@ pub use forking::{Interpreter, serve};
 pub use frames::RingError;
 pub use given::{GIVEN_VARIABLE, decode_given, encode_given};
 pub use heap::trim_heap;
-pub use node_end::{NodeEnd, WorkerView};
+pub use node_end::NodeEnd;
 pub use seats::{Seat, Seated, Seats, monotonic};
 pub use worker_end::{Descriptors, Receiver, Sender, Signals, WorkerEnd};
 

@@ -20,7 +20,6 @@ macro_rules! read_only {
     };
 }
 
-mod actors;
 mod agent;
 mod blobs;
 mod cluster;
@@ -30,20 +29,16 @@ mod failures;
 mod host;
 mod input;
 mod lanes;
-mod logs;
 mod objects;
 mod output;
 mod owner;
 mod queue;
-mod read_ahead;
 mod ref_map;
 mod requests;
-mod resources;
 mod room;
 mod saved;
 mod status;
 mod survey;
-mod tapes;
 mod timers;
 mod workers;
 
@@ -121,18 +116,13 @@ pub struct Runtime<H: Host> {
     /// The executor's queues and the workers' lists, which are kept together for each lane.
     pub lanes: lanes::Lanes,
     pub requests: requests::Requests<H::Agent>,
-    read_ahead: read_ahead::ReadAhead,
     pub room: room::Room,
     pub saved: saved::Saved<H::Agent>,
     pub gatherings: saved::Gatherings,
 
-    actors: actors::Actors,
-    ledger: resources::Ledger,
     surveys: survey::Surveys,
     cancelled_jobs: survey::CancelledJobs,
-    logs: logs::Logs,
     failures: failures::Failures,
-    tapes: tapes::Tapes,
 
     tally: survey::Tally,
     counters: Stats,
@@ -163,19 +153,14 @@ impl<H: Host> Runtime<H> {
             requests: Default::default(),
             gatherings: Default::default(),
             saved: Default::default(),
-            owner: owner::Owner::new(settings.me),
-            read_ahead: Default::default(),
+            owner: Default::default(),
             room: Default::default(),
             executor: executor::Executor::new(settings.me),
             lanes: Default::default(),
             workers: workers::Workers::new(settings.me),
-            actors: Default::default(),
-            ledger: Default::default(),
             surveys: Default::default(),
             cancelled_jobs: Default::default(),
-            logs: Default::default(),
             failures: Default::default(),
-            tapes: Default::default(),
             tally: Default::default(),
             counters: Stats::default(),
             agent: Default::default(),
@@ -208,7 +193,6 @@ impl<H: Host> Runtime<H> {
                 self.on_message(self.me, message);
             }
             owner::place_tasks(self);
-            actors::settle(self);
             if !self.inbox.is_empty() {
                 continue;
             }
@@ -217,11 +201,7 @@ impl<H: Host> Runtime<H> {
             vacancies::fill_vacancies(self);
             objects::free_unheld(self);
             agent::settle(self);
-            if self.inbox.is_empty()
-                && self.owner.is_settled()
-                && self.objects.is_settled()
-                && self.actors.is_settled()
-            {
+            if self.inbox.is_empty() && self.owner.is_settled() && self.objects.is_settled() {
                 break;
             }
         }
@@ -229,7 +209,6 @@ impl<H: Host> Runtime<H> {
         balance::report_load(self);
         blobs::sweep_blobs(self);
         self.failures.expire(self.now);
-        self.tapes.expire(self.now);
     }
 
     fn ring(&mut self, alarm: Alarm<<H::Agent as Records>::Alarm>) {
@@ -246,14 +225,12 @@ impl<H: Host> Runtime<H> {
             Alarm::Vacancies => vacancies::look_again(self),
             Alarm::Stuck(worker) => workers::check_stuck(self, worker),
             Alarm::Admission => executor::admit_if_stalled(self),
-            Alarm::Actors => actors::look_again(self),
             Alarm::Fence => executor::look_for_lease(self),
             Alarm::Trails => executor::clear_trails(self),
             Alarm::Departures => executor::end_departed_work(self),
             Alarm::Survivors => executor::ask_for_heirs(self),
             Alarm::Arguments => owner::send_arguments(self),
             Alarm::Pieces => objects::send_pieces(self),
-            Alarm::SlowStart => owner::refill_window(self),
             Alarm::Copies => objects::check_copies(self),
             Alarm::Blob(id) => blobs::ask_another_client(self, id),
             Alarm::Reap => workers::reap_workers(self),
@@ -263,7 +240,6 @@ impl<H: Host> Runtime<H> {
             Alarm::NoRoom(object) => objects::ask_again_for_value(self, object),
             Alarm::Unplaceable(task) => owner::place_for_the_last_time(self, task),
             Alarm::Executors => owner::look_at_executors(self),
-            Alarm::ReadAhead => read_ahead::end_long_holds(self),
             Alarm::Room => room::wake_launchers(self),
             Alarm::SlowSave(job) => saved::free_submitters_slots(self, job),
             Alarm::Jobs => saved::ask_again_for_jobs(self),

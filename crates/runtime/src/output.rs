@@ -1,40 +1,15 @@
 //! What tasks print. It takes the path that their results take, so it gets there first.
 
-use hopstep_protocol::logs::Entry;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::worker::ToWorker;
 use hopstep_protocol::{JobId, Printed, Stream, TaskId, Ticket, WorkerId};
 
-use crate::logs::kept_part;
 use crate::{Host, Runtime};
 
-/// `serving` is the call whose method has printed, if `by` is an actor.
-pub(crate) fn print(
-    rt: &mut Runtime<impl Host>,
-    by: Ticket,
-    serving: Option<Ticket>,
-    stream: Stream,
-    text: String,
-) {
-    let serial = rt.next_serial();
+pub(crate) fn print(rt: &mut Runtime<impl Host>, by: Ticket, stream: Stream, text: String) {
     let Some(attempt) = rt.executor.get(&by) else {
         return tracing::info!("a worker printed {text:?}");
     };
-    let shown = stream.split(&text).0;
-    if stream != Stream::Notice && !shown.is_empty() {
-        let (call, job, time) = (&attempt.spec.call, attempt.spec.job, rt.host.date());
-        let entry = Entry {
-            serial,
-            task: call.task,
-            call: serving.and_then(|call| rt.executor.get(&call)).map(|it| it.spec.call.task),
-            job,
-            attempt: attempt.number,
-            time,
-            stream,
-            text: kept_part(shown),
-        };
-        rt.logs.add(&call.options.tenant.user, entry);
-    }
     let printed = Printed { task: attempt.spec.call.task, node: rt.name.clone(), stream, text };
     rt.send(attempt.owner, Message::Output { job: attempt.spec.job, below: attempt.known_as.0, printed });
 }
@@ -51,8 +26,8 @@ pub(crate) fn pass_output_up(rt: &mut Runtime<impl Host>, job: JobId, below: Tas
         .client()
         .filter(|it| it.is_guest())
         .map_or_else(|| rt.saved.listeners(job), |client| vec![client]);
-    if listeners.is_empty() && !printed.shown().is_empty() {
-        tracing::info!("task {} printed {:?}", printed.task, printed.shown());
+    if listeners.is_empty() {
+        tracing::info!("task {} printed {:?}", printed.task, printed.text);
     }
     for client in listeners {
         rt.send(client, Message::Output { job, below, printed: printed.clone() });

@@ -4,12 +4,11 @@ use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::worker::{Reply, RequestId, ToWorker, Waiting};
 use hopstep_protocol::{Failure, ObjectId, Outcome, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
-use crate::agent::{DebugObject, DebugRequest, Records};
+use crate::agent::{DebugRequest, Records};
 use crate::objects::{MAX_CARGO_BYTES, Object, Waiter, is_lost, too_large};
 use crate::timers::Alarm;
-use crate::{Host, Runtime, agent, executor, objects, owner, read_ahead, saved};
+use crate::{Host, Runtime, agent, executor, objects, owner, saved};
 
 #[derive(Default)]
 pub struct Requests<A: Records> {
@@ -60,18 +59,9 @@ impl<A: Records> Request<A> {
 #[derive(Clone, Copy)]
 pub enum Goal {
     /// All before `next` are values. It ends at the first error in list order, so timing never picks the error.
-    Values { next: usize, reads: Reads },
+    Values { next: usize, reads: bool },
     /// `ready` is counted only while the request is registered.
     Ready { count: u32, ready: u32 },
-}
-
-/// Whether user code sees the values.
-#[derive(Clone, Copy)]
-pub enum Reads {
-    Yes,
-    No,
-    /// An `await` can be cancelled while its reply is on the way.
-    Maybe,
 }
 
 pub fn begin_request(rt: &mut Runtime<impl Host>, worker: WorkerId, waiting: Waiting, mut goal: Goal) {
@@ -96,7 +86,7 @@ pub fn begin_request(rt: &mut Runtime<impl Host>, worker: WorkerId, waiting: Wai
         key,
         Request { worker, by, id, objects, goal, aside, blocks, timed, registered: false, debug },
     );
-    agent::requested(rt, by, key, timeout);
+    agent::requested(rt, key, timeout);
     if try_finish(rt, key) {
         return;
     }
@@ -147,14 +137,10 @@ pub fn advance_request(rt: &mut Runtime<impl Host>, key: u64) {
 
 /// Says whether the request waits for no more objects.
 pub fn try_finish(rt: &mut Runtime<impl Host>, key: u64) -> bool {
-    let mut request = rt.requests.open.get_mut(&key);
-    if request.as_ref().is_some_and(|request| rt.agent.may_have_touched(request.by)) {
-        if agent::defers_lost_read(rt, key) {
-            return false;
-        }
-        request = rt.requests.open.get_mut(&key);
+    if agent::defers_lost_read(rt, key) {
+        return false;
     }
-    let Some(request) = request.filter(|request| !request.debug.is_claiming()) else {
+    let Some(request) = rt.requests.open.get_mut(&key).filter(|request| !request.debug.is_claiming()) else {
         return true;
     };
     match &mut request.goal {
@@ -164,29 +150,21 @@ pub fn try_finish(rt: &mut Runtime<impl Host>, key: u64) -> bool {
                 .iter()
                 .take_while(|id| outcome(*id).flatten().is_some_and(Outcome::is_value))
                 .count();
-            let is_whole = *next == request.objects.len();
-            let is_watched = |id| rt.objects.get(id).is_some_and(|it| it.debug.is_watched());
-            let reads = match reads {
-                Reads::Yes => true,
-                Reads::No => false,
-                Reads::Maybe => !request.objects.iter().any(is_watched),
-            };
             let read = match request.objects.get(*next) {
                 Some(id) if matches!(outcome(id), Some(None)) => return false,
-                failed if !reads => {
+                failed if !*reads => {
                     let failed = failed.map(|_| *next as u32);
                     reply(rt, key, Reply::Ready(failed.into_iter().collect()));
                     return true;
                 }
-                Some(&failed) => SmallVec::from_slice(&[failed]),
-                None => SmallVec::from_slice(&request.objects),
+                Some(&failed) => vec![failed],
+                None => request.objects.clone(),
             };
             if request.debug.keeps_order() && agent::misses_deadline(rt, key) {
                 reply_timed_out(rt, key);
                 return true;
             }
-            let is_held = is_whole && rt.arrival_rate.is_at_longest_run() && read_ahead::holds(rt, key);
-            !is_held && deliver(rt, key, read)
+            deliver(rt, key, read)
         }
         Goal::Ready { count, ready } if *ready < (*count).min(request.objects.len() as u32) => false,
         Goal::Ready { .. } if request.debug.keeps_order() => agent::finish_in_order(rt, key),
@@ -205,14 +183,10 @@ fn reply_ready(rt: &mut Runtime<impl Host>, key: u64) {
 }
 
 /// Hands values, or one error, to user code. False if that has to wait.
-fn deliver(rt: &mut Runtime<impl Host>, key: u64, objects: SmallVec<[ObjectId; 8]>) -> bool {
+fn deliver(rt: &mut Runtime<impl Host>, key: u64, objects: Vec<ObjectId>) -> bool {
     let by = rt.requests.open[&key].by;
     let ownerless = |id: &ObjectId| rt.objects.outcome(*id).is_none_or(is_lost);
-    if by != Ticket::CLIENT
-        && rt.executor.is_working(by)
-        && objects.iter().any(ownerless)
-        && rt.executor[&by].spec.call.options.actor().is_none()
-    {
+    if by != Ticket::CLIENT && rt.executor.is_working(by) && objects.iter().any(ownerless) {
         // Whoever retries the task gives it refs that work. It must not see this error as an answer.
         executor::give_up(rt, by, Some(Verdict::LostRef));
         return true;
@@ -230,12 +204,6 @@ fn deliver(rt: &mut Runtime<impl Host>, key: u64, objects: SmallVec<[ObjectId; 8
     if !arbiters.is_empty() {
         agent::claim_and_reply(rt, key, arbiters, outcomes);
         return true;
-    }
-    if rt.arrival_rate.is_at_longest_run() {
-        let results = read_ahead::other_results(rt, key);
-        if !results.is_empty() {
-            rt.host.tell(rt.requests.open[&key].worker, ToWorker::Results(by, results));
-        }
     }
     reply(rt, key, Reply::Got(outcomes));
     true

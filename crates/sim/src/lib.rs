@@ -13,8 +13,6 @@ macro_rules! trace {
     };
 }
 
-#[cfg(test)]
-mod actors;
 mod context;
 mod control;
 mod engineer;

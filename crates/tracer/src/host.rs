@@ -1,8 +1,6 @@
 //! What the tracer needs from the process that it lives in.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
 
 use hopstep_protocol::debug::FromTracer;
 use hopstep_protocol::{ObjectId, Ticket};
@@ -31,12 +29,6 @@ pub trait Host: Send + Sync {
 
     /// Whether this is a worker that has one task at a time.
     fn runs_one_task(&self) -> bool;
-
-    /// In an actor, the call that the calling code works for.
-    fn call(&self, py: Python<'_>) -> Option<Ticket>;
-
-    /// The arguments of a recorded attempt that were refs.
-    fn given(&self, ticket: Ticket) -> Vec<crate::Given>;
 }
 
 static HOST: RwLock<Option<Arc<dyn Host>>> = RwLock::new(None);
@@ -69,22 +61,6 @@ unsafe extern "C" {
 /// Names a Python thread, for as long as its thread state lives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ThreadHandle(usize);
-
-/// A shared `Option<ThreadHandle>`. Python's lock orders its uses.
-#[derive(Default)]
-pub struct ThreadCell(AtomicUsize);
-
-impl ThreadCell {
-    #[inline]
-    pub fn get(&self) -> Option<ThreadHandle> {
-        Some(self.0.load(Relaxed)).filter(|state| *state != 0).map(ThreadHandle)
-    }
-
-    #[inline]
-    pub fn set(&self, thread: Option<ThreadHandle>) {
-        self.0.store(thread.map_or(0, |thread| thread.0), Relaxed);
-    }
-}
 
 impl ThreadHandle {
     #[inline]

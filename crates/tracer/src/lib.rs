@@ -14,7 +14,6 @@ mod awaiters;
 mod backend;
 mod breakpoints;
 mod call_ids;
-mod chained;
 mod control;
 mod events;
 mod failures;
@@ -27,12 +26,10 @@ mod hooks;
 mod host;
 mod inspect;
 mod interrupts;
-mod methods;
 mod mode;
 mod motion;
 mod names;
 mod pace;
-mod past;
 mod search;
 mod sites;
 mod snapshots;
@@ -50,12 +47,9 @@ pub use hooks::{
     Launching, after_wait, before_subprocess, before_wait, breakpoint, enlist, enter, is_traced, launch,
     leave, script_returned, searching_step, thread_ended, thread_started,
 };
-pub use host::{Host, ThreadCell, ThreadHandle, install};
+pub use host::{Host, ThreadHandle, install};
 pub use inspect::catch::{check_catch_condition, check_syntax, test_catches};
 pub use inspect::known::import;
-pub use inspect::sandbox::confine_worker;
-pub use methods::{enter_method, leave_constructor, leave_method};
-pub use past::{Given, pause_now};
 pub use stop::{is_stopped_or_stepping, time_parked};
 pub use versions::check_python;
 pub use watches::{unwatch, watch};

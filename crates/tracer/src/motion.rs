@@ -25,7 +25,6 @@ struct Departure {
     stage: Stage,
     held: Held,
     is_hardcoded: bool,
-    call: Option<Ticket>,
 }
 
 pub(crate) fn depart(py: Python<'_>, id: StopId, motion: Motion, step: StepId) -> PyResult<()> {
@@ -35,9 +34,7 @@ pub(crate) fn depart(py: Python<'_>, id: StopId, motion: Motion, step: StepId) -
         stop.arming = None;
         let (view, stage, held) = (stop.stack[0].clone(), stop.stage, stop.held.clone());
         let is_hardcoded = stop.paused.reason == Reason::Hardcoded;
-        let call = stop.paused.call;
-        state.calls.note_step(call, step);
-        Some(Departure { thread, ticket, step, view, stage, held, is_hardcoded, call })
+        Some(Departure { thread, ticket, step, view, stage, held, is_hardcoded })
     });
     let Some(departure) = departure else {
         fail(ticket, step, StepError::Invalid, "the task has already moved on from this stop");
@@ -60,10 +57,7 @@ pub(crate) fn depart(py: Python<'_>, id: StopId, motion: Motion, step: StepId) -
         Motion::Follow(None) if ticket == Ticket::CLIENT => {
             departure.refuse("a script has no result of its own: name a ref to follow");
         }
-        Motion::Follow(None) => match departure.call {
-            Some(call) => departure.arm(true, FromTracer::FollowCall { ticket, step, call }),
-            None => departure.arm(true, FromTracer::Follow { ticket, step, object: None }),
-        },
+        Motion::Follow(None) => departure.arm(true, FromTracer::Follow { ticket, step, object: None }),
         Motion::Follow(Some(expression)) => departure.follow(py, expression)?,
     }
     Ok(())
@@ -210,7 +204,6 @@ impl State {
 
     pub fn disarm(&mut self, step: StepId) {
         self.armed(step, false);
-        self.calls.coming.retain(|it| it.1 != step);
         for attempt in self.attempts.values_mut() {
             attempt.following.retain(|following| *following != step);
         }

@@ -274,9 +274,7 @@ impl Visit<'_, '_> {
     /// True if the thread paused, and has now been resumed.
     fn test(&self, order: &Order, scope: Scope) -> PyResult<bool> {
         let (py, ticket, session, catch) = (self.frame.0.py(), self.ticket, order.0, &order.1);
-        // An actor's calls may share a thread.
-        let is_match = crate::methods::current(py).is_none_or(|call| call == ticket)
-            && holds(py, session, catch, &scope);
+        let is_match = holds(py, session, catch, &scope);
         drop(scope);
         interrupts::raise_kept()?;
         if !is_match || !self.frame.is_shown()? || !self.take_turn(order) {

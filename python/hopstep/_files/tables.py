@@ -1,4 +1,4 @@
-"""In a worker: a set-up that the client has run does not seed, overwrite or empty a table.
+"""In a worker: a set-up that the client has run does not seed or empty a table again.
 
 Each statement is judged as it reaches a driver, so it may be computed, or an ORM's.
 """
@@ -25,20 +25,10 @@ _DRIVERS = {
     "sqlalchemy": ("sqlalchemy", "Connection", "_exec_single_context _exec_insertmany_context"),
 }
 _TABLE = r"\s+(?:if\s+exists\s+)?([^\s(;]+)"
-_VERBS = (
-    r"(?:insert(?:\s+or\s+(?!ignore)\w+)?|replace|merge)\s+into|delete\s+from|drop\s+table"
-    r"|update(?:\s+or\s+\w+)?(?=\s[^;]*\sset\s)|truncate(?:\s+table)?"
+_CHANGE = re.compile(
+    rf"(?im)(?:^|;)\s*(insert\s+into|delete\s+from|drop\s+table|truncate(?:\s+table)?){_TABLE}([^;]*)"
 )
-_CHANGE = re.compile(rf"(?im)(?:^|[;)])\s*({_VERBS}){_TABLE}([^;]*)")
-# An insert that leaves the rows that are there. MySQL's sets a column to itself.
-_CAREFUL = re.compile(
-    r"(?is)insert\s+into(?!.*\bdo\s+update).*"
-    r"(?:not\s+exists|do\s+nothing|key\s+update\s+(\S+)\s*=\s*\1\s*$)"
-)
-# Its statements are only stored.
-_ROUTINE = re.compile(
-    r"(?is)create\s+(?:\w+\s+){0,2}(?:trigger|function|procedure)\s.*?;\s*end\s*(?:[;$]|$)"
-)
+_CAREFUL = re.compile(r"(?i)not\s+exists|on\s+conflict|on\s+duplicate")
 _NEW = re.compile(rf"(?i)create\s+(?:temp\w*\s+table(?:\s+if\s+not\s+exists)?|table){_TABLE}")
 
 # The tables that this worker's set-ups have made.
@@ -65,12 +55,12 @@ def guard(used: list[str]) -> None:
 
 
 def _judge(statements: str) -> StateError | None:
-    changes, new = _CHANGE.findall(_ROUTINE.sub(";", statements)), _NEW.findall(statements)
+    changes, new = _CHANGE.findall(statements), _NEW.findall(statements)
     if not (changes or new) or not (set_up := _variables.running_set_up(lambda it: it.may_seed)):
         return None
     _own.update(new)
     for verb, table, rest in changes:
-        if table not in _own and not _CAREFUL.match(verb + rest):
+        if table not in _own and not (verb[0] in "iI" and _CAREFUL.search(rest)):
             return StateError(
                 f"the client has run the set-up in {set_up.function}, and a worker would run "
                 f'{verb} {table} again. Call hopstep.share("{set_up.label}") so that tasks find '

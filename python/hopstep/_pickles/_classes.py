@@ -74,7 +74,6 @@ class Held:
         _loading.held = self._outer
         self.script = vars(_script_globals.loaded).pop("script", None)
         _script_globals.loaded.script = self._outer_script
-        _core.note_work_for_tasks()
 
     def take_back(self, cls: type) -> None:
         """As a task begins, if another pickle has given it its attributes."""
@@ -107,7 +106,7 @@ def reduce(cls: type) -> tuple[Any, ...]:
     is_clients = not _core.installed_bundle() or _copies.get(cls, _Copy).is_clients
     # Nodes show the second argument as its name.
     args = type(cls), cls.__name__, cls.__qualname__, identity, make, bases, body
-    fill = _fill_from_task if _core.turns_begun() else _fill
+    fill = _fill_from_task if _turns.count else _fill
     more = is_clients, _subscript(cls), _namesakes.origin(cls)
     return _find, (*args, *more), _contents(cls), None, None, fill
 
@@ -145,7 +144,7 @@ def note(cls: type) -> None:
 
 def of_script(name: str) -> object:
     """A worker's `__main__.__getattr__`, so that `pickle` finds what the task has of the script."""
-    turn = _core.turn()
+    turn = _turns.current()
     names = turn.script.names if turn and turn.script else {}
     if name in names and name[:2] != "__":
         return names[name]
@@ -238,20 +237,18 @@ def _body_of_enum(body: dict[str, Any]) -> dict[str, Any]:
 
 def _fill(cls: type, contents: Contents) -> None:
     copy, held = _copies.get(cls), getattr(_loading, "held", None)
-    if copy is not None and (
-        cls not in held.contents if held else copy.turn != _core.turns_begun()
-    ):
-        if turn := _core.turn():
+    if copy is not None and (cls not in held.contents if held else copy.turn != _turns.count):
+        if turn := _turns.current():
             turn.check(_name(cls))
         attributes, of_members, virtual_subclasses, sent, *_ = *contents, {}
-        of_ref = {} if held or _core.is_loading_arguments() else attributes
+        of_ref = {} if held or getattr(_loading, "is_arguments", False) else attributes
         newer = _constants.newer(cloudpickle._get_or_create_tracker_id(cls), sent, of_ref)
         _replace(cls, (attributes | newer, of_members, virtual_subclasses, sent | newer), held)
-        copy.turn = _core.turns_begun()
+        copy.turn = _turns.count
 
 
 def _fill_from_task(cls: type, contents: Contents) -> None:
-    if _core.is_loading_arguments() and cls in _copies:
+    if getattr(_loading, "is_arguments", False) and cls in _copies:
         _copies[cls].turn = -1
     _fill(cls, contents)
 

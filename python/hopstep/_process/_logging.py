@@ -1,6 +1,6 @@
 """A client's logging, for its tasks. On its machine they append to its log files.
 
-A plain handler of the terminal has a stand-in that prints. The others are sent the records.
+What else they log comes back as they print it.
 """
 
 import contextlib
@@ -19,13 +19,11 @@ from hopstep import _core
 
 # A handler's level, whether it writes to stdout, and its format, date format and style. If the
 # format has fields of the program's, a pickle of the filters and the defaults that may give them.
-# For one that must be sent the records, the second is `None`.
 Handler = tuple[Any, ...]
 # What `logging.disable` was given, and each logger's level, `propagate` and handlers.
 Settings = tuple[int, dict[str, tuple[int, bool, list[Handler]]]]
 
 _FIELDS = {"asctime", "message", *vars(logging.LogRecord("", 0, "", 0, "", None, None))}
-_IDS = {"task_id", "job_id", "node"}
 _STYLES = {logging.StrFormatStyle: "{", logging.StringTemplateStyle: "$"}
 
 
@@ -42,18 +40,6 @@ class File(NamedTuple):
     is_printed: bool
 
 
-class Complete(NamedTuple):
-    """Among the root's handlers, if its stand-in does the work of the client's only one."""
-
-
-class Gate(NamedTuple):
-    """What a logger keeps from all handlers. It too stands among them."""
-
-    is_disabled: bool
-    # Each filter's kind, and its pickle if it has one.
-    filters: list[tuple[str, bytes]]
-
-
 def _loggers() -> dict[str, logging.Logger]:
     named = logging.root.manager.loggerDict.copy()
     return {"": logging.root} | {k: v for k, v in named.items() if isinstance(v, logging.Logger)}
@@ -63,14 +49,9 @@ def watched() -> list[object]:
     """A dict that any `setLevel` or `disable` empties, and the handlers that may travel."""
     cache: dict[str, bool] = vars(logging.root)["_cache"]
     cache["hopstep"] = True
-    made = [vars(logging)["_handlerList"]] if logging.root.handlers else []
-    if _has_files():
-        both = [it for logger in _loggers().values() for it in (logger, *logger.handlers)]
-        lists = [it.filters for it in both] + [it.handlers for it in _loggers().values()]
-        return [cache, *made, logging.root.manager.loggerDict, *both, *lists]
     loggers = [it for name, it in _loggers().items() if it.level or not name]
     # Python 3.14's `removeHandler` gives its logger another list.
-    return [cache, *made, *(it.handlers for it in loggers), *(it for it in loggers if it.handlers)]
+    return [cache, *(it.handlers for it in loggers), *(it for it in loggers if it.handlers)]
 
 
 def callbacks() -> list[object]:
@@ -84,47 +65,14 @@ def callbacks() -> list[object]:
 
 
 def describe() -> Settings | None:
-    gates = {it: _gate(it) for it in _loggers().values()} if _has_files() else {}
     described = {
-        name: (logger.level, logger.propagate, _handlers(logger) + gates.get(logger, []))
+        name: (logger.level, logger.propagate, _handlers(logger))
         for name, logger in sorted(_loggers().items())
         if logger.level != (logging.NOTSET if name else logging.WARNING)
         or (not name and _handlers(logger))
-        or gates.get(logger)
     }
-    made = [it() for it in vars(logging)["_handlerList"][:]]
-    made = [
-        it for it in made if it is not logging.lastResort and type(it) is not logging.NullHandler
-    ]
-    if len(made) == 1 and made == logging.root.handlers and _is_plain(made[0]):
-        described[""][2].append(Complete())
     disabled = logging.root.manager.disable
     return (disabled, described) if disabled or described else None
-
-
-def _has_files() -> bool:
-    return any(_is_file(it) for logger in _loggers().values() for it in logger.handlers)
-
-
-def _is_file(handler: logging.Handler) -> bool:
-    is_plain = type(handler).__module__ in ("logging", "logging.handlers")
-    return is_plain and isinstance(handler, logging.FileHandler)
-
-
-def _gate(logger: logging.Logger) -> list[Handler]:
-    gate = Gate(logger.disabled, [(_kind(it), _pickled(it)) for it in logger.filters])
-    return [gate] if any(gate) or not logger.propagate else []
-
-
-def _kind(thing: Any) -> str:
-    named = thing if hasattr(thing, "__qualname__") else type(thing)
-    return f"{named.__module__}.{named.__qualname__}"
-
-
-def _pickled(thing: object) -> bytes:
-    with contextlib.suppress(Exception):
-        return bytes(cloudpickle.dumps(thing))
-    return b""
 
 
 def _handlers(logger: logging.Logger) -> list[Handler]:
@@ -139,7 +87,8 @@ def _handlers(logger: logging.Logger) -> list[Handler]:
 
 def _file(handler: Any, is_printed: bool) -> File | None:
     """`None` unless it is a plain one, to which other processes can append."""
-    if _is_file(handler):
+    is_plain = type(handler).__module__ in ("logging", "logging.handlers")
+    if is_plain and isinstance(handler, logging.FileHandler):
         path, stream = handler.baseFilename, handler.stream
         with contextlib.suppress(Exception):
             appends = fcntl.fcntl(stream, fcntl.F_GETFL) & os.O_APPEND if stream else False
@@ -150,19 +99,8 @@ def _file(handler: Any, is_printed: bool) -> File | None:
     return None
 
 
-def _is_plain(handler: Any) -> bool:
-    """Whether a stand-in prints what it would. Its filters travel only if its format needs them."""
-    formatter = handler.formatter or logging.Formatter()
-    return (
-        type(handler) is logging.StreamHandler
-        and handler.stream in (sys.stdout, sys.stderr)
-        and type(formatter) is logging.Formatter
-        and (not handler.filters or bool(_own_fields(formatter._fmt) - _IDS))
-    )
-
-
-def _handler(handler: Any) -> Handler:
-    to_stdout = handler.stream is sys.stdout if _is_plain(handler) else None
+def _handler(handler: logging.Handler) -> Handler:
+    to_stdout = getattr(handler, "stream", None) is sys.stdout
     formatter = handler.formatter
     if formatter is None or type(formatter) is not logging.Formatter:
         return handler.level, to_stdout, None, None, "%"
@@ -186,8 +124,6 @@ class _StandIn(logging.StreamHandler[Any]):
         level, to_stdout, text, date_format, style, *pickles = described
         super().__init__(sys.stdout if to_stdout else sys.stderr)
         self.setLevel(level)
-        if to_stdout is None:
-            self._hopstep_relays = True
         self._theirs = logging.Filterer()
         self._pickles, self._defaults = pickles, dict.fromkeys(_own_fields(text), "-")
         self.setFormatter(
@@ -234,40 +170,6 @@ class _Appender(logging.FileHandler):
             file.write(self.format(record) + self.terminator)
 
 
-class _Filters:
-    """The client's filters of a logger, less those that an import has added here too."""
-
-    def __init__(self, logger: logging.Logger, gate: Gate) -> None:
-        self._logger, self._gate = logger, gate
-        self._own: list[Any] = []
-        self._theirs = logging.Filterer()
-
-    def filter(self, record: logging.LogRecord) -> Any:
-        try:
-            if self._own != self._logger.filters:
-                self._load()
-            return self._theirs.filter(record)
-        # With no verdict, no file may have it.
-        except Exception:
-            logging.StreamHandler().handle(record)
-            return False
-
-    def _load(self) -> None:
-        loaded = [pickle.loads(it) for _, it in self._gate.filters if it]
-        own = self._logger.filters[:]
-        if missing := {kind for kind, it in self._gate.filters if not it} - {*map(_kind, own)}:
-            raise LookupError(missing)
-        present = [_likeness(it) for it in own if it is not self]
-        self._theirs.filters = [it for it in loaded if _likeness(it) not in present]
-        self._own = own
-
-
-def _likeness(thing: Any) -> object:
-    if type(thing) is FunctionType:
-        return thing.__code__, _pickled((thing.__closure__, thing.__defaults__))
-    return _pickled(thing)
-
-
 def _stand_ins(logger: logging.Logger, handlers: list[Handler]) -> list[logging.Handler]:
     files = [it for it in handlers if type(it) is File and it.host == os.uname().nodename]
     files = [it for it in files if os.access(it.path, os.W_OK)]
@@ -287,12 +189,6 @@ def apply(settings: Settings, undo: contextlib.ExitStack) -> None:
         undo.callback(setattr, logger, "propagate", logger.propagate)
         logger.setLevel(level)
         logger.propagate = propagate
-        if Complete in map(type, handlers):
-            _core.send_no_records()
-        for gate in [it for it in handlers if type(it) is Gate]:
-            logger.disabled = gate.is_disabled
-            if gate.filters:
-                logger.addFilter(_Filters(logger, gate))
         for handler in _stand_ins(logger, handlers):
             undo.callback(logger.removeHandler, handler)
             logger.addHandler(handler)

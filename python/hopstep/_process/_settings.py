@@ -104,7 +104,6 @@ class Settings(NamedTuple):
     outputs: list[tuple[str, int]] | None = None
     # By module: `decimal`'s as its import began, if it was not the first.
     precisions: dict[str, int] | None = None
-    late_variables: bytes = b""
 
     def are_renewed(self) -> bool:
         """Whether `apply_to_thread` has any to set."""
@@ -184,7 +183,6 @@ def describe(connecting: Mapping[str, set[str]] = {}) -> Settings | None:
         earlier,
         None,
         _precisions.copy(),
-        _core.describe_late_variables(variables, _inherited),
     )
     return settings if any(settings) else None
 
@@ -201,8 +199,6 @@ def _each(category: Any) -> tuple[type, ...]:
 def apply_to_process(settings: Settings) -> None:
     """Before any of the client's modules is imported."""
     global _home
-    if settings.late_variables:
-        _core.expect_late_variables(settings.late_variables, _variables.fixed)
     _set_variables(settings.variables)
     bundle = _core.installed_bundle()
     if (settings.folder or settings.folders) and bundle and bundle.working_dir is None:

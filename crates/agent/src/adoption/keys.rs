@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopstep_protocol::actors::{GPU, VISIBLE_DEVICES};
 use hopstep_protocol::debug::{CallKey, Leaves, Look, RefValue};
 use hopstep_protocol::{JobId, ObjectId, Options, Outcome, Payload, PeerId, Spec, TaskId, Ticket, wire};
 use hopstep_runtime::Runtime;
@@ -162,15 +161,7 @@ impl Inputs {
     pub fn key(&self, digests: &mut Digests) -> CallKey {
         let call = &self.spec.call;
         let mut hasher = blake3::Hasher::new();
-        let mut options = Options { origin: None, ..call.options.clone() };
-        options.change_process(|process| {
-            // A retry's spans have new ids.
-            process.trace.retain(|name, _| name == "baggage");
-            // Only an attempt has devices, which its node has chosen.
-            if process.resources.contains_key(GPU) {
-                process.env.remove(VISIBLE_DEVICES);
-            }
-        });
+        let options = Options { origin: None, ..call.options.clone() };
         hasher.update(&wire::encode_one(&(call.code, self.function_digest(), call.function.index, options)));
         hasher.update(&digests.of(Pickle::ArgumentsOf(call.task), &call.args));
         for (id, dep) in call.deps.iter().zip(&self.deps) {

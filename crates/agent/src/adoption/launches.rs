@@ -84,10 +84,6 @@ pub(crate) fn on_launch_command(rt: &mut Runtime<impl Host>, session: PeerId, co
             change_task(rt, task, |state| state.inquiry = Inquiry::Keyed(None));
             set_alarm(rt, Alarm::Keys, Duration::ZERO);
         }
-        LaunchCommand::AwaitsPause(task) if has_asked(rt, session, task) => {
-            change_task(rt, task, |state| state.awaits_pause = true)
-        }
-        LaunchCommand::AwaitsPause(_) => {}
         LaunchCommand::Clear(task, _) | LaunchCommand::SendKey(task) => {
             tell_launch(rt, session, LaunchNotice::Withdrawn(task))
         }
@@ -114,8 +110,7 @@ pub(crate) fn asks_first(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
         let is_guarded = config.is_some_and(|config| config.guarded.contains(&owned.spec.job));
         owned.attempt > 1 || retry_above.is_some() || marker.is_below_retry() || is_guarded
     };
-    let is_task = owned.spec.call.options.actor().is_none();
-    let Some(marker) = state.marker.as_ref().filter(|it| is_task && must_ask(it)) else { return false };
+    let Some(marker) = state.marker.as_ref().filter(must_ask) else { return false };
     let own = Who {
         at: AttemptAt { peer: rt.me, ticket: Ticket::NONE },
         task,
@@ -132,9 +127,7 @@ pub(crate) fn asks_first(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
     let chain = marker.lineage.iter().map(|hop| hop.who.clone()).chain([own]).collect();
     let question = Question { job: owned.spec.job, chain, submitters: Arc::clone(&marker.submitters) };
     tell_launch(rt, marker.route.session, LaunchNotice::Asks(question));
-    change_task(rt, task, |state| {
-        (state.asking, state.awaits_pause, state.inquiry) = (true, false, Inquiry::Asked)
-    });
+    change_task(rt, task, |state| (state.asking, state.inquiry) = (true, Inquiry::Asked));
     true
 }
 

@@ -189,10 +189,9 @@ pub(crate) fn with_refs_renamed(rt: &mut Runtime<impl Host>, worker: WorkerId, m
             given_refs(rt, *by).into_iter().for_each(|given| _ = rename_in(value, &given.renamed));
             note_use(rt, *by, value.refs.iter().copied(), Use::PassedOn);
         }
-        FromWorker::Get(waiting)
-        | FromWorker::Await(waiting)
-        | FromWorker::Check(waiting)
-        | FromWorker::Wait { waiting, .. } => rename_ids(rt, waiting.by, &mut waiting.objects),
+        FromWorker::Get(waiting) | FromWorker::Check(waiting) | FromWorker::Wait { waiting, .. } => {
+            rename_ids(rt, waiting.by, &mut waiting.objects)
+        }
         FromWorker::Cancel(id) | FromWorker::CancelAs(id, _) => rename_cancelled(rt, worker, id),
         FromWorker::Finished { ticket, ending, .. } => match (given_refs(rt, *ticket), ending) {
             (Some(given), Ending::Returned(values)) => {

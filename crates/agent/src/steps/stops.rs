@@ -36,16 +36,13 @@ pub(crate) fn note_paused(rt: &mut Runtime<impl Host>, worker: WorkerId, paused:
         });
     }
     let mut others = Vec::new();
-    for landed in [ticket].into_iter().chain(paused.call) {
-        change_attempt(rt, landed, |state| {
-            state.step.take_if(|step| Some(*step) == paused.step);
-            state.landings.retain(|step| Some(*step) != paused.step);
-            others.append(&mut state.also_at_entry);
-            state.landings.retain(|step| others.iter().all(|it| it.0 != *step));
-            (state.entry, state.setting_up) = (None, false);
-            state.awaits_landing &= landed == ticket;
-        });
-    }
+    change_attempt(rt, ticket, |state| {
+        state.step.take_if(|step| Some(*step) == paused.step);
+        state.landings.retain(|step| Some(*step) != paused.step);
+        others = std::mem::take(&mut state.also_at_entry);
+        state.landings.retain(|step| others.iter().all(|it| it.0 != *step));
+        (state.entry, state.setting_up) = (None, false);
+    });
     reports::end_lingering(rt, ticket);
     // No other task starts beside a paused one in a shared worker, as it could keep Python's lock for ever.
     if rt.workers.get(&worker).is_some_and(|it| it.profile.is_shared) {
@@ -94,9 +91,6 @@ pub(crate) fn relay_progress(
     step: StepId,
     progress: Progress,
 ) {
-    if let Progress::Recorded(_) = progress {
-        forget_landing(rt, ticket, step);
-    }
     let own = route_of(rt, ticket).map(|route| route.session);
     let served = rt.agent.sessions.iter().filter(|(_, it)| it.tracers.contains_key(&worker));
     let sessions =
@@ -223,7 +217,6 @@ pub(crate) fn take_answer(rt: &mut Runtime<impl Host>, ours: u64, answer: Answer
 }
 
 /// The verdict that the owner is to get.
-#[cold]
 pub(crate) fn on_concluding(
     rt: &mut Runtime<impl Host>,
     ticket: Ticket,
@@ -238,10 +231,6 @@ pub(crate) fn on_concluding(
     }
     showing::show_stops_of(rt, ticket);
     reports::end_floors(rt, ticket);
-    // A call that goes back to its caller is no longer behind this instance.
-    if rt.executor[&ticket].spec.call.options.callee().is_some() {
-        change_attempt(rt, ticket, |state| (state.instance, state.hold) = Default::default());
-    }
     // The last word on its lag goes with the verdict, so that the owner can tell how long that took to come.
     reports::report_hold(rt, ticket, Reading::Last);
     catch::report_untaken(rt, ticket, "it was cancelled, or lost its worker or its parent");
@@ -264,12 +253,7 @@ fn end_step_of(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<&Ver
         Some(Verdict::Returned(_) | Verdict::Raised { .. } | Verdict::Bounced(_) | Verdict::Declined(_)) => {
             None
         }
-        Some(Verdict::Failed(Failure::Crashed | Failure::OutOfMemory | Failure::ActorUnavailable, why)) => {
-            Some((StepError::MachineLost, why.clone()))
-        }
-        Some(Verdict::Failed(Failure::ActorDied, why))
-            if rt.executor[&ticket].spec.call.options.callee().is_some() =>
-        {
+        Some(Verdict::Failed(Failure::Crashed | Failure::OutOfMemory, why)) => {
             Some((StepError::MachineLost, why.clone()))
         }
         Some(Verdict::Failed(_, why)) => Some((StepError::TaskFinished, why.clone())),
@@ -297,7 +281,6 @@ fn end_step_of(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<&Ver
     }
 }
 
-#[cold]
 pub(crate) fn on_disowned(rt: &mut Runtime<impl Host>, owned: &crate::runtime::Owned) {
     let Some(state) = &owned.debug.record else { return };
     launches::withdraw_question(rt, owned);

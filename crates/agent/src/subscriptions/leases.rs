@@ -202,6 +202,6 @@ pub(crate) fn passes_pause(rt: &mut Runtime<impl Host>, session: PeerId, paused:
     true
 }
 
-pub(crate) fn resume_unasked(rt: &mut Runtime<impl Host>, session: PeerId, stop: StopId) {
+fn resume_unasked(rt: &mut Runtime<impl Host>, session: PeerId, stop: StopId) {
     fence::pass_fence(rt, session, Release::Move { stop, motion: Motion::Continue, step: StepId(0) });
 }

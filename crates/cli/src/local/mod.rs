@@ -36,8 +36,6 @@ struct Memo {
     /// Each node's, from n0 on.
     #[serde(default)]
     zones: Vec<u32>,
-    #[serde(default)]
-    equipment: crate::equipment::Equipment,
     /// The cluster has served, so a node with an empty disk must join it and not found another.
     founded: bool,
 }
@@ -77,8 +75,7 @@ pub async fn up(args: UpArgs, cluster: Option<&Path>, python: &Path) -> Result<(
     let workers = args.workers.or(memo.workers).unwrap_or((cores() / args.nodes).max(1));
     let memory = args.memory.map(|size| size.as_u64()).or(memo.memory);
     let zones = assign_zones(memo.zones, args.zones, args.nodes);
-    let equipment = args.equipment.clone().or(memo.equipment);
-    let launcher = Launcher::new(python, &dir, workers, memory, &zones, &equipment, args.accept_data_loss);
+    let launcher = Launcher::new(python, &dir, workers, memory, &zones, args.accept_data_loss);
 
     let mut tries = 1;
     while let Err(error) = bring_up(&launcher, &dir, args.nodes, memo.founded).await {
@@ -89,7 +86,7 @@ pub async fn up(args: UpArgs, cluster: Option<&Path>, python: &Path) -> Result<(
     }
     fs::write(
         dir.join(MEMO_FILE),
-        serde_json::to_vec(&Memo { workers: Some(workers), memory, zones, equipment, founded: true })?,
+        serde_json::to_vec(&Memo { workers: Some(workers), memory, zones, founded: true })?,
     )?;
     say(format_args!("{} serving. Use --cluster, or set HOPSTEP_CLUSTER, with:", count(args.nodes as usize)));
     say(file.display());

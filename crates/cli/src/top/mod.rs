@@ -11,9 +11,7 @@ use std::time::Duration;
 use anyhow::Result;
 use hopstep_client::Tool;
 
-#[cfg(feature = "debugger")]
-pub use self::report::Counts;
-pub use self::report::Report;
+use self::report::Report;
 use crate::connect::cluster_file;
 use crate::say;
 use crate::table::table;

@@ -35,7 +35,7 @@ pub use seal::{ClusterId, Lineage, Seal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::command::{Command, StoreId};
+use crate::command::Command;
 use crate::roster::Roster;
 
 /// The version of the stored format. A release opens every earlier one.
@@ -60,8 +60,7 @@ pub struct Store {
     pub log: Log,
     pub machine: Machine,
     pub folder: PathBuf,
-    /// With the id that it was last sealed under.
-    seal: Arc<Mutex<(Seal, StoreId)>>,
+    seal: Arc<Mutex<Seal>>,
     alarm: Alarm,
     /// The two that are open, whatever their paths now lead to.
     files: Arc<[File; 2]>,
@@ -78,7 +77,7 @@ impl Store {
                 seal::unstamp(folder)?;
             }
             let ((log, cluster), machine) = (Log::open(log)?, Machine::open(state)?);
-            let seal = Arc::new((seal::check(folder, &log)?, log.store_id()?).into());
+            let seal = Arc::new(seal::check(folder, &log)?.into());
             Ok(Self {
                 cluster,
                 log,
@@ -142,7 +141,7 @@ impl Store {
             log,
             machine,
             folder: folder.to_owned(),
-            seal: Arc::new((Seal::Missing, StoreId::default()).into()),
+            seal: Arc::new(Seal::Missing.into()),
             alarm,
             files,
         })

@@ -29,7 +29,6 @@ enum Field {
     Number(u64),
     Zone(SmolStr),
     Version(SmolStr),
-    Resource(String, u64),
 }
 
 impl From<PlainMember> for live::Member {
@@ -42,28 +41,11 @@ impl Stored for live::Member {
     type Form = Member;
 
     fn store(&self) -> Member {
-        let Self {
-            name,
-            peer,
-            incarnation,
-            address,
-            slots,
-            pid,
-            data_dir,
-            up,
-            left,
-            number,
-            zone,
-            version,
-            resources,
-        } = self.clone();
-        let resources = resources.into_iter().map(|(name, amount)| Field::Resource(name, amount));
+        let Self { name, peer, incarnation, address, slots, pid, data_dir, up, left, number, zone, version } =
+            self.clone();
         Member(
             PlainMember { name, peer, incarnation, address, slots, pid, data_dir, up },
-            [Field::Left(left), Field::Number(number), Field::Zone(zone), Field::Version(version)]
-                .into_iter()
-                .chain(resources)
-                .collect(),
+            vec![Field::Left(left), Field::Number(number), Field::Zone(zone), Field::Version(version)],
         )
     }
 
@@ -75,7 +57,6 @@ impl Stored for live::Member {
                 Field::Number(number) => member.number = number,
                 Field::Zone(zone) => member.zone = zone,
                 Field::Version(version) => member.version = version,
-                Field::Resource(name, amount) => _ = member.resources.insert(name, amount),
             }
         }
         member

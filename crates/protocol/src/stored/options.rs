@@ -32,14 +32,6 @@ enum Rest {
     Format2(Format2),
     Format2WithOrigin(Format2, Vec<Ancestor>),
     Format4WithDeadline(Format2, Option<Vec<Ancestor>>, Duration),
-    Format4WithResources(Format2, Option<Vec<Ancestor>>, Option<Duration>, BTreeMap<String, u64>),
-    Format4WithTrace(
-        Format2,
-        Option<Vec<Ancestor>>,
-        Option<Duration>,
-        BTreeMap<String, u64>,
-        BTreeMap<String, String>,
-    ),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -55,30 +47,13 @@ struct Format2 {
 const IS_LOW: u8 = 1;
 /// From format 3.
 const IS_ENGINEER: u8 = 2;
-/// From format 4, the next two bits are a `Taping`.
-const TAPING: u8 = 4;
 
-#[derive(Serialize, Deserialize)]
-pub struct ProcessOptions {
+form!(struct ProcessOptions of live::ProcessOptions {
     shared: bool,
     memory: u64,
     max_calls: u32,
     env: BTreeMap<String, String>,
-}
-
-/// Its resources and trace context are in `Rest`.
-impl Stored for live::ProcessOptions {
-    type Form = ProcessOptions;
-
-    fn store(&self) -> ProcessOptions {
-        let Self { shared, memory, max_calls, env, resources: _, actor: _, trace: _ } = self.clone();
-        ProcessOptions { shared, memory, max_calls, env }
-    }
-
-    fn load(ProcessOptions { shared, memory, max_calls, env }: ProcessOptions) -> Self {
-        Self { shared, memory, max_calls, env, ..Self::default() }
-    }
-}
+});
 
 form!(struct Ancestor of live::Ancestor {
     job: JobId,
@@ -114,18 +89,9 @@ impl Stored for live::Options {
             process: process.map(|process| process.store()),
             client: tenant.client.to_le_bytes(),
             user: tenant.user,
-            flags: IS_LOW * u8::from(tenant.is_low)
-                + IS_ENGINEER * u8::from(tenant.is_engineer)
-                + TAPING * tenant.taping as u8,
+            flags: IS_LOW * u8::from(tenant.is_low) + IS_ENGINEER * u8::from(tenant.is_engineer),
         };
         let rest = match (origin.map(|origin| origin.0.store()), deadline) {
-            (line, deadline) if !self.process().trace.is_empty() => {
-                let live::ProcessOptions { resources, trace, .. } = self.process().clone();
-                Rest::Format4WithTrace(added, line, deadline, resources, trace)
-            }
-            (line, deadline) if !self.process().resources.is_empty() => {
-                Rest::Format4WithResources(added, line, deadline, self.process().resources.clone())
-            }
             (None, None) => Rest::Format2(added),
             (Some(line), None) => Rest::Format2WithOrigin(added, line),
             (line, Some(deadline)) => Rest::Format4WithDeadline(added, line, deadline),
@@ -135,16 +101,7 @@ impl Stored for live::Options {
 
     fn load(form: Options) -> Self {
         let Options { max_retries, retry_exceptions, returns, milli_cpus, rest, node, name, timeout } = form;
-        let (mut resources, mut trace) = Default::default();
         let (Format2 { spread, process, client, user, flags }, line, deadline) = match rest {
-            Rest::Format4WithTrace(added, line, deadline, wanted, headers) => {
-                (resources, trace) = (wanted, headers);
-                (added, line, deadline)
-            }
-            Rest::Format4WithResources(added, line, deadline, wanted) => {
-                resources = wanted;
-                (added, line, deadline)
-            }
             Rest::Format1 => (Format2::default(), None, None),
             Rest::Format1Spread => (Format2 { spread: true, ..Format2::default() }, None, None),
             Rest::Format2(added) => (added, None, None),
@@ -152,12 +109,9 @@ impl Stored for live::Options {
             Rest::Format4WithDeadline(added, line, deadline) => (added, line, Some(deadline)),
         };
         let origin = line.map(|line| live::Origin(Stored::load(line)).into());
-        let process = process
-            .map(|process| Box::new(live::ProcessOptions { resources, trace, ..Stored::load(process) }));
+        let process = process.map(|process| Box::new(Stored::load(process)));
         let (is_low, is_engineer) = (flags & IS_LOW != 0, flags & IS_ENGINEER != 0);
-        let taping = crate::tapes::Taping::from_bits(flags / TAPING);
-        let client = u64::from_le_bytes(client);
-        let tenant = live::Tenant { client, user, is_low, is_engineer, taping, is_for_actor: false };
+        let tenant = live::Tenant { client: u64::from_le_bytes(client), user, is_low, is_engineer };
         Self {
             max_retries,
             retry_exceptions,

@@ -47,12 +47,6 @@ pub fn install(py: Python<'_>, code: &[u8], node: &str) -> Result<(), String> {
     let (folder, bytecode) =
         (Path::new(&all).join(format!("bundles/{}", BlobId::of(code))), Path::new(&all).join("bytecode"));
     let enter = || {
-        #[cfg(feature = "debugger")]
-        if let Some(script) =
-            bundle.modules.get(MAIN).filter(|_| bundle.extras.env_vars.contains_key(super::mended::MARK))
-        {
-            super::mended::renew_functions(py, script)?;
-        }
         let installed =
             Py::new(py, Installed { bundle, contents, folder, written: OnceLock::new(), bytecode })?;
         py.import("hopstep._workers._importer")?
@@ -70,10 +64,6 @@ pub fn installed_bundle() -> Option<&'static Py<Installed>> {
 
 pub fn is_bundled(module: &str) -> bool {
     INSTALLED.get().is_some_and(|installed| installed.get().bundle.modules.contains_key(module))
-}
-
-pub fn bundled_text(module: &str) -> Option<std::borrow::Cow<'static, str>> {
-    Some(String::from_utf8_lossy(INSTALLED.get()?.get().bundle.modules.get(module)?.text.as_ref()?))
 }
 
 /// The other modules that these of the bundle are sure to import, directly or through more of its own, in order.

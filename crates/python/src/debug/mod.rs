@@ -1,22 +1,19 @@
 //! Where the task API and the worker meet the tracer.
 
-pub mod actors;
 pub mod clients;
 pub mod clock;
 pub mod names;
 pub mod script;
 mod subprocesses;
-pub mod tape;
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use hopstep_protocol::debug::{FromTracer, OfferDebug, SessionRoute, StepId, ToTracer};
-use hopstep_protocol::worker::{FromWorker, Offer, Reply, Waiting};
-use hopstep_protocol::{ObjectId, Origin, PeerId, Ticket};
-use hopstep_tracer::{self as tracer, ThreadCell, ThreadHandle};
-use parking_lot::{Mutex, MutexGuard};
+use hopstep_protocol::worker::{FromWorker, Offer, Waiting};
+use hopstep_protocol::{ObjectId, PeerId, Ticket};
+use hopstep_tracer::{self as tracer, ThreadHandle};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
@@ -24,12 +21,9 @@ use pyo3::types::PyTuple;
 
 use self::clock::outside;
 use crate::decorated::known_as;
-use crate::link::{Caller, Link, Port, Slot};
+use crate::link::{Link, Port};
 use crate::refs::ObjectRef;
 use crate::worker::{Attempt, Loaded, Worker};
-
-/// A task that loads this quickly does not ask about guards again, as the answer could be as old when it came.
-const QUICK_LOAD: Duration = Duration::from_micros(500);
 
 /// A `ContextVar`, made when a session first marks anything.
 static MARKING: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
@@ -108,11 +102,6 @@ pub fn look_up_early(py: Python<'_>) -> PyResult<()> {
     Ok(())
 }
 
-#[cold]
-pub fn refusal_in_sandbox() -> PyErr {
-    pyo3::exceptions::PyRuntimeError::new_err("the debugger's expressions cannot use the task API")
-}
-
 struct Host(Arc<Link>);
 
 pub fn install(link: &Arc<Link>) {
@@ -129,7 +118,7 @@ impl Host {
 
 impl tracer::Host for Host {
     fn send(&self, message: FromTracer) {
-        self.0.send_now(FromWorker::Debug(Box::new(tape::replay::redirect(message))));
+        self.0.send_now(FromWorker::Debug(Box::new(message)));
     }
 
     fn free_slot(&self, _py: Python<'_>, ticket: Ticket) {
@@ -146,16 +135,7 @@ impl tracer::Host for Host {
 
     fn threads(&self, _py: Python<'_>, ticket: Ticket) -> Vec<ThreadHandle> {
         let Port::Worker(worker) = &self.0.port else { return Vec::new() };
-        worker.attempt(ticket).map(|attempt| attempt.threads.running()).unwrap_or_default()
-    }
-
-    fn given(&self, ticket: Ticket) -> Vec<tracer::Given> {
-        let Port::Worker(worker) = &self.0.port else { return Vec::new() };
-        worker.attempt(ticket).and_then(|it| Some(it.tape.as_ref()?.given())).unwrap_or_default()
-    }
-
-    fn call(&self, py: Python<'_>) -> Option<Ticket> {
-        crate::worker::mailbox::current_call(py)
+        worker.attempt(ticket).map(|attempt| attempt.threads.lock().running()).unwrap_or_default()
     }
 
     fn runs_one_task(&self) -> bool {
@@ -163,24 +143,19 @@ impl tracer::Host for Host {
     }
 }
 
-/// An attempt's threads, as the tracer sees them. They change only under Python's lock, so most attempts take no other.
+/// An attempt's threads, as the tracer sees them.
 #[derive(Default)]
 pub struct Threads {
     /// While the task's function runs.
-    own: ThreadCell,
-    has_begun: AtomicBool,
-    rare: OnceLock<Box<Mutex<Rare>>>,
+    own: Option<ThreadHandle>,
+    has_begun: bool,
+    rare: Option<Box<Rare>>,
 }
 
 impl Threads {
     fn running(&self) -> Vec<ThreadHandle> {
-        let Some(own) = self.own.get() else { return Vec::new() };
-        let others = self.rare.get().map(|rare| rare.lock().side_threads.clone());
-        [own].into_iter().chain(others.into_iter().flatten()).collect()
-    }
-
-    fn rare(&self) -> MutexGuard<'_, Rare> {
-        self.rare.get_or_init(Box::default).lock()
+        let others = self.rare.iter().flat_map(|rare| &rare.side_threads).filter(|_| self.own.is_some());
+        self.own.iter().chain(others).copied().collect()
     }
 }
 
@@ -200,9 +175,9 @@ pub fn handle(py: Python<'_>, worker: &Worker, message: ToTracer) {
     if let ToTracer::Trace { ticket, .. } | ToTracer::Pause { ticket, .. } | ToTracer::Clock { ticket, .. } =
         message
         && let Some(attempt) = worker.attempt(ticket)
-        && !attempt.threads.has_begun.load(Ordering::Relaxed)
+        && let threads @ Threads { has_begun: false, .. } = &mut *attempt.threads.lock()
     {
-        return attempt.threads.rare().early.push(message);
+        return threads.rare.get_or_insert_default().early.push(message);
     }
     deliver(py, message);
 }
@@ -221,17 +196,12 @@ pub fn deliver(py: Python<'_>, message: ToTracer) {
 
 #[inline]
 pub fn begin(py: Python<'_>, attempt: &Attempt) {
-    attempt.threads.own.set(Some(ThreadHandle::current(py)));
-    attempt.threads.has_begun.store(true, Ordering::Relaxed);
-    if attempt.threads.rare.get().is_some() {
-        deliver_early(py, attempt);
+    let mut threads = attempt.threads.lock();
+    (threads.own, threads.has_begun) = (Some(ThreadHandle::current(py)), true);
+    if let Some(early) = threads.rare.as_mut().map(|rare| std::mem::take(&mut rare.early)) {
+        drop(threads);
+        early.into_iter().for_each(|message| deliver(py, message));
     }
-}
-
-#[cold]
-fn deliver_early(py: Python<'_>, attempt: &Attempt) {
-    let early = std::mem::take(&mut attempt.threads.rare().early);
-    early.into_iter().for_each(|message| deliver(py, message));
 }
 
 /// What to send in place of running the task, if a catch takes it.
@@ -244,45 +214,20 @@ pub fn test_catches(offer: &Offer, loaded: &PyResult<Loaded<'_>>) -> Option<From
     Some(FromWorker::Debug(Box::new(FromTracer::Matched { ticket: offer.ticket, session, catch })))
 }
 
-/// A job that a task has submitted may repeat one that was paused while this loaded, which began at `began`.
-#[cold]
-pub fn await_guards(py: Python<'_>, origin: &Origin, began: Duration) -> PyResult<()> {
-    if origin.submitters().next().is_none() || hopstep_ring::monotonic() < began + QUICK_LOAD {
-        return Ok(());
-    }
-    let caller = Caller::here(py)?;
-    for slot in [Slot::Kept, Slot::Freed] {
-        let (ticket, request, blocks) = (caller.ticket(), caller.new_request(), slot == Slot::Freed);
-        let question = FromWorker::Debug(Box::new(FromTracer::Loaded { ticket, request, blocks }));
-        if matches!(caller.ask(py, request, question, slot)?, Reply::Room(true)) {
-            break;
-        }
-    }
-    Ok(())
-}
-
 /// Timers stand still for a marked task until it says that it has started.
 pub fn is_marked(offer: &Offer) -> bool {
     matches!(offer.debug.as_deref(), Some(OfferDebug::Marked { .. }))
 }
 
 #[inline]
-pub fn enter(offer: &Offer, Loaded { function, args, .. }: &Loaded<'_>) -> PyResult<()> {
+pub fn enter(offer: &Offer, function: &Bound<'_, PyAny>) -> PyResult<()> {
     match offer.debug.as_deref() {
         None => {}
         Some(OfferDebug::Test(catches)) => tracer::watch(offer.ticket, catches, &known_as(function))?,
         Some(OfferDebug::Marked { session, stop }) => {
-            if let Some(replay) = tape::replay::get() {
-                replay.enter(offer, &known_as(function));
-                return Ok(());
-            }
             let _ = clock::arm(function.py());
             let _ = subprocesses::watch(function.py());
-            let function = match offer.spec.call.options.life() {
-                Some(_) => args.get_item(0)?.getattr("__init__")?,
-                None => known_as(function),
-            };
-            tracer::enter(offer.ticket, *session, stop.clone(), &function);
+            tracer::enter(offer.ticket, *session, stop.clone(), &known_as(function));
         }
     }
     Ok(())
@@ -291,18 +236,9 @@ pub fn enter(offer: &Offer, Loaded { function, args, .. }: &Loaded<'_>) -> PyRes
 #[inline]
 pub fn leave<T>(py: Python<'_>, attempt: &Attempt, value: PyResult<T>) -> PyResult<T> {
     tracer::unwatch(py);
-    if value.is_err() || clock::is_armed() || tracer::is_active() {
-        return leave_in_full(py, attempt, value);
-    }
-    attempt.threads.own.set(None);
-    value
-}
-
-#[cold]
-fn leave_in_full<T>(py: Python<'_>, attempt: &Attempt, value: PyResult<T>) -> PyResult<T> {
     let error = value.as_ref().err().filter(|_| !attempt.is_interrupted());
     let caught = error.map_or(Ok(false), |error| tracer::raised(py, attempt.ticket, error));
-    attempt.threads.own.set(None);
+    attempt.threads.lock().own = None;
     if clock::is_armed() {
         clock::forget(attempt.ticket);
     }
@@ -318,11 +254,14 @@ pub struct SideThread<'a, 'py>(Python<'py>, &'a Attempt);
 
 impl<'a, 'py> SideThread<'a, 'py> {
     pub fn start(py: Python<'py>, attempt: &'a Attempt, serves: Option<StepId>) -> Option<Self> {
-        let (threads, thread) = (&attempt.threads, ThreadHandle::current(py));
-        if threads.own.get().is_none() || threads.running().contains(&thread) {
+        let mut threads = attempt.threads.lock();
+        let thread = ThreadHandle::current(py);
+        if threads.own.is_none() || threads.running().contains(&thread) {
             return None;
         }
-        threads.rare().side_threads.push(thread);
+        let rare = threads.rare.get_or_insert_default();
+        rare.side_threads.push(thread);
+        drop(threads);
         clock::note_side_work(false);
         tracer::thread_started(py, attempt.ticket, serves);
         Some(Self(py, attempt))
@@ -331,7 +270,9 @@ impl<'a, 'py> SideThread<'a, 'py> {
 
 impl Drop for SideThread<'_, '_> {
     fn drop(&mut self) {
-        self.1.threads.rare().side_threads.retain(|thread| *thread != ThreadHandle::current(self.0));
+        if let Some(rare) = &mut self.1.threads.lock().rare {
+            rare.side_threads.retain(|thread| *thread != ThreadHandle::current(self.0));
+        }
         clock::note_side_work(true);
         tracer::thread_ended(self.0);
     }

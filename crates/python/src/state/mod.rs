@@ -8,7 +8,6 @@ mod code;
 mod counters;
 mod digest;
 mod graphs;
-pub mod late_variables;
 mod latest;
 mod libraries;
 mod made;
@@ -40,7 +39,6 @@ use pyo3::intern;
 use pyo3::prelude::*;
 pub use reach::{Scope, note_pickled, watch_by_value};
 pub use settings::note_chdir;
-pub use version::version;
 pub use watch::Watch;
 
 use crate::link::Link;
@@ -58,8 +56,6 @@ static GENERATION: AtomicU64 = AtomicU64::new(0);
 static IS_FRESH: AtomicBool = AtomicBool::new(false);
 /// In a worker whose client's settings could fail an import.
 static IMPORTS_LISTENER: OnceLock<Py<PyAny>> = OnceLock::new();
-/// In a worker: while it is false, a task needs nothing of the state as it begins.
-static HAS_WORK_FOR_TASKS: AtomicBool = AtomicBool::new(false);
 /// In a worker: the refs in its state.
 static INSTALLED: OnceLock<Vec<Py<ObjectRef>>> = OnceLock::new();
 
@@ -111,14 +107,11 @@ pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
         wrap_pyfunction!(reach::pickled_names, module),
         wrap_pyfunction!(crate::group::load_apart, module),
         wrap_pyfunction!(digest::is_mapped, module),
-        wrap_pyfunction!(late_variables::describe_late_variables, module),
-        wrap_pyfunction!(late_variables::expect_late_variables, module),
         wrap_pyfunction!(made::find_made, module),
         wrap_pyfunction!(made::is_made, module),
         wrap_pyfunction!(made::note_made, module),
         wrap_pyfunction!(note_pickled, module),
         wrap_pyfunction!(note_reset, module),
-        wrap_pyfunction!(note_work_for_tasks, module),
         wrap_pyfunction!(reach::name_of_global, module),
         wrap_pyfunction!(part::hidden_items, module),
         wrap_pyfunction!(origins::is_untouched, module),
@@ -167,28 +160,17 @@ fn reset() {
 pub fn install(py: Python<'_>, link: &Arc<Link>, state: Bytes) -> PyResult<()> {
     let (_, captured) = pickling::load_functions(py, link, state)?;
     INSTALLED.get_or_init(|| captured);
-    note_work_for_tasks();
     Ok(())
 }
 
 /// In a worker, before each task.
 pub fn begin_task(py: Python<'_>) -> PyResult<()> {
-    if HAS_WORK_FOR_TASKS.load(Relaxed) { prepare_task(py) } else { Ok(()) }
-}
-
-/// In a worker: the state may have more to put in place as the next task begins.
-#[pyfunction]
-fn note_work_for_tasks() {
-    HAS_WORK_FOR_TASKS.store(INSTALLED.get().is_some(), Relaxed);
-}
-
-fn prepare_task(py: Python<'_>) -> PyResult<()> {
+    if INSTALLED.get().is_none() {
+        return Ok(());
+    }
     let state = imported!(py, "hopstep._modules._restore", "_state")?;
-    let held = classes::Held::new(state.getattr(intern!(py, "classes"))?)?;
-    held.enter(py)?;
-    if state.getattr(intern!(py, "is_ready"))?.is_truthy()? {
-        HAS_WORK_FOR_TASKS.store(!held.is_empty(), Relaxed);
-    } else {
+    classes::restore(&state.getattr(intern!(py, "classes"))?)?;
+    if !state.getattr(intern!(py, "is_ready"))?.is_truthy()? {
         let listener = imported!(py, "hopstep._modules._restore", "begin_task")?.call0()?;
         if !listener.is_none() {
             IMPORTS_LISTENER.get_or_init(|| listener.unbind());

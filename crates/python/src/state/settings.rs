@@ -51,10 +51,6 @@ struct Decimal {
     /// The traps below point into it.
     _copy: Py<PyAny>,
     attributes: Vec<(Py<PyString>, Py<PyAny>)>,
-    /// The type of the C module's contexts, and their size. Each has all its settings within itself.
-    native: Option<(Py<PyAny>, usize)>,
-    /// The last such context that had those attributes. Reading them takes 40% of a launch (journal 1211).
-    alike: Mutex<Vec<u8>>,
 }
 
 /// As `os.chdir` is called.
@@ -156,34 +152,16 @@ impl Decimal {
         let names = OF_DECIMAL.into_iter().map(|it| PyString::intern(py, it));
         let attributes = names.map(|it| Ok((it.clone().unbind(), copy.getattr(it)?.unbind())));
         let attributes = attributes.collect::<PyResult<_>>()?;
-        let native = imported!(py, "sys", "modules")?.get_item("_decimal").and_then(|module| {
-            let kind = module.getattr("Context")?;
-            let size = kind.getattr("__basicsize__")?.extract()?;
-            Ok((kind.unbind(), size))
-        });
-        let (native, alike) = (native.ok(), Mutex::default());
-        Ok(Some(Self { get: get.unbind(), _copy: copy.unbind(), attributes, native, alike }))
-    }
-
-    /// Gives `read` all of a native context but its header.
-    fn with_bytes<T>(&self, context: &Bound<'_, PyAny>, read: impl FnOnce(&[u8]) -> T) -> Option<T> {
-        let (_, size) = self.native.as_ref().filter(|(kind, _)| context.get_type().is(kind))?;
-        // SAFETY: an object has its type's size, and changes only under Python's lock.
-        let bytes = unsafe { std::slice::from_raw_parts(context.as_ptr().cast(), *size) };
-        Some(read(&bytes[size_of::<ffi::PyObject>()..]))
+        Ok(Some(Self { get: get.unbind(), _copy: copy.unbind(), attributes }))
     }
 
     fn holds(&self, py: Python<'_>) -> PyResult<bool> {
         let context = self.get.bind(py).call0()?;
-        if self.with_bytes(&context, |now| *self.alike.lock() == now) == Some(true) {
-            return Ok(true);
-        }
         for (name, before) in &self.attributes {
             if !is_same(&context.getattr(name)?, before)? {
                 return Ok(false);
             }
         }
-        self.with_bytes(&context, |now| now.clone_into(&mut self.alike.lock()));
         Ok(true)
     }
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use hopstep_protocol::worker::Offer;
-use hopstep_protocol::{BadId, JobId, Mint, ObjectId, Outcome, Payload, Series, TaskId, Tenant, Ticket};
+use hopstep_protocol::{BadId, JobId, Mint, Series, TaskId, Tenant, Ticket};
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyKeyboardInterrupt, PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
@@ -17,8 +17,6 @@ use pyo3::{PyTraverseError, PyVisit, ffi};
 
 use super::Worker;
 use super::output::Unsent;
-#[cfg(feature = "debugger")]
-use crate::debug::tape::{Tape, replay};
 use crate::launch::Ration;
 
 pub struct Attempt {
@@ -30,7 +28,6 @@ pub struct Attempt {
     number: u32,
     /// It needs one core, and its function has done whatever it does on its first calls.
     pub is_routine: bool,
-    pub has_gpus: bool,
     /// Python's id for the attempt's own thread while that may be interrupted, or else 0.
     interruptible: AtomicU64,
     interrupted: AtomicBool,
@@ -44,13 +41,8 @@ pub struct Attempt {
     /// Made at its first launch or `put`.
     mint: Mutex<Option<Mint>>,
     pub unsent: Mutex<Unsent>,
-    /// Its children's results that came unasked, and that it has yet to read.
-    pub sent_ahead: Mutex<Vec<(ObjectId, Payload)>>,
     #[cfg(feature = "debugger")]
-    pub threads: crate::debug::Threads,
-    /// If it is recorded, or is run from a record.
-    #[cfg(feature = "debugger")]
-    pub tape: Option<Box<Tape>>,
+    pub threads: Mutex<crate::debug::Threads>,
 }
 
 #[derive(Clone)]
@@ -73,7 +65,6 @@ impl Attempt {
             tenant: offer.spec.call.options.tenant.clone(),
             number: offer.attempt,
             is_routine,
-            has_gpus: offer.spec.call.options.process().resources.contains_key(hopstep_protocol::actors::GPU),
             interruptible: AtomicU64::new(0),
             interrupted: AtomicBool::new(false),
             is_unwinding: AtomicBool::new(false),
@@ -83,43 +74,14 @@ impl Attempt {
             repeats: offer.repeats,
             mint: Mutex::default(),
             unsent: Mutex::default(),
-            sent_ahead: Mutex::default(),
             #[cfg(feature = "debugger")]
-            threads: Default::default(),
-            #[cfg(feature = "debugger")]
-            tape: Tape::of(offer),
+            threads: Mutex::default(),
         }
     }
 
     pub fn new_id(&self, workers: &Mutex<Mint>, returns: u32) -> TaskId {
         let own = || workers.lock().for_attempt(self.ticket, self.task, self.depth, self.repeats);
-        let id = self.mint.lock().get_or_insert_with(own).task(returns);
-        #[cfg(feature = "debugger")]
-        self.tape.iter().for_each(|tape| tape.note_minted(id, returns));
-        id
-    }
-
-    #[cfg(feature = "debugger")]
-    pub fn mint_with(&self, mint: Mint) {
-        *self.mint.lock() = Some(mint);
-    }
-
-    /// A run from a tape sees the job that was recorded.
-    pub fn job_as_seen(&self) -> JobId {
-        #[cfg(feature = "debugger")]
-        if let Some(replay) = replay::get() {
-            return replay.row.job;
-        }
-        self.job
-    }
-
-    /// The values of these refs, if all of them have been sent ahead.
-    pub fn take_sent_ahead(&self, ids: &[ObjectId]) -> Option<Vec<Outcome>> {
-        let mut known = self.sent_ahead.lock();
-        let value = |id| Some(Outcome::Value(known.iter().find(|(its, _)| its == id)?.1.clone()));
-        let values = ids.iter().map(value).collect::<Option<_>>()?;
-        known.retain(|(id, _)| !ids.contains(id));
-        Some(values)
+        self.mint.lock().get_or_insert_with(own).task(returns)
     }
 
     pub fn is_interrupted(&self) -> bool {
@@ -228,12 +190,6 @@ pub fn of_this_thread() -> Option<Arc<Attempt>> {
 #[cfg(feature = "debugger")]
 pub fn ticket_of_this_thread() -> Option<Ticket> {
     with_owner(|owner| owner.attempt.ticket)
-}
-
-/// `look` must run no Python code.
-#[cfg(feature = "debugger")]
-pub fn with_tape<T>(look: impl FnOnce(&Tape) -> T) -> Option<T> {
-    with_owner(|owner| owner.attempt.tape.as_deref().map(look))?
 }
 
 pub fn required() -> PyResult<Arc<Attempt>> {
@@ -367,13 +323,6 @@ pub fn current(py: Python<'_>) -> PyResult<TaskContext> {
     let (Some(attempt), Some(worker)) = (of_this_thread(), Worker::get()) else {
         return Err(no_task("current() works only inside a task"));
     };
-    #[cfg(feature = "debugger")]
-    if let Some(row) = replay::get().map(|it| &it.row) {
-        let node = PyString::new(py, &row.node).unbind();
-        return Ok(TaskContext { task: row.task, job: row.job, node, attempt: row.attempt });
-    }
     let node = NODE.get_or_init(py, || PyString::new(py, &worker.node).unbind()).clone_ref(py);
-    let (_, task, job) =
-        super::mailbox::current_call_in_full(py).unwrap_or((attempt.ticket, attempt.task, attempt.job));
-    Ok(TaskContext { task, job, node, attempt: attempt.number })
+    Ok(TaskContext { task: attempt.task, job: attempt.job, node, attempt: attempt.number })
 }

@@ -6,20 +6,18 @@ use std::time::SystemTime;
 
 use pyo3::prelude::*;
 
-use super::{executable, holes, huge_pages, imports, variables};
+use super::{imports, variables};
 use crate::imported;
 
 pub struct Interpreter<'py> {
     py: Python<'py>,
     /// Each folder of installed packages, and its time of change at the first import.
     folders: Vec<(PathBuf, Option<SystemTime>)>,
-    /// It has done what each worker would repeat, and has imported nothing since.
-    is_prepared: bool,
 }
 
 impl<'py> Interpreter<'py> {
     pub fn new(py: Python<'py>) -> Self {
-        Self { py, folders: Vec::new(), is_prepared: false }
+        Self { py, folders: Vec::new() }
     }
 
     fn try_import(&mut self, module: &str) -> PyResult<Option<String>> {
@@ -29,9 +27,7 @@ impl<'py> Interpreter<'py> {
             variables::watch_writes(self.py)?;
         }
         let load = imported!(self.py, "hopstep._workers._preload", "load")?;
-        imports::count_as_servers(|| {
-            variables::around_import(self.py, module, || load.call1((module,))?.extract())
-        })
+        imports::count_as_servers(|| variables::around_import(self.py, || load.call1((module,))?.extract()))
     }
 }
 
@@ -41,26 +37,14 @@ fn changed_at(folder: &PathBuf) -> Option<SystemTime> {
 
 impl hopstep_ring::Interpreter for Interpreter<'_> {
     fn fork(&mut self) -> io::Result<i32> {
-        if !std::mem::replace(&mut self.is_prepared, true) {
-            #[cfg(feature = "debugger")]
-            crate::debug::clock::imports::read_tables();
-            holes::fill(self.py);
-            // With no library, a fork is quick as it is.
-            if !self.folders.is_empty() {
-                huge_pages::collapse_heaps();
-            }
-        }
         Ok(imported!(self.py, "os", "fork")?.call0()?.extract()?)
     }
 
     fn import(&mut self, module: &str) -> Result<(), String> {
-        self.is_prepared = false;
         self.try_import(module).map_err(|_| "it could not be checked")?.map_or(Ok(()), Err)
     }
 
     fn is_outdated(&mut self) -> bool {
-        // The next server looks for the client's Python again.
-        executable::refusal().is_some()
-            || self.folders.iter().any(|(folder, then)| changed_at(folder) != *then)
+        self.folders.iter().any(|(folder, then)| changed_at(folder) != *then)
     }
 }

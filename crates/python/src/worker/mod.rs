@@ -5,18 +5,12 @@
 //! the control thread, and a pool of threads takes turns at tasks.
 
 pub mod attempts;
-pub mod awaits;
 mod context;
 pub mod core_pin;
 mod ending;
-pub mod executable;
-mod holes;
-mod huge_pages;
-pub mod imports;
+mod imports;
 mod interpreter;
 mod loading;
-pub mod mailbox;
-mod midway;
 pub mod output;
 mod pace;
 #[cfg(feature = "debugger")]
@@ -29,7 +23,6 @@ mod turnstile;
 pub mod variables;
 mod versions;
 
-use std::cell::Cell;
 use std::io;
 use std::os::fd::IntoRawFd;
 use std::sync::atomic::AtomicBool;
@@ -63,8 +56,6 @@ const REPEAT_INTERRUPT: Duration = Duration::from_millis(50);
 const UNHEEDED_INTERRUPTS: u32 = 10;
 
 static WORKER: OnceLock<Worker> = OnceLock::new();
-
-thread_local!(static SPARE_INBOX: Cell<Option<Sleeper>> = const { Cell::new(None) });
 
 pub struct Worker {
     pub node: String,
@@ -105,7 +96,6 @@ struct Incoming {
 #[pyfunction]
 pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
     hopstep_discreet::guard_tracemalloc(py)?;
-    crate::log_records::install(py)?;
     variables::take_given(py)?;
     let WorkerEnd { sender, mut receiver, signals, crash_report } =
         hopstep_ring::serve(interpreter::Interpreter::new(py))?;
@@ -203,12 +193,8 @@ impl Worker {
 
     /// Writes a message, and leaves the node asleep.
     pub fn post(&self, message: &FromWorker) {
-        #[cfg(feature = "debugger")]
-        if crate::debug::tape::replay::swallows(message) {
-            return;
-        }
         if !self.is_committed.load(Relaxed) && imports::commits(message) {
-            self.commit();
+            self.is_committed.store(true, Relaxed);
         }
         self.sender.lock().send(message).expect("values are limited so that every message fits");
         self.unannounced.store(true, SeqCst);
@@ -216,9 +202,7 @@ impl Worker {
 
     pub fn send(&self, message: &FromWorker) {
         self.post(message);
-        // More launches are likely to follow, and then a wait.
-        let may_wait = self.has_backlog.load(Relaxed) || matches!(message, FromWorker::Launch(_));
-        self.call_node(if may_wait { Urgency::Soon } else { Urgency::Prompt });
+        self.call_node(if self.has_backlog.load(Relaxed) { Urgency::Soon } else { Urgency::Prompt });
     }
 
     fn call_node(&self, urgency: Urgency) {
@@ -239,7 +223,7 @@ impl Worker {
         message: &FromWorker,
         slot: Slot,
     ) -> PyResult<Reply> {
-        let me = SPARE_INBOX.try_with(Cell::take).ok().flatten().unwrap_or_else(Inbox::new);
+        let me = Inbox::new();
         attempt.check_alive(py)?;
         self.schedule.lock().await_reply(request, attempt.ticket, slot, Asker::Thread(me.clone()));
         self.post(message);
@@ -251,7 +235,6 @@ impl Worker {
             }
         })?;
         me.core_pin.before_task(is_routine);
-        let _ = SPARE_INBOX.try_with(|spare| spare.set(Some(me)));
         match wake {
             Wake::Reply(reply) => Ok(reply),
             _ => Err(attempt.why_over(py)),
@@ -265,13 +248,6 @@ impl Worker {
         message: &FromWorker,
         callback: Py<PyAny>,
     ) {
-        #[cfg(feature = "debugger")]
-        if let Some(replay) = crate::debug::tape::replay::get() {
-            if replay.completes(message) {
-                self.callbacks.call(callback);
-            }
-            return;
-        }
         self.schedule.lock().await_reply(request, by, Slot::Freed, Asker::Callback(callback));
         self.post(message);
         self.reschedule(None);
@@ -325,7 +301,7 @@ impl Worker {
             }
             let mut is_signalled = false;
             me.core_pin.while_asleep(|| match watching {
-                true => is_signalled = !self.watch_ring(seen, None),
+                true => is_signalled = !self.watch_ring(seen),
                 false => std::thread::park(),
             });
             let wake = me.take();
@@ -336,14 +312,11 @@ impl Worker {
     }
 
     /// Sleeps until the node writes. False if a signal came.
-    fn watch_ring(&self, seen: u32, timeout: Option<Duration>) -> bool {
-        let wait = || self.signals.wait(seen, timeout);
+    fn watch_ring(&self, seen: u32) -> bool {
+        let wait = || self.signals.wait(seen, None);
         // A step must not wait for production's core, and a shared worker's threads pin themselves.
         if self.main.is_none() || self.has_run_marked_task.load(Relaxed) || self.signals.rings() != seen {
             return wait();
-        }
-        if self.signals.home_core().is_last_to_sleep() {
-            self.signals.call_node(Urgency::Now);
         }
         self.signals.home_core().sleep_at_home(wait)
     }
@@ -356,14 +329,6 @@ impl Worker {
         self.has_backlog.store(effects.has_backlog, Relaxed);
         effects.long_turns.into_iter().for_each(|function| self.post(&FromWorker::LongTurn(function)));
         self.call_node(match (effects.runs_low, effects.has_backlog) {
-            // Only a thread that sleeps on the ring is counted.
-            _ if self.signals.home_core().awaits_sleepers() => {
-                if effects.is_watcher {
-                    Urgency::Prompt
-                } else {
-                    Urgency::Now
-                }
-            }
             (true, _) => Urgency::Now,
             (false, false) => Urgency::Prompt,
             (false, true) => Urgency::Soon,
@@ -447,12 +412,6 @@ impl Worker {
                     ids.iter().for_each(|id| drop(incoming.groups.remove(id)));
                     task::note_dropped_functions();
                 }
-                ToWorker::Results(ticket, results) => {
-                    if let Some(attempt) = self.attempt(ticket) {
-                        // Earlier ones may never be read, and the node still has them.
-                        *attempt.sent_ahead.lock() = results;
-                    }
-                }
                 ToWorker::GiveWay => imports::ask_to_give_way(),
                 ToWorker::Nudge => self.schedule.lock().resume_all(),
                 ToWorker::Pulse => {
@@ -468,8 +427,7 @@ impl Worker {
                 ToWorker::Import(modules) => self.schedule.lock().import_ahead(modules),
                 #[cfg(feature = "debugger")]
                 ToWorker::Debug(message) => {
-                    _ = hopstep_discreet::attach(|py| crate::debug::handle(py, self, *message));
-                    awaits::wake_loop();
+                    _ = hopstep_discreet::attach(|py| crate::debug::handle(py, self, *message))
                 }
                 ToWorker::Setup { .. } | ToWorker::Print(_) => {}
             }

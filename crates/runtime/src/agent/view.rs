@@ -1,12 +1,8 @@
 //! All that an agent may call. It reads the parts' tables through `Runtime`'s public fields, and changes their
 //! `debug` records through `debug_mut`.
 
-pub mod actors {
-    pub use crate::actors::{Route, calls_in_mailbox, instance_of, lender, route};
-}
-
 pub mod balance {
-    pub use crate::cluster::balance::{LIGHT_CLIENT, has_room, is_slow, lags_by, pressure};
+    pub use crate::cluster::balance::{LIGHT_CLIENT, has_room, pressure};
 }
 
 pub mod executor {
@@ -38,7 +34,7 @@ pub mod owner {
 
 pub mod requests {
     pub use crate::requests::{
-        Goal, Request, RequestMut, answer, replace_objects, reply, reply_timed_out, try_finish,
+        Goal, Request, RequestMut, replace_objects, reply, reply_timed_out, try_finish,
     };
 }
 

@@ -17,13 +17,11 @@ const RETURN_PATIENCE: Duration = Duration::from_secs(300);
 pub struct Node {
     pub name: String,
     pub zone: Zone,
-    pub address: String,
-    pub resources: hopstep_protocol::actors::Resources,
     pub slots: u32,
     pub quiet: bool,
     pub is_draining: bool,
     /// It has been quiet for so long that its channel ended. With no majority, no eviction follows.
-    pub is_out_of_reach: bool,
+    is_out_of_reach: bool,
 }
 
 impl Node {
@@ -35,7 +33,6 @@ impl Node {
 /// A name's last life, until it has another.
 pub struct Absence {
     pub life: PeerId,
-    pub resources: hopstep_protocol::actors::Resources,
     pub slots: u32,
     /// This peer, or one that has told it, knew it alive. Any other may have been gone for months.
     pub was_witnessed: bool,
@@ -45,8 +42,6 @@ pub struct Absence {
 #[derive(Default)]
 pub struct Peers {
     pub live: FxHashMap<PeerId, Node>,
-    /// Those of them that declare resources.
-    pub equipped: std::collections::BTreeSet<PeerId>,
     /// Every name that has ever joined, with its life if it has one.
     names: BTreeMap<String, Option<PeerId>>,
     /// Lives that are over, with their names and zones.
@@ -147,11 +142,10 @@ impl Peers {
 }
 
 pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
-    if rt.peers.is_gone(member.peer) {
+    let peers = &mut rt.peers;
+    if peers.is_gone(member.peer) {
         return;
     }
-    crate::actors::choose_registrar(rt, member);
-    let peers = &mut rt.peers;
     if member.peer == rt.me {
         let address = member.address.parse::<SocketAddr>();
         rt.arrival_rate.is_on_one_host = address.is_ok_and(|address| address.ip().is_loopback());
@@ -163,15 +157,12 @@ pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
         let node = Node {
             name: member.name.clone(),
             zone: member.zone.clone(),
-            address: member.address.clone(),
-            resources: member.resources.clone(),
             slots: member.slots,
             quiet: false,
             is_draining: false,
             is_out_of_reach: false,
         };
         peers.absences.remove(&member.name);
-        peers.equipped.extend((!member.resources.is_empty()).then_some(member.peer));
         // A debugger's own node has no slots either, and takes as little work.
         let is_new = !peers.live.contains_key(&member.peer);
         peers.live.entry(member.peer).or_insert(node).is_draining = member.slots == 0;
@@ -187,18 +178,11 @@ pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
             // A node that has drained is listed with no slots.
             let known = peers.live.get(&member.peer).map(|node| node.slots);
             let (slots, until) = (known.unwrap_or(member.slots), rt.now + RETURN_PATIENCE);
-            let absence = Absence {
-                life: member.peer,
-                resources: member.resources.clone(),
-                slots,
-                was_witnessed: known.is_some(),
-                until,
-            };
+            let absence = Absence { life: member.peer, slots, was_witnessed: known.is_some(), until };
             peers.absences.insert(member.name.clone(), absence);
         }
         peers.gone.insert(member.peer, (member.name.clone(), member.zone.clone()));
         peers.live.remove(&member.peer);
-        peers.equipped.remove(&member.peer);
         rt.on_peer_lost(member.peer);
     }
 }

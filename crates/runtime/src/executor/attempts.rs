@@ -25,8 +25,6 @@ use crate::owner::cancelled;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, agent, blobs, failures, objects, owner, workers};
 
-pub const FEW_CHILDREN: usize = 128;
-
 pub struct Attempt<A: Records> {
     pub spec: Arc<Spec>,
     pub number: u32,
@@ -60,8 +58,6 @@ pub struct Attempt<A: Records> {
     pub(super) need: Need,
     /// It may list children that have ended.
     pub children: Vec<TaskId>,
-    /// When its last `get` was answered on a busy node, unless it has launched a task since.
-    pub last_read: Option<Duration>,
     /// A node was lost that had a trail below it.
     pub(super) has_broken_trail: bool,
     pub debug: A::Attempt,
@@ -133,7 +129,6 @@ impl<A: Records> Attempt<A> {
             footprint: None,
             need: Need::Ordinary,
             children: Vec::new(),
-            last_read: None,
             has_broken_trail: false,
             debug: Default::default(),
         })
@@ -177,12 +172,6 @@ impl<A: Records> Attempt<A> {
         self.spec.call.args.refs.iter().chain(in_values).copied()
     }
 
-    /// Always true of one with many, which would take long to go through.
-    pub fn has_children_left(&self, owner: &owner::Owner<A>) -> bool {
-        self.children.len() > FEW_CHILDREN
-            || self.children.iter().rev().any(|child| owner.contains_key(child))
-    }
-
     pub fn is_runnable(&self) -> bool {
         self.waits == 0 && !self.given_up
     }
@@ -205,9 +194,7 @@ pub fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run, has_argu
         rt.send(owner, Message::Arrived(call.task, run.attempt));
     }
     let mut missing = 1 + u32::from(awaits_start) + u32::from(!has_arguments);
-    // A method's code is its instance's.
-    let callee = call.options.callee();
-    for blob in [call.code, call.function.group].into_iter().filter(|_| callee.is_none()) {
+    for blob in [call.code, call.function.group] {
         missing += u32::from(blobs::await_blob(rt, blob, owner, call.options.tenant.client, ticket));
     }
     let mut deps = Vec::with_capacity(run.deps.len());
@@ -242,10 +229,7 @@ pub fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run, has_argu
     if rt.cancelled_jobs.covers_tenant(&call.options.tenant, rt.now) {
         abort_attempt(rt, owner, call.task, Abort::Cancelled);
     }
-    match callee {
-        Some(actor) => crate::actors::accept_call(rt, owner, actor, ticket),
-        None => drain::put_off_unless_awaited(rt, ticket),
-    }
+    drain::put_off_unless_awaited(rt, ticket);
     prerequisite_ready(rt, ticket);
 }
 
@@ -264,7 +248,6 @@ pub fn prerequisite_ready(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     if *missing > 0 {
         return;
     }
-    let is_plain = attempt.spec.call.options.process.is_none();
     let (mut deps, mut bytes) = (std::mem::take(&mut attempt.deps), attempt.spec.call.args.bytes.len());
     for (index, dep) in deps.iter_mut().enumerate() {
         let id = rt.executor.attempts[&ticket].spec.call.deps[index];
@@ -283,9 +266,6 @@ pub fn prerequisite_ready(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         return give_up(rt, ticket, Some(Verdict::Failed(Failure::Refused, why)));
     }
     rt.executor.attempts.entry(ticket).and_modify(|attempt| attempt.deps = deps);
-    if !is_plain && crate::actors::takes_attempt(rt, ticket) {
-        return;
-    }
     if !agent::delays_start(rt, ticket) {
         agent::prepared(rt, ticket);
         slots::enqueue(rt, ticket, false);
@@ -383,15 +363,9 @@ fn conclude(rt: &mut Runtime<impl Host>, ticket: Ticket, mut verdict: Option<Ver
     let Some(attempt) = rt.executor.attempts.get(&ticket) else { return };
     let (owner, known_as) = (attempt.owner, attempt.known_as);
     let is_saved_job = attempt.spec.depth == 0 && !owner.is_guest();
-    let may_have_tape = rt.tapes.concern(attempt);
-    if attempt.spec.call.options.actor().is_some() {
-        crate::actors::note_concluded(rt, ticket, verdict.as_ref());
-    } else if attempt.spec.call.options.timeout.is_some() {
+    if attempt.spec.call.options.timeout.is_some() {
         rt.timers.cancel(Alarm::Attempt(ticket));
         rt.timers.cancel(Alarm::Loading(ticket));
-    }
-    if may_have_tape {
-        crate::tapes::keep(rt, ticket, verdict.as_ref());
     }
     unlist(rt, ticket, owner, known_as.0);
     trails::lay(rt, ticket, verdict.is_some());
@@ -484,7 +458,7 @@ pub fn give_up(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<Verd
     }
     if !on_purpose {
         for child in children.unwrap_or_default() {
-            if trails::is_unfinished_child(rt, ticket, child) && !rt.owner[&child].is_given_away {
+            if trails::is_unfinished_child(rt, ticket, child) {
                 owner::abort_unless_kept(rt, child, Abort::Abandoned);
             }
         }
@@ -499,9 +473,6 @@ pub fn remove_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let Some(attempt) = rt.executor.attempts.remove(&ticket) else { return };
     if matches!(attempt.state, AttemptState::Preparing(_)) {
         attempt.spec.call.deps.iter().for_each(|id| objects::stop_waiting(rt, *id, Waiter::Attempt(ticket)));
-    }
-    if attempt.spec.call.options.process.is_some() {
-        crate::resources::release(rt, ticket);
     }
     objects::release_all(rt, attempt.borrowed);
 }
@@ -524,7 +495,6 @@ pub fn add_child(rt: &mut Runtime<impl Host>, launcher: Option<Ticket>, task: Ta
         parent.children.reserve(parent.children.len());
     }
     parent.children.push(task);
-    parent.last_read = None;
 }
 
 pub fn refs_in(verdict: &Verdict) -> impl Iterator<Item = ObjectId> + '_ {

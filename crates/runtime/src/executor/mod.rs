@@ -22,18 +22,15 @@ mod starting;
 mod survivors;
 mod trails;
 
-use std::time::Duration;
-
 use hopstep_protocol::peer::CancelMode;
 use hopstep_protocol::{Function, ObjectId, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashMap;
 
 pub use self::admission::{admit_if_stalled, take_needed};
 pub use self::attempts::{
-    Attempt, AttemptMut, AttemptState, FEW_CHILDREN, abandon_attempts_of, abort_attempt, accept_run,
-    add_child, add_refs, attempt_timed_out, change_owner, decline, finish, give_up, limit_loading,
-    loading_timed_out, outcomes_of, prerequisite_ready, refs_in, remove_attempt, send_verdict, start_clock,
-    take_start, unlist,
+    Attempt, AttemptMut, AttemptState, abandon_attempts_of, abort_attempt, accept_run, add_child, add_refs,
+    attempt_timed_out, change_owner, decline, finish, give_up, limit_loading, loading_timed_out, outcomes_of,
+    prerequisite_ready, refs_in, remove_attempt, send_verdict, start_clock, take_start, unlist,
 };
 pub use self::deadlines::{take_late, time_left};
 pub use self::departures::{announce_departure, end_departed_work, take_departure};
@@ -107,11 +104,6 @@ impl<A: Records> Executor<A> {
         self.blocking_history.of(function).may_block()
     }
 
-    /// Gives the attempt's last read before this one, unless it has launched a task since.
-    pub fn note_read(&mut self, ticket: Ticket, now: Duration) -> Option<Duration> {
-        self.attempts.get_mut(&ticket)?.last_read.replace(now)
-    }
-
     pub fn note_long_turn(&mut self, function: Function) {
         self.blocking_history.note_long_turn(function);
     }
@@ -159,14 +151,6 @@ impl<A: Records> Executor<A> {
             self.attempts.get(&ticket).filter(|it| it.spec.call.options.process().memory > 0)
         {
             self.admission.reservations.note_wanted(ticket, &attempt.spec);
-        }
-    }
-
-    /// Sets an environment variable for an attempt that is yet to be queued.
-    pub fn set_variable(&mut self, ticket: Ticket, name: &str, value: String) {
-        if let Some(attempt) = self.attempts.get_mut(&ticket) {
-            let options = &mut std::sync::Arc::make_mut(&mut attempt.spec).call.options;
-            options.change_process(|process| _ = process.env.insert(name.into(), value));
         }
     }
 

@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 
 use super::values::{self, Waiter};
 use crate::timers::Alarm;
-use crate::{Host, Runtime, blobs, executor, owner};
+use crate::{Host, Runtime, blobs, executor};
 
 /// A smaller value takes little more memory than its record does.
 const COUNTED_BYTES: usize = 512;
@@ -29,11 +29,8 @@ const CATCH_UP_BYTES: usize = 4 * PIECE_BYTES;
 /// Pieces are queued for a peer only while less than this waits for it, so that other messages get their turn.
 pub const BACKLOG_BYTES: usize = 4 << 20;
 pub const SEND_EVERY: Duration = Duration::from_millis(1);
-/// While no peer takes a piece, the looks become as rare as this.
-const SEND_AT_LEAST_EVERY: Duration = Duration::from_millis(16);
 const CHILDREN: usize = 2;
-/// A node that waits for pieces, or for room to send them, tells its children so this often.
-/// So only a lost node's own children stall.
+/// A node that waits for pieces tells its children so this often. So only a lost node's own children stall.
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// After this long with no piece, a node asks the source for help.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -81,18 +78,12 @@ pub struct Copies {
     /// By source too, as code can be on its way from several.
     incoming: FxHashMap<(CopyId, PeerId), Incoming>,
     outgoing: Vec<Outgoing>,
-    /// When a piece of those was last sent.
-    sent_at: Duration,
 }
 
 impl Copies {
     /// Code does not count, as it is kept until the next sweep of blobs.
     pub fn is_empty(&self) -> bool {
         self.whole.keys().all(|id| matches!(id, CopyId::Code(_))) && self.incoming.is_empty()
-    }
-
-    pub fn is_awaited(&self, id: ObjectId) -> bool {
-        self.whole.get(&CopyId::Value(id)).is_some_and(|copy| copy.holders.values().any(Option::is_some))
     }
 
     pub fn has(&self, id: ObjectId) -> bool {
@@ -155,7 +146,6 @@ pub(super) fn serve_copy(
         return false;
     }
     add_to_tree(rt, to, CopyId::Value(object), || bytes.clone());
-    owner::note_transfer(rt, object, bytes.len());
     true
 }
 
@@ -201,12 +191,10 @@ pub fn send_pieces(rt: &mut Runtime<impl Host>) {
         while !rest.is_empty() && rt.host.backlog(to) < BACKLOG_BYTES {
             let offset = label.total as usize - rest.len();
             send_piece(rt, to, label, offset, rest.split_to(rest.len().min(PIECE_BYTES)));
-            rt.objects.copies.sent_at = rt.now;
         }
         if !rest.is_empty() {
             rt.objects.copies.outgoing.push(Outgoing { to, label, rest });
-            let stood_still = rt.now.saturating_sub(rt.objects.copies.sent_at);
-            rt.timers.set(Alarm::Pieces, rt.now + (stood_still / 2).clamp(SEND_EVERY, SEND_AT_LEAST_EVERY));
+            rt.timers.set(Alarm::Pieces, rt.now + SEND_EVERY);
         }
     }
 }
@@ -332,8 +320,7 @@ fn take_piece(rt: &mut Runtime<impl Host>, from: PeerId, label: Label, offset: u
         return;
     }
     incoming.total = total;
-    let Some(incoming) = rt.objects.copies.incoming.get_mut(&(id, source)) else { return };
-    match incoming.add(piece, |child| rt.host.backlog(child) < BACKLOG_BYTES) {
+    match incoming.add(piece) {
         Ok(parts) => {
             parts.into_iter().for_each(|(child, offset, part)| send_piece(rt, child, label, offset, part))
         }
@@ -357,13 +344,7 @@ fn take_piece(rt: &mut Runtime<impl Host>, from: PeerId, label: Label, offset: u
 
 impl Incoming {
     /// Gives what each child is to be sent now, with its offset.
-    ///
-    /// Pieces can come from many sources faster than one child takes them, and its tasks use the same channel.
-    fn add(
-        &mut self,
-        piece: Bytes,
-        has_room: impl Fn(PeerId) -> bool,
-    ) -> io::Result<Vec<(PeerId, usize, Bytes)>> {
+    fn add(&mut self, piece: Bytes) -> io::Result<Vec<(PeerId, usize, Bytes)>> {
         let (start, total) = (self.bytes.len(), self.total as usize);
         self.bytes.append(&piece, total..total + 1)?;
         let next_for = |(child, sent): &mut (PeerId, usize)| {
@@ -371,7 +352,7 @@ impl Incoming {
             let part = if *sent == start { piece.clone() } else { self.bytes.copy(*sent..end)? };
             Ok((*child, std::mem::replace(sent, *sent + part.len()), part))
         };
-        self.children.iter_mut().filter(|(child, _)| has_room(*child)).map(next_for).collect()
+        self.children.iter_mut().map(next_for).collect()
     }
 }
 
@@ -496,11 +477,7 @@ pub fn check_copies(rt: &mut Runtime<impl Host>) {
             tell_holder(rt, source, CopyMessage::Stalled { id, node: rt.me });
         }
     }
-    for (to, label) in Vec::from_iter(rt.objects.copies.outgoing.iter().map(|it| (it.to, it.label))) {
-        send_piece(rt, to, label, 0, Bytes::new());
-    }
-    let Copies { whole, incoming, outgoing, .. } = &rt.objects.copies;
-    if !(whole.is_empty() && incoming.is_empty() && outgoing.is_empty()) {
+    if !(rt.objects.copies.whole.is_empty() && rt.objects.copies.incoming.is_empty()) {
         rt.timers.set(Alarm::Copies, now + CHECK_EVERY);
     }
 }

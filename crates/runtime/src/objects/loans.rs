@@ -188,7 +188,7 @@ pub fn prefer_to_draining(rt: &mut Runtime<impl Host>, loan: Loan) {
     }
 }
 
-pub fn turn(rt: &mut Runtime<impl Host>, id: ObjectId, from: PeerId, to: PeerId) {
+fn turn(rt: &mut Runtime<impl Host>, id: ObjectId, from: PeerId, to: PeerId) {
     let is_coming = |it: &Object<_>| it.asked.is_some() && it.outcome.is_none();
     if let Some(object) = rt.objects.table.get_mut(&id).filter(|it| it.owner == from && !is_coming(it)) {
         object.owner = to;

@@ -22,7 +22,7 @@ pub use self::copies::{
 pub use self::invariants::assert_invariants;
 pub use self::loans::{
     become_owner, borrow, lend, lend_directly, prefer_to_draining, repay_lender, settle_loans_with,
-    switch_lender, take_loan, take_repayment, turn, turn_from_draining,
+    switch_lender, take_loan, take_repayment, turn_from_draining,
 };
 pub use self::owner_chain::{
     ask_again_for_value, ask_earlier_owner_for, keep_returned_refs_of, lack_room_for,
@@ -97,18 +97,13 @@ impl<A: Records> Objects<A> {
     }
 
     /// Whether a borrower would lose a value with this peer. A client fetches each as soon as it exists.
-    pub fn is_relied_on(&self, outlives_it: impl Fn(ObjectId) -> bool) -> bool {
-        let is_needed = |peer: &PeerId, id| (!peer.is_guest() || self.is_pending(id)) && !outlives_it(id);
-        self.loans.iter().any(|(peer, loans)| loans.keys().any(|id| is_needed(peer, id)))
+    pub fn is_relied_on(&self) -> bool {
+        let is_pending = |id| self.is_pending(id);
+        self.loans.iter().any(|(peer, loans)| loans.keys().any(|id| !peer.is_guest() || is_pending(id)))
     }
 
     pub fn is_settled(&self) -> bool {
         self.unheld.is_empty()
-    }
-
-    /// Whether a node has asked here for this large value, and has yet to get all of it.
-    pub fn is_being_copied(&self, id: ObjectId) -> bool {
-        self.copies.is_awaited(id)
     }
 
     pub fn has_leftovers(&self) -> bool {

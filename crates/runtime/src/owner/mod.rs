@@ -4,14 +4,12 @@ mod backlog;
 mod backups;
 mod choice;
 mod deadlines;
-mod home_share;
 mod inherited;
 mod invariants;
 mod large_arguments;
 mod large_results;
 mod placement;
 mod rushes;
-mod slow_start;
 mod tasks;
 mod unfit;
 
@@ -31,13 +29,12 @@ pub use self::inherited::{
 pub use self::invariants::assert_invariants;
 pub use self::large_arguments::{LARGE_BYTES, send_arguments};
 pub use self::large_results::{Cargo, drop_download_from, expect_pieces, take_piece};
-pub use self::placement::{dispatch, place_for_the_last_time, place_tasks};
-pub use self::slow_start::{note_transfer, refill_window};
+pub use self::placement::{place_for_the_last_time, place_tasks};
 pub use self::tasks::{
     AttemptEnd, Owned, OwnedMut, OwnedState, abandon_owned, abort_producer, abort_task, abort_unless_kept,
     allow_start, argument_ready, await_arguments, await_other_arguments, cancelled, change_launcher, fail,
-    give_away, inherit_options, judge_lost_ref, launch, note_needed, own_for_actor, own_job,
-    pass_cancel_mode_on, replace_call, retry_tasks_on, take_verdict,
+    inherit_options, judge_lost_ref, launch, note_needed, own_job, pass_cancel_mode_on, replace_call,
+    retry_tasks_on, take_verdict,
 };
 pub use self::unfit::note_unfit;
 use crate::agent::Records;
@@ -54,7 +51,6 @@ pub struct Owner<A: Records> {
     backlog: backlog::Backlog,
     backups: backups::Backups,
     rushes: rushes::Rushes,
-    slow_start: slow_start::SlowStart,
     unfit: unfit::Unfit,
     uploads: Vec<large_arguments::Upload>,
     downloads: FxHashMap<PeerId, large_results::Download>,
@@ -62,24 +58,19 @@ pub struct Owner<A: Records> {
     turn: usize,
     last_node: crate::workers::thrift::LastNode,
     /// The share of the tasks to be spread that have lately stayed here.
-    home_share: home_share::HomeShare,
+    home_share: f32,
 }
 
 read_only!(Owner<A>.tasks: FxHashMap<TaskId, Box<Owned<A>>>);
 
 impl<A: Records> Owner<A> {
-    /// Light clients keep to the node that they tried first, so they must not all begin at the same rank.
-    pub fn new(me: PeerId) -> Self {
-        Self { turn: usize::from((me.0 >> 16) as u16), ..Self::default() }
-    }
-
     pub fn argument_bytes(&self) -> usize {
         self.argument_bytes
     }
 
     /// How many tasks wait for a node with room.
     pub fn unsent(&self) -> usize {
-        self.backlog.len() + self.slow_start.waiting()
+        self.backlog.len()
     }
 
     /// Has the task placed in this turn, if it is ready by then.
@@ -103,21 +94,6 @@ impl<A: Records> Owner<A> {
     /// The task has gone to this node by the agent's own message.
     pub fn note_sent(&mut self, task: TaskId, node: PeerId) {
         self.tasks.entry(task).and_modify(|owned| owned.state = OwnedState::Sent(node));
-    }
-
-    /// This attempt of the task is running on the node already, and each earlier one has used a retry.
-    pub fn take_over(&mut self, task: TaskId, node: PeerId, attempt: u32) {
-        if let Some(owned) = self.tasks.get_mut(&task) {
-            (owned.state, owned.attempt, owned.retries_used) =
-                (OwnedState::Sent(node), attempt, attempt.saturating_sub(1));
-        }
-    }
-
-    /// The task goes to this node only if no other will do.
-    pub fn avoid(&mut self, task: TaskId, node: PeerId) {
-        self.tasks
-            .entry(task)
-            .and_modify(|owned| owned.avoided.get_or_insert_default().note_failed(node, false));
     }
 
     /// Uses up one of the task's retries. False if none is left.

@@ -4,13 +4,11 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopstep_protocol::actors::{GPU, VISIBLE_DEVICES};
 use hopstep_protocol::limits::MAX_DEPTH;
 use hopstep_protocol::peer::{Abort, CancelMode, Message, Resolved, Transfer, Verdict};
-use hopstep_protocol::tapes::Taping;
 use hopstep_protocol::worker::Launch;
 use hopstep_protocol::{Call, Failure, JobId, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId};
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::FxBuildHasher;
 
 use super::choice::Avoided;
 use super::{Deadline, backups, deadlines, inherited, placement, rushes};
@@ -18,7 +16,7 @@ use crate::agent::{DebugTask, Records};
 use crate::objects::{Waiter, lost};
 use crate::timers::Alarm;
 use crate::workers::Life;
-use crate::{Host, Runtime, agent, executor, objects, read_ahead};
+use crate::{Host, Runtime, agent, executor, objects};
 
 /// Arguments up to this size fit any node's memory.
 const HARMLESS_BYTES: usize = 64 << 20;
@@ -56,8 +54,6 @@ pub struct Owned<A: Records> {
     pub(super) keeps_children: bool,
     /// A live task other than its parent waits for it.
     pub is_needed: bool,
-    /// An actor's method has returned its ref, so it is not abandoned with the instance.
-    pub is_given_away: bool,
     pub debug: A::Task,
 }
 
@@ -137,7 +133,6 @@ impl<A: Records> Owned<A> {
             cancelled: false,
             keeps_children: false,
             is_needed: false,
-            is_given_away: false,
             debug: Default::default(),
         }
     }
@@ -178,14 +173,9 @@ pub fn inherit_options(rt: &mut Runtime<impl Host>, launch: &mut Launch) {
         return;
     };
     let inherited = &launcher.spec.call.options;
-    let taping = options.tenant.taping;
     options.tenant.clone_from(&inherited.tenant);
-    if taping != Taping::Unasked {
-        options.tenant.taping = taping;
-    }
     options.origin.clone_from(&inherited.origin);
-    let is_its_own = |name: &str| name == VISIBLE_DEVICES && inherited.process().resources.contains_key(GPU);
-    for (name, value) in inherited.process().env.iter().filter(|(name, _)| !is_its_own(name)) {
+    for (name, value) in &inherited.process().env {
         options
             .change_process(|process| _ = process.env.entry(name.clone()).or_insert_with(|| value.clone()));
     }
@@ -198,10 +188,7 @@ pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch)
     inherit_options(rt, &mut launch);
     let (by, task) = (launch.by, launch.call.task);
     executor::note_started(rt, by);
-    if launch.call.options.actor().is_some() {
-        return crate::actors::launch(rt, worker, launch);
-    }
-    let debug = agent::new_task(rt, by, &launch.call);
+    let debug = agent::new_task(rt, by);
     let parent = rt.executor.get(&by).filter(|_| by != Ticket::CLIENT);
     let is_cancelled = |job| rt.cancelled_jobs.covers(job, &launch.call.options.tenant.user);
     let unwanted = parent.is_some_and(|parent| parent.given_up || is_cancelled(parent.spec.job));
@@ -267,9 +254,6 @@ pub(super) fn disown<H: Host>(rt: &mut Runtime<H>, task: TaskId) -> Option<Box<O
     }
     if owned.spec.depth == 0 {
         rt.saved.note_top_ended(owned.spec.job, owned.attempt);
-    }
-    if owned.spec.call.options.actor().is_some() {
-        crate::actors::note_disowned(rt, &owned.spec.call);
     }
     agent::task_removed(rt, &owned);
     Some(owned)
@@ -350,9 +334,9 @@ pub fn take_verdict(
     let Some(owned) = rt.owner.tasks.get_mut(&task).filter(current) else {
         return objects::decline_transfer(rt, from, transfer);
     };
-    let (launcher, returns) = (owned.launcher, owned.spec.call.options.returns);
+    let launcher = owned.launcher;
     objects::accept_transfer(rt, from, Some(task), launcher, transfer);
-    agent::verdict_received(rt, task, returns, attempt);
+    agent::verdict_received(rt, task, attempt);
     act_on_verdict(rt, from, task, verdict);
 }
 
@@ -366,9 +350,6 @@ fn act_on_verdict(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, verdi
             retry_or_fail(rt, task, AttemptEnd::TimedOut, failed(Failure::TimedOut, &why))
         }
         Verdict::Failed(failure @ (Failure::Crashed | Failure::OutOfMemory), why) => {
-            retry_or_fail(rt, task, AttemptEnd::Crashed, failed(failure, &why))
-        }
-        Verdict::Failed(failure @ Failure::ActorUnavailable, why) => {
             retry_or_fail(rt, task, AttemptEnd::Crashed, failed(failure, &why))
         }
         Verdict::Failed(Failure::Late, why) => {
@@ -427,22 +408,15 @@ fn complete(rt: &mut Runtime<impl Host>, task: TaskId, outcomes: impl IntoIterat
     // Fewer outcomes than results must not leave a reader hanging.
     let missing = std::iter::repeat_with(|| Outcome::Failed(Failure::Refused, "too few results".into()));
     for (id, outcome) in owned.spec.call.results().zip(outcomes.into_iter().chain(missing)) {
-        if owned.is_given_away {
-            give_away(rt, outcome.refs());
-        }
         objects::resolve_result(rt, id, task, outcome);
     }
-    owned.launcher.into_iter().for_each(|parent| read_ahead::note_child_ended(rt, parent));
 }
 
 pub fn fail(rt: &mut Runtime<impl Host>, task: TaskId, error: Outcome) {
     if agent::task_failing(rt, task, &error) {
         return;
     }
-    // An actor's end is told to its callers.
-    if rt.owner.tasks.get(&task).is_none_or(|owned| owned.spec.call.options.life().is_none()) {
-        objects::expect_reader_of_task(rt, task, &error);
-    }
+    objects::expect_reader_of_task(rt, task, &error);
     complete(rt, task, std::iter::repeat(error));
 }
 
@@ -464,8 +438,6 @@ pub(super) fn retry_or_fail(rt: &mut Runtime<impl Host>, task: TaskId, end: Atte
     {
         owned.avoided.get_or_insert_default().note_failed(node, end == AttemptEnd::MachineLost);
     }
-    // An actor's node tells by the attempt's number whether another may follow.
-    let free = free && owned.spec.call.options.actor().is_none();
     let has_retries = owned.retries_used < max_retries;
     let free = agent::defers_retry(rt, task, end, (!free).then_some(&error)) || free;
     let retry = free || has_retries;
@@ -507,9 +479,7 @@ pub fn retry_tasks_on(rt: &mut Runtime<impl Host>, peer: PeerId) {
         } else {
             format!("task {task} was lost with machine {}", rt.peers.name_of(peer))
         };
-        let is_method = rt.owner.tasks.get(&task).is_some_and(|it| it.spec.call.options.callee().is_some());
-        let failure = if is_method { Failure::ActorUnavailable } else { Failure::Crashed };
-        retry_or_fail(rt, task, AttemptEnd::MachineLost, Outcome::Failed(failure, why));
+        retry_or_fail(rt, task, AttemptEnd::MachineLost, Outcome::Failed(Failure::Crashed, why));
     }
 }
 
@@ -590,42 +560,6 @@ pub fn own_job(rt: &mut Runtime<impl Host>, spec: Arc<Spec>, attempt: u32, waite
     let deadline =
         Deadline::new(spec.call.options.deadline.map(|it| it.saturating_sub(waited)), None, rt.now);
     own(rt, Owned { attempt, deadline, ..Owned::new(spec, None) });
-}
-
-/// Takes on an actor's life, or a call of its method. Each is a job of its own, which only a client's can be the top of.
-pub fn own_for_actor(rt: &mut Runtime<impl Host>, call: Call) {
-    let (task, is_detached) = (call.task, call.options.life().is_some_and(|life| life.is_detached));
-    // What a job prints goes to the client that its id names.
-    let origin = if is_detached { rt.me.0 } else { call.options.tenant.client };
-    let (top, depth) = if rt.me.is_guest() {
-        (task, 0)
-    } else {
-        (TaskId { origin, serial: FxBuildHasher.hash_one(task) | 1 << 63 }, 1)
-    };
-    call.results().for_each(|id| objects::add_result(rt, id, task, None));
-    if is_detached {
-        objects::retain(rt, task.result(0));
-    }
-    let spec = Spec { call, job: JobId(top), depth, callers: 0, lineage: Default::default() };
-    // Nothing says who waits for an actor, so its start is never deferred.
-    own(rt, Owned { is_needed: spec.call.options.life().is_some(), ..Owned::new(Arc::new(spec), None) });
-}
-
-/// For the refs in a method's result, and all that they need.
-#[cold]
-pub fn give_away(rt: &mut Runtime<impl Host>, refs: &[ObjectId]) {
-    let (mut unvisited, mut seen) = (refs.to_vec(), FxHashSet::default());
-    while let Some(id) = unvisited.pop() {
-        let Some(object) = rt.objects.get(&id).filter(|_| seen.insert(id)) else { continue };
-        unvisited.extend(object.outcome.iter().flat_map(Outcome::refs));
-        if let Some(owned) = object.task.and_then(|task| rt.owner.tasks.get_mut(&task))
-            && let Some(launcher) = owned.launcher.and_then(|it| rt.executor.get(&it))
-            && launcher.spec.call.options.life().is_some()
-        {
-            owned.is_given_away = true;
-            unvisited.extend(owned.spec.call.refs());
-        }
-    }
 }
 
 pub fn abandon_owned(rt: &mut Runtime<impl Host>) {

@@ -220,7 +220,6 @@ impl Engine {
                 age,
                 waits_for,
                 session,
-                ended: None,
             });
         }
         tasks

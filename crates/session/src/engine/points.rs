@@ -252,7 +252,6 @@ impl Engine {
                 self.points.returned.truncate(MAX_PAUSED - 1);
                 self.points.returned.push_front((step, value));
             }
-            Remark::Released(why) => self.event(EventKind::SharedActor, task, node, why),
             Remark::CannotStop(why) => {
                 let news = (self.points.last_id, why.clone());
                 if !self.points.told.contains(&news) {

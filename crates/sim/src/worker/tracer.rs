@@ -140,7 +140,6 @@ impl Worker {
             | ToTracer::Watch { .. }
             | ToTracer::Take { .. } => {}
             ToTracer::Disarm(step) => self.each_thread(cx, |turn| turn.disarm(step)),
-            ToTracer::PauseCall { .. } => {}
             ToTracer::Ask { id, .. } => self.process.report(FromTracer::Answer { id, answer: Answer::Gone }),
         }
     }
@@ -290,7 +289,7 @@ impl Turn<'_> {
         if let Some(step) = step {
             self.cx.oracle.note_landing(run, step, &reason, (line, self.thread.begun) == (0, Some(0)));
         }
-        let paused = Paused { stop, reason, step, frames, args: run.to_string(), call: None };
+        let paused = Paused { stop, reason, step, frames, args: run.to_string() };
         self.process.report(FromTracer::Paused(paused.clone()));
         (self.thread.trace.stop, self.thread.has_slot) = (Some(paused), false);
     }
@@ -374,8 +373,6 @@ impl Turn<'_> {
             *made += 1;
         }
         Some(LaunchDebug {
-            call: None,
-            wants_snapshot: false,
             edits: 0,
             marking: None,
             frames: Vec::new(),

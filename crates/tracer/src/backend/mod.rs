@@ -14,7 +14,6 @@ use pyo3::prelude::*;
 use crate::ThreadHandle;
 use crate::frames::Shared;
 use crate::state::{self, State};
-use crate::versions::python_version;
 
 struct Needs {
     /// The threads that could stop.
@@ -52,7 +51,7 @@ pub(crate) fn forget(thread: ThreadHandle) {
 /// Brings CPython's tracing into line with the state. Call it after a change, before the thread can run on.
 pub(crate) fn sync(py: Python<'_>) -> PyResult<()> {
     let needs = state::with(State::needs);
-    if python_version(py) >= (3, 12) {
+    if py.version_info() >= (3, 12) {
         return monitoring::sync(py, &needs);
     }
     settrace::sync(py, needs);

@@ -8,7 +8,7 @@ use parking_lot::{Condvar, Mutex};
 use pyo3::prelude::*;
 
 use crate::callback_thread::CallbackThread;
-use crate::{imported, log_records};
+use crate::imported;
 
 /// Replies wait this long for a stream that takes no text. Their reader may hold a lock that it needs.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -62,16 +62,7 @@ impl Printer {
         self.thread.run(move |py| {
             let bytes: usize = lines.iter().map(Printed::size).sum();
             // A closed or broken stream loses the text, and nothing else.
-            if stream == Stream::Record {
-                for line in lines {
-                    // A filter may need the client's web request.
-                    if !log_records::deliver(py, &line).unwrap_or(false) {
-                        drop(write(py, stream, line.shown().into()));
-                    }
-                }
-            } else {
-                drop(write(py, stream, lines.into_iter().map(|line| line.text).collect()));
-            }
+            drop(write(py, stream, lines.into_iter().map(|line| line.text).collect()));
             let mut backlog = this.backlog.lock();
             (backlog.bytes, backlog.writes) = (backlog.bytes - bytes, backlog.writes - 1);
             backlog.last_progress = (backlog.writes > 0).then(Instant::now);
@@ -114,7 +105,7 @@ impl Printer {
 fn write(py: Python<'_>, stream: Stream, text: String) -> PyResult<()> {
     let name = match stream {
         Stream::Stdout => "stdout",
-        Stream::Stderr | Stream::Notice | Stream::Record => "stderr",
+        Stream::Stderr | Stream::Notice => "stderr",
     };
     imported!(py, "hopstep._workers._output", "show")?.call1((name, text)).map(drop)
 }
