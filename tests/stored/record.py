@@ -1,6 +1,7 @@
 """Records what the installed release leaves on disk: `python record.py RELEASE.tar.xz`.
 
 Every later release must open that, so a record is never made again. The credentials are left out.
+From format 4 it also has a backup of the same jobs.
 """
 
 import json
@@ -114,7 +115,8 @@ def refuse(waits):
 
 def record(folder: Path, archive: Path) -> None:
     hopstep = [sys.executable, "-m", "hopstep"]
-    cluster = folder / "cluster"
+    cluster, kept = folder / "cluster", folder / "kept"
+    kept.mkdir()
     (folder / "client.py").write_text(CLIENT)
     (folder / "tariffs.py").write_text(TARIFFS)
     env = os.environ | {"RECORDING": "1", "HOPSTEP_CLUSTER": str(cluster / "cluster.json")}
@@ -124,9 +126,9 @@ def record(folder: Path, archive: Path) -> None:
             [sys.executable, folder / "client.py"], env=env, stdout=subprocess.PIPE
         )
         assert client.returncode == -signal.SIGKILL
+        subprocess.run([*hopstep, "backup", kept / "backup"], env=env, check=True)
     finally:
         subprocess.run([*hopstep, "down", "--dir", cluster], check=True)
-    kept = folder / "kept"
     shutil.copytree(cluster / "n0" / "control", kept / "n0" / "control")
     shutil.copy(cluster / "cluster.json", kept)
     (kept / "jobs.json").write_text(json.dumps(json.loads(client.stdout), indent=2))

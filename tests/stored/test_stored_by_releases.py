@@ -16,7 +16,10 @@ import hopstep
 from support import HOPSTEP, PATIENCE, Cluster, environment, eventually, run_hopstep
 from support.machines import connected
 
+# 0.1.0 to 0.3.0 wrote format 1 of the store, 0.4.0 format 2, 0.5.0 format 3 and da515c39 format 4.
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
+# From format 4 each also has a backup.
+WITH_BACKUPS = [it for it in ARCHIVES if not re.match(r"0\.[1-5]\.", it.name)]
 
 
 @contextlib.contextmanager
@@ -80,31 +83,37 @@ def check_data(batch, jobs):
         assert result(jobs["table"]).tolist() == [km % 7 + 5 for km in range(50_000)]
 
 
-@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
-def test_results_are_served_and_unfinished_jobs_run(archive, tmp_path):
-    with tarfile.open(archive) as tar:
-        tar.extractall(tmp_path, filter="data")
-    record = json.loads((tmp_path / "jobs.json").read_text())
+def check_jobs(record):
     can_run_its_code = tuple(record["python"]) == sys.version_info[:2]
     assert len(record["jobs"]) == 4
+    for batch, jobs in record["jobs"].items():
+        if can_run_its_code:
+            check_data(batch, jobs)
+            leg, boxed = result(jobs["instance"])
+            assert (leg.miles(), hopstep.get(boxed)) == (10, "boxed")
+        elif batch.startswith("finished"):
+            check_data(batch, jobs)
+        else:
+            for job in jobs.values():
+                with pytest.raises(RuntimeError, match="they must match"):
+                    result(job)
+
+
+def unpack(archive, folder):
+    with tarfile.open(archive) as tar:
+        tar.extractall(folder, filter="data")
+    return json.loads((folder / "jobs.json").read_text())
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_results_are_served_and_unfinished_jobs_run(archive, tmp_path):
+    record = unpack(archive, tmp_path)
     with node_on(tmp_path):
-        for batch, jobs in record["jobs"].items():
-            if can_run_its_code:
-                check_data(batch, jobs)
-                leg, boxed = result(jobs["instance"])
-                assert (leg.miles(), hopstep.get(boxed)) == (10, "boxed")
-            elif batch.startswith("finished"):
-                check_data(batch, jobs)
-            else:
-                for job in jobs.values():
-                    with pytest.raises(RuntimeError, match="they must match"):
-                        result(job)
+        check_jobs(record)
 
 
 def test_an_engineers_unfinished_jobs_keep_their_keys_and_their_packages_data(tmp_path):
-    with tarfile.open(Path(__file__).parent / "engineers/0.3.0.tar.xz") as tar:
-        tar.extractall(tmp_path, filter="data")
-    record = json.loads((tmp_path / "jobs.json").read_text())
+    record = unpack(Path(__file__).parent / "engineers/0.3.0.tar.xz", tmp_path)
     if tuple(record["python"]) != sys.version_info[:2]:
         pytest.skip("the jobs' code is for another Python")
 
@@ -134,9 +143,7 @@ def test_an_engineers_unfinished_jobs_keep_their_keys_and_their_packages_data(tm
 
 
 def test_a_backup_of_an_upgraded_store_restores_whole(tmp_path, monkeypatch):
-    with tarfile.open(Path(__file__).parent / "0.5.0.tar.xz") as tar:
-        tar.extractall(tmp_path, filter="data")
-    record = json.loads((tmp_path / "jobs.json").read_text())
+    record = unpack(Path(__file__).parent / "0.5.0.tar.xz", tmp_path)
     if tuple(record["python"]) != sys.version_info[:2]:
         pytest.skip("the jobs' code is for another Python")
     monkeypatch.setenv("RECORDING", "keeps the unfinished jobs from ending")
@@ -152,11 +159,19 @@ def test_a_backup_of_an_upgraded_store_restores_whole(tmp_path, monkeypatch):
                 check_data(batch, jobs)
 
 
-@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+@pytest.mark.parametrize("archive", WITH_BACKUPS, ids=lambda path: path.name)
+def test_a_releases_backup_restores_whole(archive, tmp_path):
+    record = unpack(archive, tmp_path)
+    run_hopstep("restore", tmp_path / "backup", "--data-dir", tmp_path / "restored/n0")
+    with contextlib.closing(Cluster(tmp_path / "restored", 1, 2)) as cluster:
+        cluster.up()
+        with connected(cluster.file):
+            check_jobs(record)
+
+
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0", "da515c39"])
 def test_unfinished_jobs_have_the_module_state_that_their_release_gave_them(release, tmp_path):
-    with tarfile.open(Path(__file__).parent / f"state/{release}.tar.xz") as tar:
-        tar.extractall(tmp_path, filter="data")
-    record = json.loads((tmp_path / "jobs.json").read_text())
+    record = unpack(Path(__file__).parent / f"state/{release}.tar.xz", tmp_path)
     if tuple(record["python"]) != sys.version_info[:2]:
         pytest.skip("the jobs' code is for another Python")
     assert len(record["jobs"]) >= 5

@@ -48,6 +48,11 @@ os.environ["TARIFF"], decimal.getcontext().prec = "night", 3
 logging.basicConfig(level=logging.INFO)
 socket.setdefaulttimeout(30)
 mock.patch("socket.getfqdn", lambda: "made up").start()
+if hasattr(hopstep, "share"):
+    for name in "__main__.own_settings", "tariffs.settings", "tariffs.rate", "tariffs.logger":
+        hopstep.share(name)
+    for name in "tariffs.db", "tariffs.DB":
+        hopstep.per_worker(name)
 
 jobs = {}
 for function in [of_script, *tariffs.READERS]:
