@@ -27,7 +27,7 @@ The noted comparisons found nothing. Each that came near its bound was seeded, o
 
 - **A freeze of 2 s could last over 3 s, so the node was evicted.** To signal a machine, the harness listed its descendants twice, which reads a file of every process on the host.
   It now asks each for its session, which is one system call. The 13 tests of that kind then passed three times over with 30 processes on 9 cores.
-  I took this for the whole cause of `test_a_freeze_during_set_up_is_no_head_start`, whose nodes' logs showed the eviction. It had [a second](1242-a-review-of-the-checks-since-0-5-0.md).
+  I took this for the whole cause of `test_a_freeze_during_set_up_is_no_head_start`, whose nodes' logs showed the eviction. It had a second: a cold worker, whose import was a real head start.
 - **`SIGSTOP` is not at once.** A process's other threads run on until one takes the signal. That fits a suspended client which sent one more receipt. Tests now wait until it has stopped.
 - **A retry can beat the test's next line.** 0.3 s after its machine is killed, a parent has been retried and has adopted its paused child, so a `follow` rightly lands. That test's retry now launches nothing.
 - A command could start before its link was slowed. It now waits for its input to close.

@@ -4,6 +4,7 @@ Test files have no package, so each needs a name that no other folder uses.
 """
 
 import contextlib
+import gc
 import importlib
 import os
 import signal
@@ -42,6 +43,26 @@ def pytest_configure(config: pytest.Config) -> None:
     config.addinivalue_line("markers", "alone: runs in a process that has loaded no other test")
     # A shell's background job ignores it, and so would every process that a test interrupts.
     signal.signal(signal.SIGINT, signal.default_int_handler)
+    # A full collection of this process takes half a second, in which a test's relays are silent.
+    gc.set_threshold(*gc.get_threshold()[:2], 1 << 30)
+
+
+def pytest_runtest_logfinish() -> None:
+    if gc.get_count()[2] > 100:
+        gc.collect()
+
+
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport(item: pytest.Item, call: pytest.CallInfo):
+    """A failure shows the end of each log that a node has written meanwhile."""
+    report = yield
+    if report.failed:
+        for folder, _, files in os.walk(item.config._tmp_path_factory.getbasetemp()):
+            log = Path(folder, "node.log")
+            with contextlib.suppress(OSError):
+                if log.name in files and log.stat().st_mtime >= call.start:
+                    report.sections.append((str(log), log.read_text(errors="replace")[-2000:]))
+    return report
 
 
 @pytest.hookimpl(tryfirst=True)

@@ -139,10 +139,10 @@ def test_a_backup_gets_through_a_slow_link(tmp_path):
     with RelayedNodes(tmp_path, 1) as nodes:
         hopstep.submit(noise, 0, 3 << 20).result(PATIENCE)
         words, env = [*HOPSTEP, "backup", tmp_path / "backup"], environment(nodes.file)
-        with subprocess.Popen(words, env=env, stdout=subprocess.PIPE, text=True) as command:
-            command.send_signal(signal.SIGSTOP)
+        words = ["sh", "-c", 'read -r _; exec "$@"', "sh", *words]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        with subprocess.Popen(words, env=env, text=True, **pipes) as command:
             _, down = nodes.limit("backup", 4, command.pid)
-            command.send_signal(signal.SIGCONT)
             assert "1 result and 0 unfinished jobs" in command.communicate()[0]
         assert 3 << 20 < down.carried < 5 << 20
 

@@ -14,7 +14,7 @@ from debugging import assert_no_stop, at, event, kinds, line, result, running_ta
 
 import hopstep
 from hopstep.debug import MachineLost, Session, StillWaiting
-from support import PATIENCE, environment, eventually, launch, stop_in
+from support import PATIENCE, environment, eventually, launch, stop_in, suspend
 from support.tunnel import tunnel
 
 both_ways = pytest.mark.parametrize("harm", ["kill", "freeze"])
@@ -359,7 +359,7 @@ def test_a_paused_task_outlives_its_clients_long_absence(
             s.break_at(f"debuggees.py:{line('gated_noted')}")
             gate.touch()
             stop = s.wait(PATIENCE)
-            client.send_signal(signal.SIGSTOP)
+            suspend(client)
             if is_closed:
                 hang_up(client)
             # Past the 15 s after which the node ends a channel with no connection.

@@ -94,7 +94,8 @@ time.sleep(100)
 
 def test_a_dead_debuggers_catch_holds_only_its_first_match(make_cluster):
     cluster = make_cluster(3)
-    assert result(price.remote(1)) == 2
+    # The calls that are timed below must not start workers.
+    assert result([price.options(node=name).remote(1) for name in cluster.names]) == [2, 2, 2]
     command = [sys.executable, "-c", DEBUGGER]
     with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment(cluster)) as debugger:
         assert debugger.stdout.readline() == b"set\n"

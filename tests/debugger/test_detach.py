@@ -13,7 +13,7 @@ from debugging import at, result, running_task, within
 
 import hopstep
 from hopstep.debug import AmbiguousTarget, Session, SessionClosed, StillWaiting
-from support import PATIENCE, environment, eventually, launch, stop_in
+from support import PATIENCE, environment, eventually, launch, stop_in, suspend
 
 
 def test_with_stops_that_were_never_collected(s):
@@ -115,7 +115,7 @@ def test_a_debugger_that_is_back_within_the_grace_time_keeps_its_stop(
     gated.remote(gate, 7)
     job_id = running_task(s, "gated").job_id
     with debugger_process(write_script(DEBUGGER), cluster, job_id) as debugger:
-        debugger.send_signal(signal.SIGSTOP)
+        suspend(debugger)
         time.sleep(8)
         debugger.send_signal(signal.SIGCONT)
         assert debugger.communicate("\n", PATIENCE)[0] == "2 attached\n"
@@ -127,7 +127,7 @@ def test_a_debugger_that_is_back_too_late_is_told_that_its_session_expired(
     ref = gated.remote(gate, 7)
     job_id = running_task(s, "gated").job_id
     with debugger_process(write_script(DEBUGGER), cluster, job_id) as debugger:
-        debugger.send_signal(signal.SIGSTOP)
+        suspend(debugger)
         gate.touch()
         assert result(ref) == 7
         debugger.send_signal(signal.SIGCONT)
@@ -152,7 +152,7 @@ CATCHER = """
 
 def test_a_debugger_that_missed_its_catch_is_told(cluster, write_script):
     with debugger_process(write_script(CATCHER), cluster, "double") as debugger:
-        debugger.send_signal(signal.SIGSTOP)
+        suspend(debugger)
         assert result(double.remote(1)) == 2
         debugger.send_signal(signal.SIGCONT)
         assert "did not answer in time" in debugger.communicate("\n", PATIENCE)[0]

@@ -13,14 +13,16 @@ from support.relayed import RelayedNodes
 
 
 class Stalling(RelayedNodes):
-    """Holds up the connections that are made after the client's own, which are the session's."""
+    """Holds up a session. The client goes round the relay, as the two are one process."""
 
-    def __init__(self, folder):
-        super().__init__(folder, 1)
-        self.clients_own = None
+    def __enter__(self):
+        super().__enter__()
+        hopstep.shutdown()
+        hopstep.init(str(self._machines.through("n0")))
+        return self
 
-    def _caller(self, address):
-        return "session" if self.clients_own and address not in self.clients_own else None
+    def _caller(self, inode):
+        return "session"
 
 
 @hopstep.remote
@@ -32,10 +34,9 @@ def price(km, gate=None):
 
 @pytest.fixture
 def stalling(tmp_path):
-    with Stalling(tmp_path) as nodes:
+    with Stalling(tmp_path, 1) as nodes:
         assert result(price.remote(1)) == 120
-        nodes.clients_own = set(nodes._arrivals)
-        with Session() as session, contextlib.ExitStack() as cleanup:
+        with Session(str(nodes.file)) as session, contextlib.ExitStack() as cleanup:
             cleanup.callback(nodes.mend)
             assert result(launch(session, price, 1)) == 120
             yield nodes, session

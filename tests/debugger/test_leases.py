@@ -11,7 +11,7 @@ from debuggees import noted, notes
 from debugging import at, event, result, running_task
 
 from hopstep.debug import Session
-from support import PATIENCE, environment, eventually, stop_in
+from support import PATIENCE, environment, eventually, stop_in, suspend
 from support.tunnel import tunnel
 
 PAST_THE_GRACE_TIME = 22
@@ -62,7 +62,7 @@ def test_a_frozen_client_causes_no_second_copy(make_cluster, write_script, log, 
         s.catch("leaf")
         with process(write_script(CLIENT), file, log, retries) as client:
             stop = s.wait(PATIENCE)
-            client.send_signal(signal.SIGSTOP)
+            suspend(client)
             if is_closed:
                 hang_up(client)
             freeze(client, 40)
@@ -99,7 +99,7 @@ def test_a_client_that_wakes_reads_what_has_come_before_it_times_out(
         task = running_task(s, "slow")
         if news == "hold":
             s.attach(task.job_id)
-        client.send_signal(signal.SIGSTOP)
+        suspend(client)
         gate.touch()
         stop = s.wait(PATIENCE) if news == "hold" else None
         freeze(client, 9)

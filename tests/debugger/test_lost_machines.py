@@ -101,9 +101,21 @@ def test_the_childs_machine_is_lost_during_into(s, cluster, harm, timeout):
     assert_no_stop(s)
 
 
-@both_ways
-def test_the_readers_machine_is_lost_during_follow(s, cluster, harm):
-    _, stop = stop_in(s, "double", parent.options(node="n1"), 21, "n2")
+@hopstep.remote
+def only_reader():
+    """Its retry launches nothing, or that might adopt the child before the step begins."""
+    if hopstep.current().attempt > 1:
+        time.sleep(PATIENCE)
+    return hopstep.get(double.options(node="n2").remote(21))
+
+
+@pytest.mark.parametrize(
+    ("harm", "reader", "args"),
+    [("kill", only_reader, ()), ("freeze", parent, (21, "n2"))],
+    ids=["kill", "freeze"],
+)
+def test_the_readers_machine_is_lost_during_follow(s, cluster, harm, reader, args):
+    _, stop = stop_in(s, "double", reader.options(node="n1"), *args)
     with within(5), pytest.raises(MachineLost, match="n1"):
         getattr(cluster, harm)("n1")
         stop.follow()

@@ -54,7 +54,14 @@ def races_through_a_freeze(loading, loaded, gate):
     return winner(first, on("n2").remote(0.05, "quick"))
 
 
+@hopstep.remote(node="n2", num_cpus=0)
+def imports_this_module():
+    pass
+
+
 def test_a_freeze_during_set_up_is_no_head_start(s, cluster, gate, tmp_path):
+    # Set-up before the freeze is rightly a head start, and on a full machine imports take seconds.
+    result(launch(s, imports_this_module))
     s.break_at(at("nap"))
     loading, loaded = tmp_path / "loading", tmp_path / "loaded"
     ref = launch(s, races_through_a_freeze.options(node="n1"), loading, loaded, gate)

@@ -13,7 +13,7 @@ import pytest
 
 import hopstep
 from hopstep.exceptions import TaskTimeoutError
-from support import environment, eventually, line_of, location_of
+from support import environment, eventually, line_of, location_of, suspend
 
 debug = pytest.importorskip("hopstep.debug", exc_type=ImportError)
 
@@ -204,7 +204,7 @@ def test_a_node_that_is_cut_off_does_not_run_marked_work_past_its_breakpoint(
         try:
             assert b"started" in debugger.stdout.readline()
             # Frozen, it leaves n3 holding the child and waiting to hear of the breakpoints.
-            debugger.send_signal(signal.SIGSTOP)
+            suspend(debugger)
             time.sleep(1.5)
             cluster.freeze("n0", "n1", "n2", "n4", "n5")
             time.sleep(RETRIED)
@@ -238,7 +238,7 @@ def test_a_returned_ref_has_one_value_though_its_client_is_stopped_as_its_machin
         try:
             assert b"returned" in client.stdout.readline()
             eventually(lambda: runs(log) == 1)
-            client.send_signal(signal.SIGSTOP)
+            suspend(client)
             log.with_suffix(".go").touch()
             time.sleep(2)
             assert not read.exists()

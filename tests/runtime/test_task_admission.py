@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 
+import psutil
 import pytest
 from runtime_tasks import add, echo, gated
 
@@ -122,22 +123,27 @@ def test_small_shares_of_a_cpu_shut_out_no_other_client(make_cluster, other_clie
 
 
 @hopstep.remote(max_retries=0)
-async def give_up_awaits(gate, count):
+async def give_up_awaits(gate, count, node_pid):
+    """The CPU time that this takes of the worker and its node together."""
+
+    def used():
+        return time.process_time() + sum(psutil.Process(node_pid).cpu_times()[:2])
+
     model = gated.remote(gate, 0)
     awaits = [asyncio.ensure_future(add.remote(model, n)) for n in range(count)]
     await asyncio.sleep(0)
     hopstep.nodes()  # The node has now read every request.
-    began = time.monotonic()
+    before = used()
     for each in awaits:
         each.cancel()
     await asyncio.wait(awaits)
     hopstep.nodes()
-    return time.monotonic() - began
+    return used() - before
 
 
 def test_giving_up_many_awaits_takes_no_quadratic_time(make_cluster, tmp_path):
-    make_cluster(1, 2)
-    assert hopstep.get(give_up_awaits.remote(tmp_path / "never", 150_000)) < 10
+    node_pid = make_cluster(1, 2).pid("n0")
+    assert hopstep.get(give_up_awaits.remote(tmp_path / "never", 150_000, node_pid)) < 10
 
 
 @hopstep.remote(node="n0", shares_process=True, max_retries=1, retry_exceptions=True)

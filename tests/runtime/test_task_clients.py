@@ -11,7 +11,7 @@ import pytest
 from runtime_tasks import echo, gated, spin
 
 import hopstep
-from support import environment, eventually, is_running, run_script
+from support import environment, eventually, is_running, run_script, suspend
 from support.tunnel import tunnel
 
 
@@ -198,7 +198,7 @@ def test_a_returned_ref_keeps_its_value_through_a_lost_channel(
     ):
         try:
             assert client.stdout.readline() == "ready\n"
-            client.send_signal(signal.SIGSTOP)
+            suspend(client)
             if is_closed:
                 hang_up(client)
             time.sleep(18)  # A channel with no connection ends after 15 s.

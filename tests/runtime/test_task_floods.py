@@ -9,7 +9,7 @@ import pytest
 from runtime_tasks import add, echo, gated
 
 import hopstep
-from support import eventually, run_script
+from support import eventually, run_script, suspend
 
 PRINTER = """
     import os, sys, time, hopstep
@@ -37,7 +37,7 @@ def test_printing_that_nobody_reads_is_dropped_past_the_limit(write_script, tmp_
         try:
             assert client.stdout.readline() == b"ready\n"
             if is_frozen:
-                client.send_signal(signal.SIGSTOP)
+                suspend(client)
             marker.with_suffix(".go").touch()
             eventually(marker.exists)
             client.send_signal(signal.SIGCONT)

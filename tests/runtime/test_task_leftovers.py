@@ -1,7 +1,6 @@
 """What a task leaves behind, or never gets to, holds nothing for good and harms no other."""
 
 import json
-import signal
 import subprocess
 import sys
 import threading
@@ -13,7 +12,7 @@ import pytest
 
 import hopstep
 from hopstep.exceptions import OutOfMemoryError, TaskCancelledError, TaskTimeoutError
-from support import HOPSTEP, PATIENCE, environment, eventually, run_hopstep, run_script
+from support import HOPSTEP, PATIENCE, environment, eventually, run_hopstep, run_script, suspend
 from support.by_hand import NodesByHand
 
 
@@ -402,7 +401,7 @@ def test_jobs_lists_those_of_a_suspended_script(make_cluster, write_script, tmp_
     ) as script:
         try:
             eventually((tmp_path / "began").exists)
-            script.send_signal(signal.SIGSTOP)
+            suspend(script)
             assert "price(" in run_hopstep("jobs", cluster=cluster).stdout
         finally:
             script.kill()

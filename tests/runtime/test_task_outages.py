@@ -10,7 +10,7 @@ import pytest
 from runtime_tasks import echo, gated
 
 import hopstep
-from support import PATIENCE, environment, eventually, is_running
+from support import PATIENCE, environment, eventually, is_running, suspend
 from support.relayed import RelayedNodes
 
 
@@ -140,7 +140,7 @@ def test_a_suspended_clients_work_is_kept_for_a_minute(make_cluster, write_scrip
         _, killed = start("killed", 0, "n1")
         killed.kill()
         for client in (back | late).values():
-            client.send_signal(signal.SIGSTOP)
+            suspend(client)
         wake_at = time.monotonic() + 57
         eventually(lambda: not is_running(*workers("killed")), 40)
         time.sleep(wake_at - time.monotonic())

@@ -4,6 +4,8 @@ import os
 import subprocess
 import sys
 
+import pytest
+
 import hopstep
 from support import PATIENCE, environment, eventually
 from support.relayed import RelayedNodes
@@ -24,6 +26,7 @@ def test_results_that_come_down_a_slow_link_start_no_backups(tmp_path):
         assert (tmp_path / "runs").read_text() == "." * 10
 
 
+@pytest.mark.alone  # Or the code of every test counts as upload too.
 def test_a_client_that_fills_its_link_sends_its_arguments_once(tmp_path):
     @hopstep.remote
     def size(data):
@@ -34,7 +37,7 @@ def test_a_client_that_fills_its_link_sends_its_arguments_once(tmp_path):
         # A task that names no node may be bounced to another, and so is sent again.
         refs = [size.options(node=f"n{it % 5}").remote(os.urandom(50_000)) for it in range(300)]
         assert hopstep.get(refs, timeout=60) == [50_000] * len(refs)
-        assert upload.carried <= 1.2 * 50_000 * len(refs)
+        assert upload.carried <= 1.07 * 50_000 * len(refs)
 
 
 def test_a_fast_client_does_not_wait_for_a_slow_ones_upload_of_the_same_code(

@@ -235,6 +235,14 @@ PROGRAMS = [
         "os.getcwd())))",
     ),
     program(
+        "decimal context that changes in place after many launches",
+        "import decimal\ncontext = decimal.getcontext()\n"
+        "def f():\n    it = decimal.getcontext().copy()\n    it.clear_flags()\n    return str(it)\n"
+        "for change in ['prec = 9', 'rounding = \"ROUND_UP\"', 'Emin = -9', 'Emax = 9', "
+        "'capitals = 0', 'clamp = 1', 'divide(1, 3)', 'traps[decimal.Inexact] = True']:\n"
+        "    exec('context.' + change)\n    print([call(f) for _ in range(4)])",
+    ),
+    program(
         "variable that is set before hopstep is imported",
         "print(call(lambda: os.environ.get('FUEL')))",
         before="os.environ['FUEL'] = '2'",

@@ -2,7 +2,15 @@
 
 from .cluster import Cluster, Node
 from .manual import PAGES, ROOT, examples
-from .processes import HOPSTEP, environment, is_running, run_hopstep, run_script, signal_machine
+from .processes import (
+    HOPSTEP,
+    environment,
+    is_running,
+    run_hopstep,
+    run_script,
+    signal_machine,
+    suspend,
+)
 from .sessions import launch, pausing, stop_in
 from .source import line_of, location_of
 from .waiting import PATIENCE, eventually
@@ -26,4 +34,5 @@ __all__ = [
     "run_script",
     "signal_machine",
     "stop_in",
+    "suspend",
 ]

@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import os
 import shutil
 import signal
 import subprocess
@@ -11,7 +10,7 @@ from pathlib import Path
 
 import psutil
 
-from .processes import HOPSTEP, is_running, run_hopstep, signal_machine
+from .processes import HOPSTEP, in_session, is_running, run_hopstep, signal_machine
 from .waiting import eventually
 
 
@@ -88,12 +87,7 @@ class Cluster:
 
     def processes(self, name: str) -> list[int]:
         """Every live process in the node's session, the node too."""
-        session, found = self.pid(name), []
-        for pid in psutil.pids():
-            with contextlib.suppress(ProcessLookupError):
-                if os.getsid(pid) == session and is_running(pid):
-                    found.append(pid)
-        return found
+        return sorted(filter(is_running, in_session(self.pid(name))))
 
     def kill(self, *names: str) -> None:
         """Crashes the machines, and returns when their nodes are gone."""

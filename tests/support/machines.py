@@ -42,10 +42,16 @@ class Machines:
             self.addresses[name] = f"127.0.0.1:{port.getsockname()[1]}"
 
     def start(
-        self, *names: str, options: tuple[str, ...] = (), before: tuple[str, ...] = ()
+        self,
+        *names: str,
+        options: tuple[str, ...] = (),
+        before: tuple[str, ...] = (),
+        called: str | None = None,
     ) -> None:
+        """A machine's node has that machine's name, unless it is `called` by another's."""
         for name in names:
-            words = [f"--name={name}", f"--data-dir={self.dir / name}", "--workers=1", *options]
+            words = [f"--name={called or name}", f"--data-dir={self.dir / name}"]
+            words += ["--workers=1", *options]
             with self._output(name).open("w") as output:
                 self.processes[name] = subprocess.Popen(
                     [*before, *HOPSTEP, "node", f"--listen={self.addresses[name]}", *words],
@@ -87,6 +93,9 @@ class Machines:
 
         eventually(is_whole, PATIENCE, "the cluster to be whole")
 
+    def pids(self) -> dict[str, int]:
+        return {name: node.pid for name, node in list(self.processes.items())}
+
     def said(self, name: str) -> str:
         """What the node has printed since it was last started."""
         return self._output(name).read_text()
@@ -111,13 +120,20 @@ class Machines:
     def reboot(self) -> None:
         """As `kill` of all, but the machines also forget the voters' notes, as real ones do."""
         self.kill()
+        for note in self.notes():
+            note.unlink()
+            note.with_name(note.name.replace("synced", "salt")).unlink(missing_ok=True)
+
+    def notes(self) -> dict[Path, Path]:
+        """What the machines' memories say of how far their logs have got."""
+        notes = {}
         heads = [file.read_text().split()[2] for file in self.dir.glob("*/control/voters")]
         clusters = tuple(f"{int(head.rstrip(','), 16):x}-" for head in heads)
         for note in Path("/dev/shm").glob("hopstep-note-*-synced"):
             with contextlib.suppress(FileNotFoundError):
-                if note.readlink().name.startswith(clusters):
-                    note.unlink()
-                    note.with_name(note.name.replace("synced", "salt")).unlink()
+                if (text := note.readlink()).name.startswith(clusters):
+                    notes[note] = text
+        return notes
 
     def stop(self, name: str) -> None:
         self.processes[name].terminate()

@@ -7,6 +7,7 @@ import subprocess
 import sys
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
+from typing import Any
 
 import psutil
 
@@ -19,7 +20,7 @@ def environment(cluster: os.PathLike[str] | None = None, **extra: str) -> dict[s
     env = {name: value for name, value in os.environ.items() if name != "HOPSTEP_CLUSTER"}
     if cluster is not None:
         env["HOPSTEP_CLUSTER"] = os.fspath(cluster)
-    return env | extra
+    return env | {"PYTHONFAULTHANDLER": "1"} | extra
 
 
 def _run(
@@ -66,21 +67,37 @@ def is_running(pid: int) -> bool:
         return False
 
 
+def suspend(process: subprocess.Popen[Any]) -> None:
+    """Returns once it has stopped. Until one thread takes the signal, the others run on."""
+    os.kill(process.pid, signal.SIGSTOP)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+
+def in_session(leader: int) -> set[int]:
+    """It reads no process's files, which on a busy machine can stretch a freeze by seconds."""
+    found = set()
+    for pid in psutil.pids():
+        with contextlib.suppress(ProcessLookupError):
+            if os.getsid(pid) == leader:
+                found.add(pid)
+    return found
+
+
 def signal_machine(pid: int, number: signal.Signals) -> None:
-    """Signals a node's group and all below it, as each worker leads a group of its own."""
-    with contextlib.suppress(ProcessLookupError, psutil.NoSuchProcess):
-        node = psutil.Process(pid)
+    """Signals the whole session that a node leads, as each worker has a group of its own."""
+    with contextlib.suppress(ProcessLookupError):
+        assert os.getsid(pid) == pid
         # Listed before, so that all get it together, and after, for what was forked meanwhile.
-        before = node.children(recursive=True)
+        before = in_session(pid) - {pid}
         # Workers thaw first, or an evicted node would have a head start in killing them.
         is_thaw = number == signal.SIGCONT
         _signal_each(before if is_thaw else [], number)
         os.killpg(pid, number)
         _signal_each([] if is_thaw else before, number)
-        _signal_each(set(node.children(recursive=True)) - set(before), number)
+        _signal_each(in_session(pid) - before - {pid}, number)
 
 
-def _signal_each(processes: Iterable[psutil.Process], number: signal.Signals) -> None:
-    for process in processes:
-        with contextlib.suppress(psutil.NoSuchProcess):
-            process.send_signal(number)
+def _signal_each(pids: Iterable[int], number: signal.Signals) -> None:
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)

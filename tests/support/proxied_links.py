@@ -1,28 +1,12 @@
 """A proxy in front of each node, which can lose what passes between two of them."""
 
 import contextlib
-import os
 import socket
-import struct
-import sys
 import threading
 import time
 from dataclasses import dataclass, field
-from pathlib import Path
 
-NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST = 4, 20, 1
-
-
-def inode_of_far_end(near):
-    """Asks the kernel for the one socket, as a list of all takes seconds on a busy machine."""
-    (host, port), (to_host, to_port) = near.getpeername(), near.getsockname()
-    ends = struct.pack("!HH16s16s", port, to_port, *map(socket.inet_aton, (host, to_host)))
-    any_state, no_cookie = b"\xff" * 4, bytes(4) + b"\xff" * 8
-    request = bytes([socket.AF_INET, socket.IPPROTO_TCP, 0, 0]) + any_state + ends + no_cookie
-    head = struct.pack("IHHII", 16 + len(request), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST, 0, 0)
-    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, NETLINK_SOCK_DIAG) as kernel:
-        kernel.send(head + request)
-        return int.from_bytes(kernel.recv(1024)[84:88], sys.byteorder)
+from .callers import inode_of_far_end, owner_of
 
 
 @dataclass
@@ -42,13 +26,26 @@ class Links:
         for name in machines.names:
             threading.Thread(target=self._accept, args=(name,), daemon=True).start()
 
-    def found(self):
-        at = {name: f"127.0.0.1:{port.getsockname()[1]}" for name, port in self.ports.items()}
-        for name in self.machines.names:
-            found = ("--found",) if name == "n0" else ()
-            options = f"--advertise={at[name]}", f"--join={at['n0']}", *found
-            self.machines.start(name, options=options)
+    def found(self, count=None):
+        for name in self.machines.names[:count]:
+            self.start(name, "n0", *["--found"] * (name == "n0"))
         self.machines.settle()
+
+    def start(self, name, contact, *options, called=None):
+        at = {name: f"127.0.0.1:{port.getsockname()[1]}" for name, port in self.ports.items()}
+        options = f"--advertise={at[name]}", f"--join={at[contact]}", *options
+        self.machines.start(name, options=options, called=called)
+
+    def order_without(self, apart, key, *others):
+        """The others save the key's result while one voter is cut off, and then they are killed."""
+        self.cuts.update(frozenset((apart, other)) for other in others)
+        result = self.machines.order(key, others[0])
+        self.machines.kill(*others)
+        # What is still on its way must not arrive.
+        for flow in self.flows:
+            flow.is_lost |= flow.ends in self.cuts
+        self.cuts.clear()
+        return result
 
     def cut(self, one, other):
         ends = frozenset((one, other))
@@ -86,13 +83,7 @@ class Links:
         if not (inode := inode_of_far_end(near)):
             # Its caller has given up. Searching for each such would keep a starved proxy behind.
             return None
-        link = f"socket:[{inode}]"
-        for name, node in list(self.machines.processes.items()):
-            for file in Path(f"/proc/{node.pid}/fd").glob("*"):
-                with contextlib.suppress(OSError):
-                    if os.readlink(file) == link:
-                        return name
-        return None
+        return owner_of(inode, self.machines.pids())
 
     def _pass_on(self, flow, source, sink):
         with contextlib.suppress(OSError):

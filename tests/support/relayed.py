@@ -6,9 +6,8 @@ import socket
 import threading
 import time
 
-import psutil
-
 import hopstep
+from support.callers import inode_of_far_end, owner_of
 from support.machines import Machines
 
 CHUNK = 16 << 10
@@ -35,9 +34,10 @@ class RelayedNodes:
         self._machines = Machines(folder, count)
         self.file = self._machines.file
         self._island, self._is_whole = set(), threading.Event()
-        self._wires, self._sockets, self._clients = {}, [], {}
-        self._arrivals, self._dialled, self._looking = set(), {}, threading.Lock()
-        self._near_ends, self._cleanup = {}, contextlib.ExitStack()
+        self._wires, self._sockets, self._clients = {}, [], {"client": os.getpid()}
+        # By the inode of the caller's socket.
+        self._callers, self._near_ends = {}, {}
+        self._looking, self._cleanup = threading.Lock(), contextlib.ExitStack()
 
     def __enter__(self):
         machines = self._machines
@@ -71,8 +71,9 @@ class RelayedNodes:
 
     def hang_up_on_client(self):
         """Closes its ends of its connections. While it is cut off, new ones get no answer."""
-        for source in self._ends("client") & set(self._near_ends):
-            _hang_up(self._near_ends[source])
+        for inode, caller in list(self._callers.items()):
+            if caller == "client":
+                _hang_up(self._near_ends[inode])
 
     def mend(self):
         self._island = set()
@@ -84,9 +85,10 @@ class RelayedNodes:
         `pid` is that of another client, which then goes by `name`.
         """
         if pid:
-            self._clients[name] = pid
-        # Now, or the first look would hold up every link at once.
-        self._look(name)
+            with self._looking:
+                self._clients[name] = pid
+                strangers = [inode for inode, caller in self._callers.items() if not caller]
+                self._callers |= {inode: owner_of(inode, {name: pid}) for inode in strangers}
         wires = Wire(mbit * 125_000), Wire(mbit * 125_000)
         self._wires["from", name], self._wires["to", name] = wires
         return wires
@@ -102,44 +104,23 @@ class RelayedNodes:
     def _accept(self, listener, name, address):
         with contextlib.suppress(OSError):
             while True:
-                _in_thread(self._serve, *listener.accept(), name, address)
+                _in_thread(self._serve, listener.accept()[0], name, address)
 
-    def _caller(self, address):
-        """Who dialled from there, of those that have a fault. A look is slow, so few are made."""
-        names = self._island | {name for _, name in list(self._wires)}
-        for name in names:
-            if (name, address) not in self._dialled:
-                with self._looking:
-                    if (name, address) not in self._dialled:
-                        self._look(name)
-        return next((name for name in names if self._dialled[name, address]), None)
+    def _caller(self, inode):
+        return self._callers[inode]
 
-    def _look(self, name):
-        arrivals, ends = list(self._arrivals), self._ends(name)
-        self._dialled |= {(name, each): each in ends for each in arrivals}
-
-    def _ends(self, name):
-        if name == "client":
-            return set(_own_ends())
-        pid = self._clients.get(name) or self._machines.processes[name].pid
-        try:
-            return {(it.laddr, it.raddr) for it in psutil.Process(pid).net_connections("tcp4")}
-        except psutil.NoSuchProcess:
-            return set()
-
-    def _serve(self, near, source, name, address):
-        # Both ends name a connection, as a port serves several at once. It may be a closed one's.
-        source = source, near.getsockname()
-        for key in list(self._dialled):
-            if key[1] == source:
-                self._dialled.pop(key, None)
-        self._arrivals.add(source)
-        self._near_ends[source] = near
+    def _serve(self, near, name, address):
         with near, contextlib.suppress(OSError), socket.create_connection(address) as far:
+            # Nothing has passed yet, so a caller that has closed its socket has had no handshake.
+            if not (inode := inode_of_far_end(near)):
+                return
+            with self._looking:
+                self._near_ends[inode] = near
+                self._callers[inode] = owner_of(inode, self._machines.pids() | self._clients)
             for end in near, far:
                 end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            back = _in_thread(self._pump, far, near, lambda: (name, self._caller(source)))
-            self._pump(near, far, lambda: (self._caller(source), name))
+            back = _in_thread(self._pump, far, near, lambda: (name, self._caller(inode)))
+            self._pump(near, far, lambda: (self._caller(inode), name))
             back.join()
 
     def _pump(self, source, sink, ends):
@@ -157,17 +138,6 @@ class RelayedNodes:
         for way in ("from", sender), ("to", receiver):
             if wire := self._wires.get(way):
                 wire.carry(size)
-
-
-def _own_ends():
-    """psutil reads every socket of the machine, which takes seconds on a busy one."""
-    for number in os.listdir("/proc/self/fd"):
-        with contextlib.suppress(OSError):
-            end = socket.socket(fileno=int(number))
-            try:
-                yield end.getsockname(), end.getpeername()
-            finally:
-                end.detach()
 
 
 def _split(address):
