@@ -1,6 +1,7 @@
 """Runs a script with tasks, or with plain calls in their place, and compares the two."""
 
 import re
+from pathlib import Path
 from typing import NamedTuple
 
 import pytest
@@ -63,6 +64,25 @@ def judge(run, outcome=None):
 
 def program(name, script, before="", **modules):
     return pytest.param(script, before, modules, id=name)
+
+
+def _parsed(text):
+    title, _, files = text.partition("\n")
+    name, _, outcome = title.partition(": ")
+    script, *modules = re.split(r"(?m)^--- (\w+)\n", files)
+    match outcome.split():
+        case ["share" | "per_worker" as verb, *names]:
+            outcome = needs(verb, *names)
+        case ["raises", label]:
+            outcome = Refused(label)
+        case ["ray"]:
+            outcome = AS_IN_RAY
+    modules = dict(zip(modules[::2], modules[1::2], strict=True))
+    return pytest.param(script, modules, outcome or None, id=name)
+
+
+def programs_in(file):
+    return [*map(_parsed, Path(__file__).with_name(file).read_text().split("\n=== ")[1:])]
 
 
 def _run(cluster, write_script, text, modules, args, **options):

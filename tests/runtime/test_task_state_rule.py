@@ -3,36 +3,16 @@
 import ast
 import importlib
 import inspect
-import re
-from pathlib import Path
 
 import pytest
-from state_scripts import AS_IN_RAY, Refused, checker, needs
+from state_scripts import checker, programs_in
 
 from hopstep import _core
 
 check = pytest.fixture(checker)
 
 
-def program(text):
-    title, _, files = text.partition("\n")
-    name, _, outcome = title.partition(": ")
-    script, *modules = re.split(r"(?m)^--- (\w+)\n", files)
-    match outcome.split():
-        case ["share" | "per_worker" as verb, *names]:
-            outcome = needs(verb, *names)
-        case ["raises", label]:
-            outcome = Refused(label)
-        case ["ray"]:
-            outcome = AS_IN_RAY
-    modules = dict(zip(modules[::2], modules[1::2], strict=True))
-    return pytest.param(script, modules, outcome or None, id=name)
-
-
-PROGRAMS = Path(__file__).with_name("state_rule.txt").read_text().split("\n=== ")[1:]
-
-
-@pytest.mark.parametrize(("script", "modules", "outcome"), [*map(program, PROGRAMS)])
+@pytest.mark.parametrize(("script", "modules", "outcome"), programs_in("state_rule.txt"))
 def test_tasks_follow_the_rule(check, script, modules, outcome):
     check(script, "os.chdir(os.path.dirname(__file__))", modules, outcome)
 

@@ -84,10 +84,10 @@ def write(holder: Any, contents: Contents) -> None:
         ours = _field(holder, name)
         if value is Left or value is ours or (name == "__code__" and value == ours):
             continue
-        if value is Unset:
-            object.__delattr__(holder, name)
-        else:
-            object.__setattr__(holder, name, value)
+        # A native base with a `__setattr__` of its own refuses that of `object`.
+        found = (vars(it).get(name) for it in type(holder).__mro__)
+        descriptor: Any = next(it for it in found if hasattr(type(it), "__set__"))
+        descriptor.__delete__(holder) if value is Unset else descriptor.__set__(holder, value)
 
 
 def set_variables(holder: Any, variables: dict[str, Any]) -> None:

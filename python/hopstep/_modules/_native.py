@@ -2,12 +2,18 @@
 
 import _random
 import contextlib
+import functools
 import io
 import operator
 import pickle
 import re
+import weakref
 from collections.abc import Callable
 from typing import Any
+
+_HAS_GC = 1 << 14
+# Their objects have buffers, or never change.
+_SEEN_OTHERWISE = {"numpy", "pandas", "pyarrow"}
 
 
 def _contents(file: io.StringIO | io.BytesIO) -> object:
@@ -21,6 +27,32 @@ def _activity(connection: Any) -> object:
     return None
 
 
+def _pickled(value: object) -> object:
+    with contextlib.suppress(Exception):
+        return pickle.dumps(value, 5)
+    return None
+
+
+# By id: a weak reference to each of polars' objects, a clone, and how often that was replaced.
+_clones: dict[int, tuple[object, Any, int]] = {}
+
+
+def _edition(value: Any) -> int:
+    """A clone shares its memory, and is compared in a twentieth of the time that a pickle takes."""
+    key, now = id(value), value.clone() if hasattr(value, "schema") else value.to_frame()
+    _, before, number = _clones.get(key, (None, None, 0))
+    if before is None or now.schema != before.schema or not all(map(_are_equal, now, before)):
+        number += 1
+        _clones[key] = weakref.ref(value, functools.partial(_clones.pop, key)), now, number
+    return number
+
+
+def _are_equal(column: Any, other: Any) -> bool:
+    if column.dtype.is_object():
+        return [*map(id, column)] == [*map(id, other)]
+    return bool(column.equals(other))
+
+
 _READERS: dict[tuple[str, str], Callable[[Any], object]] = {
     ("_random", "Random"): _random.Random.getstate,
     ("numpy.random.bit_generator", "BitGenerator"): lambda bits: pickle.dumps(bits.state),
@@ -30,6 +62,10 @@ _READERS: dict[tuple[str, str], Callable[[Any], object]] = {
     ("builtins", "generator"): lambda it: it.gi_suspended,
     **{("builtins", f"{it}_iterator"): operator.length_hint for it in ("list", "range", "tuple")},
     ("sqlite3", "Connection"): _activity,
+    ("polars.dataframe.frame", "DataFrame"): _edition,
+    ("polars.series.series", "Series"): _edition,
+    # That `Series` holds it.
+    ("builtins", "PySeries"): type,
     ("_io", "StringIO"): _contents,
     ("_io", "BytesIO"): _contents,
 }
@@ -38,4 +74,16 @@ _READERS: dict[tuple[str, str], Callable[[Any], object]] = {
 def reader(kind: type) -> Callable[[Any], object] | None:
     """A function that gives the hidden state of such an object, as a value with a hash."""
     names = ((base.__module__, base.__name__) for base in kind.__mro__)
-    return next((_READERS[name] for name in names if name in _READERS), None)
+    known = next((_READERS[name] for name in names if name in _READERS), None)
+    return known or (_pickled if any(map(_shows_only_by_pickle, kind.__mro__)) else None)
+
+
+def _shows_only_by_pickle(kind: type) -> bool:
+    """Whether it is a native class that can change, and tells the collector nothing."""
+    is_closed = not kind.__flags__ & _HAS_GC and kind.__basicsize__ > object.__basicsize__
+    return (
+        is_closed
+        and kind.__module__.partition(".")[0] not in _SEEN_OTHERWISE
+        and not vars(kind).get("__hash__")
+        and not vars(kind).keys().isdisjoint(("__getstate__", "__reduce__", "__reduce_ex__"))
+    )

@@ -1,36 +1,60 @@
-//! Sees a client clear a container, which leaves no trace if that was empty, or is filled as before.
+//! Sees a client clear a container or pop a key, which leaves no trace if there was nothing to remove.
 //!
 //! Its tasks' copies may be full. See journal/502-clearing-an-empty-container.md.
 
 use std::cell::Cell;
+use std::ffi::c_int;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{LazyLock, OnceLock};
 
 use parking_lot::Mutex;
-use pyo3::ffi::{self, PyObject};
+use pyo3::ffi::{self, PyMethodDefPointer as Pointer, PyObject};
 use pyo3::prelude::*;
 use rustc_hash::FxHashSet;
 
-/// Each is a module, a class and a method that takes no arguments.
-const METHODS: [(&str, &str, &str, ffi::PyCFunction); 6] = [
-    ("builtins", "dict", "clear", clear::<0>),
-    ("builtins", "list", "clear", clear::<1>),
-    ("builtins", "set", "clear", clear::<2>),
-    ("collections", "deque", "clear", clear::<3>),
-    ("collections", "OrderedDict", "clear", clear::<4>),
-    ("functools", "_lru_cache_wrapper", "cache_clear", clear::<5>),
+use crate::{bundle, imported};
+
+const FAST_WITH_NAMES: c_int = ffi::METH_FASTCALL | ffi::METH_KEYWORDS;
+
+/// Each is a module, a class, a method, how that is called, and what takes its place.
+const METHODS: [(&str, &str, &str, c_int, Pointer); 9] = [
+    ("builtins", "dict", "clear", ffi::METH_NOARGS, Pointer { PyCFunction: clear::<0> }),
+    ("builtins", "list", "clear", ffi::METH_NOARGS, Pointer { PyCFunction: clear::<1> }),
+    ("builtins", "set", "clear", ffi::METH_NOARGS, Pointer { PyCFunction: clear::<2> }),
+    ("collections", "deque", "clear", ffi::METH_NOARGS, Pointer { PyCFunction: clear::<3> }),
+    ("collections", "OrderedDict", "clear", ffi::METH_NOARGS, Pointer { PyCFunction: clear::<4> }),
+    ("functools", "_lru_cache_wrapper", "cache_clear", ffi::METH_NOARGS, Pointer { PyCFunction: clear::<5> }),
+    ("builtins", "set", "discard", ffi::METH_O, Pointer { PyCFunction: discard::<6> }),
+    ("builtins", "dict", "pop", ffi::METH_FASTCALL, Pointer { PyCFunctionFast: pop::<7> }),
+    (
+        "collections",
+        "OrderedDict",
+        "pop",
+        FAST_WITH_NAMES,
+        Pointer { PyCFunctionFastWithKeywords: pop_by_name::<8> },
+    ),
 ];
 
-static ORIGINALS: [OnceLock<ffi::PyCFunction>; METHODS.len()] = [const { OnceLock::new() }; METHODS.len()];
+static ORIGINALS: [OnceLock<Original>; METHODS.len()] = [const { OnceLock::new() }; METHODS.len()];
 /// That of the latest states. No Python runs under this lock.
 static WATCHED: LazyLock<Mutex<Watched>> = LazyLock::new(Mutex::default);
+static LOADED: LazyLock<Mutex<FxHashSet<usize>>> = LazyLock::new(Mutex::default);
 static IS_CLEARED: AtomicBool = AtomicBool::new(false);
+
+struct Original(Pointer);
+
+// SAFETY: it points to a function.
+unsafe impl Send for Original {}
+// SAFETY: the same.
+unsafe impl Sync for Original {}
 
 /// By address.
 #[derive(Default)]
 pub struct Watched {
     pub objects: FxHashSet<usize>,
+    /// The containers inside those that are a library's.
+    pub inner: FxHashSet<usize>,
     /// The code that tasks run. What that clears, they clear for themselves.
     pub code: FxHashSet<usize>,
 }
@@ -49,25 +73,86 @@ struct Descriptor {
 }
 
 unsafe extern "C" fn clear<const INDEX: usize>(object: *mut PyObject, none: *mut PyObject) -> *mut PyObject {
-    if HAS_LAUNCHED.get() && WATCHED.lock().objects.contains(&object.addr()) {
-        let caller = running_code();
-        IS_CLEARED.fetch_or(!WATCHED.lock().code.contains(&caller), Relaxed);
+    if HAS_LAUNCHED.get() {
+        note_removal(object);
+        note_clear(object.addr());
     }
     // SAFETY: these are the arguments that Python had for it.
-    unsafe { ORIGINALS[INDEX].wait()(object, none) }
+    unsafe { (ORIGINALS[INDEX].wait().0.PyCFunction)(object, none) }
 }
 
-fn running_code() -> usize {
-    // SAFETY: Python's lock is held. The frame is borrowed, and keeps its code alive.
-    unsafe {
-        let frame = ffi::PyEval_GetFrame();
-        if frame.is_null() {
-            return 0;
-        }
-        let code = ffi::PyFrame_GetCode(frame);
-        ffi::Py_DECREF(code.cast());
-        code.addr()
+unsafe extern "C" fn discard<const INDEX: usize>(
+    object: *mut PyObject,
+    item: *mut PyObject,
+) -> *mut PyObject {
+    note_removal(object);
+    // SAFETY: as in `clear`.
+    unsafe { (ORIGINALS[INDEX].wait().0.PyCFunction)(object, item) }
+}
+
+unsafe extern "C" fn pop<const INDEX: usize>(
+    object: *mut PyObject,
+    given: *mut *mut PyObject,
+    count: ffi::Py_ssize_t,
+) -> *mut PyObject {
+    note_removal(object);
+    // SAFETY: as in `clear`.
+    unsafe { (ORIGINALS[INDEX].wait().0.PyCFunctionFast)(object, given, count) }
+}
+
+unsafe extern "C" fn pop_by_name<const INDEX: usize>(
+    object: *mut PyObject,
+    given: *const *mut PyObject,
+    count: ffi::Py_ssize_t,
+    names: *mut PyObject,
+) -> *mut PyObject {
+    note_removal(object);
+    // SAFETY: as in `clear`.
+    unsafe { (ORIGINALS[INDEX].wait().0.PyCFunctionFastWithKeywords)(object, given, count, names) }
+}
+
+fn note_removal(container: *mut PyObject) {
+    if LOADED.lock().contains(&container.addr()) {
+        IS_CLEARED.store(true, Relaxed);
     }
+}
+
+fn note_clear(address: usize) {
+    let watched = WATCHED.lock();
+    let (is_reached, is_inner) = (watched.objects.contains(&address), watched.inner.contains(&address));
+    drop(watched);
+    // SAFETY: a method is called with Python's lock held.
+    let py = unsafe { Python::assume_attached() };
+    if is_reached || is_inner {
+        let (caller, asked_for) = programs_call(py).unwrap_or_default();
+        // A library also clears its own containers as it works.
+        if (is_reached || asked_for.contains("clear")) && !WATCHED.lock().code.contains(&caller) {
+            IS_CLEARED.store(true, Relaxed);
+        }
+    }
+}
+
+/// The address of the program's innermost code, and the name of any library's function that this has called.
+fn programs_call(py: Python<'_>) -> PyResult<(usize, String)> {
+    let (mut frame, mut called) = (imported!(py, "sys", "_getframe")?.call0()?, String::new());
+    loop {
+        let (code, outer) = (frame.getattr("f_code")?, frame.getattr("f_back")?);
+        let home: String = frame.getattr("f_globals")?.get_item("__name__")?.extract()?;
+        if !bundle::is_library(&home) || outer.is_none() {
+            return Ok((code.as_ptr().addr(), called));
+        }
+        (frame, called) = (outer, code.getattr("co_name")?.extract()?);
+    }
+}
+
+/// For a container in which workers keep what they have loaded.
+pub fn watch_loaded(container: &Bound<'_, PyAny>) -> PyResult<()> {
+    LOADED.lock().insert(container.as_ptr().addr());
+    wrap_methods(container.py())
+}
+
+pub fn forget_loaded() {
+    LOADED.lock().clear();
 }
 
 /// At each launch: whether one has been cleared since the last.
@@ -86,13 +171,16 @@ pub fn watch(py: Python<'_>, watched: Watched, is_alone: bool) -> PyResult<()> {
         *all = Watched::default();
     }
     all.objects.extend(watched.objects);
+    all.inner.extend(watched.inner);
     all.code.extend(watched.code);
     Ok(())
 }
 
 /// Each descriptor stays the same object, so nothing in Python can tell.
 fn wrap_methods(py: Python<'_>) -> PyResult<()> {
-    for ((module, class, name, wrapper), original) in METHODS.into_iter().zip(&ORIGINALS) {
+    for ((module, class, name, flags, wrapper), original) in
+        METHODS.into_iter().zip(&ORIGINALS).filter(|(_, it)| it.get().is_none())
+    {
         let descriptor = py.import(module)?.getattr(class)?.getattr(name)?;
         // SAFETY: its type and its flags are checked, Python's lock is held, and the new definition is never freed.
         unsafe {
@@ -101,9 +189,9 @@ fn wrap_methods(py: Python<'_>) -> PyResult<()> {
             }
             let slot = &raw mut (*descriptor.as_ptr().cast::<Descriptor>()).method;
             let mut method = **slot;
-            if method.ml_flags == ffi::METH_NOARGS {
-                original.get_or_init(|| method.ml_meth.PyCFunction);
-                method.ml_meth.PyCFunction = wrapper;
+            if method.ml_flags == flags {
+                original.get_or_init(|| Original(method.ml_meth));
+                method.ml_meth = wrapper;
                 *slot = Box::leak(Box::new(method));
             }
         }

@@ -11,7 +11,8 @@ use std::sync::{Arc, LazyLock, Weak};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{
-    PyDict, PyFrozenSet, PyInt, PyList, PyModule, PyTuple, PyType, PyWeakrefMethods, PyWeakrefReference,
+    PyDict, PyFrozenSet, PyInt, PyList, PyModule, PyString, PyTuple, PyType, PyWeakrefMethods,
+    PyWeakrefReference,
 };
 use pyo3::{ffi, intern};
 use rustc_hash::{FxHashMap, FxHashSet, FxHasher};
@@ -211,11 +212,16 @@ impl Reading {
                     None => stack.extend(base_array(&object)),
                 }
                 if !is_container {
-                    let reader = readers.entry(class.as_ptr()).or_insert_with(|| native_reader(&class));
+                    let reader = readers
+                        .entry(class.as_ptr())
+                        .or_insert_with(|| native_reader(&class).filter(|_| !has_buffer(&object)));
                     if let Some(reader) = reader {
                         hasher.write_isize(reader.call1((&object,))?.hash()?);
                     }
-                    stack.extend(objects_in_array(&object));
+                    stack.extend(items_of_array(&object, "O"));
+                    for text in items_of_array(&object, "T").filter(|it| it.is_instance_of::<PyString>()) {
+                        hasher.write_isize(text.hash()?);
+                    }
                     layout(&object).hash(&mut hasher);
                     // A pickle would give it the dict that it has done without, which is no change.
                     // SAFETY: it is a live class.
@@ -264,13 +270,13 @@ fn native_reader<'py>(class: &Bound<'py, PyType>) -> Option<Bound<'py, PyAny>> {
         .filter(|it| !it.is_none())
 }
 
-/// The collector does not know what an array of objects holds.
-fn objects_in_array<'py>(object: &Bound<'py, PyAny>) -> impl Iterator<Item = Bound<'py, PyAny>> {
+/// Neither its buffer nor the collector shows the objects or the long strings in one, whose kinds are `O` and `T`.
+fn items_of_array<'py>(object: &Bound<'py, PyAny>, wanted: &str) -> impl Iterator<Item = Bound<'py, PyAny>> {
     let py = object.py();
     let items = || {
         has_buffer(object).then_some(())?;
         let kind = object.getattr_opt(intern!(py, "dtype")).ok()??.getattr(intern!(py, "kind")).ok()?;
-        kind.eq("O").ok()?.then(|| object.getattr(intern!(py, "flat")).ok()?.try_iter().ok())?
+        kind.eq(wanted).ok()?.then(|| object.getattr(intern!(py, "flat")).ok()?.try_iter().ok())?
     };
     items().into_iter().flatten().map_while(Result::ok)
 }

@@ -10,6 +10,7 @@ use pyo3::sync::PyOnceLock;
 use rustc_hash::FxHashMap;
 
 use super::counters::Counters;
+use super::loaded::{self, Loaded};
 use super::reach::{self, Scope, Watches};
 use super::settings::{self, Settings};
 use super::verdict::{self, Verdict};
@@ -58,7 +59,7 @@ struct State {
 struct Judged {
     state: Arc<State>,
     watch: Watch,
-    reloads: Watch,
+    reloads: Vec<Arc<Loaded>>,
     settings_serial: u64,
 }
 
@@ -135,14 +136,13 @@ pub fn code(function: &Bound<'_, RemoteFunction>, scope: &Scope, has_refs: bool)
     }
     if clears::take() {
         reset();
+        loaded::release();
     }
     // A ref's value may have any of the client's code.
     let checked = Some(scope).filter(|_| !has_refs);
     let judged = STATES.lock().by_scope.get(&scope.id).cloned();
     if let Some(judged) = judged {
-        if judged.reloads.has_changed(py) {
-            reset();
-        }
+        loaded::check(py, &judged.reloads);
         match judged.state.for_launch(py, stamp_now(py)?, checked)? {
             None => judged.state.retire(py),
             Some(found)
@@ -153,6 +153,7 @@ pub fn code(function: &Bound<'_, RemoteFunction>, scope: &Scope, has_refs: bool)
             Some(_) => {}
         }
     }
+    loaded::check_all(py);
     loop {
         if let Some(found) = verdict::packing(|| judge(function, scope, checked))? {
             return Ok(found);
@@ -233,7 +234,10 @@ pub fn forget_verdicts() {
 #[pyfunction]
 fn release_outdated(py: Python<'_>, phase: &str, details: &Bound<'_, PyAny>) -> PyResult<()> {
     if phase == "start" && details.get_item("generation")?.eq(OLDEST_GENERATION)? {
-        all_states().iter().filter(|it| it.watches.show_rebinding(py)).for_each(|it| it.retire(py));
+        loaded::check_all(py);
+        let is_outdated =
+            |it: &&Arc<State>| it.stamp.0 != EPOCH.load(Relaxed) || it.watches.show_rebinding(py);
+        all_states().iter().filter(is_outdated).for_each(|it| it.retire(py));
     }
     Ok(())
 }
@@ -243,5 +247,6 @@ fn release_outdated(py: Python<'_>, phase: &str, details: &Bound<'_, PyAny>) -> 
 pub fn release_state(py: Python<'_>) {
     let states = std::mem::take(&mut *STATES.lock());
     drop(states);
+    loaded::release();
     origins::release(py, true);
 }

@@ -10,6 +10,7 @@ mod digest;
 mod graphs;
 mod latest;
 mod libraries;
+mod loaded;
 mod made;
 mod origins;
 mod part;

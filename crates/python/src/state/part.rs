@@ -215,7 +215,7 @@ fn copy(object: &Bound<'_, PyAny>, has_digests: bool) -> PyResult<Vec<Part>> {
     Ok(parts)
 }
 
-fn container_kind(object: &Bound<'_, PyAny>) -> PyResult<Option<Kind>> {
+pub fn container_kind(object: &Bound<'_, PyAny>) -> PyResult<Option<Kind>> {
     Ok(if object.is_instance_of::<PyDict>() {
         Some(Kind::Items)
     } else if object.is_instance_of::<PySet>() {
@@ -514,7 +514,7 @@ impl Part {
     }
 }
 
-fn members<'py>(container: &Bound<'py, PyAny>, most: usize) -> Vec<Bound<'py, PyAny>> {
+pub fn members<'py>(container: &Bound<'py, PyAny>, most: usize) -> Vec<Bound<'py, PyAny>> {
     if let Ok(list) = container.cast::<PyList>() {
         list.iter().take(most).collect()
     } else if let Ok(tuple) = container.cast::<PyTuple>() {

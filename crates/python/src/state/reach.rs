@@ -19,6 +19,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use super::clears::Watched;
 use super::code::{Mentions, home, importable_as, is_function};
 use super::graphs::Graphs;
+use super::loaded::inner_containers;
 use super::origins;
 use super::part::{Kind, Part, hidden_items, is_program_global, parts};
 use super::scope::Objects;
@@ -382,7 +383,11 @@ impl<'py> Reached<'py> {
             let is_called = |(_, method)| method != "clear" && self.reach.names.contains(method);
             path.rsplit_once('.').is_none_or(is_called).then(|| code.as_ptr().addr())
         };
+        let of_libraries = objects.clone().filter(|it| {
+            shape_of(it).is_ok_and(|it| it == Shape::Opaque) && origins::origin_of(it).is_some()
+        });
         Watched {
+            inner: of_libraries.flat_map(inner_containers).map(|it| it.as_ptr().addr()).collect(),
             objects: objects.clone().map(|it| it.as_ptr().addr()).chain(self.left.iter().copied()).collect(),
             code: objects.filter(|it| is_function(it)).filter_map(code_of_tasks).collect(),
         }

@@ -1,7 +1,7 @@
 //! What is the worker's own for one function's tasks. `hopstep._modules._rule` decides that.
 
 use std::cell::Cell;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use parking_lot::Mutex;
 use pyo3::intern;
@@ -9,6 +9,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyCFunction, PyModule, PyString, PyTuple, PyType, PyWeakrefMethods, PyWeakrefReference};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::loaded::{self, Loaded};
 use super::part::{Part, dict_of, parts};
 use super::reach::Scope;
 use super::watch::Watch;
@@ -59,7 +60,7 @@ pub struct Verdict<'py> {
     /// It calls for another verdict.
     pub watch: Watch,
     /// It calls for new workers.
-    pub reloads: Watch,
+    pub reloads: Vec<Arc<Loaded>>,
     pub is_refusal: bool,
 }
 
@@ -72,7 +73,8 @@ impl<'py> Verdict<'py> {
         let object =
             imported!(py, "hopstep._modules._rule", "judge")?.call1((function, passed(py), reach))?;
         let left = Left::of(object.getattr("left")?.extract()?, object.getattr("along")?.extract()?);
-        let (watch, reloads) = (watch(&object.getattr("watched")?)?, watch(&object.getattr("reloaded")?)?);
+        let watch = watch(&object.getattr("watched")?)?;
+        let reloads = loaded::watch(object.getattr("reloaded")?.extract()?)?;
         let (key, is_refusal) = (object.getattr("key")?.extract()?, object.getattr("errors")?.is_truthy()?);
         Ok(Self { object, key, left, watch, reloads, is_refusal })
     }

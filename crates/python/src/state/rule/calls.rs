@@ -299,7 +299,7 @@ impl<'py> Walk<'_, 'py> {
     fn call_function(&mut self, function: usize, given: &Arguments) -> Value {
         let (code, caller) = (self.functions[function].code.clone(), self.code());
         let bound = self.bind_parameters(function, given);
-        for (index, value) in bound.iter().enumerate().filter(|_| self.task.is_none()) {
+        for (index, value) in bound.iter().enumerate() {
             self.facts.given.entry((code.id(), index)).or_default().add(value);
         }
         self.facts.homes.insert(self.functions[function].home);

@@ -85,8 +85,7 @@ impl Conflicts<'_, '_> {
 
     /// `writes` are the task's.
     pub fn check(&mut self, place: Key, writes: &[&Write]) -> PyResult<Option<String>> {
-        let Some(&read) = self.task.reads.get(&place) else { return Ok(None) };
-        if writes.iter().any(|it| it.time < read && it.replaces(place)) {
+        if !self.task.finds_earlier(place, writes.iter().copied()) {
             return Ok(None);
         }
         let by_any_name = self.is_plain(place).then(|| (place.0, Some(name!(self.things.py, "*"))));
@@ -150,7 +149,7 @@ impl Conflicts<'_, '_> {
                     || !self.is_lazy(write)
                     || tasks().all(|it| formula(it) != formula(write)));
         }
-        if read.is_none_or(|read| tasks().any(|it| it.replaces(write.place) && it.time < *read)) {
+        if !task.finds_earlier(write.place, tasks()) {
             return false;
         }
         let is_direct = !task.runs(write.caller);

@@ -34,6 +34,7 @@ impl<'py> Walk<'_, 'py> {
             }
             // A task's children have its state. The client runs none of its tasks' code.
             if self.task.is_none() {
+                self.note_launch();
                 self.call_wrapped(remote, given);
             }
             return unknown;
@@ -73,6 +74,11 @@ impl<'py> Walk<'_, 'py> {
                 self.call_library(given)
             }
         }
+    }
+
+    fn note_launch(&mut self) {
+        let site = self.at.frame.map(|it| (it, self.facts.runs[it].code.steps[self.at.step].offset));
+        self.facts.launches.extend(site);
     }
 
     fn set_by_name(&mut self, holders: &Value, name: &Value, value: &Value) -> Value {
@@ -231,11 +237,11 @@ impl<'py> Walk<'_, 'py> {
                 let items = (!first.is_empty()).then(|| (Slot::Any, self.all_items(&first)));
                 taint([&first]) | self.make(None, items, ())
             }
-            _ if self.task.is_some()
-                && (is(imported!(py, "hopstep._core", "remote"))
-                    || is(imported!(py, "hopstep._core", "submit"))) =>
+            _ if is(imported!(py, "hopstep._core", "remote"))
+                || is(imported!(py, "hopstep._core", "submit")) =>
             {
-                UNKNOWN.into()
+                self.note_launch();
+                if self.task.is_some() { UNKNOWN.into() } else { self.call_library(given) }
             }
             "isinstance" | "issubclass" | "callable" | "id" => derived(given.all()),
             "print" => {

@@ -7,6 +7,7 @@ mod calls;
 mod conflicts;
 mod handed;
 mod library_calls;
+mod loads;
 mod lookups;
 mod places;
 mod set_ups;
@@ -40,7 +41,7 @@ pub struct Findings<'py> {
     left: Vec<Place<'py>>,
     watched: Vec<Place<'py>>,
     /// When the client sets one of these anew, workers must run its set-up again.
-    reloaded: Vec<Place<'py>>,
+    reloaded: Vec<super::loaded::Place<'py>>,
     /// The connections in which the task's code stores something.
     connections: Vec<Bound<'py, PyAny>>,
     /// Those that a worker repeats: a file, a function, two offsets, a label, and whether it must add no rows.
@@ -82,7 +83,7 @@ pub fn find_own<'py>(
     let place_of =
         |things: &Things<'py>, it: Key| Some((things.object(it.0)?, it.1.map(|it| it.to_string())));
 
-    let (mut changed, mut first_test) = (Vec::new(), usize::MAX);
+    let (mut changed, mut first_test, mut own) = (Vec::new(), usize::MAX, FxHashSet::default());
     for (place, writes) in written(&things, &task, &set_ups) {
         first_test = first_test.min(task.reads.get(&place).copied().unwrap_or(usize::MAX));
         let label = things.label(place);
@@ -98,6 +99,7 @@ pub fn find_own<'py>(
                 .map_or("it is a cache".to_owned(), |it| format!("{} writes it", it.location()));
             found.own.extend(place_of(&things, place));
             found.reasons.push(reason);
+            own.insert(place);
             changed.extend(things.is_changed(place)?.then_some((place, writes)));
         }
     }
@@ -120,9 +122,9 @@ pub fn find_own<'py>(
             .errors(&set_ups)?,
     );
 
-    let guards: FxHashSet<_> = set_ups.iter().map(|it| it.guard).filter(|it| left.contains(it)).collect();
-    let reloaded = guards.into_iter().filter(|it| conflicts.is_loaded_again(*it));
-    found.reloaded = reloaded.filter_map(|it| place_of(conflicts.things, it)).collect();
+    for (place, counts_additions) in conflicts.loaded(&own, &set_ups) {
+        found.reloaded.extend(place_of(conflicts.things, place).map(|it| (it.0, it.1, counts_additions)));
+    }
     let watched: FxHashSet<_> = conflicts.watched.into_iter().collect();
     found.watched = watched.into_iter().filter_map(|it| place_of(&things, it)).collect();
     found.left = changed.iter().filter_map(|(it, _)| place_of(&things, *it)).collect();

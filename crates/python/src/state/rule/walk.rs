@@ -112,6 +112,8 @@ pub struct Facts {
     pub texts: FxHashMap<Site, Value>,
     /// The calls of a library's functions that are made only for their effect.
     pub effects: FxHashSet<Site>,
+    /// The frames and offsets at which a task launches a child.
+    pub launches: FxHashSet<(usize, usize)>,
     /// Cached functions and properties, with their code.
     pub cached: Vec<(Key, Arc<Code>)>,
     pub homes: FxHashSet<Name>,
@@ -200,6 +202,28 @@ impl Facts {
     pub fn is_echo(&self, constant: Id) -> bool {
         let is_written = |it: &Option<Key>| it.is_some_and(|it| self.writes_to(it).next().is_some());
         self.sources.get(&constant).is_some_and(|all| all.iter().all(is_written))
+    }
+
+    /// Whether the task can read what was there before it, in spite of its `writes`.
+    pub fn finds_earlier<'a>(&self, place: Key, mut writes: impl Iterator<Item = &'a Write>) -> bool {
+        self.reads.get(&place).is_some_and(|read| {
+            !writes.any(|it| it.time < *read && it.replaces(place))
+                || self.launches.iter().any(|it| self.is_read_by_child(place, *it))
+        })
+    }
+
+    /// A child has another process, so only its own writes come before its reads.
+    fn is_read_by_child(&self, place: Key, (frame, offset): (usize, usize)) -> bool {
+        let called = self.runs[frame].calls.iter().filter(|(at, _)| *at == offset);
+        let mut stack: Vec<_> = called.map(|(_, it)| *it).collect();
+        let mut frames: FxHashSet<_> = stack.iter().copied().collect();
+        while let Some(frame) = stack.pop() {
+            stack.extend(self.runs[frame].calls.iter().map(|(_, it)| *it).filter(|it| frames.insert(*it)));
+        }
+        frames.iter().any(|it| self.runs[*it].reads.iter().any(|it| it.place == place))
+            && !self
+                .writes_to(place)
+                .any(|it| frames.contains(&it.frame) && it.step().is_certain && it.how != How::Adds)
     }
 
     /// Whether only an error leads to it.

@@ -1,0 +1,178 @@
+//! Sees the client drop or replace what a set-up has loaded. Workers have their own, so new ones must load it again.
+//!
+//! See journal/1400-a-refreshed-table-stayed-old.md.
+
+use std::sync::{Arc, LazyLock};
+
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyString, PyWeakrefMethods, PyWeakrefReference};
+use rustc_hash::FxHashMap;
+
+use super::clears;
+use super::part::{container_kind, dict_of, field, members};
+use super::shape::{Shape, is_constant, shape_of};
+use super::version::version;
+
+/// How far below a library's object its containers are looked for, and among how many objects.
+const DEEPEST: usize = 3;
+const MOST_INNER: usize = 64;
+
+/// A holder, an attribute's name or `None` for its items, and whether a new item may stand for one that workers have.
+pub type Place<'py> = (Bound<'py, PyAny>, Option<String>, bool);
+type Key = (usize, Option<String>, bool);
+
+/// It outlasts verdicts, as workers do. What it holds is dropped outside the lock.
+static ALL: LazyLock<Mutex<FxHashMap<Key, Arc<Loaded>>>> = LazyLock::new(Mutex::default);
+
+pub struct Loaded {
+    holder: Held,
+    name: Option<Py<PyAny>>,
+    counts_additions: bool,
+    seen: Mutex<Arc<Seen>>,
+}
+
+struct Seen {
+    /// That of a dict.
+    version: Option<u64>,
+    values: Vec<Held>,
+}
+
+/// An address alone may be used again. A file or a connection must still end when the program drops it.
+enum Held {
+    Weak(Py<PyWeakrefReference>),
+    Strong(Py<PyAny>),
+}
+
+impl Held {
+    fn new(object: &Bound<'_, PyAny>) -> Self {
+        let is_plain = is_constant(object) || object.is_exact_instance_of::<PyDict>();
+        match (!is_plain).then(|| PyWeakrefReference::new(object)) {
+            Some(Ok(weak)) => Self::Weak(weak.unbind()),
+            _ => Self::Strong(object.clone().unbind()),
+        }
+    }
+
+    fn get<'py>(&self, py: Python<'py>) -> Option<Bound<'py, PyAny>> {
+        match self {
+            Self::Weak(weak) => weak.bind(py).upgrade(),
+            Self::Strong(object) => Some(object.bind(py).clone()),
+        }
+    }
+}
+
+impl Loaded {
+    fn new((holder, name, counts_additions): &Place<'_>) -> Self {
+        let name = name.as_ref().map(|it| PyString::intern(holder.py(), it).into_any().unbind());
+        let version = version_of(holder, name.as_ref());
+        let values = read(holder, name.as_ref()).iter().map(Held::new).collect();
+        let seen = Mutex::new(Arc::new(Seen { version, values }));
+        Self { holder: Held::new(holder), name, counts_additions: *counts_additions, seen }
+    }
+
+    fn has_moved(&self, py: Python<'_>) -> bool {
+        let Some(holder) = self.holder.get(py) else { return false };
+        let (seen, version) = (self.seen.lock().clone(), version_of(&holder, self.name.as_ref()));
+        if version.is_some() && version == seen.version {
+            return false;
+        }
+        let now = read(&holder, self.name.as_ref());
+        let has_grown = now.len() > seen.values.len();
+        if now.len() < seen.values.len()
+            || has_grown && (self.counts_additions || self.name.is_some())
+            || seen.values.iter().zip(&now).any(|(old, now)| !old.get(py).is_some_and(|it| it.is(now)))
+        {
+            return true;
+        }
+        if has_grown || version.is_some() {
+            let latest = Arc::new(Seen { version, values: now.iter().map(Held::new).collect() });
+            let earlier = std::mem::replace(&mut *self.seen.lock(), latest);
+            drop(earlier);
+        }
+        false
+    }
+}
+
+fn version_of(holder: &Bound<'_, PyAny>, name: Option<&Py<PyAny>>) -> Option<u64> {
+    holder.cast().ok().filter(|_| name.is_none()).and_then(version)
+}
+
+/// It runs no lazy property, and none of a mapping's own methods.
+fn read<'py>(holder: &Bound<'py, PyAny>, name: Option<&Py<PyAny>>) -> Vec<Bound<'py, PyAny>> {
+    match (name, holder.cast::<PyDict>()) {
+        (Some(name), _) => Vec::from_iter(match dict_of(holder) {
+            Some(dict) => dict.get_item(name).ok().flatten(),
+            None => field(holder, name),
+        }),
+        (None, Ok(dict)) => dict.iter().flat_map(<[_; 2]>::from).collect(),
+        (None, _) if is_container(holder) => members(holder, usize::MAX),
+        _ => Vec::new(),
+    }
+}
+
+fn is_container(object: &Bound<'_, PyAny>) -> bool {
+    container_kind(object).is_ok_and(|it| it.is_some())
+}
+
+/// The built-in containers in which a library's object keeps its items.
+pub fn inner_containers<'py>(object: &Bound<'py, PyAny>) -> Vec<Bound<'py, PyAny>> {
+    let (mut found, mut level) = (Vec::new(), vec![object.clone()]);
+    for _ in 0..DEEPEST {
+        let held = level.iter().filter_map(dict_of).flat_map(|it| it.values());
+        let (containers, mut others): (Vec<_>, Vec<_>) =
+            held.filter(|it| !is_constant(it)).take(MOST_INNER).partition(is_container);
+        others.retain(|it| shape_of(it).is_ok_and(|it| it == Shape::Opaque));
+        found.extend(containers);
+        level = others;
+    }
+    found
+}
+
+/// Each is watched from the first verdict that names it.
+pub fn watch(places: Vec<Place<'_>>) -> PyResult<Vec<Arc<Loaded>>> {
+    let mut watches = Vec::new();
+    for (holder, name, counts_additions) in places {
+        let mut holders = vec![holder.clone()];
+        match shape_of(&holder)? {
+            // Each launching thread has another value.
+            Shape::Local => continue,
+            Shape::Opaque | Shape::Record if name.is_none() && !is_container(&holder) => {
+                holders
+                    .extend(inner_containers(&holder).into_iter().filter(|it| it.is_instance_of::<PyDict>()));
+            }
+            _ => {}
+        }
+        for holder in holders {
+            let emptied =
+                if name.is_some() { dict_of(&holder).map(Bound::into_any) } else { Some(holder.clone()) };
+            emptied.map(|it| clears::watch_loaded(&it)).transpose()?;
+            let key = (holder.as_ptr().addr(), name.clone(), counts_additions);
+            let known = ALL.lock().get(&key).cloned().filter(|it| it.holder.get(holder.py()).is_some());
+            let loaded =
+                known.unwrap_or_else(|| Arc::new(Loaded::new(&(holder, name.clone(), counts_additions))));
+            let earlier = ALL.lock().insert(key, loaded.clone());
+            drop(earlier);
+            watches.push(loaded);
+        }
+    }
+    Ok(watches)
+}
+
+/// Later launches get new workers if one of these has moved.
+pub fn check(py: Python<'_>, watches: &[Arc<Loaded>]) {
+    if watches.iter().any(|it| it.has_moved(py)) {
+        super::reset();
+        release();
+    }
+}
+
+pub fn check_all(py: Python<'_>) {
+    let all: Vec<_> = ALL.lock().values().cloned().collect();
+    check(py, &all);
+}
+
+pub fn release() {
+    let all = std::mem::take(&mut *ALL.lock());
+    clears::forget_loaded();
+    drop(all);
+}

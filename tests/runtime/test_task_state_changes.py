@@ -1,0 +1,12 @@
+"""A task sees what the client has changed, or raises, however that change was made."""
+
+import pytest
+from state_scripts import checker, programs_in
+
+check = pytest.fixture(checker)
+ARGUMENTS, BEFORE = ("script", "modules", "outcome"), "os.chdir(os.path.dirname(__file__))"
+
+
+@pytest.mark.parametrize(ARGUMENTS, programs_in("state_changes.txt"))
+def test_a_change_to_data(check, script, modules, outcome):
+    check(script, BEFORE, modules, outcome)

@@ -1,0 +1,155 @@
+"""Once the client has dropped or loaded again what a set-up keeps, no task has the old value."""
+
+import pytest
+from state_scripts import runner
+
+run = pytest.fixture(runner)
+
+HEAD = """
+import cachetools.func, collections, functools, os, pathlib
+FILE = pathlib.Path({path!r})
+def read(): return int(FILE.read_text())
+"""
+LAZY = """
+_table = None
+def table(refresh=False):
+    global _table
+    if _table is None or refresh:
+        _table = {"north": read()}
+    return _table
+def rate(zone): return table()[zone]
+"""
+FLAGGED = """
+RATES, _is_loaded = {}, False
+def load(force=False):
+    global _is_loaded
+    if _is_loaded and not force:
+        return
+    RATES.update(north=read())
+    _is_loaded = True
+def rate(zone): return load() or RATES[zone]
+"""
+ROWS = """
+ROWS = []
+def rate(zone, refresh=False):
+    if refresh or not ROWS:
+        del ROWS[:]
+        ROWS.append(read())
+    return ROWS[0]
+"""
+MEMO = """
+RATES = %s
+def rate(zone, refresh=False):
+    if refresh or zone not in RATES:
+        RATES[zone] = read()
+    return RATES[zone]
+def forget(zone):
+    if zone in RATES:
+        del RATES[zone]
+"""
+PROPERTY = """
+class Rates:
+    @functools.cached_property
+    def table(self): return {"north": read()}
+RATES = Rates()
+def rate(zone): return RATES.table[zone]
+"""
+SERVICE = """
+class Rates:
+    __slots__ = ["price"]
+    def __init__(self): self.price = None
+    def get(self, refresh=False):
+        if refresh or self.price is None:
+            self.price = read()
+        return self.price
+@functools.cache
+def service(): return Rates()
+def rate(zone): return service().get()
+"""
+CACHED = """
+CACHE = %s
+@%s
+def _rate(zone): return read()
+def rate(zone, refresh=False):
+    if refresh:
+        _rate.cache_clear()
+    return _rate(zone)
+"""
+OF_CACHETOOLS = CACHED % ("cachetools.TTLCache(9, 600)", "cachetools.cached(CACHE)")
+PROGRAMS = {
+    "argument": (LAZY, "m.table(refresh=True)"),
+    "None, and a load": (LAZY, "exec('m._table = None'); m.table()"),
+    "table beside a flag": (FLAGGED, "m.load(force=True)"),
+    "list": (ROWS, "m.rate('north', True)"),
+    "key": (MEMO % "{}", "m.rate('north', True)"),
+    "del, and a look-up": (MEMO % "{}", "m.forget('north'); m.rate('north')"),
+    "del in a library's": (MEMO % "cachetools.LRUCache(9)", "m.forget('north'); m.rate('north')"),
+    "pop": (MEMO % "{}", "m.RATES.pop('north', None)"),
+    "ordered pop": (MEMO % "collections.OrderedDict()", "m.RATES.pop('north', default=None)"),
+    "clear of a library's": (MEMO % "cachetools.LFUCache(9)", "m.RATES.clear()"),
+    "property": (PROPERTY, "vars(m.RATES).pop('table', None)"),
+    "property, and a read": (PROPERTY, "m.RATES.table; del m.RATES.table; m.RATES.table"),
+    "inside a cached object": (SERVICE, "m.service().get(refresh=True)"),
+    "clear that tasks may make": (CACHED % (None, "functools.lru_cache"), "m.rate('south', True)"),
+    "cachetools": (OF_CACHETOOLS, "m._rate.cache_clear()"),
+    "cachetools, by its cache": (OF_CACHETOOLS, "m.CACHE.clear(); m.rate('north')"),
+    "ttl_cache": (CACHED % (None, "cachetools.func.ttl_cache()"), "m._rate.cache_clear()"),
+}
+
+
+@pytest.fixture
+def rates(run, tmp_path):
+    head = HEAD.format(path=str(tmp_path / "rate"))
+    return lambda module, script: run(f"import m\n{script}", "", {"m": head + module}).split()
+
+
+@pytest.mark.parametrize("name", PROGRAMS)
+def test_tasks_have_what_the_client_has_loaded_again(rates, name):
+    module, change = PROGRAMS[name]
+    script = f"for it in '123456':\n    m.FILE.write_text(it)\n    {change}\n"
+    assert rates(module, script + "    print(call(m.rate, 'north'))") == [*"123456"]
+
+
+def test_a_function_that_is_new_has_it_too(rates):
+    turn = "m.FILE.write_text('{0}'); m.table(True); print(call(lambda: m.rate('north') or {0}))"
+    assert rates(LAZY, "\n".join(map(turn.format, "123456"))) == [*"123456"]
+
+
+@pytest.mark.parametrize("change", ["m.rate(zone, True)", "m.forget(zone); m.rate(zone)"])
+def test_a_key_that_only_tasks_had_is_loaded_again(rates, change):
+    script = f"""
+for zone in 'abcdef':
+    m.FILE.write_text('1')
+    call(lambda it: m.rate(it), zone)
+    m.FILE.write_text('2')
+    {change}
+    print(call(lambda it: m.rate(it), zone))"""
+    assert rates(MEMO % "{}", script) == ["2"] * 6
+
+
+TALLY = """
+CALLS = {}
+def rate(zone):
+    if zone >= 0:
+        CALLS["all"] = CALLS.get("all", 0) + 1
+    return CALLS["all"]
+"""
+BUFFER = """
+ROWS = []
+def rate(zone):
+    ROWS.append([])
+    if len(ROWS) > 1:
+        ROWS.clear()
+    return 1
+"""
+
+
+@pytest.mark.parametrize(
+    "module",
+    [MEMO % "{}", CACHED % (None, "functools.lru_cache(2)"), TALLY, BUFFER],
+    ids=["memo", "full cache", "tally", "buffer"],
+)
+def test_the_clients_plain_use_costs_no_process(rates, module):
+    script = "m.FILE.write_text('1')\ndef pid(it): return m.rate(it) and os.getpid()\n"
+    script += "print(len({m.rate(it) and call(pid, it) for it in range(40)}))"
+    assert int(*rates(module, script)) < 20
