@@ -64,6 +64,33 @@ def test_first_launches_from_threads_succeed_and_keep_the_warning_filters(
     assert run_script(script, cluster=shared_cluster).stdout == "True True True\n"
 
 
+def test_no_collector_meets_a_half_made_remote_function(write_script):
+    """Only an optimised build crashes on one, so the other thread also looks at what it finds."""
+    script = """
+        import gc, threading, hopstep
+
+        def price():
+            pass
+
+        def collect():
+            while not is_made.is_set():
+                gc.collect()
+                found.update(repr(it)[:20] for it in gc.get_objects() if type(it) is kind)
+
+        kind, found, is_made = hopstep._core.RemoteFunction, set(), threading.Event()
+        # Copying this name outlasts the switch interval, so the other thread's turn is due.
+        price.__name__ = "f" * 50_000_000
+        gc.freeze()
+        (thread := threading.Thread(target=collect)).start()
+        hopstep.remote(price)
+        is_made.set()
+        thread.join()
+        print(found - {"<remote function fff"})
+    """
+    for _ in range(3):
+        assert run_script(write_script(script)).stdout == "set()\n"
+
+
 def test_threads_launch_beside_a_modules_open_database(shared_cluster, write_script):
     module = """
         import sqlite3

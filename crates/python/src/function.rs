@@ -31,6 +31,14 @@ pub struct RemoteFunction {
     good_shapes: Mutex<FxHashSet<u64>>,
 }
 
+/// PyO3 gives up Python's lock halfway through a process's first object with a dict, when the collector can already
+/// see it. So that object is one with nothing to visit (journal 1301).
+pub fn make_first_object_with_a_dict(py: Python<'_>) -> PyResult<()> {
+    #[pyclass(frozen, dict, module = "hopstep._core")]
+    struct Empty;
+    Bound::new(py, Empty).map(drop)
+}
+
 impl RemoteFunction {
     fn blank(py: Python<'_>, name: String, options: Options) -> PyResult<Bound<'_, Self>> {
         // Python 3.11 allocates its dict while the object is tracked and still all zeros.

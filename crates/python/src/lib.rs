@@ -128,6 +128,7 @@ mod _core {
         #[cfg(feature = "debugger")]
         crate::session::register(module)?;
         crate::state::register(module)?;
+        crate::function::make_first_object_with_a_dict(module.py())?;
         module.add("__version__", env!("CARGO_PKG_VERSION"))
     }
 }
