@@ -12,7 +12,16 @@ from threading import Event
 import pytest
 
 import hopstep
-from support import HOPSTEP, PATIENCE, environment, eventually, is_running, run_hopstep, stop_in
+from support import (
+    HOPSTEP,
+    PATIENCE,
+    environment,
+    eventually,
+    is_running,
+    run_hopstep,
+    stop_in,
+    suspend,
+)
 from support.by_hand import NodesByHand
 from traces import until
 
@@ -212,7 +221,7 @@ def test_a_result_on_its_way_is_waited_for(make_cluster, write_script, tmp_path)
     with subprocess.Popen(words, env=environment(cluster), stdout=-1, text=True) as client:
         eventually((tmp_path / "began").exists)
         with begin_drain(cluster, "n1") as command:
-            client.send_signal(signal.SIGSTOP)
+            suspend(client)
             try:
                 (tmp_path / "gate").touch()
                 outlasts_its_tasks(cluster, "n1")

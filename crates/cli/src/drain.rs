@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use hopstep_net::{Cluster, Event, Net};
 use hopstep_node::admin;
-use hopstep_protocol::{GuestKind, PeerId};
+use hopstep_protocol::{GuestKind, Member, PeerId};
 use tokio::time::timeout;
 
 use crate::connect::{ANSWER_WITHIN, cluster_file};
@@ -20,34 +20,51 @@ pub struct DrainArgs {
 pub async fn drain(DrainArgs { node }: DrainArgs, cluster: Option<&Path>) -> Result<()> {
     let cluster = Cluster::load(cluster_file(cluster)?)?;
     let mut net = Net::guest(&cluster, &cluster.load_credential()?, GuestKind::Tool, None).await?;
-    let member = net.members().find(|member| member.name == node);
-    let (peer, is_up, has_drained) = member
-        .map(|it| (it.peer, it.up, it.slots == 0))
-        .with_context(|| format!("the cluster has no node named {node:?}"))?;
+    let outcome = see_off(&mut net, &node).await;
+    net.close().await;
+    outcome
+}
+
+async fn see_off(net: &mut Net, node: &str) -> Result<()> {
+    let member = net.members().find(|it| it.name == node && it.incarnation > 0).cloned();
+    let mut member = member.with_context(|| format!("the cluster has no node named {node:?}"))?;
+    let is_last = net.members().all(|it| it.peer == member.peer || !it.up || it.slots == 0);
     ensure!(
-        is_up || has_drained,
+        member.up || member.slots == 0,
         "{node} is lost, so it cannot be drained. If it is only stalled or cut off, it will join again and take work"
     );
-    if is_up {
-        timeout(ANSWER_WITHIN, admin::drain(&mut net, peer))
+    if member.up {
+        timeout(ANSWER_WITHIN, admin::drain(net, member.peer))
             .await
             .context("the cluster did not answer")??;
         say(format_args!("{node} takes no more work, and leaves when its tasks have ended."));
-        await_end(&mut net, peer).await?;
+        member = await_end(net, member.peer).await?;
     }
+    ensure!(
+        member.has_drained,
+        "{node} was {} before it had drained. Its tasks may have been cut short, and it takes work again if it comes back",
+        if member.left { "stopped" } else { "lost" }
+    );
+    if is_last {
+        say(format_args!(
+            "{node} has left the cluster. No node stays, so keep the data folders: they hold the saved jobs."
+        ));
+        return Ok(());
+    }
+    let checked = timeout(ANSWER_WITHIN, admin::check_copies(net)).await.ok().context("no node answers");
+    checked.flatten().with_context(|| {
+        format!("{node} has stopped, but keep its data folder, as the others may lack some saved jobs")
+    })?;
     say(format_args!("{node} has left the cluster."));
-    net.close().await;
     Ok(())
 }
 
-async fn await_end(net: &mut Net, node: PeerId) -> Result<()> {
+async fn await_end(net: &mut Net, node: PeerId) -> Result<Member> {
     loop {
         match net.next().await {
-            Event::Member(member) if member.peer == node && !member.up => return Ok(()),
-            // The last node has nobody to announce its end.
-            Event::Unreachable(_) if net.members().all(|it| !it.up || it.peer == node) => return Ok(()),
+            Event::Member(member) if member.peer == node && !member.up => return Ok(member),
             Event::Unreachable(why) | Event::Refused(why) => {
-                bail!("lost touch with the cluster, which goes on draining: {why}")
+                bail!("lost touch with the cluster before the drain had ended: {why}")
             }
             _ => {}
         }

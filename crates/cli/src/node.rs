@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 
 use crate::args::{NodeArgs, node_name};
 use crate::folder::{self, CLUSTER_FILE, FIRST_START_FILE, NODE_CREDENTIAL};
-use crate::local::{cores, reserve_port};
+use crate::local::{cores, outsiders, reserve_port};
 use crate::{logging, python_module, say};
 
 const DEFAULT_LISTEN: &str = "127.0.0.1:7411";
@@ -47,8 +47,11 @@ async fn member(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result
     let log = logging::start(&config.data_dir, !detached)?;
     config.output = Some(logging::pipe_to(log.clone())?);
     let (drain, stop) = on_signals(drain_for)?;
-    let node = Node::open(config)?;
+    let home = config.data_dir.with_file_name("");
+    config.lists_all &= !outsiders::mark(&home).exists();
+    let mut node = Node::open(config)?;
     if detached {
+        node.watch_members(move |member| outsiders::note(&home, member));
         say(LISTENING);
         rustix::stdio::dup2_stdout(&log)?;
         rustix::stdio::dup2_stderr(&log)?;

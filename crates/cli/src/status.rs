@@ -76,7 +76,7 @@ async fn gather(net: &mut Net) -> Result<Status> {
         version: given(&member.version),
         left: member.left,
     };
-    let mut nodes: Vec<_> = net.members().map(row).collect();
+    let mut nodes: Vec<_> = net.members().filter(|it| it.incarnation > 0).map(row).collect();
     // Shorter names first, so that n2 comes before n10.
     nodes.sort_by_cached_key(|row| (row.name.len(), row.name.clone()));
     let saving_waits = group_status.wait.map(|wait| SavingWaits {

@@ -68,6 +68,7 @@ pub enum Command {
     /// Sets the group's clock going, unless it is.
     StartClock,
     Lapse(#[serde(with = "stored")] Vec<Lapse>),
+    /// As formats 1 to 4 wrote it. It forgets the node's size.
     Drain(PeerId),
     /// It counts only if its asker is a member, and no later batch of theirs has.
     Work {
@@ -82,6 +83,9 @@ pub enum Command {
     Join(#[serde(with = "stored")] Member),
     /// Drops the names whose lives ended by this log index, except those of replicas.
     Forget(u64),
+    BeginDrain(PeerId),
+    /// A `Leave` that cuts nothing short.
+    Drained(PeerId),
 }
 
 impl fmt::Display for Command {

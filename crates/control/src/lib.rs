@@ -45,6 +45,7 @@ const STORE: &str = "store";
 const INTERIM: &str = "interim";
 const LEAVE_WITHIN: Duration = Duration::from_millis(300);
 const DRAIN_WITHIN: Duration = Duration::from_secs(5);
+const CHECK_COPIES_WITHIN: Duration = Duration::from_secs(15);
 const BACKUP_PIECE_WITHIN: Duration = Duration::from_secs(15);
 const REVOKE_WITHIN: Duration = Duration::from_secs(10);
 
@@ -180,6 +181,19 @@ impl Control {
             && staying.any(|record| !votes(command::raft_id_of(&record.member.name)))
     }
 
+    /// Whether this node is a voter, and others that are to stay, be they up or lost, have no majority without it.
+    pub fn is_vote_needed(&self) -> bool {
+        let roster = self.life.roster.borrow();
+        roster.raft_membership.voter_ids().any(|voter| voter == self.life.raft_node)
+            && replica::needs_leavers(&roster)
+            && roster.records.values().any(|it| !it.member.left && it.member.slots > 0)
+    }
+
+    /// Fails unless a majority of the voters stay, and have all that has been saved.
+    pub fn check_copies(&self) -> impl Future<Output = Result<(), Error>> + Send + use<> {
+        self.order(CHECK_COPIES_WITHIN, || Order::CheckCopies)
+    }
+
     pub fn group(&self) -> Group {
         let leader = self.life.leader_id().filter(|raft_node| self.life.lease.hears(*raft_node));
         let roster = self.life.roster.borrow();
@@ -196,15 +210,20 @@ impl Control {
         }
     }
 
-    /// If the majority rests on nodes that are leaving, ends this life, and keeps its vote until the others are done.
-    pub async fn leave_last(&self) {
+    /// Ends this life as one that has drained. If the majority rests on nodes that are leaving, it keeps its vote until
+    /// the others are done.
+    pub async fn leave_drained(&self) {
         let (life, peer) = (self.life.clone(), self.life.config.me.peer);
-        if !self.has_lease() || !replica::needs_leavers(&life.roster.borrow()) {
+        if !self.has_lease() {
             return;
         }
-        // The others that stay wait to hear this. Its lease ends only after, as orders need its heartbeats.
-        let _ = self.order(DRAIN_WITHIN, move || Order::Leave(peer)).await;
+        let is_needed = replica::needs_leavers(&life.roster.borrow());
+        // Others wait to hear this. Its lease ends only after, as orders need its heartbeats.
+        let _ = self.order(DRAIN_WITHIN, move || Order::Drained(peer)).await;
         life.lease.end();
+        if !is_needed {
+            return;
+        }
         let staying = self.runtime.spawn(async move {
             if let Some(replica) = life.supervisor_of(life.group()).and_then(|it| it.replica()) {
                 replica.stay_while_needed().await;

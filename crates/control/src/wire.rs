@@ -224,6 +224,9 @@ pub enum Order {
     },
     Revoke(String),
     Leave(PeerId),
+    Drained(PeerId),
+    /// It is refused unless a majority of the voters stay, and have the whole log.
+    CheckCopies,
     Drain {
         peer: PeerId,
         may_refuse: bool,

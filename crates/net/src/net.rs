@@ -299,6 +299,17 @@ impl Net {
         self.node_side().into_iter().flat_map(Node::guests).cloned().collect()
     }
 
+    /// For a node: whether a client that is connected through it has said nothing for this long.
+    pub fn has_client_silent_for(&self, time: Duration) -> bool {
+        self.node_side().is_some_and(|node| node.has_client_silent_for(time, &self.shared.links))
+    }
+
+    /// For a node: tells the commands that are connected to it how its life has ended. No other node may be left to.
+    pub fn say_last_word(&mut self, me: Member) {
+        self.as_node(|node, shared| node.tell_tools(me, &mut shared.links));
+        self.flush();
+    }
+
     /// For a node: answers `NeedDirectory`.
     pub fn set_directory(&mut self, directory: Vec<hopstep_protocol::Guest>) {
         self.as_node(|node, shared| node.set_directory(directory, shared));

@@ -81,6 +81,19 @@ impl Node {
         Some(&self.visits.get(self.guests.get(&peer)?)?.guest)
     }
 
+    pub fn has_client_silent_for(&self, time: Duration, links: &Links) -> bool {
+        let clients =
+            self.guests.values().filter(|link| self.visits.get(link).is_some_and(Visit::is_answered_for));
+        clients.filter_map(|link| links.get(*link)).any(|link| links.now - link.heard >= time)
+    }
+
+    pub fn tell_tools(&self, member: Member, links: &mut Links) {
+        let frame = Frame::Member(member);
+        for (link, _) in self.visits.iter().filter(|(_, visit)| visit.guest.kind == GuestKind::Tool) {
+            links.send(*link, &frame, &[]);
+        }
+    }
+
     pub fn poll_accept(&mut self, cx: &mut Context, shared: &mut Shared) {
         while let Poll::Ready(Some(accepted)) = self.listener.accepted.poll_recv(cx) {
             if let Err(error) = self.accept(accepted, shared) {

@@ -19,6 +19,7 @@ enum Request {
     GroupStatus,
     Revoke(String),
     Drain(PeerId),
+    CheckCopies,
     AcceptDataLoss(u32),
     Backup(Option<BackupPlace>, usize),
 }
@@ -49,6 +50,11 @@ pub async fn revoke(net: &mut Net, name: &str) -> Result<()> {
 /// Ends once a majority has synced that the node is to drain.
 pub async fn drain(net: &mut Net, node: PeerId) -> Result<()> {
     ask(net, &Request::Drain(node)).await
+}
+
+/// Fails unless a majority of the voters stay, and have all that has been saved.
+pub async fn check_copies(net: &mut Net) -> Result<()> {
+    ask(net, &Request::CheckCopies).await
 }
 
 /// Has the voters go on without those that saving waits for. They do so a few seconds later.
@@ -100,11 +106,17 @@ pub(crate) fn answer(
             let revoking = control.revoke(name);
             return Box::pin(async move { encode(&revoking.await.map_err(|error| error.to_string())) });
         }
-        Ok(Request::Drain(_)) if asker.role < Role::Operator => refusal("only an operator can drain a node"),
+        Ok(Request::Drain(_) | Request::CheckCopies) if asker.role < Role::Operator => {
+            refusal("only an operator can drain a node")
+        }
         Ok(Request::Drain(node)) => {
             info!(target: hopstep_protocol::AUDIT, "{:?} drains {node}", asker.user);
             let draining = control.try_drain(node);
             return Box::pin(async move { encode(&draining.await.map_err(|error| error.to_string())) });
+        }
+        Ok(Request::CheckCopies) => {
+            let checking = control.check_copies();
+            return Box::pin(async move { encode(&checking.await.map_err(|error| error.to_string())) });
         }
         Ok(Request::AcceptDataLoss(_)) if asker.role < Role::Operator => {
             refusal("only an operator can give up a voter's store")

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use hopstep_control as control;
 use hopstep_net::{self as net, Asker};
 use hopstep_protocol::worker::FromWorker;
-use hopstep_protocol::{Guest, PeerId, WorkerId, spool, wire};
+use hopstep_protocol::{Guest, Member, PeerId, WorkerId, spool, wire};
 use hopstep_ring::{CoreClaim, Urgency};
 use hopstep_runtime::Runtime;
 use tokio::sync::mpsc;
@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, Sleep, sleep};
 use tracing::{Level, debug, enabled};
 
-use crate::drain::{self, Drain};
+use crate::drain::{self, Cause, Drain};
 use crate::host::NodeHost;
 use crate::idle_watch::IdleWatch;
 use crate::memory::Measurements;
@@ -56,6 +56,7 @@ enum Answer {
 pub struct Driver {
     pub runtime: Runtime<NodeHost>,
     name: String,
+    pub on_member: Box<dyn Fn(&Member)>,
     control_events: control::Events,
     scrapes: mpsc::Receiver<Scrape>,
     memory: Measurements,
@@ -83,6 +84,7 @@ impl Driver {
         Self {
             runtime,
             name,
+            on_member: Box::new(|_| {}),
             control_events,
             scrapes,
             memory,
@@ -178,10 +180,11 @@ impl Driver {
         match event {
             control::Event::Member(member) => {
                 debug!("{:?} is {}", member.name, if member.up { "up" } else { "lost" });
+                (self.on_member)(&member);
                 self.runtime.host.net.set_member(&member);
                 self.runtime.on_member(&member);
                 if member.is_draining() && member.peer == self.runtime.host.net.me() {
-                    self.begin_drain();
+                    self.begin_drain(Cause::Order);
                 }
             }
             control::Event::Forgotten { names, lives } => self.runtime.host.net.forget(&names, lives),
@@ -200,8 +203,8 @@ impl Driver {
         }
     }
 
-    pub fn begin_drain(&mut self) {
-        self.drain.get_or_insert_with(|| Drain::begin(&self.runtime));
+    pub fn begin_drain(&mut self, cause: Cause) {
+        self.drain.get_or_insert_with(|| Drain::begin(&self.runtime, cause));
     }
 
     pub fn is_draining(&self) -> bool {

@@ -19,6 +19,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, interval_at};
 use tracing::{info, warn};
 
+use crate::drain::Cause;
 use crate::driver::{Driver, ending_in};
 use crate::host::NodeHost;
 use crate::metrics;
@@ -79,6 +80,7 @@ pub struct Node {
     listener: Listener,
     incoming: Incoming,
     metrics: Option<TcpListener>,
+    on_member: Box<dyn Fn(&Member)>,
     _lock: File,
 }
 
@@ -111,7 +113,20 @@ impl Node {
             version: env!("CARGO_PKG_VERSION").into(),
             ..Member::default()
         };
-        Ok(Self { config, me, listener, incoming, metrics: metrics.transpose()?, _lock: lock })
+        Ok(Self {
+            config,
+            me,
+            listener,
+            incoming,
+            metrics: metrics.transpose()?,
+            on_member: Box::new(|_| {}),
+            _lock: lock,
+        })
+    }
+
+    /// Has `act` called with each change of membership.
+    pub fn watch_members(&mut self, act: impl Fn(&Member) + 'static) {
+        self.on_member = Box::new(act);
     }
 
     /// Joins, calls `on_serving`, and serves until it is evicted or has drained, or `stop` says how to end.
@@ -123,7 +138,7 @@ impl Node {
         stop: impl Future<Output = Ending>,
         on_serving: impl FnOnce(),
     ) -> Result<Ending> {
-        let Self { mut config, me, listener, incoming, metrics, _lock } = self;
+        let Self { mut config, me, listener, incoming, metrics, on_member, _lock } = self;
         let (mut drain, mut stop) = (pin!(drain), pin!(stop));
         info!("{} is listening on {}, as pid {}", me.name, listener.local_addr(), me.pid);
         let workers =
@@ -155,6 +170,7 @@ impl Node {
         let net = Net::node(me.peer, listener);
         let host = NodeHost { stacks, workers, files, net, control, print_gates: Default::default() };
         let mut driver = Driver::new(Runtime::new(settings, host), me.name.clone(), events, scrapes, memory);
+        driver.on_member = on_member;
         known.into_iter().for_each(|event| driver.on_control(event));
         info!("{} is serving at {}, with {} task slots", me.name, me.address, me.slots);
         on_serving();
@@ -172,7 +188,7 @@ impl Node {
             None => {
                 // With no leader to tell the others, it still leaves once it is idle.
                 tokio::spawn(driver.runtime.host.control.drain(me.peer));
-                driver.begin_drain();
+                driver.begin_drain(Cause::Signal);
                 tokio::select! {
                     biased;
                     ending = &mut stop => ending,
@@ -183,17 +199,17 @@ impl Node {
         // It was to stop, so it must not join again.
         let ending =
             if ending == Ending::Evicted && driver.is_draining() { Ending::Abandoned } else { ending };
-        let has_drained = driver.is_draining() && !driver.runtime.has_work();
-        let NodeHost { workers, control, .. } = driver.runtime.host;
+        let has_drained = driver.is_draining() && !was_stopped.get();
+        let NodeHost { workers, control, mut net, .. } = driver.runtime.host;
         match ending {
             // Whoever waits for the news may start it again at once, so that comes last.
             Ending::Left if has_drained => {
                 info!("{} has drained, and is leaving the cluster", me.name);
                 workers.close().await;
-                if !was_stopped.get() {
-                    tokio::select! { () = control.leave_last() => {}, _ = stop => {} }
-                }
+                tokio::select! { () = control.leave_drained() => {}, _ = stop => {} }
                 control.leave().await;
+                let listed = net.members().find(|it| it.peer == me.peer).cloned().unwrap_or(me);
+                net.say_last_word(Member { up: false, left: true, has_drained: true, ..listed });
             }
             Ending::Left => {
                 info!("{} is leaving the cluster", me.name);

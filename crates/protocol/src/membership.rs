@@ -13,17 +13,21 @@ pub type Zone = SmolStr;
 pub struct Member {
     pub name: String,
     pub peer: PeerId,
-    /// Counts this name's lives, from 1.
+    /// Counts this name's lives, from 1. A name that is known only from a backup has 0.
     pub incarnation: u64,
     pub address: String,
     /// 0 once it is draining.
     pub slots: u32,
+    /// What `slots` was until then. Releases before 0.6.0 did not keep it.
+    pub slots_before_drain: u32,
     pub pid: u32,
     pub data_dir: String,
     /// False once this life is over. It never turns true again.
     pub up: bool,
     /// Its life is over, and it said so itself.
     pub left: bool,
+    /// It left at the end of a drain, with nothing cut short.
+    pub has_drained: bool,
     /// Counts the lives of all names, from 1. Unlike `incarnation`, it goes on rising when a name is forgotten.
     pub number: u64,
     pub zone: Zone,
@@ -41,10 +45,12 @@ impl Default for Member {
             incarnation,
             address,
             slots,
+            slots_before_drain: 0,
             pid,
             data_dir,
             up,
             left,
+            has_drained: false,
             number,
             zone,
             version,
@@ -56,6 +62,11 @@ impl Member {
     pub const MAX_SLOTS: u32 = 1024;
     /// The node that carries the session of a script that has no cluster yet. It has no slots, and no other can have this name.
     pub const DEBUGGERS: &str = "(debugger)";
+
+    /// The slots that it started with, and that its next life is likely to have.
+    pub fn size(&self) -> u32 {
+        self.slots.max(self.slots_before_drain)
+    }
 
     /// It takes no more work, and leaves when it has done what it has.
     pub fn is_draining(&self) -> bool {

@@ -1,6 +1,7 @@
 //! `hopstep up` and `hopstep down`: a cluster of detached processes on this machine.
 
 mod launch;
+pub mod outsiders;
 mod processes;
 mod readiness;
 
@@ -67,6 +68,11 @@ pub async fn up(args: UpArgs, cluster: Option<&Path>, python: &Path) -> Result<(
         "{} is not a cluster that `hopstep up` made: choose another --dir",
         file.display()
     );
+    ensure!(
+        !has_store(&dir),
+        "{0} is itself a node's data folder. To start a cluster from its store, move {0}/control into an empty {0}/n0",
+        dir.display()
+    );
     let _lock = lock(&dir)?;
     hopstep_node::raise_file_limit();
     folder::ensure_credentials(&dir)?;
@@ -119,12 +125,20 @@ async fn bring_up(launcher: &Launcher<'_>, dir: &Path, count: u32, founded: bool
         running.extract_if(|name, node| names.contains(name) && (node.is_frozen() || !is_listed(name)));
     processes::kill(&unusable.map(|(_, node)| node).collect::<Vec<_>>()).await?;
     let has_survivor = !running.is_empty() || listed.iter().any(|node| has_store(&dir.join(&node.name)));
+    let mark = outsiders::mark(dir);
 
     let down: Vec<_> = names.iter().filter(|name| !running.contains_key(*name)).collect();
     let _ports = assign_ports(&mut listed, &down)?;
     folder::save_cluster(dir, listed.clone(), false)?;
     let starts: Vec<_> = listed.iter().filter(|node| down.contains(&&node.name)).collect();
-    running.extend(launcher.start(&starts, !(founded && has_survivor)).await?);
+    running.extend(launcher.start(&starts, !(founded && has_survivor || mark.exists())).await?);
+    if mark.exists() && !has_survivor {
+        eprintln!(
+            "hopstep: no node in this folder has a store, so they wait for the nodes that `hopstep node` added. If those \
+             are gone for good, run `hopstep down`, and delete {} to start an empty cluster",
+            mark.display()
+        );
+    }
     let are_all = listed.len() == names.len();
     let with_process = |node: NodeAddress| Some((*running.get(&node.name)?, node));
     let wanted: Vec<(Process, _)> =

@@ -78,6 +78,10 @@ impl Replica {
                     Receipt { refusal: self.drain(peer, may_refuse).await?, ..Receipt::default() }
                 }
                 Order::Backup(from, bytes) => self.back_up(from, bytes).await?,
+                Order::CheckCopies => Receipt { refusal: self.check_copies().await?, ..Receipt::default() },
+                Order::Drained(peer) => {
+                    self.commit(Command::Drained(peer)).await.map(|_| Receipt::default())?
+                }
                 Order::Leave(peer) => self.commit(Command::Leave(peer)).await.map(|_| Receipt::default())?,
             };
             connection.send(receipt).await?;

@@ -3,11 +3,11 @@
 use std::io;
 use std::time::Duration;
 
-use hopstep_protocol::PeerId;
+use hopstep_protocol::{Member, PeerId};
 use tokio::time::{Instant, sleep};
 
 use super::Replica;
-use crate::command::{Command, is_majority, raft_id_of};
+use crate::command::{Command, RaftNodeId, is_majority, raft_id_of};
 use crate::roster::{Record, Roster};
 use crate::store::blocking;
 use crate::wire::{Floor, Service, within};
@@ -15,15 +15,25 @@ use crate::wire::{Floor, Service, within};
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// A voter that stays for others gives up when the group has committed nothing for this long.
 const LEADERLESS_FOR: Duration = Duration::from_secs(5);
+const COPIES_WITHIN: Duration = Duration::from_secs(10);
+const CHECK_COPIES_EVERY: Duration = Duration::from_millis(10);
 
 fn staying(roster: &Roster) -> impl Iterator<Item = &Record> {
     roster.live().filter(|record| !record.member.is_draining())
 }
 
+/// The nodes that nobody has stopped, and that may be back at any moment.
+fn missing(roster: &Roster) -> impl Iterator<Item = &Member> {
+    roster.records.values().map(|record| &record.member).filter(|it| !it.up && !it.left && it.slots > 0)
+}
+
+fn stays(roster: &Roster, voter: RaftNodeId) -> bool {
+    staying(roster).any(|record| raft_id_of(&record.member.name) == voter)
+}
+
 /// Whether the voters that are staying are too few.
 pub fn needs_leavers(roster: &Roster) -> bool {
-    let stays = |voter| staying(roster).any(|record| raft_id_of(&record.member.name) == voter);
-    !is_majority(&roster.raft_membership, stays)
+    !is_majority(&roster.raft_membership, |voter| stays(roster, voter))
 }
 
 impl Replica {
@@ -51,8 +61,33 @@ impl Replica {
                      Start another node first. To stop the whole cluster, send every node SIGTERM"
                 )));
             }
+            if left == 0
+                && staying(&roster).any(|record| record.member.peer == peer)
+                && let Some(Member { name, .. }) = missing(&roster).next()
+            {
+                return Ok(Some(format!(
+                    "cannot drain it: {name} is lost, and no other node could take over the saved jobs. \
+                     Start another node first. To stop the whole cluster, send every node SIGTERM"
+                )));
+            }
         }
-        self.commit(Command::Drain(peer)).await.map(|_| None)
+        self.commit(Command::BeginDrain(peer)).await.map(|_| None)
+    }
+
+    /// Gives the reason if the nodes that are leaving or gone may hold something that a majority lacks.
+    pub(super) async fn check_copies(&self) -> io::Result<Option<String>> {
+        self.raft.write_blank().await.map_err(io::Error::other)?;
+        let (last, began) = (self.store.machine.applied(), Instant::now());
+        while began.elapsed() < COPIES_WITHIN {
+            let matched = self.metrics(|it| it.replication.clone()).ok_or(io::ErrorKind::NotConnected)?;
+            let roster = self.store.machine.roster();
+            let has_all = |voter| stays(&roster, voter) && matched.get(&voter).is_some_and(|it| *it >= last);
+            if is_majority(&roster.raft_membership, has_all) {
+                return Ok(None);
+            }
+            sleep(CHECK_COPIES_EVERY).await;
+        }
+        Ok(Some("too few of the voters that stay have caught up".into()))
     }
 
     /// For a voter whose life is over: ends when no node that has something to finish needs its vote.

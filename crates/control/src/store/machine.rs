@@ -21,7 +21,7 @@ use super::subtable::Subtable;
 use super::{BackupReader, Fallible, Frozen, Image, blocking, members};
 use crate::command::{Command, Effect, Entry, LogId, RaftMembership, Types, size_of};
 use crate::interim::{Handover, Interim, TookOver};
-use crate::roster::Roster;
+use crate::roster::{Record, Roster};
 
 const HEAD: Subtable<Head> = Subtable::tagged(b'H');
 
@@ -161,7 +161,7 @@ impl Machine {
         self.rows.read().freeze()
     }
 
-    /// Fills a new file with a backup's jobs and revocations, as of the entry `applied`. Open it again to use it.
+    /// Fills a new file with a backup's jobs, names and revocations, as of the entry `applied`. Open it again to use it.
     pub(super) fn restore(&self, backup: &mut BackupReader<impl io::Read>, applied: LogId) -> Fallible<()> {
         let file = self.file.read();
         let writing = file.begin_write()?;
@@ -180,7 +180,16 @@ impl Machine {
         HEAD.put(&mut rows, 0, &Head { applied: Some(applied), tally, departed })?;
         let mut roster = Roster::default();
         roster.revoked = old.revoked.clone();
-        members::write(&mut rows, &old, &roster)?;
+        // The jobs start with the first node, and must know that larger ones may follow.
+        for Member { name, slots, slots_before_drain, .. } in old.records.values().map(|it| it.member.clone())
+        {
+            let peer = PeerId::node(rand::random());
+            let member = Member { name, peer, slots, slots_before_drain, left: true, ..Member::default() };
+            roster.insert(
+                Record { member, joined_at: 0, changed_at: 1, inherited_at: 0, is_restart: false }.into(),
+            );
+        }
+        members::write(&mut rows, &Roster::default(), &roster)?;
         rows.begin_flush().write(&file)?;
         commit_twice(&file, file.begin_write()?)
     }
@@ -230,6 +239,13 @@ impl Step<'_> {
             }
             Command::Drain(peer) => {
                 Arc::make_mut(self.roster).change(&[peer], self.id.index, |record| record.member.slots = 0)
+            }
+            Command::BeginDrain(peer) => Arc::make_mut(self.roster).change(&[peer], self.id.index, |it| {
+                (it.member.slots_before_drain, it.member.slots) = (it.member.size(), 0);
+            }),
+            Command::Drained(peer) => {
+                Arc::make_mut(self.roster).change(&[peer], self.id.index, |it| it.member.has_drained = true);
+                self.end(&[peer], true)?;
             }
             Command::Leave(peer) => self.end(&[peer], true)?,
             Command::Ready(peers) => self.edit().ready = peers,

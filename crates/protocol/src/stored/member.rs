@@ -29,6 +29,8 @@ enum Field {
     Number(u64),
     Zone(SmolStr),
     Version(SmolStr),
+    SlotsBeforeDrain(u32),
+    HasDrained,
 }
 
 impl From<PlainMember> for live::Member {
@@ -41,12 +43,27 @@ impl Stored for live::Member {
     type Form = Member;
 
     fn store(&self) -> Member {
-        let Self { name, peer, incarnation, address, slots, pid, data_dir, up, left, number, zone, version } =
-            self.clone();
-        Member(
-            PlainMember { name, peer, incarnation, address, slots, pid, data_dir, up },
-            vec![Field::Left(left), Field::Number(number), Field::Zone(zone), Field::Version(version)],
-        )
+        let Self {
+            name,
+            peer,
+            incarnation,
+            address,
+            slots,
+            slots_before_drain,
+            pid,
+            data_dir,
+            up,
+            left,
+            has_drained,
+            number,
+            zone,
+            version,
+        } = self.clone();
+        let mut fields =
+            vec![Field::Left(left), Field::Number(number), Field::Zone(zone), Field::Version(version)];
+        fields.extend((slots_before_drain > 0).then_some(Field::SlotsBeforeDrain(slots_before_drain)));
+        fields.extend(has_drained.then_some(Field::HasDrained));
+        Member(PlainMember { name, peer, incarnation, address, slots, pid, data_dir, up }, fields)
     }
 
     fn load(Member(plain, fields): Member) -> Self {
@@ -57,6 +74,8 @@ impl Stored for live::Member {
                 Field::Number(number) => member.number = number,
                 Field::Zone(zone) => member.zone = zone,
                 Field::Version(version) => member.version = version,
+                Field::SlotsBeforeDrain(slots) => member.slots_before_drain = slots,
+                Field::HasDrained => member.has_drained = true,
             }
         }
         member

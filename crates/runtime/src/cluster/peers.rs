@@ -157,7 +157,7 @@ pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
         let node = Node {
             name: member.name.clone(),
             zone: member.zone.clone(),
-            slots: member.slots,
+            slots: member.size(),
             quiet: false,
             is_draining: false,
             is_out_of_reach: false,
@@ -175,9 +175,8 @@ pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
     } else if member.peer != rt.me {
         life.take_if(|life| *life == member.peer);
         if life.is_none() && member.name != Member::DEBUGGERS {
-            // A node that has drained is listed with no slots.
             let known = peers.live.get(&member.peer).map(|node| node.slots);
-            let (slots, until) = (known.unwrap_or(member.slots), rt.now + RETURN_PATIENCE);
+            let (slots, until) = (known.unwrap_or(member.size()), rt.now + RETURN_PATIENCE);
             let absence = Absence { life: member.peer, slots, was_witnessed: known.is_some(), until };
             peers.absences.insert(member.name.clone(), absence);
         }

@@ -195,7 +195,7 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
     };
     // A saved job's refusal is stored for good, and its owner may have started after the node that it needs had gone.
     let is_saved = owned.spec.job.client().is_none();
-    // A node is listed with no slots from when it begins to drain.
+    // Earlier releases did not store the size of a node that drained.
     let may_fit = |slots| fits(slots) || is_saved && slots == 0;
     let mut away = rt.peers.lately_lost(rt.now).filter(|it| may_fit(it.slots));
     // How much memory a lost node has, and which packages, is not known.

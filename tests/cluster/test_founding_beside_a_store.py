@@ -1,0 +1,47 @@
+"""No command starts an empty cluster where the operator expects the saved jobs to be."""
+
+import subprocess
+
+import pytest
+
+from support import HOPSTEP, PATIENCE, environment, eventually, run_hopstep
+from support.machines import Machines, order
+
+
+def test_up_waits_for_voters_that_are_not_in_its_folder(make_cluster, tmp_path):
+    cluster, others = make_cluster(nodes=1, workers=1, connect=False), Machines(tmp_path, 3)
+    others.file = cluster.dir / "cluster.json"
+    words = [*HOPSTEP, "up", "--nodes=1", f"--dir={cluster.dir}"]
+    try:
+        others.start("n1", "n2")
+        eventually(lambda: len(others.voters()) == 3, PATIENCE)
+        cluster.up()  # It returns once the three have caught up.
+        result = order(cluster.file, "paid")
+        cluster.wipe("n0")
+        done = subprocess.run(words, env=environment(cluster), capture_output=True, check=True)
+        assert order(cluster.file, "paid") == result
+        assert b"wait for the nodes that `hopstep node` added" in done.stderr
+    finally:
+        others.close()
+
+
+@pytest.fixture
+def backup(make_cluster, tmp_path):
+    cluster = make_cluster(nodes=1, workers=1, connect=False)
+    order(cluster.file, "paid")
+    run_hopstep("backup", tmp_path / "backup", cluster=cluster)
+    return tmp_path / "backup"
+
+
+def refusal_of_up(home):
+    try:
+        done = run_hopstep("up", "--nodes=1", "--workers=1", "--dir", home, check=False)
+    finally:
+        run_hopstep("down", "--dir", home, check=False)
+    assert done.returncode == 1
+    return done.stderr
+
+
+def test_up_refuses_a_restore_that_went_beside_its_nodes_folders(backup, tmp_path):
+    run_hopstep("restore", backup, "--data-dir", tmp_path / "home")
+    assert "is itself a node's data folder" in refusal_of_up(tmp_path / "home")
