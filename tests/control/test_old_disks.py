@@ -68,6 +68,36 @@ def test_a_disk_from_during_a_cut_does_not_go_on_with_the_voter_behind_it(tmp_pa
         assert machines.order("paid", old) == first
 
 
+@pytest.mark.parametrize("fault", ["kill", "freeze", "power cut"])
+def test_a_store_whose_name_has_run_elsewhere_does_not_go_on_with_a_voter_behind(tmp_path, fault):
+    with (
+        contextlib.closing(Machines(tmp_path, 4, listed=3)) as machines,
+        contextlib.closing(Links(machines)) as links,
+    ):
+        links.found(3)
+        if fault == "power cut":
+            machines.kill()
+            links.start("n0", "n2")
+            links.start("n2", "n0")
+            waiting(machines, "n1")
+        else:
+            machines.kill("n1") if fault == "kill" else machines.signal(signal.SIGSTOP, "n1")
+            states = lambda: {it["name"]: it["state"] for it in machines.status("n0")["nodes"]}  # noqa: E731
+            eventually(lambda: states().get("n1") == "lost", PATIENCE)
+        links.start("n3", "n0", called="n1")
+        machines.hear("n3", "is serving")
+        eventually((machines.store("n3") / "stamp").exists, PATIENCE)
+        first = links.order_without("n2", "paid", "n0", "n3")
+        machines.signal(signal.SIGCONT, "n1") if fault == "freeze" else links.start("n1", "n2")
+        machines.hear("n2", "n1 has a store from before its name ran on another")
+        links.start("n0", "n2")
+        machines.settle()
+        assert machines.order("paid", "n1") == first
+        # The old store has the vote again.
+        machines.kill("n0")
+        assert machines.order("next", "n1")
+
+
 def lose_a_majority(machines):
     """Leaves n0 running with the only store, and gives the token that it prints."""
     machines.found(3)
@@ -120,6 +150,29 @@ def test_a_founders_disk_from_when_it_was_alone_waits_for_its_join_list(make_mac
     waiting(machines, machines.addresses["n1"], machines.addresses["n2"])
     machines.start("n1", "n2")
     assert machines.order("paid", "n0") == first
+
+
+@pytest.mark.parametrize("ending", ["they return", "a token"])
+def test_a_founder_that_lists_nobody_waits_if_its_machine_knows_of_a_rollback(
+    make_machines, ending
+):
+    machines = make_machines(3, listed=1)
+    machines.found(1)
+    eventually((machines.dir / "n0/control/voters").exists, PATIENCE)
+    roll_back = snapshot_now(machines, "n0")
+    machines.start("n1", "n2")
+    machines.settle()
+    first = machines.order("paid")
+    machines.kill()
+    roll_back()
+    machines.start("n0")
+    if ending == "a token":
+        go_on(machines, "any node that joined later")
+        assert machines.order("paid", "n0") != first
+    else:
+        waiting(machines, "any node that joined later")
+        machines.start("n1", "n2")
+        assert machines.order("paid", "n0") == first
 
 
 def test_an_only_voter_needs_a_token_for_a_listed_node_only_after_a_reboot(make_machines):

@@ -460,7 +460,8 @@ def test_a_store_with_results_that_were_given_up_is_refused_and_kept(make_machin
     machines.start("n0", options=(accept,))
     assert machines.order("paid") != result
     machines.start("n1", "n2")
-    assert "serving" not in machines.hear("n1", "is serving|has been started again at")[0]
+    for name in "n1", "n2":
+        assert "serving" not in machines.hear(name, "is serving|has been started again at")[0]
     machines.kill("n1", "n2")
     machines.start("n1", options=(f"--join={machines.addresses['n0']}",))
     assert machines.processes["n1"].wait(PATIENCE) == 1

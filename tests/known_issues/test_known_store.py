@@ -5,8 +5,9 @@ import contextlib
 import pytest
 from open_bugs import expect, known
 
-from support import run_hopstep
-from support.machines import TOKEN, Machines
+from support import PATIENCE, eventually, run_hopstep
+from support.machines import TOKEN, Machines, snapshot_now
+from support.proxied_links import Links
 
 
 @pytest.fixture
@@ -49,3 +50,35 @@ def test_old_nodes_that_boot_after_a_restore_save_nothing(machines, tmp_path):
     first = machines.order("paid")
     machines.start("n0", "n1", "n2")
     expect_no_second_value(machines, "n0", first)
+
+
+@known("it has the disk, the command and the network of a cluster of one that never grew")
+def test_a_founder_that_lists_nobody_saves_nothing_after_a_rollback_and_a_reboot(tmp_path):
+    with contextlib.closing(Machines(tmp_path, 3, listed=1)) as machines:
+        machines.found(1)
+        eventually((machines.dir / "n0/control/voters").exists, PATIENCE)
+        roll_back = snapshot_now(machines, "n0")
+        machines.start("n1", "n2")
+        machines.settle()
+        first = machines.order("paid")
+        machines.reboot()
+        roll_back()
+        machines.start("n0")
+        expect_no_second_value(machines, "n0", first)
+
+
+@known("it is just like a voter that was killed as the snapshot was made")
+def test_a_voter_that_is_rolled_back_with_its_memory_does_not_go_on_with_one_behind(tmp_path):
+    with (
+        contextlib.closing(Machines(tmp_path, 3)) as machines,
+        contextlib.closing(Links(machines)) as links,
+    ):
+        links.found()
+        notes, roll_back = machines.notes(), snapshot_now(machines, "n1")
+        first = links.order_without("n2", "paid", "n0", "n1")
+        roll_back()
+        for note, text in notes.items():
+            note.with_suffix(".old").symlink_to(text)
+            note.with_suffix(".old").rename(note)
+        links.start("n1", "n2")
+        expect_no_second_value(machines, "n1", first)

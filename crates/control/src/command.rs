@@ -1,6 +1,7 @@
 //! What the Raft log holds. These types are part of the stored format, so the protocol's go in their `stored` forms.
 
 use std::fmt;
+use std::num::ParseIntError;
 
 use hopstep_protocol::saved::{JobRequest, SavedJob, SavedResult};
 use hopstep_protocol::{Blob, BlobId, JobId, Lapse, Member, PeerId, stored};
@@ -23,16 +24,44 @@ pub fn raft_id_of(name: &str) -> RaftNodeId {
     (u128::from_be_bytes(BlobId::of(name.as_bytes()).0) >> 64) as u64
 }
 
+/// Tells apart the stores that one name has had. It is 0 for one that an earlier release sealed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreId(pub u64);
+
+impl StoreId {
+    pub fn made_by(life: &Member) -> Self {
+        Self(life.peer.0)
+    }
+}
+
 /// A voter or a learner, and the address that it had when it became one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "(String, String)", try_from = "(String, String)")]
 pub struct RaftNode {
     pub name: String,
     pub address: String,
+    pub store: StoreId,
 }
 
 impl RaftNode {
     pub fn of(member: &Member) -> Self {
-        Self { name: member.name.clone(), address: member.address.clone() }
+        Self { name: member.name.clone(), address: member.address.clone(), store: StoreId::made_by(member) }
+    }
+}
+
+/// Formats 1 to 4 have two texts here, inside Raft's own types. So the store's id follows the address, after a null.
+impl From<RaftNode> for (String, String) {
+    fn from(RaftNode { name, address, store: StoreId(id) }: RaftNode) -> Self {
+        (name, if id == 0 { address } else { format!("{address}\0{id:x}") })
+    }
+}
+
+impl TryFrom<(String, String)> for RaftNode {
+    type Error = ParseIntError;
+
+    fn try_from((name, rest): (String, String)) -> Result<Self, Self::Error> {
+        let (address, id) = rest.rsplit_once('\0').unwrap_or((&rest, "0"));
+        Ok(Self { name, address: address.into(), store: StoreId(u64::from_str_radix(id, 16)?) })
     }
 }
 

@@ -93,6 +93,7 @@ impl Crowd {
                     Purpose::Join(Joiner {
                         member: me.clone(),
                         log: None,
+                        store: None,
                         may_follow: false,
                         is_directed: true,
                     }),

@@ -256,13 +256,13 @@ impl Life {
 
     /// A replica can restart at a new address while there is no leader to record it. One that is not sealed, or
     /// that comes while the group works, may be a copy beside its original, so it is only somewhere to ask.
-    pub fn note_sighting(&self, raft_node: RaftNode, is_sealed: bool) {
+    pub fn note_sighting(&self, name: &str, address: String, is_sealed: bool) {
         let (when, mut sightings) = (is_sealed.then(Instant::now), self.sightings.lock());
-        let id = raft_id_of(&raft_node.name);
+        let id = raft_id_of(name);
         let is_open =
             sightings.get(&id).and_then(|(_, at)| *at).is_none_or(|at| at.elapsed() > SIGHTING_LASTS);
         if !self.has_real_lease() && (is_sealed || is_open) {
-            sightings.insert(id, (raft_node.address, when));
+            sightings.insert(id, (address, when));
         }
     }
 

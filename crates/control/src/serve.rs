@@ -41,7 +41,7 @@ async fn serve(life: &Arc<Life>, mut connection: Connection) -> io::Result<()> {
         Purpose::Join(joiner) => connection.send(Box::pin(welcome(life, cluster, joiner)).await?).await,
         Purpose::Recover { asker, is_sealed } => {
             if cluster.is_some() && !is_foreign {
-                life.note_sighting(asker, is_sealed);
+                life.note_sighting(&asker.name, asker.address, is_sealed);
             }
             Box::pin(replica::answer_recovery(life, connection)).await
         }

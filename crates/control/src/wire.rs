@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use crate::command::{LogId, RaftMembership, RaftNode, RaftNodeId, Vote, Work, size_of};
+use crate::command::{LogId, RaftMembership, RaftNode, RaftNodeId, StoreId, Vote, Work, size_of};
 use crate::interim::{GroupId, InterimChange};
 use crate::roster::Roster;
 use crate::store::{ClusterId, Lineage, Pending, Seal, blocking};
@@ -60,6 +60,8 @@ pub struct Joiner {
     pub member: Member,
     /// The end of its store's log.
     pub log: Option<LogId>,
+    /// Of its store, if that is sealed.
+    pub store: Option<StoreId>,
     /// It has no floor, and so may still join a cluster that was restarted from its own.
     pub may_follow: bool,
     /// Its join list led here, or its store is a copy.
@@ -69,19 +71,15 @@ pub struct Joiner {
 #[derive(Serialize, Deserialize)]
 pub enum Service {
     /// `Beat`s one way and `Pulse`s the other.
-    Heartbeat {
-        name: String,
-        peer: PeerId,
-    },
+    Heartbeat { name: String, peer: PeerId },
     /// Each `Order` is answered by a `Receipt`. A follower passes them on, unless they were relayed.
-    Orders {
-        relayed: bool,
-    },
+    Orders { relayed: bool },
     /// From the leader: each pair of lists, of peers to condemn and of ports to try, is answered by a `Report`.
     Reports,
     /// To the leader, which answers with a `Floor`.
-    Floor,
-    Raft,
+    Floor { peer: PeerId, store: Option<StoreId> },
+    /// For that store, and no other of its name.
+    Raft(StoreId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -153,6 +151,7 @@ impl ReplicaStatus {
 /// What a replica's store holds.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Disk {
+    pub id: StoreId,
     pub cluster: Lineage,
     pub vote: Option<Vote>,
     pub log: Option<LogId>,
@@ -164,6 +163,8 @@ pub struct Disk {
     pub is_running: bool,
     /// It is known to hold all that its voter has acknowledged, so it was not rolled back.
     pub is_intact: bool,
+    /// It is known not to.
+    pub is_behind: bool,
 }
 
 #[derive(Serialize, Deserialize)]

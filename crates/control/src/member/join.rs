@@ -28,8 +28,28 @@ const REFUSED_FOR: Duration = Duration::from_millis(2500);
 /// The most that is added to a pause: after any answer, and after many timeouts in a row.
 const JITTER: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(32));
 
+/// A listener with too many callers ends its oldest handshake. One that ends sooner than this was not in such a queue.
+const SHED_AFTER: Duration = Duration::from_millis(100);
+/// The longest that an address is left alone, once it has shed this node one, two, or more times in a row.
+const SHED_PAUSES: [Duration; 3] = [Duration::from_secs(1), Duration::from_secs(8), Duration::from_secs(32)];
+
 /// When several contacts lead to one leader, it is asked once at a time.
-type Turns = Mutex<HashMap<String, Arc<tokio::sync::Mutex<()>>>>;
+type Turns = Mutex<HashMap<String, Arc<tokio::sync::Mutex<Sheds>>>>;
+
+/// How many handshakes in a row an address has shed.
+#[derive(Default)]
+struct Sheds(usize);
+
+impl Sheds {
+    /// The longest pause after a dial that took this long, and failed in this way if at all.
+    fn pause_after(&mut self, took: Duration, failure: Option<io::ErrorKind>) -> Option<Duration> {
+        use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+        let was_shed =
+            took >= SHED_AFTER && matches!(failure, Some(BrokenPipe | ConnectionReset | UnexpectedEof));
+        self.0 = if was_shed { SHED_PAUSES.len().min(self.0 + 1) } else { 0 };
+        SHED_PAUSES[..self.0].last().copied()
+    }
+}
 
 /// Tries every contact until one leads to the leader, or all that the operator named have refused.
 pub async fn join(life: &Arc<Life>, has_store: bool) -> Result<(), Error> {
@@ -162,19 +182,47 @@ async fn keep_asking(
 async fn ask(life: &Arc<Life>, contact: &String, turns: &Turns) -> io::Result<Welcome> {
     let ask_at = async |address: &str| {
         let turn = turns.lock().entry(address.to_owned()).or_default().clone();
-        let _turn = timeout(ANSWER_WITHIN, turn.lock()).await?;
+        let mut sheds = timeout(ANSWER_WITHIN, turn.lock()).await?;
         let disk = life.supervisor.disk()?;
         let joiner = Joiner {
             member: life.config.me.clone(),
             log: disk.as_ref().and_then(|disk| disk.log),
+            store: life.supervisor.store_id(),
             may_follow: life.supervisor.floor().is_none(),
             is_directed: is_named(life, contact) || disk.is_some_and(|disk| disk.seal == Seal::Copied),
         };
-        let mut connection = life.dial(address, Purpose::Join(joiner)).await?;
-        within(HOLD_JOIN_FOR + ANSWER_WITHIN, connection.recv()).await
+        let (began, connection) = (Instant::now(), life.dial(address, Purpose::Join(joiner)).await);
+        let failure = connection.as_ref().err().map(io::Error::kind);
+        // It keeps the turn meanwhile, or each of the other contacts would send it back here.
+        if let Some(pause) = sheds.pause_after(began.elapsed(), failure) {
+            sleep(pause.mul_f64(rand::random())).await;
+        }
+        within(HOLD_JOIN_FOR + ANSWER_WITHIN, connection?.recv()).await
     };
     match ask_at(contact).await? {
         Welcome::AskAt(leader) => ask_at(&leader).await,
         welcome => Ok(welcome),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use io::ErrorKind::{ConnectionRefused, ConnectionReset, HostUnreachable};
+
+    use super::*;
+
+    #[test]
+    fn only_an_address_that_keeps_shedding_handshakes_is_left_alone() {
+        let mut sheds = Sheds::default();
+        let mut pause = |took, failure| sheds.pause_after(took, failure).map(|it| it.as_secs());
+        for (took, failure) in [
+            (SHED_AFTER, None),
+            (SHED_AFTER, Some(ConnectionRefused)),
+            (SHED_AFTER, Some(HostUnreachable)),
+            (Duration::ZERO, Some(ConnectionReset)),
+        ] {
+            assert_eq!([(); 4].map(|()| pause(SHED_AFTER, Some(ConnectionReset))), [1, 8, 32, 32].map(Some));
+            assert_eq!(pause(took, failure), None);
+        }
     }
 }

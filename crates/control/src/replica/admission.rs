@@ -4,9 +4,10 @@ use std::io;
 use std::time::Duration;
 
 use hopstep_net::connect_tcp;
+use hopstep_protocol::PeerId;
 
 use super::Replica;
-use crate::command::{Command, LogId, Vote};
+use crate::command::{Command, LogId, StoreId, Vote};
 use crate::roster::Roster;
 use crate::store::ClusterId;
 use crate::wire::{Connection, Floor, Joiner, Welcome, within};
@@ -16,7 +17,7 @@ const KNOCK_WITHIN: Duration = Duration::from_secs(4);
 impl Replica {
     /// `from` is the cluster that the joiner's folder belongs to.
     pub async fn admit(&self, from: Option<ClusterId>, joiner: Joiner) -> io::Result<Welcome> {
-        let (Joiner { member, log, may_follow, is_directed }, cluster) = (joiner, self.store.cluster);
+        let (Joiner { member, log, store, may_follow, is_directed }, cluster) = (joiner, self.store.cluster);
         // This may be a trial of a backup, at an address that the original's nodes only remember.
         let is_listed = self.life.config.join.contains(&member.address)
             || self.life.invited.lock().contains(&member.peer);
@@ -41,6 +42,15 @@ impl Replica {
         {
             return Ok(Welcome::Unreachable(why.to_string()));
         }
+        if self.names_another_store(&member, store) {
+            // With no majority, the change would stay in the log and shut out the old store, which may be needed for one.
+            // So the joiner must be there to ask again once an entry has been committed.
+            if !self.store.machine.roster().is_member(member.peer) {
+                self.commit(Command::Join(member)).await?;
+                return Ok(Welcome::AskAt(self.life.config.me.address.clone()));
+            }
+            self.replace_store(&member).await?;
+        }
         let floor = self.floor_at(self.commit(Command::Join(member.clone())).await?.log_id).into();
         let roster = self.store.machine.roster();
         if roster.is_closed() {
@@ -50,8 +60,21 @@ impl Replica {
     }
 
     /// It takes a new entry, as the asker may have acknowledged one that is not yet committed.
-    pub(super) async fn give_floor(&self, mut connection: Connection) -> io::Result<()> {
+    pub(super) async fn give_floor(
+        &self,
+        peer: PeerId,
+        store: Option<StoreId>,
+        mut connection: Connection,
+    ) -> io::Result<()> {
         self.take_over().await?;
+        // A life that was taken over from an interim group has not been admitted here.
+        let (roster, replicas) = (self.store.machine.roster(), self.raft_membership());
+        let mut lives = replicas.nodes().filter_map(|(_, it)| Some(&roster.living(&it.name)?.member));
+        if let Some(member) = lives.find(|it| it.peer == peer)
+            && self.names_another_store(member, store)
+        {
+            self.replace_store(member).await?;
+        }
         let written = self.raft.write_blank().await.map_err(io::Error::other)?;
         connection.send(self.floor_at(written.log_id)).await
     }

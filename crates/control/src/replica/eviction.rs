@@ -18,7 +18,6 @@ use super::Replica;
 use super::ports::knock;
 use crate::command::{Command, RaftMembership, RaftNodeId, is_majority, raft_id_of};
 use crate::links::Links;
-use crate::store::Seal;
 use crate::wire::{Backoff, Connection, Progress, Report, Service, within};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
@@ -147,8 +146,7 @@ impl Replica {
                     }
                 });
             }
-            let (is_sealed, applied) =
-                (self.store.seal_state() == Seal::Whole, self.store.machine.applied().index());
+            let (is_sealed, applied) = (self.id_to_seal().is_none(), self.store.machine.applied().index());
             let (received_bytes, is_installing) = *self.receiving.lock();
             let lateness = self.supervisor.detector.lateness();
             let progress = Progress { is_sealed, applied, received_bytes, is_installing, lateness };

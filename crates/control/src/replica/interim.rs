@@ -17,11 +17,15 @@ use crate::store::blocking;
 use crate::wire::Floor;
 
 const REGROW_WITHIN: Duration = Duration::from_secs(15);
+const CHECK_LEASE_EVERY: Duration = Duration::from_millis(200);
 
 /// Its first members are the lives in this node's real store, as nodes with no vote may have run on.
 pub(super) async fn found_interim(life: &Arc<Life>, wait: Wait) -> io::Result<()> {
     let store = life.supervisor.store().ok_or(io::ErrorKind::NotFound)?;
-    let stored = store.latest_roster().await?;
+    let (group, stored) = (life.group(), store.latest_roster().await?);
+    if life.group() != group {
+        return Ok(());
+    }
     let handover = match &*life.roster.borrow() {
         closed if closed.is_closed() => Handover::of(closed, 0),
         _ => Handover::of(&stored, 0),
@@ -41,7 +45,15 @@ pub fn run_interim(life: &Arc<Life>, supervisor: Arc<Supervisor>, founds: bool) 
     life.interim.send_replace(Some(supervisor.clone()));
     let (life, mut changes) = (life.clone(), life.interim.subscribe());
     tokio::spawn(async move {
+        // The real group can start just as this one is founded. Its founder would send every joiner here for good.
+        let giving_way = async {
+            while !life.has_real_lease() {
+                tokio::time::sleep(CHECK_LEASE_EVERY).await;
+            }
+            life.interim.send_if_modified(|post| post.take_if(|it| Arc::ptr_eq(it, &supervisor)).is_some());
+        };
         tokio::select! {
+            () = giving_way => {}
             () = hold_post(life.clone(), supervisor.clone(), None, founds) => {}
             () = ask_leader_for_floors(&life, &supervisor) => {}
             _ = changes.changed() => {}

@@ -10,7 +10,7 @@ use super::Replica;
 use crate::command::{Command, RaftNodeId, is_majority, raft_id_of};
 use crate::roster::{Record, Roster};
 use crate::store::blocking;
-use crate::wire::{Floor, Service, within};
+use crate::wire::{Floor, within};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// A voter that stays for others gives up when the group has committed nothing for this long.
@@ -100,7 +100,7 @@ impl Replica {
             sleep(CHECK_EVERY).await;
             let committing = async {
                 let leader = self.metrics(|it| it.current_leader).ok_or(io::ErrorKind::NotConnected)?;
-                self.dial(leader, Service::Floor).await?.recv::<Floor>().await
+                self.dial(leader, self.supervisor.floor_service(&self.life)).await?.recv::<Floor>().await
             };
             if within(LEADERLESS_FOR, committing).await.is_ok() {
                 led_at = Instant::now();

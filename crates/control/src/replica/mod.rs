@@ -22,6 +22,7 @@ mod repair;
 mod rpc;
 mod sessions;
 mod spread;
+mod store_ids;
 mod successor;
 mod supervisor;
 mod verdict;
@@ -92,8 +93,11 @@ impl Replica {
                 self.until_stopped(Box::pin(self.take_orders(relayed, connection))).await
             }
             Service::Reports => self.until_stopped(Box::pin(self.give_reports(connection))).await,
-            Service::Floor => self.until_stopped(Box::pin(self.give_floor(connection))).await,
-            Service::Raft => self.until_stopped(Box::pin(self.answer_raft(connection))).await,
+            Service::Floor { peer, store } => {
+                self.until_stopped(Box::pin(self.give_floor(peer, store, connection))).await
+            }
+            Service::Raft(store) if !self.answers_to(store) => Ok(()),
+            Service::Raft(_) => self.until_stopped(Box::pin(self.answer_raft(connection))).await,
         }
     }
 

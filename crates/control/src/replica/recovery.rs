@@ -14,6 +14,7 @@ use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::interim::found_interim;
+use super::store_ids::unseal_replaced;
 use super::supervisor::{Source, Supervisor};
 use super::verdict::{Answers, Verdict};
 use crate::command::{Command, RaftNode};
@@ -21,7 +22,7 @@ use crate::interim::{Handover, InterimChange};
 use crate::life::Life;
 use crate::roster::Roster;
 use crate::store::{Seal, blocking};
-use crate::wire::{Backoff, Connection, Floor, InterimState, Order, Purpose, ReplicaStatus, Service, within};
+use crate::wire::{Backoff, Connection, Floor, InterimState, Order, Purpose, ReplicaStatus, within};
 use crate::{MOVE_OLD_FOLDERS, TOKEN_FILE, Wait, member};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
@@ -56,7 +57,7 @@ pub(super) async fn ask_leader_for_floors(life: &Arc<Life>, supervisor: &Supervi
         drop(life.roster.subscribe().wait_for(is_member).await);
         let asking = async {
             let leader = life.leader_id().ok_or(io::ErrorKind::NotConnected)?;
-            life.dial_replica(leader, Service::Floor).await?.recv().await
+            life.dial_replica(leader, supervisor.floor_service(life)).await?.recv().await
         };
         // Joining brings one.
         if !supervisor.has_leaders_floor()
@@ -88,7 +89,10 @@ async fn recover(life: &Arc<Life>) {
             let listed = life.config.join.iter().filter(|at| answers.contains_key(*at) == has_answered);
             addresses.extend(listed.cloned().sample(&mut rand::rng(), ASKED_AT_ONCE));
         }
-        let is_sealed = disk.seal == Seal::Whole;
+        let was_replaced =
+            |it: &ReplicaStatus| it.disk.as_ref().is_some_and(|disk| disk.seal == Seal::Replaced);
+        let is_sealed =
+            disk.seal == Seal::Whole && !answers.get(&life.config.me.address).is_some_and(was_replaced);
         let asking = addresses.iter().map(|address| ask(life, address, is_sealed));
         let mut connections = Vec::new();
         for (address, answer) in addresses.iter().zip(join_all(asking).await) {
@@ -96,15 +100,14 @@ async fn recover(life: &Arc<Life>) {
             let Ok((status, connection)) = answer else { continue };
             if status.cluster.is_none_or(|cluster| cluster == disk.cluster.id) {
                 hints.extend(status.addresses.iter().cloned());
-                if status.is_sealed_in(disk.cluster.id) {
-                    life.note_sighting(
-                        RaftNode { name: status.name.clone(), address: address.clone() },
-                        true,
-                    );
-                    connections.push(connection);
-                }
             }
+            connections.push((address, connection));
             answers.insert(address.clone(), status);
+        }
+        unseal_replaced(&mut answers, disk.cluster.id);
+        connections.retain(|(address, _)| answers[*address].is_sealed_in(disk.cluster.id));
+        for (address, _) in &connections {
+            life.note_sighting(&answers[*address].name, address.to_string(), true);
         }
 
         let (listed, lists_all) = (&life.config.join, life.config.lists_all);
@@ -127,7 +130,7 @@ async fn recover(life: &Arc<Life>) {
         match verdict {
             Verdict::CarryOn { floor, patience } if lasted >= patience => {
                 let handover = end_interim(life, &answers, floor).await;
-                for mut connection in connections {
+                for (_, mut connection) in connections {
                     // One that misses it gets the next round's.
                     let _ = within(ANSWER_WITHIN, connection.send((floor, handover.clone()))).await;
                 }

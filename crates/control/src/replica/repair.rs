@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use super::Replica;
 use super::health::Troubles;
 use super::spread::Spread;
-use crate::command::{Command, LogId, RaftMembership, RaftNode, RaftNodeId};
+use crate::command::{Command, LogId, RaftMembership, RaftNode, RaftNodeId, StoreId};
 use crate::roster::{Roster, voters_for};
 
 const CHECK_EVERY: Duration = Duration::from_millis(200);
@@ -46,9 +46,11 @@ impl Survey<'_> {
 
         let all_learners: BTreeSet<_> = self.raft_membership.membership().non_write_voter_ids().collect();
         // After a restart the roster lists dead nodes for a moment, and the others must not wait for those.
-        let lives = |id: &&RaftNodeId| {
-            self.raft_membership.get_node(id).is_some_and(|it| self.roster.living(&it.name).is_some())
+        // A learner's store is named after the life that was chosen, so a later life is chosen anew.
+        let is_current = |it: &RaftNode| {
+            self.roster.living(&it.name).is_some_and(|life| StoreId::made_by(&life.member) == it.store)
         };
+        let lives = |id: &&RaftNodeId| self.raft_membership.get_node(id).is_some_and(is_current);
         let learners: BTreeSet<_> =
             all_learners.difference(&self.unfit).filter(lives).take(vacancies).copied().collect();
         if learners != all_learners {

@@ -152,7 +152,8 @@ impl Caller {
         }
         let Dialer { life, group, machine } = &self.dialer;
         let address = life.address_in(&machine.roster(), &self.raft_node);
-        within(ANSWER_WITHIN, life.dial(&address, Purpose::Replica(*group, self.target, Service::Raft))).await
+        let purpose = Purpose::Replica(*group, self.target, Service::Raft(self.raft_node.store));
+        within(ANSWER_WITHIN, life.dial(&address, purpose)).await
     }
 
     async fn call<R: DeserializeOwned + Send + 'static>(&mut self, call: Call) -> Result<R, RPCError<Types>> {

@@ -17,7 +17,7 @@ use super::Replica;
 use super::detector::Detector;
 use super::rpc::Dialer;
 use super::successor::find_successor;
-use crate::command::{Command, LogId, RaftNode, Vote};
+use crate::command::{Command, LogId, RaftNode, StoreId, Vote};
 use crate::interim::GroupId;
 use crate::life::Life;
 use crate::store::{Lineage, Seal, Store, blocking};
@@ -94,6 +94,8 @@ pub struct Supervisor {
     pub(super) first_command: Mutex<Option<Command>>,
     state: watch::Sender<State>,
     opening: watch::Sender<Opening>,
+    /// Of the last sealed store that this life has had. One that is made after that has failed takes its id.
+    store_id: Mutex<Option<StoreId>>,
     pub(super) detector: Detector,
 }
 
@@ -114,6 +116,14 @@ impl Supervisor {
         }
     }
 
+    pub fn store_id(&self) -> Option<StoreId> {
+        *self.store_id.lock()
+    }
+
+    pub(super) fn floor_service(&self, life: &Life) -> Service {
+        Service::Floor { peer: life.config.me.peer, store: self.store_id() }
+    }
+
     pub(super) fn set_first_command(&self, command: Command) {
         *self.first_command.lock() = Some(command);
     }
@@ -132,7 +142,7 @@ impl Supervisor {
             if let Some(replica) = self.replica() {
                 return Ok(replica);
             }
-            if matches!(service, Service::Raft) && matches!(*changes.borrow(), State::Empty) {
+            if matches!(service, Service::Raft(_)) && matches!(*changes.borrow(), State::Empty) {
                 self.state.send_replace(State::Called);
             }
             changes.changed().await.map_err(io::Error::other)?;
@@ -154,6 +164,7 @@ impl Supervisor {
             State::Empty | State::Founding | State::Called | State::Failed(_) => Ok(None),
             State::Waiting(waiting) => Ok(Some(waiting.0)),
             State::Running(replica) => Ok(Some(Disk {
+                id: replica.store.id(),
                 cluster: replica.store.cluster,
                 vote: replica.store.log.vote(),
                 log: replica.last_log(),
@@ -161,6 +172,7 @@ impl Supervisor {
                 seal: replica.store.seal_state(),
                 may_be_restored: true,
                 is_intact: replica.last_log() >= replica.owed,
+                is_behind: false,
                 is_running: self.has_leaders_floor(),
             })),
         }
@@ -283,6 +295,9 @@ async fn serve_term(
     if let Some(store) = &store {
         let disk = read_disk(life, store.clone()).await?;
         (log, is_intact) = (disk.log, disk.is_intact);
+        if disk.seal == Seal::Whole {
+            supervisor.store_id.lock().replace(disk.id);
+        }
         if !life.has_joined() && supervisor.floor().is_none() {
             life.set_cluster(store.cluster.id);
         }
@@ -314,7 +329,8 @@ async fn serve_term(
             return Err(io::Error::other("it belongs to another cluster"));
         }
         Source::Alone => {
-            store.restart_alone(floor.cluster, floor.vote, RaftNode::of(&life.config.me)).await?
+            store.restart_alone(floor.cluster, floor.vote, RaftNode::of(&life.config.me)).await?;
+            supervisor.store_id.lock().replace(store.id());
         }
         Source::Leader | Source::Peers => store.follow(floor.cluster).await?,
     }
@@ -329,9 +345,9 @@ async fn serve_term(
         why = replica.follow_leader() => Err(why),
         why = replica.store.damage() => Err(why),
         Err(why) = replica.keep_sealed() => Err(why),
-        address = find_successor(life), if !replica.is_interim() => replica.store.give_up().await.and(Err(io::Error::other(format!(
-            "it was given up, and the cluster has been started again at {address}. Both may have saved results since"
-        )))),
+        address = find_successor(life), if !replica.is_interim() => {
+            replica.store.give_up().await.and(Err(io::Error::other(given_up_for(&address))))
+        }
         () = duties => Ok(()),
         Err(why) = replica.stand_when_eligible() => Err(why),
         () = replica.dismissed(!is_new) => Ok(()),
@@ -345,6 +361,12 @@ async fn serve_term(
     blocking(move || Ok(Store::remove(&folder)?)).await
 }
 
+fn given_up_for(address: &str) -> String {
+    format!(
+        "it was given up, and the cluster has been started again at {address}. Both may have saved results since"
+    )
+}
+
 async fn until_floor(
     life: &Arc<Life>,
     supervisor: &Supervisor,
@@ -355,13 +377,15 @@ async fn until_floor(
         if let Some(store) =
             store.filter(|store| store.seal_state() == Seal::Whole && supervisor.group.is_none())
         {
-            find_successor(life).await;
+            let address = find_successor(life).await;
             supervisor.state.send_modify(|state| {
                 if let State::Waiting(waiting) = state {
                     waiting.0.seal = Seal::GivenUp;
                 }
             });
             store.give_up().await?;
+            let folder = supervisor.folder(life);
+            tracing::error!("the store in {} is not used: {}", folder.display(), given_up_for(&address));
         }
         std::future::pending().await
     };
@@ -374,7 +398,7 @@ async fn until_floor(
 }
 
 async fn read_disk(life: &Life, store: Store) -> io::Result<Disk> {
-    let (seal, may_be_restored) = (store.seal_state(), store.may_be_restored().await?);
+    let (id, seal, may_be_restored) = (store.id(), store.seal_state(), store.may_be_restored().await?);
     let Store { cluster, mut log, mut machine, .. } = store;
     let state = log.get_log_state().await?;
     if state.last_purged_log_id > machine.applied() {
@@ -386,8 +410,9 @@ async fn read_disk(life: &Life, store: Store) -> io::Result<Disk> {
         StorageHelper::new(&mut log, &mut machine).get_membership().await.map_err(io::Error::other)?;
     let (last, raft_membership) =
         (state.last_log_id.max(machine.applied()), (**raft_nodes.effective()).clone());
-    let vote = log.vote();
+    let (vote, noted) = (log.vote(), life.notes.synced(cluster.id));
     Ok(Disk {
+        id,
         cluster,
         vote,
         log: last,
@@ -395,7 +420,8 @@ async fn read_disk(life: &Life, store: Store) -> io::Result<Disk> {
         seal,
         may_be_restored,
         is_running: false,
-        is_intact: seal == Seal::Whole && life.notes.vouch_for(cluster.id, last),
+        is_intact: seal == Seal::Whole && noted.is_some() && last >= noted,
+        is_behind: last < noted,
     })
 }
 
@@ -418,7 +444,8 @@ async fn start(
     let raft = Raft::new(life.raft_node, config.into(), dialer, store.log.clone(), store.machine.clone());
     let raft = raft.await.map_err(io::Error::other)?;
     if founds {
-        store.seal().await?;
+        store.seal(StoreId::made_by(&life.config.me)).await?;
+        supervisor.store_id.lock().replace(store.id());
         let raft_nodes = BTreeMap::from([(life.raft_node, RaftNode::of(&life.config.me))]);
         raft.initialize(raft_nodes).await.map_err(io::Error::other)?;
     }
@@ -466,11 +493,12 @@ impl Replica {
         while !self.has_caught_up() {
             changes.changed().await.map_err(io::Error::other)?;
         }
-        if self.store.seal_state() != Seal::Whole {
-            self.store.seal().await?;
-        }
         let (run, mut has_failed): (u64, _) = (rand::random(), false);
         loop {
+            if let Some(id) = self.id_to_seal() {
+                self.store.seal(id).await?;
+                self.supervisor.store_id.lock().replace(id);
+            }
             let voters_changed_at = self.raft_membership().log_id().map_or(0, |id| id.index);
             let marked = self.store.mark(&format!("{run:016x}-{voters_changed_at}")).await;
             if self.store.is_deleted().await {

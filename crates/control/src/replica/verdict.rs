@@ -184,6 +184,10 @@ impl Answers<'_> {
                 .iter()
                 .map(|it| it.to_string())
                 .collect(),
+            // With no list, only its machine can say so, and only until that starts again.
+            _ if is_alone && disk.is_behind && !self.lists_all && self.lists_no_other() => {
+                vec!["any node that joined later".into()]
+            }
             lacks_copies if is_alone && (lacks_copies || !disk.is_intact) => silent,
             _ => Vec::new(),
         }
@@ -246,6 +250,7 @@ impl Answers<'_> {
             Some(Seal::Whole) => "has its store",
             Some(Seal::Copied) => "has a copy",
             Some(Seal::GivenUp) => "has a store that was given up for a cluster that may have later results",
+            Some(Seal::Replaced) => "has a store from before its name ran on another",
             Some(Seal::Missing) => "has not caught up",
             None if self.has_answered(voter) => "has no store",
             None => "does not answer",
@@ -315,6 +320,10 @@ impl Answers<'_> {
 
     fn silent_addresses(&self) -> Vec<&String> {
         self.listed.iter().filter(|address| !self.all.contains_key(*address)).collect()
+    }
+
+    fn lists_no_other(&self) -> bool {
+        self.listed.iter().all(|address| self.all.get(address).is_some_and(|it| it.peer == self.me.peer))
     }
 
     fn has_all_that_was_seen(&self, disk: &Disk) -> bool {

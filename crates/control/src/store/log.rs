@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use super::checked::commit_twice;
 use super::seal::FileId;
 use super::{ClusterId, FORMAT, Fallible, Lineage, Notes, blocking, decode, encode};
-use crate::command::{Entry, LogId, Types, Vote, size_of};
+use crate::command::{Entry, LogId, StoreId, Types, Vote, size_of};
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
 pub(super) const FACTS: TableDefinition<&str, &[u8]> = TableDefinition::new("facts");
@@ -135,6 +135,10 @@ impl Log {
 
     pub(super) fn sealed(&self) -> Fallible<Option<FileId>> {
         fact(&self.file, "seal")
+    }
+
+    pub(super) fn store_id(&self) -> Fallible<StoreId> {
+        Ok(fact(&self.file, "store")?.unwrap_or_default())
     }
 
     pub(super) fn is_given_up(&self) -> Fallible<bool> {

@@ -35,11 +35,11 @@ pub use seal::{ClusterId, Lineage, Seal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::command::Command;
+use crate::command::{Command, StoreId};
 use crate::roster::Roster;
 
 /// The version of the stored format. A release opens every earlier one.
-pub const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 5;
 
 /// The disk that one stored byte can take: the log and the state, each rounded up to a power of two.
 pub const DISK_PER_BYTE: u64 = 4;
@@ -60,7 +60,8 @@ pub struct Store {
     pub log: Log,
     pub machine: Machine,
     pub folder: PathBuf,
-    seal: Arc<Mutex<Seal>>,
+    /// With the id that it was last sealed under.
+    seal: Arc<Mutex<(Seal, StoreId)>>,
     alarm: Alarm,
     /// The two that are open, whatever their paths now lead to.
     files: Arc<[File; 2]>,
@@ -77,7 +78,7 @@ impl Store {
                 seal::unstamp(folder)?;
             }
             let ((log, cluster), machine) = (Log::open(log)?, Machine::open(state)?);
-            let seal = Arc::new(seal::check(folder, &log)?.into());
+            let seal = Arc::new((seal::check(folder, &log)?, log.store_id()?).into());
             Ok(Self {
                 cluster,
                 log,
@@ -141,7 +142,7 @@ impl Store {
             log,
             machine,
             folder: folder.to_owned(),
-            seal: Arc::new(Seal::Missing.into()),
+            seal: Arc::new((Seal::Missing, StoreId::default()).into()),
             alarm,
             files,
         })

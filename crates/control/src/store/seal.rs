@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::log::Change;
 use super::{Fallible, LOG_FILE, Log, Store, blocking, encode, write_whole};
-use crate::command::{Entry, LogId, RaftNode, Vote};
+use crate::command::{Entry, LogId, RaftNode, StoreId, Vote};
 
 /// An empty file that is never written. A copy over the store keeps the log's inode, but changes this one's ctime.
 const STAMP_FILE: &str = "stamp";
@@ -85,15 +85,21 @@ pub enum Seal {
     Copied,
     /// Its node has met a cluster that went on without it.
     GivenUp,
+    /// Its name has had another store since. Only other nodes' logs can show that.
+    Replaced,
 }
 
 impl Store {
     pub fn seal_state(&self) -> Seal {
-        *self.seal.lock()
+        self.seal.lock().0
     }
 
-    pub async fn seal(&self) -> io::Result<()> {
-        self.seal_with(Vec::new()).await
+    pub fn id(&self) -> StoreId {
+        self.seal.lock().1
+    }
+
+    pub async fn seal(&self, id: StoreId) -> io::Result<()> {
+        self.seal_with(id, Vec::new()).await
     }
 
     /// `chmod` and `chown` change the stamp too, and a store that is open has lost nothing by that.
@@ -157,7 +163,7 @@ impl Store {
 
     /// It is no witness from now on, until a leader has brought it up to date.
     pub async fn give_up(&self) -> io::Result<()> {
-        *self.seal.lock() = Seal::GivenUp;
+        self.seal.lock().0 = Seal::GivenUp;
         self.log.write_all(vec![Change::Fact("given up", Some(Vec::new()))]).await
     }
 
@@ -166,27 +172,29 @@ impl Store {
         let mut changes = facts_of(cluster)?;
         changes.push(Change::Fact("seal", None));
         self.log.write_all(changes).await?;
-        (self.cluster, *self.seal.lock()) = (cluster, Seal::Missing);
+        (self.cluster, self.seal.lock().0) = (cluster, Seal::Missing);
         Ok(())
     }
 
     /// In one commit, makes this the store of a new cluster with the same log, whose only voter is `me`.
     pub async fn restart_alone(&mut self, cluster: Lineage, vote: Vote, me: RaftNode) -> io::Result<()> {
         let (last, raft_node) = (cluster.origin.map(|(_, last)| last), vote.leader_id.node_id);
+        let store = me.store;
         let voters = Membership::new(vec![[raft_node].into()], BTreeMap::from([(raft_node, me)]));
         let id = LogId::new(vote.leader_id, last.next_index());
         let mut changes = facts_of(cluster)?;
         // A copy of a running store can hold a state that is ahead of its log.
         changes.extend(last.filter(|last| self.machine.applied() == Some(*last)).map(Change::Purge));
         changes.push(Change::Append(vec![Entry::new_membership(id, voters.map_err(io::Error::other)?)]));
-        self.seal_with(changes).await?;
+        self.seal_with(store, changes).await?;
         self.cluster = cluster;
         Ok(())
     }
 
-    async fn seal_with(&self, mut changes: Vec<Change>) -> io::Result<()> {
+    async fn seal_with(&self, id: StoreId, mut changes: Vec<Change>) -> io::Result<()> {
         let folder = self.folder.clone();
-        let file = blocking(move || encode(&file_id(&folder)?)).await?;
+        let (file, fact) = blocking(move || Ok((encode(&file_id(&folder)?)?, encode(&id)?))).await?;
+        changes.push(Change::Fact("store", Some(fact)));
         changes.extend([Change::Fact("seal", Some(file)), Change::Fact("given up", None)]);
         self.log.write_all(changes).await?;
         let folder = self.folder.clone();
@@ -196,7 +204,7 @@ impl Store {
             Ok(stamp(&folder)?)
         })
         .await?;
-        *self.seal.lock() = Seal::Whole;
+        *self.seal.lock() = (Seal::Whole, id);
         Ok(())
     }
 }

@@ -14,7 +14,7 @@ use redb::Database;
 use tempfile::TempDir;
 
 use super::*;
-use crate::command::{Command, Effect, Entry, LogId, Request, Types, Vote, Work, size_of};
+use crate::command::{Command, Effect, Entry, LogId, Request, StoreId, Types, Vote, Work, size_of};
 
 const CLUSTER: Lineage = Lineage::first(1);
 
@@ -41,7 +41,7 @@ async fn an_earlier_releases_log_is_a_copy_only_beside_a_later_releases_stamp() 
         let folder = TempDir::new().unwrap();
         let path = folder.path().join("store");
         let store = Store::create(&path, CLUSTER).unwrap();
-        store.seal().await.unwrap();
+        store.seal(StoreId(1)).await.unwrap();
         store.mark("later").await.unwrap();
         drop(store);
         let file = Database::open(path.join(LOG_FILE)).unwrap();
@@ -70,7 +70,7 @@ async fn a_seal_leaves_no_second_mark() {
     for name in ["mark-own", "mark-copied"] {
         fs::write(path.join(name), "").unwrap();
     }
-    store.seal().await.unwrap();
+    store.seal(StoreId(1)).await.unwrap();
     drop(store);
     assert_eq!(Store::open(&path).unwrap().unwrap().seal_state(), Seal::Whole);
 }

@@ -4,7 +4,8 @@ use hopstep_protocol::PeerId;
 use openraft::Membership;
 
 use super::*;
-use crate::command::{LogId, RaftMembership, RaftNode};
+use crate::command::{LogId, RaftMembership, RaftNode, StoreId};
+use crate::replica::store_ids::unseal_replaced;
 use crate::store::Lineage;
 
 const CLUSTER: Lineage = Lineage::first(1);
@@ -51,12 +52,14 @@ impl Voter {
 
     fn status(self, place: usize, raft_membership: &RaftMembership) -> ReplicaStatus {
         let disk = self.store().map(|(seal, log)| Disk {
+            id: StoreId(1),
             cluster: CLUSTER,
             vote: Some(Vote::new(log, 1)),
             log: Some(LogId::new(Vote::new(log, 1).leader_id, log)),
             raft_membership: raft_membership.clone(),
             seal,
             may_be_restored: true,
+            is_behind: false,
             is_running: matches!(self, RanOn(_)),
             is_intact: matches!(self, RanOn(_) | Noted(_)),
         });
@@ -148,7 +151,8 @@ fn check(voters: &[Voter], raft_membership: &RaftMembership) {
 }
 
 fn group_of(count: usize) -> RaftMembership {
-    let raft_node = |name: String| (raft_id_of(&name), RaftNode { address: name.clone(), name });
+    let raft_node =
+        |name: String| (raft_id_of(&name), RaftNode { address: name.clone(), name, store: StoreId(1) });
     let raft_nodes: BTreeMap<_, _> = (0..count).map(name).map(raft_node).collect();
     RaftMembership::new(
         None,
@@ -218,5 +222,21 @@ fn a_majoritys_token_acts_only_while_all_the_others_answer() {
             all.first_entry().unwrap().get_mut().accepted = vec![wait.token];
             assert_eq!(matches!(verdicts(&all, &[])[0], Verdict::Restart { .. }), answering >= answered);
         }
+    }
+}
+
+#[test]
+fn a_store_that_was_replaced_counts_as_an_empty_disk() {
+    let carries_on = |voters: &[Voter]| {
+        let statuses = voters.iter().enumerate().map(|(at, it)| (name(at), it.status(at, &group_of(3))));
+        let mut all = BTreeMap::from_iter(statuses);
+        all.get_mut("n0").unwrap().disk.as_mut().unwrap().id = StoreId(2);
+        unseal_replaced(&mut all, CLUSTER.id);
+        verdicts(&all, &[]).iter().any(|it| matches!(it, Verdict::CarryOn { .. }))
+    };
+    for replaced in [Noted(OLD), RanOn(OLD)] {
+        assert!(!carries_on(&[replaced, RanOn(NEW)]));
+        assert!(!carries_on(&[replaced, RanOn(NEW), Empty]));
+        assert!(carries_on(&[replaced, RanOn(NEW), Noted(NEW)]));
     }
 }

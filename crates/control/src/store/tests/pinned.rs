@@ -115,7 +115,8 @@ fn entries() -> Vec<Entry> {
         Command::Forget(4),
     ];
     let at = |index| LogId::new(Vote::new(34, 35).leader_id, index);
-    let voters = BTreeMap::from([(35, RaftNode::of(&member("n0", NODE)))]);
+    let voter = RaftNode { store: StoreId(0), ..RaftNode::of(&member("n0", NODE)) };
+    let voters = BTreeMap::from([(35, voter)]);
     let first = Entry::new_membership(at(0), Membership::new(vec![[35].into()], voters).unwrap());
     let rest = (2..).zip(commands).map(|(index, command)| Entry::new_normal(at(index), command));
     [first, Entry::new_blank(at(1))].into_iter().chain(rest).collect()
@@ -141,4 +142,12 @@ async fn entries_and_rows_have_the_bytes_that_are_on_users_disks() {
         rows.iter().map(|(key, value)| format!("row {} {} {}", key[0] as char, hex(&key[1..]), hex(value))),
     );
     assert!(lines.iter().eq(PINNED.lines()), "they are now:\n{}\n", lines.join("\n"));
+}
+
+#[test]
+fn a_stores_id_follows_its_address() {
+    let (voter, bytes) =
+        (RaftNode { name: "n0".into(), address: "a:1".into(), store: StoreId(42) }, b"\x02n0\x06a:1\x002a");
+    assert_eq!(encode(&voter).unwrap(), bytes);
+    assert_eq!(decode::<RaftNode>(bytes).unwrap(), voter);
 }
