@@ -130,6 +130,12 @@ pub enum Error {
     #[error("cannot join: {0}")]
     Refused(String),
     #[error(
+        "cannot join: the cluster at {address} was started again from an older log than the one in {}, which may hold \
+         the only copy of some results. To join without them, give this node another data folder",
+        path.display()
+    )]
+    LeftBehind { address: String, path: PathBuf },
+    #[error(
         "a restored folder starts a new cluster, but another node is in one or is starting one: stop the others, and \
          give them empty data folders"
     )]

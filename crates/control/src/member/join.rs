@@ -10,12 +10,12 @@ use rand::seq::SliceRandom;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval_at, sleep, timeout};
 
-use crate::Error;
 use crate::life::Life;
 use crate::replica::{Source, Supervisor};
 use crate::serve::HOLD_JOIN_FOR;
 use crate::store::Seal;
 use crate::wire::{Backoff, Joiner, Purpose, Welcome, within};
+use crate::{Error, STORE};
 
 /// This many addresses of each list are asked again and again. The others take turns, as many at a time.
 const FIRST_ADDRESSES: usize = 8;
@@ -98,7 +98,13 @@ pub async fn join(life: &Arc<Life>, has_store: bool) -> Result<(), Error> {
             Err(why @ Error::Refused(_)) if is_first && is_named(life, &address) && named == 1 => {
                 return Err(why);
             }
-            Err(why @ Error::Refused(_)) => {
+            // The others on its list may have been left behind too, and would then never answer.
+            Err(why @ Error::LeftBehind { .. }) if is_named(life, &address) => {
+                let giving_up = life.supervisor.give_up(&address).await;
+                giving_up.map_err(|why| Error::Store { path: life.path(STORE), why })?;
+                return Err(why);
+            }
+            Err(why @ (Error::Refused(_) | Error::LeftBehind { .. })) => {
                 named -= usize::from(is_first && is_named(life, &address));
                 tracing::warn!("{why}");
                 contacts.push(address);
@@ -150,11 +156,9 @@ async fn keep_asking(
                 "{address} is in another cluster than the one whose files are in {}",
                 life.path("").display()
             ))),
-            Ok(Welcome::LeftBehind) => Some(Error::Refused(format!(
-                "the cluster at {address} was started again from an older log than the one in {}, which may hold \
-                 the only copy of some results. To join without them, give this node another data folder",
-                life.path("").display()
-            ))),
+            Ok(Welcome::LeftBehind) => {
+                Some(Error::LeftBehind { address: address.clone(), path: life.path("") })
+            }
             Ok(Welcome::Unreachable(why)) => {
                 if !std::mem::replace(&mut has_explained, true) {
                     let address = &life.config.me.address;

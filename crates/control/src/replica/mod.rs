@@ -25,12 +25,14 @@ mod spread;
 mod store_ids;
 mod successor;
 mod supervisor;
+mod thaw;
 mod verdict;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 pub use founding::{found_restored, founds};
 use hopstep_protocol::PeerId;
@@ -76,6 +78,8 @@ pub struct Replica {
     backups: backups::Backups,
     clock: clock::Clock,
     began: Instant,
+    /// When it last knew that it had missed nothing, by `boot_time`.
+    awake_at: watch::Sender<Duration>,
     stopped: watch::Sender<bool>,
 }
 

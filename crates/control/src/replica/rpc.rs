@@ -54,7 +54,9 @@ enum Appended {
 impl Replica {
     pub(super) async fn answer_raft(&self, mut connection: Connection) -> io::Result<()> {
         loop {
-            match connection.recv_aloud().await? {
+            let call = connection.recv_aloud().await?;
+            self.until_awake().await;
+            match call {
                 Call::Append(request) => {
                     let answer = match self.raft.append_entries(request).await.map_err(io::Error::other)? {
                         Ok(last) => Appended::UpTo(last),

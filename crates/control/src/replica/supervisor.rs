@@ -22,7 +22,7 @@ use crate::interim::GroupId;
 use crate::life::Life;
 use crate::store::{Lineage, Seal, Store, blocking};
 use crate::wire::{Disk, Floor, Service};
-use crate::{Error, Event, INTERIM, STORE};
+use crate::{Error, Event, INTERIM, STORE, boot_time};
 
 const REOPEN_AFTER: Duration = Duration::from_secs(2);
 const CHECK_SEAL_EVERY: Duration = Duration::from_secs(1);
@@ -173,7 +173,7 @@ impl Supervisor {
                 may_be_restored: true,
                 is_intact: replica.last_log() >= replica.owed,
                 is_behind: false,
-                is_running: self.has_leaders_floor(),
+                is_running: self.has_leaders_floor() && !replica.has_slept(),
             })),
         }
     }
@@ -240,6 +240,22 @@ impl Supervisor {
         fits && now.number == opening
     }
 
+    /// Records that the cluster at this address has gone on without the store, if that is sealed.
+    pub async fn give_up(&self, address: &str) -> io::Result<()> {
+        let Some(store) = self.store().filter(|it| it.seal_state() == Seal::Whole) else { return Ok(()) };
+        self.state.send_modify(|state| {
+            if let State::Waiting(waiting) = state {
+                waiting.0.seal = Seal::GivenUp;
+            }
+        });
+        tracing::error!(
+            "the store in {} is not used: it was given up, and the cluster has been started again at {address}. \
+             Both may have saved results since",
+            store.folder.display()
+        );
+        store.give_up().await
+    }
+
     fn forget_floor(&self) {
         self.opening.send_modify(|opening| *opening = Opening { number: opening.number + 1, floor: None });
     }
@@ -266,7 +282,14 @@ pub async fn hold_post(
         let ending = serve_term(&life, &supervisor, store.take(), founds).await;
         supervisor.forget_floor();
         match ending {
-            Ok(()) => drop(supervisor.state.send_replace(State::Empty)),
+            Ok(Ending::Dismissed) => drop(supervisor.state.send_replace(State::Empty)),
+            Ok(Ending::Overslept) => {
+                tracing::warn!(
+                    "this node stood still, as did each voter that answers, so it goes on as after a restart"
+                );
+                supervisor.vacate();
+                tokio::time::sleep(REOPEN_AFTER).await;
+            }
             Err(why) if founds && !life.has_joined() => {
                 return life.tell(Event::Failed(Error::Store { path, why }));
             }
@@ -280,13 +303,18 @@ pub async fn hold_post(
     }
 }
 
-/// Runs a replica until it is dismissed or its disk fails.
+enum Ending {
+    Dismissed,
+    Overslept,
+}
+
+/// Runs a replica on one opening of its store. It fails if the disk does.
 async fn serve_term(
     life: &Arc<Life>,
     supervisor: &Arc<Supervisor>,
     store: Option<Store>,
     founds: bool,
-) -> io::Result<()> {
+) -> io::Result<Ending> {
     let (folder, has_peers) = (supervisor.folder(life), life.has_fellow_voters());
     let store =
         blocking(move || Ok(store.map_or_else(|| Store::open_sound(&folder, has_peers), |it| Ok(Some(it)))?))
@@ -346,25 +374,22 @@ async fn serve_term(
         why = replica.store.damage() => Err(why),
         Err(why) = replica.keep_sealed() => Err(why),
         address = find_successor(life), if !replica.is_interim() => {
-            replica.store.give_up().await.and(Err(io::Error::other(given_up_for(&address))))
+            supervisor.give_up(&address).await.and(Err(io::Error::other("it was given up")))
         }
-        () = duties => Ok(()),
+        () = duties => Ok(Ending::Dismissed),
+        () = replica.until_overslept(), if !replica.is_interim() => Ok(Ending::Overslept),
         Err(why) = replica.stand_when_eligible() => Err(why),
-        () = replica.dismissed(!is_new) => Ok(()),
+        () = replica.dismissed(!is_new) => Ok(Ending::Dismissed),
     };
     replica.stop().await?;
-    ending?;
+    if !matches!(ending, Ok(Ending::Dismissed)) {
+        return ending;
+    }
     if supervisor.group.is_none() {
         life.notes.forget()?;
     }
     let folder = supervisor.folder(life);
-    blocking(move || Ok(Store::remove(&folder)?)).await
-}
-
-fn given_up_for(address: &str) -> String {
-    format!(
-        "it was given up, and the cluster has been started again at {address}. Both may have saved results since"
-    )
+    blocking(move || Ok(Store::remove(&folder)?)).await.and(ending)
 }
 
 async fn until_floor(
@@ -374,18 +399,8 @@ async fn until_floor(
 ) -> io::Result<(Floor, Source)> {
     let mut openings = supervisor.opening.subscribe();
     let giving_up = async {
-        if let Some(store) =
-            store.filter(|store| store.seal_state() == Seal::Whole && supervisor.group.is_none())
-        {
-            let address = find_successor(life).await;
-            supervisor.state.send_modify(|state| {
-                if let State::Waiting(waiting) = state {
-                    waiting.0.seal = Seal::GivenUp;
-                }
-            });
-            store.give_up().await?;
-            let folder = supervisor.folder(life);
-            tracing::error!("the store in {} is not used: {}", folder.display(), given_up_for(&address));
+        if store.is_some_and(|store| store.seal_state() == Seal::Whole) && supervisor.group.is_none() {
+            supervisor.give_up(&find_successor(life).await).await?;
         }
         std::future::pending().await
     };
@@ -466,6 +481,7 @@ async fn start(
         backups: Default::default(),
         clock: Default::default(),
         began: tokio::time::Instant::now(),
+        awake_at: watch::Sender::new(boot_time()),
         stopped: watch::Sender::default(),
     }))
 }

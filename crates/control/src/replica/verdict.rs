@@ -2,7 +2,8 @@
 //!
 //! Only a sealed store is a witness. An empty disk may be that of a voter that has handed on its vote, and a copy may
 //! be of any age, so neither shows that no later entry was acknowledged. A disk that was rolled back in place
-//! still looks sealed, so every voter must answer, unless a majority is known to be intact and one of them never stopped.
+//! still looks sealed, so every voter must show a store, unless a majority is known to be intact and one of them never
+//! stopped. The store that a voter has lost may be the only one to know that the cluster was started again.
 
 #[cfg(test)]
 mod tests;
@@ -147,7 +148,7 @@ impl Answers<'_> {
     fn newest_of_sealed_majority(&self) -> Option<&Disk> {
         let sealed = || self.disks().filter(|(_, disk)| disk.seal == Seal::Whole);
         let voters = &sealed().max_by_key(|(_, disk)| disk.log)?.1.raft_membership;
-        let sealed_of = |voter| self.disks_of(voter).filter(|disk| disk.seal == Seal::Whole);
+        let sealed_of = |voter| self.sealed_of(voter);
         let newest = voters.voter_ids().flat_map(sealed_of).max_by_key(|disk| disk.log)?;
         let has_majority = is_majority(voters, |voter| sealed_of(voter).next().is_some());
         (has_majority && self.has_all_that_was_seen(newest)).then_some(newest)
@@ -158,7 +159,7 @@ impl Answers<'_> {
         if !self.awaited_by_only_voter(newest).is_empty() {
             return None;
         }
-        let have_all_answered = self.silent_voters(newest).is_empty();
+        let have_all_answered = self.missing_voters(newest).is_empty() && self.ahead_of(newest).is_none();
         // A disk from when there were fewer voters must not settle it alone.
         let is_everybody = voters.voter_ids().count() >= MOST_VOTERS || self.silent_addresses().is_empty();
         let patience = if have_all_answered && is_everybody { Duration::ZERO } else { PATIENCE };
@@ -168,10 +169,23 @@ impl Answers<'_> {
 
     /// A majority that is intact has every acknowledged entry. One that stopped as a whole may have been given up.
     fn has_run_on(&self, newest: &Disk) -> bool {
-        let voters = &newest.raft_membership;
-        let sealed = |voter| self.disks_of(voter).filter(|disk| disk.seal == Seal::Whole);
-        voters.voter_ids().flat_map(sealed).any(|disk| disk.is_running)
-            && is_majority(voters, |voter| sealed(voter).any(|disk| disk.is_intact))
+        let mut sealed = newest.raft_membership.voter_ids().flat_map(|voter| self.sealed_of(voter));
+        sealed.any(|disk| disk.is_running) && self.has_intact_majority(newest)
+    }
+
+    fn has_intact_majority(&self, newest: &Disk) -> bool {
+        is_majority(&newest.raft_membership, |voter| self.sealed_of(voter).any(|disk| disk.is_intact))
+    }
+
+    /// A voter whose store is no witness, but has later entries than those that are. If one of those was rolled back,
+    /// the entries may have been acknowledged, and a leader would write over them.
+    fn ahead_of(&self, newest: &Disk) -> Option<&String> {
+        let is_ahead = |(it, disk): &(&ReplicaStatus, &Disk)| {
+            let mut voters = disk.raft_membership.voter_ids().chain(newest.raft_membership.voter_ids());
+            disk.log > newest.log && voters.any(|voter| voter == raft_id_of(&it.name))
+        };
+        let (holder, _) = self.disks().filter(is_ahead).max_by_key(|(_, disk)| disk.log)?;
+        (!self.has_intact_majority(newest)).then_some(&holder.name)
     }
 
     /// An only voter's disk may be from before the cluster grew, and then only its join list says whom to ask.
@@ -201,17 +215,17 @@ impl Answers<'_> {
         let given = || self.ours().flat_map(|it| &it.accepted);
         let names = |without: Option<&[String]>| given().any(|it| *it == token_of(holder, disk, without));
         given().next().is_some()
-            && (names(None) || self.covers_of_silent(disk).iter().any(|it| names(Some(it))))
+            && (names(None) || self.covers_of_missing(disk).iter().any(|it| names(Some(it))))
     }
 
-    /// With a sealed majority, each set of voters that has all the silent ones. Some may have come since the token.
-    fn covers_of_silent(&self, disk: &Disk) -> Vec<Vec<String>> {
+    /// With a sealed majority, each set of voters that has all the missing ones. Some may have come since the token.
+    fn covers_of_missing(&self, disk: &Disk) -> Vec<Vec<String>> {
         if self.newest_of_sealed_majority().is_none() {
             return Vec::new();
         }
         let mut sets = vec![Vec::new()];
         for name in names_of_voters(disk, |_| true) {
-            let lacking = if self.has_answered(raft_id_of(&name)) { sets.clone() } else { Vec::new() };
+            let lacking = if self.shows_store(raft_id_of(&name)) { sets.clone() } else { Vec::new() };
             sets.iter_mut().for_each(|set| set.push(name.clone()));
             sets.extend(lacking);
         }
@@ -222,20 +236,33 @@ impl Answers<'_> {
         let disk = majority.unwrap_or(newest);
         let awaited = majority.map(|disk| self.awaited_by_only_voter(disk)).unwrap_or_default();
         let voters = names_of_voters(disk, |_| true);
-        let missing = if awaited.is_empty() { self.silent_voters(disk) } else { awaited };
-        let token = token_of(holder, newest, majority.map(|_| self.silent_voters(newest)).as_deref());
+        let missing = if awaited.is_empty() { self.missing_voters(disk) } else { awaited };
+        let token = token_of(holder, newest, majority.map(|_| self.missing_voters(newest)).as_deref());
+        let command = format!("hopstep recover --accept-data-loss={token:08x}");
         let notice = match majority {
             None => self.explain(holder, newest),
+            Some(disk)
+                if missing.is_empty()
+                    && let Some(name) = self.ahead_of(disk) =>
+            {
+                format!(
+                    "saving waits for an operator, as {name} has later entries than the other voters, but its store is a copy \
+                 or has not caught up. Start every node that has a store. Then go on from the newest log: {command}"
+                )
+            }
             Some(disk) => {
+                let how = match voters.len() {
+                    1 => "with an empty data folder where a disk is lost",
+                    _ => "each with its own store, as an empty disk cannot say what was saved",
+                };
                 let why = match (voters.len(), self.lacks_copies(disk)) {
                     (1, true) => "the only voter's disk would be the only copy of each new result",
                     (1, false) => "the only voter's disk may be from before others had votes",
                     _ => "most voters had stopped and the others' disks may be old",
                 };
                 format!(
-                    "saving waits for {0}, as {why}. Start {0}, with an empty data folder where a disk is lost. Or go \
-                     on without, and give up any result that is nowhere else: hopstep recover \
-                     --accept-data-loss={token:08x}",
+                    "saving waits for {0}, as {why}. Start {0}, {how}. Or go on without, and give up any result that is \
+                     nowhere else: {command}",
                     in_words(&missing)
                 )
             }
@@ -308,6 +335,18 @@ impl Answers<'_> {
     /// A name answers twice if a copy runs beside its original.
     fn disks_of(&self, voter: RaftNodeId) -> impl Iterator<Item = &Disk> {
         self.disks().filter(move |(it, _)| raft_id_of(&it.name) == voter).map(|(_, disk)| disk)
+    }
+
+    fn sealed_of(&self, voter: RaftNodeId) -> impl Iterator<Item = &Disk> {
+        self.disks_of(voter).filter(|disk| disk.seal == Seal::Whole)
+    }
+
+    fn shows_store(&self, voter: RaftNodeId) -> bool {
+        self.disks_of(voter).any(|disk| !matches!(disk.seal, Seal::GivenUp | Seal::Replaced))
+    }
+
+    fn missing_voters(&self, disk: &Disk) -> Vec<String> {
+        names_of_voters(disk, |voter| !self.shows_store(voter))
     }
 
     fn has_answered(&self, voter: RaftNodeId) -> bool {

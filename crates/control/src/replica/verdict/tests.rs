@@ -95,17 +95,19 @@ fn verdicts(all: &BTreeMap<String, ReplicaStatus>, listed: &[String]) -> Vec<Ver
 
 fn check(voters: &[Voter], raft_membership: &RaftMembership) {
     let listed = Vec::from_iter((0..voters.len()).map(name));
-    let places = |is_silent| (0..voters.len()).filter(move |place| (voters[*place] == Silent) == is_silent);
+    let answering = (0..voters.len()).filter(|place| voters[*place] != Silent);
     let mut all: BTreeMap<_, _> =
-        places(false).map(|at| (name(at), voters[at].status(at, raft_membership))).collect();
-    let silent = Vec::from_iter(places(true).map(name));
+        answering.map(|at| (name(at), voters[at].status(at, raft_membership))).collect();
+    let is_missing = |at: &usize| voters[*at].store().is_none_or(|(seal, _)| seal == Seal::GivenUp);
+    let missing = Vec::from_iter((0..voters.len()).filter(is_missing).map(name));
 
     let stores = || voters.iter().filter_map(|voter| voter.store());
     let sealed = || stores().filter(|(seal, _)| *seal == Seal::Whole).map(|(_, log)| log);
     let (newest, has_majority) = (stores().map(|(_, log)| log).max(), sealed().count() * 2 > voters.len());
     let intact = voters.iter().filter(|voter| matches!(voter, RanOn(_) | Noted(_))).count();
     let has_run_on = voters.iter().any(|voter| matches!(voter, RanOn(_))) && intact * 2 > voters.len();
-    let carries_on = has_majority && (silent.is_empty() || has_run_on);
+    let overwrites_nothing = sealed().max() == newest || intact * 2 > voters.len();
+    let carries_on = has_majority && (missing.is_empty() && overwrites_nothing || has_run_on);
     let is_restored = voters.iter().all(|voter| matches!(voter, Stopped(Seal::Copied, _)));
     let one_restarts = |verdicts: Vec<Verdict>| {
         let acting = Vec::from_iter(verdicts.into_iter().filter(|it| !matches!(it, Verdict::NotMine)));
@@ -125,7 +127,7 @@ fn check(voters: &[Voter], raft_membership: &RaftMembership) {
         // The last voter has come just as a token was given: a lost majority's, or one that names that voter.
         let (chosen, disk) = all.values().find_map(|it| Some((it, it.disk.as_ref()?))).unwrap();
         let late = Vec::from_iter(
-            listed.iter().filter(|it| **it == listed[voters.len() - 1] || silent.contains(it)).cloned(),
+            listed.iter().filter(|it| **it == listed[voters.len() - 1] || missing.contains(it)).cloned(),
         );
         for token in [None, Some(&late[..])].map(|without| token_of(chosen, disk, without)) {
             all.last_entry().unwrap().get_mut().accepted = vec![token];
@@ -139,7 +141,7 @@ fn check(voters: &[Voter], raft_membership: &RaftMembership) {
         let Verdict::Wait { wait: said, .. } = first else { panic!("{voters:?}") };
         let agrees = |it: &Verdict| matches!(it, Verdict::Wait { wait, may_serve, .. } if wait == said && *may_serve == has_majority);
         let speakers = found.iter().filter(|it| matches!(it, Verdict::Wait { is_mine: true, .. })).count();
-        assert!(found.iter().all(agrees) && speakers == 1 && said.missing == silent, "{voters:?}");
+        assert!(found.iter().all(agrees) && speakers == 1 && said.missing == missing, "{voters:?}");
 
         all.first_entry().unwrap().get_mut().accepted = vec![said.token ^ 1];
         assert!(verdicts(&all, &listed).iter().all(agrees), "{voters:?}");
