@@ -15,7 +15,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from test_missing_voters import nodes_that_run_tasks
+from test_missing_voters import go_on, nodes_that_run_tasks
 
 import hopstep
 from support import PATIENCE, eventually, run_hopstep
@@ -89,6 +89,8 @@ def cut_power(machines, draw, snapshots):
         machines.wipe(*late)
         snapshots.clear()
     machines.start(*late)
+    if ending == "wiped":
+        go_on(machines, *sorted(late))
 
 
 def main(folder, seed, rounds):

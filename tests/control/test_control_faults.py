@@ -59,6 +59,9 @@ def test_jobs_and_results_outlast_a_crash_of_all_that_takes_two_disks(make_clust
     hopstep.shutdown()
 
     cluster.restart()
+    waits = status(cluster)["saving_waits"]
+    assert waits["missing"] == sorted(wiped)
+    run_hopstep(*waits["command"].split()[1:], cluster=cluster)
     hopstep.init(cluster.file, node=wiped[0])
     gate.touch()
     assert [hopstep.job(job.id).result(timeout=30) for job in jobs] == values

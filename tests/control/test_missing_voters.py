@@ -152,9 +152,14 @@ def test_tasks_run_through_the_wait_and_its_end(make_machines, tmp_path, capfd, 
         assert not wait([submitting], timeout=1).done
         if ending == "the token":
             go_on(machines, "n3", "n4")
+        elif ending == "with empty disks":
+            machines.wipe("n3", "n4")
+            machines.start("n3", "n4")
+            waiting(machines, "n3", "n4")
+            machines.hear("n0", "answers without its store")
+            assert not submitting.done()
+            go_on(machines, "n3", "n4")
         else:
-            if ending == "with empty disks":
-                machines.wipe("n3", "n4")
             machines.start("n3")
             waiting(machines, "n4")
             assert not submitting.done()

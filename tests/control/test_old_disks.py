@@ -220,6 +220,7 @@ def test_one_disk_confirms_nothing_if_the_others_stop_as_a_token_acts(make_machi
     machines.kill()
     machines.wipe("n0")
     machines.start(*machines.names)
+    go_on(machines, "n0")
     assert machines.order("paid") == first
 
 
@@ -239,6 +240,7 @@ def test_a_majority_that_was_given_up_as_the_notice_says_saves_nothing(make_mach
     machines.kill()
     machines.wipe("n0")
     machines.start(*machines.names)
+    go_on(machines, "n0")
     assert machines.order("paid", "n1") == first
 
 

@@ -13,11 +13,13 @@ import time
 import uuid
 
 import pytest
+from test_missing_voters import go_on
 
 import hopstep
 from hopstep.exceptions import GetTimeoutError
 from support import HOPSTEP, PATIENCE, eventually, examples, run_hopstep, run_script
 from support.machines import connected, order
+from support.proxied_links import Links
 
 WAITS = "waiting for a majority of the voters with their own stores|no other node is left to ask"
 TOKEN = r"--accept-data-loss=[0-9a-f]{8}"
@@ -82,6 +84,7 @@ def test_a_wiped_founder_starts_no_second_cluster(make_machines, late):
     machines.start("n0", options=("--found",))
     machines.hear("n0", "waiting|is serving")
     machines.start(*(["n1", "n2"] if late else ["n2"]))
+    go_on(machines, "n0")
     assert machines.order("paid", "n0") == result
 
 
@@ -96,6 +99,7 @@ def test_a_wiped_founder_waits_for_every_listed_node_however_late(make_machines)
     time.sleep(20)
     assert "serving" not in machines.hear("n0", "(?s).*")[0]
     machines.start("n1", "n2")
+    go_on(machines, "n0")
     assert machines.order("paid") == result
 
 
@@ -119,6 +123,7 @@ def test_a_wiped_founder_with_no_join_list_waits_for_peers_that_are_down(make_ma
     machines.start("n0", options=("--found",))
     assert "serving" not in machines.hear("n0", "is serving|so it founds no cluster")[0]
     machines.start("n1", "n2")
+    go_on(machines, "n0")
     assert machines.order("paid", "n0") == result
 
 
@@ -250,6 +255,7 @@ def test_a_store_that_is_emptied_under_its_node_does_not_vote_at_once(make_machi
     limit_files(lagging, -1)
     machines.hear(lagging, f"({WAITS}).*{leader} does not answer")
     machines.start(leader)
+    go_on(machines, emptied)
     assert machines.order("paid", leader) == result
 
 
@@ -398,6 +404,7 @@ def test_a_store_that_is_put_back_under_a_running_node_is_kept(make_machines, tm
     machines.kill()
     machines.wipe("n2")
     machines.start("n0", "n1", "n2")
+    go_on(machines, "n2")
     assert machines.order("paid") == result
 
 
@@ -477,26 +484,26 @@ def test_a_store_with_results_that_were_given_up_is_refused_and_kept(make_machin
 
 
 def test_a_majority_that_was_given_up_stops_when_its_successor_is_back(make_machines):
-    machines = make_machines(3)
-    machines.found()
-    machines.signal(signal.SIGSTOP, "n1", "n2")
-    machines.kill("n0")
-    machines.start("n0")
-    accept = machines.hear("n0", TOKEN)[0]
-    machines.kill("n0")
-    machines.start("n0", options=(accept,))
-    result = machines.order("paid", "n0")
-    machines.kill("n0")
-    # They never stopped, so they wait for nobody.
-    machines.signal(signal.SIGCONT, "n1", "n2")
-    assert machines.order("paid") != result
-    machines.start("n0")
-    for name in ("n1", "n2"):
-        machines.hear(name, "it was given up")
-    assert machines.order("paid", "n0") == result
-    for name in ("n1", "n2"):
-        machines.hear(name, "cannot join.*may hold the only copy")
-        assert machines.store(name).exists()
+    machines, old = make_machines(3), ("n1", "n2")
+    with contextlib.closing(Links(machines)) as links:
+        links.found()
+        for name in old:
+            links.cut("n0", name)
+        machines.kill("n0")
+        links.start("n0", "n0")
+        accept = machines.hear("n0", TOKEN)[0]
+        # They never stopped, so they wait for nobody.
+        machines.order("given up", "n1")
+        machines.kill("n0")
+        links.start("n0", "n0", accept)
+        result = machines.order("paid", "n0")
+        links.cuts.clear()
+        for name in old:
+            machines.hear(name, "it was given up")
+        assert machines.order("paid", "n0") == result
+        for name in old:
+            machines.hear(name, "cannot join.*may hold the only copy")
+            assert machines.store(name).exists()
 
 
 def test_nodes_that_ran_through_a_restore_join_the_restored_cluster(make_machines, tmp_path):

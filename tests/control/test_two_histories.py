@@ -150,4 +150,5 @@ def test_after_a_token_on_the_command_line_no_disk_confirms_a_result_alone(make_
     (holder,) = (name for name in names if "starts again from" in machines.said(name))
     machines.wipe(holder)
     machines.start(*names)
+    go_on(machines, holder)
     assert machines.order("paid") == result

@@ -23,21 +23,19 @@ def expect_no_second_value(machines, through, first):
         expect(machines.order("paid", through), first)
 
 
-@known("an empty disk counts as an answer, and only that disk knew of the new cluster")
-def test_a_majority_that_was_given_up_stays_down_beside_its_successors_empty_disk(machines):
-    machines.found(3)
-    machines.kill()
-    machines.start("n0")
-    options = (machines.hear("n0", TOKEN)[0],)
-    machines.kill()
-    machines.start("n0", options=options)
-    machines.start("n3", "n4")
-    machines.settle()
-    first = machines.order("paid")
-    machines.kill()
-    machines.wipe("n0")
-    machines.start("n0", "n1", "n2")
-    expect_no_second_value(machines, "n0", first)
+@known("to them it is the loss of one voter from a running cluster")
+def test_a_majority_that_was_given_up_while_only_cut_off_saves_nothing(tmp_path):
+    with (
+        contextlib.closing(Machines(tmp_path, 3)) as machines,
+        contextlib.closing(Links(machines)) as links,
+    ):
+        links.found()
+        links.cuts.update(frozenset(("n0", other)) for other in ("n1", "n2"))
+        machines.kill("n0")
+        links.start("n0", "n0")
+        token = machines.hear("n0", TOKEN)[0].partition("=")[2]
+        (machines.dir / "n0/accept-data-loss").write_text(token)
+        expect_no_second_value(machines, "n1", machines.order("paid", "n0"))
 
 
 @known("nothing tells the old nodes of the restored cluster")

@@ -88,8 +88,10 @@ pub enum Event {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Wait {
     pub voters: Vec<String>,
-    /// Those of them that do not answer. For an only voter, the nodes that it waits for.
+    /// Those of them that show no store. For an only voter, the nodes that it waits for.
     pub missing: Vec<String>,
+    /// Those of the missing that do not answer at all.
+    pub silent: Vec<String>,
     /// What `--accept-data-loss` must say.
     pub token: u32,
     /// All that, in words.

@@ -42,6 +42,7 @@ class Faults:
     def __init__(self, machines, seed, has_links):
         self.machines, self.draw, self.snapshots = machines, random.Random(seed), {}
         self.kill, self.links = machines.kill, Links(machines) if has_links else None
+        self.harmed = set()
 
     def close(self):
         if self.links:
@@ -145,6 +146,7 @@ class Faults:
             self.start(*running)
 
     def harm(self, *names):
+        self.harmed.update(names)
         for name in names:
             how = self.draw.choice(["rolled back", "rolled back", "wiped", "flipped"])
             self.say(how, name)
@@ -207,6 +209,7 @@ class Faults:
                     self.machines.wipe(name)
                     self.start(name)
             status = self.machines.status()
+            self.give_up_lost_disks(status.get("saving_waits"))
             up = [node for node in status["nodes"] if node["state"] == "up"]
             voters = sorted(node["name"] for node in up if node["voter"])
             return (
@@ -220,7 +223,16 @@ class Faults:
 
         for damaged in self.machines.dir.glob("*/control/store.damaged-*"):
             shutil.rmtree(damaged)
-        return eventually(voters, 3 * PATIENCE, "the cluster to be whole")
+        whole = eventually(voters, 3 * PATIENCE, "the cluster to be whole")
+        self.harmed.clear()
+        return whole
+
+    def give_up_lost_disks(self, waits):
+        """The manual's step after a stop that took a disk. No other wait gets a token."""
+        is_stuck = waits and ("without its store" in waits["notice"] or not waits["missing"])
+        if is_stuck and self.harmed and self.harmed.issuperset(waits["missing"]):
+            self.say("token for", *waits["missing"])
+            run_hopstep(*waits["command"].split()[1:], cluster=self.machines.file, check=False)
 
     def let_clients_save(self):
         def saved():

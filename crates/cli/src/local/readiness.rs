@@ -72,7 +72,7 @@ pub async fn wait(
     }
 }
 
-/// Gives the reason if saving waits for other nodes than these.
+/// Gives the reason if saving waits for other nodes than these, or for an operator.
 async fn sees_all(
     net: &mut Net,
     nodes: &[(Process, NodeAddress)],
@@ -93,7 +93,7 @@ async fn sees_all(
                 admin::accept_data_loss(net, wait.token).await?;
                 sleep(CHECK_PROCESSES_EVERY).await;
             }
-            Some(wait) if !wait.missing.is_empty() && !wait.missing.iter().any(is_started) => {
+            Some(wait) if !wait.notice.starts_with(NEEDS_OPERATOR) && !wait.silent.iter().any(is_started) => {
                 return Ok(Some(wait.notice));
             }
             _ => {}

@@ -236,7 +236,10 @@ impl Answers<'_> {
         let disk = majority.unwrap_or(newest);
         let awaited = majority.map(|disk| self.awaited_by_only_voter(disk)).unwrap_or_default();
         let voters = names_of_voters(disk, |_| true);
-        let missing = if awaited.is_empty() { self.missing_voters(disk) } else { awaited };
+        let (missing, silent) = match awaited.is_empty() {
+            true => (self.missing_voters(disk), self.silent_voters(disk)),
+            false => (awaited.clone(), awaited),
+        };
         let token = token_of(holder, newest, majority.map(|_| self.missing_voters(newest)).as_deref());
         let command = format!("hopstep recover --accept-data-loss={token:08x}");
         let notice = match majority {
@@ -251,9 +254,12 @@ impl Answers<'_> {
                 )
             }
             Some(disk) => {
-                let how = match voters.len() {
-                    1 => "with an empty data folder where a disk is lost",
-                    _ => "each with its own store, as an empty disk cannot say what was saved",
+                let how = match missing.iter().find(|it| !silent.contains(it)) {
+                    Some(name) => format!("{name} answers without its store: put that back, and restart it"),
+                    None if voters.len() > 1 => format!("Start {}", in_words(&silent)),
+                    None => {
+                        format!("Start {}, with an empty data folder where a disk is lost", in_words(&silent))
+                    }
                 };
                 let why = match (voters.len(), self.lacks_copies(disk)) {
                     (1, true) => "the only voter's disk would be the only copy of each new result",
@@ -261,13 +267,13 @@ impl Answers<'_> {
                     _ => "most voters had stopped and the others' disks may be old",
                 };
                 format!(
-                    "saving waits for {0}, as {why}. Start {0}, {how}. Or go on without, and give up any result that is \
+                    "saving waits for {}, as {why}. {how}. Or go on without, and give up any result that is \
                      nowhere else: {command}",
                     in_words(&missing)
                 )
             }
         };
-        let wait = Wait { voters, missing, token, notice };
+        let wait = Wait { voters, missing, silent, token, notice };
         Verdict::Wait { wait, is_mine: holder.peer == self.me.peer, may_serve: majority.is_some() }
     }
 
@@ -341,8 +347,12 @@ impl Answers<'_> {
         self.disks_of(voter).filter(|disk| disk.seal == Seal::Whole)
     }
 
+    /// One from before the cluster was started again counts, as any other that was rolled back does.
     fn shows_store(&self, voter: RaftNodeId) -> bool {
-        self.disks_of(voter).any(|disk| !matches!(disk.seal, Seal::GivenUp | Seal::Replaced))
+        let answers = self.ours().filter(|it| raft_id_of(&it.name) == voter);
+        answers
+            .filter_map(|it| it.disk.as_ref())
+            .any(|disk| !matches!(disk.seal, Seal::GivenUp | Seal::Replaced))
     }
 
     fn missing_voters(&self, disk: &Disk) -> Vec<String> {
