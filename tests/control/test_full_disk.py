@@ -109,3 +109,37 @@ BACKLOG = """
 
 def test_a_backlog_that_is_larger_than_the_free_disk_is_taken_over(write_script, tmp_path):
     run_on_small_disk(write_script, tmp_path, "100m", BACKLOG)
+
+
+FAILED_WRITE = """
+    import contextlib, pathlib, subprocess, sys, uuid
+    from support import HOPSTEP, PATIENCE, environment, eventually, run_hopstep
+    from support.machines import Machines
+
+    def has_failed():
+        return "has failed" in machines.said("n0")
+
+    def fill_and_write():
+        with contextlib.suppress(OSError), open(disk / "ballast", "ab") as ballast:
+            ballast.write(bytes(64 << 20))
+        # Nothing checks the room for a revocation.
+        words = [*HOPSTEP, "credentials", "revoke", uuid.uuid4().hex * 100]
+        with subprocess.Popen(words, env=environment(machines.file)) as revoking:
+            eventually(lambda: revoking.poll() is not None or has_failed(), PATIENCE)
+            revoking.kill()
+        return has_failed()
+
+    disk = pathlib.Path(sys.argv[1])
+    disk.with_name("n0").symlink_to(disk)
+    with contextlib.closing(Machines(disk.parent, 1)) as machines:
+        machines.found()
+        first = machines.order("paid")
+        eventually(fill_and_write, PATIENCE, "a write to fail")
+        run_hopstep("backup", disk.with_name("backup"), cluster=machines.file)
+        assert machines.order("paid") == first
+        assert "No space left" in machines.hear("n0", "has failed.*")[0], machines.said("n0")
+"""
+
+
+def test_a_store_that_has_failed_on_a_full_disk_opens_again(write_script, tmp_path):
+    run_on_small_disk(write_script, tmp_path, "64m", FAILED_WRITE)

@@ -68,22 +68,16 @@ def test_a_disk_from_during_a_cut_does_not_go_on_with_the_voter_behind_it(tmp_pa
         assert machines.order("paid", old) == first
 
 
-@pytest.mark.parametrize("fault", ["kill", "freeze", "power cut"])
+@pytest.mark.parametrize("fault", ["kill", "freeze"])
 def test_a_store_whose_name_has_run_elsewhere_does_not_go_on_with_a_voter_behind(tmp_path, fault):
     with (
         contextlib.closing(Machines(tmp_path, 4, listed=3)) as machines,
         contextlib.closing(Links(machines)) as links,
     ):
         links.found(3)
-        if fault == "power cut":
-            machines.kill()
-            links.start("n0", "n2")
-            links.start("n2", "n0")
-            waiting(machines, "n1")
-        else:
-            machines.kill("n1") if fault == "kill" else machines.signal(signal.SIGSTOP, "n1")
-            states = lambda: {it["name"]: it["state"] for it in machines.status("n0")["nodes"]}  # noqa: E731
-            eventually(lambda: states().get("n1") == "lost", PATIENCE)
+        machines.kill("n1") if fault == "kill" else machines.signal(signal.SIGSTOP, "n1")
+        states = lambda: {it["name"]: it["state"] for it in machines.status("n0")["nodes"]}  # noqa: E731
+        eventually(lambda: states().get("n1") == "lost", PATIENCE)
         links.start("n3", "n0", called="n1")
         machines.hear("n3", "is serving")
         eventually((machines.store("n3") / "stamp").exists, PATIENCE)

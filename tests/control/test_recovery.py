@@ -255,7 +255,10 @@ def test_a_store_that_is_emptied_under_its_node_does_not_vote_at_once(make_machi
     limit_files(lagging, -1)
     machines.hear(lagging, f"({WAITS}).*{leader} does not answer")
     machines.start(leader)
-    go_on(machines, emptied)
+    machines.hear(leader, "is serving")
+    # The lagging one counts as stopped unless the leader had answered it since its store failed.
+    if machines.status(leader)["saving_waits"]:
+        go_on(machines, emptied)
     assert machines.order("paid", leader) == result
 
 

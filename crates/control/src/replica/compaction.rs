@@ -25,7 +25,9 @@ impl Replica {
     pub(super) async fn compact(&self) {
         let (mut checkpoints, mut bytes_at_last) = (VecDeque::new(), 0);
         let mut held_bytes = self.store.state_bytes() / 2;
+        let mut has_reserve = false;
         loop {
+            has_reserve = has_reserve || self.store.reserve_disk().await.is_ok();
             sleep(CHECK_EVERY).await;
             self.backups.drop_abandoned();
             self.free_disk(&mut held_bytes).await;

@@ -66,7 +66,9 @@ impl Survey<'_> {
             |raft_node: &&_| self.matched.get(*raft_node) >= Some(self.raft_membership.log_id());
         let ready: Vec<_> = learners.iter().filter(has_caught_up).copied().collect();
         // The group grows only by all at once, so that its size stays odd. A lost voter is replaced by the first.
-        let size = if ready.len() == learners.len() { size } else { voters.len() };
+        // Nodes that drain or rest cannot be learners, so there may be too few of those for `size`.
+        let reached = voters_for(voters.len() + ready.len()).clamp(voters.len(), size);
+        let size = if ready.len() == learners.len() { reached } else { voters.len() };
         let has_place = fit.len() < size && !ready.is_empty();
         has_place
             .then(|| Change::ReplaceAllVoters(fit.into_iter().chain(ready).chain(lost).take(size).collect()))

@@ -370,6 +370,8 @@ async fn serve_term(
     clock.spawn_on(async move { timed.detector.keep_time().await }, &replica.beat_thread);
     let duties = async { tokio::join!(replica.lead(), replica.compact()).0 };
     let ending = tokio::select! {
+        // Only the first says why Raft has stopped.
+        biased;
         why = replica.follow_leader() => Err(why),
         why = replica.store.damage() => Err(why),
         Err(why) = replica.keep_sealed() => Err(why),

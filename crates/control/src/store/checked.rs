@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use redb::backends::FileBackend;
 use redb::{BackendError, Database, DatabaseError, StorageBackend, StorageError, WriteTransaction};
 use tokio::sync::watch;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::Fallible;
 
@@ -67,6 +67,22 @@ pub fn commit_twice(file: &Database, writing: WriteTransaction) -> Fallible<()> 
     Ok(file.begin_write()?.commit()?)
 }
 
+/// After a commit of two phases, as 0.5.0 made, redb trusts the one bit that says which commit counts. If that names the
+/// older, this has redb check the newer, and take it if it is whole. The layout is that of redb's file format 3.
+fn doubt_an_older_commit(header: &mut [u8; 320]) {
+    const FLAGS: usize = 9;
+    const SECOND_COUNTS: u8 = 1;
+    const NEEDS_RECOVERY: u8 = 2;
+    const TWO_PHASES: u8 = 4;
+    let slot = |is_second| &header[if is_second { 192 } else { 64 }..][..128];
+    let commit_number = |is_second| slot(is_second)[104..112].iter().rev();
+    let counts = header[FLAGS] & SECOND_COUNTS != 0;
+    let (fields, checksum) = slot(counts).split_at(112);
+    if commit_number(counts).lt(commit_number(!counts)) && xxh3_128(fields).to_le_bytes() == checksum {
+        header[FLAGS] = header[FLAGS] & !TWO_PHASES | NEEDS_RECOVERY;
+    }
+}
+
 #[derive(Debug)]
 struct Checked {
     file: FileBackend,
@@ -98,6 +114,9 @@ impl StorageBackend for Checked {
             found => is_sound &= found.is_none_or(|found| found == *kept),
         });
         if is_sound {
+            if let (0, Some(header)) = (offset, out.first_chunk_mut()) {
+                doubt_an_older_commit(header);
+            }
             return Ok(());
         }
         let damage = Damaged(format!("a file's bytes from {offset} are not those that were written"));

@@ -31,6 +31,7 @@ pub use notes::Notes;
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 use parking_lot::Mutex;
 pub use rows::{Cursor, Frozen};
+use rustix::fs::FallocateFlags;
 pub use seal::{ClusterId, Lineage, Seal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -48,6 +49,9 @@ pub const JOB_RESERVE_BYTES: u64 = 16 << 20;
 
 const LOG_FILE: &str = "log.redb";
 const STATE_FILE: &str = "state.redb";
+/// Holds room for the next opening. Another program may fill the disk, and even a store that only reads must vote first.
+const RESERVE_FILE: &str = "reserve";
+const RESERVE_BYTES: u64 = 256 << 10;
 const LOG_CACHE_BYTES: usize = 8 << 20;
 const STATE_CACHE_BYTES: usize = 64 << 20;
 
@@ -71,6 +75,7 @@ impl Store {
     /// `None` if this node holds no store.
     pub fn open(folder: &Path) -> io::Result<Option<Self>> {
         let open = || -> Fallible<Self> {
+            seal::if_there(fs::remove_file(folder.join(RESERVE_FILE)))?;
             let alarm = Alarm::default();
             let file = |name, cache| checked::open(&folder.join(name), cache, &alarm);
             let (log, state) = (file(LOG_FILE, LOG_CACHE_BYTES)?, file(STATE_FILE, STATE_CACHE_BYTES)?);
@@ -177,6 +182,18 @@ impl Store {
             });
             scratch = blocking(move || scratch.apply_all(entries).map(|_| scratch)).await?;
         }
+    }
+
+    pub async fn reserve_disk(&self) -> io::Result<()> {
+        let store = self.clone();
+        blocking(move || {
+            if store.free_bytes() < JOB_RESERVE_BYTES {
+                return Err(full_disk(store.free_bytes()).into());
+            }
+            let file = File::create(store.folder.join(RESERVE_FILE))?;
+            Ok(rustix::fs::fallocate(file, FallocateFlags::empty(), 0, RESERVE_BYTES)?)
+        })
+        .await
     }
 
     /// The disk that the state takes, with the pages that redb keeps for later.

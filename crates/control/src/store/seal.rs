@@ -223,7 +223,7 @@ pub(super) fn check(folder: &Path, log: &Log) -> Fallible<Seal> {
     Ok(if is_original { Seal::Whole } else { Seal::Copied })
 }
 
-fn if_there<T>(read: io::Result<T>) -> io::Result<Option<T>> {
+pub(super) fn if_there<T>(read: io::Result<T>) -> io::Result<Option<T>> {
     match read {
         Err(why) if why.kind() == io::ErrorKind::NotFound => Ok(None),
         read => read.map(Some),
