@@ -111,35 +111,32 @@ def test_a_backlog_that_is_larger_than_the_free_disk_is_taken_over(write_script,
     run_on_small_disk(write_script, tmp_path, "100m", BACKLOG)
 
 
-FAILED_WRITE = """
-    import contextlib, pathlib, subprocess, sys, uuid
-    from support import HOPSTEP, PATIENCE, environment, eventually, run_hopstep
-    from support.machines import Machines
-
-    def has_failed():
-        return "has failed" in machines.said("n0")
-
-    def fill_and_write():
-        with contextlib.suppress(OSError), open(disk / "ballast", "ab") as ballast:
-            ballast.write(bytes(64 << 20))
-        # Nothing checks the room for a revocation.
-        words = [*HOPSTEP, "credentials", "revoke", uuid.uuid4().hex * 100]
-        with subprocess.Popen(words, env=environment(machines.file)) as revoking:
-            eventually(lambda: revoking.poll() is not None or has_failed(), PATIENCE)
-            revoking.kill()
-        return has_failed()
+FAILED_CHECKPOINT = """
+    import contextlib, os, pathlib, signal, sys, hopstep
+    from started_nodes import started
+    from support import PATIENCE, run_hopstep
 
     disk = pathlib.Path(sys.argv[1])
-    disk.with_name("n0").symlink_to(disk)
-    with contextlib.closing(Machines(disk.parent, 1)) as machines:
-        machines.found()
-        first = machines.order("paid")
-        eventually(fill_and_write, PATIENCE, "a write to fail")
-        run_hopstep("backup", disk.with_name("backup"), cluster=machines.file)
-        assert machines.order("paid") == first
-        assert "No space left" in machines.hear("n0", "has failed.*")[0], machines.said("n0")
+    with started(disk, 1) as nodes, open(disk / "ballast", "ab", buffering=0) as ballast:
+        job = hopstep.submit(os.urandom, 1 << 20)
+        first = job.result(PATIENCE)
+        state = nodes.dir / "n0/control/store/state.redb"
+        before = state.stat().st_mtime_ns
+        # So little room makes a checkpoint due, and is enough for one.
+        os.posix_fallocate(ballast.fileno(), 0, os.statvfs(disk).f_bavail * 4096 - (8 << 20))
+        while state.stat().st_mtime_ns == before:
+            pass
+        nodes.processes["n0"].send_signal(signal.SIGSTOP)
+        with contextlib.suppress(OSError):
+            while ballast.write(bytes(1 << 20)):
+                pass
+        nodes.processes["n0"].send_signal(signal.SIGCONT)
+        run_hopstep("backup", disk.with_name("backup"), cluster=nodes)
+        hopstep.shutdown()
+        hopstep.init(nodes.file)
+        assert hopstep.job(job.id).result(PATIENCE) == first
 """
 
 
-def test_a_store_that_has_failed_on_a_full_disk_opens_again(write_script, tmp_path):
-    run_on_small_disk(write_script, tmp_path, "64m", FAILED_WRITE)
+def test_a_store_opens_again_on_a_disk_that_filled_during_its_checkpoint(write_script, tmp_path):
+    run_on_small_disk(write_script, tmp_path, "64m", FAILED_CHECKPOINT)

@@ -350,9 +350,9 @@ impl Answers<'_> {
     /// One from before the cluster was started again counts, as any other that was rolled back does.
     fn shows_store(&self, voter: RaftNodeId) -> bool {
         let answers = self.ours().filter(|it| raft_id_of(&it.name) == voter);
-        answers
-            .filter_map(|it| it.disk.as_ref())
-            .any(|disk| !matches!(disk.seal, Seal::GivenUp | Seal::Replaced))
+        answers.filter_map(|it| it.disk.as_ref()).any(|disk| {
+            disk.cluster.id != self.disk.cluster.id || !matches!(disk.seal, Seal::GivenUp | Seal::Replaced)
+        })
     }
 
     fn missing_voters(&self, disk: &Disk) -> Vec<String> {
