@@ -1,6 +1,6 @@
 # Two thousand joiners
 
-**Problem.** 2,000 nodes were started in the same second on [500 machines](1220-five-hundred-machines.md), with five voters of one core. 161 were members after 5 s. Then 95 of those were evicted, and the cluster stood at 66 for over two minutes.
+**Problem.** 2,000 nodes were started in the same second on 500 machines, with five voters of one core. 161 were members after 5 s. Then 95 of those were evicted, and the cluster stood at 66 for over two minutes.
 Every voter's machine was full until the run ended, and clients' connections were reset.
 
 **Cause.** This is from reading the code against the logs. A listener ends its oldest handshake once it has 1,024. [Joiners back off](102-a-crowd-at-a-slow-voter.md) after a timeout, but after that reset they came back within 2 s, to each of five voters.

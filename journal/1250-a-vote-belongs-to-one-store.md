@@ -6,7 +6,7 @@
 2. A is cut off. L and B′ confirm a result, and stop.
 3. The old B comes back beside A. Its note vouches for it, and A never stopped, so the two go on. The key runs its job again.
 
-Its test failed on the old build after each of a kill, a freeze and a power cut. The design, the finds and this entry are model-made.
+Its test failed on the old build after each of a kill, a freeze and a power cut. The last can no longer be set up, as [an empty disk is no answer](1311-an-empty-disk-is-no-answer.md). The design, the finds and this entry are model-made.
 
 ## The rule
 
@@ -23,7 +23,7 @@ Raft's membership names each replica's store by an id, which is that of the life
 Take any majority of intact stores, and the first of them to be replaced. Another of them was in the majority that committed that, so the newest log shows it. Leave that store out, and repeat.
 A frozen process needs no more: a candidate that has the change does not call it, and one that lacks the change gets too few votes.
 
-A store that an earlier release sealed has the id 0, and so has its place in the membership. Nothing is migrated. The membership is inside openraft's own types, where formats 1 to 4 have two texts, so the id is stored after the address.
+A store that an earlier release sealed has the id 0, and so has its place in the membership. Nothing is migrated, but the format is now 5, as an earlier release would take the id for part of an address. The membership is inside openraft's own types, where formats 1 to 4 have two texts, so the id is stored after the address.
 
 **Cost.** A voter that comes back with its own store pays nothing. One that has an empty disk or a copy joins in three commits, where it took one. If its old folder is put back later, that too needs a majority of the others.
 

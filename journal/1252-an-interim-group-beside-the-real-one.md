@@ -1,6 +1,6 @@
 # An interim group beside the real one
 
-**Problem.** In [seed 1245 of `store_run.py`](1240-a-check-of-actors-resources-and-logs-under-faults.md#the-loads), n3 was cut off through a power cut, and had not joined 90 s after the links were healed. No result was lost. The trace is model-made, from that run's logs and disks.
+**Problem.** In seed 1245 of `store_run.py`, n3 was cut off through a power cut, and had not joined 90 s after the links were healed. No result was lost. The trace is model-made, from that run's logs and disks.
 
 | sign | meaning |
 |---|---|
