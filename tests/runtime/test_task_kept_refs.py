@@ -45,6 +45,23 @@ def test_a_kept_ref_that_is_returned_outlives_its_node(make_cluster, tmp_path, s
     assert hopstep.get(ref, timeout=PATIENCE) == 120
 
 
+@pytest.mark.parametrize("source", [current_rates, pass_on], ids=["directly", "by another node"])
+def test_a_kept_ref_outlives_its_node_after_an_earlier_caller_dropped_it(
+    make_cluster, tmp_path, source
+):
+    cluster, gate = make_cluster(3, 1, node="n0"), tmp_path / "gate"
+    # With all in reach from the start, they have one state, and so one process.
+    hopstep.put((warm_up, current_rates, pass_on))
+    first = hopstep.get(current_rates.remote(gate)).hex()
+    # This follows the news of the drop to the ref's node.
+    hopstep.get(warm_up.remote(gate))
+    ref = hopstep.get(source.remote(gate))
+    assert ref.hex() == first
+    cluster.kill("n1")
+    gate.touch()
+    assert hopstep.get(ref, timeout=PATIENCE) == 120
+
+
 @hopstep.remote(node="n2", max_retries=0)
 def quote(gate, has_ref):
     ref = hopstep.get(current_rates.remote(gate))

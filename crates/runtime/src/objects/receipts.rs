@@ -47,6 +47,33 @@ pub(super) fn add_later_owner(rt: &mut Runtime<impl Host>, later_owner: PeerId, 
     }
 }
 
+/// Whether a later owner of a pending ref has dropped it. It keeps its loan while any owner after it has the ref.
+fn has_let_go(rt: &Runtime<impl Host>, id: ObjectId, later_owner: PeerId) -> bool {
+    let owned = rt.objects.table[&id].task.and_then(|task| rt.owner.get(&task));
+    // One to which the ref came back needs no loan.
+    owned.is_some_and(|it| !it.earlier_owners(rt.me).contains(&later_owner))
+        && !rt.objects.loans.get(&later_owner).is_some_and(|loans| loans.contains_key(&id))
+        && !rt.objects.unclaimed.get(&later_owner).is_some_and(|kept| kept.contains(&id))
+}
+
+/// Whether two peers could run a pending ref's call again, if it passed to `next`.
+pub(super) fn has_other_line(rt: &Runtime<impl Host>, id: ObjectId, next: PeerId) -> bool {
+    let object = &rt.objects.table[&id];
+    let mut later_owners = object.receipts.iter().flat_map(|it| &it.awaited);
+    // A client passes no ref on.
+    later_owners.any(|owner| !(*owner == next && next.is_guest() || has_let_go(rt, id, *owner)))
+}
+
+/// Their receipts would count for the next later owner's.
+pub(super) fn forget_former_owners(rt: &mut Runtime<impl Host>, id: ObjectId) {
+    let later_owners = rt.objects.table[&id].receipts.iter().flat_map(|it| &it.awaited).copied();
+    for former in later_owners.filter(|owner| has_let_go(rt, id, *owner)).collect::<Vec<_>>() {
+        values::stop_waiting(rt, id, Waiter::LaterOwner(former));
+        let receipts = rt.objects.table.get_mut(&id).and_then(|object| object.receipts.as_mut());
+        receipts.into_iter().for_each(|it| it.awaited.retain(|owner| *owner != former));
+    }
+}
+
 /// The ref has been returned to this peer again, so its later owners so far are now earlier owners.
 pub(super) fn take_ref_back(rt: &mut Runtime<impl Host>, id: ObjectId) {
     let Some(object) = rt.objects.table.get_mut(&id) else { return };

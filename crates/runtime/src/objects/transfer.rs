@@ -39,8 +39,8 @@ pub fn transfer_refs(
             let is_anyones = (object.maker.is_none() || later_owner.is_guest()) && object.outcome.is_some();
             // A process has kept it from an earlier task. It gets one line of owners, or two could run it again.
             let is_left_over = object.outcome.is_none()
-                && !object.has_later_owners
-                && object.maker.is_some_and(|maker| !rt.executor.is_working(maker));
+                && object.maker.is_some_and(|maker| !rt.executor.is_working(maker))
+                && !receipts::has_other_line(rt, id, later_owner);
             maker.is_some() && object.owner == rt.me && (is_anyones || is_left_over || object.maker == maker)
         });
         let pending = ours.and_then(|object| rt.owner.get(&object.task?));
@@ -109,6 +109,7 @@ fn add_returned_ref(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: Object
                 debug: Default::default(),
             };
             if later_owner != rt.me {
+                receipts::forget_former_owners(rt, id);
                 receipts::add_later_owner(rt, later_owner, id);
             }
             state
