@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, Keeping, SavedJob, SavedResult};
-use hopstep_protocol::{BlobId, Guest, JobId};
+use hopstep_protocol::{BlobId, Guest, JobId, PeerId};
 use rand::seq::IteratorRandom;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
@@ -55,7 +55,7 @@ pub async fn forward(life: Arc<Life>, mut requests: mpsc::UnboundedReceiver<JobR
             answered_at = Instant::now();
             continue;
         }
-        let (work, batch) = (outbox.next_batch(&life), outbox.batches);
+        let (work, batch) = (outbox.next_batch(life.config.me.peer), outbox.batches);
         let count = work.requests.len();
         let is_sent = !routes(&life).is_empty();
         let is_asked = outbox.queue.iter().take(count).any(|it| matches!(it, JobRequest::Inherit(_)));
@@ -106,14 +106,20 @@ impl Outbox {
     const MAX_STORED_CODE: usize = 4096;
 
     /// The front of the queue, which stays there until it is answered.
-    fn next_batch(&mut self, life: &Life) -> Work {
+    fn next_batch(&mut self, asker: PeerId) -> Work {
         if self.stored_code.len() > Self::MAX_STORED_CODE {
             self.stored_code.clear();
         }
-        let mut work = Work { asker: life.config.me.peer, blobs: Vec::new(), requests: Vec::new() };
+        let mut work = Work { asker, blobs: Vec::new(), requests: Vec::new() };
         self.batches += 1;
-        let mut bytes = 0;
+        let (mut bytes, mut finished) = (0, HashSet::new());
         for request in &self.queue {
+            match request {
+                JobRequest::Finish(job, _) => _ = finished.insert(*job),
+                // A repeated result may have expired. Then this is another job, and the two must not be in one receipt.
+                JobRequest::Save(_) if finished.contains(&request.job()) => break,
+                _ => {}
+            }
             if let JobRequest::Save(job) = request {
                 for blob in job.blobs.iter().filter(|blob| self.stored_code.insert(blob.id)) {
                     bytes += size_of(blob);
@@ -217,5 +223,26 @@ impl Outbox {
             }
             !is_save
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hopstep_protocol::{Call, Function, Outcome};
+
+    use super::*;
+
+    #[test]
+    fn a_job_is_not_saved_in_the_batch_that_ends_its_namesake() {
+        let (id, code) = (JobId::saved(b"daily"), BlobId([0; 16]));
+        let (args, deps, options, user, blobs, objects, marker) = Default::default();
+        let call =
+            Call { task: id.0, code, function: Function { group: code, index: 0 }, args, deps, options };
+        let save = JobRequest::Save(SavedJob { call, user, blobs, objects, marker }.into());
+        let result = SavedResult { outcome: Outcome::Value(Default::default()), objects: Vec::new() };
+        let mut outbox = Outbox { queue: [JobRequest::Finish(id, result), save].into(), ..Outbox::default() };
+        assert_eq!(outbox.next_batch(PeerId::node(1)).requests.len(), 1);
+        outbox.queue.rotate_left(1);
+        assert_eq!(outbox.next_batch(PeerId::node(1)).requests.len(), 2);
     }
 }
