@@ -227,6 +227,40 @@ def test_a_retry_does_not_find_the_table_that_a_timeout_left_half_filled(make_cl
     assert hopstep.get(total.remote(), timeout=PATIENCE) == 3
 
 
+@pytest.mark.parametrize("read", [hopstep.get, lambda ref: ref.future().result()])
+def test_no_task_finds_the_table_that_a_deadline_left_half_filled(make_cluster, tmp_path, read):
+    @hopstep.remote
+    def total(box):
+        if not (rates := vars(os).setdefault("rates", [])):
+            rates.append(1)
+            try:
+                read(noted.remote(tmp_path, "child", box[0]))
+            finally:
+                note(tmp_path / "unwound")
+            rates.append(2)
+        return sum(rates)
+
+    make_cluster(2, 1)
+    gate = occupy(tmp_path, node="n1")
+    assert_late(total.options(node="n0", deadline=AMPLE).remote([gate]))
+    eventually(lambda: lines(tmp_path / "unwound"), PATIENCE)
+    for _ in range(4):
+        assert hopstep.get(total.options(node="n0").remote([0]), timeout=PATIENCE) == 3
+
+
+def test_a_process_that_keeps_a_ref_which_has_gone_late_is_not_used_again(make_cluster, tmp_path):
+    @hopstep.remote(node="n0")
+    def cached():
+        if not hasattr(os, "kept_ref"):
+            os.kept_ref = gated.options(node="n1").remote(tmp_path, "gate")
+        return [os.kept_ref]
+
+    make_cluster(2, 1)
+    assert_late(*hopstep.get(cached.options(deadline=AMPLE).remote()))
+    note(tmp_path / "gate")
+    assert hopstep.get(*hopstep.get(cached.remote()), timeout=PATIENCE)
+
+
 def test_a_process_that_keeps_the_ref_of_a_cancelled_child_is_not_used_again(
     make_cluster, tmp_path
 ):

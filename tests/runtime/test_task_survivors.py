@@ -5,7 +5,7 @@ import time
 import pytest
 
 import hopstep
-from hopstep.exceptions import TaskCancelledError
+from hopstep.exceptions import DeadlineExceededError, TaskCancelledError
 from support import PATIENCE, eventually
 from traces import lines, note, until
 
@@ -72,6 +72,58 @@ def test_refs_in_its_arguments_come_from_the_next_owner(make_cluster, tmp_path):
         job.result(TAKE_OVER)
     note(tmp_path / "go")
     assert job.result(PATIENCE) == (1, 145)
+
+
+@hopstep.remote(max_retries=0)
+def read_below(folder, box, way):
+    if way:
+        return hopstep.get(read_below.options(node=way[0]).remote(folder, box, way[1:]))
+    note(folder / "began")
+    until((folder / "go").exists, 600)
+    return hopstep.get(box[0])
+
+
+@pytest.mark.parametrize("way", [[], ["n2"], ["n2", "n3"]], ids=["top", "child", "grandchild"])
+def test_a_stored_argument_is_read_with_no_retry_left_after_the_owner_is_lost(
+    make_cluster, tmp_path, way
+):
+    cluster = make_cluster(5, 2, node="n4")
+    box = hopstep.put([hopstep.put(100)])
+    job = hopstep.submit(read_below.options(node="n1"), tmp_path, box, way)
+    eventually(lambda: lines(tmp_path / "began"), PATIENCE)
+    lose(cluster, "n4")
+    with pytest.raises(TimeoutError):
+        job.result(TAKE_OVER)
+    note(tmp_path / "go")
+    assert job.result(PATIENCE) == 100
+
+
+@pytest.mark.parametrize("has_ended", [False, True])
+def test_a_deadline_that_passes_while_the_owner_is_silent_is_the_result(
+    make_cluster, tmp_path, has_ended
+):
+    @hopstep.remote(node="n1", deadline=TAKE_OVER)
+    def quote():
+        if hopstep.current().attempt == 1:
+            note(tmp_path / "began")
+            hopstep.wait([hopstep.remote(node="n1")(lambda: time.sleep(600)).remote()])
+            note(tmp_path / "late")
+            until(lambda: has_ended, 600)
+        else:
+            until((tmp_path / "go").exists, 600)
+
+    cluster = make_cluster(3, 2, node="n2")
+    job = hopstep.submit(quote)
+    eventually(lambda: lines(tmp_path / "began"), PATIENCE)
+    # With no majority, the owner is not evicted before the deadline.
+    cluster.freeze("n0", "n2")
+    eventually(lambda: lines(tmp_path / "late"), PATIENCE)
+    cluster.thaw("n0")
+    cluster.wait_for_state("n2", "lost", PATIENCE)
+    time.sleep(TAKE_OVER / 2)
+    note(tmp_path / "go")
+    with pytest.raises(DeadlineExceededError):
+        job.result(PATIENCE)
 
 
 def test_a_job_that_has_changed_owner_can_be_cancelled(make_cluster, tmp_path):

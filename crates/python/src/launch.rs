@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use hopstep_protocol::limits::{LAUNCH_RATION, LAUNCH_RATION_BYTES, MAX_VALUE_BYTES};
 use hopstep_protocol::worker::{AskRoom, FromWorker, Launch, Reply};
-use hopstep_protocol::{Call, JobId, Options, Role, TaskId};
+use hopstep_protocol::{Call, JobId, Options, Outcome, Role, TaskId};
 use parking_lot::Mutex;
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyOSError, PyTypeError, PyValueError};
@@ -327,6 +327,9 @@ pub fn submit<'py>(
         Reply::Saved(Ok(())) => Ok(Job::new(id)),
         Reply::SavedAsShared => Ok(Job::new(shared_id)),
         Reply::Saved(Err(why)) => Err(errors::RefusedError::new_err(why)),
+        Reply::Got(ref argument) if let [Outcome::Failed(failure, why)] = &argument[..] => {
+            Err(errors::of_failure(*failure, why.clone()))
+        }
         other => Err(errors::unexpected(&other)),
     }
 }

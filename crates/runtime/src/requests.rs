@@ -200,7 +200,10 @@ fn deliver(rt: &mut Runtime<impl Host>, key: u64, objects: Vec<ObjectId>) -> boo
         }
         value.outcome
     };
-    let outcomes = objects.iter().copied().map(hand_out).collect();
+    let outcomes: Vec<_> = objects.iter().copied().map(hand_out).collect();
+    if let Some(error) = outcomes.first().filter(|outcome| !outcome.is_value()) {
+        executor::retire_late_reader(rt, by, error);
+    }
     if !arbiters.is_empty() {
         agent::claim_and_reply(rt, key, arbiters, outcomes);
         return true;

@@ -33,8 +33,10 @@ pub struct Attempt<A: Records> {
     pub known_as: (TaskId, u32),
     pub solo: bool,
     pub leeway: Leeway,
-    /// Its deadline, before the debugger's time is given back.
+    /// Its deadline, before the debugger's time is given back. It is zero once its owner has said that it is late.
     pub(super) due: Option<Duration>,
+    /// It is late, and that has been saved as its job's result.
+    pub(super) is_job_over: bool,
     pub(super) is_rushed: bool,
     /// Its owner's `Start` is one of its prerequisites.
     pub(super) awaits_start: bool,
@@ -115,6 +117,7 @@ impl<A: Records> Attempt<A> {
             solo: false,
             leeway: Leeway::None,
             due: None,
+            is_job_over: false,
             is_rushed: false,
             awaits_start: false,
             coming_arguments: None,

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use hopstep_protocol::peer::Verdict;
-use hopstep_protocol::{Failure, PeerId, TaskId, Ticket};
+use hopstep_protocol::{Failure, Outcome, PeerId, TaskId, Ticket};
 
-use super::{attempts, slots};
+use super::{attempts, slots, survivors};
 use crate::agent::DebugAttempt;
-use crate::{Host, Runtime, agent, owner};
+use crate::{Host, Runtime, agent, owner, workers};
 
 /// Until the attempt's deadline, if it has one.
 #[inline]
@@ -16,18 +16,32 @@ pub fn time_left(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<Duration> {
     Some(due.saturating_add(agent::time_taken_from_attempt(rt, ticket)).saturating_sub(rt.now))
 }
 
+#[inline]
+pub fn is_late(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
+    time_left(rt, ticket) == Some(Duration::ZERO)
+}
+
+/// Call this before the attempt is given an error. A deadline's comes out of any wait, as an interrupt does, so no later
+/// task may find what it leaves half done.
+pub fn retire_late_reader(rt: &mut Runtime<impl Host>, ticket: Ticket, error: &Outcome) {
+    let Some(left) = time_left(rt, ticket) else { return };
+    if left.is_zero() || matches!(error, Outcome::Failed(Failure::Late, _)) {
+        rt.executor[&ticket].worker().into_iter().for_each(|id| workers::drain(rt, id));
+    }
+}
+
 pub fn take_late(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId) {
     if let Some(ticket) = rt.executor.ticket_of(owner, task) {
         rt.executor.attempts.entry(ticket).and_modify(|attempt| attempt.due = Some(Duration::ZERO));
+        survivors::await_saved_lateness(rt, ticket);
         drops_if_late(rt, ticket);
     }
 }
 
 #[inline]
 pub(super) fn drops_if_late(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
-    let is_dropped = time_left(rt, ticket) == Some(Duration::ZERO)
-        && !rt.executor[&ticket].debug.is_awaited()
-        && slots::unschedule(rt, ticket);
+    let is_dropped =
+        is_late(rt, ticket) && !rt.executor[&ticket].debug.is_awaited() && slots::unschedule(rt, ticket);
     if is_dropped {
         let why = owner::late(rt, &rt.executor[&ticket].spec.call);
         attempts::give_up(rt, ticket, Some(Verdict::Failed(Failure::Late, why)));

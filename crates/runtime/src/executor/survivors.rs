@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use hopstep_protocol::peer::{Abort, Loan, Message, SurvivorMessage, Verdict};
 use hopstep_protocol::saved::{JobRequest, JobStatus};
-use hopstep_protocol::{JobId, PeerId, Ticket};
+use hopstep_protocol::{Failure, JobId, PeerId, Ticket};
 
 use super::attempts::{self, refs_in};
 use super::{deadlines, slots};
 use crate::agent::DebugAttempt;
 use crate::timers::Alarm;
-use crate::{Host, Runtime, objects};
+use crate::{Host, Runtime, objects, owner};
 
 const ASK_EVERY: Duration = Duration::from_millis(25);
 /// The result of a shorter attempt is not worth two more messages.
@@ -49,7 +49,16 @@ fn may_survive(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
     attempt.spec.depth == 0
         && attempt.spec.job.client().is_none()
         && !attempt.debug.is_touched()
-        && deadlines::time_left(rt, ticket) != Some(Duration::ZERO)
+        && !attempt.is_job_over
+}
+
+/// A late attempt is offered like any other, so that its job does not start again. That stops once the error is saved,
+/// as the key may come to name another job.
+pub(super) fn await_saved_lateness(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    if may_survive(rt, ticket) {
+        let attempt = &rt.executor[&ticket];
+        send(rt, attempt.owner, SurvivorMessage::Keeps(attempt.spec.job, ticket));
+    }
 }
 
 fn add(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<Verdict>, search: Search) {
@@ -86,20 +95,24 @@ pub(super) fn keep_verdict(
     verdict: Option<Verdict>,
 ) -> Option<Verdict> {
     let search = rt.executor.survivors.remove(&ticket).map(|it| it.search);
-    let is_final = matches!(verdict, Some(Verdict::Returned(_) | Verdict::Raised { retry: false, .. }));
-    let Some(result) = verdict.as_ref().filter(|_| is_final && may_survive(rt, ticket)) else {
-        return verdict;
+    let result = match &verdict {
+        _ if !may_survive(rt, ticket) => return verdict,
+        Some(_) if deadlines::is_late(rt, ticket) => {
+            &Verdict::Failed(Failure::Late, owner::late(rt, &rt.executor[&ticket].spec.call))
+        }
+        Some(result @ (Verdict::Returned(_) | Verdict::Raised { retry: false, .. })) => result,
+        _ => return verdict,
     };
     if let Some(search) = search {
         refs_in(result).for_each(|id| objects::retain(rt, id));
-        add(rt, ticket, verdict, search);
+        add(rt, ticket, Some(result.clone()), search);
         return None;
     }
     // Its owner may be dead already, with nobody aware. The refs in a result pass to one later owner only.
     let attempt = &rt.executor[&ticket];
     let (owner, job) = (attempt.owner, attempt.spec.job);
     if owner != rt.me && rt.now >= attempt.arrived + LONG_ATTEMPT && refs_in(result).next().is_none() {
-        add(rt, ticket, verdict.clone(), Search::Needless);
+        add(rt, ticket, Some(result.clone()), Search::Needless);
         send(rt, owner, SurvivorMessage::Keeps(job, ticket));
     }
     verdict
@@ -135,7 +148,13 @@ pub fn forget_survivor(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     match rt.executor.survivors.remove(&ticket) {
         Some(Survivor { verdict: Some(verdict), .. }) => objects::release_all(rt, refs_in(&verdict)),
         Some(Survivor { owner, job, .. }) => attempts::abort_attempt(rt, owner, job.0, Abort::Abandoned),
-        None => {}
+        None => {
+            _ = rt
+                .executor
+                .attempts
+                .entry(ticket)
+                .and_modify(|it| it.is_job_over = it.due == Some(Duration::ZERO))
+        }
     }
 }
 

@@ -166,7 +166,7 @@ pub fn take_over_attempt(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId
     withdrawn.0 = last;
     withdrawn.1.extend(newer.map(|node| (node, owned.attempt)));
     (owned.state, owned.attempt) = (OwnedState::Sent(node), attempt);
-    owned.unstarted = None;
+    (owned.unstarted, owned.is_taken_over) = (None, true);
     newer.into_iter().for_each(|node| rt.send(node, Message::Abort { task, why: Abort::Abandoned }));
     true
 }

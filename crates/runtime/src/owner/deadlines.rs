@@ -89,7 +89,10 @@ pub(super) fn note_late(rt: &mut Runtime<impl Host>, task: TaskId) {
     match owned.deadline.take() {
         Some(Deadline { is_own: true, .. }) => rushes::note_miss(rt, task),
         // Only the task whose deadline it was is reported if nobody reads its error.
-        _ => owned.cancelled = true,
+        _ => {
+            owned.cancelled = true;
+            tasks::retire_keeper(rt, task);
+        }
     }
     rt.timers.cancel(Alarm::Deadline(task));
 }

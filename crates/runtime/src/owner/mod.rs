@@ -31,10 +31,10 @@ pub use self::large_arguments::{LARGE_BYTES, send_arguments};
 pub use self::large_results::{Cargo, drop_download_from, expect_pieces, take_piece};
 pub use self::placement::{place_for_the_last_time, place_tasks};
 pub use self::tasks::{
-    AttemptEnd, Owned, OwnedMut, OwnedState, abandon_owned, abort_producer, abort_task, abort_unless_kept,
-    allow_start, argument_ready, await_arguments, await_other_arguments, cancelled, change_launcher, fail,
-    inherit_options, judge_lost_ref, launch, note_needed, own_job, pass_cancel_mode_on, replace_call,
-    retry_tasks_on, take_verdict,
+    AttemptEnd, Owned, OwnedMut, OwnedState, abandon_namesake, abandon_owned, abort_producer, abort_task,
+    abort_unless_kept, allow_start, argument_ready, await_arguments, await_other_arguments, cancelled,
+    change_launcher, fail, inherit_options, judge_lost_ref, launch, note_needed, own_job,
+    pass_cancel_mode_on, replace_call, retry_tasks_on, take_verdict,
 };
 pub use self::unfit::note_unfit;
 use crate::agent::Records;

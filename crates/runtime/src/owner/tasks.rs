@@ -16,7 +16,7 @@ use crate::agent::{DebugTask, Records};
 use crate::objects::{Waiter, lost};
 use crate::timers::Alarm;
 use crate::workers::Life;
-use crate::{Host, Runtime, agent, executor, objects};
+use crate::{Host, Runtime, agent, executor, objects, workers};
 
 /// Arguments up to this size fit any node's memory.
 const HARMLESS_BYTES: usize = 64 << 20;
@@ -36,6 +36,8 @@ pub struct Owned<A: Records> {
     /// The current attempt's number.
     pub attempt: u32,
     pub retries_used: u32,
+    /// The current attempt began under an earlier owner of its saved job, and may have lost refs with that.
+    pub(super) is_taken_over: bool,
     /// The attempt, and its node, that cannot start until this owner says so.
     pub(super) unstarted: Option<(PeerId, u32)>,
     pub(super) avoided: Option<Box<Avoided>>,
@@ -123,6 +125,7 @@ impl<A: Records> Owned<A> {
             early: Vec::new(),
             attempt: 1,
             retries_used: 0,
+            is_taken_over: false,
             unstarted: None,
             avoided: None,
             paid_outage: 0,
@@ -377,7 +380,7 @@ fn act_on_verdict(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, verdi
 }
 
 pub fn judge_lost_ref(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId) {
-    if was_given_lost_ref(rt, task) || keeps_losing_refs(rt, task) {
+    if was_given_lost_ref(rt, task) || has_doubtful_refs(rt, task) {
         // The parent that reads this result is retried, and makes the arguments again.
         fail(rt, task, objects::lost_input(task))
     } else {
@@ -390,13 +393,13 @@ fn retry_bystander(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId) {
     retry_or_fail(rt, task, AttemptEnd::Bystander, Outcome::Failed(Failure::Crashed, why));
 }
 
-/// Whether a task with ref arguments has lost one twice. A node that lends a client's ref cannot report losing it.
-fn keeps_losing_refs(rt: &Runtime<impl Host>, task: TaskId) -> bool {
-    let is_again = |owned: &Owned<_>| owned.solo && owned.spec.call.refs().next().is_some();
-    rt.owner
-        .tasks
-        .get(&task)
-        .is_some_and(|owned| owned.spec.depth > 0 && !rt.me.is_guest() && is_again(owned))
+/// Whether a task's ref arguments are to be taken for lost, though they work here.
+fn has_doubtful_refs(rt: &Runtime<impl Host>, task: TaskId) -> bool {
+    let Some(Owned { spec, solo, .. }) = rt.owner.tasks.get(&task).map(Box::as_ref) else { return false };
+    // A saved job's next owner lends its arguments again, but not to the tasks below that are running already.
+    let would_fail_job = spec.call.options.max_retries == 0 && spec.job.client().is_none();
+    // A node that lends a client's ref cannot report losing it, so that shows only by a second loss.
+    (*solo || would_fail_job) && spec.depth > 0 && !rt.me.is_guest() && spec.call.refs().next().is_some()
 }
 
 pub(super) fn was_given_lost_ref(rt: &Runtime<impl Host>, task: TaskId) -> bool {
@@ -428,7 +431,8 @@ pub(super) fn retry_or_fail(rt: &mut Runtime<impl Host>, task: TaskId, end: Atte
     let max_retries = owned.spec.call.options.max_retries;
     // A task that was not to blame is retried free, but only once: a child that always crashes must not loop for
     // ever.
-    let free = end == AttemptEnd::Bystander && !owned.solo && max_retries > 0
+    let is_taken_over = std::mem::take(&mut owned.is_taken_over);
+    let free = end == AttemptEnd::Bystander && (!owned.solo && max_retries > 0 || is_taken_over)
         || end == AttemptEnd::Raised
             && max_retries > 0
             && owned.avoided.as_mut().is_some_and(|it| it.take_free_retry())
@@ -502,14 +506,23 @@ pub fn abort_producer(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort) {
     }
 }
 
-/// A call is not abandoned while the process that launched it keeps its ref, as later tasks there may read that.
-pub fn abort_unless_kept(rt: &mut Runtime<impl Host>, task: TaskId, why: Abort) {
-    let Some(owned) = rt.owner.tasks.get(&task) else { return };
+/// The process that launched the task, if it keeps its ref and later tasks there may read that.
+fn keeper_of(rt: &Runtime<impl Host>, task: TaskId) -> Option<WorkerId> {
+    let owned = rt.owner.tasks.get(&task)?;
     // A process whose task has been given up serves on only if it lets go of such refs.
-    let keeper = owned.launched_in.and_then(|id| rt.workers.get(&id));
-    let keeper = keeper.filter(|it| it.life == Life::Serving && it.interrupted == 0);
-    let is_kept = keeper.is_some_and(|it| owned.spec.call.results().any(|id| it.grants.contains_key(&id)));
-    if why == Abort::Cancelled || !is_kept {
+    let keeper =
+        rt.workers.get(&owned.launched_in?).filter(|it| it.life == Life::Serving && it.interrupted == 0)?;
+    owned.launched_in.filter(|_| owned.spec.call.results().any(|id| keeper.grants.contains_key(&id)))
+}
+
+/// For a task that is about to fail for an ancestor's sake. Later tasks must not find that error in a module.
+pub(super) fn retire_keeper(rt: &mut Runtime<impl Host>, task: TaskId) {
+    keeper_of(rt, task).into_iter().for_each(|id| workers::drain(rt, id));
+}
+
+/// A call is not abandoned while it has a keeper.
+pub fn abort_unless_kept(rt: &mut Runtime<impl Host>, task: TaskId, why: Abort) {
+    if why == Abort::Cancelled || keeper_of(rt, task).is_none() {
         abort_task(rt, task, why);
     }
 }
@@ -553,10 +566,17 @@ pub fn note_needed(rt: &mut Runtime<impl Host>, id: ObjectId) {
     }
 }
 
+/// Ends the task of an earlier job with the same key, which may have missed its deadline and be running still.
+///
+/// Gives the number of its last attempt, or 0. That attempt's verdict may be on its way, so no other may have it.
+pub fn abandon_namesake(rt: &mut Runtime<impl Host>, task: TaskId) -> u32 {
+    let last = rt.owner.tasks.get(&task).map_or(0, |it| rt.owner.backups.last_attempt(task, it.attempt));
+    abort_task(rt, task, Abort::Abandoned);
+    last
+}
+
 /// Takes on a saved job's top-level task, which has no launcher. It has been on its way for `waited`.
 pub fn own_job(rt: &mut Runtime<impl Host>, spec: Arc<Spec>, attempt: u32, waited: Duration) {
-    // An earlier job with its key may have missed its deadline, and be running still.
-    abort_task(rt, spec.call.task, Abort::Abandoned);
     let deadline =
         Deadline::new(spec.call.options.deadline.map(|it| it.saturating_sub(waited)), None, rt.now);
     own(rt, Owned { attempt, deadline, ..Owned::new(spec, None) });

@@ -8,7 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::jobs;
 use crate::objects::{Waiter, is_lost};
-use crate::{Host, Runtime, agent, executor, objects, requests};
+use crate::{Host, Runtime, agent, executor, objects, owner, requests};
 
 #[derive(Default)]
 pub struct Gatherings {
@@ -100,6 +100,10 @@ pub fn advance_gathering(rt: &mut Runtime<impl Host>, key: u64, mut unvisited: V
                 let why = "the task was cancelled before the job had its arguments";
                 return requests::answer(rt, worker, request, Reply::Saved(Err(why.into())));
             }
+            if let Some(error) = passing_error(rt, by, &job, &gathering.gathered) {
+                executor::retire_late_reader(rt, by, &error);
+                return requests::answer(rt, worker, request, Reply::Got(vec![error]));
+            }
             agent::submitting(rt, by, JobId(job.call.task), &gathering.gathered);
             job.objects = gathering.gathered;
             jobs::save_job(rt, job, by, worker, request);
@@ -109,6 +113,24 @@ pub fn advance_gathering(rt: &mut Runtime<impl Host>, key: u64, mut unvisited: V
             jobs::save_result(rt, job, outcome, gathering.gathered)
         }
     }
+}
+
+/// An argument's error that another try may not meet. `submit` raises it, as the job would bind its key to it.
+fn passing_error(
+    rt: &Runtime<impl Host>,
+    by: Ticket,
+    job: &SavedJob,
+    gathered: &[(ObjectId, Outcome)],
+) -> Option<Outcome> {
+    let mut errors = gathered.iter().filter(|(_, outcome)| !outcome.is_value());
+    if executor::is_late(rt, by) {
+        return errors
+            .next()
+            .map(|_| Outcome::Failed(Failure::Late, owner::late(rt, &rt.executor[&by].spec.call)));
+    }
+    // The job itself may expect an error in a ref that it is given as a ref.
+    let is_fatal = |(id, error): &&(_, _)| matches!(error, Outcome::Failed(..)) && job.call.deps.contains(id);
+    errors.find(is_fatal).map(|(_, error)| error.clone())
 }
 
 /// Gives up the client's `submit`s that still wait for their arguments: this one, or else all.

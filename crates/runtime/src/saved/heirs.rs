@@ -1,9 +1,10 @@
 //! A saved job's next owner takes over the attempt that has outlived the last one (`executor::survivors`).
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hopstep_protocol::peer::{Message, SurvivorMessage};
-use hopstep_protocol::{JobId, PeerId, Ticket};
+use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, Ticket};
 
 use crate::{Host, Runtime, executor, objects, owner};
 
@@ -60,7 +61,20 @@ fn take_offer(
         return send(rt, from, SurvivorMessage::Forget(ticket));
     }
     owner::shorten_deadline(rt, job.0, left);
-    let refs = rt.owner[&job.0].spec.call.args.refs.clone();
-    let loans = refs.into_iter().map(|id| objects::lend(rt, from, id)).collect();
+    let loans = refs_in_arguments(rt, job).into_iter().map(|id| objects::lend(rt, from, id)).collect();
     send(rt, from, SurvivorMessage::TakeOver { job, ticket, attempt, loans });
+}
+
+/// At any depth, and also in the values of those arguments that were refs themselves.
+fn refs_in_arguments(rt: &Runtime<impl Host>, job: JobId) -> BTreeSet<ObjectId> {
+    let (call, inner) =
+        (&rt.owner[&job.0].spec.call, |id| rt.objects.outcome(id).map_or(&[][..], Outcome::refs));
+    let mut unvisited: Vec<_> = call.deps.iter().flat_map(|id| inner(*id)).chain(&call.args.refs).collect();
+    let mut found = BTreeSet::new();
+    while let Some(&id) = unvisited.pop() {
+        if found.insert(id) {
+            unvisited.extend(inner(id));
+        }
+    }
+    found
 }

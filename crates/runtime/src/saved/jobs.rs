@@ -555,6 +555,7 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, t
     if rt.saved.running.contains_key(&job) {
         return;
     }
+    let last_attempt = owner::abandon_namesake(rt, task).max(takeovers);
     let is_user_known = saved.known_user().is_some();
     // Nothing holds a submitter back until the store is full.
     let new_code = saved.blobs.iter_mut().filter(|blob| rt.blobs.get(blob.id).is_none());
@@ -582,7 +583,7 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, t
     objects::retain(rt, task.result(0));
     objects::wait_for(rt, task.result(0), Waiter::Job(job));
     let spec = Spec { call: saved.call, job, depth: 0, callers: 0, lineage: Default::default() }.into();
-    owner::own_job(rt, spec, takeovers + 1, submitter.map_or(Duration::ZERO, |it| rt.now - it.since));
+    owner::own_job(rt, spec, last_attempt + 1, submitter.map_or(Duration::ZERO, |it| rt.now - it.since));
     saved.blobs.into_iter().for_each(|blob| blobs::store_blob(rt, blob));
     agent::job_assigned(rt, job, saved.marker);
     if is_barred {
@@ -629,9 +630,11 @@ pub fn on_job_status(rt: &mut Runtime<impl Host>, job: JobId, status: JobStatus)
     agent::job_status(rt, job, &status);
     // Answers do not say which request they are for, so each asker takes the first that can be its own.
     let mut askers = rt.saved.askers.remove(&job).unwrap_or_default();
+    // The job may have been saved through another node before a later asker came, so each waits for an `Unknown` of its own.
+    let mut is_taken = false;
     askers.retain(|&Asker { peer, saving, .. }| {
         let answer = match &status {
-            JobStatus::Unknown if saving => return true,
+            JobStatus::Unknown if saving || std::mem::replace(&mut is_taken, true) => return true,
             JobStatus::Refused(why) if saving => Message::JobSaved(job, Err(why.clone())),
             JobStatus::Running { .. } if saving => Message::JobSaved(job, Ok(Submitted::Running)),
             JobStatus::Done(..) if saving => Message::JobSaved(job, Ok(Submitted::Ended)),

@@ -21,6 +21,7 @@ mod needs;
 mod owner;
 mod races;
 mod rivals;
+mod saved;
 mod slow_programs;
 mod standing_catches;
 mod zones;

@@ -1,0 +1,61 @@
+//! A node that speaks to the control group, and has its saved jobs run on another.
+
+use hopstep_protocol::peer::{Message, Verdict};
+use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedJob, SavedResult};
+use hopstep_protocol::{JobId, Member, Outcome, PeerId};
+use hopstep_runtime::{Runtime, Settings};
+
+use super::{CLIENT, NODE, SECOND, call, the_node};
+use crate::host::SimHost;
+
+const OTHER: PeerId = PeerId::node(2);
+
+fn node() -> Runtime<SimHost> {
+    let settings = Settings { me: NODE, name: "n0".into(), slots: 1, user: String::new(), seed: 0 };
+    let mut node = Runtime::new(settings, SimHost::new(NODE, NODE));
+    node.on_member(&the_node());
+    node.on_member(&Member { name: "other".into(), peer: OTHER, ..the_node() });
+    node
+}
+
+fn assign(node: &mut Runtime<SimHost>, job: JobId) {
+    let (mut call, (user, blobs, objects, marker)) = (call(job.0), Default::default());
+    (call.options.node, call.options.deadline) = (Some("other".into()), Some(SECOND));
+    node.on_job_assigned(Assigned { job: SavedJob { call, user, blobs, objects, marker }, takeovers: 0 });
+    node.settle();
+}
+
+fn result_to_save(node: &mut Runtime<SimHost>) -> Option<SavedResult> {
+    node.settle();
+    node.host.asked.drain(..).find_map(|it| if let JobRequest::Finish(_, it) = it { Some(it) } else { None })
+}
+
+#[test]
+fn a_job_is_not_called_unknown_on_the_answer_to_an_earlier_question() {
+    let (mut node, job) = (node(), JobId::saved(b"daily"));
+    node.on_message(OTHER, Message::WatchJob(job));
+    node.on_message(CLIENT, Message::WatchJob(job));
+    node.on_job_status(job, JobStatus::Unknown);
+    node.on_job_status(job, JobStatus::Running { owner: OTHER });
+    let answers = node.host.sent.drain(..).filter_map(|(to, message)| match message {
+        Message::JobStatus(_, status) => Some((to, status)),
+        _ => None,
+    });
+    assert_eq!(
+        Vec::from_iter(answers),
+        [(OTHER, JobStatus::Unknown), (CLIENT, JobStatus::Running { owner: OTHER })]
+    );
+}
+
+#[test]
+fn a_late_jobs_value_is_not_taken_for_that_of_the_next_with_its_key() {
+    let (mut node, job) = (node(), JobId::saved(b"daily"));
+    assign(&mut node, job);
+    node.set_time(SECOND);
+    let late = result_to_save(&mut node).expect("the deadline has passed");
+    node.on_job_status(job, JobStatus::Done(late, Default::default()));
+    assign(&mut node, job);
+    let verdict = Verdict::Returned([Outcome::Value(Default::default())].into());
+    node.on_message(OTHER, Message::Done { task: job.0, attempt: 1, verdict, transfer: Default::default() });
+    assert_eq!(result_to_save(&mut node), None);
+}
