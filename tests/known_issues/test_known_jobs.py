@@ -32,7 +32,7 @@ def test_tasks_that_work_beside_a_future_keep_to_the_slots(make_cluster, tmp_pat
     expect(is_over_limit, False)
 
 
-@known("a task names only its outermost 16 ancestors, and the lost node alone knew the way")
+@known("a task names only its outermost 16 and nearest 48 ancestors, and no other knew the way")
 def test_a_deep_tasks_cancel_is_not_lost_with_its_node(make_cluster, tmp_path):
     @hopstep.remote(node="n2")
     def leaf():
@@ -42,9 +42,14 @@ def test_a_deep_tasks_cancel_is_not_lost_with_its_node(make_cluster, tmp_path):
         finally:
             note(tmp_path / "ended")
 
+    @hopstep.remote(node="n3", shares_process=True)
+    def pass_on(depth):
+        launch = hopstep.remote(node="n1")(lambda: leaf.remote() and None)
+        hopstep.get(pass_on.remote(depth - 1) if depth else launch.remote())
+
     @hopstep.remote(node="n3")
     def order():
-        hopstep.get(hopstep.remote(node="n1")(lambda: leaf.remote() and None).remote())
+        hopstep.get(pass_on.remote(48))
         note(tmp_path / "returned")
         time.sleep(60)
 

@@ -11,7 +11,8 @@ from support import PATIENCE, eventually, run_hopstep
 from traces import note, until
 
 
-def test_a_tasks_cancel_is_not_lost_with_its_childs_node(make_cluster, tmp_path):
+@pytest.mark.parametrize("depth", [0, 70])
+def test_a_tasks_cancel_is_not_lost_with_its_childs_node(make_cluster, tmp_path, depth):
     @hopstep.remote(node="n2")
     def leaf():
         try:
@@ -31,8 +32,10 @@ def test_a_tasks_cancel_is_not_lost_with_its_childs_node(make_cluster, tmp_path)
         note(tmp_path / "returned")
         time.sleep(600)
 
-    @hopstep.remote(node="n0")
-    def customer():
+    @hopstep.remote(node="n0", shares_process=True)
+    def customer(depth):
+        if depth:
+            return hopstep.get(customer.remote(depth - 1))
         hopstep.get(hopstep.remote(node="n1")(lambda: cousin.remote() and None).remote())
         ref = order.remote()
         until((tmp_path / "frozen").exists)
@@ -43,7 +46,7 @@ def test_a_tasks_cancel_is_not_lost_with_its_childs_node(make_cluster, tmp_path)
             return "cancelled"
 
     cluster = make_cluster(4, 2, node="n0")
-    ref = customer.remote()
+    ref = customer.remote(depth)
     eventually((tmp_path / "began").exists, PATIENCE)
     eventually((tmp_path / "returned").exists, PATIENCE)
     cluster.freeze("n3")

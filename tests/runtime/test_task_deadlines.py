@@ -137,6 +137,62 @@ def test_a_deadline_covers_descendants_and_returned_refs_but_no_submitted_job(
     assert hopstep.job(job).result(PATIENCE) == 7
 
 
+def test_a_task_that_goes_late_while_it_is_loaded_is_not_called(make_cluster, tmp_path):
+    def load():
+        note(tmp_path / "loading")
+        until((tmp_path / "go").exists, 600)
+
+    class Model:
+        def __reduce__(self):
+            return load, ()
+
+    make_cluster(1, 1)
+    warm_up(tmp_path)
+    assert_late(noted.options(deadline=AMPLE).remote(tmp_path, "late", Model()))
+    assert lines(tmp_path / "loading")
+    # This follows the word that it is late to the node.
+    hopstep.get(noted.options(num_cpus=0).remote(tmp_path, "beside"), timeout=PATIENCE)
+    note(tmp_path / "go")
+    hopstep.get(noted.remote(tmp_path, "after"), timeout=PATIENCE)
+    assert lines(tmp_path / "ran") == ["beside", "after"]
+
+
+def test_a_nodes_stall_does_not_put_off_the_deadline_of_its_tasks_children(make_cluster, tmp_path):
+    @hopstep.remote(node="n0")
+    def parent(box):
+        late = noted.remote(tmp_path, "child", box[0])
+        launch = hopstep.remote(lambda: noted.remote(tmp_path, "grandchild", box[0]) and None)
+        hopstep.get(launch.remote())
+        note(tmp_path / "launched")
+        hopstep.wait([late])
+
+    # An only node is never evicted.
+    cluster = make_cluster(1, 2)
+    gate = occupy(tmp_path)
+    cluster.freeze("n0")
+    ref = parent.options(deadline=AMPLE + 2).remote([gate])
+    time.sleep(2)
+    cluster.thaw("n0")
+    assert_late(ref)
+    assert lines(tmp_path / "launched")
+    # This follows the word that it is late to the node.
+    hopstep.get(noted.remote(tmp_path, "in time"), timeout=PATIENCE)
+    note(tmp_path / "gate")
+    last = hopstep.remote(lambda box: hopstep.get(noted.remote(tmp_path, "in time", box[0])))
+    hopstep.get(last.remote([gate]), timeout=PATIENCE)
+    assert lines(tmp_path / "ran") == ["in time"] * 2
+
+
+def test_a_returned_refs_deadline_passes_while_its_node_is_silent(make_cluster, tmp_path):
+    cluster = make_cluster(1, 2)
+    ref = hopstep.get(
+        hopstep.remote(deadline=AMPLE)(lambda: gated.remote(tmp_path, "gate")).remote()
+    )
+    cluster.freeze("n0")
+    assert_late(ref)
+    cluster.thaw("n0")
+
+
 def test_a_deadline_ends_retries(cluster):
     @hopstep.remote(deadline=1, max_retries=-1, retry_exceptions=True)
     def flaky():

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psutil
 import pytest
 
-from support import Cluster, eventually, run_script
+from support import PATIENCE, Cluster, eventually, run_hopstep, run_script
 
 HEAD = """
 import hopstep
@@ -205,3 +205,39 @@ assert [it.result() for it in jobs] == [(n, "2.1.0") for n in range(10)]
         monkeypatch.setenv("PYTHONPATH", path)
         mixed.up()
         client.result()
+
+
+def test_a_saved_job_waits_through_an_upgrade_for_a_node_that_fits(
+    make_cluster, write_script, tmp_path, monkeypatch
+):
+    old, new = install(tmp_path / "old", "1.0.0"), install(tmp_path / "new", "2.0.0")
+    script = f"""
+import os, sys, time, tariffs
+def quote():
+    while not os.path.exists("{tmp_path}/go"):
+        time.sleep(0.02)
+    return tariffs.VERSION
+job = hopstep.submit(hopstep.remote(quote), key="quote")
+if os.path.exists("{tmp_path}/go"):
+    print(job.result())
+"""
+    script = write_script(HEAD + script, "app/main.py")
+
+    def start(nodes, site):
+        with monkeypatch.context() as patch:
+            patch.setenv("PYTHONPATH", site, prepend=":")
+            cluster.names = [f"n{it}" for it in range(nodes)]
+            cluster.up()
+
+    cluster = make_cluster(1, 1, connect=False)
+    cluster.kill("n0")
+    start(1, old)
+    run_script(script, cluster=cluster, env={"PYTHONPATH": old})
+    cluster.kill("n0")
+    start(1, new)
+    eventually(
+        lambda: "VersionMismatchError" in run_hopstep("failures", cluster=cluster).stdout, PATIENCE
+    )
+    start(2, old)
+    (tmp_path / "go").touch()
+    assert run_script(script, cluster=cluster, env={"PYTHONPATH": old}).stdout == "1.0.0\n"

@@ -57,8 +57,11 @@ pub enum Message {
     DonePiece(Payload),
     /// Ahead of a `Done` that declines a task: this life ended lately, and is worth waiting for this much longer.
     Absent(PeerId, Duration),
-    /// Ahead of a `Done`: this node lacks the client's version of a package that the task imports.
-    Unfit(TaskId),
+    /// Ahead of a `Done`: this node lacks the client's version of Python, or of a package that the task imports.
+    Unfit {
+        task: TaskId,
+        was_called: bool,
+    },
     /// How busy the sender is. It rides at the end of batches.
     Load(Load, Stamp),
     /// The sender has a queue: report once a slot is free.
@@ -104,9 +107,10 @@ pub enum Message {
     Cancel {
         object: ObjectId,
         why: Abort,
+        mode: CancelMode,
     },
-    /// Takes the way of the `Cancel` or `Abort` that follows it, if that has other keywords than the defaults.
-    CancelMode(ObjectId, CancelMode),
+    /// Ahead of an `Abort`, if the cancel has other keywords than the defaults.
+    CancelMode(TaskId, CancelMode),
     Trail(TrailMessage),
     /// These jobs' client has shut down. It goes down from owner to executor, and along trails.
     Departed(Vec<JobId>),
@@ -128,7 +132,7 @@ pub enum Message {
     Late(TaskId),
     Survivor(Box<SurvivorMessage>),
     /// To every node: these tasks are cancelled, and their trails may not lead to all below them.
-    CancelBelow(Vec<(JobId, TaskId)>, CancelMode),
+    CancelBelow(Vec<(TaskId, CancelMode)>),
     Moves(MoveMessage),
     /// As `LargeDone`, for a `Value`.
     LargeValue {
@@ -258,6 +262,8 @@ pub enum TrailMessage {
     TakeOver(Ticket),
     /// Executor to owner: a node below the trail was lost, so it may not lead to all.
     Broken(Ticket),
+    /// The deadline of a task above it has passed.
+    Late(Ticket),
 }
 
 /// About an attempt at a saved job's top-level task, which may outlive its owner. The ticket is its executor's.

@@ -136,32 +136,44 @@ pub struct Spec {
     pub lineage: Lineage,
 }
 
-/// The outermost of a task's ancestors below its job's top. A cancel goes by these when a lost node has broken its way.
+/// Stands for a task in a `Lineage`. No two tasks are at all likely to have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TaskDigest([u8; 8]);
+
+impl From<TaskId> for TaskDigest {
+    fn from(task: TaskId) -> Self {
+        Self((task.origin.wrapping_mul(0xd6e8_feb8_6659_fd93) ^ task.serial).to_le_bytes())
+    }
+}
+
+/// The outermost and the nearest of a task's ancestors below its job's top. A cancel goes by these where no trail leads.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lineage(SmallVec<[[u8; 8]; 2]>);
+pub struct Lineage(SmallVec<[TaskDigest; 2]>);
 
 impl Lineage {
-    /// Each costs every task below it eight bytes.
-    const MOST: usize = 16;
-
-    /// No two tasks of one job are at all likely to have the same.
-    fn mark(task: TaskId) -> [u8; 8] {
-        (task.origin.wrapping_mul(0xd6e8_feb8_6659_fd93) ^ task.serial).to_le_bytes()
-    }
+    const OUTERMOST: u32 = 16;
+    const NEAREST: u32 = 48;
 }
 
 impl Spec {
     pub fn lineage_of_child(&self) -> Lineage {
         let mut lineage = self.lineage.clone();
-        if self.depth > 0 && lineage.0.len() < Lineage::MOST {
-            lineage.0.push(Lineage::mark(self.call.task));
+        if lineage.0.len() >= (Lineage::OUTERMOST + Lineage::NEAREST) as usize {
+            lineage.0.remove(Lineage::OUTERMOST as usize);
         }
+        lineage.0.extend((self.depth > 0).then(|| self.call.task.into()));
         lineage
     }
 
-    /// For another task of its job. It is wrongly false for one that is deeper than a `Lineage` goes.
-    pub fn is_below(&self, task: TaskId) -> bool {
-        self.depth > 0 && task == self.job.0 || self.lineage.0.contains(&Lineage::mark(task))
+    /// Those that it names, its job's top among them.
+    pub fn ancestors(&self) -> impl Iterator<Item = TaskDigest> {
+        (self.depth > 0).then(|| self.job.0.into()).into_iter().chain(self.lineage.0.iter().copied())
+    }
+
+    /// For a task of its job at that depth. It is true of any at a depth where no ancestor is named.
+    pub fn may_be_below(&self, task: TaskId, depth: u32) -> bool {
+        let is_unnamed = depth > Lineage::OUTERMOST && depth + Lineage::NEAREST < self.depth;
+        is_unnamed || self.ancestors().any(|ancestor| ancestor == task.into())
     }
 }
 
@@ -220,6 +232,20 @@ impl PrintGate {
 mod tests {
     use super::*;
     use crate::stored::Stored;
+
+    #[test]
+    fn a_task_is_below_each_of_its_ancestors_and_names_the_outermost_and_the_nearest() {
+        let (task, code) = (|depth: u32| TaskId { origin: 1, serial: depth.into() }, BlobId([0; 16]));
+        let (args, deps, options, lineage) = Default::default();
+        let call =
+            Call { task: task(0), code, function: Function { group: code, index: 0 }, args, deps, options };
+        let mut spec = Spec { call, job: JobId(task(0)), depth: 0, callers: 0, lineage };
+        for depth in 1..=100 {
+            (spec.lineage, spec.call.task, spec.depth) = (spec.lineage_of_child(), task(depth), depth);
+            assert!((0..depth).all(|above| spec.may_be_below(task(above), above)));
+        }
+        assert!((0..=100).filter(|depth| spec.may_be_below(task(999), *depth)).eq(17..52));
+    }
 
     #[test]
     fn what_earlier_releases_stored_as_lost_is_gone_for_good() {

@@ -100,6 +100,8 @@ pub enum ToWorker {
     GiveWay,
     /// Answered at once by `Pulse`, whatever its tasks do.
     Pulse,
+    /// The attempt's deadline has passed. If it is still being loaded, it ends as `Interrupted` and is not called.
+    Late(Ticket),
     /// Only straight after `Setup`: import these modules before any task starts, or else exit.
     #[cfg(feature = "debugger")]
     Import(Vec<String>),
@@ -328,7 +330,7 @@ pub enum Ending {
         retry: bool,
     },
     Interrupted,
-    /// It has asked for a package whose version is not the client's. The error counts if no other node is left.
+    /// Python, or a package that it has asked for, is not the client's version. The error counts if no other node is left.
     Unfit {
         error: Payload,
         was_called: bool,

@@ -45,7 +45,7 @@ impl<H: Host> Runtime<H> {
             Message::AskInTouch => self.send(from, Message::InTouch),
             Message::InTouch => executor::take_in_touch(self, from),
             Message::Needed(task) => executor::take_needed(self, from, task),
-            Message::Unfit(task) => owner::note_unfit(self, from, task),
+            Message::Unfit { task, was_called } => owner::note_unfit(self, from, task, was_called),
             Message::Absent(life, patience) => self.peers.note_witnessed(life, patience, self.now),
             Message::Load(load, stamp) => balance::note_load(self, from, load, stamp),
             Message::HasWork => self.balance.note_has_work(from),
@@ -77,12 +77,10 @@ impl<H: Host> Runtime<H> {
                 agent::read_by_borrower(self, object);
                 objects::take_repayment(self, from, object);
             }
-            Message::Cancel { object, why } => owner::abort_producer(self, object, why),
-            Message::CancelMode(object, cancel_mode) => {
-                owner::pass_cancel_mode_on(self, from, object, cancel_mode)
-            }
+            Message::Cancel { object, why, mode } => owner::abort_producer(self, object, why, mode),
+            Message::CancelMode(task, mode) => self.executor.set_cancel_mode(from, task, mode),
             Message::Trail(message) => executor::on_trail_message(self, from, message),
-            Message::CancelBelow(tasks, mode) => executor::cancel_below(self, from, tasks, mode),
+            Message::CancelBelow(tasks) => executor::cancel_below(self, from, tasks),
             Message::Departed(jobs) => executor::take_departure(self, from, jobs),
             Message::Output { job, below, printed } => output::pass_output_up(self, job, below, printed),
             Message::JobRequest(request) => saved::relay_job_request(self, from, request),
@@ -122,11 +120,10 @@ impl<H: Host> Runtime<H> {
                 requests::begin_request(self, worker, waiting, Goal::Ready { count, ready: 0 })
             }
             FromWorker::Withdraw(request) => requests::withdraw(self, worker, request),
-            FromWorker::Cancel(object) => owner::abort_producer(self, object, Abort::Cancelled),
-            FromWorker::CancelAs(object, cancel_mode) => {
-                owner::pass_cancel_mode_on(self, self.me, object, cancel_mode);
-                owner::abort_producer(self, object, Abort::Cancelled);
+            FromWorker::Cancel(object) => {
+                owner::abort_producer(self, object, Abort::Cancelled, Default::default())
             }
+            FromWorker::CancelAs(object, mode) => owner::abort_producer(self, object, Abort::Cancelled, mode),
             FromWorker::Keep(object) => objects::grant(self, worker, object),
             FromWorker::Release(object) => objects::take_grant_back(self, worker, object),
             FromWorker::Nodes(request) => {

@@ -227,6 +227,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Admission => executor::admit_if_stalled(self),
             Alarm::Fence => executor::look_for_lease(self),
             Alarm::Trails => executor::clear_trails(self),
+            Alarm::Strays => executor::send_cancels(self),
             Alarm::Departures => executor::end_departed_work(self),
             Alarm::Survivors => executor::ask_for_heirs(self),
             Alarm::Arguments => owner::send_arguments(self),

@@ -26,6 +26,7 @@ pub enum Alarm<A> {
     Admission,
     Fence,
     Trails,
+    Strays,
     Departures,
     Survivors,
     Copies,

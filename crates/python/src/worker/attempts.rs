@@ -34,6 +34,7 @@ pub struct Attempt {
     /// Its own thread has had the `KeyboardInterrupt`.
     is_unwinding: AtomicBool,
     ended: AtomicBool,
+    pub is_late: AtomicBool,
     /// Shared with each thread or job that runs the task's own code, until that is over.
     side_work: OnceLock<Arc<()>>,
     pub ration: Ration,
@@ -69,6 +70,7 @@ impl Attempt {
             interrupted: AtomicBool::new(false),
             is_unwinding: AtomicBool::new(false),
             ended: AtomicBool::new(false),
+            is_late: AtomicBool::new(false),
             side_work: OnceLock::new(),
             ration: Ration::default(),
             repeats: offer.repeats,

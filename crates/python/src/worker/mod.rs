@@ -419,6 +419,9 @@ impl Worker {
                     self.announce();
                 }
                 ToWorker::Interrupt(ticket) => self.interrupt(ticket),
+                ToWorker::Late(ticket) => {
+                    self.attempt(ticket).into_iter().for_each(|it| it.is_late.store(true, SeqCst))
+                }
                 ToWorker::Exit => {
                     let live = self.schedule.lock().close().unwrap_or_else(|| ending::exit_now(1));
                     live.into_iter().for_each(|ticket| self.interrupt(ticket));

@@ -100,12 +100,18 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
         if worker.is_on_main_thread() { attempt.interruptibly(py, || task.load()) } else { task.load() }
     });
     worker.is_committed.store(true, Relaxed);
+    let uncalled = attempt.is_late.load(Relaxed).then(|| FromWorker::Finished {
+        ticket: attempt.ticket,
+        ending: Ending::Interrupted,
+        spent: Default::default(),
+    });
     #[cfg(feature = "debugger")]
-    if let Some(matched) = crate::debug::test_catches(&task.started.offer, &loaded) {
+    let uncalled = uncalled.or_else(|| crate::debug::test_catches(&task.started.offer, &loaded));
+    if let Some(message) = uncalled {
         drop(loaded);
         task.keep_captured_refs(&[]);
         attempt.end();
-        worker.post(&matched);
+        worker.post(&message);
         return attempt.ticket;
     }
     #[cfg(feature = "debugger")]
@@ -119,7 +125,7 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
     #[cfg(feature = "debugger")]
     let value = crate::debug::leave(py, &attempt, value);
     let mut results = value.and_then(|value| attempt.interruptibly(py, || task.pickle_results(value)));
-    let mut is_unfit = false;
+    let mut is_unfit = worker.unfit.is_some();
     if worker.has_other_versions
         && let Some(error) =
             versions::judge(py, worker, attempt.ticket, results.as_ref().err()).unwrap_or_else(Some)

@@ -341,11 +341,14 @@ pub fn finish(rt: &mut Runtime<impl Host>, ticket: Ticket, ending: Ending, spent
         let verdict = match ending {
             Ending::Returned(values) => Verdict::Returned(values.into_iter().map(Outcome::Value).collect()),
             Ending::Raised { error, retry } => Verdict::Raised { error: Outcome::Raised(error), retry },
+            Ending::Interrupted if attempt.due == Some(Duration::ZERO) => {
+                Verdict::Failed(Failure::Late, owner::late(rt, &attempt.spec.call))
+            }
             Ending::Interrupted => Verdict::Bystander,
             Ending::Unfit { error, was_called } => {
                 let (owner, task, retry) =
                     (attempt.owner, attempt.known_as.0, attempt.leeway != Leeway::None);
-                rt.send(owner, Message::Unfit(task));
+                rt.send(owner, Message::Unfit { task, was_called });
                 match retry && !was_called {
                     true => Verdict::Declined(Failure::Refused),
                     false => Verdict::Raised { error: Outcome::Raised(error), retry },
@@ -462,7 +465,7 @@ pub fn give_up(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<Verd
     if !on_purpose {
         for child in children.unwrap_or_default() {
             if trails::is_unfinished_child(rt, ticket, child) {
-                owner::abort_unless_kept(rt, child, Abort::Abandoned);
+                owner::abandon_unless_kept(rt, child);
             }
         }
     } else if !cancel_mode.keeps_children {

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use hopstep_protocol::peer::Verdict;
+use hopstep_protocol::worker::ToWorker;
 use hopstep_protocol::{Failure, Outcome, PeerId, TaskId, Ticket};
 
-use super::{attempts, slots, survivors};
+use super::{attempts, slots, survivors, trails};
 use crate::agent::DebugAttempt;
 use crate::{Host, Runtime, agent, owner, workers};
 
@@ -34,7 +35,14 @@ pub fn take_late(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId) {
     if let Some(ticket) = rt.executor.ticket_of(owner, task) {
         rt.executor.attempts.entry(ticket).and_modify(|attempt| attempt.due = Some(Duration::ZERO));
         survivors::await_saved_lateness(rt, ticket);
-        drops_if_late(rt, ticket);
+        if !drops_if_late(rt, ticket)
+            && let Some(worker) = rt.executor[&ticket].worker()
+        {
+            if !rt.executor[&ticket].debug.is_awaited() {
+                rt.host.tell(worker, ToWorker::Late(ticket));
+            }
+            trails::pass_lateness_on(rt, ticket);
+        }
     }
 }
 

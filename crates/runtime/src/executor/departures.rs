@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hopstep_protocol::peer::{Abort, Message};
+use hopstep_protocol::peer::Message;
 use hopstep_protocol::{JobId, PeerId};
 
 use super::trails;
@@ -23,6 +23,7 @@ pub(super) type Departures = BTreeMap<JobId, Duration>;
 
 pub fn announce_departure(rt: &mut Runtime<impl Host>) {
     let me = rt.me;
+    super::send_cancels(rt);
     pass_on(rt, |job| job.client() == Some(me));
 }
 
@@ -57,7 +58,7 @@ pub fn end_departed_work(rt: &mut Runtime<impl Host>) {
         is_due(owned.spec.job) && !owned.launcher.is_some_and(|it| rt.executor.is_working(it))
     });
     let parentless: BTreeSet<_> = parentless.map(|(task, _)| *task).collect();
-    parentless.into_iter().for_each(|task| owner::abort_unless_kept(rt, task, Abort::Abandoned));
+    parentless.into_iter().for_each(|task| owner::abandon_unless_kept(rt, task));
     rt.executor.departures.retain(|_, at| rt.now < *at + REMEMBERED_FOR);
     if !rt.executor.departures.is_empty() {
         rt.timers.set(Alarm::Departures, rt.now + DELAY);

@@ -19,6 +19,7 @@ mod shares;
 mod slots;
 mod stalls;
 mod starting;
+mod strays;
 mod survivors;
 mod trails;
 
@@ -48,10 +49,11 @@ pub use self::slots::{
 };
 pub use self::stalls::note_poll;
 pub use self::starting::start_elsewhere;
+pub use self::strays::{cancel_below, cancel_everywhere, send_cancels};
 pub use self::survivors::{
     ask_for_heirs, forget_survivor, hand_survivor_to, offer_survivors, survivors_lost_peer,
 };
-pub use self::trails::{cancel_below, cancel_everywhere, clear_trails, on_trail_message, trails_lost_peer};
+pub use self::trails::{clear_trails, note_broken, on_trail_message, trails_lost_peer};
 use crate::agent::Records;
 
 #[derive(Default)]
@@ -65,6 +67,7 @@ pub struct Executor<A: Records> {
     intake: intake::Intake,
     fence: fence::Fence,
     trails: trails::Trails,
+    strays: strays::Strays,
     departures: departures::Departures,
     survivors: survivors::Survivors,
 }
@@ -93,10 +96,10 @@ impl<A: Records> Executor<A> {
         self.attempts.get(&ticket).is_some_and(|attempt| !attempt.given_up)
     }
 
-    /// Says how the attempt is to be cancelled, if it is. False if there is no such attempt here.
-    pub fn set_cancel_mode(&mut self, owner: PeerId, task: TaskId, cancel_mode: CancelMode) -> bool {
+    /// Says how the attempt is to be cancelled, if it is.
+    pub fn set_cancel_mode(&mut self, owner: PeerId, task: TaskId, cancel_mode: CancelMode) {
         let attempt = self.ticket_of(owner, task).and_then(|ticket| self.attempts.get_mut(&ticket));
-        attempt.map(|attempt| attempt.cancel_mode = cancel_mode).is_some()
+        attempt.into_iter().for_each(|attempt| attempt.cancel_mode = cancel_mode);
     }
 
     /// Whether calls of the function have lately blocked here.

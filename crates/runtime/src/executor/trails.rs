@@ -4,15 +4,15 @@
 //! the attempt's parent. A trail is cleared once all below it has ended.
 //!
 //! An owner also knows the next trails on other nodes, so it can go round a node that is lost or has left. That may
-//! not be enough, so the trails above such a node are *broken*, and a cancel that meets one is told to every node.
+//! not be enough, so the trails above such a node are *broken*, and a cancel that meets one is told to every node (`strays`).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hopstep_protocol::peer::{Abort, CancelMode, Message, TrailMessage};
-use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
+use hopstep_protocol::peer::{CancelMode, Message, TrailMessage};
+use hopstep_protocol::{JobId, PeerId, Spec, TaskDigest, TaskId, Ticket};
 
-use super::Executor;
+use super::{Executor, cancel_everywhere};
 use crate::agent::Records;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, owner};
@@ -27,15 +27,38 @@ type Place = (PeerId, Ticket);
 struct Trail {
     /// Who has been told of it.
     owner: Option<PeerId>,
-    /// Those that were unfinished when the attempt ended.
+    /// Those that were unfinished when the attempt ended. Each stays until it ends, even if its ref is returned.
     children: Vec<TaskId>,
     /// The trails that its children have left.
     below: BTreeSet<Place>,
     /// A child may have ended before the cancel reached it, and its trail has yet to come.
     cancelled: Option<CancelMode>,
     /// The attempt's task, once that has ended.
-    task: Option<(JobId, TaskId)>,
+    task: Option<Ended>,
     is_broken: bool,
+}
+
+struct Ended {
+    job: JobId,
+    id: TaskId,
+    depth: u32,
+    ancestors: Vec<TaskDigest>,
+}
+
+impl Ended {
+    fn of(spec: &Spec) -> Self {
+        Self { job: spec.job, id: spec.call.task, depth: spec.depth, ancestors: spec.ancestors().collect() }
+    }
+
+    /// Those that are unfinished, and that it has caused. Another's task becomes its child if a child returns that ref.
+    fn descendants_among(&self, rt: &Runtime<impl Host>, children: &[TaskId]) -> Vec<TaskId> {
+        let is_below = |spec: &Spec| spec.job == self.job && spec.may_be_below(self.id, self.depth);
+        children
+            .iter()
+            .copied()
+            .filter(|child| rt.owner.get(child).is_some_and(|it| is_below(&it.spec)))
+            .collect()
+    }
 }
 
 #[derive(Default)]
@@ -69,14 +92,14 @@ pub(super) fn lay(rt: &mut Runtime<impl Host>, ticket: Ticket, has_verdict: bool
     let attempt = &rt.executor.attempts[&ticket];
     let children = attempt.children.iter().copied().filter(|child| is_unfinished_child(rt, ticket, *child));
     let children: Vec<_> = children.collect();
-    let (is_broken, name) = (attempt.has_broken_trail, (attempt.spec.job, attempt.spec.call.task));
+    let is_broken = attempt.has_broken_trail;
     if children.is_empty() && !is_broken && !rt.executor.trails.all.contains_key(&ticket) {
         return;
     }
     let has_caller = attempt.spec.depth > 0 || attempt.owner.is_guest();
     let (owner, task) = ((has_verdict && has_caller).then_some(attempt.owner), attempt.known_as.0);
     let trail = rt.executor.trails.all.entry(ticket).or_default();
-    (trail.owner, trail.children, trail.task) = (owner, children, Some(name));
+    (trail.owner, trail.children, trail.task) = (owner, children, Some(Ended::of(&attempt.spec)));
     owner.into_iter().for_each(|owner| rt.send(owner, Message::Trail(TrailMessage::Laid(task, ticket))));
     tell_all_beyond(rt, ticket);
     if is_broken {
@@ -86,7 +109,7 @@ pub(super) fn lay(rt: &mut Runtime<impl Host>, ticket: Ticket, has_verdict: bool
 }
 
 /// The news climbs to the nearest live attempt, as the trails on the way may be cleared before a cancel comes.
-fn note_broken(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+pub fn note_broken(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let Some(trail) = rt.executor.trails.all.get_mut(&ticket).filter(|trail| trail.task.is_some()) else {
         rt.executor.attempts.entry(ticket).and_modify(|attempt| attempt.has_broken_trail = true);
         return;
@@ -94,36 +117,39 @@ fn note_broken(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     if std::mem::replace(&mut trail.is_broken, true) {
         return;
     }
-    match (trail.cancelled.zip(trail.task), trail.owner.filter(|owner| !owner.is_guest())) {
-        (Some((mode, task)), _) => cancel_everywhere(rt, vec![task], mode),
+    match (
+        trail.cancelled.zip(trail.task.as_ref().map(|it| it.id)),
+        trail.owner.filter(|owner| !owner.is_guest()),
+    ) {
+        (Some((mode, task)), _) => cancel_everywhere(rt, task, mode),
         (None, Some(owner)) => rt.send(owner, Message::Trail(TrailMessage::Broken(ticket))),
         (None, None) => {}
     }
 }
 
-pub fn cancel_everywhere(rt: &mut Runtime<impl Host>, tasks: Vec<(JobId, TaskId)>, mode: CancelMode) {
-    if !tasks.is_empty() {
-        let nodes: BTreeSet<_> = rt.peers.live.keys().copied().collect();
-        nodes.into_iter().for_each(|node| rt.send(node, Message::CancelBelow(tasks.clone(), mode)));
-    }
+/// Cancels the trail of each task for which, or for one of whose ancestors, this gives a mode.
+pub(super) fn cancel_where(
+    rt: &mut Runtime<impl Host>,
+    mode_below: impl Fn(JobId, TaskDigest) -> Option<CancelMode>,
+) {
+    let chosen = rt.executor.trails.all.iter().filter_map(|(ticket, trail)| {
+        let Ended { job, id, ancestors, .. } = trail.task.as_ref()?;
+        Some((*ticket, ancestors.iter().copied().chain([(*id).into()]).find_map(|it| mode_below(*job, it))?))
+    });
+    Vec::from_iter(chosen).into_iter().for_each(|(ticket, mode)| cancel(rt, ticket, mode));
 }
 
-/// Cancels the tasks owned here that are below these, and whose parents have ended. The rest follow their parents.
-pub fn cancel_below(
-    rt: &mut Runtime<impl Host>,
-    from: PeerId,
-    tasks: Vec<(JobId, TaskId)>,
-    mode: CancelMode,
-) {
-    let mut by_job = BTreeMap::<_, Vec<_>>::new();
-    for (job, task) in tasks.into_iter().filter(|(job, _)| !from.is_guest() || job.client() == Some(from)) {
-        by_job.entry(job).or_default().push(task);
+/// The deadline of all that the attempt has launched has passed. Their own count may have begun after a stall.
+pub(super) fn pass_lateness_on(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let children = match (rt.executor.trails.all.get(&ticket), rt.executor.get(&ticket)) {
+        (Some(Trail { task: Some(task), children, .. }), _) => task.descendants_among(rt, children),
+        (_, Some(attempt)) => Ended::of(&attempt.spec).descendants_among(rt, &attempt.children),
+        _ => return,
+    };
+    children.into_iter().for_each(|child| owner::expire_deadline(rt, child));
+    for (node, ticket) in rt.executor.trails_below(ticket) {
+        rt.send(node, Message::Trail(TrailMessage::Late(ticket)));
     }
-    let below = rt.owner.values().filter(|owned| {
-        by_job.get(&owned.spec.job).is_some_and(|tasks| tasks.iter().any(|task| owned.spec.is_below(*task)))
-    });
-    let parents: BTreeSet<_> = below.filter_map(|owned| owned.launcher).collect();
-    parents.into_iter().for_each(|parent| cancel_own(rt, parent, mode));
 }
 
 fn tell_beyond(rt: &mut Runtime<impl Host>, ticket: Ticket, (node, below): Place) {
@@ -160,26 +186,15 @@ fn change_owner(rt: &mut Runtime<impl Host>, ticket: Ticket, owner: PeerId) {
 
 /// Cancels all that an ended attempt has launched.
 pub(super) fn cancel(rt: &mut Runtime<impl Host>, ticket: Ticket, mode: CancelMode) {
-    let broken = rt.executor.trails.all.get(&ticket).filter(|it| it.is_broken && it.cancelled.is_none());
-    cancel_everywhere(rt, broken.and_then(|trail| trail.task).into_iter().collect(), mode);
-    cancel_own(rt, ticket, mode);
-}
-
-fn cancel_own(rt: &mut Runtime<impl Host>, ticket: Ticket, mode: CancelMode) {
-    let Some(trail) = rt.executor.trails.all.get_mut(&ticket).filter(|trail| trail.task.is_some()) else {
-        return;
-    };
-    trail.cancelled = Some(mode);
-    let (children, below) = (trail.children.clone(), trail.below.clone());
-    below.into_iter().for_each(|place| cancel_at(rt, place, mode));
-    for child in children {
-        if is_unfinished_child(rt, ticket, child) {
-            if mode.is_forced {
-                owner::pass_cancel_mode_on(rt, rt.me, child.result(0), mode);
-            }
-            owner::abort_task(rt, child, Abort::Cancelled);
-        }
+    let trail = rt.executor.trails.all.get(&ticket).filter(|trail| trail.cancelled != Some(mode));
+    let Some(Trail { task: Some(task), children, is_broken, .. }) = trail else { return };
+    let children = task.descendants_among(rt, children);
+    if *is_broken {
+        cancel_everywhere(rt, task.id, mode);
     }
+    rt.executor.trails.all.entry(ticket).and_modify(|trail| trail.cancelled = Some(mode));
+    rt.executor.trails_below(ticket).into_iter().for_each(|place| cancel_at(rt, place, mode));
+    children.into_iter().for_each(|child| owner::cancel_descendant(rt, child, mode));
 }
 
 fn cancel_at(rt: &mut Runtime<impl Host>, (node, ticket): Place, mode: CancelMode) {
@@ -198,11 +213,16 @@ pub fn on_trail_message(rt: &mut Runtime<impl Host>, from: PeerId, message: Trai
                 note_broken(rt, parent);
             }
         }
+        TrailMessage::Late(ticket) => pass_lateness_on(rt, ticket),
         TrailMessage::TakeOver(ticket) => change_owner(rt, ticket, from),
     }
 }
 
 fn join(rt: &mut Runtime<impl Host>, task: TaskId, place: Place) {
+    rt.owner.note_trail(task);
+    if rt.owner.get(&task).is_some_and(|owned| owned.is_late()) {
+        rt.send(place.0, Message::Trail(TrailMessage::Late(place.1)));
+    }
     let can_be_cancelled =
         |it: &Ticket| rt.executor.is_working(*it) || rt.executor.trails.all.contains_key(it);
     let parent =

@@ -145,6 +145,7 @@ pub fn take_repayment(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId) {
 pub fn settle_loans_with(rt: &mut Runtime<impl Host>, peer: PeerId) {
     let loans = rt.objects.loans.remove(&peer).unwrap_or_default();
     values::release_holds(rt, loans);
+    rt.objects.overruled.retain(|earlier_owner, _| !rt.peers.is_gone(*earlier_owner));
     let (mut ownerless, mut unanswered) = (Vec::new(), Vec::new());
     for (id, object) in rt.objects.table.unshelved_mut() {
         object.lender.take_if(|lender| *lender == peer);

@@ -12,7 +12,7 @@ mod unread;
 mod values;
 
 use hopstep_protocol::{ObjectId, Outcome, PeerId};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 pub use self::contents::{offer_loans, take_offer};
 pub use self::copies::{
@@ -55,6 +55,8 @@ pub struct Objects<A: Records> {
     leftovers: Vec<Pages<u32>>,
     /// The returned refs that are kept for each lost later owner.
     unclaimed: FxHashMap<PeerId, Vec<ObjectId>>,
+    /// The returned refs that have failed here without each earlier owner's word. Any value of its must go unread.
+    overruled: FxHashMap<PeerId, FxHashSet<ObjectId>>,
     /// How often an object has been given a lost outcome.
     losses: u64,
     copies: copies::Copies,
@@ -84,6 +86,10 @@ impl<A: Records> Objects<A> {
     /// For an object that is pending again, and whose outcome has been asked for already.
     pub fn add_waiter(&mut self, id: ObjectId, waiter: Waiter) {
         self.table.change(id, |object| object.waiters.push(waiter));
+    }
+
+    pub fn note_overruled(&mut self, earlier_owner: PeerId, id: ObjectId) {
+        self.overruled.entry(earlier_owner).or_default().insert(id);
     }
 
     /// No peer is going to send the outcome.

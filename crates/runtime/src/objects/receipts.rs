@@ -140,9 +140,14 @@ pub fn take_ask_for_receipt(rt: &mut Runtime<impl Host>, from: PeerId, id: Objec
         object => {
             let is_lost =
                 object.is_some_and(|it| it.has_later_owners && it.outcome.as_ref().is_some_and(is_lost));
-            rt.send(from, Message::Receipt { object: id, is_lost });
+            send_receipt(rt, from, id, is_lost);
         }
     }
+}
+
+fn send_receipt(rt: &mut Runtime<impl Host>, to: PeerId, object: ObjectId, is_lost: bool) {
+    let is_lost = is_lost || rt.objects.overruled.get(&to).is_some_and(|refs| refs.contains(&object));
+    rt.send(to, Message::Receipt { object, is_lost });
 }
 
 /// Ends all waiting for receipts, here and at the earlier owner.
@@ -150,14 +155,14 @@ fn give_receipt(rt: &mut Runtime<impl Host>, id: ObjectId) {
     let Some(object) = rt.objects.table.get_mut(&id) else { return };
     let is_lost = object.outcome.as_ref().is_some_and(is_lost);
     if let Some(owner) = object.receipts.take().and_then(|receipts| receipts.owed) {
-        rt.send(owner, Message::Receipt { object: id, is_lost });
+        send_receipt(rt, owner, id, is_lost);
     }
 }
 
 /// Nobody runs a call again for a ref that has been dropped.
 pub(super) fn give_last_receipt(rt: &mut Runtime<impl Host>, id: ObjectId, receipts: &Receipts) {
     if let Some(owner) = receipts.owed {
-        rt.send(owner, Message::Receipt { object: id, is_lost: false });
+        send_receipt(rt, owner, id, false);
     }
 }
 

@@ -12,7 +12,7 @@ use hopstep_protocol::peer::{Abort, Message};
 use hopstep_protocol::{PeerId, TaskId};
 use rustc_hash::FxHashMap;
 
-use super::{Owned, OwnedState, choice, tasks};
+use super::{Owned, OwnedState, aborts, choice, tasks};
 use crate::agent::{DebugTask, Records};
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
@@ -116,6 +116,7 @@ pub fn start_backups(rt: &mut Runtime<impl Host>, node: PeerId) {
         rt.owner.backups.originals.insert(task, Original { node, attempt: owned.attempt });
         owned.attempt = rt.owner.backups.last_attempt(task, owned.attempt).saturating_add(1);
         rt.counters.tasks_backed_up += 1;
+        aborts::note_lost_track(rt, task);
         choice::avoid_zone_of(rt, task, node);
         tasks::await_arguments(rt, task);
     }
@@ -133,15 +134,17 @@ pub fn withdraw_backup(rt: &mut Runtime<impl Host>, task: TaskId) {
     else {
         return;
     };
-    let (backup, is_cancelled) = (owned.peer(), owned.cancelled);
+    let (backup, is_cancelled, is_late) = (owned.peer(), owned.cancelled, owned.is_late());
     debug_assert_ne!(backup, Some(original.node), "a silent node gets no backup");
     let (last, sent) = rt.owner.backups.withdrawn.entry(task).or_default();
     *last = owned.attempt;
     sent.extend(backup.map(|node| (node, owned.attempt)));
     (owned.state, owned.attempt) = (OwnedState::Sent(original.node), original.attempt);
     backup.into_iter().for_each(|node| rt.send(node, Message::Abort { task, why: Abort::Abandoned }));
-    if is_cancelled {
-        tasks::abort_task(rt, task, Abort::Cancelled);
+    if is_late {
+        rt.send(original.node, Message::Late(task));
+    } else if is_cancelled {
+        aborts::abort_task(rt, task, Abort::Cancelled);
     }
 }
 

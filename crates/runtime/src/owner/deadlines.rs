@@ -7,10 +7,13 @@ use std::time::Duration;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::{Call, Failure, Outcome, TaskId};
 
-use super::{OwnedState, rushes, tasks};
+use super::{OwnedState, aborts, inherited, rushes, tasks};
 use crate::agent::DebugTask;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, agent, objects};
+
+/// An earlier owner keeps an inherited task's time. Its word is waited for this long, as a value may be on its way.
+const EARLIER_OWNERS_GRACE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub struct Deadline {
@@ -58,14 +61,27 @@ pub fn shorten_deadline(rt: &mut Runtime<impl Host>, task: TaskId, left: Option<
     }
 }
 
+/// An ancestor's deadline has passed.
+pub fn expire_deadline(rt: &mut Runtime<impl Host>, task: TaskId) {
+    shorten_deadline(rt, task, Some(Duration::ZERO));
+    check_deadline(rt, task);
+}
+
 pub fn check_deadline(rt: &mut Runtime<impl Host>, task: TaskId) {
-    // An earlier owner keeps the time of an inherited task, or its ref could come to have two values.
-    if rt.owner.tasks.get(&task).is_none_or(|owned| owned.debug.is_deadline_held() || owned.is_inherited()) {
+    let Some(owned) = rt.owner.tasks.get(&task).filter(|owned| !owned.debug.is_deadline_held()) else {
         return;
-    }
-    match time_left(rt, task) {
-        Some(Duration::ZERO) => miss_deadline(rt, task),
-        _ => watch_deadline(rt, task),
+    };
+    match owned.deadline {
+        _ if time_left(rt, task) != Some(Duration::ZERO) => watch_deadline(rt, task),
+        // Only the earlier owner knows all the time that the debugger has taken.
+        _ if owned.is_inherited() && owned.debug.is_touched() => {}
+        Some(Deadline { due, .. }) if owned.is_inherited() && rt.now < due + EARLIER_OWNERS_GRACE => {
+            rt.timers.set(Alarm::Deadline(task), due + EARLIER_OWNERS_GRACE);
+        }
+        _ if owned.is_inherited() => {
+            inherited::overrule(rt, task, Outcome::Failed(Failure::Late, late(rt, &owned.spec.call)))
+        }
+        _ => miss_deadline(rt, task),
     }
 }
 
@@ -91,7 +107,7 @@ pub(super) fn note_late(rt: &mut Runtime<impl Host>, task: TaskId) {
         // Only the task whose deadline it was is reported if nobody reads its error.
         _ => {
             owned.cancelled = true;
-            tasks::retire_keeper(rt, task);
+            aborts::retire_keeper(rt, task);
         }
     }
     rt.timers.cancel(Alarm::Deadline(task));

@@ -88,7 +88,7 @@ fn asks_earlier_owner(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
     release_results(rt, &early);
     results.for_each(|id| objects::ask_earlier_owner_for(rt, id, task, source));
     if is_cancelled {
-        tasks::abort_task(rt, task, Abort::Cancelled);
+        super::abort_task(rt, task, Abort::Cancelled);
     }
     true
 }
@@ -126,6 +126,17 @@ fn take_early_results(rt: &mut Runtime<impl Host>, task: TaskId) {
         let early = std::mem::take(&mut owned.early);
         release_results(rt, &early);
         early.into_iter().for_each(|(id, value)| objects::take_resolved(rt, id, value));
+    }
+}
+
+/// Fails an inherited task without its earlier owner's word.
+pub(super) fn overrule(rt: &mut Runtime<impl Host>, task: TaskId, error: Outcome) {
+    let Some(owned) = tasks::disown(rt, task) else { return };
+    for id in owned.spec.call.results() {
+        if rt.objects.get(&id).is_some_and(|it| it.task == Some(task) && it.outcome.is_none()) {
+            owned.peer().into_iter().for_each(|source| rt.objects.note_overruled(source, id));
+            objects::take_resolved(rt, id, Resolved::new(error.clone(), None));
+        }
     }
 }
 

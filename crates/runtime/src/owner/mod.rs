@@ -1,5 +1,6 @@
 //! The owner: it keeps each call that is launched here, places it, retries it, and resolves its results.
 
+mod aborts;
 mod backlog;
 mod backups;
 mod choice;
@@ -18,11 +19,16 @@ use std::collections::VecDeque;
 use hopstep_protocol::{PeerId, TaskId};
 use rustc_hash::FxHashMap;
 
+pub use self::aborts::{
+    abandon_namesake, abandon_owned, abandon_unless_kept, abort_producer, abort_task, cancel_descendant,
+};
 pub use self::backups::{
     backups_lost_peer, keep_only_attempt, look_at_executors, start_backups, take_over_attempt,
     withdraw_backup, withdraw_backups, withdrawn_backups,
 };
-pub use self::deadlines::{Deadline, check_deadline, late, shorten_deadline, time_left, watch_deadline};
+pub use self::deadlines::{
+    Deadline, check_deadline, expire_deadline, late, shorten_deadline, time_left, watch_deadline,
+};
 pub use self::inherited::{
     extend_owners, inherit_task, prune_inherited, reclaim_returned_refs_from, takes_over_lost, unless_early,
 };
@@ -31,10 +37,9 @@ pub use self::large_arguments::{LARGE_BYTES, send_arguments};
 pub use self::large_results::{Cargo, drop_download_from, expect_pieces, take_piece};
 pub use self::placement::{place_for_the_last_time, place_tasks};
 pub use self::tasks::{
-    AttemptEnd, Owned, OwnedMut, OwnedState, abandon_namesake, abandon_owned, abort_producer, abort_task,
-    abort_unless_kept, allow_start, argument_ready, await_arguments, await_other_arguments, cancelled,
-    change_launcher, fail, inherit_options, judge_lost_ref, launch, note_needed, own_job,
-    pass_cancel_mode_on, replace_call, retry_tasks_on, take_verdict,
+    AttemptEnd, Owned, OwnedMut, OwnedState, allow_start, argument_ready, await_arguments,
+    await_other_arguments, cancelled, change_launcher, fail, inherit_options, judge_lost_ref, launch,
+    note_needed, own_job, replace_call, retry_tasks_on, take_verdict,
 };
 pub use self::unfit::note_unfit;
 use crate::agent::Records;
@@ -94,6 +99,10 @@ impl<A: Records> Owner<A> {
     /// The task has gone to this node by the agent's own message.
     pub fn note_sent(&mut self, task: TaskId, node: PeerId) {
         self.tasks.entry(task).and_modify(|owned| owned.state = OwnedState::Sent(node));
+    }
+
+    pub fn note_trail(&mut self, task: TaskId) {
+        self.tasks.entry(task).and_modify(|owned| owned.has_trail = true);
     }
 
     /// Uses up one of the task's retries. False if none is left.

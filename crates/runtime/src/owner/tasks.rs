@@ -11,12 +11,11 @@ use hopstep_protocol::{Call, Failure, JobId, ObjectId, Outcome, PeerId, Spec, Ta
 use rustc_hash::FxBuildHasher;
 
 use super::choice::Avoided;
-use super::{Deadline, backups, deadlines, inherited, placement, rushes};
+use super::{Deadline, aborts, backups, deadlines, inherited, placement, rushes, unfit};
 use crate::agent::{DebugTask, Records};
-use crate::objects::{Waiter, lost};
+use crate::objects::Waiter;
 use crate::timers::Alarm;
-use crate::workers::Life;
-use crate::{Host, Runtime, agent, executor, objects, workers};
+use crate::{Host, Runtime, agent, executor, objects};
 
 /// Arguments up to this size fit any node's memory.
 const HARMLESS_BYTES: usize = 64 << 20;
@@ -52,8 +51,14 @@ pub struct Owned<A: Records> {
     pub(super) is_rushed: bool,
     /// It is cancelled or late, so it gets no more attempts.
     pub cancelled: bool,
-    /// The cancel is not recursive.
-    pub(super) keeps_children: bool,
+    /// How a user has cancelled it.
+    pub(super) cancel: Option<CancelMode>,
+    /// One of its attempts has ended before its descendants.
+    pub(super) has_trail: bool,
+    /// An earlier attempt may have left descendants, which no cancel of the current one reaches.
+    pub(super) has_strays: bool,
+    /// This node's next verdict is that it lacks a version, and the task is to wait for another rather than fail.
+    pub(super) excused: Option<PeerId>,
     /// A live task other than its parent waits for it.
     pub is_needed: bool,
     pub debug: A::Task,
@@ -134,7 +139,10 @@ impl<A: Records> Owned<A> {
             deadline: None,
             is_rushed: false,
             cancelled: false,
-            keeps_children: false,
+            cancel: None,
+            has_trail: false,
+            has_strays: false,
+            excused: None,
             is_needed: false,
             debug: Default::default(),
         }
@@ -152,6 +160,10 @@ impl<A: Records> Owned<A> {
             && !self.debug.is_touched()
             && self.spec.call.args.bytes.len() < HARMLESS_BYTES
             && self.avoided.get_or_insert_default().note_unreached()
+    }
+
+    pub fn is_late(&self) -> bool {
+        self.cancelled && self.cancel.is_none()
     }
 
     pub fn is_inherited(&self) -> bool {
@@ -220,7 +232,7 @@ pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch)
         },
     );
     if unwanted {
-        return abort_task(rt, task, Abort::Cancelled);
+        return aborts::abort_task(rt, task, Abort::Cancelled);
     }
     if depth > MAX_DEPTH {
         let why = format!("tasks are nested more than {MAX_DEPTH} deep, which is the limit");
@@ -337,10 +349,13 @@ pub fn take_verdict(
     let Some(owned) = rt.owner.tasks.get_mut(&task).filter(current) else {
         return objects::decline_transfer(rt, from, transfer);
     };
-    let launcher = owned.launcher;
+    let (launcher, is_excused) = (owned.launcher, owned.excused.take() == Some(from) && !owned.cancelled);
     objects::accept_transfer(rt, from, Some(task), launcher, transfer);
     agent::verdict_received(rt, task, attempt);
-    act_on_verdict(rt, from, task, verdict);
+    match verdict {
+        Verdict::Raised { .. } if is_excused => unfit::wait_for_fit(rt, task),
+        verdict => act_on_verdict(rt, from, task, verdict),
+    }
 }
 
 fn act_on_verdict(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, verdict: Verdict) {
@@ -419,12 +434,19 @@ pub fn fail(rt: &mut Runtime<impl Host>, task: TaskId, error: Outcome) {
     if agent::task_failing(rt, task, &error) {
         return;
     }
+    if let Some(mode) = rt.owner.tasks.get(&task).filter(|it| it.has_strays).and_then(|it| it.cancel) {
+        executor::cancel_everywhere(rt, task, mode);
+    }
     objects::expect_reader_of_task(rt, task, &error);
     complete(rt, task, std::iter::repeat(error));
 }
 
 pub(super) fn retry_or_fail(rt: &mut Runtime<impl Host>, task: TaskId, end: AttemptEnd, error: Outcome) {
+    if end == AttemptEnd::MachineLost || rt.owner.tasks.get(&task).is_some_and(|it| it.is_inherited()) {
+        aborts::note_lost_track(rt, task);
+    }
     let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
+    owned.has_strays |= owned.has_trail;
     if owned.cancelled {
         return fail(rt, task, Outcome::Failed(Failure::Cancelled, cancelled(task)));
     }
@@ -467,11 +489,6 @@ pub fn retry_tasks_on(rt: &mut Runtime<impl Host>, peer: PeerId) {
     let mut lost: Vec<_> = lost.map(|(task, _)| *task).collect();
     lost.sort_unstable();
     lost.retain(|task| inherited::source_of(rt, *task).is_none());
-    // The cancel may have been lost too, and with it the way to the tasks below whose parents have ended.
-    let cancelled =
-        lost.iter().map(|task| &rt.owner.tasks[task]).filter(|it| it.cancelled && !it.keeps_children);
-    let cancelled: Vec<_> = cancelled.map(|it| (it.spec.job, it.spec.call.task)).collect();
-    executor::cancel_everywhere(rt, cancelled, CancelMode::default());
     for task in lost {
         super::choice::avoid_zone_of(rt, task, peer);
         if rt.owner.tasks.get_mut(&task).is_some_and(|owned| owned.goes_again_free(peer)) {
@@ -484,67 +501,6 @@ pub fn retry_tasks_on(rt: &mut Runtime<impl Host>, peer: PeerId) {
             format!("task {task} was lost with machine {}", rt.peers.name_of(peer))
         };
         retry_or_fail(rt, task, AttemptEnd::MachineLost, Outcome::Failed(Failure::Crashed, why));
-    }
-}
-
-pub fn abort_producer(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort) {
-    let Some(object) = rt.objects.get(&id) else { return };
-    match object.task {
-        // A late task may still be running.
-        Some(task) if matches!(object.outcome, Some(Outcome::Failed(Failure::Late, _))) => {
-            abort_task(rt, task, why)
-        }
-        _ if object.outcome.is_some() => {}
-        Some(task) => {
-            if why == Abort::Cancelled {
-                rushes::note_cancel(rt, task);
-            }
-            abort_unless_kept(rt, task, why)
-        }
-        None if object.owner != rt.me => rt.send(object.owner, Message::Cancel { object: id, why }),
-        None => {}
-    }
-}
-
-/// The process that launched the task, if it keeps its ref and later tasks there may read that.
-fn keeper_of(rt: &Runtime<impl Host>, task: TaskId) -> Option<WorkerId> {
-    let owned = rt.owner.tasks.get(&task)?;
-    // A process whose task has been given up serves on only if it lets go of such refs.
-    let keeper =
-        rt.workers.get(&owned.launched_in?).filter(|it| it.life == Life::Serving && it.interrupted == 0)?;
-    owned.launched_in.filter(|_| owned.spec.call.results().any(|id| keeper.grants.contains_key(&id)))
-}
-
-/// For a task that is about to fail for an ancestor's sake. Later tasks must not find that error in a module.
-pub(super) fn retire_keeper(rt: &mut Runtime<impl Host>, task: TaskId) {
-    keeper_of(rt, task).into_iter().for_each(|id| workers::drain(rt, id));
-}
-
-/// A call is not abandoned while it has a keeper.
-pub fn abort_unless_kept(rt: &mut Runtime<impl Host>, task: TaskId, why: Abort) {
-    if why == Abort::Cancelled || keeper_of(rt, task).is_none() {
-        abort_task(rt, task, why);
-    }
-}
-
-pub fn abort_task(rt: &mut Runtime<impl Host>, task: TaskId, why: Abort) {
-    let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
-    owned.cancelled = true;
-    let is_sent = owned.peer().is_some();
-    match owned.state {
-        OwnedState::Sent(executor) => rt.send(executor, Message::Abort { task, why }),
-        OwnedState::Inherited(maker) => {
-            if let Some(object) = owned.spec.call.results().find(|id| rt.objects.is_pending(*id)) {
-                rt.send(maker, Message::Cancel { object, why });
-            }
-        }
-        OwnedState::Needs(_) | OwnedState::Ready => {}
-    }
-    match why {
-        Abort::Cancelled if is_sent => {}
-        Abort::Cancelled => fail(rt, task, Outcome::Failed(Failure::Cancelled, cancelled(task))),
-        // Whoever still reads this must be retried, and not take it for an answer.
-        Abort::Abandoned => fail(rt, task, lost(task.result(0))),
     }
 }
 
@@ -566,43 +522,9 @@ pub fn note_needed(rt: &mut Runtime<impl Host>, id: ObjectId) {
     }
 }
 
-/// Ends the task of an earlier job with the same key, which may have missed its deadline and be running still.
-///
-/// Gives the number of its last attempt, or 0. That attempt's verdict may be on its way, so no other may have it.
-pub fn abandon_namesake(rt: &mut Runtime<impl Host>, task: TaskId) -> u32 {
-    let last = rt.owner.tasks.get(&task).map_or(0, |it| rt.owner.backups.last_attempt(task, it.attempt));
-    abort_task(rt, task, Abort::Abandoned);
-    last
-}
-
 /// Takes on a saved job's top-level task, which has no launcher. It has been on its way for `waited`.
 pub fn own_job(rt: &mut Runtime<impl Host>, spec: Arc<Spec>, attempt: u32, waited: Duration) {
     let deadline =
         Deadline::new(spec.call.options.deadline.map(|it| it.saturating_sub(waited)), None, rt.now);
     own(rt, Owned { attempt, deadline, ..Owned::new(spec, None) });
-}
-
-pub fn abandon_owned(rt: &mut Runtime<impl Host>) {
-    for task in rt.owner.tasks.keys().copied().collect::<Vec<_>>() {
-        abort_task(rt, task, Abort::Abandoned);
-    }
-}
-
-/// Towards the attempt that produces the object. An owner names the task's first result to its executor.
-pub fn pass_cancel_mode_on(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId, cancel_mode: CancelMode) {
-    if rt.executor.set_cancel_mode(from, id.0, cancel_mode) {
-        return;
-    }
-    let object = rt.objects.get(&id);
-    let task = object.and_then(|object| object.task).unwrap_or(id.0);
-    rt.owner.tasks.entry(task).and_modify(|owned| owned.keeps_children = cancel_mode.keeps_children);
-    let next = match rt.owner.tasks.get(&task).map(|owned| owned.state) {
-        Some(OwnedState::Sent(executor)) => Some((executor, task.result(0))),
-        Some(OwnedState::Inherited(maker)) => Some((maker, id)),
-        Some(_) => None,
-        None => object.filter(|it| it.outcome.is_none() && it.owner != rt.me).map(|it| (it.owner, id)),
-    };
-    if let Some((peer, next)) = next {
-        rt.send(peer, Message::CancelMode(next, cancel_mode));
-    }
 }

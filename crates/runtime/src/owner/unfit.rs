@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::{BlobId, Call, Function, PeerId, TaskId};
+use hopstep_protocol::{BlobId, Call, Function, JobId, PeerId, TaskId};
 
 use super::OwnedState;
-use crate::{Host, Runtime};
+use crate::timers::Alarm;
+use crate::{Host, Runtime, objects};
 
 /// After this a node is tried again, as its packages may have been changed.
 const KEPT_FOR: Duration = Duration::from_secs(60);
+/// How often a saved job that fits no node is offered again.
+const TRY_AGAIN: Duration = Duration::from_secs(10);
 const MOST_FUNCTIONS: usize = 64;
 
 /// The oldest first.
@@ -47,9 +50,21 @@ impl Unfit {
     }
 }
 
-pub fn note_unfit(rt: &mut Runtime<impl Host>, node: PeerId, task: TaskId) {
+pub fn note_unfit(rt: &mut Runtime<impl Host>, node: PeerId, task: TaskId, was_called: bool) {
     if let Some(owned) = rt.owner.tasks.get_mut(&task).filter(|it| it.state == OwnedState::Sent(node)) {
         owned.avoided.get_or_insert_default().note_unfit(node);
         rt.owner.unfit.add(&owned.spec.call, node, rt.now);
+        // The nodes may have been upgraded under such a job. Any other's submitter is told at once that it does not fit.
+        let may_wait = !was_called && rt.saved.running(JobId(task)).is_some_and(|job| job.has_changed_owner);
+        owned.excused = may_wait.then_some(node);
     }
+}
+
+/// For a saved job's top-level task, once the last node that was left to try has not fitted.
+pub(super) fn wait_for_fit(rt: &mut Runtime<impl Host>, task: TaskId) {
+    rt.owner.tasks.entry(task).and_modify(|owned| (owned.state, owned.avoided) = (OwnedState::Ready, None));
+    rt.timers.set(Alarm::Unplaceable(task), rt.now + TRY_AGAIN);
+    let text =
+        format!("hopstep: job {task} waits for a node that can run it. `hopstep failures` says why.\n");
+    objects::tell_client(rt, JobId(task), task, text);
 }

@@ -94,6 +94,7 @@ struct Asker {
 pub struct Running<A: Records> {
     pub user: String,
     is_user_known: bool,
+    pub has_changed_owner: bool,
     pub debug: A::Job,
     pub watchers: Vec<PeerId>,
     /// The number of its top-level task's last attempt, once that task has ended.
@@ -575,6 +576,7 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, t
     let running = rt.saved.running.entry(job).or_default();
     let submitter = rt.saved.askers.get(&job).and_then(|askers| askers.iter().find(|it| it.saving).copied());
     running.submitter = submitter.map(|it| it.peer);
+    running.has_changed_owner = takeovers > 0;
     running.succession.is_open = takeovers > 0 && !is_cancelled;
     (running.user, running.is_user_known) = (saved.user, is_user_known);
     agent::job_loaded(rt, job, true);

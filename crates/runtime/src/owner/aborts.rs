@@ -1,0 +1,113 @@
+//! Ending an owned task: it is cancelled at a user's wish, or abandoned once nobody waits for it.
+
+use hopstep_protocol::peer::{Abort, CancelMode, Message};
+use hopstep_protocol::{Failure, ObjectId, Outcome, TaskId, WorkerId};
+
+use super::{OwnedState, cancelled, fail, rushes};
+use crate::objects::lost;
+use crate::workers::Life;
+use crate::{Host, Runtime, executor, workers};
+
+pub fn abort_producer(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort, mode: CancelMode) {
+    let Some(object) = rt.objects.get(&id) else { return };
+    // A late task may still be running, and so may those below it.
+    let is_late = matches!(object.outcome, Some(Outcome::Failed(Failure::Late, _)));
+    if object.outcome.is_some() && !is_late {
+        return;
+    }
+    if object.task.is_none() && object.owner != rt.me {
+        return rt.send(object.owner, Message::Cancel { object: id, why, mode });
+    }
+    let task = object.task.unwrap_or(id.0);
+    if why == Abort::Abandoned {
+        return abandon_unless_kept(rt, task);
+    }
+    if is_late {
+        executor::cancel_everywhere(rt, task, mode);
+    }
+    rushes::note_cancel(rt, task);
+    cancel_task(rt, task, mode);
+}
+
+fn cancel_task(rt: &mut Runtime<impl Host>, task: TaskId, mode: CancelMode) {
+    if rt.owner.tasks.get_mut(&task).is_some_and(|owned| owned.cancel.replace(mode) != Some(mode)) {
+        abort_task(rt, task, Abort::Cancelled);
+    }
+}
+
+pub fn cancel_descendant(rt: &mut Runtime<impl Host>, task: TaskId, mode: CancelMode) {
+    retire_keeper(rt, task);
+    cancel_task(rt, task, mode);
+}
+
+/// The process that launched the task, if it keeps its ref and later tasks there may read that.
+fn keeper_of(rt: &Runtime<impl Host>, task: TaskId) -> Option<WorkerId> {
+    let owned = rt.owner.tasks.get(&task)?;
+    // A process whose task has been given up serves on only if it lets go of such refs.
+    let keeper =
+        rt.workers.get(&owned.launched_in?).filter(|it| it.life == Life::Serving && it.interrupted == 0)?;
+    owned.launched_in.filter(|_| owned.spec.call.results().any(|id| keeper.grants.contains_key(&id)))
+}
+
+/// For a task that is about to fail for an ancestor's sake. Later tasks must not find that error in a module.
+pub(super) fn retire_keeper(rt: &mut Runtime<impl Host>, task: TaskId) {
+    keeper_of(rt, task).into_iter().for_each(|id| workers::drain(rt, id));
+}
+
+pub fn abandon_unless_kept(rt: &mut Runtime<impl Host>, task: TaskId) {
+    if keeper_of(rt, task).is_none() {
+        abort_task(rt, task, Abort::Abandoned);
+    }
+}
+
+pub fn abort_task(rt: &mut Runtime<impl Host>, task: TaskId, why: Abort) {
+    let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
+    owned.cancelled = true;
+    let mode =
+        if why == Abort::Cancelled { *owned.cancel.get_or_insert_default() } else { CancelMode::default() };
+    let is_sent = owned.peer().is_some();
+    match owned.state {
+        OwnedState::Sent(executor) => {
+            if mode != CancelMode::default() {
+                rt.send(executor, Message::CancelMode(task, mode));
+            }
+            rt.send(executor, Message::Abort { task, why });
+        }
+        OwnedState::Inherited(maker) => {
+            if let Some(object) = owned.spec.call.results().find(|id| rt.objects.is_pending(*id)) {
+                rt.send(maker, Message::Cancel { object, why, mode });
+            }
+        }
+        OwnedState::Needs(_) | OwnedState::Ready => {}
+    }
+    match why {
+        Abort::Cancelled if is_sent => {}
+        Abort::Cancelled => fail(rt, task, Outcome::Failed(Failure::Cancelled, cancelled(task))),
+        // Whoever still reads this must be retried, and not take it for an answer.
+        Abort::Abandoned => fail(rt, task, lost(task.result(0))),
+    }
+}
+
+/// Nothing may be heard of what the task's present attempt has launched, so no trail will lead there.
+pub(super) fn note_lost_track(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
+    owned.has_strays = true;
+    owned.launcher.into_iter().for_each(|launcher| executor::note_broken(rt, launcher));
+}
+
+/// Ends the task of an earlier job with the same key, which may have missed its deadline and be running still.
+///
+/// Gives the number of its last attempt, or 0. That attempt's verdict may be on its way, so no other may have it.
+pub fn abandon_namesake(rt: &mut Runtime<impl Host>, task: TaskId) -> u32 {
+    let last = rt.owner.tasks.get(&task).map_or(0, |it| rt.owner.backups.last_attempt(task, it.attempt));
+    // A cancel of its strays would end the new job's tasks.
+    rt.owner.tasks.entry(task).and_modify(|owned| owned.has_strays = false);
+    abort_task(rt, task, Abort::Abandoned);
+    last
+}
+
+pub fn abandon_owned(rt: &mut Runtime<impl Host>) {
+    for task in rt.owner.tasks.keys().copied().collect::<Vec<_>>() {
+        abort_task(rt, task, Abort::Abandoned);
+    }
+}
