@@ -344,3 +344,19 @@ fn a_saved_jobs_copy_of_a_value_needs_no_receipt_at_the_node_that_made_it() {
         assert_eq!(read, Some(format!("{stored:?}")));
     }
 }
+
+/// An open bug: the evicted caller may have passed the ref on to a peer that runs its call again.
+#[test]
+#[should_panic = "read early"]
+fn a_ref_that_an_adopted_task_returns_to_two_callers_is_not_read_on_the_doomed_ones_receipt() {
+    let mut scene = Scene::new();
+    let by = scene.node.objects[&scene.returned].maker.expect("it was made here");
+    let verdict =
+        Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![scene.returned], false))].into());
+    let (adopter, task) = (PeerId::node(5), Mint::new(PeerId::node(5), WorkerId(1)).task(1));
+    hopstep_runtime::view::executor::send_verdict(&mut scene.node, adopter, (task, 1), by, verdict);
+    scene.child_ends();
+    scene.receipt_from(LATER_OWNER);
+    scene.node.on_member(&Member { up: false, ..member(adopter) });
+    assert_ne!(scene.has_value(READER), Some(true), "read early");
+}
