@@ -16,7 +16,7 @@ use hopstep_protocol::{
 };
 
 use super::admission::{Footprint, Need};
-use super::{drain, large_results, paused_memory, running, slots, survivors, trails};
+use super::{deadlines, drain, large_results, paused_memory, running, slots, survivors, trails};
 use crate::agent::{DebugAttempt, Records};
 use crate::cluster::outbox;
 use crate::lanes::LaneId;
@@ -357,6 +357,7 @@ pub fn finish(rt: &mut Runtime<impl Host>, ticket: Ticket, ending: Ending, spent
         };
         rt.counters.tasks_finished += u64::from(!matches!(verdict, Verdict::Declined(_)));
         failures::record_ending(rt, ticket, &verdict, Some(spent));
+        let verdict = deadlines::unless_late(rt, ticket, verdict);
         conclude(rt, ticket, Some(verdict));
     }
     running::note_finished(rt, ticket);

@@ -31,6 +31,16 @@ pub fn retire_late_reader(rt: &mut Runtime<impl Host>, ticket: Ticket, error: &O
     }
 }
 
+/// An exception after the deadline is most often that of a wait. The task's error must not depend on which comes first.
+pub(super) fn unless_late(rt: &Runtime<impl Host>, ticket: Ticket, verdict: Verdict) -> Verdict {
+    match verdict {
+        Verdict::Raised { .. } if is_late(rt, ticket) && !rt.executor[&ticket].debug.is_touched() => {
+            Verdict::Failed(Failure::Late, owner::late(rt, &rt.executor[&ticket].spec.call))
+        }
+        verdict => verdict,
+    }
+}
+
 pub fn take_late(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId) {
     if let Some(ticket) = rt.executor.ticket_of(owner, task) {
         rt.executor.attempts.entry(ticket).and_modify(|attempt| attempt.due = Some(Duration::ZERO));

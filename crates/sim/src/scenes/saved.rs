@@ -1,11 +1,12 @@
-//! A node that speaks to the control group, and has its saved jobs run on another.
+//! A node that speaks to the control group, and owns or runs saved jobs that have a deadline.
 
-use hopstep_protocol::peer::{Message, Verdict};
+use hopstep_protocol::peer::{Haste, Message, Run, Verdict};
 use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedJob, SavedResult};
-use hopstep_protocol::{JobId, Member, Outcome, PeerId};
+use hopstep_protocol::worker::{Ending, FromWorker, ToWorker};
+use hopstep_protocol::{Blob, Failure, JobId, Member, Outcome, PeerId, Spec};
 use hopstep_runtime::{Runtime, Settings};
 
-use super::{CLIENT, NODE, SECOND, call, the_node};
+use super::{CLIENT, CODE, NODE, SECOND, call, the_node};
 use crate::host::SimHost;
 
 const OTHER: PeerId = PeerId::node(2);
@@ -58,4 +59,29 @@ fn a_late_jobs_value_is_not_taken_for_that_of_the_next_with_its_key() {
     let verdict = Verdict::Returned([Outcome::Value(Default::default())].into());
     node.on_message(OTHER, Message::Done { task: job.0, attempt: 1, verdict, transfer: Default::default() });
     assert_eq!(result_to_save(&mut node), None);
+}
+
+#[test]
+fn an_exception_after_the_deadline_does_not_beat_the_owners_timer() {
+    let (mut node, job) = (node(), JobId::saved(b"daily"));
+    let (lineage, leeway, deps, loans, marker) = Default::default();
+    let spec = Spec { call: call(job.0), job, depth: 0, callers: 0, lineage }.into();
+    let haste = Haste { left: Some(SECOND), is_rushed: false };
+    node.on_message(
+        OTHER,
+        Message::Run(Run { spec, attempt: 1, solo: false, leeway, haste, deps, loans, marker }),
+    );
+    node.on_message(
+        OTHER,
+        Message::Blob(Blob { id: CODE, functions: Vec::new(), bytes: Default::default() }),
+    );
+    node.settle();
+    let Some((worker, ToWorker::Run(offer))) = node.host.told.pop() else { panic!("the job is offered") };
+    node.set_time(SECOND);
+    let ending = Ending::Raised { error: Default::default(), retry: false };
+    node.on_worker(worker, FromWorker::Finished { ticket: offer.ticket, ending, spent: Default::default() });
+    node.settle();
+    let is_late =
+        |it: &_| matches!(it, (OTHER, Message::Done { verdict: Verdict::Failed(Failure::Late, _), .. }));
+    assert!(node.host.sent.iter().any(is_late), "{:?}", node.host.sent);
 }

@@ -82,11 +82,17 @@ impl Scene {
     fn inherit_for(&mut self, owner: PeerId, line: Vec<PeerId>) -> (WorkerId, Ticket) {
         let task = Mint::new(NODE, WorkerId(8)).task(1);
         let running = self.start_for(owner, task);
-        self.executor_returns(task, self.returned, line);
+        self.executor_returns(task, self.returned, line, None);
         running
     }
 
-    fn executor_returns(&mut self, task: TaskId, object: ObjectId, line: Vec<PeerId>) {
+    fn executor_returns(
+        &mut self,
+        task: TaskId,
+        object: ObjectId,
+        line: Vec<PeerId>,
+        left: Option<Duration>,
+    ) {
         let spec = Spec {
             call: call(object.0),
             job: JobId(task),
@@ -95,8 +101,7 @@ impl Scene {
             lineage: Default::default(),
         }
         .into();
-        let state =
-            ReturnedRefState::Pending { spec, line, attempt: 1, left: None, debug: Default::default() };
+        let state = ReturnedRefState::Pending { spec, line, attempt: 1, left, debug: Default::default() };
         let transfer = Transfer {
             returned_refs: vec![ReturnedRef { history: None, object, state }],
             ..Transfer::default()
@@ -222,7 +227,7 @@ fn a_ref_that_comes_back_to_its_maker_waits_only_for_later_later_owners() {
 fn a_ref_inside_one_that_comes_back_comes_back_with_it() {
     let mut scene = Scene::new();
     let (outer, inner) = (scene.returned, Mint::new(EXECUTOR, WorkerId(1)).task(1).result(0));
-    scene.executor_returns(outer.0, inner, vec![EXECUTOR]);
+    scene.executor_returns(outer.0, inner, vec![EXECUTOR], None);
     scene.inherit_for(CLIENT, vec![NODE, LATER_OWNER, EXECUTOR]);
     scene.node.on_member(&Member { up: false, ..member(LATER_OWNER) });
     scene.hear(READER, Message::Fetch(inner));
@@ -359,4 +364,21 @@ fn a_ref_that_an_adopted_task_returns_to_two_callers_is_not_read_on_the_doomed_o
     scene.receipt_from(LATER_OWNER);
     scene.node.on_member(&Member { up: false, ..member(adopter) });
     assert_ne!(scene.has_value(READER), Some(true), "read early");
+}
+
+#[test]
+fn a_later_owner_that_has_failed_a_ref_for_its_deadline_has_the_makers_value_dropped() {
+    let mut scene = Scene { node: node(), returned: Mint::new(EXECUTOR, WorkerId(1)).task(1).result(0) };
+    scene.node.on_member(&member(EXECUTOR));
+    let task = Mint::new(NODE, WorkerId(8)).task(1);
+    scene.start_for(LATER_OWNER, task);
+    scene.executor_returns(task, scene.returned, vec![EXECUTOR], Some(SECOND));
+    scene.hear(READER, Message::Fetch(scene.returned));
+    scene.wait_until(SECOND);
+    assert_eq!(scene.has_value(READER), None);
+    scene.wait_until(2 * SECOND);
+    assert_eq!(scene.has_value(READER), Some(false));
+    scene.hear(EXECUTOR, Message::AskReceipt(scene.returned));
+    let is_dropped = |sent: &(_, _)| matches!(sent, (EXECUTOR, Message::Receipt { is_lost: true, .. }));
+    assert!(scene.node.host.sent.iter().any(is_dropped));
 }

@@ -1,0 +1,9 @@
+# A stall let children start after their parent's deadline
+
+**Found by** a model that tested the release from outside. A node stalled for 1.9 s as a task reached it. A child of that task started 1.4 s after the client had `DeadlineExceededError`.
+
+**Cause.** A node counts the time that is left from when it reads the task. The owner's word that it was late corrected the attempt, but not what that had launched.
+
+**Fix.** The word passes on to its children, and down its trail. It also goes to an original attempt whose backup is withdrawn, which used to be interrupted as if cancelled.
+
+**Test.** `test_a_nodes_stall_does_not_put_off_the_deadline_of_its_tasks_children`.
