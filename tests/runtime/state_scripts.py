@@ -50,12 +50,12 @@ def judge(run, outcome=None):
         return done.stdout, written, done.returncode and errors[-1]
 
     plain, got = ending("", "plain"), ending("")
-    assert plain[2] == 0 and (plain[0] or plain[1])
+    assert plain[2] == 0 and (plain[0] or plain[1]), plain
     match outcome:
         case None:
-            assert got == plain
+            assert got == plain, (got, plain)
         case Refused(words, remedy, printed):
-            assert "StateError: " in str(got[2]) and words in got[2]
+            assert "StateError: " in str(got[2]) and words in got[2], got
             assert got[0] == (printed or plain[0][: len(got[0])])
             assert not remedy or ending(remedy) == plain
         case _:

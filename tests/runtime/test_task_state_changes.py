@@ -10,3 +10,13 @@ ARGUMENTS, BEFORE = ("script", "modules", "outcome"), "os.chdir(os.path.dirname(
 @pytest.mark.parametrize(ARGUMENTS, programs_in("state_changes.txt"))
 def test_a_change_to_data(check, script, modules, outcome):
     check(script, BEFORE, modules, outcome)
+
+
+@pytest.mark.parametrize(ARGUMENTS, programs_in("state_connections.txt"))
+def test_a_change_to_a_connection(check, script, modules, outcome):
+    check(script, BEFORE, modules, outcome)
+
+
+@pytest.mark.parametrize(ARGUMENTS, programs_in("state_patches.txt"))
+def test_a_patch_of_a_library(check, script, modules, outcome):
+    check(script, BEFORE, modules, outcome)

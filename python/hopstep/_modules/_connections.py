@@ -7,21 +7,21 @@ pids and "connected" flags along.
 import contextlib
 import functools
 import gc
+import io
 import operator
 import re
 import sys
 import threading
 import weakref
-from collections.abc import Callable, MutableMapping
+from collections.abc import Callable, MutableMapping, Sequence
+from types import GetSetDescriptorType, MemberDescriptorType
 from typing import Any, NamedTuple
 
 from hopstep import _core
-from hopstep._modules import _sources
-from hopstep._modules._contents import Left, Unset, listed
+from hopstep._modules import _insides, _sources
+from hopstep._modules._contents import Left, Unset, base_of, listed
 from hopstep._modules._fingerprint import fingerprint, is_small_data
 
-# Where a library's object, such as a web application or an HTTP client, keeps its user's settings.
-_SETTINGS = ("config", "settings", "options", "headers", "kw")
 # A query looks like a change, so a larger one would be sent for nothing.
 _LARGEST_DATABASE = 64 << 20
 _WEAK = (weakref.WeakSet, weakref.WeakKeyDictionary, weakref.WeakValueDictionary)
@@ -45,6 +45,8 @@ class Changes(NamedTuple):
     items: list[object] | None
     # A SQLite database that is in memory.
     database: bytes | None
+    # What has changed since the import, each with its steps and its last key.
+    inside: Sequence[tuple[list[str], Any, Entry]] = ()
 
 
 def _summary(value: object) -> object:
@@ -55,7 +57,9 @@ def _summary(value: object) -> object:
 
 def _settings(value: object) -> dict[str, MutableMapping[str, object]]:
     variables = _core.variables_of(value)
-    found: dict[str, Any] = {it: variables.get(it, variables.get(f"_{it}")) for it in _SETTINGS}
+    found: dict[str, Any] = {
+        it: variables.get(it, variables.get(f"_{it}")) for it in _insides.TABLES
+    }
     return {
         name: mapping
         for name, mapping in found.items()
@@ -79,7 +83,7 @@ def describe(value: Any, origin: _core.Origin, screen: Screen) -> Changes:
         for name, found in _settings(value).items()
     }
     attributes = {}
-    for dotted in _sources.assigned_below(origin.path[-1].strip(".[]'")):
+    for dotted in _sources.assigned_below(origin.path[-1].strip(".[]'")) + _fields(value):
         _, name, now = _attribute(value, dotted)
         if now is not Unset:
             attributes[dotted] = _summary(now), screen(f".{name}", now)
@@ -94,7 +98,29 @@ def describe(value: Any, origin: _core.Origin, screen: Screen) -> Changes:
     database = (
         in_memory(connection) if is_a_database(connection) and origin.changes(value) else None
     )
-    return Changes(settings, attributes, items, database)
+    inside = [it for it in _insides.settings(value, origin) if not it.is_by_library]
+    return Changes(settings, attributes, items, database, _entries(inside, screen))
+
+
+def added(value: object, origin: _core.Origin, screen: Screen) -> Changes:
+    """For one that can be pickled: the code that the program has given it, which that may omit."""
+    found = [it for it in _insides.settings(value, origin) if callable(it.value)]
+    return Changes({}, {}, None, None, _entries([it for it in found if not it.steps[1:]], screen))
+
+
+def _entries(found: list[_insides.Setting], screen: Screen) -> list[tuple[list[str], Any, Entry]]:
+    """They have changed, so only a stand-in gives way to a worker's own that looks the same."""
+    sent = [(steps, key, it, screen("".join(steps), it)) for steps, key, it, _ in found]
+    return [(steps, key, (it is not own and _summary(own), it)) for steps, key, own, it in sent]
+
+
+def _fields(value: object) -> list[str]:
+    """Those outside its `__dict__` that the program may have assigned, by any name for it."""
+    if _insides.is_inward(value) or issubclass(type(value), type | io.IOBase):
+        return []
+    assigned, kinds = _sources.attributes()[0], (GetSetDescriptorType, MemberDescriptorType)
+    found = [pair for it in type(value).__mro__ for pair in vars(it).copy().items()]
+    return [name for name, it in found if type(it) in kinds and name in assigned and name[0] != "_"]
 
 
 def is_a_database(value: object) -> bool:
@@ -141,6 +167,30 @@ def apply(ours: Any, changes: Changes) -> None:
         ours.update(changes.items)
     if changes.database:
         fill_database(_connection_of(ours), changes.database)
+
+
+def apply_inside(ours: Any, changes: Changes) -> None:
+    for (*above, last), key, entry in changes.inside:
+        if (holder := functools.reduce(_follow, above, ours)) is Unset:
+            continue
+        if last[0] == ".":
+            _update(getattr(holder, key, Unset), entry, functools.partial(setattr, holder, key))
+        elif key is not Unset:
+            _update(
+                holder.get(key, Unset),
+                entry,
+                functools.partial(base_of(type(holder)).__setitem__, holder, key),
+            )
+        else:
+            for gone in [it for it in holder if _core.item_step(it) == last]:
+                base_of(type(holder)).__delitem__(holder, gone)
+
+
+def _follow(holder: Any, step: str) -> Any:
+    if step[0] == ".":
+        return getattr(holder, step[1:], Unset)
+    pairs = holder.items() if issubclass(type(holder), dict) else ()
+    return next((it for key, it in pairs if _core.item_step(key) == step), Unset)
 
 
 def fill_database(ours: Any, pages: bytes) -> None:

@@ -40,7 +40,7 @@ def explain(function: object) -> str:
     if _declared.is_fresh:
         return _lines({"The worker's own": ['every module, as module_state is "fresh"']} | scripts)
     sent = [
-        f"{home}.{name}" + " (changed since the import)" * _is_changed(module, name)
+        f"{home}.{name}" + _remark(module, name)
         for home, module, names, _ in modules
         for name in names or ()
         if f"{home}.{name}" not in verdict.reasons
@@ -66,6 +66,16 @@ def explain(function: object) -> str:
 def _lines(sections: dict[str, list[str]]) -> str:
     parts = ["\n  ".join([f"{title}:", *rows]) for title, rows in sections.items() if rows]
     return _Text("\n".join(parts) or "It uses no module state.")
+
+
+def _remark(module: ModuleType, name: str) -> str:
+    from hopstep._modules import _rule
+
+    if not _is_changed(module, name):
+        return ""
+    if _core.origin_of(value := vars(module).get(name)) and not _rule.is_data(value):
+        return " (only its settings: the rest is the worker's own)"
+    return " (changed since the import)"
 
 
 def _is_code(value: object) -> bool:

@@ -8,6 +8,7 @@ import functools
 import gc
 import importlib
 import io
+import operator
 import os
 import pickle
 import sys
@@ -107,6 +108,8 @@ class _State:
         self.globals: dict[int, list[str]] = {}
         # Each `TemporaryDirectory` that names the client's folder, with its own.
         self.folders: list[tuple[Any, str]] = []
+        # Each is a library's class, a name, and what the client has there.
+        self.patches: list[tuple[type, str, object]] = []
         self.classes = _classes.Held()
         # A load has failed, so some module may lack its state.
         self.is_behind = False
@@ -261,6 +264,8 @@ def _outermost() -> Iterator[None]:
         try:
             while name := next(filter(_is_due, list(_state.sections)), None):
                 _load(name)
+            for patch in _state.patches:
+                type.__setattr__(*patch)
         finally:
             _this_thread.is_importing = was_importing
             if not was_importing:
@@ -445,14 +450,22 @@ def view(mapping: Any) -> object:
 
 
 def configure(ours: object, state: tuple[_connections.Changes, object]) -> None:
-    if type(ours) is not Unshipped and not _variables.imports_differ():
-        _connections.apply(ours, state[0])
+    if type(ours) is not Unshipped:
+        if not _variables.imports_differ():
+            _connections.apply(ours, state[0])
+        _connections.apply_inside(ours, state[0])
 
 
 def patch(library: str, name: str, value: object) -> None:
     with contextlib.suppress(ImportError):
         unpatched(library, name)
         setattr(importlib.import_module(library), name, value)
+
+
+def patch_class(library: str, path: str, name: str, value: object) -> None:
+    with contextlib.suppress(ImportError):
+        cls = operator.attrgetter(path)(importlib.import_module(library))
+        _state.patches.append((cls, name, value))
 
 
 @functools.cache

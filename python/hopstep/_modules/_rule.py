@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 from hopstep import _core
 from hopstep._core import Shape
 from hopstep._files import tables
-from hopstep._modules import _caches, _connections, _declared, _sources
+from hopstep._modules import _caches, _connections, _declared, _insides, _sources
 from hopstep._modules._fingerprint import fingerprint
 from hopstep._process import _settings, _variables
 from hopstep._process._variables import SetUp
@@ -64,7 +64,7 @@ class Verdict(NamedTuple):
     # A change to one of these calls for another verdict.
     watched: list[Place]
     # A change to one of these calls for new workers.
-    reloaded: list[Place]
+    reloaded: list[tuple[object, str | None, bool]]
     # The ids of the connections in which the task's code stores something.
     connections: set[int]
     set_ups: list[SetUp]
@@ -73,6 +73,8 @@ class Verdict(NamedTuple):
     errors: list[str]
     # By label: why each is the worker's own.
     reasons: dict[str, str]
+    # What the task's code assigns in libraries' classes.
+    patched: list[Place]
 
 
 def judge(function: object, passed: list[Any], reach: Reach) -> Verdict:
@@ -95,7 +97,7 @@ def judge(function: object, passed: list[Any], reach: Reach) -> Verdict:
     along = [each for it in at_home for each in _imports_objects(it, only_code=False)]
     along += [each for it in declared for each in _imports_objects(it, only_code=True)]
     at_home = [it for it in at_home + declared if _core.origin_of(it.holder) and not it.is_cache]
-    errors += _leaks(at_home, reach)
+    errors += _leaks(at_home, reach) + _redirected(own + declared, found["connections"], reach)
     watched += [it for it in own if it.is_cache and not _core.is_changed(it)]
     watched = [Place(_caches.table(it.holder), None) if it.is_cache else it for it in watched]
     set_ups = sorted({SetUp(*it) for it in found["set_ups"]})
@@ -110,8 +112,12 @@ def judge(function: object, passed: list[Any], reach: Reach) -> Verdict:
     reasons |= {it: "per_worker says so" for it, is_on in _declared.places.items() if not is_on}
     labels, connections = sorted({it.label for it in at_home}), {*map(id, found["connections"])}
     set_apart = connections, set_ups, of_threads
+    patched = [Place(*it) for it in found["patched"]]
+    labels += sorted(f"{it.holder}.{it.name}" for it in patched)
     key = repr((errors[:1], labels, sorted({*map(id, along)}), sorted(connections), set_apart[1:]))
-    return Verdict(key, at_home, along, watched, found["reloaded"], *set_apart, errors, reasons)
+    return Verdict(
+        key, at_home, along, watched, found["reloaded"], *set_apart, errors, reasons, patched
+    )
 
 
 def is_data(value: object) -> bool:
@@ -151,6 +157,29 @@ def _leaks(at_home: list[Place], reach: Reach) -> list[str]:
         if kept.isdisjoint([it.key, (id(it.holder), None)])
         and (it.name in names if type(it.holder) is ModuleType else id(it.holder) in objects)
     ]
+
+
+def _redirected(own: list[Place], lazy: list[object], reach: Reach) -> list[str]:
+    """A worker's connection may be open already, so only the library's method could move it."""
+    kept = {id(it) for it in lazy} | {id(it.holder) for it in own}
+    moved = {
+        id(it): ("".join(origin.path), setting.key)
+        for it in _core.library_objects()
+        if id(it) not in kept and (origin := _core.origin_of(it))
+        for setting in _insides.settings(it, origin)
+        if setting.is_by_library and not is_data(it)
+    }
+    objects = reach(own)[0] if moved else set()
+    # An ORM's class leads to its database through one of those.
+    holders = [it for it in _core.library_objects() if id(it) in objects]
+    objects |= {id(each) for it in holders for each in _core.variables_of(it).copy().values()}
+    return sorted(
+        f"the client has changed the {name} of {label}, which cannot be sent to a task. Give it "
+        "that as its module is imported. Or change it in the task or in a "
+        f'worker_process_setup_hook, and call hopstep.per_worker("{label}")'
+        for key, (label, name) in moved.items()
+        if key in objects
+    )
 
 
 def _aliases(value: object) -> list[Place]:

@@ -25,6 +25,7 @@ from hopstep._modules import (
     _contents,
     _counters,
     _hashes,
+    _insides,
     _leaving,
     _reducers,
     _restore,
@@ -44,8 +45,6 @@ _NODES = (
     *(Shape.CLASS, Shape.FUNCTION, Shape.CELL, Shape.RECORD),
     *(Shape.MEMBER, Shape.LOCAL, Shape.EVENT, Shape.QUEUE, Shape.VARIABLE),
 )
-_INWARD = {"_thread", "_weakrefset", "asyncio", "builtins", "concurrent", "logging"}
-_INWARD |= {"multiprocessing", "threading", "weakref"}
 # An object that the client has made since the import can travel with a lock in it.
 _NEW_LOCKS = {
     type(threading.Lock()): lambda _: (_thread.allocate_lock, ()),
@@ -370,9 +369,12 @@ class Section(_Pickler):
         return self._from_earlier(value) or call.then(_caches.fill, entries)
 
     def made(self, value: object, origin: _core.Origin) -> Call | None:
+        screen = partial(self.snapshot.screen.setting, value, origin.path)
         if island := self.snapshot.island_for(value, origin):
             self.snapshot.note_counter(value, origin.path)
-            return island.part(value, *self._nodes_of(island))
+            part = island.part(value, *self._nodes_of(island))
+            added = _connections.added(value, origin, screen)
+            return part.then(_restore.configure, (added, ())) if added.inside else part
         if problem := self.snapshot.problems.get(id(value)):
             return Call(Unshipped, problem)
         held = list(held_by(value, self.snapshot, self._held))
@@ -387,9 +389,7 @@ class Section(_Pickler):
         checks = _variables.checks(variables) | dict.fromkeys(
             _variables.checks(lost), _variables.LOST
         )
-        changes = _connections.describe(
-            value, origin, partial(self.snapshot.screen.setting, value, origin.path)
-        )
+        changes = _connections.describe(value, origin, screen)
         call = Call(_restore.own, origin.path, type(value).__name__, checks)
         return call.then(_restore.configure, (changes, nodes))
 
@@ -494,8 +494,7 @@ def stays(value: object, origin: _core.Origin) -> bool:
 
 def _is_a_connection(value: object, origin: _core.Origin) -> bool:
     """For one that cannot travel: whether it may lead to something outside its process."""
-    library = type(value).__module__.partition(".")[0]
-    return library not in _INWARD and not stays(value, origin)
+    return not _insides.is_inward(value) and not stays(value, origin)
 
 
 def is_an_iterator(value: object) -> bool:

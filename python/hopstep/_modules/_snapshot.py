@@ -65,7 +65,7 @@ _MOST_SENT_IN_PIECES, _SMALLEST_PIECE = 256 << 20, 16 << 10
 _LEAST_LARGE: dict[type, int] = {str: 2 << 20, bytes: 8 << 20, tuple: 1000, frozenset: 1000}
 # A name, the module, its globals that are in reach, and the others that have changed.
 Module = tuple[str, ModuleType, list[str] | None, list[str]]
-# A library's module, a name, and what the program has put there.
+# A library's module or `module:Class`, a name, and what the program has put there.
 Patch = tuple[str, str, object]
 
 
@@ -302,8 +302,14 @@ class Snapshot:
 
     def patch(self, library: str, name: str, value: object) -> Call:
         patched = {name: value}
-        self.screen.attributes(None, patched, [library], {})
-        return Call(_restore.patch, library, name, patched[name])
+        self.screen.attributes(None, patched, [library.replace(":", ".")], {})
+        home, _, path = library.partition(":")
+        if not path:
+            return Call(_restore.patch, library, name, patched[name])
+        # The worker's import may make its like.
+        if patched[name] is not value and module_of(value) in self.modules:
+            return Call(int)
+        return Call(_restore.patch_class, home, path, name, patched[name])
 
     def _subclasses(self, module: ModuleType) -> list[type]:
         """Those of its classes, which the worker must have if any code asks for them."""

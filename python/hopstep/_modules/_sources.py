@@ -24,6 +24,7 @@ _REMOVING = ("os.remove", "os.unlink", "os.rmdir", "shutil.rmtree", "rmtree")
 _OPENS_OUTPUT = re.compile(
     r"""^(?!def |class )\S.*(?:open|File\w*)\(.*["']w[bt+]*["']""", re.MULTILINE
 )
+_PATCHES = re.compile(r"\b(patch(\.\w+)?|setattr|setitem)\(")
 _SCRIPT = "__main__"
 _VARIABLE = re.compile(r"[A-Za-z_]\w*")
 
@@ -44,6 +45,19 @@ def assigned_below(name: str) -> list[str]:
 @functools.lru_cache(1024)
 def _assigned(text: str, name: str) -> list[str]:
     return re.findall(rf"\b{re.escape(name)}\.([\w.]+) *[-+*/|]?=(?!=)", text)
+
+
+def attributes() -> tuple[set[str], set[str]]:
+    """The names that it assigns in any object but `self`, and the public ones that it mentions."""
+    return _attributes((*texts().values(),))
+
+
+@functools.lru_cache(1)
+def _attributes(texts: tuple[str, ...]) -> tuple[set[str], set[str]]:
+    text = "\n".join(texts)
+    assigned = re.findall(r"\.(?<!\bself\.)(\w+) *[-+*/|]?=(?!=)", text)
+    by_name = re.findall(r"(?:setattr|patch\.object)\([^,\n]+, *[\"'](\w+)", text)
+    return {*assigned, *by_name}, set(re.findall(r"\.([A-Za-z]\w*)", text))
 
 
 def assigned_in_imported(texts: dict[str, str]) -> set[tuple[str, ...]]:
@@ -68,7 +82,7 @@ def assigned_in_imported(texts: dict[str, str]) -> set[tuple[str, ...]]:
 def _may_assign(text: str) -> bool:
     """It saves parsing most modules."""
     before = " ".join(re.findall(r"^[^=\n]*=", text, re.MULTILINE))
-    return not _imported(text).isdisjoint(
+    return bool(_PATCHES.search(text)) or not _imported(text).isdisjoint(
         re.findall(r"(?<![\w.])(\w+)[.[][^ (]* ?[-+*/|,=]", before)
     )
 
@@ -76,8 +90,9 @@ def _may_assign(text: str) -> bool:
 @functools.lru_cache(4096)
 def _assignments(text: str) -> tuple[dict[str, list[str]], set[Any], set[Any]]:
     """What each imported name stands for, and the targets in its functions and outside them."""
-    imports, targets = dict[str, list[str]](), (set[Any](), set[Any]())
+    imports, targets = {"": list[str]()}, (set[Any](), set[Any]())
     stack: list[tuple[ast.AST, bool]] = [(tree(text), True)]
+    skipped = () if _PATCHES.search(text) else ast.expr
     while stack:
         node, is_top = stack.pop()
         if isinstance(node, ast.Import):
@@ -92,9 +107,27 @@ def _assignments(text: str) -> tuple[dict[str, list[str]], set[Any], set[Any]]:
             left = node.targets if isinstance(node, ast.Assign) else [node.target]
             paths = [_steps(it) for each in left for it in getattr(each, "elts", [each])]
             targets[is_top].update(it for it in paths if len(it) > 1)
+        elif isinstance(node, ast.Call) and _PATCHES.search(".".join(_steps(node.func)) + "("):
+            targets[is_top].update(it for it in _patched_by(node) if it)
         is_top &= not isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef)
-        stack += [(it, is_top) for it in ast.iter_child_nodes(node) if not isinstance(it, ast.expr)]
+        stack += [(it, is_top) for it in ast.iter_child_nodes(node) if not isinstance(it, skipped)]
     return imports, *targets
+
+
+def _patched_by(call: ast.Call) -> list[tuple[str, ...]]:
+    """A name that is given as text comes after an empty step."""
+    holder: tuple[str, ...]
+    match call.args:
+        case [ast.Constant(str(dotted)), *_] if re.fullmatch(r"[\w.]+", dotted):
+            holder = "", *dotted.split(".")
+        case [first, ast.Constant(str(name)), *_] if _steps(first):
+            return [(*_steps(first), "[" * (_last_name(call.func) == "setitem") + name)]
+        case [first, *_] if _steps(first):
+            holder = _steps(first)
+        case _:
+            return []
+    is_multiple = _last_name(call.func) == "multiple"
+    return [(*holder, it.arg) for it in call.keywords if it.arg] if is_multiple else [holder]
 
 
 def _steps(node: ast.AST) -> tuple[str, ...]:

@@ -161,9 +161,37 @@ def _search() -> None:
         for name, known in _KNOWN.items()
         if any(word in text for text in texts.values() for word in known.words)
     }
-    assigned = {it for it in _sources.assigned_in_imported(texts) if it[0] not in _OWN}
-    assigned = {it for it in assigned if it[:2] != ("os", "environ")}
+    assigned = set(map(_from_last_library, _sources.assigned_in_imported(texts)))
+    assigned = {
+        it for it in assigned if it[1:] and it[0] not in _OWN and it[:2] != ("os", "environ")
+    }
     _set = sorted(it for it in found | assigned if _core.is_library(it[0]))
+
+
+def _from_last_library(key: Key) -> Key:
+    """`billing.Path.unlink` is `pathlib.Path.unlink`."""
+    holder: Any = sys.modules.get(key[0])
+    for at, step in enumerate([] if _core.is_library(key[0]) else key[1:-1], 2):
+        holder = _core.variables_of(holder).get(step)
+        if (found := _name_of(holder)) and _core.is_library(found[0]):
+            return *found, *key[at:]
+    return key
+
+
+def _name_of(holder: Any) -> Key:
+    if issubclass(type(holder), type):
+        return holder.__module__, *holder.__qualname__.split(".")
+    return (holder.__name__,) if type(holder) is ModuleType else ()
+
+
+def places() -> list[tuple[object, str]]:
+    """The modules and classes of libraries in which the program may put code, with each name."""
+    found = []
+    for key in [_from_last_module(it) for it in _set if it[1:] and it[0] in sys.modules]:
+        with contextlib.suppress(Exception):
+            if (holder := _holder(key)) is not Unset and _name_of(holder):
+                found.append((holder, key[-1]))
+    return found
 
 
 def _current() -> dict[Key, Any]:

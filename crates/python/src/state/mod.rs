@@ -8,12 +8,14 @@ mod code;
 mod counters;
 mod digest;
 mod graphs;
+mod insides;
 mod latest;
 mod libraries;
 mod loaded;
 mod made;
 mod origins;
 mod part;
+mod patches;
 mod reach;
 mod rule;
 mod scope;
@@ -116,6 +118,7 @@ pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
         wrap_pyfunction!(reach::name_of_global, module),
         wrap_pyfunction!(part::hidden_items, module),
         wrap_pyfunction!(origins::is_untouched, module),
+        wrap_pyfunction!(origins::library_objects, module),
         wrap_pyfunction!(origins::origin_of, module),
         wrap_pyfunction!(origins::reloads, module),
         wrap_pyfunction!(part::is_program_global, module),

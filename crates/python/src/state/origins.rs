@@ -15,10 +15,14 @@ use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use super::code::{importable_as, is_from_script, is_function};
 use super::digest::{has_buffer, is_mapped};
+use super::insides::{Change, Insides};
 use super::part::{Kind, parts};
 use super::shape::{Shape, is_constant, shape_of};
 use super::steps::{MOST_WALKED_AGAIN, Steps, steps};
 use crate::{bundle, imported};
+
+/// Of each module's objects of libraries, nearest to its globals first.
+const MOST_OPENED: usize = 256;
 
 static ORIGINS: LazyLock<Mutex<Origins>> = LazyLock::new(Mutex::default);
 
@@ -36,6 +40,7 @@ struct Known {
     hold: Hold,
     /// What each step led to. The empty step stands for all that no step leads to.
     marks: FxHashMap<String, u64>,
+    insides: Option<Insides>,
 }
 
 struct Path {
@@ -62,7 +67,13 @@ impl Known {
             }
             _ => Hold::None,
         };
-        Ok(Self { path, class: object.get_type().as_ptr().addr(), hold, marks: marks(object, shape, steps)? })
+        Ok(Self {
+            path,
+            class: object.get_type().as_ptr().addr(),
+            hold,
+            marks: marks(object, shape, steps)?,
+            insides: None,
+        })
     }
 
     fn is(&self, object: &Bound<'_, PyAny>) -> bool {
@@ -74,8 +85,12 @@ impl Known {
     }
 
     fn module<'py>(&self, py: Python<'py>) -> Option<Bound<'py, PyModule>> {
+        self.object(py)?.cast_into().ok()
+    }
+
+    fn object<'py>(&self, py: Python<'py>) -> Option<Bound<'py, PyAny>> {
         let Hold::Weak(weak) = &self.hold else { return None };
-        weak.bind(py).upgrade()?.cast_into().ok()
+        weak.bind(py).upgrade()
     }
 }
 
@@ -161,6 +176,7 @@ pub fn record(name: &str, module: &Bound<'_, PyAny>) -> PyResult<()> {
     let root = Arc::new(Known::new(module, Shape::Value, path.clone(), &globals)?);
     remember(module, root.clone());
     let (mut queue, mut seen) = (VecDeque::from([(path, globals)]), FxHashSet::default());
+    let mut opened = 0;
     while let Some((holder, held)) = queue.pop_front() {
         for (step, value) in held {
             let shape = shape_of(&value)?;
@@ -183,7 +199,12 @@ pub fn record(name: &str, module: &Bound<'_, PyAny>) -> PyResult<()> {
             }
             // An earlier module's container may have gained something since, or be another by now.
             if earlier.is_none() && shape != Shape::Fixed {
-                remember(&value, Arc::new(Known::new(&value, shape, path.clone(), &held)?));
+                let mut known = Known::new(&value, shape, path.clone(), &held)?;
+                if shape == Shape::Opaque && opened < MOST_OPENED && !value.get_type().hasattr("__get__")? {
+                    opened += 1;
+                    known.insides = Some(Insides::of(&value)?);
+                }
+                remember(&value, Arc::new(known));
             }
             queue.push_back((path, held));
         }
@@ -254,8 +275,24 @@ pub fn origin_of(object: &Bound<'_, PyAny>) -> Option<Origin> {
     known(object).filter(|known| bundle::is_shipped(&known.path.module)).map(Origin)
 }
 
+/// Those whose insides were noted.
+#[pyfunction]
+pub fn library_objects(py: Python<'_>) -> Vec<Bound<'_, PyAny>> {
+    ORIGINS
+        .lock()
+        .by_address
+        .values()
+        .filter(|it| it.insides.is_some())
+        .filter_map(|it| it.object(py))
+        .collect()
+}
+
 #[pymethods]
 impl Origin {
+    fn changes_inside<'py>(&self, object: &Bound<'py, PyAny>) -> PyResult<Vec<Change<'py>>> {
+        self.0.insides.as_ref().map_or(Ok(Vec::new()), |it| it.changes(object))
+    }
+
     /// A module's name, and then steps.
     #[getter]
     pub fn path(&self) -> Vec<&str> {

@@ -22,6 +22,7 @@ use super::graphs::Graphs;
 use super::loaded::inner_containers;
 use super::origins;
 use super::part::{Kind, Part, hidden_items, is_program_global, parts};
+use super::patches::{self, BUILTINS, is_patch};
 use super::scope::Objects;
 use super::shape::{Shape, is_constant, is_own, owner_of_globals, shape_of};
 use super::unreached::{self, Unchanged};
@@ -32,7 +33,6 @@ use crate::function::RemoteFunction;
 use crate::imported;
 use crate::worker::Worker;
 
-const BUILTINS: &str = "builtins";
 /// Code that logs mentions one of these.
 const LOGGING: [&str; 7] = ["logging", "getLogger", "debug", "info", "warning", "error", "exception"];
 
@@ -454,6 +454,7 @@ fn explore_from<'py>(py: Python<'py>, reach: Reach, left: &Left<'py>) -> PyResul
         (FxHashSet::default(), FxHashSet::default(), FxHashSet::default());
     let (mut graphs, mut asked) = (Graphs::default(), FxHashSet::default());
     let mut callbacks: Vec<_> = left.along.iter().map(|it| (it.clone(), true)).collect();
+    let mut of_libraries = Vec::new();
     let mut handed: Vec<(Option<String>, Vec<String>)> = Vec::new();
     loop {
         let before = found.reach.size();
@@ -531,6 +532,7 @@ fn explore_from<'py>(py: Python<'py>, reach: Reach, left: &Left<'py>) -> PyResul
                 }
                 found.reach.modules.insert(home);
             } else if has_code && is_librarys(&object) {
+                of_libraries.push(object);
                 continue;
             }
             let is_graph = is_watched && shape_of(&object)? == Shape::Opaque;
@@ -557,6 +559,18 @@ fn explore_from<'py>(py: Python<'py>, reach: Reach, left: &Left<'py>) -> PyResul
             }
         }
         if !is_done || found.reach.size() > before {
+            continue;
+        }
+        let named = found.libraries.iter().filter(|(name, _)| !name.contains(':'));
+        let met = named.flat_map(|(_, it)| &it.values).map(|it| it.bind(py));
+        let met = met.chain(&of_libraries).chain(found.objects.iter().map(|(it, _)| it)).cloned();
+        for (name, part) in patches::watch(py, met, &found.reach.names, left)? {
+            let all = zip(&part.keys, &part.values).map(|(key, it)| (key.bind(py), it.bind(py)));
+            let new = all.filter(|(key, it)| !seen.contains(&it.as_ptr()) && is_patch(&name, key, it));
+            callbacks.extend(new.map(|(_, it)| (it.clone(), true)));
+            found.libraries.insert(name, part);
+        }
+        if !callbacks.is_empty() {
             continue;
         }
         if found.named.is_some() {
@@ -593,23 +607,6 @@ fn explore_from<'py>(py: Python<'py>, reach: Reach, left: &Left<'py>) -> PyResul
 fn library<'py>(py: Python<'py>, name: &str) -> Option<Bound<'py, PyModule>> {
     let module = imported!(py, "sys", "modules").ok()?.get_item(name).ok()?.cast_into().ok()?;
     (bundle::is_library(name) && !["sys", "hopstep"].contains(&bundle::top_level(name))).then_some(module)
-}
-
-/// Whether the program has put this in a library: its own code or object, a mock, or a constant among the built-ins.
-fn is_patch(library: &str, name: &Bound<'_, PyAny>, value: &Bound<'_, PyAny>) -> bool {
-    let is_mock =
-        || value.get_type().mro().iter().any(|it| home(&it).is_some_and(|it| it == "unittest.mock"));
-    let is_new = || {
-        name.extract::<&str>()
-            .is_ok_and(|it| !it.starts_with('_') && !["True", "False", "None"].contains(&it))
-    };
-    if is_constant(value) {
-        library == BUILTINS && is_new()
-    } else if is_function(value) || value.is_instance_of::<PyType>() {
-        is_own(value)
-    } else {
-        is_new() && (is_own(&value.get_type()) || !library.starts_with("unittest") && is_mock())
-    }
 }
 
 fn is_librarys(code: &Bound<'_, PyAny>) -> bool {

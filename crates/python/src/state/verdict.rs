@@ -72,7 +72,8 @@ impl<'py> Verdict<'py> {
         })?;
         let object =
             imported!(py, "hopstep._modules._rule", "judge")?.call1((function, passed(py), reach))?;
-        let left = Left::of(object.getattr("left")?.extract()?, object.getattr("along")?.extract()?);
+        let places: [Vec<_>; 2] = [object.getattr("left")?.extract()?, object.getattr("patched")?.extract()?];
+        let left = Left::of(places.concat(), object.getattr("along")?.extract()?);
         let watch = watch(&object.getattr("watched")?)?;
         let reloads = loaded::watch(object.getattr("reloaded")?.extract()?)?;
         let (key, is_refusal) = (object.getattr("key")?.extract()?, object.getattr("errors")?.is_truthy()?);

@@ -47,6 +47,8 @@ pub struct Findings<'py> {
     /// Those that a worker repeats: a file, a function, two offsets, a label, and whether it must add no rows.
     set_ups: Vec<(String, String, usize, usize, String, bool)>,
     errors: Vec<String>,
+    /// What the task's code assigns in libraries' classes.
+    patched: Vec<Place<'py>>,
     /// The program's classes whose objects the task may return.
     returned: Vec<Bound<'py, PyAny>>,
 }
@@ -128,6 +130,11 @@ pub fn find_own<'py>(
     let watched: FxHashSet<_> = conflicts.watched.into_iter().collect();
     found.watched = watched.into_iter().filter_map(|it| place_of(&things, it)).collect();
     found.left = changed.iter().filter_map(|(it, _)| place_of(&things, *it)).collect();
+    let in_libraries = task.writes.iter().map(|it| it.place).filter(|(holder, name)| {
+        name.is_some() && things.is_class(*holder) && things.shape(*holder) == Some(Shape::Value)
+    });
+    let in_libraries: FxHashSet<_> = in_libraries.collect();
+    found.patched = in_libraries.into_iter().filter_map(|it| place_of(&things, it)).collect();
     found.returned = task.returned.iter().filter_map(|it| things.object(*it)).collect();
     for set_up in set_ups.iter().filter(|it| left.contains(&it.guard)) {
         let SetUp { guard, frame, block, .. } = set_up;
