@@ -198,7 +198,6 @@ def test_a_seed_that_a_library_gives_numpy_holds_in_each_worker(site):
     assert site.run(value="round(rates.numpy.random.rand(), 4)") == [0.5488] * 3
 
 
-@pytest.mark.xfail(strict=True, reason="a worker that gives way is killed wherever it imports")
 def test_a_set_up_hook_is_not_cut_short_by_a_slow_import(site, tmp_path):
     site.install(patience=5)
     top = f"""
@@ -212,6 +211,78 @@ def hook():
 """
     options = "runtime_env={'worker_process_setup_hook': tasks.hook}"
     assert site.run(top, "open(PATH).read().split()", options=options) == [["first", "last"]] * 3
+
+
+WRITES_A_TABLE = """
+PATH = {path!r}
+if hopstep.is_initialized() and not os.path.exists(PATH):
+    table = open(PATH, "a", buffering=1)
+    table.write("first\\n")
+    {middle}
+    table.write("last\\n")
+"""
+
+
+def test_a_module_that_has_begun_its_work_is_not_cut_short_by_a_slow_import(site, tmp_path):
+    site.install(patience=2)
+    top = WRITES_A_TABLE.format(path=str(tmp_path / "table"), middle="import rates")
+    assert site.run(top, "open(PATH).read().split()") == [["first", "last"]] * 3
+
+
+def test_a_module_finishes_its_file_before_it_gives_way_for_a_variable(site, tmp_path):
+    site.install(patience=0)
+    assert site.run(options="preload=['rates']") == [None] * 3
+    sets = "os.environ.__setitem__('RATES_MODE', 'set')"
+    top = WRITES_A_TABLE.format(path=str(tmp_path / "table"), middle=sets) + f"{sets}\nimport rates"
+    value, options = "[rates.MODE, *open(PATH).read().split()]", "module_state='fresh'"
+    assert site.run(top, value, options=options) == [["set", "first", "last"]] * 3
+
+
+FILLS_A_DATABASE = """
+import sqlite3
+PATH = {path!r}
+if hopstep.is_initialized() and not os.path.exists(PATH):
+    sqlite3.connect(PATH).execute("create table first (km)")
+    os.environ["RATES_MODE"] = "set"
+    sqlite3.connect(PATH).execute("create table last (km)")
+import rates
+"""
+
+
+def test_a_module_finishes_its_database_before_it_gives_way_for_a_variable(site, tmp_path):
+    site.install(patience=0)
+    top, options = (
+        FILLS_A_DATABASE.format(path=str(tmp_path / "db")),
+        "module_state='fresh', preload=['rates']",
+    )
+    value = "sqlite3.connect(PATH).execute('select name from sqlite_master').fetchall()"
+    assert site.run(top, value, options=options) == [[["first"], ["last"]]] * 3
+
+
+def test_a_library_does_not_see_a_variable_that_was_set_after_its_import(site):
+    top = "import zoneinfo\nos.environ['PYTHONTZPATH'] = '/late'"
+    value = "'/late' in zoneinfo.TZPATH, os.environ['PYTHONTZPATH']"
+    assert site.run(top, value) == [[False, "/late"]] * 3
+
+
+@pytest.mark.parametrize("options", ["", "preload=['tolls']"])
+@pytest.mark.parametrize("first", [None, "early"])
+def test_each_library_finds_the_value_that_it_found_in_the_client(site, options, first):
+    site.install("rates", patience=0)
+    site.install("tolls", source="import rates", patience=0)
+    before = f"os.environ['RATES_MODE'] = {first!r}\n" if first else ""
+    before += "import rates\nos.environ['RATES_MODE'] = 'late'"
+    value = "tolls.rates.MODE, tolls.MODE, os.environ['RATES_MODE']"
+    found = site.run("import tolls", value, before=before, options=options)
+    assert found == [[first, "late", "late"]] * 3
+
+
+def test_a_variable_that_is_set_after_a_librarys_import_leaves_it_preloaded(site):
+    site.install()
+    for mode in "road", "rail":
+        top = f"import rates\nos.environ['RATES_MODE'] = {mode!r}"
+        assert site.run(top, "rates.MODE, os.environ['RATES_MODE']") == [[None, mode]] * 3
+    assert site.imports == ["rates"]
 
 
 def test_threads_under_one_environment_do_not_keep_a_library_from_another(site):

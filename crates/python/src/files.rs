@@ -19,7 +19,7 @@ use pyo3::{ffi, intern};
 use crate::errors::StateError;
 use crate::imported;
 use crate::link::{Link, Port};
-use crate::worker::{Worker, attempts};
+use crate::worker::{Worker, attempts, imports};
 
 /// Not `imported!`, as a task may have replaced `__import__` by its first `open`.
 macro_rules! of_worker {
@@ -153,6 +153,18 @@ pub fn ahead_of_task(py: Python<'_>, work: impl FnOnce() -> PyResult<()>) -> PyR
     module.setattr("is_ahead_of_task", false)
 }
 
+/// In a worker, as a module's import ends.
+pub fn note_import(spec: &Bound<'_, PyAny>) -> PyResult<()> {
+    let py = spec.py();
+    #[cfg(feature = "debugger")]
+    let _unseen = hopstep_tracer::unseen();
+    let name = spec.getattr(intern!(py, "name"))?;
+    if imported!(py, "hopstep._files.tables", "LIBRARIES")?.contains(&name)? {
+        imported!(py, "hopstep._files.tables", "wrap")?.call1((name,))?;
+    }
+    Ok(())
+}
+
 /// In a worker. It raises if a set-up has tried to change a file of the client's.
 pub fn end_task(py: Python<'_>, has_returned: bool) -> PyResult<()> {
     let asked = ASKED.load(Relaxed);
@@ -173,7 +185,9 @@ pub fn open<'py>(
     let py = args.py();
     let mode = args.iter().nth(1).or_else(|| kwargs?.get_item(intern!(py, "mode")).ok()?);
     if mode.is_some_and(|mode| mode.extract::<&str>().is_ok_and(|mode| mode.contains(['w', 'a', '+']))) {
-        match in_hook(|| of_worker!(py, "open_instead")?.call(args, kwargs)) {
+        let open =
+            || imports::note_effect(py).and_then(|()| of_worker!(py, "open_instead")?.call(args, kwargs));
+        match in_hook(open) {
             Some(Ok(file)) if !file.is_none() => return Ok(file),
             Some(Err(error)) => ignore_failure(py, Err(error))?,
             _ => {}
@@ -211,6 +225,8 @@ unsafe extern "C" fn audit(event: *const c_char, args: *mut ffi::PyObject, _: *m
             b"open"
                 | b"os.rename"
                 | b"os.remove"
+                | b"os.mkdir"
+                | b"socket.connect"
                 | b"os.truncate"
                 | b"sqlite3.connect"
                 | b"tempfile.mkdtemp"
@@ -246,27 +262,26 @@ fn hear_in_client(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
 }
 
 fn hear_in_worker(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
-    let (check, file) = (of_worker!(args.py(), "check")?, args.get_item(0)?);
+    let (py, file) = (args.py(), args.get_item(0)?);
+    let flags = if event == b"open" { args.get_item(2)?.extract::<c_int>()? } else { 0 };
+    if event == b"open" && file.is_instance_of::<PyInt>() {
+        return Ok(());
+    }
+    if event == b"open" && flags & (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) == libc::O_RDONLY {
+        return of_worker!(py, "note_read")?.call1((file,)).map(drop);
+    }
+    imports::note_effect(py)?;
+    let check = of_worker!(py, "check")?;
     match event {
-        b"os.system" => of_worker!(args.py(), "check_command")?.call1((file, args.py().None())),
-        b"subprocess.Popen" => {
-            of_worker!(args.py(), "check_command")?.call1((args.get_item(1)?, args.get_item(2)?))
-        }
-        b"os.truncate" if file.is_instance_of::<PyInt>() => {
-            check.call1((format!("/proc/self/fd/{file}"), -1))
-        }
-        _ if file.is_instance_of::<PyInt>() => return Ok(()),
-        b"open" if args.get_item(2)?.extract::<c_int>()? & libc::O_TRUNC != 0 => check.call1((file, -1)),
-        b"open" if args.get_item(2)?.extract::<c_int>()? & libc::O_CREAT == 0 => return Ok(()),
-        b"open" | b"sqlite3.connect" | b"tempfile.mkdtemp" => {
-            of_worker!(args.py(), "note_if_new")?.call1((file,))
-        }
-        b"os.truncate" => check.call1((file, -1)),
-        b"os.remove" => check.call1((file, args.get_item(1)?)),
-        b"os.rename" => {
-            check.call1((&file, args.get_item(2)?))?;
-            check.call1((args.get_item(1)?, args.get_item(3)?, file))
-        }
+        b"os.system" => of_worker!(py, "check_command")?.call1((file, py.None())),
+        b"subprocess.Popen" => of_worker!(py, "check_command")?.call1((args.get_item(1)?, args.get_item(2)?)),
+        b"os.truncate" if file.is_instance_of::<PyInt>() => check.call1((format!("/proc/self/fd/{file}"),)),
+        b"os.truncate" => check.call1((file,)),
+        b"open" if flags & libc::O_TRUNC != 0 => check.call1((file,)),
+        b"open" if flags & libc::O_CREAT == 0 => return Ok(()),
+        b"open" | b"sqlite3.connect" | b"tempfile.mkdtemp" => of_worker!(py, "note_if_new")?.call1((file,)),
+        b"os.remove" => of_worker!(py, "check_removal")?.call1((file, args.get_item(1)?)),
+        b"os.rename" => of_worker!(py, "check_move")?.call1(args.cast::<PyTuple>()?),
         _ => return Ok(()),
     }
     .map(drop)

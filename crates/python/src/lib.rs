@@ -118,6 +118,7 @@ mod _core {
         },
         worker::attempts::{TaskContext, current, launch_depth, owned, unowned},
         worker::core_pin::untie,
+        worker::late_variables::{describe_late_variables, expect_late_variables},
         worker::output::print_for_task,
         worker::serve,
         worker::variables::expect_variables,

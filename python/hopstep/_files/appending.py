@@ -34,6 +34,19 @@ def around(numbers: Iterable[int]) -> list[Any]:
     return [it for it in files if (raw := raw_of(it)) and raw.fileno() in wanted]
 
 
+def flush_all() -> None:
+    for file in around(map(int, os.listdir("/proc/self/fd"))):
+        with contextlib.suppress(OSError, RuntimeError, ValueError):
+            file.flush()
+
+
+def open_scratch(*_: object) -> int:
+    import tempfile
+
+    with tempfile.TemporaryFile() as scratch:
+        return os.dup(scratch.fileno())
+
+
 def moves_descriptor(raw: io.FileIO) -> bool:
     """Whether the program may choose a place in a way that no file object sees."""
     may_move = _is_named("pwrite") or _is_named("lseek")

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import io
+import logging
 import marshal
 import os
 import stat
@@ -38,8 +39,10 @@ def begin() -> None:
         ticks = int(status.read().rpartition(b")")[2].split()[19])
     booted_ns = time.time_ns() - time.clock_gettime_ns(time.CLOCK_BOOTTIME)
     _began_ns = booted_ns + ticks * 10**9 // os.sysconf("SC_CLK_TCK")
-    if early := _imported():
-        _new.update((path, (*early,), True) for _, path in _open_files())
+    early, handlers = _imported(), [it() for it in vars(logging)["_handlerList"]]
+    logs = {os.path.realpath(it.baseFilename) for it in handlers if hasattr(it, "baseFilename")}
+    _new.update((path, (*early,), True) for _, path in _open_files() if early or path in logs)
+    if early or _new:
         _core.settle_files_soon()
 
 

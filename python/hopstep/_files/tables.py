@@ -1,19 +1,19 @@
-"""In a worker: a set-up that the client has run does not seed or empty a table again.
+"""In a worker: what it runs again, and the plain call would not, changes no table.
 
 Each statement is judged as it reaches a driver, so it may be computed, or an ORM's.
 """
 
 import contextlib
 import functools
-import importlib
 import os
-import re
 import sys
+import threading
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
-from hopstep._files import worker
+from hopstep._files import leaving, statements, versions, worker
+from hopstep._files.rehearsal import Rehearsal
 from hopstep._process import _variables
 from hopstep.exceptions import StateError
 
@@ -24,15 +24,14 @@ _DRIVERS = {
     "pymysql": ("pymysql.cursors", "Cursor", "execute"),
     "sqlalchemy": ("sqlalchemy", "Connection", "_exec_single_context _exec_insertmany_context"),
 }
-_TABLE = r"\s+(?:if\s+exists\s+)?([^\s(;]+)"
-_CHANGE = re.compile(
-    rf"(?im)(?:^|;)\s*(insert\s+into|delete\s+from|drop\s+table|truncate(?:\s+table)?){_TABLE}([^;]*)"
-)
-_CAREFUL = re.compile(r"(?i)not\s+exists|on\s+conflict|on\s+duplicate")
-_NEW = re.compile(rf"(?i)create\s+(?:temp\w*\s+table(?:\s+if\s+not\s+exists)?|table){_TABLE}")
+LIBRARIES = frozenset({"sqlite3", *(module for module, _, _ in _DRIVERS.values())})
 
-# The tables that this worker's set-ups have made.
-_own: set[str] = set()
+_wrapped: set[str] = set()
+# Whether the client has run a set-up that tasks may run again.
+_has_set_ups = False
+# SQLite's connections that are traced only during imports and the exit, as that slows each row.
+_traced = weakref.WeakKeyDictionary[Any, Callable[[str], None]]()
+_this_thread = threading.local()
 
 
 def libraries() -> list[str]:
@@ -41,70 +40,160 @@ def libraries() -> list[str]:
 
 
 def guard(used: list[str]) -> None:
-    for library in used:
-        # The node may lack it, or have a version with other names.
-        with contextlib.suppress(AttributeError, ImportError):
-            if library == "sqlite3":
-                sqlite3 = importlib.import_module(library)
-                vars(sqlite3)["connect"] = sqlite3.dbapi2.connect = _tracing(sqlite3)
-                continue
-            module, name, methods = _DRIVERS[library]
-            cls = getattr(importlib.import_module(module), name)
+    global _has_set_ups
+    _has_set_ups = bool(used)
+    if used:
+        trace_all()
+
+
+@contextlib.contextmanager
+def importing() -> Iterator[None]:
+    if hasattr(_this_thread, "rehearsals"):
+        yield
+        return
+    _this_thread.rehearsals = {}
+    trace_all()
+    try:
+        yield
+    finally:
+        trace_all(is_on=_has_set_ups or leaving.is_exiting)
+        for it in vars(_this_thread).pop("rehearsals").values():
+            it.close()
+
+
+def trace_all(is_on: bool = True) -> None:
+    for it in LIBRARIES & sys.modules.keys():
+        wrap(it)
+    for connection, callback in list(_traced.items()):
+        # It may be closed, or another thread's.
+        with contextlib.suppress(connection.Error):
+            sys.modules["_sqlite3"].Connection.set_trace_callback(
+                connection, callback if is_on else None
+            )
+
+
+def wrap(name: str) -> None:
+    """One of the `LIBRARIES`, which has been imported."""
+    if name in _wrapped:
+        return
+    # Its import may have failed or be under way, and another version may have other names.
+    with contextlib.suppress(AttributeError, KeyError):
+        module = sys.modules[name]
+        if name == "sqlite3":
+            vars(module)["connect"] = module.dbapi2.connect = _tracing(module)
+        for _, kind, methods in [it for it in _DRIVERS.values() if it[0] == name]:
+            cls = getattr(module, kind)
             for it in methods.split():
                 setattr(cls, it, _checking(getattr(cls, it)))
+        _wrapped.add(name)
 
 
-def _judge(statements: str) -> StateError | None:
-    changes, new = _CHANGE.findall(statements), _NEW.findall(statements)
-    if not (changes or new) or not (set_up := _variables.running_set_up(lambda it: it.may_seed)):
+def _is_watching() -> bool:
+    return _has_set_ups or leaving.is_exiting or worker.is_importing()
+
+
+def _judge(text: str, path: str | None = None) -> StateError | None:
+    """It also sees to it that the error is not lost. `path` is a SQLite database's."""
+    if leaving.is_exiting:
+        return _judge_at_exit(text, path)
+    frame = worker.repeated_import()
+    set_up = _variables.running_set_up(lambda it: it.may_seed) if _has_set_ups else None
+    doubtful = list(statements.doubtful(text)) if frame or set_up else []
+    if not doubtful or (path and _changes_nothing(path, text, doubtful[0])):
         return None
-    _own.update(new)
-    for verb, table, rest in changes:
-        if table not in _own and not (verb[0] in "iI" and _CAREFUL.search(rest)):
-            return StateError(
-                f"the client has run the set-up in {set_up.function}, and a worker would run "
-                f'{verb} {table} again. Call hopstep.share("{set_up.label}") so that tasks find '
-                f'it done, or hopstep.per_worker("{set_up.label}") if each worker is meant to run '
-                "it. If it holds a connection, move that step to code which only the client calls"
-            )
+    again = f"a worker would run {statements.summary(doubtful[0])} again"
+    if frame:
+        error = StateError(
+            f"the client has imported {frame.f_globals['__name__']}, and {again}, at "
+            f"{frame.f_code.co_filename}:{frame.f_lineno}. Move that to a function which only the "
+            "client calls, or to a worker_process_setup_hook if each worker is meant to run it"
+        )
+        worker.refuse_import(error)
+        return error
+    assert set_up
+    error = StateError(
+        f"the client has run the set-up in {set_up.function}, and {again}. Call "
+        f'hopstep.share("{set_up.label}") so that tasks find it done, or '
+        f'hopstep.per_worker("{set_up.label}") if each worker is meant to run it. If it holds a '
+        "connection, move that step to code which only the client calls"
+    )
+    worker.refuse(error)
+    return error
+
+
+def _judge_at_exit(text: str, path: str | None) -> StateError | None:
+    """If tasks have left nothing to save, a handler could only put old rows back."""
+    if leaving.has_data or leaving.has_handlers:
+        return None
+    for it in statements.doubtful(text):
+        if not statements.only_adds(it):
+            error = leaving.Spared(path or "a database")
+            leaving.report(f"{error}: {statements.summary(it)} is not run")
+            return error
     return None
+
+
+def _changes_nothing(path: str, text: str, statement: str) -> bool:
+    if (of_import := getattr(_this_thread, "rehearsals", None)) is not None:
+        return bool(of_import.setdefault(path, Rehearsal(path)).changes_nothing(text, statement))
+    with contextlib.closing(Rehearsal(path)) as rehearsal:
+        return rehearsal.changes_nothing(text, statement)
 
 
 def _checking(execute: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(execute)
-    def checked(self: Any, first: Any = None, /, *args: Any, **keywords: Any) -> Any:
+    def checked(self: Any, /, *args: Any, **keywords: Any) -> Any:
+        if not (args and _is_watching()):
+            return execute(self, *args, **keywords)
         # SQLAlchemy gives its dialect and a context. SQLite's file is not known here.
-        kind = getattr(first, "name", None) or getattr(getattr(self, "db", None), "vendor", None)
-        text = getattr(args[0], "statement", first) if args else first
-        if kind != "sqlite" and type(text) is str and (error := _judge(text)):
-            worker.refuse(error)
+        kind = getattr(args[0], "name", None) or getattr(getattr(self, "db", None), "vendor", None)
+        text = getattr(args[1], "statement", args[0]) if args[1:] else args[0]
+        if kind == "sqlite" or type(text) is not str:
+            return execute(self, *args, **keywords)
+        if error := _judge(text):
             raise error
-        return execute(self, *(() if first is None else (first,)), *args, **keywords)
+        try:
+            return execute(self, *args, **keywords)
+        except Exception:
+            statements.note_failure(text)
+            raise
 
     return checked
 
 
 def _tracing(sqlite3: Any) -> Callable[..., Any]:
     connect = sqlite3.connect
+
+    def set_trace_callback(self: Any, trace_callback: Any) -> None:
+        ours = _traced.pop(self, None)
+        both = ours and trace_callback and (lambda it: (ours(it), trace_callback(it)))
+        sqlite3.Connection.set_trace_callback(self, both or ours or trace_callback)
+
     # The plain class has no weak references, and a cycle would keep a connection's locks.
-    referable = type("Connection", (sqlite3.Connection,), {"__module__": "sqlite3"})
+    body = {"__module__": "sqlite3", "set_trace_callback": set_trace_callback}
+    referable = type("Connection", (sqlite3.Connection,), body)
 
     @functools.wraps(connect)
     def traced(database: Any, *args: Any, **keywords: Any) -> Any:
         path = os.fsdecode(database).removeprefix("file:").partition("?")[0]
-        if len(args) > 3 or not worker.is_clients(path):
+        is_shared = _is_watching() and (
+            worker.is_clients(path) or versions.is_recent(os.path.realpath(path))
+        )
+        if len(args) > 4 or not is_shared:
             return connect(database, *args, **keywords)
         if keywords.get("factory", sqlite3.Connection) is sqlite3.Connection:
             keywords["factory"] = referable
         connection = connect(database, *args, **keywords)
-        connection.set_trace_callback(functools.partial(_trace, weakref.ref(connection)))
+        _traced[connection] = functools.partial(
+            _trace, weakref.ref(connection), os.path.realpath(path)
+        )
+        sqlite3.Connection.set_trace_callback(connection, _traced[connection])
         return connection
 
     return traced
 
 
-def _trace(connection: Any, statement: str) -> None:
-    """It cannot raise, so the task does as it ends."""
-    if error := _judge(statement):
-        worker.refuse(error)
+def _trace(connection: Any, path: str, statement: str) -> None:
+    """It cannot raise, so the import or the task does as it ends."""
+    if _judge(statement, path):
         connection().interrupt()

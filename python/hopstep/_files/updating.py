@@ -9,7 +9,7 @@ import os
 import weakref
 from typing import Any
 
-from hopstep._files import writers
+from hopstep._files import leaving, writers
 from hopstep.exceptions import StateError
 
 
@@ -29,8 +29,9 @@ def _write(raw: Any, problem: str, data: Any, /) -> int:
 
 
 def _seek(raw: Any, offset: int, whence: int = os.SEEK_SET, /) -> int:
+    is_stale = leaving.is_anothers(os.path.realpath(f"/proc/self/fd/{raw().fileno()}"))
     # Each flush seeks to where it is.
-    if (offset, whence) != (0, os.SEEK_CUR) and not _is_importing():
+    if (offset, whence) != (0, os.SEEK_CUR) and not (_is_importing() or is_stale):
         for name in "write", "seek":
             vars(raw()).pop(name, None)
     return io.FileIO.seek(raw(), offset, whence)

@@ -21,7 +21,7 @@ from typing import Any, Literal, NamedTuple
 
 from hopstep import _core
 from hopstep._context import RuntimeContext
-from hopstep._files import appending, marks, updating, writers
+from hopstep._files import appending, leaving, marks, news, rollovers, updating, versions, writers
 from hopstep.exceptions import StateError
 
 _REPEATED = (
@@ -93,6 +93,9 @@ def spare(new: writers.Written) -> None:
         imported=list({*new.imported, *_written.imported}),
     )
     _all_writers.update(new.unlisted, *(known for _, known in new.files.values()))
+    versions.begin(new.began_ns)
+    news.begin()
+    rollovers.guard(_is_rolled)
     replace_open()
 
 
@@ -213,25 +216,65 @@ def _error(path: str, remedy: str = _REPEATED) -> StateError:
     )
 
 
-def note_if_new(file: Any) -> None:
+def _real(file: Any, folder: int = -1) -> str:
+    start = f"/proc/self/fd/{folder}" if folder >= 0 else ""
+    return os.path.realpath(os.path.join(start, os.fsdecode(file)))
+
+
+def note_read(file: Any) -> None:
+    if leaving.is_under_way():
+        leaving.note_read(file)
+    else:
+        versions.note_read(file, is_importing())
+
+
+def note_if_new(file: Any, is_emptied: bool = False) -> None:
+    versions.note_write(path := _real(file), is_emptied)
     if _may_repeat() and not os.path.exists(file):
-        _own.add(os.path.realpath(os.fsdecode(file)))
+        _own.add(path)
 
 
-def check(file: Any, folder: int, replacement: Any = None) -> None:
-    """Before it is emptied, removed or replaced in a way that has no stand-in."""
-    file = os.path.join(f"/proc/self/fd/{folder}" if folder >= 0 else "", os.fsdecode(file))
-    if not (is_ahead_of_task or _may_repeat() or is_clients(file)):
+def check(file: Any) -> None:
+    """Before it is emptied in a way that has no stand-in."""
+    if leaving.is_anothers(path := _real(file)) and os.path.getsize(path):
+        raise leaving.Spared(path)
+    _check_repeat(path)
+    versions.note_write(path, is_whole=True)
+
+
+def check_removal(file: Any, folder: int) -> None:
+    path = _real(file, folder)
+    if leaving.is_under_way():
+        leaving.check_removal(path, is_clients(path))
+    _check_repeat(path)
+
+
+def check_move(file: Any, to: Any, folder: int, to_folder: int) -> None:
+    check_removal(file, folder)
+    leaving.check_replacement(path := _real(to, to_folder), source := _real(file, folder))
+    _check_repeat(path, source)
+    if os.path.isfile(source):
+        versions.note_write(path, is_whole=True)
+
+
+def _check_repeat(path: str, replacement: str | None = None) -> None:
+    if leaving.is_under_way() or not (is_ahead_of_task or _may_repeat() or is_clients(path)):
         return
-    path = os.path.realpath(file)
     if is_ahead_of_task and writers.running() and os.path.isfile(path):
         # Only a task brings word of the client's files. It will get another worker.
         os._exit(0)
-    # A log that rotates keeps its rows.
-    if not _repeater(path) or not os.path.getsize(path) or writers.calling_package() == "logging":
+    if not _repeater(path) or not os.path.getsize(path) or rollovers.is_for_a_record():
         return
     if replacement is None or not filecmp.cmp(path, replacement, shallow=False):
         raise _error(path)
+
+
+def _is_rolled(file: str) -> bool:
+    """Whether another process has run the code that asks to roll this log over."""
+    if repeated_import() and _written.host == os.uname().nodename:
+        return True
+    runs_once = any(writers.is_import(it) or _is_set_up(it.f_code) for it in writers.running())
+    return bool(_repeater(path := _real(file))) or (runs_once and versions.is_recent(path))
 
 
 def check_command(command: Any, folder: Any) -> None:
@@ -259,8 +302,7 @@ def _open_first(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     is_log, is_made = writers.calling_package() == "logging", marks.is_anothers(path, mark)
     if is_made and not is_log and os.path.getsize(path):
         raise marks.error(path)
-    if _may_repeat():
-        note_if_new(file)
+    note_if_new(file, is_emptied=not (is_made and is_log))
     opened = plain_open(
         file, mode.replace("w", "a") if is_made and is_log else mode, *args, **options
     )
@@ -280,6 +322,8 @@ def _open_first(file: Any, mode: str, *args: Any, **options: Any) -> Any:
 
 def _note_rows(file: Any) -> None:
     """A set-up may write only a header, and leave the rows to code that appends."""
+    if not is_importing():
+        leaving.note_rows(_real(file))
     first = _firsts.pop(os.path.abspath(os.fsdecode(file)), None)
     if first and _is_set_up(first.code):
         if marks.is_anothers(first.path, first.mark):
@@ -310,12 +354,17 @@ def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     """For `open` with a mode that writes. `None` leaves it to the plain one."""
     if not isinstance(file, str | bytes | os.PathLike) or len(args) > 5 or options.get("opener"):
         return None
+    if "w" in mode and leaving.is_under_way():
+        return leaving.rewrite(plain_open, file, mode, *args, **options)
     if "a" in mode:
         _note_rows(file)
+    if "w" not in mode:
+        note_if_new(file)
+    if "w" not in mode and "+" in mode:
+        note_read(file)
     if not (_may_repeat() or ("w" in mode and is_clients(os.fsdecode(file)))):
         return _open_first(file, mode, *args, **options) if "w" in mode else None
     if "w" not in mode:
-        note_if_new(file)
         opened = _guard_truncation(plain_open(file, mode, *args, **options), "r" in mode)
         path, raw = os.path.realpath(os.fsdecode(file)), appending.raw_of(opened)
         if raw and "r" in mode and _repeater(path) == "import":
@@ -330,7 +379,7 @@ def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     if "+" in mode:
         raise _error(path)
     # An empty one has nothing to lose yet, and may be a lock.
-    options["opener"] = _open_unemptied if is_empty else _open_scratch
+    options["opener"] = _open_unemptied if is_empty else appending.open_scratch
     opened = plain_open(file, mode, *args, **options)
     raw = appending.raw_of(opened)
     assert raw
@@ -355,20 +404,13 @@ def _guard_truncation(opened: Any, is_deliberate: bool) -> Any:
 
 
 def _truncate(raw: Any, is_deliberate: bool, size: int | None = None, /) -> int:
-    if not is_deliberate or any(map(writers.is_import, writers.running())):
-        check(f"/proc/self/fd/{raw().fileno()}", -1)
+    if not is_deliberate or leaving.is_exiting or any(map(writers.is_import, writers.running())):
+        check(f"/proc/self/fd/{raw().fileno()}")
     return io.FileIO.truncate(raw(), size)
 
 
 def _open_unemptied(path: str, flags: int) -> int:
     return os.open(path, flags & ~os.O_TRUNC, 0o666)
-
-
-def _open_scratch(*_: object) -> int:
-    import tempfile
-
-    with tempfile.TemporaryFile() as scratch:
-        return os.dup(scratch.fileno())
 
 
 def stands_for(number: int) -> str | None:
@@ -382,6 +424,30 @@ def _open_stand_ins() -> list[_StandIn]:
 
 @contextlib.contextmanager
 def importing(name: str) -> Iterator[None]:
+    is_outermost = not is_importing()
+    _this_thread.is_importing = True
+    try:
+        with news.importing(name, is_outermost), _standing_in(name):
+            yield
+    finally:
+        _this_thread.is_importing = not is_outermost
+        # A library may have turned it into an error of its own, or the module have caught it.
+        if refusal := vars(_this_thread).pop("refusal", None):
+            raise refusal
+
+
+def is_importing() -> bool:
+    return getattr(_this_thread, "is_importing", False)
+
+
+def repeated_import() -> FrameType | None:
+    """The innermost import under way that the client has had too."""
+    imports = filter(writers.is_import, writers.running() if is_importing() else ())
+    return next((it for it in imports if writers.of_frame(it) in _written.unlisted), None)
+
+
+@contextlib.contextmanager
+def _standing_in(name: str) -> Iterator[None]:
     """The client's import has written the same, such as a header. Tasks' rows are appended."""
     is_new = _written.imported and writers.key(name) not in _written.imported
     if is_new or hasattr(_this_thread, "stand_ins"):
@@ -413,9 +479,14 @@ def refuse(error: StateError) -> None:
     _core.settle_files_soon()
 
 
+def refuse_import(error: StateError) -> None:
+    vars(_this_thread).setdefault("refusal", error)
+
+
 def end_task(has_returned: bool) -> None:
     """An error from `close` could be lost, so a set-up's file is judged here."""
     appending.settle()
+    versions.settle()
     _settle_firsts(has_returned)
     due, _repeats[:] = _repeats[:], []
     errors = [_refusals.pop(it) for it in {RuntimeContext().get_task_id(), None} & {*_refusals}]

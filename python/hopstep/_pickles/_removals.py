@@ -11,13 +11,12 @@ import pathlib
 import shutil
 import stat
 import threading
-import time
 from collections.abc import Callable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
-# The clock that dates files, which `time` has no name for.
-_CLOCK_REALTIME_COARSE = 5
+from hopstep._files import leaving, versions
+
 _MOST_OBJECTS = 256
 _REMOVERS = {id(it): it for it in (os.remove, os.unlink, os.rmdir, shutil.rmtree)}
 
@@ -28,7 +27,7 @@ class ClientsFiles:
     """Those that were there when a copy came. One that a task has written to is known by name."""
 
     def __init__(self, kind: type, state: object) -> None:
-        self._came = time.clock_gettime_ns(_CLOCK_REALTIME_COARSE)
+        self._came = versions.now_ns()
         self._named = {os.path.abspath(it) for it in _names(kind, state) if os.path.lexists(it)}
 
     def has(self, path: Any, dir_fd: int | None) -> bool:
@@ -45,32 +44,41 @@ class ClientsFiles:
     def finalise(self, finaliser: Callable[[Any], None], copy: object) -> None:
         spaces = vars(os), vars(shutil), getattr(finaliser, "__globals__", {})
         found = [
-            (space, name, remover)
+            (space, name, it, remover)
             for space in spaces
             for name, it in space.copy().items()
             if id(remover := it.remover if type(it) is _Sparing else it) in _REMOVERS
         ]
         outer, _of_thread.files = getattr(_of_thread, "files", None), self
         try:
-            for space, name, remover in found:
+            for space, name, _, remover in found:
                 space[name] = _Sparing(remover)
-            finaliser(copy)
+            with leaving.finalising_copy(self._came):
+                finaliser(copy)
         finally:
             _of_thread.files = outer
-            for space, name, remover in found:
+            for space, name, before, remover in found:
                 # A finaliser that has run within another's leaves them to that.
                 if outer is None:
-                    space[name] = remover
+                    space[name] = before if leaving.is_exiting else remover
+
+
+def pass_over_spared_files() -> None:
+    """As the worker ends."""
+    for name in "remove", "unlink", "rename", "replace":
+        vars(os)[name] = _Sparing(vars(os)[name])
 
 
 class _Sparing:
     def __init__(self, remover: Callable[..., None]) -> None:
         self.remover = remover
 
-    def __call__(self, path: Any, *args: Any, **keywords: Any) -> None:
-        files = getattr(_of_thread, "files", None)
+    def __call__(self, *args: Any, **keywords: Any) -> None:
+        files = id(self.remover) in _REMOVERS and getattr(_of_thread, "files", None)
+        path = args[0] if args else keywords.get("path")
         if not (files and files.has(path, keywords.get("dir_fd"))):
-            self.remover(path, *args, **keywords)
+            with contextlib.suppress(leaving.Spared):
+                self.remover(*args, **keywords)
 
     def __getattr__(self, name: str) -> object:
         return getattr(self.remover, name)

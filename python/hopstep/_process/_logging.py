@@ -5,6 +5,7 @@ What else they log comes back as they print it.
 
 import contextlib
 import fcntl
+import functools
 import logging
 import os
 import pickle
@@ -16,6 +17,7 @@ from typing import Any, NamedTuple
 import cloudpickle
 
 from hopstep import _core
+from hopstep._process import _variables
 
 # A handler's level, whether it writes to stdout, and its format, date format and style. If the
 # format has fields of the program's, a pickle of the filters and the defaults that may give them.
@@ -40,6 +42,35 @@ class File(NamedTuple):
     is_printed: bool
 
 
+class Gate(NamedTuple):
+    """What a logger keeps from all handlers. It too stands among them."""
+
+    is_disabled: bool
+    # Each filter's kind, and its pickle if it has one.
+    filters: list[tuple[str, bytes]]
+
+
+class Files(NamedTuple):
+    """Among the root's handlers: each logger's files, even those that tasks cannot append to."""
+
+    host: str
+    paths: list[tuple[str, str]]
+
+
+class Factory(NamedTuple):
+    """Among the root's handlers: what `setLogRecordFactory` was given."""
+
+    pickled: bytes
+
+
+class Found(NamedTuple):
+    """A logger, before a worker's import."""
+
+    level: int
+    is_disabled: bool
+    handlers: list[logging.Handler]
+
+
 def _loggers() -> dict[str, logging.Logger]:
     named = logging.root.manager.loggerDict.copy()
     return {"": logging.root} | {k: v for k, v in named.items() if isinstance(v, logging.Logger)}
@@ -49,6 +80,10 @@ def watched() -> list[object]:
     """A dict that any `setLevel` or `disable` empties, and the handlers that may travel."""
     cache: dict[str, bool] = vars(logging.root)["_cache"]
     cache["hopstep"] = True
+    if _is_configured():
+        both = [it for logger in _loggers().values() for it in (logger, *logger.handlers)]
+        lists = [it.filters for it in both] + [it.handlers for it in _loggers().values()]
+        return [cache, vars(logging), logging.root.manager.loggerDict, *both, *lists]
     loggers = [it for name, it in _loggers().items() if it.level or not name]
     # Python 3.14's `removeHandler` gives its logger another list.
     return [cache, *(it.handlers for it in loggers), *(it for it in loggers if it.handlers)]
@@ -65,14 +100,59 @@ def callbacks() -> list[object]:
 
 
 def describe() -> Settings | None:
+    marks = {it: _marks(it) for it in _loggers().values()} if _is_configured() else {}
     described = {
-        name: (logger.level, logger.propagate, _handlers(logger))
+        name: (logger.level, logger.propagate, _handlers(logger) + marks.get(logger, []))
         for name, logger in sorted(_loggers().items())
         if logger.level != (logging.NOTSET if name else logging.WARNING)
         or (not name and _handlers(logger))
+        or marks.get(logger)
+        or any(_file(it, False) for it in logger.handlers)
     }
     disabled = logging.root.manager.disable
     return (disabled, described) if disabled or described else None
+
+
+def _is_configured() -> bool:
+    handlers = (it for logger in _loggers().values() for it in logger.handlers)
+    return any(_is_file(it) or type(it) is logging.StreamHandler for it in handlers)
+
+
+def _is_file(handler: logging.Handler) -> bool:
+    is_plain = type(handler).__module__ in ("logging", "logging.handlers")
+    return is_plain and isinstance(handler, logging.FileHandler)
+
+
+def _path_of(handler: logging.Handler) -> str:
+    return getattr(handler, "baseFilename", "")
+
+
+def _marks(logger: logging.Logger) -> list[Handler]:
+    """What stands among its handlers, and is none."""
+    gate = Gate(logger.disabled, _described(logger.filters))
+    marks: list[Handler] = [gate] if any(gate) or not logger.propagate else []
+    if logger is logging.root:
+        paths = [(name, _path_of(it)) for name, each in _loggers().items() for it in each.handlers]
+        is_described = logger.handlers or any(path for _, path in paths)
+        marks += [Files(os.uname().nodename, sorted(paths))] if is_described else []
+        if (factory := logging.getLogRecordFactory()) is not logging.LogRecord:
+            marks.append(Factory(_pickled(factory)))
+    return marks
+
+
+def _described(filters: list[Any]) -> list[tuple[str, bytes]]:
+    return [(_kind(it), _pickled(it)) for it in filters]
+
+
+def _kind(thing: Any) -> str:
+    named = thing if hasattr(thing, "__qualname__") else type(thing)
+    return f"{named.__module__}.{named.__qualname__}"
+
+
+def _pickled(thing: object) -> bytes:
+    with contextlib.suppress(Exception):
+        return bytes(cloudpickle.dumps(thing))
+    return b""
 
 
 def _handlers(logger: logging.Logger) -> list[Handler]:
@@ -87,12 +167,14 @@ def _handlers(logger: logging.Logger) -> list[Handler]:
 
 def _file(handler: Any, is_printed: bool) -> File | None:
     """`None` unless it is a plain one, to which other processes can append."""
-    is_plain = type(handler).__module__ in ("logging", "logging.handlers")
-    if is_plain and isinstance(handler, logging.FileHandler):
+    if _is_file(handler):
         path, stream = handler.baseFilename, handler.stream
         with contextlib.suppress(Exception):
-            appends = fcntl.fcntl(stream, fcntl.F_GETFL) & os.O_APPEND if stream else False
-            if appends and os.path.isfile(path) and not re.match("/proc/|/dev/(std|fd)", path):
+            flags = fcntl.fcntl(stream, fcntl.F_GETFL) if stream else 0
+            # With `delay`, it is opened for its first record.
+            appends = flags & os.O_APPEND or (not stream and "a" in handler.mode)
+            is_plain = os.path.isfile(path) or not (stream or os.path.exists(path))
+            if appends and is_plain and not re.match("/proc/|/dev/(std|fd)", path):
                 pickled = cloudpickle.dumps((handler.filters, handler.formatter))
                 host = os.uname().nodename
                 return File(host, path, handler.encoding, handler.level, pickled, is_printed)
@@ -149,20 +231,38 @@ class _Appender(logging.FileHandler):
 
     def __init__(self, logger: logging.Logger, file: File) -> None:
         super().__init__(file.path, "a", file.encoding, delay=True)
-        self.setLevel(file.level)
+        # Not its own, as it must hear of any record before the program's handler does.
+        self._level = file.level
         self._logger, self._pickled = logger, file.pickled
+        self._has_passed_on = False
 
     def handle(self, record: logging.LogRecord) -> Any:
-        own = [it for it in self._logger.handlers if type(it) is not _Appender]
-        if self.baseFilename in [getattr(it, "baseFilename", "") for it in own]:
+        alike = [it for it in self._logger.handlers if _path_of(it) == self.baseFilename]
+        if own := [it for it in alike if type(it) is not _Appender]:
+            with contextlib.suppress(Exception):
+                self._pass_on(own[[it for it in alike if it not in own].index(self)])
             return False
         try:
-            if self._pickled:
-                (self.filters, self.formatter), self._pickled = pickle.loads(self._pickled), b""
-            return super().handle(record)
+            self._load()
+            return record.levelno >= self._level and super().handle(record)
         # A filter may need the client's web request.
         except Exception:
             return logging.StreamHandler().handle(record)
+
+    def _load(self) -> None:
+        if self._pickled:
+            (self.filters, self.formatter), self._pickled = pickle.loads(self._pickled), b""
+
+    def _pass_on(self, own: logging.Handler) -> None:
+        """The client may have changed its handler since the set-up that has made this one."""
+        if not self._has_passed_on:
+            self._has_passed_on = True
+            own.setLevel(self._level)
+            self._load()
+            present = list(map(_likeness, own.filters))
+            if more := [it for it in self.filters if _likeness(it) not in present]:
+                own.addFilter(_Filters(own, _described(more)))
+            own.setFormatter(self.formatter)
 
     def emit(self, record: logging.LogRecord) -> None:
         # Anew each time, as the client may have rotated it.
@@ -170,9 +270,61 @@ class _Appender(logging.FileHandler):
             file.write(self.format(record) + self.terminator)
 
 
+class _Filters:
+    """The client's filters of a logger or a handler, less those that it has here too."""
+
+    def __init__(self, holder: logging.Filterer, described: list[tuple[str, bytes]]) -> None:
+        self._holder, self._described = holder, described
+        self._own: list[Any] = []
+        self._theirs = logging.Filterer()
+
+    def filter(self, record: logging.LogRecord) -> Any:
+        try:
+            if self._own != self._holder.filters:
+                self._load()
+            return self._theirs.filter(record)
+        # With no verdict, no file may have it.
+        except Exception:
+            logging.StreamHandler().handle(record)
+            return False
+
+    def _load(self) -> None:
+        loaded = [pickle.loads(it) for _, it in self._described if it]
+        own = self._holder.filters[:]
+        if missing := {kind for kind, it in self._described if not it} - {*map(_kind, own)}:
+            raise LookupError(missing)
+        present = [_likeness(it) for it in own if it is not self]
+        self._theirs.filters = [it for it in loaded if _likeness(it) not in present]
+        self._own = own
+
+
+def _likeness(thing: Any) -> object:
+    if type(thing) is FunctionType:
+        return thing.__code__, _pickled((thing.__closure__, thing.__defaults__))
+    return _pickled(thing)
+
+
+class _Factory:
+    """The client's, until an import sets its own here, which may call this one."""
+
+    def __init__(self, pickled: bytes) -> None:
+        self._load = functools.cache(functools.partial(pickle.loads, pickled))
+
+    def __call__(self, *args: Any, **keywords: Any) -> Any:
+        # It may need the client's web request.
+        with contextlib.suppress(Exception):
+            if logging.getLogRecordFactory() is self:
+                return self._load()(*args, **keywords)
+        return logging.LogRecord(*args, **keywords)
+
+
+def _may_write(path: str) -> bool:
+    return os.access(path if os.path.exists(path) else os.path.dirname(path), os.W_OK)
+
+
 def _stand_ins(logger: logging.Logger, handlers: list[Handler]) -> list[logging.Handler]:
     files = [it for it in handlers if type(it) is File and it.host == os.uname().nodename]
-    files = [it for it in files if os.access(it.path, os.W_OK)]
+    files = [it for it in files if _may_write(it.path)]
     rest = (
         [] if any(it.is_printed for it in files) else [it for it in handlers if type(it) is tuple]
     )
@@ -189,6 +341,38 @@ def apply(settings: Settings, undo: contextlib.ExitStack) -> None:
         undo.callback(setattr, logger, "propagate", logger.propagate)
         logger.setLevel(level)
         logger.propagate = propagate
+        for it in handlers:
+            if type(it) is Factory:
+                logging.setLogRecordFactory(_Factory(it.pickled))
+            elif type(it) is Gate:
+                logger.disabled = it.is_disabled
+                logger.filters += [_Filters(logger, it.filters)] if it.filters else []
         for handler in _stand_ins(logger, handlers):
             undo.callback(logger.removeHandler, handler)
             logger.addHandler(handler)
+
+
+def before_import() -> dict[logging.Logger, Found]:
+    return {it: Found(it.level, it.disabled, it.handlers[:]) for it in _loggers().values()}
+
+
+def after_import(settings: Settings | None, before: dict[logging.Logger, Found]) -> None:
+    """What the client has set comes after what an import, which it too has had, has just set."""
+    described = settings[1] if settings else {}
+    marks = described[""][2] if "" in described else []
+    files = [it for it in marks if type(it) is Files and it.host == os.uname().nodename]
+    # `env_vars` may be meant to give workers other files.
+    files = [] if _variables.imports_differ() else files
+    for name, logger in _loggers().items():
+        found = before.get(logger, Found(0, False, []))
+        if logger.level != found.level:
+            default = logging.NOTSET if name else logging.WARNING
+            logger.setLevel(described[name][0] if name in described else default)
+        if files:
+            logger.disabled = found.is_disabled
+        if files and logger.handlers != found.handlers:
+            new = [it for it in logger.handlers if _is_file(it) and it not in found.handlers]
+            extra = [it for it in new if (name, _path_of(it)) not in files[0].paths]
+            ours = [it for it in found.handlers if type(it) is _Appender or extra]
+            lost = [it for it in ours if it not in logger.handlers]
+            logger.handlers = lost + [it for it in logger.handlers if it not in extra]

@@ -104,6 +104,7 @@ class Settings(NamedTuple):
     outputs: list[tuple[str, int]] | None = None
     # By module: `decimal`'s as its import began, if it was not the first.
     precisions: dict[str, int] | None = None
+    late_variables: bytes = b""
 
     def are_renewed(self) -> bool:
         """Whether `apply_to_thread` has any to set."""
@@ -183,6 +184,7 @@ def describe(connecting: Mapping[str, set[str]] = {}) -> Settings | None:
         earlier,
         None,
         _precisions.copy(),
+        _core.describe_late_variables(variables, _inherited),
     )
     return settings if any(settings) else None
 
@@ -199,6 +201,8 @@ def _each(category: Any) -> tuple[type, ...]:
 def apply_to_process(settings: Settings) -> None:
     """Before any of the client's modules is imported."""
     global _home
+    if settings.late_variables:
+        _core.expect_late_variables(settings.late_variables, _variables.fixed)
     _set_variables(settings.variables)
     bundle = _core.installed_bundle()
     if (settings.folder or settings.folders) and bundle and bundle.working_dir is None:
@@ -389,15 +393,9 @@ def apply_to_thread(settings: Settings) -> None:
         _this_thread.given = _of_thread()
 
 
-def levels() -> dict[logging.Logger, int]:
-    loggers = [logging.root, *logging.root.manager.loggerDict.copy().values()]
-    return {it: it.level for it in loggers if isinstance(it, logging.Logger)}
+def levels() -> dict[logging.Logger, _logging.Found]:
+    return _logging.before_import()
 
 
-def undo_levels(settings: Settings | None, before: dict[logging.Logger, int]) -> None:
-    """The client's levels come after those that an import has just set."""
-    described = settings.loggers[1] if settings and settings.loggers else {}
-    for logger, level in levels().items():
-        name, default = ("", logging.WARNING) if logger is logging.root else (logger.name, 0)
-        if level != before.get(logger, 0):
-            logger.setLevel(described[name][0] if name in described else default)
+def undo_levels(settings: Settings | None, before: dict[logging.Logger, _logging.Found]) -> None:
+    _logging.after_import(settings.loggers if settings else None, before)

@@ -10,7 +10,9 @@ from collections.abc import Iterable
 from types import FrameType, FunctionType, ModuleType
 from typing import Any
 
+from hopstep._files import leaving, tables
 from hopstep._modules import _leaving, _restore
+from hopstep._pickles import _removals
 from hopstep._workers import _importer
 
 # Freeing one would finalise it again.
@@ -19,14 +21,17 @@ _finalised: list[object] = []
 
 def clean_up() -> None:
     threading._shutdown()  # type: ignore[attr-defined]
-    # The tasks' own rows must be written, whatever becomes of the client's.
-    with contextlib.suppress(Exception):
-        _finalised.extend(_restore.leave())
-    atexit._run_exitfuncs()
-    _finalise()
-    # A thread that still runs must not find its globals gone.
-    if threading.active_count() == 1:
-        _drop_globals()
+    with leaving.exiting():
+        _removals.pass_over_spared_files()
+        tables.trace_all()
+        # The tasks' own rows must be written, whatever becomes of the client's.
+        with contextlib.suppress(Exception):
+            _finalised.extend(_restore.leave())
+        atexit._run_exitfuncs()
+        _finalise()
+        # A thread that still runs must not find its globals gone.
+        if threading.active_count() == 1:
+            _drop_globals()
     for stream in sys.__stdout__, sys.__stderr__:
         with contextlib.suppress(Exception):
             stream.flush()  # type: ignore[union-attr]

@@ -22,6 +22,7 @@ from types import CodeType, ModuleType
 from typing import Any
 
 from hopstep import _core
+from hopstep._files import tables
 from hopstep._files import worker as _files
 from hopstep._modules import _restore
 from hopstep._process import _variables
@@ -67,7 +68,12 @@ class _Loader(SourceFileLoader):
 
     def exec_module(self, module: ModuleType) -> None:
         name = self.name
-        with _files.importing(name), v0_4.importing(name), _restore.importing(module, name):
+        with (
+            _files.importing(name),
+            tables.importing(),
+            v0_4.importing(name),
+            _restore.importing(module, name),
+        ):
             super().exec_module(module)
 
     def get_resource_reader(self, name: str) -> Any:  # type: ignore[override]

@@ -6,7 +6,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyCFunction, PyDict};
 
 use super::collect::{keep_text, modules, notice_import, notice_imports};
-use crate::worker::Worker;
+use crate::worker::{Worker, late_variables, variables};
 
 /// Stands in for `ModuleSpec._initializing`, which importlib clears as an import ends. Unlike a loader's wrapper,
 /// it sees every kind of loader, and the imports that are already under way.
@@ -21,14 +21,26 @@ impl Initializing {
         spec.getattr(intern!(py, "__dict__"))?
             .cast::<PyDict>()?
             .set_item(intern!(py, "_initializing"), value)?;
-        match (Worker::get(), value.is_truthy()?) {
+        let is_beginning = value.is_truthy()?;
+        match Worker::get() {
+            Some(worker) => late_variables::hide_from_import(worker, spec, is_beginning)?,
+            None => {
+                // A module need not have a file.
+                _ = late_variables::note_import(spec, is_beginning);
+                variables::note_import(spec, is_beginning)?;
+            }
+        }
+        match (Worker::get(), is_beginning) {
             (Some(worker), true) => worker.note_import_began(spec)?,
-            (Some(worker), false) => worker.note_import_ended(),
+            (Some(worker), false) => {
+                worker.note_import_ended();
+                crate::files::note_import(spec)?;
+            }
             // It only spares a later error, so it must not fail the import.
             (None, true) => _ = crate::state::note_import_began(spec),
             (None, false) => ended(spec)?,
         }
-        crate::state::note_workers_import(spec, value.is_truthy()?)
+        crate::state::note_workers_import(spec, is_beginning)
     }
 
     /// What a spec without the flag gives.
@@ -55,6 +67,9 @@ pub fn watch_imports(py: Python<'_>) -> PyResult<()> {
     let exec = bootstrap.getattr("_exec")?.unbind();
     let reload = PyCFunction::new_closure(py, Some(c"_exec"), None, move |args, kwargs| {
         let spec = args.get_item(0)?;
+        if Worker::get().is_none() {
+            late_variables::note_import(&spec, true)?;
+        }
         let reloaded = exec.call(args.py(), args, kwargs);
         match reloaded {
             Ok(_) => ended(&spec)?,
@@ -65,6 +80,7 @@ pub fn watch_imports(py: Python<'_>) -> PyResult<()> {
     notice_imports(py)?;
     // It notes what the process has inherited.
     py.import("hopstep._process._settings")?;
+    late_variables::begin(py)?;
     bootstrap.setattr("_exec", reload)?;
     bootstrap.getattr("ModuleSpec")?.setattr("_initializing", Initializing)
 }

@@ -66,6 +66,10 @@ pub fn is_bundled(module: &str) -> bool {
     INSTALLED.get().is_some_and(|installed| installed.get().bundle.modules.contains_key(module))
 }
 
+pub fn bundled_text(module: &str) -> Option<std::borrow::Cow<'static, str>> {
+    Some(String::from_utf8_lossy(INSTALLED.get()?.get().bundle.modules.get(module)?.text.as_ref()?))
+}
+
 /// The other modules that these of the bundle are sure to import, directly or through more of its own, in order.
 pub fn imported_at_top(modules: impl DoubleEndedIterator<Item = String>) -> Vec<String> {
     let Some(Installed { bundle, .. }) = INSTALLED.get().map(Py::get) else { return Vec::new() };

@@ -22,7 +22,7 @@ pub use collect::{
 };
 pub use hooks::watch_imports;
 use hopstep_protocol::{Blob, BlobId, Needs, wire};
-pub use installed::{Installed, imported_at_top, install, installed_bundle, is_bundled};
+pub use installed::{Installed, bundled_text, imported_at_top, install, installed_bundle, is_bundled};
 use pyo3::prelude::*;
 pub use runtime_env::RuntimeEnv;
 use serde::{Deserialize, Serialize};

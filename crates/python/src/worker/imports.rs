@@ -1,6 +1,6 @@
 //! Tells the node of a worker's slow imports, so that they hold no slot and a fork server makes them too.
 //!
-//! A worker that has called no task yet *gives way* to a fork of that server, so the node makes them only once.
+//! A worker whose code has done nothing but import *gives way* to a fork of that server, so the node makes them only once.
 
 use std::cell::RefCell;
 use std::path::PathBuf;
@@ -10,11 +10,12 @@ use std::time::{Duration, Instant};
 
 use hopstep_protocol::worker::{FromWorker, Readiness};
 use hopstep_protocol::{Import, Variables};
+use parking_lot::Mutex;
 use pyo3::intern;
 use pyo3::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 
-use super::{Worker, loading};
+use super::{Worker, loading, midway};
 use crate::{bundle, imported};
 
 /// Imports that take less than this together are worth no message.
@@ -26,6 +27,9 @@ const LONG: Duration = Duration::from_millis(100);
 /// What this process's fork server spent on its imports.
 static SERVERS_MICROS: AtomicU64 = AtomicU64::new(0);
 static IS_ASKED_TO_GIVE_WAY: AtomicBool = AtomicBool::new(false);
+static HAS_ACTED: AtomicBool = AtomicBool::new(false);
+/// It is to give way for these, once the code that is under way has ended.
+static MISSED: Mutex<Variables> = Mutex::new(Variables::new());
 
 thread_local! {
     static IMPORTS: RefCell<Imports> = RefCell::default();
@@ -108,7 +112,14 @@ impl Worker {
             self.post(&FromWorker::LongImport(all));
             self.announce();
         }
-        if is_library && IS_ASKED_TO_GIVE_WAY.load(Relaxed) && self.can_give_way() {
+        if is_library
+            && IS_ASKED_TO_GIVE_WAY.swap(false, Relaxed)
+            && self.can_give_way()
+            && !HAS_ACTED.load(Relaxed)
+            && midway::has_only_imported(py).unwrap_or(false)
+            // Another thread may have run meanwhile.
+            && self.can_give_way()
+        {
             self.give_way(Variables::new());
         }
         Ok(())
@@ -118,8 +129,46 @@ impl Worker {
         self.is_linked() && !self.is_committed.load(Relaxed)
     }
 
-    /// With Python's lock, so that no other thread commits the worker meanwhile.
-    pub(super) fn give_way(&self, variables: Variables) -> ! {
+    /// At once if it can, as the code that follows would use libraries that were imported under other values.
+    pub(super) fn give_way_for(&self, py: Python<'_>, missed: Variables) -> PyResult<()> {
+        let is_midway = HAS_ACTED.load(Relaxed) || midway::is_in_set_up_hook(py)?;
+        match self.can_give_way() {
+            true if is_midway => MISSED.lock().extend(missed),
+            true => self.give_way(missed),
+            false => {}
+        }
+        Ok(())
+    }
+
+    /// The next worker will trust the files that this one's set-ups have left open.
+    #[inline]
+    pub(super) fn end_loading(&self, py: Python<'_>) {
+        if !self.is_committed.load(Relaxed) && !MISSED.lock().is_empty() {
+            _ = imported!(py, "hopstep._files.appending", "flush_all").and_then(|it| it.call0());
+        }
+        self.commit();
+    }
+
+    /// Before it does what another worker could not simply do again.
+    #[inline]
+    pub(super) fn commit(&self) {
+        if !self.is_committed.load(Relaxed) {
+            let missed = MISSED.lock();
+            if !missed.is_empty() {
+                self.give_way(missed.clone());
+            }
+            self.is_committed.store(true, Relaxed);
+        }
+    }
+
+    pub fn may_have_other_threads(&self, py: Python<'_>) -> PyResult<bool> {
+        let own = 1 + usize::from(self.main.is_none());
+        Ok(self.main.is_none() && self.is_committed.load(Relaxed)
+            || imported!(py, "sys", "_current_frames")?.call0()?.len()? > own)
+    }
+
+    /// With Python's lock or that of `MISSED`, so that no other thread commits the worker meanwhile.
+    fn give_way(&self, variables: Variables) -> ! {
         self.post(&FromWorker::GivesWay(variables));
         self.announce();
         // The node kills it. It would forget a worker that had ended before it read this.
@@ -150,13 +199,23 @@ impl Worker {
     }
 }
 
+/// As code changes a file, connects to a server or starts a process. What a library's import does is its own.
+pub fn note_effect(py: Python<'_>) -> PyResult<()> {
+    if Worker::get().is_some_and(Worker::can_give_way)
+        && imported!(py, "hopstep._files.writers", "running")?.call0()?.is_truthy()?
+    {
+        HAS_ACTED.store(true, Relaxed);
+    }
+    Ok(())
+}
+
 pub(super) fn ask_to_give_way() {
     IS_ASKED_TO_GIVE_WAY.store(true, Relaxed);
 }
 
 /// False for what any worker says as it loads a task.
 pub(super) fn commits(message: &FromWorker) -> bool {
-    use FromWorker::{Imports, Keep, Loading, LongImport, Output, Pulse, Release};
+    use FromWorker::{GivesWay, Imports, Keep, Loading, LongImport, Output, Pulse, Release};
     #[cfg(feature = "debugger")]
     if let FromWorker::Debug(message) = message {
         use hopstep_protocol::debug::FromTracer::{Configured, Imported};
@@ -172,6 +231,7 @@ pub(super) fn commits(message: &FromWorker) -> bool {
             | Keep(_)
             | Release(_)
             | Pulse
+            | GivesWay(_)
     )
 }
 

@@ -27,7 +27,9 @@ impl<'py> Interpreter<'py> {
             variables::watch_writes(self.py)?;
         }
         let load = imported!(self.py, "hopstep._workers._preload", "load")?;
-        imports::count_as_servers(|| variables::around_import(self.py, || load.call1((module,))?.extract()))
+        imports::count_as_servers(|| {
+            variables::around_import(self.py, module, || load.call1((module,))?.extract())
+        })
     }
 }
 

@@ -8,9 +8,11 @@ pub mod attempts;
 mod context;
 pub mod core_pin;
 mod ending;
-mod imports;
+pub mod imports;
 mod interpreter;
+pub mod late_variables;
 mod loading;
+mod midway;
 pub mod output;
 mod pace;
 #[cfg(feature = "debugger")]
@@ -194,7 +196,7 @@ impl Worker {
     /// Writes a message, and leaves the node asleep.
     pub fn post(&self, message: &FromWorker) {
         if !self.is_committed.load(Relaxed) && imports::commits(message) {
-            self.is_committed.store(true, Relaxed);
+            self.commit();
         }
         self.sender.lock().send(message).expect("values are limited so that every message fits");
         self.unannounced.store(true, SeqCst);

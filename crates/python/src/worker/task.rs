@@ -99,7 +99,7 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
     let loaded = task.take_inputs().and_then(|()| {
         if worker.is_on_main_thread() { attempt.interruptibly(py, || task.load()) } else { task.load() }
     });
-    worker.is_committed.store(true, Relaxed);
+    worker.end_loading(py);
     let uncalled = attempt.is_late.load(Relaxed).then(|| FromWorker::Finished {
         ticket: attempt.ticket,
         ending: Ending::Interrupted,

@@ -1,0 +1,26 @@
+# A worker's exit overwrote the client's file
+
+**Found by** a model that ran programs with plain calls and with tasks. 0.5.0 has it.
+
+**How it showed.** A module loaded a JSON file at its import and saved it by `atexit`, or kept a `shelve` open. Only the client added rows. Afterwards the file had none, and nothing had raised.
+
+**Cause.** Each worker's import registers the handler again, and the worker ends after the client. The guard on files looked only under imports and set-ups.
+
+**Fix.** While a worker ends, it may replace only a version of a file that it knows: one that it wrote, one that it read and that is older than the worker, one that the handler has just read, or one that is older than the program. The same holds while a copy of a client's object is finalised, for what was written after the copy came.
+
+| option | verdict |
+|---|---|
+| Run no handler that an import has registered | A handler that flushes tasks' buffered rows loses them. Not built |
+| Refuse any file that the client has written | The client's own handler writes after its last launch, so no list has that file. Not built |
+| Raise in the `open` | It cuts off the rest of the handler. Kept only for `os.open` and `truncate` |
+| **Judge by `stat`, and give a stale writer a scratch file** | Built |
+
+- **Tasks' rows.** Where only tasks add rows, the client saves `{}`, and the late worker's overwrite had been right by luck. To refuse it would have been a new loss. So a worker whose modules' data has changed since their imports may still save, if its version is the other's with one piece put in. Otherwise its version is kept beside the file.
+- That test on contents is not enough alone: a worker's old copy of a queue that the client has since emptied also only adds. Hence the digest of the modules' data. It is taken only if the code mentions an exit handler, a finaliser or a shelf, and gives up past 20,000 objects.
+- **The race.** The client's `shutdown` is an exit handler too, so workers often end just as the client saves. The check and the truncation are made under a lease, which holds up other processes' `open`. Each write checks again, and goes to a scratch file once another process has written.
+- **Removals.** A file that this worker's subprocess has written looks like another's. To spare all of those would have skipped a task's own `rename(part, whole)`. So one is spared only if the client has listed it or has it open, an import has read it, or tasks have left nothing to finish.
+- **SQL.** If tasks have left nothing to save, only harmless statements and plain inserts run.
+
+**Left.** Native code is not seen. A handler's SQL runs unchecked once tasks have changed any of their modules' data. A copy's finaliser still releases a lease that is no file. A handler's `os.replace` is checked just before it, and not atomically.
+
+**Tests.** `tests/runtime/test_task_state_exits.py`.

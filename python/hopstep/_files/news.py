@@ -1,0 +1,80 @@
+"""In a worker: whether its tasks have left anything in their modules for an exit handler to save.
+
+If they have not, all that it could save is an old copy of what the client has.
+"""
+
+import atexit
+import contextlib
+import gc
+import sys
+from collections.abc import Iterator
+from types import FunctionType
+
+from hopstep import _core
+from hopstep._core import Shape
+
+_MOST_OBJECTS = 20_000
+_ATOMS = str, int, float, bool, bytes, type(None)
+
+_imported: list[str] = []
+# Of each module's data as its import left it. `None` if there is too much.
+_digests: dict[str, int | None] = {}
+# How many of the exit handlers no task has registered.
+_handlers: int | None = None
+
+
+def begin() -> None:
+    global _handlers
+    if _handlers is None:
+        _handlers = atexit._ncallbacks()
+
+
+@contextlib.contextmanager
+def importing(name: str, is_outermost: bool) -> Iterator[None]:
+    global _handlers
+    before = atexit._ncallbacks()
+    yield
+    _imported.append(name)
+    if is_outermost and _handlers is not None:
+        _handlers += atexit._ncallbacks() - before
+        if _digests or _may_save():
+            _digests.update({it: _digest(it) for it in _imported if it not in _digests})
+
+
+def _may_save() -> bool:
+    """This only spares most programs the digests, without which anything may be new."""
+    bundle, words = _core.installed_bundle(), ("atexit", "__del__", "finalize", "shelve", "dbm")
+    return bool(bundle and any(bundle.mentions(it, True) for it in words))
+
+
+def has_data() -> bool:
+    return not _digests or any(it is None or it != _digest(name) for name, it in _digests.items())
+
+
+def has_handlers() -> bool:
+    return atexit._ncallbacks() != _handlers
+
+
+def _digest(module: str) -> int | None:
+    variables = _core.variables_of(sys.modules.get(module)).copy()
+    found = [it for name, it in variables.items() if not name.startswith("__")]
+    seen = set[int]()
+    for value in found:
+        if len(found) > _MOST_OBJECTS:
+            return None
+        if type(value) not in _ATOMS and id(value) not in seen:
+            seen.add(id(value))
+            found += _held(value)
+    return hash(tuple(it if type(it) in _ATOMS else id(it) for it in found))
+
+
+def _held(value: object) -> list[object]:
+    if type(value) is FunctionType:
+        return [value.__closure__, value.__defaults__, vars(value)] if _core.is_own(value) else []
+    if (shape := _core.shape_of(value)) == Shape.CLASS:
+        return [it for name, it in vars(value).copy().items() if not name.startswith("__")]
+    if shape in (Shape.VALUE, Shape.OPAQUE):
+        return []
+    # An object may get its dict only when that is first asked for.
+    _core.variables_of(value)
+    return gc.get_referents(value)

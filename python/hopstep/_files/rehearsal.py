@@ -1,0 +1,88 @@
+"""Tries statements on a copy of a SQLite database, to see whether they would change any row."""
+
+import contextlib
+import os
+import re
+import sys
+from collections import Counter
+from typing import Any
+
+_LARGEST = 64 << 20
+_OF_ROWS = re.compile(r"(?:insert|replace|update|delete|with)\b")
+_SIDES = {"insert": ["new"], "delete": ["old"], "update": ["old", "new"]}
+
+
+def _quoted(name: str) -> str:
+    return '"' + name.replace('"', '""') + '"'
+
+
+class Rehearsal:
+    def __init__(self, path: str) -> None:
+        self._path, self._sqlite3 = path, sys.modules["_sqlite3"]
+        self._real: Any = None
+        self._copy: Any = None
+        self._version: object = None
+        self._balance = Counter[tuple[object, ...]]()
+
+    def changes_nothing(self, text: str, statement: str) -> bool:
+        """False if that cannot be shown."""
+        if not _OF_ROWS.match(statement):
+            return False
+        with contextlib.suppress(self._sqlite3.Error, OSError):
+            if os.path.getsize(self._path) <= _LARGEST:
+                self._renew()
+                return self._try(text)
+        return False
+
+    def _try(self, text: str) -> bool:
+        self._balance.clear()
+        before = self._copy.total_changes
+        self._copy.execute("begin")
+        try:
+            self._copy.execute(text).fetchall()
+            # A virtual table has no triggers.
+            is_seen = bool(self._balance) or self._copy.total_changes == before
+            return is_seen and not any(self._balance.values())
+        # The real one will refuse it too.
+        except self._sqlite3.IntegrityError:
+            return True
+        finally:
+            self._copy.rollback()
+
+    def _renew(self) -> None:
+        self._real = self._real or self._connect(self._path)
+        self._real.execute("begin")
+        try:
+            # It takes the lock, for which a backup would wait for ever.
+            query = "select name from sqlite_master where type = 'table' and rootpage"
+            tables = [it for (it,) in self._real.execute(query) if not it.startswith("sqlite_")]
+            if (version := self._real.execute("pragma data_version").fetchall()) != self._version:
+                self._copy = self._copy or self._connect(":memory:")
+                self._real.backup(self._copy)
+                self._count_rows(tables)
+                self._version = version
+        finally:
+            self._real.rollback()
+
+    def _connect(self, path: str) -> Any:
+        return self._sqlite3.Connection(path, isolation_level=None, check_same_thread=False)
+
+    def _count_rows(self, tables: list[str]) -> None:
+        self._copy.create_function("hopstep_count", -1, self._count)
+        # Only so does a row that is replaced count as deleted.
+        self._copy.executescript("pragma recursive_triggers = on; pragma foreign_keys = on")
+        for at, table in enumerate(map(_quoted, tables)):
+            names = [_quoted(it[1]) for it in self._copy.execute(f"pragma table_info({table})")]
+            for verb, sides in _SIDES.items():
+                rows = [f"'{it}', {at}, " + ", ".join(f"{it}.{n}" for n in names) for it in sides]
+                body = "".join(f"select hopstep_count({it});" for it in rows)
+                self._copy.execute(
+                    f"create trigger hopstep_{verb}_{at} after {verb} on {table} begin {body} end"
+                )
+
+    def _count(self, side: str, *row: object) -> None:
+        self._balance[row] += 1 if side == "new" else -1
+
+    def close(self) -> None:
+        for it in filter(None, (self._real, self._copy)):
+            it.close()

@@ -1,0 +1,71 @@
+"""Which SQL statements are known to be harmless when another process has run them already."""
+
+import re
+from collections.abc import Iterator
+
+# Comments, and what is quoted.
+_OPAQUE = re.compile(r"""--[^\n]*|/\*.*?\*/|'[^']*'|"[^"]*"|`[^`]*`|\$(\w*)\$.*?\$\1\$""", re.S)
+# Its statements are only stored.
+_ROUTINE = re.compile(
+    r"(create (?:\w+ ){0,2}(?:trigger|function|procedure) )[^;]*?\bbegin\b.*?; ?end\b"
+)
+_CHANGE = r"\b(?:insert|(?<!for )(?<!key )update|delete|merge|replace into|into|setval)\b"
+_HARMLESS = re.compile(
+    "|".join(
+        [
+            rf"[( ]*(?:select|with|values|table|explain)\b(?!.*{_CHANGE})",
+            r"(?:begin|start|commit|end|rollback|savepoint|release|lock|unlock|declare|fetch)\b",
+            r"(?:pragma|set|reset|show|describe|desc|use|attach|detach|listen|close|deallocate)\b",
+            r"(?:analyze|vacuum|reindex|refresh|grant|comment|discard)\b",
+            r"create (?!or replace (?:table|database|schema))",
+            r"drop (?:index|view|trigger|function|procedure)\b(?!.*\bcascade\b)",
+            r"alter table (?!.*\b(?:drop|rename)\b).*?\badd\b",
+            r"insert (?:or )?ignore\b",
+            # MySQL's way is to set a column to itself.
+            r"insert into(?!.*\bdo update).*(?:not exists|do nothing|key update (\S+) ?= ?\1$)",
+        ]
+    )
+)
+_NAME = r"(?: if(?: not)? exists)? ([^ (]+)"
+_NEW = re.compile(rf"create (?:temp\w* table|table(?! if )){_NAME}")
+_TARGET = re.compile(
+    rf"(?:(?:insert(?: or \w+)?|replace|merge) into|delete from|(?:drop|alter) table"
+    rf"|update(?: or \w+)?|truncate(?: table)?|copy){_NAME}"
+)
+_ADDITION = re.compile(r"insert into(?!.*\b(?:do|key) update\b)")
+
+# The tables that this worker's imports and set-ups have made.
+_own: set[str] = set()
+
+
+def _plain(quoted: re.Match[str]) -> str:
+    text = quoted[0]
+    return re.sub(r"\W", "_", text[1:-1]) if text[0] in '"`' else " " if text[0] in "-/" else "''"
+
+
+def _split(text: str) -> list[str]:
+    text = " ".join(_OPAQUE.sub(_plain, text).lower().split())
+    return [it.strip() for it in _ROUTINE.sub(r"\1", text).split(";") if it.strip()]
+
+
+def doubtful(text: str) -> Iterator[str]:
+    """The statements that are not known to be, in lower case and without their strings."""
+    for statement in _split(text):
+        if new := _NEW.match(statement):
+            _own.add(new[1])
+        target = _TARGET.match(statement)
+        if not (_HARMLESS.match(statement) or (target and target[1] in _own)):
+            yield statement
+
+
+def note_failure(text: str) -> None:
+    """A table that could not be made is another's."""
+    _own.difference_update(new[1] for it in _split(text) if (new := _NEW.match(it)))
+
+
+def only_adds(statement: str) -> bool:
+    return bool(_ADDITION.match(statement))
+
+
+def summary(statement: str) -> str:
+    return target[0] if (target := _TARGET.match(statement)) else statement[:40]

@@ -1,0 +1,132 @@
+"""In a worker: the files that it has read or written, and whether another process has since."""
+
+import contextlib
+import fcntl
+import os
+import signal
+import stat
+import time
+from collections.abc import Iterator
+from pathlib import PurePath
+from typing import Any
+
+from hopstep import _core
+
+# The clock that dates files, which `time` has no name for.
+_CLOCK_REALTIME_COARSE = 5
+# One that is not remembered counts as another's, and so is spared.
+_MOST_REMEMBERED = 16384
+
+Stamp = tuple[int, int, int]
+
+# Of the program, and of this worker's part in it.
+_program_began_ns = _worker_began_ns = 0
+# By the name that was given: whether an import read it.
+_read: dict[Any, bool] = {}
+# What this worker has made or replaced, as the task that did so left it. `None` until that ends.
+_written: dict[str, Stamp | None] = {}
+_unstamped: list[str] = []
+
+
+def now_ns() -> int:
+    return time.clock_gettime_ns(_CLOCK_REALTIME_COARSE)
+
+
+def begin(program_began_ns: int) -> None:
+    global _program_began_ns, _worker_began_ns
+    if not _program_began_ns:
+        _program_began_ns, _worker_began_ns = program_began_ns, now_ns()
+
+
+def has_begun() -> bool:
+    return bool(_program_began_ns)
+
+
+def stamp(file: str | int) -> Stamp | None:
+    """`None` unless it is a plain file."""
+    with contextlib.suppress(OSError):
+        if stat.S_ISREG((found := os.stat(file)).st_mode):
+            return found.st_mtime_ns, found.st_size, found.st_ino
+    return None
+
+
+def note_read(file: Any, is_imports: bool) -> None:
+    if len(_read) < _MOST_REMEMBERED:
+        _read.setdefault(os.fspath(file), is_imports)
+
+
+def reader(path: str) -> bool | None:
+    """Whether an import has read it. `None` if nothing has."""
+    found = [it for name, it in _read.copy().items() if _is_same(name, path)]
+    return any(found) if found else None
+
+
+def _is_same(name: Any, path: str) -> bool:
+    with contextlib.suppress(OSError, ValueError):
+        return os.path.samefile(name, path)
+    return False
+
+
+def note_write(path: str, is_whole: bool) -> None:
+    """To add to another's file does not make it this worker's."""
+    if is_whole or not os.path.exists(path) or _is_own(path):
+        if len(_written) >= _MOST_REMEMBERED:
+            _written.pop(next(iter(_written)), None)
+        if _written.pop(path, True):
+            _unstamped.append(path)
+            _core.settle_files_soon()
+        _written[path] = None
+
+
+def note_seen(path: str) -> None:
+    """What is written next was made from this version."""
+    if _written.get(path, True) and (found := stamp(path)):
+        _written[path] = found
+
+
+def settle() -> None:
+    """As a task ends."""
+    while _unstamped:
+        path = _unstamped.pop()
+        _written[path] = stamp(path) or (0, 0, 0)
+
+
+def keep_open_files() -> set[str]:
+    """As the worker ends. Later tasks may have written those of them that it made."""
+    paths = {os.path.realpath(f"/proc/self/fd/{it}") for it in os.listdir("/proc/self/fd")}
+    _written.update(dict.fromkeys(paths & _written.keys()))
+    return paths
+
+
+def _is_own(path: str) -> bool:
+    return path in _written and _written[path] in (None, stamp(path))
+
+
+def is_recent(path: str) -> bool:
+    """Whether another process has written it since the program began."""
+    if not (has_begun() and (found := stamp(path))) or found[0] < _program_began_ns:
+        return False
+    # Its folder may be a temporary one of this worker's.
+    return not _is_own(path) and _written.keys().isdisjoint(map(str, PurePath(path).parents))
+
+
+def is_unseen(path: str) -> bool:
+    """Whether it holds what another process has written, and this one has not read."""
+    found = stamp(path)
+    return bool(
+        found and is_recent(path) and (found[0] >= _worker_began_ns or reader(path) is None)
+    )
+
+
+@contextlib.contextmanager
+def alone_with(descriptor: int) -> Iterator[None]:
+    """Other processes' `open` waits meanwhile, if the kernel grants a lease."""
+    with contextlib.suppress(OSError):
+        # The usual signal that another is waiting would end the process.
+        fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+    try:
+        yield
+    finally:
+        with contextlib.suppress(OSError):
+            fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)

@@ -1,0 +1,144 @@
+"""A worker's exit handlers and finalisers destroy nothing that another process has written."""
+
+import pytest
+from state_scripts import runner
+
+run = pytest.fixture(runner)
+
+HEAD = """
+import atexit, glob, json, os, pathlib, shelve, sqlite3, tempfile, weakref
+PATH = __file__ + '.out'
+def load(): return json.load(open(PATH)) if os.path.exists(PATH) else {}
+def dump(rows, path=PATH):
+    with open(path, 'w') as file: json.dump(rows, file)
+def unsaved(): return [open(it).read() for it in glob.glob(os.path.dirname(PATH) + '/.*.unsaved')]
+def f(): pass
+"""
+# The worker joins the thread before it runs its handlers.
+SCRIPT = """
+import threading, time, m
+def wait():
+    while not os.path.exists(GO): time.sleep(0.01)
+def task():
+    m.f(), threading.Thread(target=wait).start()
+    return os.getpid()
+GO = __file__ + '.go'
+pid = hopstep.get(hopstep.remote(max_calls=1)(task).remote())
+{}
+os.mkdir(GO)
+while os.path.exists(f'/proc/{{pid}}'):
+    time.sleep(0.01)
+print({}, *m.unsaved())
+"""
+
+
+@pytest.fixture
+def end(run):
+    def end(module, meanwhile="m.dump({'client': 1})", look="m.load()"):
+        return run(SCRIPT.format(meanwhile, look), "", {"m": HEAD + module}).strip()
+
+    return end
+
+
+SAVES = "ROWS = load()\natexit.register(lambda: dump(ROWS))\n"
+STALE = {
+    "handler": SAVES,
+    "finaliser": "class Book:\n    rows = load()\n"
+    "    def __del__(self): dump(self.rows)\nIT = Book()",
+    "finalize": "weakref.finalize(load, dump, load())",
+    "never closed": "atexit.register(lambda: open(PATH, 'w').write('{}'))",
+    "replaced": "atexit.register(lambda: (dump({}, PATH + '~'), os.replace(PATH + '~', PATH)))",
+    "removed": "atexit.register(os.remove, PATH)",
+    "moved": "atexit.register(lambda: pathlib.Path(PATH).rename(PATH + '~'))",
+    "descriptor": "atexit.register(os.open, PATH, os.O_WRONLY | os.O_TRUNC)",
+    "kept open": "os.path.exists(PATH) or dump({})\nIT = open(PATH, 'r+')\n"
+    "atexit.register(lambda: (IT.seek(0), IT.write('{}'), IT.truncate()))",
+}
+
+
+@pytest.mark.parametrize("name", STALE)
+def test_a_workers_end_leaves_the_clients_file(end, name):
+    assert end(STALE[name]) == "{'client': 1}"
+
+
+def test_a_workers_end_leaves_the_clients_shelf(end):
+    module = "import dbm.dumb\ndef book(): return shelve.Shelf(dbm.dumb.open(PATH))\nIT = book()"
+    assert end(module, "m.IT['client'] = 1; m.IT.close()", "dict(m.book())") == "{'client': 1}"
+
+
+TABLE = """
+def db(): return sqlite3.connect(PATH, isolation_level=None)
+db().execute('create table if not exists t (a)')
+atexit.register(lambda: db().execute('delete from t'))
+"""
+
+
+def test_a_workers_end_leaves_the_clients_table(end):
+    add, look = "m.db().execute('insert into t values (1)')", "*m.db().execute('select a from t')"
+    assert end(TABLE, add, look) == "(1,)"
+
+
+ADDS = "def f(): ROWS['task'] = 2\n"
+
+
+def test_tasks_rows_that_would_replace_the_clients_are_kept_beside_them(end):
+    assert end(SAVES + ADDS) == """{'client': 1} {"task": 2}"""
+
+
+@pytest.mark.parametrize("meanwhile", ["", "m.dump({})"], ids=["untouched", "saved with no rows"])
+def test_tasks_rows_are_saved_where_that_loses_none(end, meanwhile):
+    assert end(SAVES + ADDS, meanwhile) == "{'task': 2}"
+
+
+def test_a_handler_that_reads_the_file_again_saves_it(end):
+    module = "ROWS = {}\natexit.register(lambda: dump(load() | ROWS))\n" + ADDS
+    assert end(module) == "{'client': 1, 'task': 2}"
+
+
+OVERTAKEN = """
+@atexit.register
+def save():
+    with open(PATH, 'w', 1) as file:
+        file.write('{\\n')
+        os.system(f'echo [1, 2, 3] > {PATH}')
+        file.write('}\\n')
+"""
+
+
+def test_a_handler_stops_writing_a_file_that_another_process_has_begun_anew(end):
+    assert end(OVERTAKEN, "") == "[1, 2, 3]"
+
+
+OWN = """
+def f():
+    if not os.path.exists(PATH):
+        atexit.register(os.remove, PATH)
+        f.scratch = tempfile.NamedTemporaryFile(prefix=PATH, buffering=0)
+        f.folder = tempfile.TemporaryDirectory(prefix=PATH)
+        os.system(f'echo row | tee {f.folder.name}/rows > {PATH}.part')
+        atexit.register(os.rename, PATH + '.part', PATH + '.whole')
+    dump({}), f.scratch.write(b'row')
+"""
+
+
+def test_a_worker_finishes_and_removes_its_own_files(end):
+    assert end(OWN, "", "*[it[len(m.PATH):] for it in m.glob.glob(m.PATH + '*')]") == ".whole"
+
+
+def test_a_copys_finaliser_leaves_what_the_client_has_written_since(run):
+    module = "class Book:\n    def __init__(self): self.rows = {}\n"
+    module += "    def __del__(self): dump(self.rows)"
+    script = """
+import gc, time, m
+def use(refs):
+    (book := hopstep.get(refs[0])).rows['task'] = 2
+    os.mkdir(m.PATH + '.begun')
+    while not os.path.exists(m.PATH + '.saved'): time.sleep(0.01)
+    del book
+    gc.collect()
+ref = hopstep.remote(use).remote([hopstep.put(book := m.Book())])
+while not os.path.exists(m.PATH + '.begun'): time.sleep(0.01)
+m.dump({'client': 1}), os.mkdir(m.PATH + '.saved'), hopstep.get(ref)
+print(m.load(), *m.unsaved())
+"""
+    assert run(script, "", {"m": HEAD + module}) == """{'client': 1} {"task": 2}\n"""

@@ -1,0 +1,110 @@
+"""An import or a set-up that a worker repeats changes none of a database's rows."""
+
+import pytest
+from state_scripts import runner
+from test_task_state_effects import HEAD, TRIED
+
+from hopstep._files import statements
+
+run = pytest.fixture(runner)
+
+STOCK = """
+import sqlite3
+@functools.cache
+def db():
+    it = sqlite3.connect(PATH, isolation_level=None)
+    it.execute('create table if not exists stock(item primary key, count)')
+    it.execute('insert or ignore into stock values (1, 0)')
+    it.execute({!r})
+    return it
+def count(): return db().execute('select count from stock').fetchone()[0]
+"""
+TRIGGER = "create trigger if not exists t after delete on stock begin\n{};\nend"
+
+
+@pytest.mark.parametrize("at_import", ["db()", ""], ids=["import", "set-up"])
+@pytest.mark.parametrize(
+    ("statement", "outcome"),
+    [
+        ("insert or replace into stock values (1, 0)", "StateError"),
+        ("/* new */ REPLACE INTO stock VALUES (1, 0)", "StateError"),
+        ("insert into stock values (1, 0) on conflict do update set count = 0", "StateError"),
+        ("update stock set count = 0", "StateError"),
+        ("with zero as (select 0) update stock set count = (select * from zero)", "StateError"),
+        ("insert or replace into stock values ('version', 3)", "50"),
+        ("update stock set count = 0 where count is null", "50"),
+        ("insert into stock values (1, 0) on conflict do nothing", "50"),
+        (TRIGGER.format("update stock set count = 0"), "50"),
+    ],
+)
+def test_a_worker_does_not_overwrite_the_clients_row(run, at_import, statement, outcome):
+    script = "m.db().execute('update stock set count = 50 where item = 1')\n"
+    script += "print(tried(m.count), m.count())"
+    module = HEAD + STOCK.format(statement) + at_import
+    assert run(TRIED + script, "", {"m": module}) == f"{outcome} 50\n"
+
+
+MODEL = """
+from sqlalchemy import Column, Integer, MetaData, Table, create_engine
+Table('t', tables := MetaData(), Column('a', Integer))
+engine = create_engine('sqlite:///' + PATH)
+"""
+# SQLite stands for one, under another dialect's name.
+SERVER = """
+engine = create_engine('sqlite://', creator=lambda: __import__('_sqlite3').connect(PATH))
+engine.dialect.name = 'server'
+"""
+SCRIPT = "sqlite3.connect(PATH).executescript('{} create table if not exists t (a); {}')"
+
+
+@pytest.mark.parametrize(
+    ("before", "module", "outcome"),
+    [
+        ("", SCRIPT.format("drop table if exists t;", ""), "StateError"),
+        ("import m", SCRIPT.format("", "delete from t"), "StateError"),
+        ("", f"try: {SCRIPT.format('', 'delete from t')}\nexcept Exception: pass", "StateError"),
+        ("", SCRIPT.format("pragma journal_mode = wal;", ""), "ran"),
+        ("", MODEL + "tables.drop_all(engine), tables.create_all(engine)", "StateError"),
+        ("", MODEL + SERVER + "tables.drop_all(engine), tables.create_all(engine)", "StateError"),
+        ("", MODEL + SERVER + "tables.create_all(engine)", "ran"),
+    ],
+    ids=["drop", "before hopstep", "caught", "create", "ORM", "server", "server's create"],
+)
+def test_an_import_leaves_the_clients_table(run, before, module, outcome):
+    script = "with m.sqlite3.connect(m.PATH) as db: db.execute('insert into t values (7)')\n"
+    script += "print(tried(lambda: m.PATH and None), *db.execute('select a from t'))"
+    modules = {"m": f"{HEAD}import sqlite3\n{module}"}
+    assert run(TRIED + script, before, modules) == f"{outcome} (7,)\n"
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "SELECT 'delete from t; drop table t' -- update\nFROM t FOR UPDATE",
+        "set search_path to app; show server_version",
+        "create function f() returns void as $$ delete from t; update t set a = 1; $$",
+        "alter table t add column if not exists b int",
+        "INSERT IGNORE INTO t VALUES (1)",
+        "insert into t values (1) on duplicate key update id = id",
+        'create temporary table "scratch" (a); insert into scratch values (1)',
+    ],
+)
+def test_a_statement_is_known_to_be_harmless(text):
+    assert not list(statements.doubtful(text))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "call reset_all()",
+        "do $$ begin delete from t; end $$",
+        "drop schema app cascade",
+        "alter table t drop column b",
+        "create or replace table t (a int)",
+        "with gone as (delete from t returning *) select * from gone",
+        "insert into t values ('do nothing')",
+        "select 1; truncate t",
+    ],
+)
+def test_any_other_statement_is_not(text):
+    assert list(statements.doubtful(text))
