@@ -377,3 +377,29 @@ def test_a_deadline_runs_on_after_a_pause(cluster, tmp_path):
         stop.resume()
         assert_late(ref)
         note(tmp_path / "gate")
+
+
+@pytest.mark.debugger
+@pytest.mark.parametrize("way", ["is caught", "reads a paused task"])
+def test_a_pause_stops_the_deadline_of_a_returned_ref_that_nobody_waits_for(cluster, tmp_path, way):
+    from hopstep.debug import Session
+
+    @hopstep.remote
+    def total(box):
+        until((tmp_path / "returned").exists)
+        return hopstep.get(box[0] if box else leg.remote(5))
+
+    request = hopstep.remote(deadline=AMPLE)(lambda box: total.remote(box))
+    with Session() as session:
+        if way == "is caught":
+            session.catch("leg")
+            ref = hopstep.get(request.remote([]))
+            note(tmp_path / "returned")
+            stop = session.wait(PATIENCE)
+        else:
+            paused, stop = stop_in(session, "leg", leg, 5)
+            ref = hopstep.get(request.remote([paused]))
+            note(tmp_path / "returned")
+        time.sleep(AMPLE + 2)
+        stop.resume()
+        assert hopstep.get(ref, timeout=PATIENCE) == 10

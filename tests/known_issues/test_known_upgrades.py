@@ -1,0 +1,52 @@
+"""An open bug in saved jobs that an upgrade of the nodes' packages overtakes."""
+
+from open_bugs import expect, known
+
+from support import PATIENCE, eventually, run_hopstep, run_script
+
+SCRIPT = """
+import os, sys, time, hopstep
+
+def version():
+    import tariffs
+    return tariffs.VERSION
+
+def quote(go):
+    while not os.path.exists(go):
+        time.sleep(0.02)
+    return version()
+
+job = hopstep.submit(hopstep.remote(quote), os.environ["GO"], key="quote")
+if os.path.exists(os.environ["GO"]):
+    try:
+        print(job.result())
+    except hopstep.exceptions.VersionMismatchError:
+        print("spoiled")
+"""
+
+
+@known("the job has begun by then, and would run its first lines again at each try", always=False)
+def test_a_saved_job_waits_for_a_package_that_only_a_helper_imports(
+    make_cluster, write_script, tmp_path, monkeypatch
+):
+    def install(version):
+        write_script(f"VERSION = {version}", f"{version}/site-packages/tariffs.py")
+        about = f"tariffs-{version}.dist-info/RECORD"
+        write_script(f"{about},,\ntariffs.py,,\n", f"{version}/site-packages/{about}")
+        return str(tmp_path / version / "site-packages")
+
+    def restart(site):
+        cluster.kill("n0")
+        with monkeypatch.context() as patch:
+            patch.setenv("PYTHONPATH", site, prepend=":")
+            cluster.up()
+
+    old, new, script = install("1.0"), install("2.0"), write_script(SCRIPT, "app/main.py")
+    cluster = make_cluster(1, 1, connect=False)
+    env = {"PYTHONPATH": old, "GO": str(tmp_path / "go")}
+    run_script(script, cluster=cluster, env=env)
+    restart(new)
+    (tmp_path / "go").touch()
+    eventually(lambda: "tariffs" in run_hopstep("failures", cluster=cluster).stdout, PATIENCE)
+    restart(old)
+    expect(run_script(script, cluster=cluster, env=env).stdout, "1.0\n")
