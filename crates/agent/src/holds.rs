@@ -80,7 +80,9 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         if state.time.is_working_beside_futures() { Paced::default() } else { state.waits.slowest_for(at) };
     let awaited = waits.max(state.launching.into());
     state.has_awaited_pause |= awaited.pace == Pace::Paused;
-    let result = awaited.max(if is_sleeping { Pace::Sleeping } else { own }.into());
+    // A twin waits for a pause as a reader does, and tasks' own clocks leave out only pauses.
+    let twin = pace_if(state.is_twin, Pace::Paused);
+    let result = awaited.max(if is_sleeping { Pace::Sleeping } else { own }.max(twin).into());
     // A retry on its way back to a pause stops every timer, but its own clock runs.
     let replay = pace_if(state.replaying, Pace::Stopped);
     let Paced { pace, trail } = result.max(replay.into());
@@ -153,7 +155,8 @@ fn settle_task(rt: &mut Runtime<impl Host>, task: TaskId) {
     let is_awaited = matches!(owned.state, OwnedState::Sent(_))
         && state.marker.as_ref().is_some_and(|it| it.step.is_some());
     let gate = pace_if(state.is_gated() || is_awaited, Pace::Stopped);
-    let result = state.reported.of_result().max(state.arguments.slowest()).max(gate.into());
+    let twin = pace_if(state.is_twin || state.asking && state.awaits_pause, Pace::Paused);
+    let result = state.reported.of_result().max(state.arguments.slowest()).max(gate.max(twin).into());
     let hold = Hold::new(gate.max(state.reported.below), result);
     let old = std::mem::replace(&mut state.hold, hold);
     state.share = stands_still(hold.result).then(|| rt.room.hold(owned.bytes));

@@ -182,6 +182,9 @@ pub(crate) fn on_tracer(rt: &mut Runtime<impl Host>, worker: WorkerId, message: 
         FromTracer::Offered { ticket, session, catch } => {
             catch::note_offered(rt, worker, ticket, session, catch)
         }
+        FromTracer::Loaded { ticket, request, blocks } => {
+            twin_jobs::hold_loaded_if_twin(rt, worker, ticket, request, blocks)
+        }
         FromTracer::Matched { ticket, session, catch } => catch::note_matched(rt, ticket, session, catch),
     }
 }

@@ -21,7 +21,7 @@ use crate::adoption::{launches, renaming, siblings, strays, twin_jobs};
 use crate::attach::catch;
 use crate::holds::Timed;
 use crate::runtime::Host;
-use crate::send::tell_tracer;
+use crate::send::{latest_route, tell_tracer};
 use crate::state::{OwnedDebug, attempt_state, change_attempt, change_task, route_of};
 use crate::steps::{follow, halt};
 use crate::{credit, holds, race, subscriptions};
@@ -109,7 +109,7 @@ pub(crate) fn submitted_marker(
     route: SessionRoute,
 ) -> Marker {
     let edits = debug.as_ref().map_or(0, |debug| debug.edits);
-    let fresh = with_known_edits(rt, Marker { edits, ..Marker::new(route) });
+    let fresh = up_to_date(rt, Marker { edits, ..Marker::new(route) });
     let Some(parent) = child_marker(rt, *by, Vec::new()).filter(|_| *by != Ticket::CLIENT) else {
         return fresh;
     };
@@ -125,9 +125,9 @@ pub(crate) fn submitted_marker(
 }
 
 /// An edit that has come this far also holds for what is sent on from here (journal/821).
-fn with_known_edits(rt: &Runtime<impl Host>, marker: Marker) -> Marker {
+fn up_to_date(rt: &Runtime<impl Host>, marker: Marker) -> Marker {
     let known = subscriptions::config_version(rt, marker.route.session).unwrap_or(0);
-    Marker { edits: marker.edits.max(known), ..marker }
+    Marker { edits: marker.edits.max(known), route: latest_route(rt, marker.route), ..marker }
 }
 
 /// From now on, reads of the task's results are claimed here.
@@ -296,7 +296,7 @@ pub(crate) fn debug_task(rt: &mut Runtime<impl Host>, by: Ticket) -> OwnedDebug 
 /// Gives a task that is about to be sent its marker, and says whether it has one.
 pub(crate) fn mark_run(rt: &mut Runtime<impl Host>, run: &mut Run, node: PeerId) -> bool {
     let task = run.spec.call.task;
-    run.marker = rt.owner[&task].debug.marker().map(|marker| Box::new(with_known_edits(rt, marker.clone())));
+    run.marker = rt.owner[&task].debug.marker().map(|marker| Box::new(up_to_date(rt, marker.clone())));
     if run.marker.is_some() {
         marked_task_sent(rt, task, node);
     }

@@ -16,6 +16,11 @@ pub(crate) fn route_to(rt: &Runtime<impl Host>, session: PeerId) -> SessionRoute
     SessionRoute { session, via: rt.host.route_to(session).unwrap_or(session) }
 }
 
+/// A job can outlive the gateway that its marker names, and a node that is told of that one must search for the session.
+pub(crate) fn latest_route(rt: &Runtime<impl Host>, route: SessionRoute) -> SessionRoute {
+    SessionRoute { via: rt.host.route_to(route.session).unwrap_or(route.via), ..route }
+}
+
 pub(crate) fn notify(rt: &mut Runtime<impl Host>, session: PeerId, notice: Notice) {
     rt.send(session, Message::Debug(Box::new(Debug::Notice(notice))));
 }

@@ -21,6 +21,7 @@ use crate::holds::parentless::Told;
 use crate::holds::reports::Report;
 use crate::race::{AttemptTime, Order};
 use crate::runtime::Host;
+use crate::send::latest_route;
 
 #[derive(Default)]
 pub struct ObjectDebug {
@@ -123,6 +124,8 @@ pub struct TaskRecord {
     pub held: bool,
     /// It waits for the session: to allow its retry, or to answer its question.
     pub asking: bool,
+    /// That answer waits for a paused task.
+    pub awaits_pause: bool,
     pub inquiry: Inquiry,
     /// An attempt's number, and the refs that it says it has not read.
     pub unread: (u32, FxHashSet<ObjectId>),
@@ -244,6 +247,8 @@ pub struct AttemptRecord {
     pub setting_up: bool,
     /// A `Guard` keeps it from starting.
     pub is_twin: bool,
+    /// That twin has been loaded, and its worker waits for this answer.
+    pub start_request: Option<hopstep_protocol::worker::RequestId>,
     /// It cannot start, as paused work uses the memory that it needs.
     pub awaits_resume: bool,
     /// Its pause is past the node's budget for paused work's memory, so the session refuses the stop.
@@ -402,7 +407,7 @@ pub(crate) fn existing_watch(rt: &mut Runtime<impl Host>, id: ObjectId) -> Optio
 }
 
 pub(crate) fn route_of(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<SessionRoute> {
-    Some(rt.executor.get(&ticket)?.debug.marker()?.route)
+    Some(latest_route(rt, rt.executor.get(&ticket)?.debug.marker()?.route))
 }
 
 /// Changes an attempt's record, if the attempt exists. Its pace is worked out again.

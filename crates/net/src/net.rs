@@ -233,9 +233,11 @@ impl Net {
         self.shared.peers.reset(peer);
     }
 
-    /// A node through which `guest` could lately be reached.
+    /// A node through which `guest` could lately be reached. One that is not up would only put off the search.
     pub fn route_hint(&mut self, guest: PeerId, via: PeerId) {
-        self.shared.peers.route_hint(guest, via);
+        if self.shared.members.address(via).is_some() {
+            self.shared.peers.route_hint(guest, via);
+        }
     }
 
     /// Starts or stops probing a peer, for `Suspected` and `Recovered`.

@@ -132,8 +132,14 @@ impl Host for NodeHost {
         self.net.identity(guest)
     }
 
-    fn start_worker(&mut self, worker: WorkerId, profile: &Profile, needs: hopstep_protocol::Needs) {
-        self.workers.start(worker, profile, needs);
+    fn start_worker(
+        &mut self,
+        worker: WorkerId,
+        session: Option<PeerId>,
+        profile: &Profile,
+        needs: hopstep_protocol::Needs,
+    ) {
+        self.workers.start(worker, session, profile, needs);
     }
 
     fn kill_worker(&mut self, worker: WorkerId) {

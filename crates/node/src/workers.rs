@@ -10,7 +10,7 @@ use std::task::Poll::{Pending, Ready};
 
 use hopstep_net::Credential;
 use hopstep_protocol::worker::{CLEAN_UP_TIME, FromWorker, Profile, ToWorker};
-use hopstep_protocol::{Needs, WorkerId};
+use hopstep_protocol::{Needs, PeerId, WorkerId};
 use hopstep_ring::{Doorbell, MAX_WORKERS, NodeEnd, RingError, Urgency};
 use rustc_hash::FxHashMap;
 use tokio::io::unix::AsyncFd;
@@ -67,14 +67,20 @@ impl Workers {
         Ok(Self { servers, doorbell, all, places, callers, looks_at_all, unflushed, exits, pids })
     }
 
-    pub fn start(&mut self, worker: WorkerId, profile: &Profile, needs: Needs) {
-        if let Err(error) = self.try_start(worker, profile, needs) {
+    pub fn start(&mut self, worker: WorkerId, session: Option<PeerId>, profile: &Profile, needs: Needs) {
+        if let Err(error) = self.try_start(worker, session, profile, needs) {
             warn!("could not start a worker: {error}");
             self.exits.push((worker, format!("could not start: {error}")));
         }
     }
 
-    fn try_start(&mut self, worker: WorkerId, profile: &Profile, needs: Needs) -> io::Result<()> {
+    fn try_start(
+        &mut self,
+        worker: WorkerId,
+        session: Option<PeerId>,
+        profile: &Profile,
+        needs: Needs,
+    ) -> io::Result<()> {
         let place = self.places.iter().position(Option::is_none).unwrap_or(self.places.len());
         if place == MAX_WORKERS {
             return Err(io::Error::other(format!("the node has {MAX_WORKERS} already")));
@@ -86,7 +92,7 @@ impl Workers {
             worker,
             Worker { link, place, is_shared: profile.is_shared, is_unflushed: false, fault: None },
         );
-        self.servers.start(worker, profile, needs, descriptors)
+        self.servers.start(worker, session, profile, needs, descriptors)
     }
 
     pub fn kill(&mut self, worker: WorkerId) {

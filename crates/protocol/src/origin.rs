@@ -84,13 +84,7 @@ impl Origin {
     ///
     /// First attempts are not listed, so one between the top-level task and the submitter is taken to be shared.
     pub fn may_repeat(&self, old: &Self) -> bool {
-        fn function(line: &[Ancestor]) -> Option<&SmolStr> {
-            Some(&line.last()?.submitted.as_ref()?.function)
-        }
-        let alike = old.by_job().zip(self.by_job()).take_while(|(old, new)| function(old) == function(new));
-        let Some((old, new)) = alike.into_iter().find(|(old, new)| old[0].job == new[0].job) else {
-            return false;
-        };
+        let Some((old, new)) = old.parting(self) else { return false };
         let shared = old.iter().zip(new).take_while(|(old, new)| old.attempt == new.attempt).count();
         match (old.get(shared), new.get(shared)) {
             (Some(old), Some(new)) => new.number > 1 && (new.depth < old.depth || new.task == old.task),
@@ -101,13 +95,21 @@ impl Origin {
     /// Whether this one comes from an earlier attempt of `later`'s submitter, or of the top-level task above that.
     /// It may run on beside its backup.
     pub fn is_repeated_by(&self, later: &Self) -> bool {
-        let Some((own, other)) = self.submitters().next().zip(later.submitters().next()) else {
-            return false;
-        };
+        let Some(([.., own], [.., other])) = self.parting(later) else { return false };
         // Of any other retry, it is not known whether this submitter is below the same task.
         let is_top_retried = later.retries().any(|it| it.job == other.job && it.depth == 0)
             && !self.0.iter().any(|it| it.depth == 0 && later.0.contains(it) && it.job == other.job);
         (own.task == other.task || own.depth == other.depth && is_top_retried) && later.may_repeat(self)
+    }
+
+    /// The two lines in the innermost job that they share, if they submit the same functions from there down.
+    fn parting<'a>(&'a self, other: &'a Self) -> Option<(&'a [Ancestor], &'a [Ancestor])> {
+        fn function(line: &[Ancestor]) -> Option<&SmolStr> {
+            Some(&line.last()?.submitted.as_ref()?.function)
+        }
+        let mut alike =
+            self.by_job().zip(other.by_job()).take_while(|(own, other)| function(own) == function(other));
+        alike.find(|(own, other)| own[0].job == other[0].job)
     }
 
     /// The ancestors in each job, from the innermost job out.
@@ -177,5 +179,7 @@ mod tests {
         assert!(line(2, 8).may_repeat(&line(1, 7)));
         assert!(!line(1, 8).may_repeat(&line(1, 7)));
         assert!(!line(2, 7).may_repeat(&line(2, 7)));
+        assert!(line(1, 7).is_repeated_by(&line(2, 8)), "the first attempt runs on beside its backup");
+        assert!(!line(1, 7).is_repeated_by(&line(1, 8)));
     }
 }

@@ -85,7 +85,14 @@ pub trait Host: Sized {
     fn identity(&self, guest: PeerId) -> Option<Identity>;
 
     /// Starts a process. If that fails, or when it ends, `on_worker_exit` follows.
-    fn start_worker(&mut self, _worker: WorkerId, _profile: &Profile, _needs: hopstep_protocol::Needs) {}
+    fn start_worker(
+        &mut self,
+        _: WorkerId,
+        _session: Option<PeerId>,
+        _: &Profile,
+        _: hopstep_protocol::Needs,
+    ) {
+    }
 
     fn kill_worker(&mut self, _worker: WorkerId) {}
 

@@ -28,6 +28,10 @@ impl LaneId {
         matches!(self, Self::Client(_))
     }
 
+    pub fn session(self) -> Option<PeerId> {
+        if let Self::Session(session) = self { Some(session) } else { None }
+    }
+
     pub fn shares_slots_with(self, other: Self) -> bool {
         self.is_production() == other.is_production()
     }

@@ -232,6 +232,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Survivors => executor::ask_for_heirs(self),
             Alarm::Arguments => owner::send_arguments(self),
             Alarm::Pieces => objects::send_pieces(self),
+            Alarm::SlowStart => owner::refill_window(self),
             Alarm::Copies => objects::check_copies(self),
             Alarm::Blob(id) => blobs::ask_another_client(self, id),
             Alarm::Reap => workers::reap_workers(self),

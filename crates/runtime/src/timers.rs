@@ -30,6 +30,7 @@ pub enum Alarm<A> {
     Departures,
     Survivors,
     Copies,
+    SlowStart,
     Blob(BlobId),
     /// More pieces of large values may be sent.
     Pieces,

@@ -30,6 +30,10 @@ pub struct SimHost {
     pub strangers: BTreeSet<PeerId>,
     pub idle: BTreeSet<PeerId>,
     pub briefing: Vec<Message>,
+    /// For scenes: the gateway through which each guest was last heard.
+    pub routes: BTreeMap<PeerId, PeerId>,
+    /// For scenes: how much waits to be sent to each peer.
+    pub backlog: usize,
 }
 
 pub fn identity() -> Identity {
@@ -61,6 +65,8 @@ impl SimHost {
             strangers: BTreeSet::new(),
             idle: BTreeSet::new(),
             briefing: Vec::new(),
+            routes: BTreeMap::new(),
+            backlog: 0,
         }
     }
 }
@@ -88,6 +94,14 @@ impl Host for SimHost {
     }
 
     fn route_hint(&mut self, _guest: PeerId, _via: PeerId) {}
+
+    fn backlog(&self, _to: PeerId) -> usize {
+        self.backlog
+    }
+
+    fn route_to(&self, guest: PeerId) -> Option<PeerId> {
+        self.routes.get(&guest).copied()
+    }
 
     fn hold_open(&mut self, session: PeerId, on: bool) {
         self.newly_held.extend(on.then_some(session));
@@ -122,7 +136,7 @@ impl Host for SimHost {
         guest.is_guest().then(identity)
     }
 
-    fn start_worker(&mut self, worker: WorkerId, _: &Profile, _: hopstep_protocol::Needs) {
+    fn start_worker(&mut self, worker: WorkerId, _: Option<PeerId>, _: &Profile, _: hopstep_protocol::Needs) {
         self.workers.insert(worker, Worker::new(self.me, worker));
     }
 

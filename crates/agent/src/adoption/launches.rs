@@ -84,6 +84,10 @@ pub(crate) fn on_launch_command(rt: &mut Runtime<impl Host>, session: PeerId, co
             change_task(rt, task, |state| state.inquiry = Inquiry::Keyed(None));
             set_alarm(rt, Alarm::Keys, Duration::ZERO);
         }
+        LaunchCommand::AwaitsPause(task) if has_asked(rt, session, task) => {
+            change_task(rt, task, |state| state.awaits_pause = true)
+        }
+        LaunchCommand::AwaitsPause(_) => {}
         LaunchCommand::Clear(task, _) | LaunchCommand::SendKey(task) => {
             tell_launch(rt, session, LaunchNotice::Withdrawn(task))
         }
@@ -127,7 +131,9 @@ pub(crate) fn asks_first(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
     let chain = marker.lineage.iter().map(|hop| hop.who.clone()).chain([own]).collect();
     let question = Question { job: owned.spec.job, chain, submitters: Arc::clone(&marker.submitters) };
     tell_launch(rt, marker.route.session, LaunchNotice::Asks(question));
-    change_task(rt, task, |state| (state.asking, state.inquiry) = (true, Inquiry::Asked));
+    change_task(rt, task, |state| {
+        (state.asking, state.awaits_pause, state.inquiry) = (true, false, Inquiry::Asked)
+    });
     true
 }
 

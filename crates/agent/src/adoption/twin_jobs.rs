@@ -7,10 +7,12 @@
 use std::collections::BTreeMap;
 
 use hopstep_protocol::debug::{Guard, GuardNotice, Leaves, Notice, Twins};
-use hopstep_protocol::{Call, JobId, Origin, PeerId, Spec, TaskId, Ticket};
+use hopstep_protocol::worker::{Reply, RequestId};
+use hopstep_protocol::{Call, JobId, Origin, PeerId, Spec, TaskId, Ticket, WorkerId};
 use hopstep_runtime::Runtime;
-use hopstep_runtime::view::executor;
 use hopstep_runtime::view::executor::AttemptState;
+use hopstep_runtime::view::timers::Alarm;
+use hopstep_runtime::view::{executor, requests};
 
 use crate::adoption::{keys, newcomers};
 use crate::runtime::{Host, Owned};
@@ -233,6 +235,31 @@ pub(crate) fn hold_attempt_if_twin(rt: &mut Runtime<impl Host>, ticket: Ticket) 
     waits
 }
 
+/// A guard may have come while the worker loaded the attempt's code and arguments.
+pub(crate) fn hold_loaded_if_twin(
+    rt: &mut Runtime<impl Host>,
+    worker: WorkerId,
+    ticket: Ticket,
+    request: RequestId,
+    blocks: bool,
+) {
+    let waits = rt.executor.is_working(ticket)
+        && rt.executor[&ticket].worker() == Some(worker)
+        && attempt_state(rt, ticket).is_none_or(|state| !state.is_twin)
+        && is_barred(rt, &rt.executor[&ticket].spec);
+    if !(waits && blocks) {
+        return requests::answer(rt, worker, request, Reply::Room(!waits));
+    }
+    rt.timers.cancel(Alarm::Loading(ticket));
+    executor::begin_wait(rt, ticket);
+    change_attempt(rt, ticket, |state| (state.is_twin, state.start_request) = (true, Some(request)));
+    review_twins(rt);
+}
+
+fn is_barred(rt: &Runtime<impl Host>, spec: &Spec) -> bool {
+    rt.agent.guards.0.iter().any(|(key, it)| is_barred_by(rt, key.0, &it.guard, spec))
+}
+
 fn is_barred_by(rt: &Runtime<impl Host>, session: PeerId, guard: &Guard, spec: &Spec) -> bool {
     let is_its_task = |(depth, function): &(u32, String)| {
         *depth == spec.depth && function == rt.blobs.function_name(&spec.call)
@@ -245,13 +272,18 @@ fn is_barred_by(rt: &Runtime<impl Host>, session: PeerId, guard: &Guard, spec: &
 /// Says whether the attempt waits.
 fn review_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
     let Some(attempt) = rt.executor.get(&ticket) else { return false };
-    let mut guards = rt.agent.guards.0.iter();
-    let is_barred = guards.any(|(key, it)| is_barred_by(rt, key.0, &it.guard, &attempt.spec));
+    let (is_barred, worker) = (is_barred(rt, &attempt.spec), attempt.worker());
     let waits = attempt_state(rt, ticket).is_some_and(|state| state.is_twin);
     if is_barred == waits || is_barred && !executor::unschedule(rt, ticket) {
         return waits;
     }
-    change_attempt(rt, ticket, |state| state.is_twin = is_barred);
+    let request = attempt_state(rt, ticket).and_then(|state| state.start_request);
+    change_attempt(rt, ticket, |state| (state.is_twin, state.start_request) = (is_barred, None));
+    if let Some((worker, request)) = worker.zip(request) {
+        requests::answer(rt, worker, request, Reply::Room(true));
+        executor::end_wait(rt, ticket);
+        return false;
+    }
     match rt.executor.get(&ticket).map(|attempt| attempt.state) {
         Some(AttemptState::Preparing(_)) if is_barred => rt.executor.add_prerequisite(ticket),
         _ => executor::prerequisite_ready(rt, ticket),

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::AgentMessage;
 use hopstep_protocol::timing::RENEW_PREPARE_AFTER;
+use hopstep_protocol::usage::Lag;
 use hopstep_protocol::{PeerId, TaskId, Ticket};
 use hopstep_runtime::view::balance;
 use hopstep_runtime::view::balance::LIGHT_CLIENT;
@@ -23,6 +24,8 @@ use crate::steps::follow;
 
 /// A wider fan-out goes by load alone.
 const MOST_WARM_NODES: usize = 8;
+/// A new worker on a sound node starts a task sooner than a warm one that takes this long to answer.
+const WORTH_A_FORK: Lag = Lag(25);
 /// A stop is shown, and its locals are read, before a fork competes for the core.
 pub const AFTER_STOP: Duration = Duration::from_millis(30);
 
@@ -87,13 +90,15 @@ fn is_free(rt: &Runtime<impl Host>, warm_node: &WarmNode) -> bool {
 
 /// Marked work has slots of its own, so a warm node is quicker than a cold one however long production's queue is.
 fn is_open(rt: &Runtime<impl Host>, node: PeerId, depth: u32) -> bool {
-    balance::has_room(rt, node, LIGHT_CLIENT, depth)
+    balance::has_room(rt, node, LIGHT_CLIENT, depth) && !balance::lags_by(rt, node, WORTH_A_FORK)
 }
 
 fn forget_lost_warm_nodes(rt: &mut Runtime<impl Host>, session: PeerId) {
     rt.peers.choose_neighbours(rt.me);
+    let known = rt.agent.sessions.get(&session).into_iter().flat_map(|it| it.warm_nodes.all());
+    let slow: Vec<_> = known.map(|it| it.node).filter(|it| balance::lags_by(rt, *it, WORTH_A_FORK)).collect();
     let Some(subscription) = rt.agent.sessions.get_mut(&session) else { return };
-    let is_kept = |warm_node: &WarmNode| rt.peers.neighbours.contains(&warm_node.node);
+    let is_kept = |it: &WarmNode| rt.peers.neighbours.contains(&it.node) && !slow.contains(&it.node);
     subscription.warm_nodes.for_steps.take_if(|warm_node| !is_kept(warm_node));
     subscription.warm_nodes.others.retain(is_kept);
 }

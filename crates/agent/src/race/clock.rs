@@ -69,8 +69,8 @@ pub struct AttemptTime {
     pub(super) stalled: std::ops::Range<Duration>,
     /// Its worker has yet to hear of a change.
     pub(super) has_changed: bool,
-    /// The lag that it gained here before its code began, which its threads have not met.
-    lag_at_start: Time,
+    /// The lag that it gained here and that its threads have not met: before its code began, or by a replay's bound.
+    pub(super) unmet_lag: Time,
     /// Its ordered requests.
     pub(super) requests: FxHashSet<u64>,
     pub(super) jobs: FxHashMap<JobId, Submitted>,
@@ -106,7 +106,7 @@ impl AttemptTime {
     /// Its timeout has just been set.
     pub fn start(&mut self, now: Duration) {
         self.uncharged.settle(now);
-        self.lag_at_start = self.clock.lag(now) - self.inherited;
+        self.unmet_lag = self.clock.lag(now) - self.inherited;
         (self.is_overdue, self.lost_at_start) = (false, self.timeline.lost);
     }
 
@@ -289,7 +289,7 @@ pub(crate) fn clock_settled(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         && std::mem::take(&mut state.time.has_changed)
     {
         let Clock { pace, .. } = state.time.clock;
-        let lag = state.time.clock.lag(rt.now) - state.time.inherited - state.time.lag_at_start;
+        let lag = state.time.clock.lag(rt.now) - state.time.inherited - state.time.unmet_lag;
         let is_near_pause = state.time.polls.is_some();
         tell_tracer(rt, worker, ToTracer::Clock { ticket, pace, lag_nanos: lag.0, is_near_pause });
     }

@@ -30,6 +30,12 @@ pub struct Submitted {
     ended: Time,
 }
 
+impl Submitted {
+    pub(super) fn real_time(&self) -> Time {
+        self.at + self.lag
+    }
+}
+
 #[cold]
 pub(crate) fn on_begins_submit(rt: &mut Runtime<impl Host>, by: Ticket) {
     super::end_turns(rt, by);

@@ -19,6 +19,8 @@ pub(crate) fn bound_replay(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let bound = arrived - it.inherited + age + it.timeline.redone;
     it.latest = it.latest.map(|latest| latest.min(bound));
     let to = it.clock.read(rt.now).min(bound);
+    // Its threads have lived through that time. If they heard of this, their next sleep would be longer by as much.
+    it.unmet_lag += it.clock.read(rt.now) - to;
     charge_wait(rt, ticket, LONG_AGO, None);
     set_clock(rt, ticket, to);
 }

@@ -5,16 +5,16 @@
 //!
 //! What a runtime reads just after a stall of its own may have waited for all of that, which is then a fault's time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hopstep_protocol::debug::Pace;
 use hopstep_protocol::timing::LEASE;
-use hopstep_protocol::{PeerId, Ticket};
+use hopstep_protocol::{JobId, PeerId, Ticket};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::executor::AttemptState;
 
-use super::{clock_of, order_of, set_clock};
+use super::{clock_of, is_future, order_of, set_clock};
 use crate::Alarm;
 use crate::holds::pace::{TOLERANCE, Time, ZERO, time};
 use crate::runtime::Host;
@@ -119,6 +119,25 @@ pub(crate) fn note_sleep(rt: &mut Runtime<impl Host>, ticket: Ticket, length: Du
     state.time.timeline.lost -= time(covered);
 }
 
+/// Whoever waits for the voters loses this time as it passes, since it may be adopted or time out before they answer.
+fn count_outage(rt: &mut Runtime<impl Host>, outage: Time) {
+    rt.agent.stalls.outages += outage;
+    let submits = rt
+        .saved
+        .submits()
+        .filter_map(|(by, job)| Some((by, attempt_state(rt, by)?.time.jobs.get(&job)?.real_time())));
+    let waits = rt.requests.values().filter_map(|it| {
+        let is_for_job = !it.aside && it.objects.iter().any(|id| JobId::with_result(*id).is_some());
+        order_of(it).filter(|_| is_for_job && !is_future(it)).map(|order| (it.by, order.asked_at))
+    });
+    for (ticket, since) in submits.chain(waits).collect::<BTreeMap<_, _>>() {
+        if ticket != Ticket::CLIENT && clock_of(rt, ticket).is_some_and(|it| it.pace == Pace::Normal) {
+            let lost = outage.min(time(rt.now) - since);
+            change_attempt(rt, ticket, |state| state.time.timeline.lost += lost);
+        }
+    }
+}
+
 fn beat(rt: &mut Runtime<impl Host>) {
     cancel_alarm(rt, Alarm::Beat);
     let has_lease = rt.host.has_lease();
@@ -126,12 +145,15 @@ fn beat(rt: &mut Runtime<impl Host>) {
         rt.agent.leases.held_at = rt.host.clock();
     }
     let stalls = &mut rt.agent.stalls;
-    stalls.outages += match (std::mem::replace(&mut stalls.is_in_outage, !has_lease), has_lease) {
+    let outage = match (std::mem::replace(&mut stalls.is_in_outage, !has_lease), has_lease) {
         (true, _) if stalls.next_beat.is_some() => time(rt.now - stalls.last_beat),
         // They had been silent for as long as the lease lasted.
         (false, false) => time(LEASE),
         _ => ZERO,
     };
+    if outage > ZERO {
+        count_outage(rt, outage);
+    }
     let mut running = std::mem::take(&mut rt.agent.stalls.running);
     running.retain(|ticket| {
         rt.executor.is_working(*ticket) && clock_of(rt, *ticket).is_some_and(|it| it.pace == Pace::Normal)

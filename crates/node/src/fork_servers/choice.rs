@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hopstep_protocol::{BlobId, Needs, WorkerId};
+use hopstep_protocol::{BlobId, Needs, PeerId, WorkerId};
 use hopstep_ring::Descriptors;
 
 use super::preloads::Preload;
@@ -20,12 +20,17 @@ const PATIENCE: Duration = Duration::from_secs(15);
 const MOST_CPU: Duration = Duration::from_secs(60);
 /// A server that has spent this much more has moved on. One that polls for something spends less.
 const PROGRESS: Duration = Duration::from_millis(500);
+/// A debug worker waits only this long for an import, unless a worker of its session has begun it too. Another task of
+/// its version may be the only one that needs it.
+const SESSIONS_PATIENCE: Duration = Duration::from_secs(1);
 /// An older worker is not replaced by a warmer one, as its tasks may have cached something dearer than an import.
 const YOUNG_FOR: Duration = Duration::from_secs(15);
 
 /// A worker that has yet to be forked.
 pub struct Order {
     pub worker: WorkerId,
+    pub session: Option<PeerId>,
+    pub at: Instant,
     pub environment: Environment,
     pub code: BlobId,
     pub needs: Arc<Needs>,
@@ -52,11 +57,14 @@ impl ForkServers {
                         .difference(at_hand)
                         .all(|name| self.lessons.is_likely_needed(order.code, name))
         };
-        if self.all.iter().filter(is_fit).any(|it| it.is_awaited() && is_worth_the_wait(it)) {
+        let impatient = order.session.filter(|_| order.at.elapsed() >= SESSIONS_PATIENCE);
+        let may_wait = |it: &&Server| impatient.is_none_or(|session| it.needed_by.contains(&session));
+        if self.all.iter().filter(is_fit).filter(may_wait).any(|it| it.is_awaited() && is_worth_the_wait(it))
+        {
             self.waiting.push(order);
             return Ok(());
         }
-        let Order { worker, environment, code, needs, descriptors } = order;
+        let Order { worker, session, environment, code, needs, descriptors, .. } = order;
         let warmest = warmest.map(|(index, _)| index);
         let lacking = needs.libraries.iter().flat_map(|named| named.difference(at_hand)).cloned().collect();
         self.lessons.note_forked_without(code, lacking);
@@ -67,7 +75,7 @@ impl ForkServers {
             None => self.spawn(environment)?,
         };
         (server.has_forked, server.last_use) = (true, uses);
-        let forked = Forked { code, needs, imports: Preload::default(), at: Instant::now() };
+        let forked = Forked { session, code, needs, imports: Preload::default(), at: Instant::now() };
         server.workers.insert(worker, forked);
         server.process.get_mut().start(worker, descriptors);
         Ok(())

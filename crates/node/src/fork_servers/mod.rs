@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use hopstep_net::Credential;
 use hopstep_protocol::worker::Profile;
-use hopstep_protocol::{BlobId, Import, Needs, Variables, WorkerId};
+use hopstep_protocol::{BlobId, Import, Needs, PeerId, Variables, WorkerId};
 use hopstep_ring::{Descriptors, FILES_VARIABLE, ForkServer, GIVEN_VARIABLE, Report, encode_given};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::io::Interest;
@@ -80,6 +80,8 @@ struct Server {
     forks_cpu: Duration,
     /// The versions that are known to need what it is importing.
     awaited_by: FxHashSet<BlobId>,
+    /// And the sessions.
+    needed_by: FxHashSet<PeerId>,
     /// It forks no more: another has all that it has, or its libraries have changed on disk.
     is_outdated: bool,
     has_forked: bool,
@@ -101,6 +103,7 @@ impl Server {
         if !self.is_importing() {
             self.moved_at = Instant::now();
             self.awaited_by.clear();
+            self.needed_by.clear();
         }
         for import in more.imports.iter().filter(|import| self.preload.add(import)) {
             self.process.get_mut().import(import.module.clone());
@@ -109,6 +112,7 @@ impl Server {
 }
 
 struct Forked {
+    session: Option<PeerId>,
     code: BlobId,
     needs: Arc<Needs>,
     /// What it has imported for itself.
@@ -207,6 +211,7 @@ impl ForkServers {
             cpu: Duration::ZERO,
             forks_cpu: Duration::ZERO,
             awaited_by: FxHashSet::default(),
+            needed_by: FxHashSet::default(),
             is_outdated,
             has_forked,
             last_use,
@@ -218,6 +223,7 @@ impl ForkServers {
     pub fn start(
         &mut self,
         worker: WorkerId,
+        session: Option<PeerId>,
         profile: &Profile,
         mut needs: Needs,
         descriptors: Descriptors,
@@ -237,7 +243,8 @@ impl ForkServers {
                 .into_iter()
                 .for_each(|it| _ = it.awaited_by.insert(code));
         }
-        self.place(Order { worker, environment, code, needs: Arc::new(needs), descriptors })
+        let (needs, at) = (Arc::new(needs), Instant::now());
+        self.place(Order { worker, session, at, environment, code, needs, descriptors })
     }
 
     pub fn kill(&mut self, worker: WorkerId) {
@@ -256,7 +263,9 @@ impl ForkServers {
 
     /// They are so dear that the version's workers had better wait for that server, this one too.
     pub fn note_long_import(&mut self, worker: WorkerId, imports: &[Import]) {
+        let session = self.all.iter().find_map(|server| server.workers.get(&worker)?.session);
         if let Some((code, server)) = self.follow_imports(worker, imports, Duration::MAX) {
+            server.needed_by.extend(session);
             server.awaited_by.insert(code);
             self.news.push(News::Overtaken(worker));
         }

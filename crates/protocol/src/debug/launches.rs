@@ -200,6 +200,8 @@ pub enum LaunchCommand {
     Abandon(Ticket),
     /// Act as if its owner's word had come. Answered by `Dropped`.
     Drop(Stray),
+    /// The answer to `Asks` waits for a paused task.
+    AwaitsPause(TaskId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -225,4 +225,11 @@ pub enum FromTracer {
         session: PeerId,
         catch: u32,
     },
+    /// The task was slow to load. `Reply::Room` says whether it may begin. With `blocks`, it gives up its slot and is
+    /// answered only once it may.
+    Loaded {
+        ticket: Ticket,
+        request: crate::worker::RequestId,
+        blocks: bool,
+    },
 }

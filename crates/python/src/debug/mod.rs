@@ -11,8 +11,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use hopstep_protocol::debug::{FromTracer, OfferDebug, SessionRoute, StepId, ToTracer};
-use hopstep_protocol::worker::{FromWorker, Offer, Waiting};
-use hopstep_protocol::{ObjectId, PeerId, Ticket};
+use hopstep_protocol::worker::{FromWorker, Offer, Reply, Waiting};
+use hopstep_protocol::{ObjectId, Origin, PeerId, Ticket};
 use hopstep_tracer::{self as tracer, ThreadHandle};
 use pyo3::intern;
 use pyo3::prelude::*;
@@ -21,9 +21,12 @@ use pyo3::types::PyTuple;
 
 use self::clock::outside;
 use crate::decorated::known_as;
-use crate::link::{Link, Port};
+use crate::link::{Caller, Link, Port, Slot};
 use crate::refs::ObjectRef;
 use crate::worker::{Attempt, Loaded, Worker};
+
+/// A task that loads this quickly does not ask about guards again, as the answer could be as old when it came.
+const QUICK_LOAD: Duration = Duration::from_micros(500);
 
 /// A `ContextVar`, made when a session first marks anything.
 static MARKING: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
@@ -212,6 +215,23 @@ pub fn test_catches(offer: &Offer, loaded: &PyResult<Loaded<'_>>) -> Option<From
     let (session, catch) =
         tracer::test_catches(offer.ticket, catches, &known_as(function), args, Some(kwargs))?;
     Some(FromWorker::Debug(Box::new(FromTracer::Matched { ticket: offer.ticket, session, catch })))
+}
+
+/// A job that a task has submitted may repeat one that was paused while this loaded, which began at `began`.
+#[cold]
+pub fn await_guards(py: Python<'_>, origin: &Origin, began: Duration) -> PyResult<()> {
+    if origin.submitters().next().is_none() || hopstep_ring::monotonic() < began + QUICK_LOAD {
+        return Ok(());
+    }
+    let caller = Caller::here(py)?;
+    for slot in [Slot::Kept, Slot::Freed] {
+        let (ticket, request, blocks) = (caller.ticket(), caller.new_request(), slot == Slot::Freed);
+        let question = FromWorker::Debug(Box::new(FromTracer::Loaded { ticket, request, blocks }));
+        if matches!(caller.ask(py, request, question, slot)?, Reply::Room(true)) {
+            break;
+        }
+    }
+    Ok(())
 }
 
 /// Timers stand still for a marked task until it says that it has started.

@@ -115,6 +115,11 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
         return attempt.ticket;
     }
     #[cfg(feature = "debugger")]
+    let loaded = match &task.options().origin {
+        Some(origin) => loaded.and_then(|it| crate::debug::await_guards(py, origin, began).map(|()| it)),
+        None => loaded,
+    };
+    #[cfg(feature = "debugger")]
     crate::debug::begin(py, &attempt);
     let was_called = loaded.is_ok();
     let stopwatch = Stopwatch::after_loading(began, task.samples(), worker.main.is_some());

@@ -2,7 +2,7 @@
 //! `debug` records through `debug_mut`.
 
 pub mod balance {
-    pub use crate::cluster::balance::{LIGHT_CLIENT, has_room, pressure};
+    pub use crate::cluster::balance::{LIGHT_CLIENT, has_room, lags_by, pressure};
 }
 
 pub mod executor {
@@ -34,7 +34,7 @@ pub mod owner {
 
 pub mod requests {
     pub use crate::requests::{
-        Goal, Request, RequestMut, replace_objects, reply, reply_timed_out, try_finish,
+        Goal, Request, RequestMut, answer, replace_objects, reply, reply_timed_out, try_finish,
     };
 }
 

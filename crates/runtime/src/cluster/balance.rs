@@ -46,6 +46,10 @@ const SLOWDOWN: u64 = 10;
 pub const IDLE_BUT_SLOW: u64 = (SLOWDOWN - 1) * FULL;
 /// How long a slot is kept for a task that another node has been told to give back. It may have started there.
 const PROMISE_FOR: Duration = Duration::from_millis(200);
+/// A node is crowded with this many of others' tasks for each slot. One client's queue counts for a quarter at most.
+const CROWD_PER_SLOT: u32 = 16;
+/// An owner whose tasks wait has its neighbours' reports renewed sooner than this.
+const CROWD_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 struct Link {
@@ -221,6 +225,11 @@ pub fn is_slow(rt: &Runtime<impl Host>, peer: PeerId) -> bool {
     })
 }
 
+/// Whether its workers are slow beside the others', and take at least this long to answer.
+pub fn lags_by(rt: &Runtime<impl Host>, peer: PeerId, least: Lag) -> bool {
+    rt.balance.links.get(&peer).is_some_and(|link| link.heard.lag >= least && rt.balance.lags(link))
+}
+
 pub(super) fn jam_at(rt: &Runtime<impl Host>, peer: PeerId, client: u64) -> u8 {
     rt.balance.links.get(&peer).map_or(0, |link| link.heard.jam(client))
 }
@@ -229,7 +238,11 @@ pub(super) fn jam_at(rt: &Runtime<impl Host>, peer: PeerId, client: u64) -> u8 {
 pub fn is_passed_over(rt: &Runtime<impl Host>, peer: PeerId, client: u64, milli_cpus: u32) -> bool {
     jam_at(rt, peer, client).checked_sub(JAM_MARGIN).is_some_and(|most| {
         let fits = |other| slots_of(rt, other) >= milli_cpus.div_ceil(1000);
-        rt.peers.neighbours.iter().any(|other| jam_at(rt, *other, client) <= most && fits(*other))
+        rt.peers.neighbours.iter().enumerate().any(|(rank, &other)| {
+            jam_at(rt, other, client) <= most
+                && fits(other)
+                && (rank < rt.peers.near || can_warm_up(rt, other, client))
+        })
     })
 }
 
@@ -257,6 +270,24 @@ pub fn has_room(rt: &Runtime<impl Host>, peer: PeerId, client: u64, depth: u32) 
         link.unreported().saturating_add(if depth == 0 { runnable } else { nested }) < room
             && (link.heard.jams.is_empty() || !is_passed_over(rt, peer, client, 1000))
     })
+}
+
+/// Whether a far neighbour can afford processes for one more client.
+///
+/// Others' queues are no `pressure`. So in a full cluster every client would find the far nodes better than its own,
+/// and nodes that each serve every client do a third less (journal 1221).
+pub fn can_warm_up(rt: &Runtime<impl Host>, peer: PeerId, client: u64) -> bool {
+    let Some(link) = rt.balance.links.get(&peer) else { return true };
+    let (load, slots) = (&link.heard, slots_of(rt, peer));
+    if link.heard_at.is_zero() || rt.now >= link.heard_at + CROWD_FOR {
+        return link.unreported() < slots;
+    }
+    let crowd = CROWD_PER_SLOT * slots;
+    let others = load.backlogs.iter().fold(load.runnable, |left, it| {
+        let counted = if it.client == client || it.is_low { 0 } else { crowd / 4 };
+        left.saturating_sub(it.runnable.saturating_sub(counted))
+    });
+    others < crowd
 }
 
 pub fn balance_load(rt: &mut Runtime<impl Host>) {

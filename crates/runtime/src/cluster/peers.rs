@@ -21,7 +21,7 @@ pub struct Node {
     pub quiet: bool,
     pub is_draining: bool,
     /// It has been quiet for so long that its channel ended. With no majority, no eviction follows.
-    is_out_of_reach: bool,
+    pub is_out_of_reach: bool,
 }
 
 impl Node {

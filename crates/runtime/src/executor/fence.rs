@@ -47,7 +47,13 @@ pub(super) fn defers_start(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool 
 /// This node itself if only a lease will do.
 fn witness_of(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<PeerId> {
     let spec = &rt.executor.attempts[&ticket].spec;
-    if spec.depth == 0 && spec.job.client().is_none() { Some(rt.me) } else { nearest_other_owner(rt, ticket) }
+    let pin = spec.call.options.node.as_ref().and_then(|name| rt.peers.named(name)?);
+    match spec.job.client() {
+        None if spec.depth == 0 => Some(rt.me),
+        // The node that it names may live. No other node will do, as they may all be cut off together.
+        Some(client) if pin.is_some_and(|it| it != rt.me && !rt.peers.live[&it].is_draining) => Some(client),
+        _ => nearest_other_owner(rt, ticket),
+    }
 }
 
 /// The owner of the attempt, or of its nearest ancestor that came from elsewhere.

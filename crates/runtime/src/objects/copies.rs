@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 
 use super::values::{self, Waiter};
 use crate::timers::Alarm;
-use crate::{Host, Runtime, blobs, executor};
+use crate::{Host, Runtime, blobs, executor, owner};
 
 /// A smaller value takes little more memory than its record does.
 const COUNTED_BYTES: usize = 512;
@@ -30,7 +30,8 @@ const CATCH_UP_BYTES: usize = 4 * PIECE_BYTES;
 pub const BACKLOG_BYTES: usize = 4 << 20;
 pub const SEND_EVERY: Duration = Duration::from_millis(1);
 const CHILDREN: usize = 2;
-/// A node that waits for pieces tells its children so this often. So only a lost node's own children stall.
+/// A node that waits for pieces, or for room to send them, tells its children so this often.
+/// So only a lost node's own children stall.
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// After this long with no piece, a node asks the source for help.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -78,6 +79,15 @@ pub struct Copies {
     /// By source too, as code can be on its way from several.
     incoming: FxHashMap<(CopyId, PeerId), Incoming>,
     outgoing: Vec<Outgoing>,
+}
+
+impl<A: crate::Records> super::Objects<A> {
+    pub fn is_being_copied(&self, id: ObjectId) -> bool {
+        self.copies
+            .whole
+            .get(&CopyId::Value(id))
+            .is_some_and(|copy| copy.holders.values().any(Option::is_some))
+    }
 }
 
 impl Copies {
@@ -146,6 +156,7 @@ pub(super) fn serve_copy(
         return false;
     }
     add_to_tree(rt, to, CopyId::Value(object), || bytes.clone());
+    owner::note_transfer(rt, object, bytes.len());
     true
 }
 
@@ -320,7 +331,8 @@ fn take_piece(rt: &mut Runtime<impl Host>, from: PeerId, label: Label, offset: u
         return;
     }
     incoming.total = total;
-    match incoming.add(piece) {
+    let Some(incoming) = rt.objects.copies.incoming.get_mut(&(id, source)) else { return };
+    match incoming.add(piece, |child| rt.host.backlog(child) < BACKLOG_BYTES) {
         Ok(parts) => {
             parts.into_iter().for_each(|(child, offset, part)| send_piece(rt, child, label, offset, part))
         }
@@ -344,7 +356,13 @@ fn take_piece(rt: &mut Runtime<impl Host>, from: PeerId, label: Label, offset: u
 
 impl Incoming {
     /// Gives what each child is to be sent now, with its offset.
-    fn add(&mut self, piece: Bytes) -> io::Result<Vec<(PeerId, usize, Bytes)>> {
+    ///
+    /// Pieces can come from many sources faster than one child takes them, and its tasks use the same channel.
+    fn add(
+        &mut self,
+        piece: Bytes,
+        has_room: impl Fn(PeerId) -> bool,
+    ) -> io::Result<Vec<(PeerId, usize, Bytes)>> {
         let (start, total) = (self.bytes.len(), self.total as usize);
         self.bytes.append(&piece, total..total + 1)?;
         let next_for = |(child, sent): &mut (PeerId, usize)| {
@@ -352,7 +370,7 @@ impl Incoming {
             let part = if *sent == start { piece.clone() } else { self.bytes.copy(*sent..end)? };
             Ok((*child, std::mem::replace(sent, *sent + part.len()), part))
         };
-        self.children.iter_mut().map(next_for).collect()
+        self.children.iter_mut().filter(|(child, _)| has_room(*child)).map(next_for).collect()
     }
 }
 
@@ -477,7 +495,11 @@ pub fn check_copies(rt: &mut Runtime<impl Host>) {
             tell_holder(rt, source, CopyMessage::Stalled { id, node: rt.me });
         }
     }
-    if !(rt.objects.copies.whole.is_empty() && rt.objects.copies.incoming.is_empty()) {
+    for (to, label) in Vec::from_iter(rt.objects.copies.outgoing.iter().map(|it| (it.to, it.label))) {
+        send_piece(rt, to, label, 0, Bytes::new());
+    }
+    let Copies { whole, incoming, outgoing, .. } = &rt.objects.copies;
+    if !(whole.is_empty() && incoming.is_empty() && outgoing.is_empty()) {
         rt.timers.set(Alarm::Copies, now + CHECK_EVERY);
     }
 }

@@ -118,11 +118,16 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
     let (options, client) = (&owned.spec.call.options, owned.spec.call.options.tenant.client);
     let fits = |slots: u32| u64::from(slots) * 1000 >= options.milli_cpus.into();
     let cpus = f64::from(options.milli_cpus) / 1000.0;
+    let is_saved = owned.spec.job.client().is_none();
     if let Some(name) = &options.node {
         match rt.peers.named(name) {
             // A saved job's earlier owner knew the name, which the cluster has since forgotten.
             None if owned.attempt > 1 => {}
             None => return Choice::Impossible(format!("the cluster has no node named {name:?}")),
+            // It may be this node that is cut off. A saved job cannot end without the voters, so it awaits their word.
+            Some(Some(node)) if rt.peers.live[&node].is_out_of_reach && is_saved && !rt.host.has_lease() => {
+                return Choice::Later;
+            }
             Some(Some(node)) if !rt.peers.live[&node].keeps_pinned_tasks() => {}
             Some(Some(node)) if fits(rt.peers.live[&node].slots) => return Choice::Node(node),
             Some(Some(_)) => {
@@ -194,7 +199,6 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
         )
     };
     // A saved job's refusal is stored for good, and its owner may have started after the node that it needs had gone.
-    let is_saved = owned.spec.job.client().is_none();
     // Earlier releases did not store the size of a node that drained.
     let may_fit = |slots| fits(slots) || is_saved && slots == 0;
     let mut away = rt.peers.lately_lost(rt.now).filter(|it| may_fit(it.slots));

@@ -11,6 +11,7 @@ mod large_arguments;
 mod large_results;
 mod placement;
 mod rushes;
+mod slow_start;
 mod tasks;
 mod unfit;
 
@@ -36,6 +37,7 @@ pub use self::invariants::assert_invariants;
 pub use self::large_arguments::{LARGE_BYTES, send_arguments};
 pub use self::large_results::{Cargo, drop_download_from, expect_pieces, take_piece};
 pub use self::placement::{place_for_the_last_time, place_tasks};
+pub use self::slow_start::{note_transfer, refill_window};
 pub use self::tasks::{
     AttemptEnd, Owned, OwnedMut, OwnedState, allow_start, argument_ready, await_arguments,
     await_other_arguments, cancelled, change_launcher, fail, inherit_options, judge_lost_ref, launch,
@@ -56,6 +58,7 @@ pub struct Owner<A: Records> {
     backlog: backlog::Backlog,
     backups: backups::Backups,
     rushes: rushes::Rushes,
+    slow_start: slow_start::SlowStart,
     unfit: unfit::Unfit,
     uploads: Vec<large_arguments::Upload>,
     downloads: FxHashMap<PeerId, large_results::Download>,
@@ -75,7 +78,7 @@ impl<A: Records> Owner<A> {
 
     /// How many tasks wait for a node with room.
     pub fn unsent(&self) -> usize {
-        self.backlog.len()
+        self.backlog.len() + self.slow_start.waiting()
     }
 
     /// Has the task placed in this turn, if it is ready by then.

@@ -5,7 +5,7 @@ use hopstep_protocol::{Failure, Outcome, PeerId, TaskId};
 use rand::RngExt;
 
 use super::choice::{Choice, JOIN_PATIENCE};
-use super::{Owned, OwnedState, backups, choice, deadlines, large_arguments, tasks};
+use super::{Owned, OwnedState, backups, choice, deadlines, large_arguments, slow_start, tasks};
 use crate::agent::DebugTask;
 use crate::cluster::balance::{FULL, IDLE_BUT_SLOW};
 use crate::cluster::{balance, outbox, vacancies};
@@ -57,7 +57,7 @@ fn place_queue(rt: &mut Runtime<impl Host>, client: u64, queue: &mut DepthQueue<
     while let Some(task) = queue.peek() {
         if let Some(owned) = rt.owner.tasks.get(&task).filter(|owned| owned.state == OwnedState::Ready) {
             // It may have been marked, or sent and lost, since it joined the queue. The agent unblocks it again.
-            if owned.debug.is_touched() && agent::withholds(rt, task) {
+            if owned.debug.is_touched() && agent::withholds(rt, task) || slow_start::holds_back(rt, task) {
                 queue.pop();
                 continue;
             }
@@ -191,10 +191,11 @@ fn least_loaded(
     }
     let offset = rt.random.random_range(1..rt.peers.near.max(2));
     let (near, far) = rt.peers.neighbours.split_at(rt.peers.near);
-    let best = |peers: &[PeerId]| {
-        let open = peers.iter().filter(|peer| balance::has_room(rt, **peer, client, depth));
+    let best_of = |peers: &[PeerId], are_far: bool| {
+        let open = peers.iter().filter(|peer| is_open(rt, **peer, client, depth, are_far));
         open.map(|peer| (balance::pressure(rt, *peer, client), *peer)).min_by_key(|(pressure, _)| *pressure)
     };
+    let best = |peers: &[PeerId]| best_of(peers, false);
     let (there, node) = if far.is_empty() {
         // Two different ones, or a node that has fallen silent would now and then have no rival.
         let other = rt.owner.turn + offset;
@@ -204,10 +205,15 @@ fn least_loaded(
         of_two.filter(is_sound).or_else(|| best(near))?
     } else {
         // Of equals the first wins, so in a large cluster work keeps to the nodes that are warm for it.
-        best(near).into_iter().chain(best(far).map(|(pressure, node)| (pressure + FAR_COST, node))).min()?
+        let far = best_of(far, true).map(|(pressure, node)| (pressure + FAR_COST, node));
+        best(near).into_iter().chain(far).min()?
     };
     let worth_the_trip = there < FULL || there * 2 < here;
     Some(if stays && !worth_the_trip { rt.me } else { node })
+}
+
+fn is_open(rt: &Runtime<impl Host>, peer: PeerId, client: u64, depth: u32, is_far: bool) -> bool {
+    balance::has_room(rt, peer, client, depth) && (!is_far || balance::can_warm_up(rt, peer, client))
 }
 
 /// The neighbour with the least pressure, counting what a packet to it would cost.
@@ -229,7 +235,7 @@ fn cheapest(
         _ if rank < rt.peers.near => 2 * PACKET_COST,
         _ => 2 * PACKET_COST + FAR_COST,
     };
-    let open = in_turn.filter(|(_, peer)| balance::has_room(rt, *peer, client, depth));
+    let open = in_turn.filter(|&(rank, peer)| is_open(rt, peer, client, depth, rank >= rt.peers.near));
     open.min_by_key(|&(rank, peer)| balance::pressure(rt, peer, client) + cost(rank, peer))
         .map(|(_, peer)| peer)
 }

@@ -120,6 +120,13 @@ impl<A: Records> Saved<A> {
             && self.running.is_empty()
     }
 
+    /// Each attempt that waits for the voters to save a job.
+    pub fn submits(&self) -> impl Iterator<Item = (Ticket, JobId)> + '_ {
+        self.submitting
+            .iter()
+            .flat_map(|(job, it)| it.submitters.iter().map(|submitter| (submitter.by, *job)))
+    }
+
     pub fn note_timeout(&mut self, objects: &[ObjectId]) {
         if !self.unmissed.is_empty() {
             objects.iter().for_each(|id| _ = self.unmissed.remove(id));

@@ -34,7 +34,8 @@ pub fn fork_worker(rt: &mut Runtime<impl Host>, lane: LaneId, profile: Profile) 
     rt.workers.started += 1;
     let id = WorkerId(WorkerId::CLIENT.0 + rt.workers.started);
     let code = rt.blobs.get(profile.code).cloned();
-    rt.host.start_worker(id, &profile, code.as_ref().map(|code| Needs::of(&code.bytes)).unwrap_or_default());
+    let needs = code.as_ref().map(|code| Needs::of(&code.bytes)).unwrap_or_default();
+    rt.host.start_worker(id, lane.session(), &profile, needs);
     if let Some(code) = code {
         let (node, mint) = (rt.name.clone(), Mint::new(rt.me, id));
         rt.host.tell(id, ToWorker::Setup { node, mint, code, profile: profile.clone() });

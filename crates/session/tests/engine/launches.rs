@@ -700,3 +700,48 @@ fn a_task_does_not_stop_beside_a_copy_whose_parent_ended_during_the_sweep() {
     tell(&mut bench, &own, LaunchNotice::Found(rival));
     assert!(!is_shown(&mut bench, &[parent, own]));
 }
+
+#[test]
+fn the_work_of_a_promised_orphan_counts_beside_a_sibling_of_the_same_function() {
+    for is_sibling_first in [false, true] {
+        let (mut bench, chain) = orphaned(&[1], at_turn(1));
+        tell(&mut bench, &chain[0], LaunchNotice::Over(chain[0].at.ticket));
+        for is_sibling in [is_sibling_first, !is_sibling_first] {
+            let is_sibling = u32::from(is_sibling);
+            ask(&mut bench, &chain[..2], at_turn(1 + is_sibling), key(&[is_sibling]));
+        }
+        assert!(cleared(&mut bench).iter().any(|(_, adopts)| *adopts == Some(chain[1].at)));
+        let below = [chain[0].clone(), chain[1].clone(), Who { depth: 2, ..who(4, N1) }];
+        let launch = ask_as(&mut bench, &below, key(&[]));
+        assert_eq!(cleared(&mut bench), [(launch, None)]);
+        assert!(is_shown(&mut bench, &below));
+        tell(&mut bench, &chain[1], LaunchNotice::Adopted(chain[1].at.ticket));
+        assert_eq!(cleared(&mut bench).len(), usize::from(!is_sibling_first));
+    }
+}
+
+#[test]
+fn what_a_raise_has_left_running_repeats_an_orphans_call_only_once_that_has_ended() {
+    for is_adopted in [false, true] {
+        let (mut bench, chain) = orphaned(&[1], at_turn(1));
+        let ticket = chain[2].at.ticket;
+        bench.tell(N3, Notice::Resumed(StopId { ticket, serial: 1 }));
+        bench.pass(10 * SECOND);
+        let top = Who { task: chain[0].task, attempt: 2, ..again(&chain[0], 100) };
+        let parent = again(&chain[1], 100);
+        bench.tell(N1, failed(&parent, Fate::Raised));
+        let leftover = ask_as(&mut bench, &[top.clone(), parent.clone(), again(&chain[2], 100)], key(&[1]));
+        assert_eq!(cleared(&mut bench), []);
+        if is_adopted {
+            let parent = Who { task: parent.task, attempt: 2, ..again(&chain[1], 200) };
+            let adopter = ask_as(&mut bench, &[top, parent, again(&chain[2], 200)], key(&[1]));
+            tell(&mut bench, &chain[2], LaunchNotice::Adopted(ticket));
+            assert_eq!(cleared(&mut bench), [(adopter, Some(chain[2].at))]);
+            tell(&mut bench, &chain[2], LaunchNotice::Ended(ticket));
+        } else {
+            let ended = LaunchNotice::OrphanKey { ticket, version: 2, key: key(&[1]), is_running: false };
+            tell(&mut bench, &chain[2], ended);
+        }
+        assert_eq!(cleared(&mut bench), [(leftover, None)]);
+    }
+}

@@ -191,6 +191,10 @@ fn age_after_a_stall(is_seen_to_sleep: bool) -> f64 {
 /// Ends the attempt, and gives the seconds that an adopter would be charged for it.
 fn final_age(scene: &mut Scene, worker: WorkerId, ticket: Ticket) -> f64 {
     scene.returns(worker, ticket);
+    reported_age(scene)
+}
+
+fn reported_age(scene: &mut Scene) -> f64 {
     let ages = scene.debug_messages().filter_map(|it| match it {
         Debug::Agent(AgentMessage::Hold { lag, .. }) => Some(lag.age.0 as f64 / 1e9),
         _ => None,
@@ -209,6 +213,47 @@ fn the_work_before_a_stall_is_not_taken_for_part_of_it() {
 fn a_stall_is_still_taken_out_of_a_wait_that_the_worker_cannot_see() {
     assert!(age_after_a_stall(true) > 2.9);
     assert!(age_after_a_stall(false) < 2.9);
+}
+
+/// The seconds that an adopter is charged for a task that has spent 20 s on a job that it submits, and still waits.
+fn age_after_asking_the_voters(is_saved: bool, has_lease: bool) -> f64 {
+    let (mut scene, worker, by, _) = start();
+    let job = JobId::saved(b"key");
+    let hear_pace = |scene: &mut Scene, pace: Pace| {
+        let (lag, lost, setback, is_taken_over, trail) = Default::default();
+        let lag = Some(History { lag, lost, saved_job: Some(job), setback, is_taken_over, trail });
+        hear(scene, OTHER, AgentMessage::Pace { object: job.result(), pace: pace.into(), lag });
+    };
+    begin_late(&mut scene, by, 0);
+    let launch = Launch { by, call: call(job.0), debug: None };
+    scene.worker_says(worker, FromWorker::Submit { request: 1, launch });
+    if is_saved {
+        scene.node.on_member(&Member { name: "other".into(), peer: OTHER, ..the_node() });
+        scene.node.on_job_status(job, JobStatus::Running { owner: OTHER });
+        scene.worker_says(worker, FromWorker::OpenJob(job));
+        let objects = vec![job.result()];
+        let waiting = Waiting { by, request: 2, objects, timeout: None, aside: false, marking: true };
+        scene.worker_says(worker, FromWorker::Get(waiting));
+        scene.node.on_job_status(job, JobStatus::Running { owner: OTHER });
+        // By then it has asked the job's owner.
+        run_until(&mut scene, SECOND / 5);
+        hear_pace(&mut scene, Pace::Normal);
+    }
+    scene.node.host.has_lease = has_lease;
+    run_until(&mut scene, 20 * SECOND);
+    match is_saved {
+        true => hear_pace(&mut scene, Pace::Paused),
+        false => scene.returns(worker, by),
+    }
+    reported_age(&mut scene)
+}
+
+#[test]
+fn an_outage_is_no_part_of_an_age_though_the_wait_is_still_open() {
+    for is_saved in [false, true] {
+        let ages = [false, true].map(|has_lease| age_after_asking_the_voters(is_saved, has_lease));
+        assert!(ages[0] <= 1.0 && ages[1] > 19.0, "{is_saved}: {ages:?}");
+    }
 }
 
 #[test]

@@ -44,6 +44,8 @@ struct Launch {
     key: Option<CallKey>,
     /// The user has heard that it waits for a relative.
     is_reported: bool,
+    /// Its owner has heard that it waits for a pause.
+    awaits_pause: bool,
 }
 
 /// An orphan that a launch may stand for.
@@ -87,8 +89,17 @@ impl Engine {
                 for retried in self.retries.fates.note_retries(&question.chain) {
                     self.enter_orphans_below(retried, false);
                 }
-                let (asked_at, (is_key_due, key, is_reported)) = (self.now, Default::default());
-                let launch = Launch { owner: from, task, question, asked_at, is_key_due, key, is_reported };
+                let (asked_at, (is_key_due, key, is_reported, awaits_pause)) = (self.now, Default::default());
+                let launch = Launch {
+                    owner: from,
+                    task,
+                    question,
+                    asked_at,
+                    is_key_due,
+                    key,
+                    is_reported,
+                    awaits_pause,
+                };
                 self.retries.launches.waiting.push(launch);
             }
             LaunchNotice::LaunchKey(task, key) => {
@@ -237,11 +248,11 @@ impl Engine {
                 return Decision::Abandon;
             }
             Disposition::LeftRunning => {
-                let otherwise = || {
-                    if self.repeats_adopted(&launch.question) { Decision::Wait(None) } else { Decision::Run }
-                };
+                let may_stop =
+                    self.repeats_adopted(&launch.question) || self.repeats_orphan(&launch.question);
+                let otherwise = if may_stop { Decision::Wait(None) } else { Decision::Run };
                 let successor = self.paused_successor(&launch.question);
-                return successor.map_or_else(otherwise, |(stop, until)| Decision::Relative(stop, until));
+                return successor.map_or(otherwise, |(stop, until)| Decision::Relative(stop, until));
             }
             Disposition::Replaced => return Decision::Abandon,
         }
@@ -258,7 +269,7 @@ impl Engine {
         }
         let Some(key) = &launch.key else { return Decision::SendKey };
         candidates.sort_by_key(|it| !self.retries.siblings.is_in_place(&it.chain, &chain));
-        let (mut wait, mut twin) = (None, None);
+        let (mut wait, mut twin, mut promised) = (None, None, None);
         for Candidate { at, orphan, chain: old } in &candidates {
             let Some((version, old_key)) = &orphan.key else { return Decision::Wait(None) };
             // An ancestor that is paused itself is adopted whole, or keeps its twin from coming this far.
@@ -287,6 +298,7 @@ impl Engine {
                     wait = wait.or(Some(Some(values_due)));
                     continue;
                 }
+                _ if orphan.promised.is_some() && orphan.is_running => promised = Some(Decision::Wait(None)),
                 _ => {}
             }
             // Once resumed it may finish, in case the launch was a sibling and its own call is yet to come.
@@ -296,7 +308,7 @@ impl Engine {
                 twin = twin.or(Some(Decision::Twin(*at, until.filter(|until| *until < Duration::MAX))));
             }
         }
-        wait.map(Decision::Wait).or(twin).unwrap_or_else(run)
+        wait.map(Decision::Wait).or(twin).or(promised).unwrap_or_else(run)
     }
 
     fn is_kept_whole(&self, at: AttemptAt, in_hand: &InHand) -> bool {
@@ -329,6 +341,11 @@ impl Engine {
     fn act_on(&mut self, launch: &mut Launch, decision: Decision, in_hand: &InHand) -> Option<Clearance> {
         let (task, report_at) = (launch.task, launch.asked_at + REPORT_TWIN_AFTER);
         let what = format!("keeps task {task} waiting, which a retried caller has launched");
+        let is_sure = matches!(decision, Decision::Relative(_, None))
+            || matches!(decision, Decision::Twin(_, None)) && self.now >= report_at;
+        if is_sure && !std::mem::replace(&mut launch.awaits_pause, true) {
+            self.tell_launch(launch.owner, LaunchCommand::AwaitsPause(task));
+        }
         match decision {
             Decision::Run => return Some(self.let_run(launch)),
             Decision::Adopt(at, version, renames) => {

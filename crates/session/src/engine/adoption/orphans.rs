@@ -4,6 +4,7 @@
 //! - A stop below a replaced attempt is shown only if an orphan between them can still be adopted. Any other is ended,
 //!   and no attempt above it is adopted after that. So no breakpoint is passed in work that counts.
 //! - A launch that may be an orphan's twin runs only while that is not in hand, and no stop in it is shown after that.
+//! - A promised orphan may have been adopted already. So its work counts, and its twins wait, until its node answers.
 //! - A result is used once: an adoption takes the orphans below out of the table, and closes those above.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -110,7 +111,7 @@ impl Engine {
         };
         let is_open = |who: &&Who| {
             fates.of(who).is_none_or(Fate::may_run)
-                && orphans.get(&who.at).is_some_and(|it| !it.is_superseded)
+                && orphans.get(&who.at).is_some_and(|it| !it.is_superseded || it.promised.is_some())
         };
         if chain[failed..].iter().any(is_open) {
             Disposition::Counts

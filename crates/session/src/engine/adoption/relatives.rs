@@ -58,6 +58,20 @@ impl Engine {
         })
     }
 
+    /// The same, for an orphan of another attempt that is still running, and so may yet be adopted.
+    pub(crate) fn repeats_orphan(&self, question: &Question) -> bool {
+        let Retries { fates, siblings, orphans, .. } = &self.retries;
+        let own = fates.chain(&question.chain);
+        let mut running = orphans.all.iter().filter(|(_, it)| it.is_running && it.stop.job == question.job);
+        running.any(|(at, orphan)| {
+            let other = orphan.chain(*at, fates);
+            let is_alike = |(a, b): (&&Who, &&Who)| (a.depth, &a.function) == (b.depth, &b.function);
+            own.last().zip(other.last()).is_some_and(is_alike)
+                && (fates.is_retry_of(&other, &own) || fates.is_retry_of(&own, &other))
+                && !(siblings.are_apart(&other, &own) || siblings.are_apart(&own, &other))
+        })
+    }
+
     /// The launch cannot adopt the stop's task, as one of them is replaced work or has ancestors that nobody knows.
     fn may_repeat(&self, stop: &Stop, question: &Question) -> bool {
         let (fates, own) = (&self.retries.fates, &stop.raw.who);
