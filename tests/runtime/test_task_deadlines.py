@@ -193,6 +193,25 @@ def test_a_returned_refs_deadline_passes_while_its_node_is_silent(make_cluster, 
     cluster.thaw("n0")
 
 
+def test_the_loss_of_a_late_tasks_node_interrupts_nothing_below_it(make_cluster, tmp_path):
+    @hopstep.remote(node="n1", deadline=AMPLE)
+    def request():
+        leaf = gated.options(node="n2")
+        launch = hopstep.remote(node="n2")(lambda: leaf.remote(tmp_path, "gate") and None)
+        hopstep.get(launch.remote())
+        time.sleep(600)
+
+    cluster = make_cluster(3, 2, node="n0")
+    assert_late(request.remote())
+    cluster.kill("n1")
+    eventually(lambda: "n1" not in hopstep.nodes(), PATIENCE)
+    # This follows any cancel to the node.
+    hopstep.get(noted.options(node="n2").remote(tmp_path, "after"), timeout=PATIENCE)
+    note(tmp_path / "gate")
+    eventually(lambda: lines(tmp_path / "ended") or lines(tmp_path / "interrupted"), PATIENCE)
+    assert not lines(tmp_path / "interrupted")
+
+
 def test_a_deadline_ends_retries(cluster):
     @hopstep.remote(deadline=1, max_retries=-1, retry_exceptions=True)
     def flaky():
