@@ -14,11 +14,12 @@ from collections.abc import Iterator
 from typing import Any
 
 from hopstep import _core
-from hopstep._files import appending, marks, writers
+from hopstep._files import appending, marks, versions, writers
 
 # Each file that is listed makes the next launch of each function pickle it again.
 _MOST_OF_A_FUNCTION = 8
 _MOST_FILES = 1024
+_MOST_NAMED = 16
 
 # Each launch flushes these.
 shared: list[weakref.ref[Any]] = []
@@ -30,11 +31,16 @@ _listed: set[tuple[str, tuple[int, ...]]] = set()
 _files: dict[int, tuple[int, list[int]]] = {}
 _unlisted: set[int] = set()
 _began_ns = 0
+# From hopstep's import to the first launch, and the paths that the program wrote in that time.
+_start = range(0)
+_early_paths: set[str] = set()
+_natively_made: set[str] = set()
 
 
 def begin() -> None:
     """As hopstep is imported. Nothing has watched the imports that came before."""
-    global _began_ns
+    global _began_ns, _start
+    _start = range(versions.now_ns(), 1 << 63)
     with open("/proc/self/stat", "rb") as status:
         ticks = int(status.read().rpartition(b")")[2].split()[19])
     booted_ns = time.time_ns() - time.clock_gettime_ns(time.CLOCK_BOOTTIME)
@@ -60,6 +66,7 @@ def note(file: Any, is_emptied: bool) -> None:
     is_shared = any(map(writers.is_import, frames)) or writers.calling_package() == "logging"
     if not is_shared and (path, functions) in _listed:
         return
+    _note_maker(path)
     paths = _paths_of[functions]
     most = _MOST_FILES if is_shared else _MOST_OF_A_FUNCTION * (len(_files) < _MOST_FILES)
     if path in paths or len(paths) < most:
@@ -72,8 +79,19 @@ def note(file: Any, is_emptied: bool) -> None:
     _core.settle_files_soon()
 
 
+def _note_maker(path: str) -> None:
+    if path in _early_paths or len(_early_paths) >= _MOST_FILES:
+        return
+    if len(_natively_made) < _MOST_NAMED and (found := versions.stamp(path)) and found[0] in _start:
+        _natively_made.add(path)
+    if versions.now_ns() in _start:
+        _early_paths.add(path)
+
+
 def describe() -> bytes:
     """Before a launch that follows a `note`, an import or a seek. It is a `Written`, or empty."""
+    global _start
+    _start = range(_start.start, min(_start.stop, time.time_ns()))
     to_share = set()
     for entry in list(_new):
         file, functions, is_shared = entry
@@ -93,7 +111,13 @@ def describe() -> bytes:
         return b""
     host = os.uname().nodename
     written = writers.Written(
-        host, _began_ns, _files, unlisted, imported if shared else [], os.getpid()
+        host,
+        _began_ns,
+        _files,
+        unlisted,
+        imported if shared else [],
+        os.getpid(),
+        (*sorted(_natively_made),),
     )
     # Later versions' bytes depend on counts of references.
     return marshal.dumps(tuple(written), 2)

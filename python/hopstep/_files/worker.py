@@ -21,7 +21,17 @@ from typing import Any, Literal, NamedTuple
 
 from hopstep import _core
 from hopstep._context import RuntimeContext
-from hopstep._files import appending, leaving, marks, news, rollovers, updating, versions, writers
+from hopstep._files import (
+    appending,
+    leaving,
+    marks,
+    news,
+    rivals,
+    rollovers,
+    updating,
+    versions,
+    writers,
+)
 from hopstep.exceptions import StateError
 
 _REPEATED = (
@@ -62,6 +72,7 @@ class _First(NamedTuple):
     file: "weakref.ref[Any]"
     task: str | None
     is_log: bool
+    rival: rivals.Rival | None
 
 
 plain_open = io.open
@@ -91,6 +102,7 @@ def spare(new: writers.Written) -> None:
     _written = new._replace(
         unlisted=list({*new.unlisted, *_written.unlisted}),
         imported=list({*new.imported, *_written.imported}),
+        natively_made=tuple({*new.natively_made, *_written.natively_made}),
     )
     _all_writers.update(new.unlisted, *(known for _, known in new.files.values()))
     versions.begin(new.began_ns)
@@ -302,6 +314,10 @@ def _open_first(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     is_log, is_made = writers.calling_package() == "logging", marks.is_anothers(path, mark)
     if is_made and not is_log and os.path.getsize(path):
         raise marks.error(path)
+    is_buffered = (args[0] if args else options.get("buffering")) != 0
+    may_race = is_buffered and not is_log and "+" not in mode and _is_set_up(frames[0].f_code)
+    if may_race and versions.is_recent(_real(path)) and rivals.is_being_written(path):
+        options["opener"] = _open_unemptied
     note_if_new(file, is_emptied=not (is_made and is_log))
     opened = plain_open(
         file, mode.replace("w", "a") if is_made and is_log else mode, *args, **options
@@ -314,7 +330,8 @@ def _open_first(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     if len(_firsts) >= _MOST_REMEMBERED:
         _firsts.clear()
     task = RuntimeContext().get_task_id()
-    _firsts[path] = _First(path, mark, frames[0].f_code, weakref.ref(opened), task, is_log)
+    rival = rivals.Rival(raw, bool(options.get("opener"))) if may_race else None
+    _firsts[path] = _First(path, mark, frames[0].f_code, weakref.ref(opened), task, is_log, rival)
     _unsettled.append(_firsts[path])
     _core.settle_files_soon()
     return opened
@@ -341,6 +358,10 @@ def _settle_firsts(has_returned: bool) -> None:
         elif first.task not in (task, None):
             _unsettled.append(first)
             _core.settle_files_soon()
+        elif first.rival and first.rival.give_up():
+            refuse(marks.error(first.path))
+        elif first.rival and first.rival.is_second:
+            appending.share(raw, is_at_end=True)
         elif has_returned and not first.is_log:
             is_raced = marks.is_anothers(first.path, first.mark)
             marks.put(first.path, first.mark)
@@ -427,13 +448,27 @@ def importing(name: str) -> Iterator[None]:
     is_outermost = not is_importing()
     _this_thread.is_importing = True
     try:
-        with news.importing(name, is_outermost), _standing_in(name):
+        with news.importing(name, is_outermost), _standing_in(name), _checking_sizes(name):
             yield
     finally:
         _this_thread.is_importing = not is_outermost
         # A library may have turned it into an error of its own, or the module have caught it.
         if refusal := vars(_this_thread).pop("refusal", None):
             raise refusal
+
+
+@contextlib.contextmanager
+def _checking_sizes(name: str) -> Iterator[None]:
+    """Native code and subprocesses cannot be stopped, but the loss need not be silent."""
+    is_near = _written.host == os.uname().nodename
+    before = {it: versions.stamp(it) for it in _written.natively_made if is_near}
+    yield
+    for path, old in before.items():
+        if old and (new := versions.stamp(path)) and new[2] == old[2] and new[1] < old[1]:
+            raise StateError(
+                f"{path} has lost rows of the client's while a worker imported {name}, as each "
+                "worker does. Make that file in a function which only the client calls"
+            )
 
 
 def is_importing() -> bool:

@@ -12,7 +12,7 @@ _NOT_THE_PROGRAMS = os.path.dirname(os.__file__) + os.sep, HOPSTEP, "<frozen "
 
 
 class Written(NamedTuple):
-    """Paths and functions are given by their keys, so no name leaves the client."""
+    """Paths and functions are given by their keys, which are short and give no name away."""
 
     host: str
     began_ns: int
@@ -24,6 +24,8 @@ class Written(NamedTuple):
     imported: list[int]
     # On its machine, this shows the files that it has opened since the launch.
     pid: int = 0
+    # The few that native code or a subprocess had made before the first launch, by name.
+    natively_made: tuple[str, ...] = ()
 
 
 def key(text: str) -> int:

@@ -1,0 +1,155 @@
+"""Open bugs: what a worker sets up for itself loses rows, or finds another variable."""
+
+import pytest
+from open_bugs import expect, known
+
+from support import run_script
+
+HEAD = "import atexit, functools, logging, os, sqlite3, threading\nPATH = __file__ + '.out'\n"
+CALL = """
+import os, time, hopstep, m
+def call(function, meanwhile=int):
+    def task():
+        def wait():
+            while not os.path.exists(m.PATH + '.go'): time.sleep(0.01)
+        function(), m.threading.Thread(target=wait).start()
+        return os.getpid()
+    try: pid = hopstep.get(hopstep.remote(max_calls=1)(task).remote())
+    except hopstep.exceptions.StateError: return meanwhile()
+    meanwhile(), os.makedirs(m.PATH + '.go', exist_ok=True)
+    while os.path.exists(f'/proc/{pid}'): time.sleep(0.01)
+"""
+
+
+@pytest.fixture
+def run(shared_cluster, write_script):
+    def run(module, script):
+        write_script(HEAD + module, "m.py")
+        return run_script(write_script(CALL + script), cluster=shared_cluster)
+
+    return run
+
+
+@known("the file is marked by an extended attribute")
+def test_a_second_workers_set_up_leaves_the_first_ones_rows_on_any_file_system(run):
+    module = """
+def refuse(*_): raise OSError(95, "Operation not supported")
+os.getxattr = os.setxattr = refuse
+@functools.cache
+def file(): return open(PATH, "w", buffering=1)
+"""
+    script = "for row in 'ab': call(lambda: print(row, file=m.file()))\n"
+    expect(run(module, script + "print('a' in open(m.PATH).read())").stdout, "True\n")
+
+
+@known("a set-up repeats its effects in each worker")
+def test_a_set_up_that_the_client_has_run_appends_only_once(run):
+    module = "@functools.cache\ndef begin():\n    with open(PATH, 'a') as it: it.write('head')"
+    script = "m.begin()\ncall(lambda: m.begin())\nprint(open(m.PATH).read())"
+    expect(run(module, script).stdout, "head\n")
+
+
+@known("a seek is taken to be meant, though the worker's import may have noted the place")
+def test_a_task_that_seeks_to_where_its_import_left_off_leaves_the_clients_rows(run):
+    module = """
+open(PATH, 'a').close()
+OUT = open(PATH, 'r+b', 0)
+def add(row): OUT.seek(OUT.tell()), OUT.write(row)
+"""
+    script = "m.add(b'a')\ncall(lambda: m.add(b'b'))\nprint('a' in open(m.PATH).read())"
+    expect(run(module, script).stdout, "True\n")
+
+
+@known("once tasks have changed a module's data, a handler's statements may be saving that")
+def test_an_exit_handlers_statement_leaves_the_clients_rows(run):
+    module = """
+CALLS = []
+def db(): return sqlite3.connect(PATH, isolation_level=None)
+db().execute('create table if not exists t (a)')
+atexit.register(lambda: db().execute('delete from t'))
+"""
+    script = "call(lambda: m.CALLS.append(1), lambda: m.db().execute('insert into t values (1)'))\n"
+    expect(run(module, script + "print(*m.db().execute('select a from t'))").stdout, "(1,)\n")
+
+
+@known("a record whose filter cannot run in the worker is printed")
+def test_a_record_is_not_printed_past_a_filter_that_has_no_pickle(run):
+    script = "m.logging.basicConfig(filename=m.PATH)\n"
+    script += "m.logging.root.addFilter(lambda it, lock=m.threading.Lock(): False)\n"
+    expect("4111" in run("", script + "call(lambda: m.logging.error('4111'))").stderr, False)
+
+
+SLOW_FLUSH = """
+import atexit, os, pathlib, sys, time, hopstep
+@hopstep.remote(max_calls=1)
+def add(rows):
+    def flush():
+        table = b"x" * (600 << 20)
+        time.sleep(8)
+        rows.touch()
+    atexit.register(flush)
+    return os.getpid()
+pid = hopstep.get(add.remote(rows := pathlib.Path(__file__ + ".out")))
+while os.path.exists(f"/proc/{pid}"):
+    time.sleep(0.01)
+print(rows.exists())
+"""
+
+
+@known("a node with no memory left gives an exiting process one second", always=False)
+def test_a_slow_exit_handler_ends_though_memory_is_short(make_cluster, write_script):
+    cluster = make_cluster(1, 1, connect=False, memory="400MiB")
+    expect(run_script(write_script(SLOW_FLUSH), cluster=cluster).stdout, "True\n")
+
+
+LATE = "import zoneinfo\nos.environ['PYTHONTZPATH'] = '/late'\n"
+READER = """
+def sees_it():
+    if {has_thread}:
+        threading.Thread(target=threading.Event().wait, daemon=True).start()
+    return "/late" in __import__("zoneinfo").TZPATH
+print(sees_it(), hopstep.get(hopstep.remote(max_calls=1)(sees_it).remote()))
+"""
+
+
+@known("it is hidden only from a worker's one thread, and only if hopstep saw it being set")
+@pytest.mark.parametrize("has_thread", [True, False], ids=["a thread", "before hopstep"])
+def test_a_library_never_sees_a_variable_that_was_set_after_its_import(
+    make_cluster, write_script, has_thread
+):
+    top = f"import hopstep\n{LATE}" if has_thread else f"{LATE}import hopstep\n"
+    script = write_script(f"import os, threading\n{top}{READER.format(has_thread=has_thread)}")
+    expect(run_script(script, cluster=make_cluster(1, 1, connect=False)).stdout, "False False\n")
+
+
+# Its writes are native, as those of a database's driver may be.
+SEEDS = """
+import ctypes, os, hopstep
+PATH = os.path.dirname(__file__) + "/table"
+is_first = hopstep.is_initialized() and not os.path.exists(PATH)
+if is_first:
+    [ctypes.CDLL(None).mkdir((PATH + it).encode(), 0o777) for it in ("", "/first")]
+os.environ["RATES_MODE"] = "road" if is_first else ""
+if is_first:
+    os.makedirs(PATH + "/last")
+import rates
+def rows(): return sorted(os.listdir(PATH))
+"""
+SEEDER = """
+import hopstep, seeds
+hopstep.init(module_state="fresh", preload=["rates"])
+print(hopstep.get(hopstep.remote(seeds.rows).remote()))
+"""
+
+
+@known("a worker gives way at once for a variable, unless Python has told it of an effect")
+def test_a_module_finishes_any_table_before_it_gives_way(
+    make_cluster, write_script, tmp_path, monkeypatch
+):
+    write_script("import os\nMODE = os.environ.get('RATES_MODE')\n", "site-packages/rates.py")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "site-packages"))
+    write_script(SEEDS, "program/seeds.py")
+    done = run_script(
+        write_script(SEEDER, "program/script.py"), cluster=make_cluster(1, 1, connect=False)
+    )
+    expect(done.stdout, "['first', 'last']\n")
