@@ -27,7 +27,7 @@ A file's handler travelled, and most of what stood before it did not. Now, while
 A filter that an import adds would run twice, once as the import's and once as the client's copy, and one that puts a prefix on a message shows that.
 To skip the copy whenever the worker has a filter of that class would drop the script's second `Redact("pin")`. So it is skipped only if the two pickle alike.
 
-A handler that an import makes is made again in the worker, and lacked the filter, level and format that the script had given the client's. It now gets those before its first record.
+A handler that an import makes is made again in the worker, and lacked the filter, level and format that the script had given the client's. It now gets those before its first record. The filters of a handler that prints travel too.
 
 **Tests.** `tests/runtime/test_task_state_logs.py` and `test_task_state_tables.py`.
 

@@ -1,5 +1,8 @@
 """A worker's exit handlers and finalisers destroy nothing that another process has written."""
 
+import os
+import pickle
+
 import pytest
 from state_scripts import runner
 
@@ -48,6 +51,7 @@ STALE = {
     "finalize": "weakref.finalize(load, dump, load())",
     "never closed": "atexit.register(lambda: open(PATH, 'w').write('{}'))",
     "replaced": "atexit.register(lambda: (dump({}, PATH + '~'), os.replace(PATH + '~', PATH)))",
+    "beside a temporary file": SAVES + "tempfile.NamedTemporaryFile(dir=os.path.dirname(PATH))",
     "removed": "atexit.register(os.remove, PATH)",
     "moved": "atexit.register(lambda: pathlib.Path(PATH).rename(PATH + '~'))",
     "descriptor": "atexit.register(os.open, PATH, os.O_WRONLY | os.O_TRUNC)",
@@ -88,6 +92,44 @@ def test_tasks_rows_that_would_replace_the_clients_are_kept_beside_them(end):
 @pytest.mark.parametrize("meanwhile", ["", "m.dump({})"], ids=["untouched", "saved with no rows"])
 def test_tasks_rows_are_saved_where_that_loses_none(end, meanwhile):
     assert end(SAVES + ADDS, meanwhile) == "{'task': 2}"
+
+
+PICKLES = """
+import pickle
+def load(): return pickle.load(open(PATH, 'rb')) if os.path.exists(PATH) else {}
+def dump(rows):
+    with open(PATH + '~', 'wb') as file: pickle.dump(rows, file)
+    os.replace(PATH + '~', PATH)
+"""
+
+
+@pytest.mark.parametrize("old", [{}, {"old": 1}], ids=["first run", "later run"])
+def test_tasks_rows_replace_a_file_that_the_client_has_saved_unchanged(end, tmp_path, old):
+    if old:
+        (tmp_path / "m.py.out").write_bytes(pickle.dumps(old))
+    assert end(PICKLES + SAVES + ADDS, "m.dump(m.ROWS)") == str(old | {"task": 2})
+
+
+# Another process saves just after the worker has looked at the file.
+RACED = """
+from hopstep._files import leaving
+@atexit.register
+def save(look=leaving.is_anothers):
+    def raced(path):
+        leaving.is_anothers = look
+        return [look(path), os.system(f'echo [1] > {PATH}.new; mv {PATH}.new {PATH}')][0]
+    dump({}, PATH + '~')
+    leaving.is_anothers = raced
+    os.replace(PATH + '~', PATH)
+"""
+
+
+@pytest.mark.parametrize("is_there", [False, True])
+def test_a_handlers_rename_leaves_a_file_that_came_after_the_check(end, tmp_path, is_there):
+    if is_there:
+        (tmp_path / "m.py.out").write_text("{}")
+        os.utime(tmp_path / "m.py.out", (0, 0))
+    assert end(RACED, "") == "[1]"
 
 
 def test_a_handler_that_reads_the_file_again_saves_it(end):

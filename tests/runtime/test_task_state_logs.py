@@ -25,6 +25,8 @@ KEEPS = {
     "disabled": "m.log.disabled = True",
     "handler's level": "logging.root.handlers[0].setLevel('ERROR')",
     "handler's filter": "logging.root.handlers[0].addFilter(logging.Filter('late'))",
+    "handler's filter with no pickle": "logging.root.handlers[0]"
+    ".addFilter(lambda it, lock=m.threading.Lock(): False)",
     "handler's format": "logging.root.handlers[0].setFormatter(logging.Formatter('%(name)s'))",
 }
 TO_FILE = "import logging, m\nlogging.basicConfig(filename=m.PATH, level='INFO')\n"
@@ -53,9 +55,10 @@ def test_a_handler_that_an_import_makes_has_the_scripts_changes(check, name):
     check(script, CLEAN, {"m": module + "logging.root.setLevel('INFO')"}, None)
 
 
-def test_a_record_that_a_filter_drops_is_not_printed(check):
+@pytest.mark.parametrize("name", ["filter", "handler's filter"])
+def test_a_record_that_a_filter_drops_is_not_printed(check, name):
     script = "import logging, m\nlogging.basicConfig(stream=sys.stdout, level='INFO')\n"
-    check(script + KEEPS["filter"] + "\ncall(m.add)", "", {"m": HEAD + KEPT}, None)
+    check(script + KEEPS[name] + "\ncall(m.add)", "", {"m": HEAD + KEPT}, None)
 
 
 def test_a_log_that_is_begun_before_hopsteps_import_has_the_tasks_records(check):

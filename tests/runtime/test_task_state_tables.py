@@ -44,6 +44,11 @@ def test_a_worker_does_not_overwrite_the_clients_row(run, at_import, statement, 
     assert run(TRIED + script, "", {"m": module}) == f"{outcome} 50\n"
 
 
+def test_an_import_may_write_the_same_fraction_again(run):
+    module = HEAD + STOCK.format("") + "db().execute('replace into stock values (1, ?)', [1 / 3])"
+    assert run(TRIED + "print(tried(m.count))", "", {"m": module}) == f"{1 / 3}\n"
+
+
 MODEL = """
 from sqlalchemy import Column, Integer, MetaData, Table, create_engine
 Table('t', tables := MetaData(), Column('a', Integer))

@@ -4,6 +4,7 @@
 
 use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int, c_void};
+use std::path::PathBuf;
 use std::sync::Once;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -15,6 +16,7 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyDict, PyInt, PyTuple};
 use pyo3::{ffi, intern};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::errors::StateError;
 use crate::imported;
@@ -194,6 +196,13 @@ pub fn open<'py>(
         }
     }
     of_worker!(py, "plain_open")?.call(args, kwargs)
+}
+
+/// A rename that destroys nothing: the two change places, or else there must be no file at `to`.
+#[pyfunction]
+pub fn move_file(source: PathBuf, to: PathBuf, exchange: bool) -> std::io::Result<()> {
+    let flags = if exchange { RenameFlags::EXCHANGE } else { RenameFlags::NOREPLACE };
+    Ok(renameat_with(CWD, source, CWD, to, flags)?)
 }
 
 /// `None` for what a hook itself does.

@@ -107,7 +107,7 @@ mod _core {
         bundle::{Installed, installed_bundle, watch_imports},
         client::{Connection, disown, init, is_initialized, shutdown},
         definitions::note_definition,
-        files::{open, program_id, settle_files_soon, watch_files},
+        files::{move_file, open, program_id, settle_files_soon, watch_files},
         function::{_function, _with_options, RemoteFunction, WithOptions, remote},
         launch::{Job, job, submit},
         main,

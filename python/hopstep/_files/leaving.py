@@ -8,17 +8,22 @@ import contextlib
 import functools
 import io
 import os
+import re
 import shutil
 import threading
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from hopstep import _core
 from hopstep._files import appending, news, versions
 from hopstep.exceptions import StateError
 
-_LARGEST_COMPARED = 16 << 20
 _MOST_REMEMBERED = 1024
+# The one in `os` may have a wrapper that spares files.
+_remove = os.remove
 _AS_DIGITS = bytes.maketrans(b".-_ ", b"0000")
+# An empty container, in JSON or a pickle.
+_BLANK = re.compile(rb"\s*(\{\}|\[\])?\s*|\x80.[}\]](\x94|q\x00)\.")
 
 
 class Spared(StateError):
@@ -85,21 +90,59 @@ def check_removal(path: str, is_clients: bool) -> None:
 
 
 def check_replacement(path: str, source: str) -> None:
-    if is_anothers(path) and os.path.isfile(source) and not _may_replace(path, source):
-        if not versions.is_recent(source):
-            os.remove(source)
-        raise Spared(path)
+    """Under `passing_over` it does the move itself, as another process may get in before that."""
+    while is_under_way() and os.path.isfile(source):
+        judged = versions.stamp(path)
+        if is_anothers(path) and not _may_replace(path, source):
+            if not versions.is_recent(source):
+                _remove(source)
+            raise Spared(path)
+        if not getattr(_this_thread, "is_passing_over", False) or path == source:
+            return
+        if _replace_version(path, source, judged):
+            versions.note_write(path, is_whole=True)
+            raise Spared(path)
+
+
+def _replace_version(path: str, source: str, judged: versions.Stamp | None) -> bool:
+    """An `OSError` leaves the move to the program's own call."""
+    try:
+        _core.move_file(source, path, exchange=bool(judged))
+    except FileExistsError:
+        if not versions.stamp(path):
+            raise
+        return False
+    if judged and versions.stamp(source) != judged:
+        _core.move_file(source, path, exchange=True)
+        return False
+    if judged:
+        _remove(source)
+    return True
+
+
+@contextlib.contextmanager
+def passing_over(paths: tuple[Any, ...]) -> Iterator[None]:
+    """Around a removal or a move, so that the handler goes on if that is not to be made."""
+    outer = getattr(_this_thread, "is_passing_over", False)
+    _this_thread.is_passing_over = bool(paths) and not any(map(os.path.islink, paths))
+    try:
+        with contextlib.suppress(Spared):
+            yield
+    finally:
+        _this_thread.is_passing_over = outer
 
 
 def _may_replace(path: str, ours: str) -> bool:
     """Only if that adds tasks' rows to all that is there. Otherwise ours is kept beside it."""
     if not (has_data or path in _added_to):
         return False
-    if max(map(os.path.getsize, (path, ours))) <= _LARGEST_COMPARED:
+    if max(map(os.path.getsize, (path, ours))) <= versions.LARGEST_COMPARED:
         with io.FileIO(path) as old, io.FileIO(ours) as new:
             theirs, own = old.readall(), new.readall()
-        if own == theirs or not own or _has_more(own, theirs):
-            return len(own) > len(theirs)
+        if own == theirs or _BLANK.fullmatch(own) or versions.was_loaded(path, own):
+            return False
+        if _BLANK.fullmatch(theirs) or versions.was_loaded(path, theirs) or _has_more(own, theirs):
+            return True
     folder, name = os.path.split(path)
     shutil.copyfile(ours, aside := _private(f"{folder}/.{name}.{os.getpid()}.unsaved"))
     report(f"{Spared(path)}. What it would have saved is in {aside}")

@@ -12,6 +12,7 @@ from types import FunctionType
 
 from hopstep import _core
 from hopstep._core import Shape
+from hopstep._files import versions
 
 _MOST_OBJECTS = 20_000
 _ATOMS = str, int, float, bool, bytes, type(None)
@@ -39,6 +40,7 @@ def importing(name: str, is_outermost: bool) -> Iterator[None]:
         _handlers += atexit._ncallbacks() - before
         if _digests or _may_save():
             _digests.update({it: _digest(it) for it in _imported if it not in _digests})
+            versions.note_contents()
 
 
 def _may_save() -> bool:

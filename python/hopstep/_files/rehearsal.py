@@ -81,6 +81,8 @@ class Rehearsal:
                 )
 
     def _count(self, side: str, *row: object) -> None:
+        # A statement's text has only so many digits of its parameters.
+        row = tuple(float(f"{it:.15g}") if type(it) is float else it for it in row)
         self._balance[row] += 1 if side == "new" else -1
 
     def close(self) -> None:

@@ -16,6 +16,7 @@ from hopstep import _core
 _CLOCK_REALTIME_COARSE = 5
 # One that is not remembered counts as another's, and so is spared.
 _MOST_REMEMBERED = 16384
+LARGEST_COMPARED = 16 << 20
 
 Stamp = tuple[int, int, int]
 
@@ -26,6 +27,8 @@ _read: dict[Any, bool] = {}
 # What this worker has made or replaced, as the task that did so left it. `None` until that ends.
 _written: dict[str, Stamp | None] = {}
 _unstamped: list[str] = []
+# By path: a hash of what an import has read.
+_loaded: dict[str, int] = {}
 
 
 def now_ns() -> int:
@@ -55,6 +58,26 @@ def note_read(file: Any, is_imports: bool) -> None:
         _read.setdefault(os.fspath(file), is_imports)
 
 
+def note_contents() -> None:
+    """After an import, of the data files that it has read."""
+    names = [os.fsdecode(name) for name, is_imports in _read.copy().items() if is_imports]
+    paths = {os.path.realpath(it) for it in names if not it.endswith((".py", ".pyc"))}
+    # To close one that is open would release the process's locks on it.
+    for path in paths - _loaded.keys() - _open_files():
+        if (found := stamp(path)) and found[0] < _worker_began_ns and found[1] <= LARGEST_COMPARED:
+            with contextlib.suppress(OSError), open(path, "rb") as file:
+                digest = hash(file.read(found[1]))
+                _loaded.update({path: digest} if stamp(path) == found else {})
+
+
+def was_loaded(path: str, contents: bytes) -> bool:
+    return _loaded.get(path) == hash(contents)
+
+
+def _open_files() -> set[str]:
+    return {os.path.realpath(f"/proc/self/fd/{it}") for it in os.listdir("/proc/self/fd")}
+
+
 def reader(path: str) -> bool | None:
     """Whether an import has read it. `None` if nothing has."""
     found = [it for name, it in _read.copy().items() if _is_same(name, path)]
@@ -69,7 +92,8 @@ def _is_same(name: Any, path: str) -> bool:
 
 def note_write(path: str, is_whole: bool) -> None:
     """To add to another's file does not make it this worker's."""
-    if is_whole or not os.path.exists(path) or _is_own(path):
+    # `tempfile` gives `open` its folder, and an opener.
+    if (is_whole and os.path.isfile(path)) or not os.path.exists(path) or _is_own(path):
         if len(_written) >= _MOST_REMEMBERED:
             _written.pop(next(iter(_written)), None)
         if _written.pop(path, True):
@@ -93,7 +117,7 @@ def settle() -> None:
 
 def keep_open_files() -> set[str]:
     """As the worker ends. Later tasks may have written those of them that it made."""
-    paths = {os.path.realpath(f"/proc/self/fd/{it}") for it in os.listdir("/proc/self/fd")}
+    paths = _open_files()
     _written.update(dict.fromkeys(paths & _written.keys()))
     return paths
 

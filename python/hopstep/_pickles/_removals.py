@@ -77,7 +77,7 @@ class _Sparing:
         files = id(self.remover) in _REMOVERS and getattr(_of_thread, "files", None)
         path = args[0] if args else keywords.get("path")
         if not (files and files.has(path, keywords.get("dir_fd"))):
-            with contextlib.suppress(leaving.Spared):
+            with leaving.passing_over(() if id(self.remover) in _REMOVERS else args):
                 self.remover(*args, **keywords)
 
     def __getattr__(self, name: str) -> object:

@@ -54,7 +54,8 @@ class Files(NamedTuple):
     """Among the root's handlers: each logger's files, even those that tasks cannot append to."""
 
     host: str
-    paths: list[tuple[str, str]]
+    # By logger and path: the filters of its handler that have no pickle.
+    paths: dict[tuple[str, str], list[tuple[str, bytes]]]
 
 
 class Factory(NamedTuple):
@@ -132,9 +133,12 @@ def _marks(logger: logging.Logger) -> list[Handler]:
     gate = Gate(logger.disabled, _described(logger.filters))
     marks: list[Handler] = [gate] if any(gate) or not logger.propagate else []
     if logger is logging.root:
-        paths = [(name, _path_of(it)) for name, each in _loggers().items() for it in each.handlers]
-        is_described = logger.handlers or any(path for _, path in paths)
-        marks += [Files(os.uname().nodename, sorted(paths))] if is_described else []
+        paths = {
+            (name, _path_of(handler)): [it for it in _described(handler.filters) if not it[1]]
+            for name, each in sorted(_loggers().items())
+            for handler in filter(_is_file, each.handlers)
+        }
+        marks += [Files(os.uname().nodename, paths)] if logger.handlers or paths else []
         if (factory := logging.getLogRecordFactory()) is not logging.LogRecord:
             marks.append(Factory(_pickled(factory)))
     return marks
@@ -185,10 +189,10 @@ def _handler(handler: logging.Handler) -> Handler:
     to_stdout = getattr(handler, "stream", None) is sys.stdout
     formatter = handler.formatter
     if formatter is None or type(formatter) is not logging.Formatter:
-        return handler.level, to_stdout, None, None, "%"
+        formatter = logging.Formatter()
     style = _STYLES.get(type(formatter._style), "%")
     described = handler.level, to_stdout, formatter._fmt, formatter.datefmt, style
-    if _own_fields(formatter._fmt):
+    if _own_fields(formatter._fmt) or handler.filters:
         with contextlib.suppress(Exception):
             defaults = getattr(formatter._style, "_defaults", None) or {}
             return *described, cloudpickle.dumps((handler.filters, defaults))
@@ -373,6 +377,9 @@ def after_import(settings: Settings | None, before: dict[logging.Logger, Found])
         if files and logger.handlers != found.handlers:
             new = [it for it in logger.handlers if _is_file(it) and it not in found.handlers]
             extra = [it for it in new if (name, _path_of(it)) not in files[0].paths]
+            for it in new:
+                if unsent := files[0].paths.get((name, _path_of(it))):
+                    it.addFilter(_Filters(it, unsent))
             ours = [it for it in found.handlers if type(it) is _Appender or extra]
             lost = [it for it in ours if it not in logger.handlers]
             logger.handlers = lost + [it for it in logger.handlers if it not in extra]
