@@ -140,3 +140,43 @@ FAILED_CHECKPOINT = """
 
 def test_a_store_opens_again_on_a_disk_that_filled_during_its_checkpoint(write_script, tmp_path):
     run_on_small_disk(write_script, tmp_path, "64m", FAILED_CHECKPOINT)
+
+
+CATCHING_UP = """
+    import contextlib, os, pathlib, sys, hopstep
+    from support import PATIENCE
+    from support.machines import Machines, connected
+
+    def save(megabytes):
+        with connected(machines.through("n0")):
+            for _ in range(megabytes // 2):
+                hopstep.submit(os.urandom, 2 << 20).result(PATIENCE)
+
+    def push_out_the_log():
+        with connected(machines.through("n0")):
+            for _ in range(20):
+                hopstep.submit(len, os.urandom(8 << 20)).result(PATIENCE)
+
+    disk = pathlib.Path(sys.argv[1])
+    disk.with_name("n2").symlink_to(disk)
+    with contextlib.closing(Machines(disk.parent, 3)) as machines:
+        machines.found(1)
+        save(80)
+        push_out_the_log()
+        machines.start("n1", "n2")
+        machines.settle()
+        machines.kill("n2")
+        first = machines.order("paid")
+        push_out_the_log()
+        with open(disk / "ballast", "wb") as ballast:
+            os.posix_fallocate(ballast.fileno(), 0, os.statvfs(disk).f_bavail * 4096 - (70 << 20))
+        machines.start("n2")
+        machines.hear("n2", "is serving")
+        machines.kill("n1")
+        assert machines.order("with n2")
+        assert machines.order("paid") == first
+"""
+
+
+def test_a_voter_catches_up_with_less_room_than_its_state_takes(write_script, tmp_path):
+    run_on_small_disk(write_script, tmp_path, "400m", CATCHING_UP)

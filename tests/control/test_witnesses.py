@@ -12,7 +12,7 @@ import pytest
 from test_missing_voters import Sitters, go_on, waiting
 
 import hopstep
-from support import PATIENCE, eventually
+from support import PATIENCE, eventually, run_hopstep
 from support.machines import TOKEN, connected, snapshot_now
 
 PAST_A_LEASE = 3
@@ -130,3 +130,27 @@ def test_nodes_that_were_left_behind_exit_though_they_list_each_other(make_machi
         assert "it was given up" in machines.said(name)
         assert "may hold the only copy" in machines.said(name)
         assert machines.store(name).exists()
+
+
+def test_a_restored_cluster_stops_old_nodes_that_boot_and_spares_a_running_cluster(
+    make_machines, tmp_path
+):
+    machines, old = make_machines(4, listed=3), ("n0", "n1", "n2")
+    machines.found(3)
+    run_hopstep("backup", tmp_path / "backup", cluster=machines.file)
+    run_hopstep("restore", tmp_path / "backup", "--data-dir", machines.dir / "n3")
+    alone = (f"--join={machines.addresses['n3']}",)
+    machines.start("n3", options=alone)
+    assert "serving" not in machines.hear("n3", "is serving|another node is in one")[0]
+    assert machines.order("beside the trial")
+    machines.kill()
+    machines.start("n3", options=alone)
+    first = machines.order("paid")
+    machines.start(*old)
+    for name in old:
+        machines.hear(name, "it was given up")
+    machines.kill()
+    machines.start(*old)
+    machines.hear("n0", "no other node is left to ask.*n2 has a store that was given up")
+    machines.start("n3", options=alone)
+    assert machines.order("paid", "n3") == first

@@ -38,7 +38,7 @@ def test_a_majority_that_was_given_up_while_only_cut_off_saves_nothing(tmp_path)
         expect_no_second_value(machines, "n1", machines.order("paid", "n0"))
 
 
-@known("nothing tells the old nodes of the restored cluster")
+@known("nothing can tell the old nodes of a restored cluster that is down")
 def test_old_nodes_that_boot_after_a_restore_save_nothing(machines, tmp_path):
     machines.found(3)
     run_hopstep("backup", tmp_path / "backup", cluster=machines.file)
@@ -46,6 +46,7 @@ def test_old_nodes_that_boot_after_a_restore_save_nothing(machines, tmp_path):
     run_hopstep("restore", tmp_path / "backup", "--data-dir", machines.dir / "n3")
     machines.start("n3")
     first = machines.order("paid")
+    machines.kill()
     machines.start("n0", "n1", "n2")
     expect_no_second_value(machines, "n0", first)
 

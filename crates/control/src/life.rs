@@ -52,6 +52,8 @@ pub struct Life {
     pub interim: watch::Sender<Option<Arc<Supervisor>>>,
     /// The lives that answered on the join list as this node started its cluster again.
     pub invited: Mutex<Vec<PeerId>>,
+    /// A cluster that this life was in, and the address at which its backup has been restored.
+    pub superseded: watch::Sender<Option<(ClusterId, String)>>,
     /// The replicas that have looked for a leader, and when each last did so with a sealed store.
     sightings: Mutex<HashMap<RaftNodeId, (String, Option<Instant>)>>,
     events: mpsc::UnboundedSender<Event>,
@@ -80,6 +82,7 @@ impl Life {
             supervisor: Supervisor::new(None).into(),
             interim: watch::Sender::default(),
             invited: Mutex::default(),
+            superseded: watch::Sender::default(),
             sightings: Mutex::default(),
             events,
             beat_thread: Mutex::default(),

@@ -45,6 +45,12 @@ async fn serve(life: &Arc<Life>, mut connection: Connection) -> io::Result<()> {
             }
             Box::pin(replica::answer_recovery(life, connection)).await
         }
+        Purpose::Supersede { cluster, by } => {
+            if life.cluster() == Some(cluster) {
+                life.superseded.send_replace(Some((cluster, by)));
+            }
+            Ok(())
+        }
         Purpose::News(group, _) if let Some((cluster, roster)) = next_group(life, group, is_foreign) => {
             connection.send(News::Moved(cluster, roster)).await
         }

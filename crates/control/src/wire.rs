@@ -41,6 +41,8 @@ pub enum Purpose {
     News(GroupId, u64),
     /// To a member of an interim group, which answers with that group's last `Roster`.
     CloseInterim,
+    /// A backup of this cluster has been restored, and that one's leader is at this address. It has no answer.
+    Supersede { cluster: ClusterId, by: String },
     /// For the replica with this id in this group, and no other.
     Replica(GroupId, RaftNodeId, Service),
 }

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tokio::time::Instant;
 
@@ -12,7 +13,7 @@ use super::recovery::{ASKED_AT_ONCE, NOTICES, ask};
 use crate::Error;
 use crate::command::Vote;
 use crate::life::Life;
-use crate::store::Store;
+use crate::store::{Store, blocking};
 use crate::wire::{Backoff, Floor};
 
 /// How long it waits for silent nodes on the first start, as its operator may start them only once it serves.
@@ -22,6 +23,17 @@ const LISTENS_FOR: Duration = Duration::from_secs(3);
 
 /// A restored store starts a cluster or nothing. Clients of one cluster file would reach it and any listed cluster in turn.
 pub async fn found_restored(life: &Arc<Life>, store: &Store) -> Result<(), Error> {
+    let machine = store.machine.clone();
+    let old = blocking(move || machine.predecessor())
+        .await
+        .map_err(|why| Error::Store { path: store.folder.clone(), why })?;
+    // It would stop that cluster, and this may be only a trial of its backup.
+    if let Some(old) = old {
+        let answers = join_all(old.addresses.iter().map(|address| ask(life, address, false))).await;
+        if answers.iter().flatten().any(|(it, _)| it.cluster == Some(old.cluster)) {
+            return Err(Error::RestoredBesideCluster);
+        }
+    }
     let may_found = life.supervisor.while_founding(founds(life, true)).await;
     let Some(last) = store.machine.applied().filter(|_| may_found) else {
         return Err(Error::RestoredBesideCluster);

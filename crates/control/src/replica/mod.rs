@@ -17,6 +17,7 @@ mod lateness;
 mod leader;
 mod leaving;
 mod ports;
+mod predecessor;
 mod recovery;
 mod repair;
 mod rpc;
@@ -174,6 +175,7 @@ impl Replica {
                     self.find_shut_ports(),
                     self.repair(),
                     self.sweep(),
+                    self.stop_predecessor(),
                     self.forget_old_names(),
                     self.end_if_left_alone(),
                     self.hand_over_when_unfit()

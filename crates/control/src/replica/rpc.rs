@@ -20,7 +20,7 @@ use super::chunks::{self, CHUNK_WITHIN};
 use crate::command::{LogId, RaftNode, RaftNodeId, Types, Vote, size_of};
 use crate::interim::GroupId;
 use crate::life::Life;
-use crate::store::{Image, Machine, Spool, blocking};
+use crate::store::{Image, Machine, blocking};
 use crate::wire::{Connection, Purpose, Service, within};
 
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
@@ -98,8 +98,8 @@ impl Replica {
     }
 
     async fn receive_image(&self, connection: &mut Connection) -> io::Result<Image> {
-        let folder = self.store.folder.clone();
-        let spool = blocking(move || Spool::new(&folder)).await?;
+        let store = self.store.clone();
+        let spool = blocking(move || store.machine.spool(&store.folder)).await?;
         let (spool, ..) = chunks::receive(
             connection,
             (spool, 0, self.receiving.clone()),

@@ -13,9 +13,25 @@ use crate::life::Life;
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const ASKED_AT_ONCE: usize = 4;
 
+/// Ends with the address of a cluster that has gone on without this one, after a token or a restore.
+pub(super) async fn find_successor(life: &Arc<Life>) -> String {
+    let mut calls = life.superseded.subscribe();
+    let called = async {
+        calls
+            .wait_for(|it| it.as_ref().is_some_and(|(cluster, _)| Some(*cluster) == life.cluster()))
+            .await
+            .ok()?
+            .clone()
+    };
+    tokio::select! {
+        Some((_, address)) = called => address,
+        address = call_the_absent(life) => address,
+    }
+}
+
 /// Calls the absent voters and listed nodes until one is in a cluster that was restarted from this one, and says where.
 /// The calls also tell a founder with an empty disk that it has a cluster.
-pub(super) async fn find_successor(life: &Arc<Life>) -> String {
+async fn call_the_absent(life: &Arc<Life>) -> String {
     loop {
         if let Ok(Some(disk)) = life.supervisor.disk() {
             let voters = disk.raft_membership.nodes().map(|(_, raft_node)| &raft_node.address);

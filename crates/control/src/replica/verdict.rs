@@ -14,6 +14,7 @@ use std::time::Duration;
 use hopstep_protocol::BlobId;
 use openraft::LogIdOptionExt;
 
+use super::predecessor::CALL_EVERY;
 use crate::command::{RaftNodeId, Vote, is_majority, raft_id_of};
 use crate::roster::MOST_VOTERS;
 use crate::store::{Lineage, Seal};
@@ -22,6 +23,8 @@ use crate::{MOVE_OLD_FOLDERS, NEEDS_OPERATOR, NEEDS_VOTERS, TOKEN_FILE, Wait};
 
 /// How long those who could carry on wait for nodes that they do not know to hold a store.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// Time for a cluster that was restored from this one to call.
+const LISTENS_FOR: Duration = CALL_EVERY.saturating_mul(2);
 /// The smallest group that outlasts the loss of a disk.
 pub const FEWEST_COPIES: usize = 3;
 
@@ -162,7 +165,7 @@ impl Answers<'_> {
         let have_all_answered = self.missing_voters(newest).is_empty() && self.ahead_of(newest).is_none();
         // A disk from when there were fewer voters must not settle it alone.
         let is_everybody = voters.voter_ids().count() >= MOST_VOTERS || self.silent_addresses().is_empty();
-        let patience = if have_all_answered && is_everybody { Duration::ZERO } else { PATIENCE };
+        let patience = if have_all_answered && is_everybody { LISTENS_FOR } else { PATIENCE };
         let floor = Floor { cluster: newest.cluster, vote: self.newest_vote(), log: newest.log };
         (have_all_answered || self.has_run_on(newest)).then_some(Verdict::CarryOn { floor, patience })
     }

@@ -1,6 +1,7 @@
 //! The replicated state. Applying does not sync, as the log can replay it; a checkpoint does.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
 use futures_util::{Stream, TryStreamExt};
@@ -15,15 +16,18 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::checked::commit_twice;
+use super::image::Spool;
 use super::jobs::{self, Jobs, Lookup, Tally};
 use super::rows::{Rows, STATE};
 use super::subtable::Subtable;
-use super::{BackupReader, Fallible, Frozen, Image, blocking, members};
+use super::{BackupReader, ClusterId, Fallible, Frozen, Image, blocking, encode, members};
 use crate::command::{Command, Effect, Entry, LogId, RaftMembership, Types, size_of};
 use crate::interim::{Handover, Interim, TookOver};
 use crate::roster::{Record, Roster};
 
 const HEAD: Subtable<Head> = Subtable::tagged(b'H');
+/// Only a backup has it, from format 5, and a cluster that was restored from one.
+const PREDECESSOR: Subtable<Predecessor> = Subtable::tagged(b'P');
 
 /// A lost node's jobs go to at most this many others. Every node is told of each successor.
 const MAX_SUCCESSORS: usize = 32;
@@ -36,6 +40,13 @@ struct Head {
     tally: Tally,
     /// Lives that are over and still own jobs.
     departed: Vec<PeerId>,
+}
+
+/// The cluster that a backup was made of, and where its replicas were.
+#[derive(Serialize, Deserialize)]
+pub struct Predecessor {
+    pub cluster: ClusterId,
+    pub addresses: Vec<String>,
 }
 
 #[derive(Clone)]
@@ -157,8 +168,18 @@ impl Machine {
     }
 
     /// Call it off the control thread.
-    pub fn freeze(&self) -> Fallible<Frozen> {
-        self.rows.read().freeze()
+    pub fn freeze(&self, source: &Predecessor) -> Fallible<Frozen> {
+        Ok(self.rows.read().freeze()?.with(PREDECESSOR.key(0), encode(source)?))
+    }
+
+    /// Call it off the control thread.
+    pub fn predecessor(&self) -> Fallible<Option<Predecessor>> {
+        PREDECESSOR.get(&self.rows.read(), 0)
+    }
+
+    /// For a snapshot that is to replace this state. Call it off the control thread.
+    pub fn spool(&self, folder: &Path) -> Fallible<Spool> {
+        Spool::new(folder, self.file.read().begin_read()?.open_table(STATE)?)
     }
 
     /// Fills a new file with a backup's jobs, names and revocations, as of the entry `applied`. Open it again to use it.
@@ -422,7 +443,6 @@ impl RaftStateMachine<Types> for Machine {
             let (_writer, mut rows) = (machine.writer.lock(), machine.rows.write());
             let file = machine.file.read();
             let writing = file.begin_write()?;
-            writing.delete_table(STATE)?;
             image.copy_to(&mut writing.open_table(STATE)?)?;
             commit_twice(&file, writing)?;
             *rows = Rows::open(&file)?;

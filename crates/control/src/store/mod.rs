@@ -23,10 +23,10 @@ use std::time::UNIX_EPOCH;
 
 pub use backup::{BackupReader, BackupWriter, Contents};
 use checked::{Alarm, Damaged};
-pub use image::{Chunk, Image, Spool};
+pub use image::{Chunk, Image};
 pub use jobs::{Lookup, Pending};
 pub use log::Log;
-pub use machine::Machine;
+pub use machine::{Machine, Predecessor};
 pub use notes::Notes;
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 use parking_lot::Mutex;

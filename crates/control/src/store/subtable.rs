@@ -44,7 +44,7 @@ impl<V: Serialize + DeserializeOwned> Subtable<V> {
         key.first() == Some(&self.0)
     }
 
-    fn key(&self, key: u128) -> Key {
+    pub fn key(&self, key: u128) -> Key {
         let mut bytes = [self.0; 17];
         bytes[1..].copy_from_slice(&key.to_be_bytes());
         bytes

@@ -31,6 +31,11 @@ impl Rows {
 }
 
 impl Frozen {
+    pub(in crate::store) fn with(mut self, key: Key, value: Vec<u8>) -> Self {
+        self.buffer.insert(key, Some(value.into()));
+        self
+    }
+
     /// The next rows as the file would hold them, until they pass `bytes`. Empty at the end.
     pub fn read(&self, cursor: &mut Cursor, mut bytes: usize) -> Fallible<Chunk> {
         let values = self.buffer.iter().filter_map(|(key, value)| Some((key, value.as_ref()?)));
