@@ -169,6 +169,7 @@ def test_a_lone_voters_copy_with_no_join_list_needs_an_operator(make_machines, t
 
     restore()
     machines.start("n1", "n2")
+    go_on(machines, "n0")
     assert machines.order("paid") == result
     accept = restore()
     machines.kill()
@@ -192,6 +193,10 @@ def test_a_restored_store_is_no_witness(make_machines, tmp_path, in_place):
     machines.start("n0", "n1")
     assert "n0 has a copy; n1 has its store; n2 does not answer" in waits(machines, "n1")
     machines.start("n2")
+    # A copy from the same run that is written over its store looks like a `chown`.
+    machines.hear("n2", "is serving")
+    if not in_place or machines.status("n2")["saving_waits"]:
+        go_on(machines, "n0")
     assert machines.order("paid") == result
 
 
@@ -209,6 +214,7 @@ def test_a_founders_copy_from_when_it_was_alone_waits_for_its_join_list(make_mac
     machines.start("n0")
     assert f"nothing answers at {machines.addresses['n1']}" in waits(machines, "n0")
     machines.start("n1", "n2")
+    go_on(machines, "n0")
     assert machines.order("paid") == result
 
 
@@ -366,6 +372,7 @@ def test_a_lone_voters_backup_that_is_copied_over_its_store_needs_an_operator(
     machines.start("n0")
     assert re.search(TOKEN, waits(machines, "n0"))
     machines.start("n1", "n2")
+    go_on(machines, "n0")
     assert machines.order("paid") == result
 
 

@@ -2,6 +2,7 @@
 
 import os
 import resource
+import shutil
 import signal
 import subprocess
 import time
@@ -42,20 +43,27 @@ def test_a_copy_with_the_newest_log_is_not_written_over(make_machines):
     assert machines.order("paid") == first
 
 
-def test_a_majority_that_was_given_up_stays_down_beside_its_successors_empty_disk(make_machines):
+@pytest.mark.parametrize("has_copy", [False, True], ids=["empty", "with an old copy"])
+def test_a_majority_that_was_given_up_stays_down_beside_its_successors_empty_disk(
+    make_machines, tmp_path, has_copy
+):
     machines = make_machines(5, listed=3)
     machines.found(3)
     machines.kill()
+    copy = shutil.copytree(tmp_path / "n0", tmp_path / "copy")
     go_on_alone(machines)
     machines.start("n3", "n4")
     machines.settle()
     first = machines.order("paid")
     machines.kill()
     machines.wipe("n0")
+    if has_copy:
+        copy.rename(tmp_path / "n0")
     machines.start("n0", "n1", "n2")
     waiting(machines, "n0")
     machines.hear("n1", "n0 answers without its store")
     machines.kill()
+    machines.wipe("n0")
     machines.start("n0", "n3", "n4")
     go_on(machines, "n0")
     assert machines.order("paid") == first

@@ -38,6 +38,23 @@ def test_a_majority_that_was_given_up_while_only_cut_off_saves_nothing(tmp_path)
         expect_no_second_value(machines, "n1", machines.order("paid", "n0"))
 
 
+@known("the voters wait only for each other, and not for one whose vote a spare has taken")
+def test_voters_that_a_former_voters_token_gave_up_save_nothing(machines):
+    machines.found(3)
+    machines.start("n3")
+    machines.kill("n0")
+    machines.settle()
+    eventually(lambda: machines.voters() == ["n1", "n2", "n3"], PATIENCE)
+    machines.kill()
+    machines.start("n0")
+    token = machines.hear("n0", TOKEN)[0].partition("=")[2]
+    (machines.dir / "n0/accept-data-loss").write_text(token)
+    first = machines.order("paid")
+    machines.kill()
+    machines.start("n1", "n2", "n3")
+    expect_no_second_value(machines, "n1", first)
+
+
 @known("nothing can tell the old nodes of a restored cluster that is down")
 def test_old_nodes_that_boot_after_a_restore_save_nothing(machines, tmp_path):
     machines.found(3)

@@ -3,6 +3,7 @@
 //! `CROWD=10000 cargo test --release -p hopstep-control --lib -- --ignored --nocapture`
 
 use std::net::TcpListener;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -40,6 +41,35 @@ struct Crowd {
 fn member(index: usize, address: String, data_dir: String) -> Member {
     let (name, peer) = (format!("n{index}"), PeerId::node(rand::random()));
     Member { name, peer, incarnation: 0, address, slots: 1, pid: 1, data_dir, up: true, ..Member::default() }
+}
+
+pub fn node_credential() -> Credential {
+    Authority::create().unwrap().issue(&Identity { user: "node".into(), role: Role::Node }).unwrap()
+}
+
+/// It adds its address to `join`.
+pub fn start_node(
+    index: usize,
+    folder: &Path,
+    credential: &Credential,
+    join: &mut Vec<String>,
+) -> (Control, Listener) {
+    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let (listener, incoming) = Listener::bind(&address, credential).unwrap();
+    join.push(address.clone());
+    let config = Config {
+        me: member(index, address, folder.join(index.to_string()).display().to_string()),
+        join: join.clone(),
+        data_dir: folder.join(index.to_string()),
+        found: index == 0,
+        is_first_start: true,
+        lists_all: true,
+        accept_data_loss: None,
+        retention: DEFAULT_RETENTION,
+        store_limit_bytes: DEFAULT_STORE_LIMIT_BYTES,
+        credential: credential.clone(),
+    };
+    (Control::start(config, incoming).unwrap().0, listener)
 }
 
 async fn beat(me: Arc<StandIn>, mut connection: Connection) -> std::io::Result<()> {
@@ -156,28 +186,12 @@ impl Crowd {
 #[ignore = "a measurement"]
 async fn a_crowd_joins_rests_and_loses_a_twentieth() {
     let size: usize = std::env::var("CROWD").map_or(1000, |size| size.parse().unwrap());
-    let identity = Identity { user: "node".into(), role: Role::Node };
-    let (credential, folder) =
-        (Authority::create().unwrap().issue(&identity).unwrap(), tempfile::tempdir().unwrap());
+    let (credential, folder) = (node_credential(), tempfile::tempdir().unwrap());
     let (mut crowd, mut listeners, mut join) =
         (Crowd { voters: Vec::new(), credential }, Vec::new(), Vec::new());
     for index in 0..5 {
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
-        let (listener, incoming) = Listener::bind(&address, &crowd.credential).unwrap();
-        join.push(address.clone());
-        let config = Config {
-            me: member(index, address, folder.path().join(index.to_string()).display().to_string()),
-            join: join.clone(),
-            data_dir: folder.path().join(index.to_string()),
-            found: index == 0,
-            is_first_start: true,
-            lists_all: true,
-            accept_data_loss: None,
-            retention: DEFAULT_RETENTION,
-            store_limit_bytes: DEFAULT_STORE_LIMIT_BYTES,
-            credential: crowd.credential.clone(),
-        };
-        crowd.voters.push(Control::start(config, incoming).unwrap().0);
+        let (voter, listener) = start_node(index, folder.path(), &crowd.credential, &mut join);
+        crowd.voters.push(voter);
         listeners.push(listener);
     }
     while crowd.voters.iter().map(Control::group).any(|group| !group.complete || group.voters.len() < 5) {

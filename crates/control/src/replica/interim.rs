@@ -123,3 +123,27 @@ impl Replica {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::crowd::{node_credential, start_node};
+
+    #[tokio::test]
+    async fn a_group_that_is_founded_just_after_the_real_one_began_gives_way() {
+        let folder = tempfile::tempdir().unwrap();
+        let (node, _listener) = start_node(0, folder.path(), &node_credential(), &mut Vec::new());
+        let life = node.life.clone();
+        let founding_late = node.runtime.spawn(async move {
+            while !life.has_real_lease() {
+                tokio::time::sleep(CHECK_LEASE_EVERY).await;
+            }
+            let wait =
+                Wait { voters: vec![], missing: vec![], silent: vec![], token: 0, notice: String::new() };
+            found_interim(&life, wait).await.unwrap();
+            assert!(life.interim.borrow().is_some());
+            life.interim.subscribe().wait_for(Option::is_none).await.map(drop).unwrap();
+        });
+        tokio::time::timeout(Duration::from_secs(30), founding_late).await.unwrap().unwrap();
+    }
+}

@@ -258,7 +258,9 @@ impl Answers<'_> {
             }
             Some(disk) => {
                 let how = match missing.iter().find(|it| !silent.contains(it)) {
-                    Some(name) => format!("{name} answers without its store: put that back, and restart it"),
+                    Some(name) => format!(
+                        "{name} answers without its store, or with a copy: put the store back, and restart it"
+                    ),
                     None if voters.len() > 1 => format!("Start {}", in_words(&silent)),
                     None => {
                         format!("Start {}, with an empty data folder where a disk is lost", in_words(&silent))
@@ -353,8 +355,10 @@ impl Answers<'_> {
     /// One from before the cluster was started again counts, as any other that was rolled back does.
     fn shows_store(&self, voter: RaftNodeId) -> bool {
         let answers = self.ours().filter(|it| raft_id_of(&it.name) == voter);
-        answers.filter_map(|it| it.disk.as_ref()).any(|disk| {
-            disk.cluster.id != self.disk.cluster.id || !matches!(disk.seal, Seal::GivenUp | Seal::Replaced)
+        answers.filter_map(|it| it.disk.as_ref()).any(|disk| match disk.seal {
+            Seal::Whole | Seal::Missing => true,
+            Seal::Copied => !disk.may_be_restored,
+            Seal::GivenUp | Seal::Replaced => disk.cluster.id != self.disk.cluster.id,
         })
     }
 

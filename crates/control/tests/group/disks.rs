@@ -55,7 +55,7 @@ fn empty_and_restored_disks_wait_for_the_voter_that_knows() {
     (0..4).for_each(|index| rig.start(index));
     assert!(!rig.holds_within(PAST_PATIENCE, |rig| rig.nodes.values().any(|node| node.joined)));
     rig.start(4);
-    let wait = |rig: &Rig| rig.nodes[&0].control.group().wait.filter(|it| it.missing == ["n2"]);
+    let wait = |rig: &Rig| rig.nodes[&0].control.group().wait.filter(|it| it.missing == ["n2", "n3"]);
     rig.until(|rig| rig.nodes.values().all(|node| node.joined) && wait(rig).is_some());
     block_on(rig.nodes[&0].control.accept_data_loss(wait(&rig).unwrap().token)).unwrap();
     rig.assert_complete("fresh");

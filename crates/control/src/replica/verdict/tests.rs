@@ -98,7 +98,8 @@ fn check(voters: &[Voter], raft_membership: &RaftMembership) {
     let answering = (0..voters.len()).filter(|place| voters[*place] != Silent);
     let mut all: BTreeMap<_, _> =
         answering.map(|at| (name(at), voters[at].status(at, raft_membership))).collect();
-    let is_missing = |at: &usize| voters[*at].store().is_none_or(|(seal, _)| seal == Seal::GivenUp);
+    let is_missing =
+        |at: &usize| voters[*at].store().is_none_or(|(seal, _)| matches!(seal, Seal::GivenUp | Seal::Copied));
     let missing = Vec::from_iter((0..voters.len()).filter(is_missing).map(name));
 
     let stores = || voters.iter().filter_map(|voter| voter.store());
