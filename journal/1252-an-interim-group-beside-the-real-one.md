@@ -15,7 +15,9 @@ Only a move from one group to the next ended such a post, and n4 had nowhere to 
 **The rule.** A node that has a lease from the real group gives up any interim post. And one that has entered another group while it read its store founds none.
 A check before founding would not do alone, as a node can have joined and not yet have its lease.
 
-**What is not shown.** There is no test. I healed the link of three nodes at moments round the founding of the interim group.
+**Test.** `a_group_that_is_founded_just_after_the_real_one_began_gives_way` forces the late founding inside one node.
+
+**What is not shown.** No test makes the race from outside. I healed the link of three nodes at moments round the founding of the interim group.
 On the old build, 7 of 64 runs still had interim stores 8 s later, and on the new none of 24. But those seven were all in a batch that ran under more load, and a new node joined in each. So that reproduces no stall.
 The stall of [1090](1090-an-outside-check-of-zones-deadlines-and-clocks.md#findings) would fit this cause, but its logs were not read.
 

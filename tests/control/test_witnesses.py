@@ -38,8 +38,9 @@ def test_a_copy_with_the_newest_log_is_not_written_over(make_machines):
     roll_back()
     subprocess.run(["chown", "-R", str(os.getuid()), machines.dir / "n1"], check=True)
     machines.start(*machines.names)
-    assert "n1 has later entries" in waiting(machines)["notice"]
-    go_on(machines)
+    # With no birth times, a file system cannot tell a `chown` from a copy.
+    said = machines.hear("n1", "n1 has later entries|(n1) answers without its store")
+    go_on(machines, *filter(None, said.groups()))
     assert machines.order("paid") == first
 
 
