@@ -248,12 +248,13 @@ impl Supervisor {
                 waiting.0.seal = Seal::GivenUp;
             }
         });
+        store.give_up().await?;
         tracing::error!(
             "the store in {} is not used: it was given up, and the cluster has been started again at {address}. \
              Both may have saved results since",
             store.folder.display()
         );
-        store.give_up().await
+        Ok(())
     }
 
     fn forget_floor(&self) {
