@@ -74,9 +74,14 @@ def test_a_voter_whose_store_has_failed_does_not_end_the_wait(make_machines):
     machines = make_machines(3)
     machines.found()
     machines.kill("n2")
+    eventually(lambda: "evicted n2" in machines.said("n0") + machines.said("n1"), PATIENCE)
     machines.order("without n2")
     roll_back = snapshot_now(machines, "n0")
     first = machines.order("paid")
+    # Once it has failed, the store cannot be opened either.
+    state = machines.store("n1") / "state.redb"
+    aside = state.rename(state.with_name("aside"))
+    state.mkdir()
     pid = machines.processes["n1"].pid
     resource.prlimit(pid, resource.RLIMIT_FSIZE, (4096, -1))
     # Its joining makes n1 write.
@@ -86,8 +91,12 @@ def test_a_voter_whose_store_has_failed_does_not_end_the_wait(make_machines):
     machines.kill("n0")
     roll_back()
     machines.start("n0", "n2")
-    machines.hear("n0", "n1 answers without its store")
+    machines.hear("n0", "n1 (answers without its|has no) store")
     resource.prlimit(pid, resource.RLIMIT_FSIZE, (-1, -1))
+    machines.signal(signal.SIGSTOP, "n1")
+    state.rmdir()
+    aside.rename(state)
+    machines.signal(signal.SIGCONT, "n1")
     assert machines.order("paid", "n0") == first
 
 
