@@ -12,7 +12,7 @@ import hopstep
 from hopstep.exceptions import RefusedError
 from support import HOPSTEP, PATIENCE, environment, eventually, run_hopstep, suspend
 from support.by_hand import NodesByHand
-from support.machines import order
+from support.machines import Machines, order
 from traces import until
 
 
@@ -55,6 +55,14 @@ def test_the_only_voter_waits_for_a_successor_that_is_lost_meanwhile(make_cluste
     cluster.up()
     cluster.wipe("n0")
     assert order(cluster.file, "paid") == result
+
+
+def test_a_voter_with_no_successor_is_said_to_need_its_disk(make_cluster):
+    cluster = make_cluster(nodes=3, workers=1, connect=False)
+    assert (
+        "still a voter, so keep its data folder"
+        in run_hopstep("drain", "n2", cluster=cluster).stdout
+    )
 
 
 def test_the_last_live_node_is_not_drained_while_another_is_lost(make_cluster):
@@ -150,3 +158,23 @@ def test_a_new_clients_tasks_wait_for_the_large_node_that_was_drained(tmp_path):
                 hopstep.get(where.options(num_cpus=5).remote(), timeout=PATIENCE)
             nodes.start("large", "--workers=4", "--memory=4GiB")
             assert hopstep.get(refs, timeout=PATIENCE) == ["large"] * 2
+
+
+def test_stopping_the_other_voters_ends_a_drain_that_waits_for_a_lost_spare(request, tmp_path):
+    machines = Machines(tmp_path, 4)
+    request.addfinalizer(machines.close)
+    machines.found(3)
+    machines.start("n3")
+    machines.settle()
+    machines.kill("n3")
+    with hopstep.init(machines.through("n0")):
+        _running = gated.options(node="n2").remote(tmp_path)
+        eventually((tmp_path / "began").exists)
+        with draining(machines.file, "n2"):
+            for name in ("n0", "n1"):
+                machines.processes[name].terminate()
+            eventually(
+                lambda: sum(row["left"] for row in machines.status("n2")["nodes"]) == 2, PATIENCE
+            )
+            (tmp_path / "gate").touch()
+            assert machines.processes["n2"].wait(PATIENCE) == 0

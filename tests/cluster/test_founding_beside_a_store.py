@@ -1,5 +1,8 @@
 """No command starts an empty cluster where the operator expects the saved jobs to be."""
 
+import contextlib
+import os
+import signal
 import subprocess
 
 import pytest
@@ -8,8 +11,10 @@ from support import HOPSTEP, PATIENCE, environment, eventually, run_hopstep
 from support.machines import Machines, order
 
 
-def test_up_waits_for_voters_that_are_not_in_its_folder(make_cluster, tmp_path):
-    cluster, others = make_cluster(nodes=1, workers=1, connect=False), Machines(tmp_path, 3)
+@pytest.mark.parametrize("are_inside", [False, True])
+def test_up_waits_for_voters_that_it_did_not_start(make_cluster, tmp_path, are_inside):
+    cluster = make_cluster(nodes=1, workers=1, connect=False)
+    others = Machines(cluster.dir if are_inside else tmp_path, 3)
     others.file = cluster.dir / "cluster.json"
     words = [*HOPSTEP, "up", "--nodes=1", f"--dir={cluster.dir}"]
     try:
@@ -45,3 +50,27 @@ def refusal_of_up(home):
 def test_up_refuses_a_restore_that_went_beside_its_nodes_folders(backup, tmp_path):
     run_hopstep("restore", backup, "--data-dir", tmp_path / "home")
     assert "is itself a node's data folder" in refusal_of_up(tmp_path / "home")
+
+
+def stop_a_restore(backup, folder, number):
+    """It reads from a pipe that lacks the backup's last byte, so it cannot end by itself."""
+    words = [*HOPSTEP, "restore", "/dev/stdin", "--data-dir", folder]
+    with subprocess.Popen(words, stdin=-1) as command, contextlib.suppress(BrokenPipeError):
+        command.stdin.write(backup.read_bytes()[:-1])
+        command.stdin.flush()
+        eventually(lambda: folder.exists() and os.listdir(folder))
+        command.send_signal(number)
+    assert command.returncode != 0
+
+
+def test_a_restore_that_is_stopped_leaves_nothing(backup, tmp_path):
+    stop_a_restore(backup, tmp_path / "n0", signal.SIGTERM)
+    assert not (tmp_path / "n0").exists()
+
+
+def test_a_restore_that_is_killed_must_and_can_be_repeated(backup, tmp_path):
+    folder = tmp_path / "home" / "n0"
+    stop_a_restore(backup, folder, signal.SIGKILL)
+    assert "has not finished" in refusal_of_up(folder.parent)
+    run_hopstep("restore", backup, "--data-dir", folder)
+    assert os.listdir(folder) == ["control"]

@@ -44,8 +44,8 @@ def test_jobs_that_need_a_later_node_are_not_refused(tmp_path):
         run_hopstep("restore", tmp_path / "backup", "--data-dir", tmp_path / "small")
         nodes.start("small", *SIZES["small"])
         with hopstep.init(nodes.file):
-            # The restored jobs would have been refused before this one is.
+            # The restored jobs would have been refused before this task is.
             with pytest.raises(RefusedError):
-                hopstep.submit(price.options(num_cpus=5), gate).result(PATIENCE)
+                hopstep.get(price.options(num_cpus=4).remote(gate), timeout=PATIENCE)
             nodes.start("large", *SIZES["large"])
             assert [hopstep.job(job).result(PATIENCE) for job in jobs] == [42] * 3

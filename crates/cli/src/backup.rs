@@ -1,9 +1,11 @@
 //! `hopstep backup` and `hopstep restore`.
 
 use std::fs::{self, File};
-use std::io::{self, Seek};
+use std::io::{self, Read, Seek};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use hopstep_control::{BackupReader, BackupWriter, MAX_BACKUP_PIECE_BYTES};
@@ -43,16 +45,25 @@ pub async fn backup(BackupArgs { file }: BackupArgs, cluster: Option<&Path>) -> 
     let writing = async {
         let path = file.canonicalize().or_else(|_| std::path::absolute(&file))?;
         ensure!(may_replace(&path)?, "it exists, and is not a backup: choose another name");
-        let folder = path.with_file_name("");
+        let (folder, began, dated_before) = (path.with_file_name(""), SystemTime::now(), date_of(&path));
         let draft = tempfile::Builder::new().prefix(".unfinished-backup").tempfile_in(&folder)?;
         let mut net = Net::guest(&cluster, &cluster.load_credential()?, GuestKind::Tool, None).await?;
         let fetched = fetch(&mut net, draft.as_file()).await;
         net.close().await;
         fetched?;
+        draft.as_file().set_modified(began)?;
         draft.as_file().sync_all()?;
         let contents = BackupReader::check(draft.reopen()?)?;
+        let folder = File::open(folder)?;
+        // A network file system may have no locks on folders, which leaves only the moment until the rename open.
+        let _ = folder.lock();
+        let dated = date_of(&path);
+        ensure!(
+            dated == dated_before || dated <= Some(began),
+            "a later one has been written there meanwhile, and is kept"
+        );
         draft.persist(&path)?;
-        File::open(folder)?.sync_all()?;
+        folder.sync_all()?;
         Ok(contents)
     };
     // Dropping the work removes its draft.
@@ -63,6 +74,11 @@ pub async fn backup(BackupArgs { file }: BackupArgs, cluster: Option<&Path>) -> 
     };
     say(format_args!("Backed up {contents} to {}.", file.display()));
     Ok(())
+}
+
+/// A backup is dated by when it began.
+fn date_of(path: &Path) -> Option<SystemTime> {
+    path.metadata().and_then(|it| it.modified()).ok()
 }
 
 fn may_replace(path: &Path) -> io::Result<bool> {
@@ -97,13 +113,49 @@ async fn fetch(net: &mut Net, mut file: &File) -> Result<()> {
     bail!("the leader changed {TRIES} times meanwhile")
 }
 
-pub fn restore(RestoreArgs { file, data_dir }: RestoreArgs) -> Result<()> {
+/// A file that cannot be read any further once the flag is set. The restore then fails, which removes its draft.
+struct Stoppable(File, Arc<AtomicBool>);
+
+impl Read for Stoppable {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.1.load(Ordering::Relaxed) {
+            Err(io::Error::other("it was stopped"))
+        } else {
+            self.0.read(buffer)
+        }
+    }
+}
+
+/// What restores that were killed, or are under way, have in this folder.
+pub fn restore_drafts(dir: &Path) -> io::Result<Vec<PathBuf>> {
+    let is_draft = |it: &fs::DirEntry| it.file_name().as_encoded_bytes().starts_with(b"unfinished-restore");
+    Ok(fs::read_dir(dir)?.flatten().filter(is_draft).map(|it| it.path()).collect())
+}
+
+pub async fn restore(RestoreArgs { file, data_dir }: RestoreArgs) -> Result<()> {
     let backup = File::open(&file).with_context(|| format!("cannot read {}", file.display()))?;
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let (is_new, dir) = (!data_dir.exists(), folder::make_private(&data_dir)?);
+    let (lock, drafts) = (File::open(&dir)?, restore_drafts(&dir)?);
+    let is_taken = matches!(lock.try_lock(), Err(fs::TryLockError::WouldBlock));
+    ensure!(!is_taken, "another restore is writing to {}", data_dir.display());
     // The top folder of a new disk has this one.
-    let is_empty = fs::read_dir(&dir)?.all(|entry| entry.is_ok_and(|it| it.file_name() == "lost+found"));
+    let is_no_data = |it: fs::DirEntry| it.file_name() == "lost+found" || drafts.contains(&it.path());
+    let is_empty = fs::read_dir(&dir)?.all(|entry| entry.is_ok_and(is_no_data));
     ensure!(is_empty, "{} is not empty: restore into a new folder", data_dir.display());
-    let restored = hopstep_control::restore(backup, &dir);
+    drafts.iter().try_for_each(fs::remove_dir_all)?;
+    let (backup, into) = (Stoppable(backup, Arc::default()), dir.clone());
+    let is_stopped = backup.1.clone();
+    let mut restoring = tokio::task::spawn_blocking(move || hopstep_control::restore(backup, &into));
+    let restored = loop {
+        tokio::select! {
+            restored = &mut restoring => break restored?,
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        // A read from a pipe may never return.
+        ensure!(!is_stopped.swap(true, Ordering::Relaxed), "the restore was stopped: run it again");
+    };
     if restored.is_err() && is_new {
         let _ = fs::remove_dir(&dir);
     }

@@ -39,7 +39,14 @@ fn cancel_each(tool: &mut Tool, jobs: Vec<JobId>) -> Result<()> {
         match tool.cancel_job(job)? {
             Cancellation::Cancelled => say(format!("Cancelled job {job}.")),
             Cancellation::NotRunning => problems.push(format!("job {job} is not running")),
-            Cancellation::Forbidden(why) => problems.push(why),
+            Cancellation::ClientIsSilent { had_tasks: false } => {
+                problems.push(format!("job {job} is not running on any node, and its client does not answer"));
+            }
+            Cancellation::ClientIsSilent { had_tasks: true } => problems.push(format!(
+                "the tasks of job {job} are cancelled, but its client does not answer. If that comes back, only a \
+                 node that has started since would run the job again"
+            )),
+            Cancellation::Forbidden(why) | Cancellation::InDoubt { why, .. } => problems.push(why),
         }
     }
     ensure!(problems.is_empty(), problems.join("\n"));
@@ -47,7 +54,8 @@ fn cancel_each(tool: &mut Tool, jobs: Vec<JobId>) -> Result<()> {
 }
 
 fn cancel_all(tool: &mut Tool, name: &str, whose: Whose) -> Result<()> {
-    let Sweep { jobs, had_tasks, has_all_saved, silent, forbidden } = tool.cancel_all(whose)?;
+    let Sweep { jobs, had_tasks, has_all_saved, silent, is_client_silent, forbidden } =
+        tool.cancel_all(whose)?;
     let jobs = jobs.len();
     if let Some(user) = forbidden {
         bail!("that work is {user}'s: cancelling it needs the oncall role");
@@ -64,5 +72,6 @@ fn cancel_all(tool: &mut Tool, name: &str, whose: Whose) -> Result<()> {
         _ => format!("Cancelled {jobs} jobs of {name}."),
     });
     ensure!(has_all_saved, doubt);
+    ensure!(!is_client_silent, "a client that did not answer may run its jobs again if it comes back");
     Ok(())
 }

@@ -55,7 +55,15 @@ async fn see_off(net: &mut Net, node: &str) -> Result<()> {
     checked.flatten().with_context(|| {
         format!("{node} has stopped, but keep its data folder, as the others may lack some saved jobs")
     })?;
-    say(format_args!("{node} has left the cluster."));
+    let group =
+        timeout(ANSWER_WITHIN, admin::group_status(net)).await.context("the cluster did not answer")??;
+    let caveat = match group.voters.iter().any(|voter| voter == node) {
+        true => {
+            " It is still a voter, so keep its data folder until it is back or a new node has taken its vote."
+        }
+        false => "",
+    };
+    say(format_args!("{node} has left the cluster.{caveat}"));
     Ok(())
 }
 

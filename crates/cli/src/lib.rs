@@ -67,7 +67,7 @@ fn run(cli: Cli, args: &[OsString], python: &Path) -> Result<u8> {
         Command::Node(node) => block_on(node::node(*node, cluster, python, args))?,
         Command::Drain(drain) => block_on(drain::drain(drain, cluster))?,
         Command::Backup(backup) => block_on(backup::backup(backup, cluster))?,
-        Command::Restore(restore) => backup::restore(restore)?,
+        Command::Restore(restore) => block_on(backup::restore(restore))?,
         Command::Recover(recover) => block_on(recover::recover(recover, cluster))?,
         Command::Credentials(action) => block_on(credentials::credentials(action, cluster))?,
         Command::Demo(rest) => return kestrel("demo", &rest.args, cluster, python),
@@ -87,7 +87,9 @@ fn run(cli: Cli, args: &[OsString], python: &Path) -> Result<u8> {
             anyhow::bail!("this hopstep was built without the debugger, which this command needs")
         }
     }
-    Ok(0)
+    UNWRITTEN
+        .get()
+        .map_or(Ok(0), |why| Err(anyhow::anyhow!("the command ran, but its output is lost: {why}")))
 }
 
 fn report(error: anyhow::Error) -> i32 {
@@ -104,8 +106,15 @@ fn report(error: anyhow::Error) -> i32 {
 
 /// Prints a line. A reader that has gone, as `head` does, is no error.
 fn say(line: impl std::fmt::Display) {
-    let _ = writeln!(io::stdout(), "{line}");
+    if let Err(why) = writeln!(io::stdout(), "{line}")
+        && why.kind() != io::ErrorKind::BrokenPipe
+    {
+        let _ = UNWRITTEN.set(why);
+    }
 }
+
+/// Why a line could not be printed, as to a full disk.
+static UNWRITTEN: std::sync::OnceLock<io::Error> = std::sync::OnceLock::new();
 
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
     // The thread that looks names up is kept, as a node's tasks may leave it no other.

@@ -98,6 +98,10 @@ fn follow(log: &File, path: &Path) -> io::Result<()> {
 /// Copies and truncates, as the file is open in several places.
 fn rotate(log: &File, path: &Path) -> io::Result<()> {
     let Some(excess) = log.metadata()?.len().checked_sub(SET_ASIDE_BYTES) else { return Ok(()) };
+    // One that has been renamed is no longer the node's to empty.
+    if File::options().create(true).append(true).open(path)?.metadata()?.ino() != log.metadata()?.ino() {
+        return follow(log, path);
+    }
     let mut tail = Vec::new();
     // It may still be growing.
     let read = File::open(path).and_then(|mut file| {

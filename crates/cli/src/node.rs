@@ -9,15 +9,16 @@ use std::{fs, io, thread};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use hopstep_net::{Cluster, Credential, NodeAddress};
-use hopstep_node::{Config, Ending, Node};
+use hopstep_node::{Config, Ending, Node, RevokedList};
 use hopstep_protocol::Member;
 use rustix::fs::{Access, AtFlags, CWD, accessat};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
 use crate::args::{NodeArgs, node_name};
+use crate::backup::restore_drafts;
 use crate::folder::{self, CLUSTER_FILE, FIRST_START_FILE, NODE_CREDENTIAL};
-use crate::local::{cores, outsiders, reserve_port};
+use crate::local::{cores, has_store, outsiders, reserve_port};
 use crate::{logging, python_module, say};
 
 const DEFAULT_LISTEN: &str = "127.0.0.1:7411";
@@ -38,7 +39,13 @@ pub async fn node(args: NodeArgs, cluster: Option<&Path>, python: &Path, words: 
 async fn member(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result<Ending> {
     let (detached, drain_for) = (args.detached, args.drain_for.into());
     let beside_credential = credential_file(&args, cluster)?.with_file_name(FIRST_START_FILE);
+    let revoked = RevokedList::beside(&beside_credential)?;
     let mut config = configure(args, cluster, python)?;
+    ensure!(
+        restore_drafts(&config.data_dir)?.is_empty() || has_store(&config.data_dir),
+        "a restore into {} has not finished: run `hopstep restore` again",
+        config.data_dir.display()
+    );
     let first_starts = [beside_credential, config.data_dir.join(FIRST_START_FILE)];
     // A file that cannot be deleted would say the same after the next lost disk.
     config.is_first_start |= first_starts.iter().any(|it| {
@@ -50,8 +57,9 @@ async fn member(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result
     let home = config.data_dir.with_file_name("");
     config.lists_all &= !outsiders::mark(&home).exists();
     let mut node = Node::open(config)?;
+    node.keep_revoked(revoked);
     if detached {
-        node.watch_members(move |member| outsiders::note(&home, member));
+        node.watch_members(outsiders::watcher(home));
         say(LISTENING);
         rustix::stdio::dup2_stdout(&log)?;
         rustix::stdio::dup2_stderr(&log)?;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use hopstep_protocol::survey::{Answer, Question, Response, Survey, Whose};
+use hopstep_protocol::survey::{Answer, Question, Response, Survey, Target, Whose};
 use hopstep_protocol::timing::SUSPECT_AFTER;
 use hopstep_protocol::{JobId, PeerId, TaskId};
 
@@ -20,6 +20,15 @@ const POLL_EVERY: Duration = Duration::from_millis(5);
 pub enum Cancellation {
     Cancelled,
     NotRunning,
+    /// Some nodes did not answer.
+    InDoubt {
+        why: String,
+        had_tasks: bool,
+    },
+    /// The nodes have ended its tasks and will refuse its retries, but one that starts later would not.
+    ClientIsSilent {
+        had_tasks: bool,
+    },
     /// Why not.
     Forbidden(String),
 }
@@ -35,6 +44,7 @@ pub struct Sweep {
     pub has_all_saved: bool,
     /// The nodes and clients that did not answer, whose jobs may run on.
     pub silent: BTreeSet<String>,
+    pub is_client_silent: bool,
     /// The user whose work the asker may not cancel.
     pub forbidden: Option<String>,
 }
@@ -114,8 +124,19 @@ pub trait Surveyor {
         Ok(self.survey(survey)?.into_iter().map(|it| (it.peer, it.answer.is_some())).collect())
     }
 
+    /// Has the gateway write a line in its `audit.log`. If that is silent, another has taken its place by the second try.
+    fn audit(&mut self, target: Target, is_refused: bool) -> Result<(), Self::Error> {
+        let question = Question::NoteCancel { target, is_refused };
+        let survey = Survey { question, asks_nodes: false, clients: Vec::new(), within: ANSWER_WITHIN };
+        if self.survey(survey.clone())?.iter().all(|it| it.answer.is_none()) {
+            self.survey(survey)?;
+        }
+        Ok(())
+    }
+
     /// Ends every job of a client or a user, however many.
     fn cancel_all(&mut self, whose: Whose) -> Result<Sweep, Self::Error> {
+        self.audit(Target::AllOf(whose.clone()), false)?;
         let mut sweep = Sweep::default();
         // Plain jobs need no voters, so the first round hardly waits for those.
         for within in [OWNERS_WITHIN, ANSWER_WITHIN, ANSWER_WITHIN] {
@@ -132,6 +153,9 @@ pub trait Surveyor {
                 break;
             }
         }
+        if sweep.forbidden.is_some() {
+            self.audit(Target::AllOf(whose), true)?;
+        }
         Ok(sweep)
     }
 
@@ -146,10 +170,15 @@ pub trait Surveyor {
         for response in usage {
             let Some(Answer::Usage(usage)) = response.answer else { continue };
             let theirs = usage.clients.iter().filter(|it| whose.includes(it.client, &it.user));
-            known.extend(theirs.clone().map(|it| PeerId(it.client)));
-            let live = theirs.filter(|it| it.activity.weight().0 + it.activity.blocked > 0);
-            clients.extend(live.map(|it| PeerId(it.client)));
+            known.extend(theirs.map(|it| PeerId(it.client)));
         }
+        // All of a client's jobs may be waiting in it, for a node that can take them.
+        for response in self.ask_nodes(Question::ClientsOf(whose.clone()))? {
+            if let Some(Answer::Clients(present)) = response.answer {
+                clients.extend(present);
+            }
+        }
+        let present = clients.clone();
         if let Whose::Client(client) = whose {
             clients.insert(client);
         }
@@ -162,6 +191,7 @@ pub trait Surveyor {
         let answered = responses.iter().filter(|it| it.answer.is_some()).map(|it| it.peer).collect();
         responses.extend(self.ask_nodes(Question::CancelTasksOf(whose, known))?);
         for Response { peer, name, answer } in responses {
+            sweep.is_client_silent |= present.contains(&peer) && answer.is_none();
             match answer {
                 Some(Answer::Jobs(more)) => jobs.extend(more),
                 Some(Answer::Count(tasks)) => sweep.had_tasks |= tasks > 0,
@@ -190,22 +220,34 @@ pub trait Surveyor {
     fn cancel_job(&mut self, job: JobId) -> Result<Cancellation, Self::Error> {
         let clients: Vec<PeerId> = job.client().filter(|peer| peer.is_guest()).into_iter().collect();
         let (is_saved, mut found) = (job.client().is_none(), false);
-        let mut was_too_late = false;
+        let (mut was_too_late, mut is_client_silent, mut silent_nodes) = (false, false, Vec::new());
+        self.audit(Target::Job(job), false)?;
         for question in [Question::CancelResult(job), Question::CancelTasks(job)] {
+            let question = if is_client_silent { Question::CancelTasksOfAbsentClient(job) } else { question };
             let is_first = matches!(question, Question::CancelResult(_));
             let (asks_nodes, clients) = (is_saved || !is_first, if is_first { &clients[..] } else { &[] });
             loop {
                 let (question, clients) = (question.clone(), clients.to_vec());
                 let survey = Survey { question, asks_nodes, clients, within: ANSWER_WITHIN };
-                for answer in self.survey(survey)?.into_iter().filter_map(|response| response.answer) {
+                let responses = self.survey(survey)?;
+                is_client_silent |= responses.iter().any(|it| it.peer.is_guest() && it.answer.is_none());
+                let silent = responses.iter().filter(|it| !is_first && it.answer.is_none());
+                let silent_before =
+                    std::mem::replace(&mut silent_nodes, silent.map(|it| it.name.clone()).collect());
+                for answer in responses.into_iter().filter_map(|response| response.answer) {
                     match answer {
                         Answer::Count(count) => found |= count > 0,
                         Answer::Forbidden(user) => {
                             let why = format!("job {job} is {user}'s: cancelling it needs the oncall role");
+                            self.audit(Target::Job(job), true)?;
                             return Ok(Cancellation::Forbidden(why));
                         }
                         _ => {}
                     }
+                }
+                // By the next round they are evicted, if the voters have a majority.
+                if silent_nodes.iter().any(|node| !silent_before.contains(node)) {
+                    continue;
                 }
                 if !(is_saved && is_first) {
                     break;
@@ -216,6 +258,14 @@ pub trait Surveyor {
                     break;
                 }
             }
+        }
+        if !silent_nodes.is_empty() {
+            let why =
+                format!("no answer from {}, so tasks of job {job} may run on there", silent_nodes.join(", "));
+            return Ok(Cancellation::InDoubt { why, had_tasks: found && !was_too_late });
+        }
+        if is_client_silent {
+            return Ok(Cancellation::ClientIsSilent { had_tasks: found });
         }
         Ok(if found && !was_too_late { Cancellation::Cancelled } else { Cancellation::NotRunning })
     }

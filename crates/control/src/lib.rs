@@ -187,6 +187,11 @@ impl Control {
         roster.raft_membership.voter_ids().any(|voter| voter == self.life.raft_node)
             && replica::needs_leavers(&roster)
             && roster.records.values().any(|it| !it.member.left && it.member.slots > 0)
+            // Once most voters have been stopped on purpose, the whole cluster is stopping.
+            && command::is_majority(&roster.raft_membership, |voter| {
+                let name = roster.raft_membership.get_node(&voter).map(|it| &it.name);
+                name.and_then(|name| roster.record(name)).is_none_or(|it| !it.member.left)
+            })
     }
 
     /// Fails unless a majority of the voters stay, and have all that has been saved.

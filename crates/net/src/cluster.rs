@@ -60,6 +60,14 @@ impl Cluster {
     /// The credential that `$HOPSTEP_CREDENTIAL` names, or else the file's own.
     pub fn load_credential(&self) -> Result<Credential, Error> {
         let chosen = std::env::var_os("HOPSTEP_CREDENTIAL").filter(|path| !path.is_empty() && !self.embedded);
-        Credential::load(chosen.as_ref().map_or(&self.credential, Path::new))
+        let path = chosen.as_ref().map_or(self.credential.as_path(), Path::new);
+        let credential = Credential::load(path)?;
+        // A task's child inherits the node's variables, which may lead to the operator's credential.
+        match (std::env::var(hopstep_protocol::TASK_USER_VARIABLE), &credential.identity().user) {
+            (Ok(user), holder) if !self.embedded && user != *holder => {
+                Err(Error::NotTheTasksUser { user, holder: holder.clone(), path: path.into() })
+            }
+            _ => Ok(credential),
+        }
     }
 }

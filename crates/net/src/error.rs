@@ -13,6 +13,11 @@ pub enum Error {
     Issue(#[from] rcgen::Error),
     #[error("a node needs a node's credential, and this one is {0}'s")]
     NotANode(String),
+    #[error(
+        "a task of {user} has started this process, so it may not connect as {holder} with {}: use the task API in \
+         the task itself or one of its threads, or give this process a credential of {user}", path.display()
+    )]
+    NotTheTasksUser { user: String, holder: String, path: PathBuf },
     #[error("cannot listen on {address}: {source}")]
     Listen { address: String, source: io::Error },
     #[error("cannot reach {address}: {source}")]

@@ -17,7 +17,7 @@ use hopstep_runtime::Runtime;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, Sleep, sleep};
-use tracing::{Level, debug, enabled};
+use tracing::{Level, debug, enabled, warn};
 
 use crate::drain::{self, Cause, Drain};
 use crate::host::NodeHost;
@@ -25,7 +25,7 @@ use crate::idle_watch::IdleWatch;
 use crate::memory::Measurements;
 use crate::metrics::{self, Scrape};
 use crate::pulse::Pulse;
-use crate::{Ending, admin};
+use crate::{Ending, RevokedList, admin};
 
 /// While every slot is busy, the network waits this long unless a worker calls, so that batches grow.
 const DOZE: Duration = Duration::from_micros(500);
@@ -57,6 +57,7 @@ pub struct Driver {
     pub runtime: Runtime<NodeHost>,
     name: String,
     pub on_member: Box<dyn Fn(&Member)>,
+    pub revoked: Option<RevokedList>,
     control_events: control::Events,
     scrapes: mpsc::Receiver<Scrape>,
     memory: Measurements,
@@ -85,6 +86,7 @@ impl Driver {
             runtime,
             name,
             on_member: Box::new(|_| {}),
+            revoked: None,
             control_events,
             scrapes,
             memory,
@@ -196,11 +198,25 @@ impl Driver {
             control::Event::JobAssigned(assigned) => self.runtime.on_job_assigned(assigned),
             control::Event::JobStatus(job, status) => self.runtime.on_job_status(job, status),
             control::Event::Lapse(lapse) => self.runtime.on_lapse(lapse),
-            control::Event::Revoked(names) => self.runtime.host.net.set_revoked(names),
+            control::Event::Revoked(names) => self.on_revoked(names),
             control::Event::Era(era) => self.runtime.host.net.set_era(era),
             control::Event::SavingWaits(notice) => self.runtime.on_saving_waits(notice),
             control::Event::Joined | control::Event::Evicted | control::Event::Failed(_) => {}
         }
+    }
+
+    /// `stored` is all that the store has, in order.
+    pub fn on_revoked(&mut self, stored: Vec<String>) {
+        let NodeHost { net, control, .. } = &mut self.runtime.host;
+        let Some(list) = &mut self.revoked else { return net.set_revoked(stored) };
+        // One at a time, as each brings this news again.
+        if let Some(forgotten) = list.names.iter().find(|name| stored.binary_search(name).is_err()) {
+            tokio::spawn(control.revoke(forgotten.clone()));
+        }
+        if let Err(why) = list.add(stored) {
+            warn!("{why:#}");
+        }
+        net.set_revoked(list.names.iter().cloned());
     }
 
     pub fn begin_drain(&mut self, cause: Cause) {

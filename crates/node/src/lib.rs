@@ -14,8 +14,10 @@ mod memory;
 mod metrics;
 mod process_sizes;
 mod pulse;
+mod revoked;
 mod stacks;
 mod workers;
 
 pub use hopstep_control::{DEFAULT_RETENTION, DEFAULT_STORE_LIMIT_BYTES, NEEDS_OPERATOR, NEEDS_VOTERS};
 pub use life::{Config, Ending, Node, raise_file_limit};
+pub use revoked::RevokedList;

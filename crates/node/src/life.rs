@@ -22,8 +22,8 @@ use tracing::{info, warn};
 use crate::drain::Cause;
 use crate::driver::{Driver, ending_in};
 use crate::host::NodeHost;
-use crate::metrics;
 use crate::workers::Workers;
+use crate::{RevokedList, metrics};
 
 /// Each takes 8 bytes of the kernel's memory.
 const RESERVED_FILES: u64 = 16 << 10;
@@ -81,6 +81,7 @@ pub struct Node {
     incoming: Incoming,
     metrics: Option<TcpListener>,
     on_member: Box<dyn Fn(&Member)>,
+    revoked: Option<RevokedList>,
     _lock: File,
 }
 
@@ -120,8 +121,14 @@ impl Node {
             incoming,
             metrics: metrics.transpose()?,
             on_member: Box::new(|_| {}),
+            revoked: None,
             _lock: lock,
         })
+    }
+
+    /// Bars those on the list whatever the store says, and adds those that the store has.
+    pub fn keep_revoked(&mut self, list: RevokedList) {
+        self.revoked = Some(list);
     }
 
     /// Has `act` called with each change of membership.
@@ -138,7 +145,7 @@ impl Node {
         stop: impl Future<Output = Ending>,
         on_serving: impl FnOnce(),
     ) -> Result<Ending> {
-        let Self { mut config, me, listener, incoming, metrics, on_member, _lock } = self;
+        let Self { mut config, me, listener, incoming, metrics, on_member, revoked, _lock } = self;
         let (mut drain, mut stop) = (pin!(drain), pin!(stop));
         info!("{} is listening on {}, as pid {}", me.name, listener.local_addr(), me.pid);
         let workers =
@@ -170,7 +177,10 @@ impl Node {
         let net = Net::node(me.peer, listener);
         let host = NodeHost { stacks, workers, files, net, control, print_gates: Default::default() };
         let mut driver = Driver::new(Runtime::new(settings, host), me.name.clone(), events, scrapes, memory);
-        driver.on_member = on_member;
+        (driver.on_member, driver.revoked) = (on_member, revoked);
+        if !known.iter().any(|event| matches!(event, control::Event::Revoked(_))) {
+            driver.on_revoked(Vec::new());
+        }
         known.into_iter().for_each(|event| driver.on_control(event));
         info!("{} is serving at {}, with {} task slots", me.name, me.address, me.slots);
         on_serving();

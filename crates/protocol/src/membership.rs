@@ -81,6 +81,9 @@ pub struct Identity {
     pub role: Role,
 }
 
+/// In a task's process and all that it starts: the task's user.
+pub const TASK_USER_VARIABLE: &str = "HOPSTEP_TASK_USER";
+
 /// Each role may do all that the ones before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Role {

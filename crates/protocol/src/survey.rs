@@ -39,6 +39,15 @@ pub enum Question {
     CancelResult(JobId),
     /// End every task of the job, and any that is launched in the next seconds.
     CancelTasks(JobId),
+    /// The same, for a job whose client has not heard of it, and will send its task again when it is back.
+    CancelTasksOfAbsentClient(JobId),
+    /// To the asker's gateway alone, for its `audit.log`: what it is about to cancel, or was not allowed to.
+    NoteCancel {
+        target: Target,
+        is_refused: bool,
+    },
+    /// Their clients that are connected to the node, or own a task there. A saved job's submitter may be long gone.
+    ClientsOf(Whose),
     /// As `CancelResult` and `CancelTasks`, for every job of theirs. With the clients of theirs that are known.
     CancelResultsOf(Whose, Vec<PeerId>),
     CancelTasksOf(Whose, Vec<PeerId>),
@@ -48,6 +57,13 @@ pub enum Question {
     MayRead(JobId),
     /// Where this task is, or each running task of this job.
     Stacks(TaskId),
+}
+
+/// What a cancel is for.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Target {
+    Job(JobId),
+    AllOf(Whose),
 }
 
 /// Who began some work. A saved job is its submitter's.
@@ -73,6 +89,7 @@ pub enum Answer {
     FailedCall(Box<FailedCall>),
     Count(u64),
     Jobs(Vec<JobId>),
+    Clients(Vec<PeerId>),
     Refs(Vec<ObjectId>),
     Values(Vec<(ObjectId, Outcome)>),
     /// The peer knows nothing of the task.

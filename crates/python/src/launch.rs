@@ -220,8 +220,16 @@ impl Job {
         Self { id, fetching: Mutex::default() }
     }
 
-    fn fetch<'py>(&self, py: Python<'py>, timeout: Option<f64>) -> PyResult<Bound<'py, PyAny>> {
+    fn link(py: Python<'_>) -> PyResult<std::sync::Arc<crate::link::Link>> {
         let link = Caller::here(py)?.link;
+        if let Port::Client(client) = &link.port {
+            client.check_cluster_keeps_jobs("job()")?;
+        }
+        Ok(link)
+    }
+
+    fn fetch<'py>(&self, py: Python<'py>, timeout: Option<f64>) -> PyResult<Bound<'py, PyAny>> {
+        let link = Self::link(py)?;
         if timeout.is_none_or(|it| it >= POLL_SECONDS) {
             link.note(FromWorker::DoubtAnswer(self.id));
         }
@@ -230,7 +238,8 @@ impl Job {
         let outcome = waits::get(&result, timeout);
         let is_late =
             outcome.as_ref().is_err_and(|error| error.is_instance_of::<errors::GetTimeoutError>(py));
-        let permitted = if is_late { Ok(()) } else { surveys::check_reader(py, self.id) };
+        // The job's own error can be a `GetTimeoutError` too.
+        let permitted = surveys::check_reader(py, self.id);
         self.keep(is_late.then(|| result.unbind()));
         permitted?;
         outcome
@@ -282,6 +291,9 @@ impl Job {
 
     /// Ends the job and all its tasks, for good. False if none was running.
     fn cancel(&self, py: Python<'_>) -> PyResult<bool> {
+        if self.id.client().is_none() {
+            Self::link(py)?;
+        }
         surveys::cancel_job(py, self.id)
     }
 

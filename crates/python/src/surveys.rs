@@ -1,18 +1,20 @@
-//! Questions to the whole cluster, from a client or a task.
+//! Questions to the whole cluster, from a client or a task, and the rights that a task has in them.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hopstep_client::{Cancellation, Surveyor};
-use hopstep_protocol::JobId;
 use hopstep_protocol::saved::forbidden_result;
 use hopstep_protocol::survey::{Answer, Question, Response, Survey};
 use hopstep_protocol::worker::{FromWorker, Reply, Waiting};
-use pyo3::exceptions::PyPermissionError;
+use hopstep_protocol::{JobId, TASK_USER_VARIABLE};
+use pyo3::exceptions::{PyConnectionError, PyPermissionError};
 use pyo3::prelude::*;
 
-use crate::errors;
 use crate::link::{Caller, Slot};
 use crate::refs::ObjectRef;
+use crate::{errors, imported};
 
 pub struct Asker<'py>(pub Python<'py>, pub Caller);
 
@@ -49,6 +51,9 @@ impl Surveyor for Asker<'_> {
 pub fn cancel_job(py: Python<'_>, job: JobId) -> PyResult<bool> {
     match Asker(py, Caller::here(py)?).cancel_job(job)? {
         Cancellation::Forbidden(why) => Err(PyPermissionError::new_err(why)),
+        Cancellation::ClientIsSilent { had_tasks } => Ok(had_tasks),
+        Cancellation::InDoubt { had_tasks: true, .. } => Ok(true),
+        Cancellation::InDoubt { why, .. } => Err(PyConnectionError::new_err(why)),
         outcome => Ok(outcome == Cancellation::Cancelled),
     }
 }
@@ -63,4 +68,17 @@ pub fn check_reader(py: Python<'_>, job: JobId) -> PyResult<()> {
         Some(Answer::Forbidden(user)) => Err(PyPermissionError::new_err(forbidden_result(job, &user))),
         _ => Ok(()),
     }
+}
+
+/// Tells the processes that a worker's tasks start whose they are. All of one worker's tasks have one user.
+pub fn publish_user(py: Python<'_>, user: &str) -> PyResult<()> {
+    static IS_DONE: AtomicBool = AtomicBool::new(false);
+    if !IS_DONE.load(Relaxed) {
+        // Not through `os.putenv`, where a new variable can cost the worker its fork server.
+        imported!(py, "posix", "putenv")?.call1((TASK_USER_VARIABLE, user))?;
+        let known = imported!(py, "os", "environb")?.getattr("_data")?;
+        known.set_item(TASK_USER_VARIABLE.as_bytes(), user.as_bytes())?;
+        IS_DONE.store(true, Relaxed);
+    }
+    Ok(())
 }

@@ -134,7 +134,7 @@ async fn bring_up(launcher: &Launcher<'_>, dir: &Path, count: u32, founded: bool
     running.extend(launcher.start(&starts, !(founded && has_survivor || mark.exists())).await?);
     if mark.exists() && !has_survivor {
         eprintln!(
-            "hopstep: no node in this folder has a store, so they wait for the nodes that `hopstep node` added. If those \
+            "hopstep: no node of `up` has a store, so they wait for the nodes that `hopstep node` added. If those \
              are gone for good, run `hopstep down`, and delete {} to start an empty cluster",
             mark.display()
         );
@@ -150,7 +150,7 @@ async fn bring_up(launcher: &Launcher<'_>, dir: &Path, count: u32, founded: bool
     Ok(())
 }
 
-fn has_store(data_dir: &Path) -> bool {
+pub fn has_store(data_dir: &Path) -> bool {
     fs::read_dir(data_dir.join("control")).is_ok_and(|mut files| files.next().is_some())
 }
 

@@ -1,5 +1,7 @@
-//! Nodes that have joined a local cluster from outside its folder. They may hold its store when no disk in the folder does.
+//! Nodes that have joined a local cluster, and that `up` did not start. They may hold its store when none of its own does.
 
+use std::cell::RefCell;
+use std::collections::HashSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
@@ -13,19 +15,25 @@ pub fn mark(dir: &Path) -> PathBuf {
     dir.join("has-other-nodes")
 }
 
-pub fn note(dir: &Path, member: &Member) {
-    let is_numbered = member.name.strip_prefix('n').is_some_and(|number| number.parse::<u32>().is_ok());
-    // After the folder has moved, the store still has its own nodes at the old place.
-    let is_listed = || {
-        Cluster::load(&dir.join(CLUSTER_FILE))
-            .is_ok_and(|it| it.nodes.iter().any(|it| it.name == member.name))
-    };
-    let is_ours = || is_numbered && (Path::new(&member.data_dir) == dir.join(&member.name) || is_listed());
-    if member.up
-        && !mark(dir).exists()
-        && !is_ours()
-        && let Err(why) = File::create(mark(dir)).and_then(|_| File::open(dir)?.sync_all())
-    {
-        tracing::warn!("cannot write {}: {why}", mark(dir).display());
+/// Gives what a node of `up` calls with each change of membership.
+pub fn watcher(dir: PathBuf) -> impl Fn(&Member) {
+    let listed = RefCell::new(HashSet::new());
+    move |member| {
+        if !member.up || listed.borrow().contains(&member.name) || mark(&dir).exists() {
+            return;
+        }
+        // `up` lists a node before it starts it.
+        let nodes = Cluster::load(&dir.join(CLUSTER_FILE)).map_or_else(|_| Vec::new(), |it| it.nodes);
+        listed.borrow_mut().extend(nodes.into_iter().map(|it| it.name));
+        if !listed.borrow().contains(&member.name)
+            && let Err(why) = make_mark(&dir)
+        {
+            tracing::warn!("cannot write {}: {why}", mark(&dir).display());
+        }
     }
+}
+
+fn make_mark(dir: &Path) -> std::io::Result<()> {
+    File::create(mark(dir))?;
+    File::open(dir)?.sync_all()
 }

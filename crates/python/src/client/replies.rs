@@ -46,15 +46,20 @@ pub struct Replies {
 }
 
 impl ClientPort {
+    pub fn check_cluster_keeps_jobs(&self, call: &str) -> PyResult<()> {
+        if !self.replies.cannot_save.load(SeqCst) {
+            return Ok(());
+        }
+        Err(PyRuntimeError::new_err(format!(
+            "{call} has no cluster here that would keep the job: in a pool's process or a late exit handler, \
+             name one with hopstep.init(address) or $HOPSTEP_CLUSTER, or else call it from the task or script itself"
+        )))
+    }
+
     /// Keep what this gives until the request is answered.
     pub fn admit(&self, request: &FromWorker) -> PyResult<Option<Hurry<'_>>> {
         match request {
-            FromWorker::Submit { .. } if self.replies.cannot_save.load(SeqCst) => {
-                Err(PyRuntimeError::new_err(
-                    "submit() has no cluster here that would keep the job: in a pool's process or a late exit handler, \
-                 name one with hopstep.init(address) or $HOPSTEP_CLUSTER, or else submit from the task or script itself",
-                ))
-            }
+            FromWorker::Submit { .. } => self.check_cluster_keeps_jobs("submit()").map(|()| None),
             FromWorker::Get(waiting) | FromWorker::Wait { waiting, .. } | FromWorker::Check(waiting) => {
                 Ok(waiting.timeout.map(|_| self.replies.printer.hurry()))
             }

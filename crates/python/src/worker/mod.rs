@@ -360,6 +360,12 @@ impl Worker {
     fn run_tasks(&'static self, py: Python<'_>, me: &Sleeper, mut started: Option<Box<task::Started>>) {
         let seat = self.signals.take_seat(attempts::this_thread());
         loop {
+            if started
+                .as_ref()
+                .is_some_and(|it| crate::surveys::publish_user(py, &it.attempt.tenant.user).is_err())
+            {
+                die("the task's user cannot be put in the environment");
+            }
             let finished = started.take().map(|started| task::run(py, self, &seat, *started));
             seat.end();
             self.schedule.lock().rest(finished, me);

@@ -174,7 +174,9 @@ pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
         }
     } else if member.peer != rt.me {
         life.take_if(|life| *life == member.peer);
-        if life.is_none() && member.name != Member::DEBUGGERS {
+        // A backup's names are for its unfinished jobs, which nodes own.
+        let is_only_in_backup = member.left && member.incarnation == 0;
+        if life.is_none() && member.name != Member::DEBUGGERS && !(is_only_in_backup && rt.me.is_guest()) {
             let known = peers.live.get(&member.peer).map(|node| node.slots);
             let (slots, until) = (known.unwrap_or(member.size()), rt.now + RETURN_PATIENCE);
             let absence = Absence { life: member.peer, slots, was_witnessed: known.is_some(), until };

@@ -227,9 +227,12 @@ pub fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run, has_argu
     if let Some(marker) = run.marker {
         agent::marker_arrived(rt, ticket, *marker);
     }
-    // A client with no task on any node is not told that all its work is cancelled.
-    let call = &rt.executor.attempts[&ticket].spec.call;
-    if rt.cancelled_jobs.covers_tenant(&call.options.tenant, rt.now) {
+    // A client that did not answer has not heard that its work is cancelled.
+    let spec = &rt.executor.attempts[&ticket].spec;
+    let (call, is_clients) = (&spec.call, spec.job.client() == Some(owner));
+    if rt.cancelled_jobs.covers_tenant(&call.options.tenant, rt.now)
+        || is_clients && rt.cancelled_jobs.covers(spec.job, &call.options.tenant.user)
+    {
         abort_attempt(rt, owner, call.task, Abort::Cancelled);
     }
     drain::put_off_unless_awaited(rt, ticket);

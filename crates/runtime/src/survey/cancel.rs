@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hopstep_protocol::peer::Abort;
-use hopstep_protocol::survey::{Answer, Whose};
-use hopstep_protocol::{Failure, Identity, JobId, Outcome, PeerId, Spec, TaskId, Tenant, Ticket};
+use hopstep_protocol::survey::{Answer, Target, Whose};
+use hopstep_protocol::{Failure, GuestKind, Identity, JobId, Outcome, PeerId, Spec, TaskId, Tenant, Ticket};
 use rustc_hash::FxHashMap;
 
 use super::permits;
@@ -15,7 +15,9 @@ use crate::timers::Alarm;
 use crate::{Host, Runtime, executor, owner, saved};
 
 /// The order reaches the nodes at different times, and meanwhile a task can come to one that has had it.
-const REFUSES_LAUNCHES_FOR: Duration = Duration::from_secs(5);
+pub(super) const REFUSES_LAUNCHES_FOR: Duration = Duration::from_secs(5);
+/// A client never stops dialling, and a laptop can stay shut for a holiday.
+pub(super) const CLIENT_RETURNS_WITHIN: Duration = Duration::from_secs(365 * 24 * 3600);
 /// A command whose round was not answered by all has begun its next by then.
 const ORDER_REPEATS_WITHIN: Duration = Duration::from_secs(30);
 
@@ -83,6 +85,18 @@ fn forbids(asker: &Identity, spec: &Spec) -> Option<Answer> {
     (!permits(asker, user)).then(|| Answer::Forbidden(user.clone()))
 }
 
+/// A client ends its own jobs and has no log, so no node need ever see what was cancelled.
+pub(super) fn audit(asker: &Identity, target: Target, is_refused: bool) -> Answer {
+    let what = match target {
+        Target::Job(job) => format!("job {job}"),
+        Target::AllOf(Whose::Client(client)) => format!("all work of client {client}"),
+        Target::AllOf(Whose::User(user)) => format!("all work of {user:?}"),
+    };
+    let verb = if is_refused { "lacks the role" } else { "asks" };
+    tracing::info!(target: hopstep_protocol::AUDIT, "{:?} {verb} to cancel {what}", asker.user);
+    Answer::Unknown
+}
+
 pub(super) fn cancel_result(rt: &mut Runtime<impl Host>, asker: &Identity, job: JobId) -> Answer {
     if job.client() == Some(rt.me) {
         let tasks = owned_where(rt, |spec| spec.job == job);
@@ -107,16 +121,30 @@ pub(super) fn cancel_result(rt: &mut Runtime<impl Host>, asker: &Identity, job: 
     Answer::Count(was_running.into())
 }
 
-pub(super) fn cancel_tasks(rt: &mut Runtime<impl Host>, asker: &Identity, job: JobId) -> Answer {
+pub(super) fn cancel_tasks(
+    rt: &mut Runtime<impl Host>,
+    asker: &Identity,
+    job: JobId,
+    lasts: Duration,
+) -> Answer {
     let answer = abort_where(rt, asker, |spec| spec.job == job);
     if let Answer::Count(count) = answer {
         if count > 0 {
             tracing::info!(target: hopstep_protocol::AUDIT, "{:?} cancels the tasks of job {job}", asker.user);
         }
         rt.cancelled_jobs.jobs.entry(job).or_default().push(asker.clone());
-        rt.timers.set(Alarm::CancelledJob(job), rt.now + REFUSES_LAUNCHES_FOR);
+        rt.timers.set(Alarm::CancelledJob(job), rt.now + lasts);
     }
     answer
+}
+
+pub(super) fn clients_of(rt: &Runtime<impl Host>, whose: &Whose) -> Answer {
+    let guests = rt.host.guests().into_iter();
+    let connected =
+        guests.filter(|it| it.kind == GuestKind::Client && whose.includes(it.peer.0, &it.identity.user));
+    let attempts = rt.executor.listed().filter(|(_, ticket)| is_theirs(whose, &rt.executor[ticket].spec));
+    let owners = attempts.map(|((owner, _), _)| owner).filter(|owner| owner.is_guest());
+    Answer::Clients(BTreeSet::from_iter(connected.map(|it| it.peer).chain(owners)).into_iter().collect())
 }
 
 /// A client answers for its own jobs, and a node for the saved jobs that it owns.
@@ -156,7 +184,7 @@ pub(super) fn cancel_tasks_of(
     // Before the tasks go, which name their clients. It binds only those whom the asker may cancel.
     bar(rt, asker, whose.clone(), clients);
     let answer = abort_where(rt, asker, |spec| is_theirs(&whose, spec));
-    if let Answer::Count(count) = answer {
+    if let Answer::Count(count @ 1..) = answer {
         tracing::info!(target: hopstep_protocol::AUDIT, "{:?} cancels all work of {whose:?}: {count} tasks here", asker.user);
     }
     answer

@@ -44,8 +44,12 @@ pub fn begin_survey(
 ) {
     let id = rt.next_serial();
     let nodes = rt.peers.live.keys().filter(|_| survey.asks_nodes);
-    let own = matches!(survey.question, Question::WasCancelled(_) | Question::MayRead(_)).then_some(&rt.me);
-    let silent: BTreeSet<_> = nodes.chain(&survey.clients).chain(own).copied().collect();
+    let own = match survey.question {
+        Question::WasCancelled(_) | Question::MayRead(_) => Some(rt.me),
+        Question::NoteCancel { .. } => Some(rt.host.gateway()),
+        _ => None,
+    };
+    let silent: BTreeSet<_> = nodes.chain(&survey.clients).chain(&own).copied().collect();
     let user = rt.executor.get(&by).map(|it| it.spec.call.options.tenant.user.clone()).unwrap_or_default();
     for &peer in &silent {
         let question = survey.question.clone();
@@ -129,7 +133,12 @@ fn answer_question(
         }
         Question::Inherit => Answer::Unknown,
         Question::CancelResult(job) => cancel::cancel_result(rt, asker, job),
-        Question::CancelTasks(job) => cancel::cancel_tasks(rt, asker, job),
+        Question::CancelTasks(job) => cancel::cancel_tasks(rt, asker, job, cancel::REFUSES_LAUNCHES_FOR),
+        Question::CancelTasksOfAbsentClient(job) => {
+            cancel::cancel_tasks(rt, asker, job, cancel::CLIENT_RETURNS_WITHIN)
+        }
+        Question::NoteCancel { target, is_refused } => cancel::audit(asker, target, is_refused),
+        Question::ClientsOf(whose) => cancel::clients_of(rt, &whose),
         Question::CancelResultsOf(whose, clients) => cancel::cancel_results_of(rt, asker, whose, clients),
         Question::CancelTasksOf(whose, clients) => cancel::cancel_tasks_of(rt, asker, whose, clients),
         Question::MayRead(job) => match rt.saved.user_of(job).filter(|user| !permits(asker, user)) {
