@@ -25,9 +25,9 @@ A file's handler travelled, and most of what stood before it did not. Now, while
 - A record whose filter cannot be pickled, or raises in the worker, is printed and reaches no file. 0.5.0 printed it too.
 
 A filter that an import adds would run twice, once as the import's and once as the client's copy, and one that puts a prefix on a message shows that.
-To skip the copy whenever the worker has a filter of that class would drop the script's second `Redact("pin")`. So it is skipped only if the two pickle alike.
+To skip the copy whenever the worker has a filter of that class would drop the script's second `Redact("pin")`. To skip it only if the two pickle alike ran a filter with a counter twice, as a model's test found. So they are paired by class, in order.
 
-A handler that an import makes is made again in the worker, and lacked the filter, level and format that the script had given the client's. It now gets those before its first record. The filters of a handler that prints travel too.
+A handler that an import makes is made again in the worker, and lacked the filter, level and format that the script had given the client's. It now gets those as the import ends. To wait for its first record undid a task's own changes. The filters of a handler that prints travel too.
 
 **Tests.** `tests/runtime/test_task_state_logs.py` and `test_task_state_tables.py`.
 

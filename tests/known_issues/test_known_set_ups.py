@@ -79,6 +79,47 @@ def test_a_record_is_not_printed_past_a_filter_that_has_no_pickle(run):
     expect("4111" in run("", script + "call(lambda: m.logging.error('4111'))").stderr, False)
 
 
+@known("with no verdict from its filter, a record is kept out of files")
+def test_a_log_file_gets_a_record_that_a_filter_with_no_pickle_would_pass(run):
+    script = "m.logging.basicConfig(filename=m.PATH)\n"
+    script += "m.logging.root.addFilter(lambda it, lock=m.threading.Lock(): True)\n"
+    script += "call(lambda: m.logging.error('a'))\nprint(*open(m.PATH), end='')"
+    expect(run("", script).stdout, "ERROR:root:a\n")
+
+
+@known("only the file that a connection opens first decides whether it is checked")
+def test_an_import_leaves_the_rows_of_a_database_that_it_attaches(run):
+    module = "db = sqlite3.connect('', isolation_level=None)\ndb.execute('attach ? as a', [PATH])\n"
+    module += "db.executescript('create table if not exists a.t (k); delete from a.t')"
+    script = "m.db.execute('insert into t values (1)')\ncall(lambda: m.PATH)\n"
+    expect(run(module, script + "print(*m.db.execute('select k from t'))").stdout, "(1,)\n")
+
+
+@known('a handler that opens a file with "r+" is taken to have read it')
+def test_a_shelf_that_writes_back_leaves_the_clients_change(run):
+    module = (
+        "import dbm.dumb, shelve\ndef book(): return shelve.Shelf(dbm.dumb.open(PATH), 4, True)\n"
+    )
+    module += "IT = book()\nIT.setdefault('a', 0)"
+    script = "call(lambda: m.PATH, lambda: (m.IT.update(a=1), m.IT.close()))\nprint(m.book()['a'])"
+    expect(run(module, script).stdout, "1\n")
+
+
+@known("a copy that a task has changed is finalised, and only files are spared")
+def test_a_changed_copys_finaliser_leaves_the_clients_lease(run):
+    script = """
+import gc
+class Lease:
+    def __del__(self): os.environ['LEASE'] = 'free'
+def use(refs):
+    hopstep.get(refs[0]).rows = 1
+    gc.collect()
+    return os.environ.pop('LEASE', 'held')
+print(hopstep.get(hopstep.remote(use).remote([hopstep.put(lease := Lease())])))
+"""
+    expect(run("", script).stdout, "held\n")
+
+
 SLOW_FLUSH = """
 import atexit, os, pathlib, sys, time, hopstep
 @hopstep.remote(max_calls=1)

@@ -94,6 +94,42 @@ def test_tasks_rows_are_saved_where_that_loses_none(end, meanwhile):
     assert end(SAVES + ADDS, meanwhile) == "{'task': 2}"
 
 
+def test_a_row_that_the_client_has_removed_stays_removed(end, tmp_path):
+    (tmp_path / "m.py.out").write_text('{"old": 1}')
+    assert end(SAVES + "CALLS = []\ndef f(): CALLS.append(1)", "m.dump({})") == "{}"
+
+
+def test_a_handler_with_nothing_to_save_gains_nothing_by_reading_the_file(end):
+    assert end("atexit.register(lambda: load() and dump({}))") == "{'client': 1}"
+
+
+@pytest.mark.parametrize(
+    "more",
+    ["import array\nN = array.array('b')\ndef f(): N.append(1)", "def f(): db()"],
+    ids=["native object", "connection"],
+)
+def test_a_handlers_statement_runs_if_tasks_may_have_left_it_work(end, more):
+    add, look = "m.db().execute('insert into t values (1)')", "*m.db().execute('select a from t')"
+    assert end(TABLE + more, add, look) == ""
+
+
+LOCKED = """
+import fcntl
+@atexit.register
+def save():
+    with open(PATH + '.lock', 'w') as lock, open(PATH) as old:
+        fcntl.flock(lock, fcntl.LOCK_EX), print(os.getpid(), file=lock, flush=True)
+        os.system(f'echo [1] > {PATH}')
+        try: fcntl.flock(open(lock.name), fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError: dump([*json.load(old), *ROWS])
+ROWS = {}
+"""
+
+
+def test_a_handler_merges_under_a_lock(end):
+    assert end(LOCKED + ADDS, "m.dump([]), m.dump(1, m.PATH + '.lock')") == "[1, 'task']"
+
+
 PICKLES = """
 import pickle
 def load(): return pickle.load(open(PATH, 'rb')) if os.path.exists(PATH) else {}

@@ -137,3 +137,30 @@ def add(): begin(), log.error(RUN)
 def test_a_log_is_rolled_over_once_for_each_run(check, module):
     script = "import m\nm.add()\nfor m.RUN in 1, 2, 3: call(m.add)"
     check(script + ALL, CLEAN.replace(".out", ".out*"), {"m": HEAD + module}, None)
+
+
+OWN = "log.addHandler(handler := logging.FileHandler(PATH))\nlog.setLevel('INFO')\n"
+COUNTING = """
+class Counting(Tag):
+    count = 0
+    def filter(self, record):
+        self.count += 1
+        return super().filter(record)
+"""
+UNDISTURBED = {
+    "filter with state": OWN
+    + COUNTING
+    + "log.addFilter(Counting()), handler.addFilter(Counting())",
+    "task's level": OWN + "handler.setLevel(50)\ndef add(): handler.setLevel(0), log.info('a'), "
+    "handler.setLevel(50)",
+    "task's level for the root": "logging.basicConfig(filename=PATH)\n"
+    "def add():\n    it = logging.root.handlers[0]\n    it.setLevel(0), log.error('a'), it.setLevel(50)",
+    "handlers if there are none": "log.propagate = False\nif not log.handlers:\n"
+    "    log.addHandler(logging.FileHandler(PATH))\n"
+    "    log.addHandler(logging.StreamHandler(open(PATH, 'a')))\ndef add(): log.error('a')",
+}
+
+
+@pytest.mark.parametrize("name", UNDISTURBED)
+def test_the_clients_logging_leaves_a_modules_own_alone(check, name):
+    check("import m\nm.add()" + SHOW, CLEAN, {"m": HEAD + KEPT + UNDISTURBED[name]}, None)

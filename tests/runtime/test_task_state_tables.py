@@ -69,11 +69,23 @@ SCRIPT = "sqlite3.connect(PATH).executescript('{} create table if not exists t (
         ("import m", SCRIPT.format("", "delete from t"), "StateError"),
         ("", f"try: {SCRIPT.format('', 'delete from t')}\nexcept Exception: pass", "StateError"),
         ("", SCRIPT.format("pragma journal_mode = wal;", ""), "ran"),
+        ("", SCRIPT.format("drop table if exists old;", ""), "ran"),
+        ("", SCRIPT.format("begin exclusive;", "delete from t where a < 0; commit"), "ran"),
         ("", MODEL + "tables.drop_all(engine), tables.create_all(engine)", "StateError"),
         ("", MODEL + SERVER + "tables.drop_all(engine), tables.create_all(engine)", "StateError"),
         ("", MODEL + SERVER + "tables.create_all(engine)", "ran"),
     ],
-    ids=["drop", "before hopstep", "caught", "create", "ORM", "server", "server's create"],
+    ids=[
+        "drop",
+        "before hopstep",
+        "caught",
+        "create",
+        "absent",
+        "exclusive",
+        "ORM",
+        "server",
+        "server's create",
+    ],
 )
 def test_an_import_leaves_the_clients_table(run, before, module, outcome):
     script = "with m.sqlite3.connect(m.PATH) as db: db.execute('insert into t values (7)')\n"

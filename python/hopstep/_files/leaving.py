@@ -21,7 +21,6 @@ from hopstep.exceptions import StateError
 _MOST_REMEMBERED = 1024
 # The one in `os` may have a wrapper that spares files.
 _remove = os.remove
-_AS_DIGITS = bytes.maketrans(b".-_ ", b"0000")
 # An empty container, in JSON or a pickle.
 _BLANK = re.compile(rb"\s*(\{\}|\[\])?\s*|\x80.[}\]](\x94|q\x00)\.")
 
@@ -37,6 +36,7 @@ has_data = has_handlers = True
 # The files to which this worker's tasks have appended.
 _added_to: set[str] = set()
 _left_open: set[str] = set()
+_read_again: set[str] = set()
 _unsettled: list["_Rewrite"] = []
 _this_thread = threading.local()
 
@@ -74,7 +74,9 @@ def is_anothers(path: str) -> bool:
     came_ns, found = getattr(_this_thread, "came_ns", None), versions.stamp(path)
     if came_ns:
         return bool(found and found[0] >= came_ns and versions.is_recent(path))
-    return is_exiting and versions.is_unseen(path)
+    is_unseen = is_exiting and versions.is_unseen(path)
+    # It may have waited for a lock on it, and read it only then.
+    return is_unseen and not (path in _read_again and path in versions.open_files())
 
 
 def note_rows(path: str) -> None:
@@ -133,7 +135,7 @@ def passing_over(paths: tuple[Any, ...]) -> Iterator[None]:
 
 
 def _may_replace(path: str, ours: str) -> bool:
-    """Only if that adds tasks' rows to all that is there. Otherwise ours is kept beside it."""
+    """Only if the other process has changed no row. Otherwise ours is kept beside it."""
     if not (has_data or path in _added_to):
         return False
     if max(map(os.path.getsize, (path, ours))) <= versions.LARGEST_COMPARED:
@@ -141,7 +143,14 @@ def _may_replace(path: str, ours: str) -> bool:
             theirs, own = old.readall(), new.readall()
         if own == theirs or _BLANK.fullmatch(own) or versions.was_loaded(path, own):
             return False
-        if _BLANK.fullmatch(theirs) or versions.was_loaded(path, theirs) or _has_more(own, theirs):
+        # That is a lock's note of its holder.
+        if own.strip() == b"%d" % os.getpid():
+            return False
+        if (
+            versions.was_loaded(path, theirs)
+            if versions.is_loaded(path)
+            else _BLANK.fullmatch(theirs)
+        ):
             return True
     folder, name = os.path.split(path)
     shutil.copyfile(ours, aside := _private(f"{folder}/.{name}.{os.getpid()}.unsaved"))
@@ -160,13 +169,9 @@ def report(text: str) -> None:
         os.write(2, f"hopstep: {text}\n".encode(errors="replace"))
 
 
-def _has_more(new: bytes, old: bytes) -> bool:
-    """Whether it is the old with one piece put in, and that not into a word or a number."""
-    start = next((at for at, it in enumerate(old) if it not in new[at : at + 1]), len(old))
-    end = len(new) - (len(old) - start)
-    edges = (new[max(it - 1, 0) : it + 1] for it in (start, end))
-    is_within = any(len(it) == 2 and it.translate(_AS_DIGITS).isalnum() for it in edges)
-    return start < end and new[end:] == old[start:] and not is_within
+def _may_lock() -> bool:
+    bundle = _core.installed_bundle()
+    return bool(bundle and any(bundle.mentions(it, True) for it in ("fcntl", "portalocker")))
 
 
 class _Rewrite:
@@ -187,8 +192,8 @@ class _Rewrite:
                 os.ftruncate(number, 0)
                 versions.note_write(self._path, is_whole=True)
                 self._left = 0, versions.stamp(number)
-        # An empty one may be a lock, which must be the real file.
-        if not self._left[1] and os.fstat(number).st_size:
+        # A lock must be on the real file, so then that stays until the first write.
+        if not self._left[1] and os.fstat(number).st_size and not _may_lock():
             self._divert(number, 0)
         return number
 
@@ -241,8 +246,9 @@ class _Rewrite:
 
 def note_read(file: Any) -> None:
     """A handler that reads the file again before it saves has the others' rows."""
-    if not getattr(_this_thread, "is_settling", False):
-        versions.note_seen(os.path.realpath(os.fsdecode(file)))
+    if (has_data or has_handlers) and not getattr(_this_thread, "is_settling", False):
+        versions.note_seen(path := os.path.realpath(os.fsdecode(file)))
+        _read_again.add(path)
 
 
 def rewrite(plain_open: Callable[..., Any], file: Any, *args: Any, **options: Any) -> Any:

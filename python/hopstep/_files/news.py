@@ -9,6 +9,7 @@ import gc
 import sys
 from collections.abc import Iterator
 from types import FunctionType
+from typing import Any
 
 from hopstep import _core
 from hopstep._core import Shape
@@ -16,9 +17,22 @@ from hopstep._files import versions
 
 _MOST_OBJECTS = 20_000
 _ATOMS = str, int, float, bool, bytes, type(None)
+# Packages whose objects hold no unsaved rows that only the object shows.
+_INERT = {
+    "__future__",
+    "_io",
+    "_thread",
+    "logging",
+    "re",
+    "shelve",
+    "tempfile",
+    "threading",
+    "typing",
+    "weakref",
+}
 
 _imported: list[str] = []
-# Of each module's data as its import left it. `None` if there is too much.
+# Of each module's data as its import left it. `None` if there is too much, or some is hidden.
 _digests: dict[str, int | None] = {}
 # How many of the exit handlers no task has registered.
 _handlers: int | None = None
@@ -66,17 +80,25 @@ def _digest(module: str) -> int | None:
             return None
         if type(value) not in _ATOMS and id(value) not in seen:
             seen.add(id(value))
-            found += _held(value)
+            if (held := _held(value)) is None:
+                return None
+            found += held
     return hash(tuple(it if type(it) in _ATOMS else id(it) for it in found))
 
 
-def _held(value: object) -> list[object]:
+def _held(value: Any) -> list[object] | None:
+    """`None` if a task could change it unseen."""
     if type(value) is FunctionType:
         return [value.__closure__, value.__defaults__, vars(value)] if _core.is_own(value) else []
     if (shape := _core.shape_of(value)) == Shape.CLASS:
         return [it for name, it in vars(value).copy().items() if not name.startswith("__")]
-    if shape in (Shape.VALUE, Shape.OPAQUE):
+    if shape == Shape.VALUE:
         return []
+    if (package := str(type(value).__module__).partition(".")[0]) == "sqlite3":
+        with contextlib.suppress(Exception):
+            return [getattr(value, "connection", value).total_changes]
+    if shape == Shape.OPAQUE:
+        return [] if package in _INERT else None
     # An object may get its dict only when that is first asked for.
     _core.variables_of(value)
     return gc.get_referents(value)

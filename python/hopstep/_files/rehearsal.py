@@ -4,11 +4,14 @@ import contextlib
 import os
 import re
 import sys
+import time
 from collections import Counter
 from typing import Any
 
 _LARGEST = 64 << 20
-_OF_ROWS = re.compile(r"(?:insert|replace|update|delete|with)\b")
+# The program's own commits look like another's, so a copy serves for so many times what it took.
+_KEPT_FOR = 4
+_OF_ROWS = re.compile(r"(?:insert|replace|update|delete|with|drop table if exists)\b")
 _SIDES = {"insert": ["new"], "delete": ["old"], "update": ["old", "new"]}
 
 
@@ -18,39 +21,54 @@ def _quoted(name: str) -> str:
 
 class Rehearsal:
     def __init__(self, path: str) -> None:
-        self._path, self._sqlite3 = path, sys.modules["_sqlite3"]
+        self.path, self._sqlite3 = path, sys.modules["_sqlite3"]
         self._real: Any = None
         self._copy: Any = None
         self._version: object = None
+        self._due = 0.0
+        # The program's transaction has the lock, so nobody else can write, and we may not read.
+        self._is_locked = False
         self._balance = Counter[tuple[object, ...]]()
+
+    def follow(self, text: str, is_in_transaction: bool) -> None:
+        """Before each of the program's statements."""
+        self._is_locked &= is_in_transaction
+        if text[:32].lower().replace(";", " ").split()[:2] == ["begin", "exclusive"]:
+            self.changes_nothing("select 1", "with")
 
     def changes_nothing(self, text: str, statement: str) -> bool:
         """False if that cannot be shown."""
         if not _OF_ROWS.match(statement):
             return False
         with contextlib.suppress(self._sqlite3.Error, OSError):
-            if os.path.getsize(self._path) <= _LARGEST:
+            if not self._is_locked and time.monotonic() >= self._due:
+                if os.path.getsize(self.path) > _LARGEST:
+                    return False
                 self._renew()
-                return self._try(text)
+            self._is_locked = True
+            return self._try(text)
         return False
 
     def _try(self, text: str) -> bool:
         self._balance.clear()
-        before = self._copy.total_changes
+        before, schema = self._copy.total_changes, self._schema()
         self._copy.execute("begin")
         try:
             self._copy.execute(text).fetchall()
             # A virtual table has no triggers.
             is_seen = bool(self._balance) or self._copy.total_changes == before
-            return is_seen and not any(self._balance.values())
+            return is_seen and not any(self._balance.values()) and self._schema() == schema
         # The real one will refuse it too.
         except self._sqlite3.IntegrityError:
             return True
         finally:
             self._copy.rollback()
 
+    def _schema(self) -> object:
+        return self._copy.execute("pragma schema_version").fetchall()
+
     def _renew(self) -> None:
-        self._real = self._real or self._connect(self._path)
+        self._real = self._real or self._connect(self.path)
         self._real.execute("begin")
         try:
             # It takes the lock, for which a backup would wait for ever.
@@ -58,7 +76,9 @@ class Rehearsal:
             tables = [it for (it,) in self._real.execute(query) if not it.startswith("sqlite_")]
             if (version := self._real.execute("pragma data_version").fetchall()) != self._version:
                 self._copy = self._copy or self._connect(":memory:")
+                began = time.thread_time()
                 self._real.backup(self._copy)
+                self._due = time.monotonic() + _KEPT_FOR * (time.thread_time() - began)
                 self._count_rows(tables)
                 self._version = version
         finally:
@@ -88,3 +108,7 @@ class Rehearsal:
     def close(self) -> None:
         for it in filter(None, (self._real, self._copy)):
             it.close()
+        self._real = self._copy = self._version = None
+        self._due, self._is_locked = 0.0, False
+
+    __del__ = close

@@ -26,7 +26,7 @@ _HARMLESS = re.compile(
         ]
     )
 )
-_NAME = r"(?: if(?: not)? exists)? ([^ (]+)"
+_NAME = r"(?: if(?: not)? exists)? (?:temp\.)?([^ (]+)"
 _NEW = re.compile(rf"create (?:temp\w* table|table(?! if )){_NAME}")
 _TARGET = re.compile(
     rf"(?:(?:insert(?: or \w+)?|replace|merge) into|delete from|(?:drop|alter) table"

@@ -26,7 +26,10 @@ _DRIVERS = {
 }
 LIBRARIES = frozenset({"sqlite3", *(module for module, _, _ in _DRIVERS.values())})
 
+_MOST_REMEMBERED = 1024
+
 _wrapped: set[str] = set()
+_used_by_tasks: set[str] = set()
 # Whether the client has run a set-up that tasks may run again.
 _has_set_ups = False
 # SQLite's connections that are traced only during imports and the exit, as that slows each row.
@@ -48,16 +51,17 @@ def guard(used: list[str]) -> None:
 
 @contextlib.contextmanager
 def importing() -> Iterator[None]:
-    if hasattr(_this_thread, "rehearsals"):
+    if getattr(_this_thread, "is_importing", False):
         yield
         return
-    _this_thread.rehearsals = {}
+    _this_thread.is_importing = True
     trace_all()
     try:
         yield
     finally:
+        _this_thread.is_importing = False
         trace_all(is_on=_has_set_ups or leaving.is_exiting)
-        for it in vars(_this_thread).pop("rehearsals").values():
+        for it in vars(_this_thread).pop("rehearsals", ()):
             it.close()
 
 
@@ -92,14 +96,19 @@ def _is_watching() -> bool:
     return _has_set_ups or leaving.is_exiting or worker.is_importing()
 
 
-def _judge(text: str, path: str | None = None) -> StateError | None:
-    """It also sees to it that the error is not lost. `path` is a SQLite database's."""
+def _judge(text: str, rehearsal: Rehearsal | None = None) -> StateError | None:
+    """It also sees to it that the error is not lost. Only SQLite has a rehearsal."""
     if leaving.is_exiting:
-        return _judge_at_exit(text, path)
-    frame = worker.repeated_import()
+        return _judge_at_exit(text, rehearsal.path) if rehearsal else None
     set_up = _variables.running_set_up(lambda it: it.may_seed) if _has_set_ups else None
-    doubtful = list(statements.doubtful(text)) if frame or set_up else []
-    if not doubtful or (path and _changes_nothing(path, text, doubtful[0])):
+    if not (set_up or worker.is_importing()):
+        if rehearsal:
+            rehearsal.close()
+        return None
+    doubtful = list(statements.doubtful(text))
+    if not doubtful or (rehearsal and rehearsal.changes_nothing(text, doubtful[0])):
+        return None
+    if not ((frame := worker.repeated_import()) or set_up):
         return None
     again = f"a worker would run {statements.summary(doubtful[0])} again"
     if frame:
@@ -121,23 +130,16 @@ def _judge(text: str, path: str | None = None) -> StateError | None:
     return error
 
 
-def _judge_at_exit(text: str, path: str | None) -> StateError | None:
+def _judge_at_exit(text: str, path: str) -> StateError | None:
     """If tasks have left nothing to save, a handler could only put old rows back."""
-    if leaving.has_data or leaving.has_handlers:
+    if leaving.has_data or leaving.has_handlers or path in _used_by_tasks:
         return None
     for it in statements.doubtful(text):
         if not statements.only_adds(it):
-            error = leaving.Spared(path or "a database")
+            error = leaving.Spared(path)
             leaving.report(f"{error}: {statements.summary(it)} is not run")
             return error
     return None
-
-
-def _changes_nothing(path: str, text: str, statement: str) -> bool:
-    if (of_import := getattr(_this_thread, "rehearsals", None)) is not None:
-        return bool(of_import.setdefault(path, Rehearsal(path)).changes_nothing(text, statement))
-    with contextlib.closing(Rehearsal(path)) as rehearsal:
-        return rehearsal.changes_nothing(text, statement)
 
 
 def _checking(execute: Callable[..., Any]) -> Callable[..., Any]:
@@ -176,6 +178,9 @@ def _tracing(sqlite3: Any) -> Callable[..., Any]:
     @functools.wraps(connect)
     def traced(database: Any, *args: Any, **keywords: Any) -> Any:
         path = os.fsdecode(database).removeprefix("file:").partition("?")[0]
+        is_tasks = not (leaving.is_exiting or worker.is_importing())
+        if is_tasks and len(_used_by_tasks) < _MOST_REMEMBERED:
+            _used_by_tasks.add(os.path.realpath(path))
         is_shared = _is_watching() and (
             worker.is_clients(path) or versions.is_recent(os.path.realpath(path))
         )
@@ -185,7 +190,7 @@ def _tracing(sqlite3: Any) -> Callable[..., Any]:
             keywords["factory"] = referable
         connection = connect(database, *args, **keywords)
         _traced[connection] = functools.partial(
-            _trace, weakref.ref(connection), os.path.realpath(path)
+            _trace, weakref.ref(connection), Rehearsal(os.path.realpath(path))
         )
         sqlite3.Connection.set_trace_callback(connection, _traced[connection])
         return connection
@@ -193,7 +198,10 @@ def _tracing(sqlite3: Any) -> Callable[..., Any]:
     return traced
 
 
-def _trace(connection: Any, path: str, statement: str) -> None:
+def _trace(connection: Any, rehearsal: Rehearsal, statement: str) -> None:
     """It cannot raise, so the import or the task does as it ends."""
-    if _judge(statement, path):
+    rehearsal.follow(statement, connection().in_transaction)
+    if worker.is_importing():
+        vars(_this_thread).setdefault("rehearsals", set()).add(rehearsal)
+    if _judge(statement, rehearsal):
         connection().interrupt()

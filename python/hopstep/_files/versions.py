@@ -63,7 +63,7 @@ def note_contents() -> None:
     names = [os.fsdecode(name) for name, is_imports in _read.copy().items() if is_imports]
     paths = {os.path.realpath(it) for it in names if not it.endswith((".py", ".pyc"))}
     # To close one that is open would release the process's locks on it.
-    for path in paths - _loaded.keys() - _open_files():
+    for path in paths - _loaded.keys() - open_files():
         if (found := stamp(path)) and found[0] < _worker_began_ns and found[1] <= LARGEST_COMPARED:
             with contextlib.suppress(OSError), open(path, "rb") as file:
                 digest = hash(file.read(found[1]))
@@ -74,7 +74,11 @@ def was_loaded(path: str, contents: bytes) -> bool:
     return _loaded.get(path) == hash(contents)
 
 
-def _open_files() -> set[str]:
+def is_loaded(path: str) -> bool:
+    return path in _loaded
+
+
+def open_files() -> set[str]:
     return {os.path.realpath(f"/proc/self/fd/{it}") for it in os.listdir("/proc/self/fd")}
 
 
@@ -117,7 +121,7 @@ def settle() -> None:
 
 def keep_open_files() -> set[str]:
     """As the worker ends. Later tasks may have written those of them that it made."""
-    paths = _open_files()
+    paths = open_files()
     _written.update(dict.fromkeys(paths & _written.keys()))
     return paths
 

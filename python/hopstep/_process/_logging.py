@@ -11,6 +11,7 @@ import os
 import pickle
 import re
 import sys
+from collections import Counter
 from types import FunctionType
 from typing import Any, NamedTuple
 
@@ -54,7 +55,7 @@ class Files(NamedTuple):
     """Among the root's handlers: each logger's files, even those that tasks cannot append to."""
 
     host: str
-    # By logger and path: the filters of its handler that have no pickle.
+    # By logger and path: the filters of its handler.
     paths: dict[tuple[str, str], list[tuple[str, bytes]]]
 
 
@@ -108,7 +109,6 @@ def describe() -> Settings | None:
         if logger.level != (logging.NOTSET if name else logging.WARNING)
         or (not name and _handlers(logger))
         or marks.get(logger)
-        or any(_file(it, False) for it in logger.handlers)
     }
     disabled = logging.root.manager.disable
     return (disabled, described) if disabled or described else None
@@ -134,7 +134,7 @@ def _marks(logger: logging.Logger) -> list[Handler]:
     marks: list[Handler] = [gate] if any(gate) or not logger.propagate else []
     if logger is logging.root:
         paths = {
-            (name, _path_of(handler)): [it for it in _described(handler.filters) if not it[1]]
+            (name, _path_of(handler)): _described(handler.filters)
             for name, each in sorted(_loggers().items())
             for handler in filter(_is_file, each.handlers)
         }
@@ -161,6 +161,8 @@ def _pickled(thing: object) -> bytes:
 
 def _handlers(logger: logging.Logger) -> list[Handler]:
     """Its files, and the one that writes to the terminal, or else the first."""
+    if logger is not logging.root and logger.propagate and not logger.level:
+        return []
     handlers = [it for it in logger.handlers if not isinstance(it, logging.NullHandler)]
     if logger is logging.root and logger.level == logging.WARNING:
         handlers = [it for it in handlers if type(it) is logging.StreamHandler]
@@ -235,20 +237,19 @@ class _Appender(logging.FileHandler):
 
     def __init__(self, logger: logging.Logger, file: File) -> None:
         super().__init__(file.path, "a", file.encoding, delay=True)
-        # Not its own, as it must hear of any record before the program's handler does.
+        self.setLevel(file.level)
         self._level = file.level
         self._logger, self._pickled = logger, file.pickled
         self._has_passed_on = False
 
     def handle(self, record: logging.LogRecord) -> Any:
-        alike = [it for it in self._logger.handlers if _path_of(it) == self.baseFilename]
-        if own := [it for it in alike if type(it) is not _Appender]:
+        if own := self._own():
             with contextlib.suppress(Exception):
-                self._pass_on(own[[it for it in alike if it not in own].index(self)])
+                self._pass_on_filters(own)
             return False
         try:
             self._load()
-            return record.levelno >= self._level and super().handle(record)
+            return super().handle(record)
         # A filter may need the client's web request.
         except Exception:
             return logging.StreamHandler().handle(record)
@@ -257,16 +258,31 @@ class _Appender(logging.FileHandler):
         if self._pickled:
             (self.filters, self.formatter), self._pickled = pickle.loads(self._pickled), b""
 
-    def _pass_on(self, own: logging.Handler) -> None:
-        """The client may have changed its handler since the set-up that has made this one."""
+    def _own(self) -> logging.Handler | None:
+        """The handler that the program has made here for the client's."""
+        alike = [it for it in self._logger.handlers if _path_of(it) == self.baseFilename]
+        own = [it for it in alike if type(it) is not _Appender]
+        at = [*(it for it in alike if it not in own), self].index(self)
+        return own[min(at, len(own) - 1)] if own else None
+
+    def _pass_on_filters(self, own: logging.Handler) -> None:
+        """The client may have added some since the set-up that has made this one."""
         if not self._has_passed_on:
             self._has_passed_on = True
+            self._load()
+            if self.filters and _Filters not in map(type, own.filters):
+                own.addFilter(_Filters(own, _described(self.filters)))
+
+    def pass_on_settings(self, new: list[logging.Handler]) -> None:
+        """After an import, so that a task's own changes come last."""
+        if (own := self._own()) and own in new:
             own.setLevel(self._level)
             self._load()
-            present = list(map(_likeness, own.filters))
-            if more := [it for it in self.filters if _likeness(it) not in present]:
-                own.addFilter(_Filters(own, _described(more)))
-            own.setFormatter(self.formatter)
+            if (
+                _kind(own.formatter) != _kind(self.formatter)
+                or type(own.formatter) is logging.Formatter
+            ):
+                own.setFormatter(self.formatter)
 
     def emit(self, record: logging.LogRecord) -> None:
         # Anew each time, as the client may have rotated it.
@@ -293,19 +309,17 @@ class _Filters:
             return False
 
     def _load(self) -> None:
-        loaded = [pickle.loads(it) for _, it in self._described if it]
-        own = self._holder.filters[:]
-        if missing := {kind for kind, it in self._described if not it} - {*map(_kind, own)}:
-            raise LookupError(missing)
-        present = [_likeness(it) for it in own if it is not self]
-        self._theirs.filters = [it for it in loaded if _likeness(it) not in present]
-        self._own = own
-
-
-def _likeness(thing: Any) -> object:
-    if type(thing) is FunctionType:
-        return thing.__code__, _pickled((thing.__closure__, thing.__defaults__))
-    return _pickled(thing)
+        # Loading may import the module that adds one here.
+        loaded = [(kind, it and pickle.loads(it)) for kind, it in self._described]
+        own, theirs = self._holder.filters[:], list[Any]()
+        # One that has state differs from its twin, so only their kinds are compared.
+        twins = Counter(map(_kind, own))
+        for kind, it in loaded:
+            twins[kind] -= 1
+            theirs += [it] if twins[kind] < 0 else []
+        if any(type(it) is bytes for it in theirs):
+            raise LookupError("a filter has no pickle")
+        self._theirs.filters, self._own = theirs, own
 
 
 class _Factory:
@@ -357,7 +371,11 @@ def apply(settings: Settings, undo: contextlib.ExitStack) -> None:
 
 
 def before_import() -> dict[logging.Logger, Found]:
-    return {it: Found(it.level, it.disabled, it.handlers[:]) for it in _loggers().values()}
+    found = {it: Found(it.level, it.disabled, it.handlers[:]) for it in _loggers().values()}
+    # An import that adds handlers only if there are none must add its own.
+    for logger in [it for it in found if not it.level]:
+        logger.handlers = [it for it in logger.handlers if type(it) not in (_Appender, _StandIn)]
+    return found
 
 
 def after_import(settings: Settings | None, before: dict[logging.Logger, Found]) -> None:
@@ -374,12 +392,21 @@ def after_import(settings: Settings | None, before: dict[logging.Logger, Found])
             logger.setLevel(described[name][0] if name in described else default)
         if files:
             logger.disabled = found.is_disabled
-        if files and logger.handlers != found.handlers:
-            new = [it for it in logger.handlers if _is_file(it) and it not in found.handlers]
-            extra = [it for it in new if (name, _path_of(it)) not in files[0].paths]
-            for it in new:
-                if unsent := files[0].paths.get((name, _path_of(it))):
-                    it.addFilter(_Filters(it, unsent))
-            ours = [it for it in found.handlers if type(it) is _Appender or extra]
-            lost = [it for it in ours if it not in logger.handlers]
-            logger.handlers = lost + [it for it in logger.handlers if it not in extra]
+        if logger.handlers != found.handlers:
+            _mend_handlers(name, logger, found, files[0] if files else None)
+
+
+def _mend_handlers(name: str, logger: logging.Logger, found: Found, files: Files | None) -> None:
+    new = [it for it in logger.handlers if files and _is_file(it) and it not in found.handlers]
+    paths = files.paths if files else {}
+    extra = [it for it in new if (name, _path_of(it)) not in paths]
+    kinds = (_Appender, _StandIn) if extra or not found.level else (_Appender,) if files else ()
+    lost = [it for it in found.handlers if type(it) in kinds and it not in logger.handlers]
+    logger.handlers = lost + [it for it in logger.handlers if it not in extra]
+    for it in new:
+        if filters := paths.get((name, _path_of(it))):
+            it.addFilter(_Filters(it, filters))
+    for it in logger.handlers:
+        if type(it) is _Appender:
+            with contextlib.suppress(Exception):
+                it.pass_on_settings(new)
