@@ -30,6 +30,8 @@ A model that tested it from outside found more, of which the first three were ne
 - A handler that opened the file, waited for its lock and then read it was judged by the version at the `open`.
 - The worker could save a version that was the other's with one piece put in. That brought back rows which the client had removed, and never held for a pickle.
 
+A file that was written just before the program began could pass for one of its own, as a process's start is known only to 10 ms. `test_a_worker_saves_a_whole_table_where_the_client_would` failed now and then for that.
+
 **Left.** Native code is not seen, nor is a file that the handler opens with `"r+"`. A handler's SQL runs unchecked once tasks have changed any of their modules' data. A copy's finaliser still releases a lease that is no file. The client's own handler still overwrites what a worker has saved before it.
 
 **Tests.** `tests/runtime/test_task_state_exits.py`.

@@ -154,7 +154,8 @@ UNDISTURBED = {
     "task's level": OWN + "handler.setLevel(50)\ndef add(): handler.setLevel(0), log.info('a'), "
     "handler.setLevel(50)",
     "task's level for the root": "logging.basicConfig(filename=PATH)\n"
-    "def add():\n    it = logging.root.handlers[0]\n    it.setLevel(0), log.error('a'), it.setLevel(50)",
+    "def add():\n    it = logging.root.handlers[0]\n"
+    "    it.setLevel(0), log.error('a'), it.setLevel(50)",
     "handlers if there are none": "log.propagate = False\nif not log.handlers:\n"
     "    log.addHandler(logging.FileHandler(PATH))\n"
     "    log.addHandler(logging.StreamHandler(open(PATH, 'a')))\ndef add(): log.error('a')",

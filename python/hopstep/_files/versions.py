@@ -38,7 +38,10 @@ def now_ns() -> int:
 def begin(program_began_ns: int) -> None:
     global _program_began_ns, _worker_began_ns
     if not _program_began_ns:
-        _program_began_ns, _worker_began_ns = program_began_ns, now_ns()
+        # The kernel rounds a process's start down to a tick, in which Python writes nothing yet.
+        tick_ns = 10**9 // os.sysconf("SC_CLK_TCK")
+        _program_began_ns = program_began_ns and program_began_ns + tick_ns
+        _worker_began_ns = now_ns()
 
 
 def has_begun() -> bool:
