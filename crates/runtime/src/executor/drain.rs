@@ -2,11 +2,13 @@
 //!
 //! A task that was sent before its owner had the news is handed on or run like the rest.
 
-use hopstep_protocol::Ticket;
 use hopstep_protocol::peer::{Leeway, Verdict};
+use hopstep_protocol::{JobId, Ticket};
 
 use super::{AttemptState, attempts};
 use crate::agent::DebugAttempt;
+use crate::owner::OwnedState;
+use crate::timers::Alarm;
 use crate::{Host, Runtime};
 
 pub fn hand_on_queue(rt: &mut Runtime<impl Host>) {
@@ -38,6 +40,13 @@ pub fn has_work(rt: &Runtime<impl Host>) -> bool {
     !rt.outbox.is_empty()
         || !rt.executor.attempts.is_empty()
         || !rt.executor.survivors.is_empty()
-        || !rt.owner.is_empty()
-        || rt.saved.unfinished().next().is_some()
+        || rt.owner.keys().any(|task| !waits_for_a_fit(rt, JobId(*task)))
+        || rt.saved.unfinished().any(|job| !waits_for_a_fit(rt, job))
+}
+
+/// Such a saved job can wait as well under its next owner, and the node that fits may be this one's next life.
+fn waits_for_a_fit(rt: &Runtime<impl Host>, job: JobId) -> bool {
+    rt.saved.running(job).is_some_and(|it| it.has_changed_owner && !it.has_result())
+        && rt.owner.get(&job.0).is_some_and(|it| it.state == OwnedState::Ready)
+        && rt.timers.due(Alarm::Unplaceable(job.0)).is_some()
 }

@@ -201,7 +201,7 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
     // A saved job's refusal is stored for good, and its owner may have started after the node that it needs had gone.
     // Earlier releases did not store the size of a node that drained.
     let may_fit = |slots| fits(slots) || is_saved && slots == 0;
-    let mut away = rt.peers.lately_lost(rt.now).filter(|it| may_fit(it.slots));
+    let mut away = awaited(rt, owned).filter(|it| may_fit(it.slots));
     // How much memory a lost node has, and which packages, is not known.
     let may_take_it = |it: &Absence| {
         avoided.failed.contains(&it.life)
@@ -225,6 +225,13 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
     }
 }
 
+/// The lost nodes that the task may wait for. A saved job that has outlived a node is never refused for another's lateness.
+fn awaited<'r, H: Host>(rt: &'r Runtime<H>, owned: &Owned<H::Agent>) -> impl Iterator<Item = &'r Absence> {
+    let has_no_limit =
+        rt.saved.running(owned.spec.job).is_some_and(|job| job.has_changed_owner) && owned.spec.depth == 0;
+    rt.peers.lately_lost(if has_no_limit { Duration::ZERO } else { rt.now })
+}
+
 /// Whether the node is draining, and the task is new work that can wait for its next life.
 pub(super) fn may_put_off<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>, node: PeerId) -> bool {
     let is_new = owned.attempt == 1 && !owned.is_needed && !owned.debug.is_touched();
@@ -244,7 +251,7 @@ pub(super) fn leeway<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>, node: Pe
         Some(it) if it.unfit >= MOST_UNFIT && is_unfit_everywhere(rt, owned, node) => Leeway::None,
         _ if may_put_off(rt, owned, node) => Leeway::PutOff,
         _ if pin == Some(node) => Leeway::None,
-        _ if rt.peers.live.len() == 1 && rt.peers.lately_lost(rt.now).next().is_none() => Leeway::None,
+        _ if rt.peers.live.len() == 1 && awaited(rt, owned).next().is_none() => Leeway::None,
         Some(it) if it.paused.is_some_and(|paused| paused != node) => Leeway::Detour,
         Some(it) if !it.declined.is_empty() || !it.detours.is_empty() => Leeway::Decline,
         _ => Leeway::PassOn,

@@ -85,3 +85,23 @@ fn an_exception_after_the_deadline_does_not_beat_the_owners_timer() {
         |it: &_| matches!(it, (OTHER, Message::Done { verdict: Verdict::Failed(Failure::Late, _), .. }));
     assert!(node.host.sent.iter().any(is_late), "{:?}", node.host.sent);
 }
+
+#[test]
+fn an_inherited_job_waits_for_its_large_node_however_long_and_holds_up_no_drain() {
+    let (mut node, job) = (node(), JobId::saved(b"wide"));
+    let large = |peer, up| Member { name: "large".into(), peer, slots: 4, up, ..the_node() };
+    node.on_member(&large(PeerId::node(3), false));
+    let (mut call, (user, blobs, objects, marker)) = (call(job.0), Default::default());
+    call.options.milli_cpus = 4000;
+    node.on_job_assigned(Assigned { job: SavedJob { call, user, blobs, objects, marker }, takeovers: 1 });
+    for seconds in 1..1000 {
+        node.set_time(SECOND * seconds);
+        assert!(result_to_save(&mut node).is_none(), "after {seconds} s");
+    }
+    assert!(!node.has_work());
+    node.on_member(&large(PeerId::node(4), true));
+    node.set_time(SECOND * 1010);
+    node.settle();
+    assert!(node.host.sent.iter().any(|(to, it)| *to == PeerId::node(4) && matches!(it, Message::Run(_))));
+    assert!(node.has_work());
+}
