@@ -1,0 +1,12 @@
+# A task's pool acted as the operator
+
+**How it showed.** A model-made tester of the operator's tools found it. Two engineers' tasks submitted one key from a process pool, and one got the other's result.
+
+**Cause.** The pool's process connected by itself with the node's `$HOPSTEP_CLUSTER`, and so with `operator.pem`. Spawned processes, scripts and the `hopstep` command did too.
+
+**Fix.** A worker puts its user in `$HOPSTEP_TASK_USER`, and the one function that loads a guest's credential refuses any other user's. A pool with no cluster named raises from `job()`, where it called a saved job unknown.
+
+**Options not built.** Raising in a forked child misses `spawn` and a module that calls `init()`. Taking the variable from workers breaks modules that read it, and an operator's own pools.
+This guards against accidents only: a task can unset the variable, as it can read `node.pem`.
+
+**Test.** In `tests/cluster/test_roles_hold.py`: `test_a_tasks_child_connects_only_as_the_tasks_user`.
