@@ -52,6 +52,8 @@ STALE = {
     "never closed": "atexit.register(lambda: open(PATH, 'w').write('{}'))",
     "replaced": "atexit.register(lambda: (dump({}, PATH + '~'), os.replace(PATH + '~', PATH)))",
     "beside a temporary file": SAVES + "tempfile.NamedTemporaryFile(dir=os.path.dirname(PATH))",
+    "opened by the import": "IT = open(PATH, 'w')\n"
+    "atexit.register(lambda: (IT.seek(0), IT.truncate(), IT.write('{}')))",
     "removed": "atexit.register(os.remove, PATH)",
     "moved": "atexit.register(lambda: pathlib.Path(PATH).rename(PATH + '~'))",
     "descriptor": "atexit.register(os.open, PATH, os.O_WRONLY | os.O_TRUNC)",

@@ -430,6 +430,13 @@ def _truncate(raw: Any, is_deliberate: bool, size: int | None = None, /) -> int:
     return io.FileIO.truncate(raw(), size)
 
 
+def _truncate_shared(path: str, truncate: Any, size: int | None = None, /) -> int:
+    """Others append to it, and an exit handler may have nothing to put in their rows' place."""
+    if not leaving.has_data and leaving.is_anothers(path) and os.path.getsize(path):
+        raise leaving.Spared(path)
+    return int(truncate(size))
+
+
 def _open_unemptied(path: str, flags: int) -> int:
     return os.open(path, flags & ~os.O_TRUNC, 0o666)
 
@@ -503,6 +510,7 @@ def _standing_in(name: str) -> Iterator[None]:
             with plain_open(path, "ab") as real:
                 os.dup2(real.fileno(), raw.fileno(), inheritable=False)
             appending.share(raw, is_at_end=True)
+            vars(raw)["truncate"] = functools.partial(_truncate_shared, path, raw.truncate)
     for it in stand_ins:
         if it.error:
             raise it.error
