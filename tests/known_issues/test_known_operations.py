@@ -33,6 +33,9 @@ def test_a_cancelled_job_stays_so_when_its_client_finds_a_restarted_node(
         try:
             job = first_line(runs)
             suspend(client)
+            # Or the order would wait for the client in its connection.
+            cluster.kill("n0")
+            cluster.up()
             run_hopstep("cancel", job, cluster=cluster, check=False)
             cluster.kill("n0")
             cluster.up()
