@@ -1,6 +1,7 @@
 """No command starts an empty cluster where the operator expects the saved jobs to be."""
 
 import contextlib
+import json
 import os
 import signal
 import subprocess
@@ -28,6 +29,27 @@ def test_up_waits_for_voters_that_it_did_not_start(make_cluster, tmp_path, are_i
         assert b"wait for the nodes that `hopstep node` added" in done.stderr
     finally:
         others.close()
+
+
+def test_nor_does_it_found_while_a_node_that_was_listed_by_hand_is_down(
+    make_cluster, request, tmp_path
+):
+    cluster, others = make_cluster(nodes=1, workers=1, connect=False), Machines(tmp_path, 2)
+    request.addfinalizer(others.close)
+    others.file = cluster.dir / "cluster.json"
+    listed = json.loads(others.file.read_text())
+    listed["nodes"].append({"name": "n1", "address": others.addresses["n1"]})
+    others.file.write_text(json.dumps(listed))
+    others.start("n1")
+    others.hear("n1", "is serving")
+    run_hopstep("drain", "n0", cluster=cluster)
+    others.kill()
+    cluster.wipe("n0")
+    words = [*HOPSTEP, "up", "--nodes=1", f"--dir={cluster.dir}"]
+    with subprocess.Popen(words, stdout=-1, stderr=-2, text=True) as up:
+        said = up.stdout.readline()
+        up.kill()
+    assert "wait for the nodes that `hopstep node` added" in said
 
 
 @pytest.fixture

@@ -105,4 +105,15 @@ def test_a_credential_that_was_revoked_after_the_backup_stays_revoked(machines, 
     machines.start("n0")
     machines.settle()
     assert is_refused()
-    assert laptop.with_name("revoked.txt").read_text() == "ada\n"
+    assert laptop.with_name("revoked.txt").read_text().startswith("ada of authority")
+
+
+def test_new_credentials_in_the_old_ones_place_are_not_revoked(machines, tmp_path):
+    run_hopstep("credentials", "revoke", "ada", cluster=machines.file)
+    machines.kill()
+    machines.wipe("n0")
+    listed = f"--node=n0={machines.addresses['n0']}"
+    run_hopstep("credentials", "create", "--dir", tmp_path / "new", listed)
+    shutil.copytree(tmp_path / "new", machines.file.parent, dirs_exist_ok=True)
+    machines.found()
+    assert "n0" in run_hopstep("status", cluster=credential_of(machines, "ada")).stdout

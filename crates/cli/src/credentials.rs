@@ -69,7 +69,7 @@ fn issue(file: &Path, user: String, role: UserRole, out: Option<PathBuf>) -> Res
     let mut issued = File::options().append(true).create(true).open(file.with_file_name(ISSUED_FILE))?;
     writeln!(issued, "{user} {}", credential.fingerprint())?;
     Cluster { nodes, credential: USER_CREDENTIAL.into(), embedded: false }.save(&out.join(CLUSTER_FILE))?;
-    if RevokedList::beside(file)?.names.contains(&user) {
+    if RevokedList::beside(file, &credential)?.names.contains(&user) {
         eprintln!("hopstep: the name {user} has been revoked, so nodes will refuse this credential too");
     }
     say(format_args!("Give {user} the folder {}, and have them use its {CLUSTER_FILE}.", out.display()));
@@ -88,7 +88,8 @@ async fn revoke(file: &Path, name: &str) -> Result<()> {
         "that is the credential you are using: issue another operator's, and revoke this one with it"
     );
     visit(&cluster, &credential, async |net| admin::revoke(net, name).await).await?;
-    if let Err(why) = RevokedList::beside(file).and_then(|mut list| list.add(vec![name.into()])) {
+    if let Err(why) = RevokedList::beside(file, &credential).and_then(|mut list| list.add(vec![name.into()]))
+    {
         eprintln!("hopstep: {why:#}");
     }
     say(format_args!("Revoked {}.", printable(name)));

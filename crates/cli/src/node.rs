@@ -39,8 +39,8 @@ pub async fn node(args: NodeArgs, cluster: Option<&Path>, python: &Path, words: 
 async fn member(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result<Ending> {
     let (detached, drain_for) = (args.detached, args.drain_for.into());
     let beside_credential = credential_file(&args, cluster)?.with_file_name(FIRST_START_FILE);
-    let revoked = RevokedList::beside(&beside_credential)?;
     let mut config = configure(args, cluster, python)?;
+    let revoked = RevokedList::beside(&beside_credential, &config.credential)?;
     ensure!(
         restore_drafts(&config.data_dir)?.is_empty() || has_store(&config.data_dir),
         "a restore into {} has not finished: run `hopstep restore` again",
@@ -59,7 +59,7 @@ async fn member(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result
     let mut node = Node::open(config)?;
     node.keep_revoked(revoked);
     if detached {
-        node.watch_members(outsiders::watcher(home));
+        node.watch_members(move |member| outsiders::note(&home, member));
         say(LISTENING);
         rustix::stdio::dup2_stdout(&log)?;
         rustix::stdio::dup2_stderr(&log)?;

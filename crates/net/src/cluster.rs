@@ -3,8 +3,6 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 
 use crate::credential::{Credential, read_small, replace_file};
@@ -52,9 +50,7 @@ impl Cluster {
 
     /// Whether one authority issued both clusters' credentials.
     pub fn has_authority_of(&self, other: &Self) -> Result<bool, Error> {
-        let authority =
-            |Credential { text, .. }| CertificateDer::pem_slice_iter(text.as_bytes()).flatten().last();
-        Ok(authority(self.load_credential()?) == authority(other.load_credential()?))
+        Ok(self.load_credential()?.authority() == other.load_credential()?.authority())
     }
 
     /// The credential that `$HOPSTEP_CREDENTIAL` names, or else the file's own.

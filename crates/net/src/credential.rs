@@ -145,6 +145,12 @@ impl Credential {
         replace_file(path, &self.text, 0o600).map_err(|why| Error::file("credential", path, why))
     }
 
+    /// The fingerprint of the authority that issued it.
+    pub fn authority(&self) -> String {
+        let certificate = CertificateDer::pem_slice_iter(self.text.as_bytes()).flatten().last();
+        blake3::hash(certificate.as_deref().unwrap_or_default()).to_hex()[..32].to_owned()
+    }
+
     pub fn identity(&self) -> &Identity {
         &self.holder.identity
     }

@@ -126,6 +126,7 @@ async fn bring_up(launcher: &Launcher<'_>, dir: &Path, count: u32, founded: bool
     processes::kill(&unusable.map(|(_, node)| node).collect::<Vec<_>>()).await?;
     let has_survivor = !running.is_empty() || listed.iter().any(|node| has_store(&dir.join(&node.name)));
     let mark = outsiders::mark(dir);
+    outsiders::expect_own(dir, names.len(), listed.len())?;
 
     let down: Vec<_> = names.iter().filter(|name| !running.contains_key(*name)).collect();
     let _ports = assign_ports(&mut listed, &down)?;

@@ -1,35 +1,39 @@
 //! Nodes that have joined a local cluster, and that `up` did not start. They may hold its store when none of its own does.
 
-use std::cell::RefCell;
-use std::collections::HashSet;
-use std::fs::File;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use hopstep_net::Cluster;
 use hopstep_protocol::Member;
 
-use crate::folder::CLUSTER_FILE;
+/// The most nodes that `up` has started. `cluster.json` cannot say, as an operator may add others to it.
+const COUNT_FILE: &str = "up.nodes";
 
 /// An empty file in the cluster's folder, from when the first has joined.
 pub fn mark(dir: &Path) -> PathBuf {
     dir.join("has-other-nodes")
 }
 
-/// Gives what a node of `up` calls with each change of membership.
-pub fn watcher(dir: PathBuf) -> impl Fn(&Member) {
-    let listed = RefCell::new(HashSet::new());
-    move |member| {
-        if !member.up || listed.borrow().contains(&member.name) || mark(&dir).exists() {
-            return;
-        }
-        // `up` lists a node before it starts it.
-        let nodes = Cluster::load(&dir.join(CLUSTER_FILE)).map_or_else(|_| Vec::new(), |it| it.nodes);
-        listed.borrow_mut().extend(nodes.into_iter().map(|it| it.name));
-        if !listed.borrow().contains(&member.name)
-            && let Err(why) = make_mark(&dir)
-        {
-            tracing::warn!("cannot write {}: {why}", mark(&dir).display());
-        }
+fn own_count(dir: &Path) -> Option<usize> {
+    fs::read_to_string(dir.join(COUNT_FILE)).ok()?.parse().ok()
+}
+
+/// Before `up` starts the first `count` nodes. An earlier release left only its list.
+pub fn expect_own(dir: &Path, count: usize, listed: usize) -> std::io::Result<()> {
+    let draft = dir.join(COUNT_FILE).with_extension("draft");
+    fs::write(&draft, own_count(dir).unwrap_or(listed).max(count).to_string())?;
+    fs::rename(draft, dir.join(COUNT_FILE))
+}
+
+/// In a node of `up`, for each change of membership.
+pub fn note(dir: &Path, member: &Member) {
+    let index = member.name.strip_prefix('n').and_then(|it| it.parse::<usize>().ok());
+    let is_own = |index| member.name == format!("n{index}") && Some(index) < own_count(dir);
+    if member.up
+        && !index.is_some_and(is_own)
+        && !mark(dir).exists()
+        && let Err(why) = make_mark(dir)
+    {
+        tracing::warn!("cannot write {}: {why}", mark(dir).display());
     }
 }
 
