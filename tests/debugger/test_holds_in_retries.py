@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 
 import pytest
-from debuggees import await_file, noted, notes
+from debuggees import await_file, note, noted, notes
 from debugging import at, event, running_task
 
 import hopstep
@@ -76,6 +76,28 @@ def test_a_retry_is_lost_while_its_launch_waits_for_a_twin(s, gate, log, tmp_pat
         os.kill(int(second), signal.SIGKILL)
         eventually(lambda: pid.read_text() != second)
     assert answer.result() == 6
+
+
+@hopstep.remote
+def naps_the_second_time(gate, log):
+    if hopstep.current().attempt == 1:
+        return hopstep.get(noted.options(node="n2").remote(log, 1))
+    note(log, "retried")
+    await_file(gate)
+    began = time.time()
+    time.sleep(0.5)
+    return time.time() - began
+
+
+def test_a_retrys_sleep_is_not_put_off_by_its_way_back_to_a_pause(s, cluster, gate, log):
+    ref, stop = stop_in(s, at("noted"), naps_the_second_time.options(node="n1"), gate, log)
+    running_task(s, "naps_the_second_time", "blocked")
+    with caller_of(ref.future().result, gate, stop) as answer:
+        cluster.kill("n1")
+        eventually(lambda: "retried" in notes(log), PATIENCE)
+    # It has spent `LIMIT + 1` at the gate.
+    assert hopstep.get(ref, timeout=PATIENCE) < LIMIT
+    assert answer.exception() is None
 
 
 @hopstep.remote

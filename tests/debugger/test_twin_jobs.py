@@ -1,5 +1,9 @@
 """The job that a retry submits in place of a paused one waits, whoever debugs the submitter."""
 
+import functools
+import math
+import os
+import signal
 import time
 import uuid
 
@@ -8,6 +12,7 @@ from debuggees import await_file, note, notes
 from debugging import assert_no_stop, at, event, result
 
 import hopstep
+from hopstep.exceptions import GetTimeoutError
 from support import PATIENCE, eventually, launch
 
 CITIES = ["oslo", "rome", "bern"]
@@ -198,15 +203,31 @@ def tour(log, gates):
     await_file(gates / str(attempt))
     hopstep.get(ship.remote(log, f"ship-{attempt}"))
     real, own = time.time(), time.monotonic()
-    # The twin's goes to a node that has yet to fetch its code, which can take seconds.
-    hopstep.get(leg.options(node=f"n{attempt + 1}").remote(log, attempt), timeout=8)
-    note(gates / f"left out of {attempt}", str((time.time() - real) - (time.monotonic() - own)))
+    # The twin's goes to a node that has yet to fetch its code.
+    ref, timed_out = leg.options(node=f"n{attempt + 1}").remote(log, attempt), math.inf
+    try:
+        hopstep.get(ref, timeout=2)
+    except GetTimeoutError:
+        timed_out = time.time()
+        hopstep.get(ref, timeout=6)
+    left_out = (time.time() - real) - (time.monotonic() - own)
+    note(gates / f"times of {attempt}", f"{real},{timed_out},{left_out}")
     return attempt
 
 
-def left_out(gates, attempt):
-    """Of a tour's clock. Its timeout has room for most of the pause, so would not miss a part."""
-    return float(notes(gates / f"left out of {attempt}")[0])
+def resume_and_check_both_tours(s, stop, gates, log, shipped):
+    """A cold start may use up a tour's 2 s, but no part of the pause may count towards them."""
+    assert event(s, "relaunched").task_id == stop.task_id
+    held = time.time()
+    assert_no_stop(s, 9)
+    assert notes(log)[2:] == shipped
+    resumed = time.time()
+    stop.resume()
+    for file in gates / "times of 1", gates / "times of 2":
+        [times] = eventually(functools.partial(notes, file), PATIENCE)
+        began, timed_out, left_out = map(float, times.split(","))
+        assert timed_out > resumed and (held - began) + (timed_out - resumed) >= 2
+        assert left_out > 8
 
 
 @hopstep.remote(node="n1", retry_exceptions=True)
@@ -221,16 +242,6 @@ def books_a_tour(log, fails, gates):
 def test_a_twin_that_began_before_the_stop_does_not_repeat_the_paused_task(
     s, log, fails, tmp_path, is_marked
 ):
-    pause_beside_a_twin(s, log, fails, tmp_path, is_marked)
-
-
-@pytest.mark.xfail(strict=True, reason="a twin's get is held, but not its clock")
-def test_a_twins_clock_leaves_out_its_wait(s, log, fails, tmp_path):
-    pause_beside_a_twin(s, log, fails, tmp_path, is_marked=True)
-    assert left_out(tmp_path, 2) > 8
-
-
-def pause_beside_a_twin(s, log, fails, tmp_path, is_marked):
     args = log, fails, tmp_path
     ref = launch(s, books_a_tour, *args) if is_marked else books_a_tour.remote(*args)
     eventually(lambda: notes(log) == ["tour-1"])
@@ -242,13 +253,8 @@ def pause_beside_a_twin(s, log, fails, tmp_path, is_marked):
     (tmp_path / "1").touch()
     stop = s.wait(PATIENCE)
     (tmp_path / "2").touch()
-    assert event(s, "relaunched").task_id == stop.task_id
-    assert_no_stop(s, 9)
-    assert notes(log)[2:] == ["ship-1", "ship-2"]
-    stop.resume()
+    resume_and_check_both_tours(s, stop, tmp_path, log, ["ship-1", "ship-2"])
     assert result(ref) == 2
-    eventually(lambda: notes(tmp_path / "left out of 1"), PATIENCE)
-    assert left_out(tmp_path, 1) > 8
 
 
 def test_an_earlier_attempts_job_does_not_repeat_the_paused_task_either(s, log, fails, tmp_path):
@@ -262,9 +268,51 @@ def test_an_earlier_attempts_job_does_not_repeat_the_paused_task_either(s, log, 
     (tmp_path / "2").touch()
     stop = s.wait(PATIENCE)
     (tmp_path / "1").touch()
-    assert event(s, "relaunched").task_id == stop.task_id
-    assert_no_stop(s, 9)
-    assert notes(log)[2:] == ["ship-2", "ship-1"]
-    stop.resume()
+    resume_and_check_both_tours(s, stop, tmp_path, log, ["ship-2", "ship-1"])
     assert (result(ref), hopstep.job(earlier).result(timeout=PATIENCE)) == (2, 1)
-    assert left_out(tmp_path, 2) > 8
+
+
+@pytest.mark.parametrize("shares", [False, True], ids=["alone", "shared"])
+@pytest.mark.parametrize("ending", ["detach", "resume"])
+def test_a_job_that_is_still_loading_does_not_begin_in_a_pause(s, log, tmp_path, shares, ending):
+    pids = tmp_path / "pids"
+
+    def load(attempt):
+        (tmp_path / f"loading{attempt}").touch()
+        await_file(tmp_path / f"loaded{attempt}")
+        return attempt
+
+    class Table:
+        """Slow to load, as one that needs a cold import is."""
+
+        def __reduce__(self):
+            return load, (hopstep.current().attempt,)
+
+    def confirm(attempt):
+        return attempt
+
+    @hopstep.remote(num_cpus=0, shares_process=shares)
+    def book(attempt):
+        note(log, f"booked{attempt}")
+        return confirm(attempt)
+
+    @hopstep.remote
+    def parent():
+        job = hopstep.submit(book, Table())
+        note(pids, str(os.getpid()))
+        return job.result()
+
+    s.break_at("confirm", "attempt == 1")
+    ref = launch(s, parent)
+    eventually(lambda: (tmp_path / "loading1").exists() and notes(pids), PATIENCE)
+    os.kill(int(notes(pids)[0]), signal.SIGKILL)
+    eventually((tmp_path / "loading2").exists, PATIENCE)
+    (tmp_path / "loaded1").touch()
+    stop = s.wait(PATIENCE)
+    (tmp_path / "loaded2").touch()
+    assert event(s, "relaunched").task_id == stop.task_id
+    assert_no_stop(s, 1)
+    assert notes(log) == ["booked1"]
+    s.detach() if ending == "detach" else stop.resume()
+    assert result(ref) == 2
+    assert notes(log) == ["booked1", "booked2"]

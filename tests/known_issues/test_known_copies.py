@@ -3,11 +3,11 @@
 import os
 
 import pytest
-from open_bugs import crash_first_attempt, expect, first_line, known, new_session, result
+from open_bugs import crash_first_attempt, expect, known, new_session, result
 
 import hopstep
-from support import PATIENCE, eventually, launch, stop_in
-from traces import lines, note, until
+from support import PATIENCE, eventually, stop_in
+from traces import lines, note
 
 pytestmark = pytest.mark.debugger
 
@@ -78,43 +78,3 @@ def test_a_retrys_unrelated_job_is_not_held_by_a_pause(cluster, tmp_path):
         priced = lines(tmp_path / "priced")
     result(ref)
     expect(priced, ["Lisbon"])
-
-
-@known("a job that is loading its arguments counts as started, and nothing holds its first line")
-def test_a_retrys_job_that_is_still_loading_does_not_begin_in_a_pause(cluster, tmp_path):
-    def load(attempt):
-        note(tmp_path / f"loading{attempt}")
-        until((tmp_path / f"loaded{attempt}").exists)
-
-    class Table:
-        """Slow to load, as one that needs a cold import is."""
-
-        def __reduce__(self):
-            return load, (hopstep.current().attempt,)
-
-    def confirm():
-        pass
-
-    @hopstep.remote(num_cpus=0)
-    def book(table):
-        note(tmp_path / "booked")
-        confirm()
-
-    @hopstep.remote
-    def parent():
-        job = hopstep.submit(book, Table())
-        note(tmp_path / "pids", os.getpid())
-        job.result()
-
-    with new_session() as s:
-        s.break_at("confirm")
-        ref = launch(s, parent)
-        first_line(tmp_path / "loading1")
-        crash_first_attempt(tmp_path / "pids")
-        first_line(tmp_path / "loading2")
-        note(tmp_path / "loaded1")
-        s.wait(PATIENCE)
-        note(tmp_path / "loaded2")
-        has_begun = until(lambda: len(lines(tmp_path / "booked")) > 1, 30)
-    result(ref)
-    expect(has_begun, False)

@@ -94,6 +94,23 @@ def a_scheduled_heartbeat(up):
     return goes_on(up, heartbeat)
 
 
+def a_heartbeat_in_the_awaiting_loop(up):
+    beats = [time.time()]
+
+    async def heartbeat():
+        while True:
+            await asyncio.sleep(0.1)
+            beats.append(time.time())
+
+    async def work():
+        beating = asyncio.create_task(heartbeat())
+        await child.remote(up)
+        beating.cancel()
+
+    asyncio.run(work())
+    return all(b - a < TIMEOUT for a, b in itertools.pairwise([*beats, time.time()]))
+
+
 def a_while_that_counts(up):
     child.remote(up)
     turns = 0
@@ -207,6 +224,11 @@ def test_a_heartbeat_of_any_shape_goes_on_through_a_pause(cluster, tmp_path):
     expect_true_after_a_pause(
         tmp_path, a_numbered_heartbeat, a_heartbeat_that_can_fail, a_scheduled_heartbeat
     )
+
+
+@known("all the timers of a loop that awaits a ref go by the task's clock")
+def test_a_heartbeat_in_the_awaiting_loop_goes_on_through_a_pause(cluster, tmp_path):
+    expect_true_after_a_pause(tmp_path, a_heartbeat_in_the_awaiting_loop)
 
 
 @known("only some shapes of loop are taken for polls")

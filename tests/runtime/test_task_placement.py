@@ -225,6 +225,23 @@ def test_a_pin_lapses_with_no_majority_to_evict_its_node(make_cluster, tmp_path)
     assert hopstep.get(ref, timeout=45) == "n1"
 
 
+def test_a_pin_lapses_on_a_node_that_the_client_has_never_spoken_to(make_cluster, tmp_path):
+    @hopstep.remote
+    def by_way_of(first, *rest):
+        if rest:
+            return hopstep.get(by_way_of.options(node=first).remote(*rest))
+        last = where_after.options(node=first)
+        return hopstep.get(last.remote(tmp_path / "started", tmp_path / "gate"))
+
+    cluster = make_cluster(5, 1, node="n4")
+    ref = by_way_of.options(node="n4").remote("n3", "n0")
+    eventually((tmp_path / "started").exists)
+    for name in "n1", "n2", "n0":
+        cluster.kill(name)
+    (tmp_path / "gate").touch()
+    assert hopstep.get(ref, timeout=90) in ("n3", "n4")
+
+
 def test_a_task_that_was_sent_to_a_dead_node_needs_no_retry(make_cluster):
     cluster = make_cluster(3, 1, node="n0")
     assert hopstep.get(where.options(node="n2").remote()) == "n2"
