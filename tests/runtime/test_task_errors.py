@@ -304,3 +304,25 @@ def test_a_signal_handlers_error_is_not_taken_for_a_pickling_error():
                 send(Interrupted())
     finally:
         signal.signal(signal.SIGUSR1, before)
+
+
+@pytest.mark.parametrize(
+    ("kind", "fields"),
+    [
+        (OSError, {"errno": 2, "filename": "rates.csv"}),
+        (OSError, {"args": (550, "refused", "ada")}),
+        (SyntaxError, {"filename": "rates.toml", "lineno": 7}),
+        (AttributeError, {"name": "rate"}),
+    ],
+)
+def test_an_error_keeps_built_in_fields_that_were_assigned(kind, fields):
+    @hopstep.remote
+    def refuse():
+        error = kind("no rates")
+        for name, value in fields.items():
+            setattr(error, name, value)
+        raise error
+
+    with pytest.raises(kind) as raised:
+        hopstep.get(refuse.remote())
+    assert {name: getattr(raised.value, name) for name in fields} == fields

@@ -142,6 +142,12 @@ def test_working_dir_and_py_modules_travel_whole(run, write_script, tmp_path):
     ]
 
 
+def test_working_dir_obeys_no_rules_but_those_of_gitignore(run):
+    files = {".ignore": "*.csv", ".git/info/exclude": "*.txt", "data/a.csv": "", "data/b.txt": ""}
+    source = "show(lambda: sorted(os.listdir('data')))"
+    assert run(source, files, runtime_env={"working_dir": "."}) == ["['a.csv', 'b.txt']"]
+
+
 def test_env_vars_reach_imports_children_and_saved_jobs(run):
     source = """
         @hopstep.remote

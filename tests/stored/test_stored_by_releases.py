@@ -83,7 +83,7 @@ def check_data(batch, jobs):
         assert result(jobs["table"]).tolist() == [km % 7 + 5 for km in range(50_000)]
 
 
-def check_jobs(record):
+def check_jobs(record, file):
     can_run_its_code = tuple(record["python"]) == sys.version_info[:2]
     assert len(record["jobs"]) == 4
     for batch, jobs in record["jobs"].items():
@@ -94,9 +94,8 @@ def check_jobs(record):
         elif batch.startswith("finished"):
             check_data(batch, jobs)
         else:
-            for job in jobs.values():
-                with pytest.raises(RuntimeError, match="they must match"):
-                    result(job)
+            # They wait for a node with their own Python.
+            eventually(lambda: "they must match" in run_hopstep("failures", cluster=file).stdout)
 
 
 def unpack(archive, folder):
@@ -109,7 +108,7 @@ def unpack(archive, folder):
 def test_results_are_served_and_unfinished_jobs_run(archive, tmp_path):
     record = unpack(archive, tmp_path)
     with node_on(tmp_path):
-        check_jobs(record)
+        check_jobs(record, tmp_path / "cluster.json")
 
 
 def test_an_engineers_unfinished_jobs_keep_their_keys_and_their_packages_data(tmp_path):
@@ -166,7 +165,7 @@ def test_a_releases_backup_restores_whole(archive, tmp_path):
     with contextlib.closing(Cluster(tmp_path / "restored", 1, 2)) as cluster:
         cluster.up()
         with connected(cluster.file):
-            check_jobs(record)
+            check_jobs(record, cluster)
 
 
 @pytest.mark.parametrize("release", ["0.4.0", "0.5.0", "da515c39"])

@@ -3,6 +3,7 @@
 import builtins
 import contextlib
 import copyreg
+import os
 import types
 from typing import Any
 
@@ -22,7 +23,23 @@ def parts(error: BaseException) -> tuple[tuple[Any, ...], dict[str, Any]]:
         if "__slots__" in vars(kind):
             slots = (n for n, v in vars(kind).items() if isinstance(v, types.MemberDescriptorType))
             state.update({name: getattr(error, name) for name in slots if hasattr(error, name)})
-    return args, state
+    return args, _builtin_fields(error) | state
+
+
+def _builtin_fields(error: BaseException) -> dict[str, Any]:
+    """Such as `errno`, which may have been assigned and so be missing from the arguments."""
+    members = (it for kind in builtin_base(type(error)).__mro__ for it in vars(kind).values())
+    fields = {
+        it.__name__: it.__get__(error) for it in members if type(it) is types.MemberDescriptorType
+    }
+    # An unset one reads as `None`, and the `obj` of an AttributeError can be anything.
+    plain = {
+        name: it
+        for name, it in fields.items()
+        if type(it) in (str, bytes, int) or isinstance(it, os.PathLike)
+    }
+    # Its constructor would take a third argument for a file's name.
+    return plain | {"args": error.args} if isinstance(error, OSError) and error.args[2:] else plain
 
 
 def assemble(

@@ -107,7 +107,12 @@ impl RuntimeEnv {
             ..Self::default()
         };
         let mut walk = WalkBuilder::new(place);
-        walk.parents(false).git_global(false).require_git(false).follow_links(true);
+        walk.parents(false)
+            .ignore(false)
+            .git_exclude(false)
+            .git_global(false)
+            .require_git(false)
+            .follow_links(true);
         walk.filter_entry(move |entry| {
             let is_made = entry.file_name() == "__pycache__" || entry.path().join("pyvenv.cfg").exists();
             !is_made && !rules.excludes(entry.path(), &[])
