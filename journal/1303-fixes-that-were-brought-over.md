@@ -26,3 +26,8 @@ A retry's call that may repeat a paused task waits. That wait had the pace `Stop
 The twin's result now has the pace `Paused`, and the session tells a marked twin's owner why it waits.
 
 `test_twin_jobs.py` has its timeout of 2 s again. That may fire only after the resume, and only once 2 s have passed outside the pause.
+
+## A new bug of the slow start
+
+A model that tried these fixes found that 16 to 28 of 32 calls missed a `deadline=` on an idle cluster, while a table inside their arguments was being copied. da515c39 missed none.
+Calls with a deadline now pass the window, as late work is dropped anyway. `a_job_with_a_deadline_is_not_held_back` fails without that. Other calls of such a burst still start some seconds later.

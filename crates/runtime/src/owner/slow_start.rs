@@ -71,7 +71,8 @@ fn joins_queue(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
     let is_new = owned.attempt == 1 && !owned.is_needed && !owned.debug.is_touched();
     // A task that has the value itself as an argument waits for it with no process.
     let counts = is_new && owned.spec.call.args.refs.iter().any(|id| start.values.contains(id));
-    if !counts || start.under_way.contains(&task) {
+    // A deadline sheds load by itself, and a wait here would use it up.
+    if !counts || owned.spec.call.options.deadline.is_some() || start.under_way.contains(&task) {
         return false;
     }
     let has_room = start.waiting.is_empty() && start.under_way.len() < start.window;

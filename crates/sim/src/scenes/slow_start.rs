@@ -124,3 +124,16 @@ fn jobs_that_wait_for_each_other_all_start_even_if_the_node_never_has_the_table(
     assert_eq!(scene.sent_within(5 * SECOND).len(), JOBS);
     assert_eq!(Scene::new(0).sent_within(70 * SECOND).len(), JOBS);
 }
+
+#[test]
+fn a_job_with_a_deadline_is_not_held_back() {
+    let mut scene = Scene::new(0);
+    scene.sent_within(SECOND);
+    let mut call = call(scene.mint.task(1));
+    (call.args.refs, call.options.deadline) = (vec![scene.table], Some(3 * SECOND));
+    let task = call.task;
+    scene
+        .client
+        .on_worker(WorkerId::CLIENT, FromWorker::Launch(Launch { by: Ticket::CLIENT, call, debug: None }));
+    assert_eq!(scene.sent_within(SECOND), [task]);
+}
