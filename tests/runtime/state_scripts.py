@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import pytest
 
+from known_issues.open_bugs import KnownBug, known
 from support import run_script
 
 HEAD = """
@@ -19,8 +20,8 @@ def call(function, *args):
         return function(*args)
     return hopstep.get(hopstep.remote(function).options(node="n0").remote(*args))
 """
-# What the rule calls the worker's own: the program does what it does with fresh modules.
-AS_IN_RAY = "as in Ray"
+# An open bug: the program differs from plain calls, with no error.
+DIFFERS = "differs"
 
 
 class Refused(NamedTuple):
@@ -59,7 +60,15 @@ def judge(run, outcome=None):
             assert got[0] == (printed or plain[0][: len(got[0])])
             assert not remedy or ending(remedy) == plain
         case _:
-            assert plain != got == ending('hopstep.init(module_state="fresh")')
+            if got != plain and "StateError: " not in str(got[2]):
+                assert got == ending('hopstep.init(module_state="fresh")'), got
+                raise KnownBug(f"got {got!r}, not {plain!r}")
+
+
+def outcome_of(request, outcomes):
+    if (outcome := outcomes.get(request.node.callspec.id)) == DIFFERS:
+        request.applymarker(known("a worker has its own, and nothing shows that it differs"))
+    return outcome
 
 
 def program(name, script, before="", **modules):
@@ -75,8 +84,6 @@ def _parsed(text):
             outcome = needs(verb, *names)
         case ["raises", label]:
             outcome = Refused(label)
-        case ["ray"]:
-            outcome = AS_IN_RAY
     modules = dict(zip(modules[::2], modules[1::2], strict=True))
     return pytest.param(script, modules, outcome or None, id=name)
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from known_issues.open_bugs import expect, known
 from support import run_script
 
 HEAD = """
@@ -14,44 +15,45 @@ def made(function):
     hopstep.wait([ref := hopstep.remote(lambda: function()).remote()])
     return ref
 """
-AS_IN_RAY = {
+# Each has what plain calls print.
+COPIES = {
     "older result": (
         "class Order: rates = [1]\nref = made(Order)\nOrder.rates[0] = 2\n"
         "print(call(lambda order: order.rates, ref))",
-        "[1]",
+        "[2]",
     ),
     "older put of a function's class": (
         "def make():\n    class Order: rates = [1]\n    return Order()\n"
         "ref = hopstep.put(order := make())\norder.rates[0] = 2\n"
         "print(call(lambda order: order.rates, ref))",
-        "[1]",
+        "[2]",
     ),
     "globals of another task's result": (
         "BOOKED = 0\nclass Order:\n    def book(self):\n        global BOOKED\n"
         "        BOOKED += 1\nprint(call(lambda order: order.book() or BOOKED, made(Order)))",
-        "0",
+        "1",
     ),
     "global that the result's task has loaded": (
         "MODEL = None\nclass Order:\n    def price(self): return MODEL\n"
         "def load():\n    global MODEL\n    MODEL = [7]\n    return Order()\n"
         "print(call(lambda order: order.price(), made(load)), MODEL)",
-        "[7] None",
+        "[7] [7]",
     ),
     "hash of a string": (
         "print(call(lambda: hash('north')) == hash('north'))",
-        "False",
+        "True",
     ),
     "seeded or stored generator": (
         "import random\nfor rng in random.Random(1), hopstep.put(random.Random()):\n"
         "    print(len({call(lambda it: it.random(), rng) for _ in range(2)}))",
-        "1\n1",
+        "2\n2",
     ),
     "finaliser of a changed copy": (
         "import gc, os\nclass Lease:\n    def __del__(self): os.environ['LEASE'] = 'free'\n"
         "def use(refs):\n    hopstep.get(refs[0]).rows = 1\n    gc.collect()\n"
         "    return os.environ.pop('LEASE', 'held')\n"
         "print(call(use, [hopstep.put(lease := Lease())]))\ndel lease",
-        "free",
+        "held",
     ),
 }
 
@@ -66,10 +68,13 @@ def run(shared_cluster, write_script):
     return run
 
 
-@pytest.mark.parametrize("name", AS_IN_RAY)
-def test_a_copy_gives_rays_answer(run, name):
-    script, answer = AS_IN_RAY[name]
-    assert run(script) == answer
+@known("a task has a copy, as in Ray")
+@pytest.mark.parametrize("name", COPIES)
+def test_a_copy_gives_the_plain_calls_answer(run, name):
+    script, answer = COPIES[name]
+    printed = run(script)
+    assert "Traceback" not in printed
+    expect(printed, answer)
 
 
 OLDER = """

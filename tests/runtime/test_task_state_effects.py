@@ -1,7 +1,7 @@
 """What a repeated import or set-up does to logs, files and tables, and what it reads."""
 
 import pytest
-from state_scripts import AS_IN_RAY, Refused, checker, needs, program, runner
+from state_scripts import DIFFERS, Refused, checker, needs, outcome_of, program, runner
 
 check, run = pytest.fixture(checker), pytest.fixture(runner)
 
@@ -307,17 +307,17 @@ PROGRAMS = [
 OTHERWISE = {
     "variable after a cache": needs("share", "m.f"),
     "variable after a flag and a launch": needs("share", "m.ALL"),
-    "library that sets a cached object": AS_IN_RAY,
-    "cached object's method whose result is used": AS_IN_RAY,
+    "library that sets a cached object": needs("share", "m.settings"),
+    "cached object's method whose result is used": needs("share", "m.parser"),
     "address inside a key": needs("per_worker", "m.NAMES"),
     "table that is used by address and by its keys": needs("per_worker", "m.NAMES"),
-    "address of an argument": AS_IN_RAY,
+    "address of an argument": DIFFERS,
 }
 
 
 @pytest.mark.parametrize(("script", "before", "modules"), PROGRAMS)
 def test_tasks_follow_the_rule(check, request, script, before, modules):
-    check(script, CLEAN, {"m": HEAD + modules["m"]}, OTHERWISE.get(request.node.callspec.id))
+    check(script, CLEAN, {"m": HEAD + modules["m"]}, outcome_of(request, OTHERWISE))
 
 
 def test_a_value_that_cannot_travel_raises_where_a_result_is_used(check):

@@ -1,8 +1,9 @@
-"""Changes that are hard to see or to send. Each reaches a task, is refused, or is as in Ray."""
+"""Changes that are hard to see or to send. Each reaches a task, is refused, or is an open bug."""
 
 import pytest
-from state_scripts import AS_IN_RAY, after_import, judge, needs
+from state_scripts import DIFFERS, Refused, after_import, judge, needs, outcome_of
 
+from known_issues.open_bugs import expect, known
 from support import run_script
 
 HEAD = """
@@ -31,6 +32,12 @@ PROGRAMS = [
         "reset with no trace",
         "for _ in range(2):\n    m.SEEN = None\n    print(call(m.f))",
         "SEEN = None\ndef f():\n    global SEEN\n    SEEN = (SEEN or 0) + 1\n    return SEEN",
+    ),
+    program(
+        "inherited variable in a dict that tasks write",
+        "m.f()\nprint(call(m.f))",
+        "import os\nS = {'rate': os.getenv('RATE'), 'n': 0}\n"
+        "def f():\n    S['n'] += 1\n    return S['rate']",
     ),
     program(
         "inside a library's object",
@@ -134,18 +141,19 @@ PROGRAMS = [
 ]
 # The rest give what plain calls give.
 OTHERWISE = {
-    "hash that the client has fed": AS_IN_RAY,
-    "reset with no trace": AS_IN_RAY,
-    "inside a library's object": AS_IN_RAY,
+    "hash that the client has fed": Refused("m.SEEN has other contents"),
+    "reset with no trace": DIFFERS,
+    "inherited variable in a dict that tasks write": DIFFERS,
+    "computed name in a module's dict": DIFFERS,
+    "inside a library's object": DIFFERS,
     "cached array": needs("share", "m.rates"),
     "cache of 300 entries": needs("share", "m.rate"),
     "changed tenth entry": needs("share", "m.rate"),
-    "database in memory behind an engine": AS_IN_RAY,
+    "database in memory behind an engine": DIFFERS,
     "code that a task unpickles": needs("share", "m.RATE"),
-    "module that is only looked for": AS_IN_RAY,
-    "library's own state": AS_IN_RAY,
-    "computed name in a module's dict": AS_IN_RAY,
-    "list that only a logger's filter holds": AS_IN_RAY,
+    "module that is only looked for": DIFFERS,
+    "library's own state": DIFFERS,
+    "list that only a logger's filter holds": DIFFERS,
     "listed global that is chosen by its exact type": needs("share", "m.LANES"),
 }
 
@@ -159,7 +167,7 @@ def test_tasks_follow_the_rule(make_cluster, write_script, request, script, modu
         path = write_script(after_import(HEAD, statement) + script)
         return run_script(path, *args, cluster=cluster, env={"RATE": "7"}, check=False), None
 
-    judge(run, OTHERWISE.get(request.node.callspec.id))
+    judge(run, outcome_of(request, OTHERWISE))
 
 
 def test_an_unrelated_variable_refuses_no_connection(shared_cluster, write_script):
@@ -198,7 +206,8 @@ def test_a_change_to_a_getters_database_in_memory_is_refused_on_any_thread(
     assert "StateError: the client has set m.db" in done.stderr
 
 
-def test_a_workers_exit_handler_has_the_imports_value_of_what_no_task_names(
+@known("a global that no task names is not sent")
+def test_no_exit_handler_has_the_imports_value_of_a_changed_global(
     make_cluster, write_script, tmp_path
 ):
     module = f"import atexit\nNAME, FOLDER = 'test', {str(tmp_path)!r}\ndef f(): pass\n"
@@ -212,7 +221,7 @@ while os.path.exists(f"/proc/{pid}"):
 print(os.path.exists(f"{m.FOLDER}/test"))
 """
     done = run_script(write_script(HEAD + script), cluster=make_cluster(1, 1, connect=False))
-    assert done.stdout == "True\n"
+    expect(done.stdout, "False\n")
 
 
 def test_a_worker_also_imports_a_module_that_has_changed_its_tasks_state(

@@ -1,7 +1,7 @@
 """Ordinary modules, whose tasks print what plain calls do."""
 
 import pytest
-from state_scripts import AS_IN_RAY, Refused, checker, needs, program, runner
+from state_scripts import DIFFERS, Refused, checker, needs, outcome_of, program, runner
 
 run, check = pytest.fixture(runner), pytest.fixture(checker)
 
@@ -627,9 +627,9 @@ OTHERWISE = {
     "database in memory that a cached function opens": Refused("the client has set m.db"),
     "database in memory that a method opens": Refused("the client has set m.ONE.it"),
     "connection that is opened with str()": needs("per_worker", "m._db"),
-    "cached logger": AS_IN_RAY,
+    "cached logger": DIFFERS,
     "cached number of numpy's": needs("share", "m.rate"),
-    "setting that is set like such a flag": AS_IN_RAY,
+    "setting that is set like such a flag": DIFFERS,
     "set-up with a flag that also sets defaults": needs("share", "m.ALL", "m.done"),
     "task that connects on first use": needs("per_worker", "m._db"),
     "counters": needs("share", "m.Order.made"),
@@ -638,7 +638,7 @@ OTHERWISE = {
 
 @pytest.mark.parametrize(("script", "before", "modules"), PROGRAMS)
 def test_tasks_follow_the_rule(check, request, script, before, modules):
-    check(script, before, modules, OTHERWISE.get(request.node.callspec.id))
+    check(script, before, modules, outcome_of(request, OTHERWISE))
 
 
 def test_a_counter_that_moves_needs_no_new_process(run):

@@ -134,6 +134,26 @@ def rate(zone):
         CALLS["all"] = CALLS.get("all", 0) + 1
     return CALLS["all"]
 """
+STATISTICS = """
+CALLS, PEAK, MOST = {}, -1, -1
+def rate(zone):
+    global PEAK, MOST
+    if "all" not in CALLS:
+        CALLS["all"] = 0
+    CALLS["all"] += 1
+    if zone > PEAK:
+        PEAK, MOST = zone, max(MOST, zone)
+    return 1
+"""
+BOUNDED = """
+RATES = collections.OrderedDict()
+def rate(zone):
+    if zone not in RATES:
+        RATES[zone] = [read()]
+        if len(RATES) > 2:
+            RATES.pop(next(iter(RATES)))
+    return RATES[zone][0]
+"""
 BUFFER = """
 ROWS = []
 def rate(zone):
@@ -146,8 +166,16 @@ def rate(zone):
 
 @pytest.mark.parametrize(
     "module",
-    [MEMO % "{}", CACHED % (None, "functools.lru_cache(2)"), TALLY, BUFFER],
-    ids=["memo", "full cache", "tally", "buffer"],
+    [
+        MEMO % "{}",
+        CACHED % (None, "functools.lru_cache(2)"),
+        TALLY,
+        BUFFER,
+        STATISTICS,
+        BOUNDED,
+        MEMO % "cachetools.LRUCache(2)",
+    ],
+    ids=["memo", "full cache", "tally", "buffer", "statistics", "bounded memo", "library's memo"],
 )
 def test_the_clients_plain_use_costs_no_process(rates, module):
     script = "m.FILE.write_text('1')\ndef pid(it): return m.rate(it) and os.getpid()\n"

@@ -4,7 +4,7 @@ import shutil
 import textwrap
 
 import pytest
-from state_scripts import AS_IN_RAY, Refused, after_import, judge, needs
+from state_scripts import DIFFERS, Refused, after_import, judge, needs, outcome_of
 
 from support import run_script
 
@@ -344,10 +344,10 @@ OTHERWISE = {
     "computed plugin reads an old table": needs("share", "plug.RATES"),
     "computed plugin misses a flag": needs("share", "billing.DRY"),
     "getter of a mapped file loses a change": needs("share", "model.get"),
-    "cached loader needs the clients file": AS_IN_RAY,
+    "cached loader needs the clients file": DIFFERS,
     "changed object loses an attribute": Refused("leaves out its timeout"),
-    "getter repeats its command": AS_IN_RAY,
-    "native object with a random key": AS_IN_RAY,
+    "getter repeats its command": DIFFERS,
+    "native object with a random key": Refused("signing.KEYED has other contents"),
 }
 
 
@@ -366,4 +366,4 @@ def test_tasks_follow_the_rule(shared_cluster, tmp_path, request, script, module
         shutil.rmtree(folder)
         return done, written
 
-    judge(run, OTHERWISE.get(request.node.callspec.id))
+    judge(run, outcome_of(request, OTHERWISE))

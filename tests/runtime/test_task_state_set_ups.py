@@ -3,7 +3,7 @@
 import textwrap
 
 import pytest
-from state_scripts import AS_IN_RAY, Refused, checker, needs, program, runner
+from state_scripts import DIFFERS, Refused, checker, needs, outcome_of, program, runner
 
 run, check = pytest.fixture(runner), pytest.fixture(checker)
 
@@ -263,23 +263,23 @@ OTHERWISE = {
         "variable RATE", "hopstep.init(runtime_env={'env_vars': {'RATE': '7'}})"
     ),
     "value of such a getter that exits in a worker": needs("share", "m.get"),
-    "getter that appends to a file": AS_IN_RAY,
+    "getter that appends to a file": DIFFERS,
     "getter that makes a table anew": needs("share", "m.get"),
     "closed flag beside a connection": Refused("the client has set m.ONE.closed"),
     "database in memory behind a lock": Refused("the client has set m._db"),
-    "flag beside a level from a file": AS_IN_RAY,
+    "flag beside a level from a file": DIFFERS,
     "flag beside a new file": Refused("would destroy that", 'hopstep.share("m._ready")'),
     "flag beside a table that a helper fills": needs("share", "m.RATES", "m._ready"),
     "cache of a new file": Refused("would destroy that", 'hopstep.share("m.begin")'),
     "cache of a new path": Refused("would destroy that", 'hopstep.share("m.begin")'),
-    "getter of a file": AS_IN_RAY,
-    "getter that exits": AS_IN_RAY,
+    "getter of a file": DIFFERS,
+    "getter that exits": DIFFERS,
 }
 
 
 @pytest.mark.parametrize(("script", "before", "modules"), PROGRAMS)
 def test_tasks_follow_the_rule(check, request, script, before, modules):
-    check(script, before, modules, OTHERWISE.get(request.node.callspec.id))
+    check(script, before, modules, outcome_of(request, OTHERWISE))
 
 
 def test_a_thread_that_has_ended_is_not_started_again(run):

@@ -8,9 +8,11 @@ import operator
 import pickle
 import re
 import weakref
+import zlib
 from collections.abc import Callable
 from typing import Any
 
+_HASHES = {"_blake2", "_hashlib", "_sha3", "hmac"}
 _HAS_GC = 1 << 14
 # Their objects have buffers, or never change.
 _SEEN_OTHERWISE = {"numpy", "pandas", "pyarrow"}
@@ -24,6 +26,13 @@ def _activity(connection: Any) -> object:
     # It may be closed.
     with contextlib.suppress(connection.Error):
         return connection.total_changes, connection.in_transaction, connection.isolation_level
+    return None
+
+
+def check_of_hash(value: Any) -> int | None:
+    """`None` unless it is one of `hashlib`'s or `hmac`'s, with a digest of a fixed size."""
+    if type(value).__module__ in _HASHES and getattr(value, "digest_size", None):
+        return zlib.crc32(value.digest()) & 0xFFFFFF
     return None
 
 
@@ -73,6 +82,8 @@ _READERS: dict[tuple[str, str], Callable[[Any], object]] = {
 
 def reader(kind: type) -> Callable[[Any], object] | None:
     """A function that gives the hidden state of such an object, as a value with a hash."""
+    if kind.__module__ in _HASHES:
+        return check_of_hash
     names = ((base.__module__, base.__name__) for base in kind.__mro__)
     known = next((_READERS[name] for name in names if name in _READERS), None)
     return known or (_pickled if any(map(_shows_only_by_pickle, kind.__mro__)) else None)

@@ -31,6 +31,8 @@ from hopstep._modules import (
     _guards,
     _hashes,
     _leaving,
+    _lent,
+    _native,
     _sources,
 )
 from hopstep._modules._contents import Contents, Left, Unset
@@ -138,7 +140,9 @@ def install(
     set_ups: list[_variables.SetUp] | None = None,
     databases: list[str] | None = None,
     of_threads: list[tuple[Path, str | None]] | None = None,
+    lent: list[_lent.Lent] | None = None,
 ) -> None:
+    _lent.unchecked[:] = lent or []
     _state.databases, _state.of_threads = databases or [], of_threads or []
     _state.inherited = inherited or {}
     _state.has_rule = set_ups is not None
@@ -507,6 +511,16 @@ def own(path: Path, kind: str, variables: dict[str, int]) -> object:
     return ours
 
 
+def own_hash(path: Path, check: int, is_changed: bool) -> object:
+    ours, label = _find(path), "".join(path)
+    if _native.check_of_hash(ours) == check or (_variables.imports_differ() and not is_changed):
+        return ours
+    return Unshipped(
+        f"the client's {label} has other contents than a worker's, and cannot be sent to a task. "
+        f'Pass its digest, or call hopstep.per_worker("{label}") to let each worker have its own'
+    )
+
+
 def wrapper(path: Path, wrapped: object) -> object:
     ours = _find(path)
     return ours if getattr(ours, "__wrapped__", Unset) is wrapped else _missing(path)
@@ -568,7 +582,11 @@ def _take(ours: object) -> bool:
 def node(number: int, path: Path | None, kind: Any, length: int | None) -> object:
     if number not in _state.nodes:
         ours = _find(path)
-        fits = type(ours) is kind and (not issubclass(kind, deque) or ours.maxlen == length)
+        # No name leads to the class of `S = S()`, so that is a copy.
+        is_like = _variables.imports_differ() and type.__repr__(type(ours)) == type.__repr__(kind)
+        fits = (type(ours) is kind or is_like) and (
+            not issubclass(kind, deque) or ours.maxlen == length
+        )
         _state.nodes[number] = ours if fits and _take(ours) else _blank(kind, length)
     return _state.nodes[number]
 

@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 from hopstep import _core
 from hopstep._core import Shape
 from hopstep._files import tables
-from hopstep._modules import _caches, _connections, _declared, _insides, _sources
+from hopstep._modules import _caches, _connections, _declared, _insides, _lent, _sources
 from hopstep._modules._fingerprint import fingerprint
 from hopstep._process import _settings, _variables
 from hopstep._process._variables import SetUp
@@ -75,6 +75,7 @@ class Verdict(NamedTuple):
     reasons: dict[str, str]
     # What the task's code assigns in libraries' classes.
     patched: list[Place]
+    lent: list[_lent.Lent]
 
 
 def judge(function: object, passed: list[Any], reach: Reach) -> Verdict:
@@ -114,9 +115,12 @@ def judge(function: object, passed: list[Any], reach: Reach) -> Verdict:
     set_apart = connections, set_ups, of_threads
     patched = [Place(*it) for it in found["patched"]]
     labels += sorted(f"{it.holder}.{it.name}" for it in patched)
+    lent = sorted(filter(None, (_lent.describe(*it) for it in found["lent"])), key=repr)
+    watched += [Place(it[2], None) for it in found["lent"] if lent]
+    labels += map(repr, lent)
     key = repr((errors[:1], labels, sorted({*map(id, along)}), sorted(connections), set_apart[1:]))
     return Verdict(
-        key, at_home, along, watched, found["reloaded"], *set_apart, errors, reasons, patched
+        key, at_home, along, watched, found["reloaded"], *set_apart, errors, reasons, patched, lent
     )
 
 

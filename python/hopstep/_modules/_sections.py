@@ -27,6 +27,7 @@ from hopstep._modules import (
     _hashes,
     _insides,
     _leaving,
+    _native,
     _reducers,
     _restore,
     _sources,
@@ -377,6 +378,8 @@ class Section(_Pickler):
             return part.then(_restore.configure, (added, ())) if added.inside else part
         if problem := self.snapshot.problems.get(id(value)):
             return Call(Unshipped, problem)
+        if (check := _native.check_of_hash(value)) is not None:
+            return Call(_restore.own_hash, origin.path, check, bool(origin.changes(value)))
         held = list(held_by(value, self.snapshot, self._held))
         nodes = [it for it in held if _core.origin_of(it) and _core.shape_of(it) != Shape.OPAQUE]
         home, step, *_ = origin.path

@@ -55,7 +55,7 @@ from hopstep._modules._sections import (
 )
 from hopstep._modules._unshipped import Unshipped
 from hopstep._pickles import _markers
-from hopstep._process import _settings, _variables
+from hopstep._process import _options, _settings, _variables
 
 # Unless the worker's is likely to differ. This is for all such together.
 _MOST_SENT_DIFFERING = 96 << 20
@@ -513,6 +513,11 @@ def pack(
         else {}
     )
     imported = {*reached, *(it for later in declarers.values() for it in later)}
+    if settings and settings.options:
+        own = _options.of_imports(_sources.imported_by(imported))
+        settings = settings._replace(
+            options={k: v for k, v in settings.options.items() if k not in own}
+        )
     left = {it.label for it in verdict.left}
     state = Call(
         _restore.install,
@@ -532,6 +537,7 @@ def pack(
         verdict.set_ups,
         tables.libraries() if any(it.may_seed for it in verdict.set_ups) else [],
         verdict.of_threads,
+        verdict.lent,
     )
     return (state, of_hook()), moving
 

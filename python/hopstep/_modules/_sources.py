@@ -8,7 +8,7 @@ import functools
 import linecache
 import re
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Container, Iterator
 from typing import Any, NamedTuple, cast
 
 from hopstep import _core
@@ -60,10 +60,12 @@ def _attributes(texts: tuple[str, ...]) -> tuple[set[str], set[str]]:
     return {*assigned, *by_name}, set(re.findall(r"\.([A-Za-z]\w*)", text))
 
 
-def assigned_in_imported(texts: dict[str, str]) -> set[tuple[str, ...]]:
+def assigned_in_imported(
+    texts: dict[str, str], repeated: Container[str] = ()
+) -> set[tuple[str, ...]]:
     """What it assigns below an imported name, as steps from a top-level module. `[` marks a key.
 
-    A module's top level does not count, as a worker runs that itself.
+    The top levels of the modules `repeated` do not count, as a worker runs those itself.
     """
     scripts = [text for name, text in texts.items() if name.startswith(_SCRIPT)]
     shared = {name: it for text in scripts for name, it in _assignments(text)[0].items()}
@@ -73,8 +75,9 @@ def assigned_in_imported(texts: dict[str, str]) -> set[tuple[str, ...]]:
             continue
         imports, in_functions, at_top = _assignments(text)
         if module.startswith(_SCRIPT):
-            imports, in_functions = shared | imports, in_functions | at_top
-        found |= {(*imports[it[0]], *it[1:]) for it in in_functions if it[0] in imports}
+            imports = shared | imports
+        targets = in_functions if module in repeated else in_functions | at_top
+        found |= {(*imports[it[0]], *it[1:]) for it in targets if it[0] in imports}
     return found
 
 

@@ -64,6 +64,15 @@ def _read_numpy(numpy: Any) -> dict[str, object]:
     return {name: it for name, it in numpy.get_printoptions().items() if name != "override_repr"}
 
 
+_DECIMAL = operator.attrgetter("DefaultContext.prec", "DefaultContext.rounding")
+
+
+def _write_decimal(decimal: Any, values: tuple[int, str]) -> None:
+    # This thread's context is a setting of its own, and must not be made from the new default.
+    decimal.getcontext()
+    decimal.DefaultContext.prec, decimal.DefaultContext.rounding = values
+
+
 def _pair(getter: str, setter: str) -> _Known:
     read = operator.methodcaller(getter)
     return _Known((setter,), read, lambda it, value: getattr(it, setter)(value), read)
@@ -72,6 +81,7 @@ def _pair(getter: str, setter: str) -> _Known:
 _KNOWN = {
     "calendar": _pair("firstweekday", "setfirstweekday"),
     "csv": _pair("field_size_limit", "field_size_limit"),
+    "decimal": _Known(("DefaultContext",), _DECIMAL, _write_decimal, _DECIMAL),
     "numpy": _Known(
         ("printoptions",),
         _read_numpy,
@@ -166,6 +176,18 @@ def _search() -> None:
         it for it in assigned if it[1:] and it[0] not in _OWN and it[:2] != ("os", "environ")
     }
     _set = sorted(it for it in found | assigned if _core.is_library(it[0]))
+
+
+def of_imports(modules: set[str]) -> set[Key]:
+    """Those that only the top levels of these modules assign."""
+    every, others = (
+        {
+            _from_last_module(_from_last_library(it))
+            for it in _sources.assigned_in_imported(_sources.texts(), repeated)
+        }
+        for repeated in ((), modules - {"__main__"})
+    )
+    return every - others
 
 
 def _from_last_library(key: Key) -> Key:

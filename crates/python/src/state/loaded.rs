@@ -18,9 +18,20 @@ use super::version::version;
 const DEEPEST: usize = 3;
 const MOST_INNER: usize = 64;
 
-/// A holder, an attribute's name or `None` for its items, and whether a new item may stand for one that workers have.
-pub type Place<'py> = (Bound<'py, PyAny>, Option<String>, bool);
-type Key = (usize, Option<String>, bool);
+/// A holder, and an attribute's name or `None` for its items.
+pub type Place<'py> = (Bound<'py, PyAny>, Option<String>, Growth);
+type Key = (usize, Option<String>, Growth);
+
+/// What a new item means.
+#[pyclass(frozen, from_py_object, module = "hopstep._core")]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Growth {
+    Plain,
+    /// It may stand for an old one that workers have.
+    Counts,
+    /// It may push another out.
+    Evicts,
+}
 
 /// It outlasts verdicts, as workers do. What it holds is dropped outside the lock.
 static ALL: LazyLock<Mutex<FxHashMap<Key, Arc<Loaded>>>> = LazyLock::new(Mutex::default);
@@ -28,8 +39,8 @@ static ALL: LazyLock<Mutex<FxHashMap<Key, Arc<Loaded>>>> = LazyLock::new(Mutex::
 pub struct Loaded {
     holder: Held,
     name: Option<Py<PyAny>>,
-    counts_additions: bool,
-    seen: Mutex<Arc<Seen>>,
+    growth: Growth,
+    seen: Mutex<Seen>,
 }
 
 struct Seen {
@@ -53,6 +64,13 @@ impl Held {
         }
     }
 
+    fn is(&self, object: &Bound<'_, PyAny>) -> bool {
+        match self {
+            Self::Weak(_) => self.get(object.py()).is_some_and(|it| it.is(object)),
+            Self::Strong(held) => held.is(object),
+        }
+    }
+
     fn get<'py>(&self, py: Python<'py>) -> Option<Bound<'py, PyAny>> {
         match self {
             Self::Weak(weak) => weak.bind(py).upgrade(),
@@ -62,34 +80,58 @@ impl Held {
 }
 
 impl Loaded {
-    fn new((holder, name, counts_additions): &Place<'_>) -> Self {
+    fn new((holder, name, growth): &Place<'_>) -> Self {
         let name = name.as_ref().map(|it| PyString::intern(holder.py(), it).into_any().unbind());
         let version = version_of(holder, name.as_ref());
         let values = read(holder, name.as_ref()).iter().map(Held::new).collect();
-        let seen = Mutex::new(Arc::new(Seen { version, values }));
-        Self { holder: Held::new(holder), name, counts_additions: *counts_additions, seen }
+        Self { holder: Held::new(holder), name, growth: *growth, seen: Mutex::new(Seen { version, values }) }
     }
 
     fn has_moved(&self, py: Python<'_>) -> bool {
         let Some(holder) = self.holder.get(py) else { return false };
-        let (seen, version) = (self.seen.lock().clone(), version_of(&holder, self.name.as_ref()));
-        if version.is_some() && version == seen.version {
+        let version = version_of(&holder, self.name.as_ref());
+        if version.is_some() && version == self.seen.lock().version {
             return false;
         }
-        let now = read(&holder, self.name.as_ref());
-        let has_grown = now.len() > seen.values.len();
-        if now.len() < seen.values.len()
-            || has_grown && (self.counts_additions || self.name.is_some())
-            || seen.values.iter().zip(&now).any(|(old, now)| !old.get(py).is_some_and(|it| it.is(now)))
-        {
+        let Some((count, added)) = self.additions(&holder) else {
+            return self.growth != Growth::Evicts || self.has_replaced(&holder, version);
+        };
+        if !added.is_empty() && (self.growth == Growth::Counts || self.name.is_some()) {
             return true;
         }
-        if has_grown || version.is_some() {
-            let latest = Arc::new(Seen { version, values: now.iter().map(Held::new).collect() });
-            let earlier = std::mem::replace(&mut *self.seen.lock(), latest);
-            drop(earlier);
+        let mut added = added.iter().map(Held::new).collect();
+        let mut seen = self.seen.lock();
+        // Another thread may have noted them meanwhile.
+        if seen.values.len() == count {
+            seen.values.append(&mut added);
+            seen.version = version;
         }
         false
+    }
+
+    /// How many were seen, and those that follow them. `None` unless they are all still in their places.
+    fn additions<'py>(&self, holder: &Bound<'py, PyAny>) -> Option<(usize, Vec<Bound<'py, PyAny>>)> {
+        // No Python runs under the lock.
+        let after = |now: &mut dyn Iterator<Item = Bound<'py, PyAny>>| {
+            let seen = self.seen.lock();
+            let are_kept = seen.values.iter().all(|old| now.next().is_some_and(|it| old.is(&it)));
+            are_kept.then(|| (seen.values.len(), now.collect()))
+        };
+        match holder.cast::<PyDict>() {
+            Ok(dict) if self.name.is_none() => after(&mut dict.iter().flat_map(<[_; 2]>::from)),
+            _ => after(&mut read(holder, self.name.as_ref()).iter().cloned()),
+        }
+    }
+
+    /// For a dict that evicts: whether it has shrunk, or has another value for a key.
+    fn has_replaced(&self, holder: &Bound<'_, PyAny>, version: Option<u64>) -> bool {
+        let (py, now) = (holder.py(), read(holder, self.name.as_ref()));
+        let latest = Seen { version, values: now.iter().map(Held::new).collect() };
+        let old = std::mem::replace(&mut *self.seen.lock(), latest).values;
+        let Some(dict) = holder.cast::<PyDict>().ok().filter(|_| self.name.is_none()) else { return true };
+        let under = |key: &Held| dict.get_item(key.get(py)?).ok()?;
+        now.len() < old.len()
+            || old.chunks_exact(2).any(|it| under(&it[0]).is_some_and(|now| !it[1].is(&now)))
     }
 }
 
@@ -131,7 +173,7 @@ pub fn inner_containers<'py>(object: &Bound<'py, PyAny>) -> Vec<Bound<'py, PyAny
 /// Each is watched from the first verdict that names it.
 pub fn watch(places: Vec<Place<'_>>) -> PyResult<Vec<Arc<Loaded>>> {
     let mut watches = Vec::new();
-    for (holder, name, counts_additions) in places {
+    for (holder, name, growth) in places {
         let mut holders = vec![holder.clone()];
         match shape_of(&holder)? {
             // Each launching thread has another value.
@@ -145,11 +187,10 @@ pub fn watch(places: Vec<Place<'_>>) -> PyResult<Vec<Arc<Loaded>>> {
         for holder in holders {
             let emptied =
                 if name.is_some() { dict_of(&holder).map(Bound::into_any) } else { Some(holder.clone()) };
-            emptied.map(|it| clears::watch_loaded(&it)).transpose()?;
-            let key = (holder.as_ptr().addr(), name.clone(), counts_additions);
+            emptied.filter(|_| growth != Growth::Evicts).map(|it| clears::watch_loaded(&it)).transpose()?;
+            let key = (holder.as_ptr().addr(), name.clone(), growth);
             let known = ALL.lock().get(&key).cloned().filter(|it| it.holder.get(holder.py()).is_some());
-            let loaded =
-                known.unwrap_or_else(|| Arc::new(Loaded::new(&(holder, name.clone(), counts_additions))));
+            let loaded = known.unwrap_or_else(|| Arc::new(Loaded::new(&(holder, name.clone(), growth))));
             let earlier = ALL.lock().insert(key, loaded.clone());
             drop(earlier);
             watches.push(loaded);

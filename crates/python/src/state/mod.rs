@@ -183,6 +183,14 @@ pub fn begin_task(py: Python<'_>) -> PyResult<()> {
     Ok(())
 }
 
+/// In a worker, as a task ends.
+pub fn end_task(py: Python<'_>) -> PyResult<()> {
+    if INSTALLED.get().is_some() && imported!(py, "hopstep._modules._lent", "unchecked")?.is_truthy()? {
+        imported!(py, "hopstep._modules._lent", "check")?.call0()?;
+    }
+    Ok(())
+}
+
 /// In a worker, as each import begins and ends.
 pub fn note_workers_import(spec: &Bound<'_, PyAny>, is_beginning: bool) -> PyResult<()> {
     let Some(listener) = IMPORTS_LISTENER.get() else { return Ok(()) };

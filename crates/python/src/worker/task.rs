@@ -232,7 +232,7 @@ impl<'py> Task<'py> {
         // A later task would find the refused set-up done, and its file closed.
         let spared = crate::files::end_task(self.py, value.is_ok())
             .inspect_err(|_| self.worker.leave_unless(|| false));
-        ended.and(spared).and(value)
+        ended.and(spared).and(crate::state::end_task(self.py)).and(value)
     }
 
     fn call_in(&self, context: &Context<'py>, loaded: Loaded<'py>) -> PyResult<Returned<'py>> {

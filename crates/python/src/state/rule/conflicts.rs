@@ -109,7 +109,16 @@ impl Conflicts<'_, '_> {
                 self.watched.extend([place, write.place]);
             }
         }
-        Ok(None)
+        let is_repeated =
+            self.hands_out_numbers(place, writes) && client.writes_within(place).next().is_some();
+        Ok(is_repeated.then(|| {
+            let label = self.things.label(place);
+            format!(
+                "the client has taken numbers from {label}, and each worker would give them out again. Call \
+                 hopstep.share(\"{label}\") to let tasks go on from the client's, or hopstep.per_worker(\"{label}\") to \
+                 let each worker have its own"
+            )
+        }))
     }
 
     /// Whether it is like the settings that a file's keys name.
@@ -137,7 +146,7 @@ impl Conflicts<'_, '_> {
     /// Whether a task's own code would not come to the same.
     fn is_a_setting(&self, write: &Write) -> bool {
         if write.how == How::Caches || self.is_memo(write) {
-            return false;
+            return self.keeps_an_argument(write);
         }
         let (py, task, is_given) = (self.things.py, self.task, write.value.is_from_outside());
         let (tasks, read) = (|| task.writes_to(write.place), task.reads.get(&write.place));

@@ -69,7 +69,7 @@ impl<'py> Walk<'_, 'py> {
                 unknown | self.make(None, [(Slot::Any, items)], ())
             }
             _ => {
-                self.note_use(holder, &unknown);
+                self.note_use(holder, Some(name), &unknown);
                 self.call_back(holder);
                 self.call_library(given)
             }
@@ -288,7 +288,7 @@ impl<'py> Walk<'_, 'py> {
                 self.maybe_call(&code.into_iter().collect(), &rest);
             }
             for id in data {
-                self.note_use(id, &Value::NOTHING);
+                self.note_use(id, None, &Value::NOTHING);
                 self.note_patch(id, index, given);
                 self.hand_over(id);
                 if let Some(code) = self.code().filter(|_| self.things.is_constant(id)) {
@@ -315,8 +315,14 @@ impl<'py> Walk<'_, 'py> {
     }
 
     /// `given` is empty unless the call is of one of its own methods.
-    fn note_use(&mut self, id: Id, given: &Value) {
-        if self.at.is_discarded && matches!(self.things.shape(id), Some(Shape::Record | Shape::Opaque)) {
+    fn note_use(&mut self, id: Id, method: Option<Name>, given: &Value) {
+        if !matches!(self.things.shape(id), Some(Shape::Record | Shape::Opaque)) {
+            return;
+        }
+        if self.task.map_or(method.is_some(), |it| !it.runs(self.code())) {
+            self.facts.lent.insert((id, method));
+        }
+        if self.at.is_discarded {
             self.write((id, None), How::Uses, given, &Value::NOTHING);
         }
     }

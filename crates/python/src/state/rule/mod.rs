@@ -5,6 +5,7 @@
 mod bytecode;
 mod calls;
 mod conflicts;
+mod differences;
 mod handed;
 mod library_calls;
 mod loads;
@@ -47,6 +48,7 @@ pub struct Findings<'py> {
     /// Those that a worker repeats: a file, a function, two offsets, a label, and whether it must add no rows.
     set_ups: Vec<(String, String, usize, usize, String, bool)>,
     errors: Vec<String>,
+    lent: Vec<differences::Lent<'py>>,
     /// What the task's code assigns in libraries' classes.
     patched: Vec<Place<'py>>,
     /// The program's classes whose objects the task may return.
@@ -124,9 +126,10 @@ pub fn find_own<'py>(
             .errors(&set_ups)?,
     );
 
-    for (place, counts_additions) in conflicts.loaded(&own, &set_ups) {
-        found.reloaded.extend(place_of(conflicts.things, place).map(|it| (it.0, it.1, counts_additions)));
+    for (place, growth) in conflicts.loaded(&own, &set_ups) {
+        found.reloaded.extend(place_of(conflicts.things, place).map(|it| (it.0, it.1, growth)));
     }
+    found.lent = conflicts.lent(&left, &set_ups);
     let watched: FxHashSet<_> = conflicts.watched.into_iter().collect();
     found.watched = watched.into_iter().filter_map(|it| place_of(&things, it)).collect();
     found.left = changed.iter().filter_map(|(it, _)| place_of(&things, *it)).collect();

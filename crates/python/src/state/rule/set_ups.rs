@@ -130,6 +130,9 @@ impl Repeats<'_, '_, '_> {
             );
             errors.extend(if is_repeated {
                 let mut harm = self.harm(&steps, &writes)?.or_else(|| self.seeding(set_up, &steps));
+                if harm.is_none() && self.conflicts.shares_a_new_folder(set_up) {
+                    harm = Some("would make another folder than the one that the client uses".to_owned());
+                }
                 if harm.is_none() && let Some(setting) = self.conflicts.later_setting(set_up)? {
                     harm = Some(format!("would use {}, though the client changed that only afterwards", self.name(setting)));
                 }

@@ -99,6 +99,8 @@ pub struct Facts {
     pub cleared: FxHashSet<Id>,
     /// The program's objects that the client gives to libraries.
     pub handed: FxHashSet<Id>,
+    /// The objects that are given to a library, or else with the name of their own method that is called.
+    pub lent: FxHashSet<Key>,
     /// By frame.
     pub runs: Vec<Run>,
     /// The frames of each piece of code that can run.

@@ -1,0 +1,104 @@
+"""Open bugs: a task differs from the plain call, with no error."""
+
+import uuid
+
+import pytest
+from open_bugs import expect, known
+
+from support import run_script
+
+HEAD = """
+import os, sys, hopstep, m
+PLAIN = "plain" in sys.argv
+
+def call(function, *args):
+    return function(*args) if PLAIN else hopstep.get(hopstep.remote(function).remote(*args))
+"""
+
+
+@pytest.fixture
+def compare(shared_cluster, write_script):
+    def compare(script, module):
+        write_script(module + "\n", "m.py")
+        path = write_script(f"{HEAD}{script}\n")
+        plain = run_script(path, "plain", cluster=shared_cluster).stdout
+        done = run_script(path, cluster=shared_cluster, check=False)
+        assert not done.returncode or "StateError" in done.stderr
+        expect("StateError" if done.returncode else done.stdout, plain, "StateError")
+
+    return compare
+
+
+@known("only the program's own settings are checked against a cache")
+def test_a_cache_keeps_the_value_that_a_librarys_option_had(compare):
+    module = """
+import calendar, functools
+@functools.cache
+def first_day(): return calendar.firstweekday()
+def f(): return first_day()"""
+    compare("import calendar\nm.first_day()\ncalendar.setfirstweekday(6)\nprint(call(m.f))", module)
+
+
+@known("a late import puts shared places back, and cannot tell whose a change was")
+def test_a_late_import_keeps_another_threads_change_to_a_shared_place(compare, write_script):
+    write_script(
+        "import m, sys\nfor it in getattr(sys, 'meeting', ()):\n    it.wait()\n", "slow.py"
+    )
+    module = """
+import sys, threading
+ROWS = []
+def add():
+    sys.meeting[0].wait()
+    ROWS.append("thread")
+    sys.meeting[1].wait()
+def f(is_imported):
+    sys.meeting = threading.Barrier(2), threading.Barrier(2)
+    threading.Thread(target=add).start()
+    import slow
+    for it in sys.meeting * is_imported:
+        it.wait()
+    return ROWS"""
+    script = "import slow\nhopstep.share('m.ROWS')\nm.ROWS.append('client')\n"
+    compare(script + "print(call(m.f, PLAIN))", module)
+
+
+@known("only a mock or the program's own code is taken for a patch")
+def test_a_librarys_function_can_be_a_patch(compare):
+    script = "m.shlex.quote = m.shlex.split\nprint(call(m.f))"
+    compare(script, "import shlex\ndef f(): return shlex.quote('a')")
+
+
+@known("a stand-in raises only when it is used")
+def test_a_result_holds_no_stand_in(compare):
+    script = "m.ROWS = (it for it in [1])\nprint(type(call(m.f)[0]).__name__)"
+    compare(script, "ROWS = None\ndef f(): return [ROWS]")
+
+
+@known("only a client matches a saved result's class with its own")
+def test_a_task_knows_the_class_of_an_earlier_runs_result(shared_cluster, write_script):
+    script = """
+import sys, hopstep
+class Quote: pass
+job = hopstep.submit(lambda: Quote(), key=sys.argv[1])
+job.result()
+print(hopstep.get(hopstep.remote(lambda it: isinstance(it[0].result(), Quote)).remote([job])))
+"""
+    path, key = write_script(script), uuid.uuid4()
+    assert run_script(path, key, cluster=shared_cluster).stdout == "True\n"
+    expect(run_script(path, key, cluster=shared_cluster).stdout, "True\n")
+
+
+@known("only the packages that the program names are compared, and only by their metadata")
+def test_a_task_does_not_use_another_version_of_a_package_with_no_metadata(
+    make_cluster, write_script, tmp_path, monkeypatch
+):
+    for side in "client", "node":
+        write_script(f"VERSION = {side!r}", f"{side}/site-packages/tariffs.py")
+    script = "import hopstep, tariffs\n"
+    script += "print(hopstep.get(hopstep.remote(lambda: tariffs.VERSION).remote()))"
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "node/site-packages"))
+    cluster = make_cluster(1, 1, connect=False)
+    env = {"PYTHONPATH": str(tmp_path / "client/site-packages")}
+    done = run_script(write_script(script, "app/main.py"), cluster=cluster, env=env, check=False)
+    assert not done.returncode or "VersionMismatchError" in done.stderr
+    expect(done.stdout, "")
