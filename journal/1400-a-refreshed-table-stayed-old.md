@@ -15,8 +15,10 @@
 **A wrong turn.** At first each place that a task writes behind a branch was watched. A buffer that is flushed now and then would have restarted the workers as often.
 A model that tried the fix then found launches ten times slower beside a tally that begins with `calls[k] = 0`, a high-water mark, or a bounded memo. The first two are no longer watched. A memo that evicts counts only if it has shrunk, or has another value for a key.
 
+That model also found four more refreshes that were missed, and now count: a conditional expression, `setdefault`, a `threading.local`, and an array that is filled in place.
+
 **Cost.** A client that replaces such a value between launches pays a new process each time, as on 0.5.0. That includes a renewed token, and the time of a throttle's last call. A memo that has grown is compared entry by entry. Each `dict.pop` in a client that has a state takes a lock and a look-up more. Neither was measured.
 
-**Still open.** `_table = None` where it is `None`, and `if key in memo: del memo[key]` where only tasks have that key and the client does not load it, change nothing in the client.
+**Still open.** `_table = None` where it is `None`, and `if key in memo: del memo[key]` where only tasks have that key and the client does not load it, change nothing in the client. Nor does such a `pop` from a cache of cachetools.
 
-**Tests.** `tests/runtime/test_task_state_reloads.py`. Its 20 cases of reloading failed before. The others check that plain use costs no process.
+**Tests.** `tests/runtime/test_task_state_reloads.py`. Its last cases check that plain use costs no process.

@@ -9,6 +9,8 @@ No value shows that a constant is a patch, and no reach leads to a method that o
 
 A worker puts a class's patches in place again after each import, or an import that wraps a method would wrap it twice. A patch that the task's own code makes is the worker's own, for the same reason.
 
+**It caused a bug,** which a model found in trying it. A set-up that patched by `setattr` with a computed name, or by `mock.patch(...).start()`, was not seen to. The worker wrapped the client's wrapper, or recursed. Both now count as the task's writes.
+
 **Still open.** What one library patches in another, as `responses` and `freezegun` do, does not travel.
 
 **Tests.** `tests/runtime/state_patches.txt`.

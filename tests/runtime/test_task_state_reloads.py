@@ -75,11 +75,40 @@ def rate(zone, refresh=False):
         _rate.cache_clear()
     return _rate(zone)
 """
+EXPRESSION = """
+_rate = None
+def rate(zone, refresh=False):
+    global _rate
+    _rate = read() if refresh or _rate is None else _rate
+    return _rate
+"""
+LOCAL = """
+import threading
+OWN = threading.local()
+def rate(zone, refresh=False):
+    if refresh or not hasattr(OWN, "rate"):
+        OWN.rate = read()
+    return OWN.rate
+"""
+ARRAY = """
+import numpy
+RATES, _is_loaded = numpy.zeros(1, int), False
+def rate(zone, refresh=False):
+    global _is_loaded
+    if refresh or not _is_loaded:
+        RATES[:], _is_loaded = read(), True
+    return RATES[0]
+"""
+DEFAULT = "RATES = {}\ndef rate(zone): return RATES.setdefault(zone, read())"
 OF_CACHETOOLS = CACHED % ("cachetools.TTLCache(9, 600)", "cachetools.cached(CACHE)")
 PROGRAMS = {
     "argument": (LAZY, "m.table(refresh=True)"),
     "None, and a load": (LAZY, "exec('m._table = None'); m.table()"),
     "table beside a flag": (FLAGGED, "m.load(force=True)"),
+    "expression": (EXPRESSION, "m.rate('north', True)"),
+    "thread's own": (LOCAL, "m.rate('north', True)"),
+    "array": (ARRAY, "m.rate('north', True)"),
+    "setdefault": (DEFAULT, "m.RATES.pop('north', None)"),
     "list": (ROWS, "m.rate('north', True)"),
     "key": (MEMO % "{}", "m.rate('north', True)"),
     "del, and a look-up": (MEMO % "{}", "m.forget('north'); m.rate('north')"),

@@ -307,7 +307,7 @@ pub fn is_mapped(object: &Bound<'_, PyAny>) -> bool {
 }
 
 /// `None` unless it has a contiguous buffer.
-fn digest_buffer(object: &Bound<'_, PyAny>) -> Option<u64> {
+pub fn digest_buffer(object: &Bound<'_, PyAny>) -> Option<u64> {
     let mut view = MaybeUninit::<ffi::Py_buffer>::uninit();
     let flags = ffi::PyBUF_ANY_CONTIGUOUS;
     // SAFETY: a contiguous buffer is `len` bytes, which stay in place until it is released.

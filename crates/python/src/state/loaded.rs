@@ -10,7 +10,8 @@ use pyo3::types::{PyDict, PyString, PyWeakrefMethods, PyWeakrefReference};
 use rustc_hash::FxHashMap;
 
 use super::clears;
-use super::part::{container_kind, dict_of, field, members};
+use super::digest::digest_buffer;
+use super::part::{container_kind, dict_of, field, members, thread_dict};
 use super::shape::{Shape, is_constant, shape_of};
 use super::version::version;
 
@@ -40,6 +41,8 @@ pub struct Loaded {
     holder: Held,
     name: Option<Py<PyAny>>,
     growth: Growth,
+    /// That of an array.
+    digest: Option<u64>,
     seen: Mutex<Seen>,
 }
 
@@ -84,11 +87,20 @@ impl Loaded {
         let name = name.as_ref().map(|it| PyString::intern(holder.py(), it).into_any().unbind());
         let version = version_of(holder, name.as_ref());
         let values = read(holder, name.as_ref()).iter().map(Held::new).collect();
-        Self { holder: Held::new(holder), name, growth: *growth, seen: Mutex::new(Seen { version, values }) }
+        Self {
+            holder: Held::new(holder),
+            name,
+            growth: *growth,
+            digest: digest_buffer(holder),
+            seen: Mutex::new(Seen { version, values }),
+        }
     }
 
     fn has_moved(&self, py: Python<'_>) -> bool {
         let Some(holder) = self.holder.get(py) else { return false };
+        if digest_buffer(&holder) != self.digest {
+            return true;
+        }
         let version = version_of(&holder, self.name.as_ref());
         if version.is_some() && version == self.seen.lock().version {
             return false;
@@ -142,7 +154,7 @@ fn version_of(holder: &Bound<'_, PyAny>, name: Option<&Py<PyAny>>) -> Option<u64
 /// It runs no lazy property, and none of a mapping's own methods.
 fn read<'py>(holder: &Bound<'py, PyAny>, name: Option<&Py<PyAny>>) -> Vec<Bound<'py, PyAny>> {
     match (name, holder.cast::<PyDict>()) {
-        (Some(name), _) => Vec::from_iter(match dict_of(holder) {
+        (Some(name), _) => Vec::from_iter(match variables(holder) {
             Some(dict) => dict.get_item(name).ok().flatten(),
             None => field(holder, name),
         }),
@@ -150,6 +162,11 @@ fn read<'py>(holder: &Bound<'py, PyAny>, name: Option<&Py<PyAny>>) -> Vec<Bound<
         (None, _) if is_container(holder) => members(holder, usize::MAX),
         _ => Vec::new(),
     }
+}
+
+/// A thread's variables are watched as their dict.
+fn variables<'py>(holder: &Bound<'py, PyAny>) -> Option<Bound<'py, PyDict>> {
+    holder.cast_exact().ok().cloned().or_else(|| dict_of(holder))
 }
 
 fn is_container(object: &Bound<'_, PyAny>) -> bool {
@@ -177,7 +194,7 @@ pub fn watch(places: Vec<Place<'_>>) -> PyResult<Vec<Arc<Loaded>>> {
         let mut holders = vec![holder.clone()];
         match shape_of(&holder)? {
             // Each launching thread has another value.
-            Shape::Local => continue,
+            Shape::Local => holders = Vec::from_iter(thread_dict(&holder).map(Bound::into_any)),
             Shape::Opaque | Shape::Record if name.is_none() && !is_container(&holder) => {
                 holders
                     .extend(inner_containers(&holder).into_iter().filter(|it| it.is_instance_of::<PyDict>()));
@@ -186,7 +203,7 @@ pub fn watch(places: Vec<Place<'_>>) -> PyResult<Vec<Arc<Loaded>>> {
         }
         for holder in holders {
             let emptied =
-                if name.is_some() { dict_of(&holder).map(Bound::into_any) } else { Some(holder.clone()) };
+                if name.is_some() { variables(&holder).map(Bound::into_any) } else { Some(holder.clone()) };
             emptied.filter(|_| growth != Growth::Evicts).map(|it| clears::watch_loaded(&it)).transpose()?;
             let key = (holder.as_ptr().addr(), name.clone(), growth);
             let known = ALL.lock().get(&key).cloned().filter(|it| it.holder.get(holder.py()).is_some());

@@ -87,6 +87,7 @@ pub fn watch<'py>(
             (names.contains(name) || is_patched && !PLUMBING.contains(&top))
                 && is_program_global(name)
                 && !left.has(&holder, name)
+                && !left.has(&holder, "*")
         };
         // A class may count its objects, so of its data only the patches are watched.
         let is_code = |name: &str| {

@@ -5,7 +5,7 @@ use pyo3::types::{PyCFunction, PyString};
 
 use super::calls::Arguments;
 use super::steps::{How, Name, Slot, is_one_of, mutation, name};
-use super::things::{DERIVED, GIVEN, Id, MOCK, Thing, UNKNOWN, Value, derived, taint};
+use super::things::{DERIVED, GIVEN, Id, MOCK, Thing, Things, UNKNOWN, Value, derived, taint};
 use super::walk::Walk;
 use crate::function::{RemoteFunction, WithOptions};
 use crate::state::code::home;
@@ -327,20 +327,26 @@ impl<'py> Walk<'_, 'py> {
         }
     }
 
-    /// A library that the client gives a place's name may set it, as `mock.patch` does.
+    /// A library that the client gives a place's name may set it, as `mock.patch` does. So may a task's, in a library's class.
     fn note_patch(&mut self, id: Id, index: usize, given: &Arguments) -> Option<()> {
-        let text =
-            self.things.object(id).filter(|_| self.task.is_some() && index < given.positional.len())?;
+        let text = self.things.object(id).filter(|_| index < given.positional.len())?;
         let text = text.cast_exact::<PyString>().ok()?.to_str().ok()?;
         let (holders, name) = match (index, text.rsplit_once('.')) {
-            (0, Some((home, name))) => (self.things.module(home)?.into(), name),
+            (0, Some((home, name))) => {
+                let class = |things: &mut Things<'py>| {
+                    let (module, class) = home.rsplit_once('.')?;
+                    things.module(module).and_then(|it| things.attribute(it, Name::new(things.py, class)))
+                };
+                (self.things.module(home).or_else(|| class(self.things))?.into(), name)
+            }
             (1, None) if !text.contains(' ') => (given.at(0), text),
             _ => return None,
         };
         let (name, value) =
             (Name::new(self.py, name), given.positional.get(index + 1).cloned().unwrap_or(MOCK.into()));
         for holder in holders.known() {
-            if self.things.attribute(holder, name).is_some() {
+            let is_librarys = self.things.is_class(holder) && self.things.shape(holder) == Some(Shape::Value);
+            if (self.task.is_some() || is_librarys) && self.things.attribute(holder, name).is_some() {
                 self.write((holder, Some(name)), How::Assigns, &value, &Value::NOTHING);
             }
         }

@@ -20,7 +20,7 @@ impl<'a> Conflicts<'a, '_> {
         // A count, a buffer and a scratch list keep nothing that was loaded.
         let kept = task.writes.iter().filter(|it| match it.how {
             How::Assigns | How::Caches => {
-                (!it.is_certain || in_set_ups.contains(&it.time))
+                (!it.is_certain || in_set_ups.contains(&it.time) || may_keep(task, it))
                     && !is_tally(task, it)
                     && (it.how == How::Caches || !is_statistic(things.py, task, it))
             }
@@ -76,6 +76,14 @@ impl<'a> Conflicts<'a, '_> {
 pub fn parameters_behind(write: &Write, input: usize) -> Vec<usize> {
     let behind = write.code.behind(write.index, input).into_iter();
     behind.filter_map(|it| if let Verb::Parameter(index) = it.verb { Some(index) } else { None }).collect()
+}
+
+/// Whether it may leave what is there, as `setdefault` and `table = table or load()` do.
+fn may_keep(task: &Facts, write: &Write) -> bool {
+    let mut reads = task.runs[write.frame].reads.iter().filter(|it| it.place == write.place);
+    let mut inputs = write.code.input(write.step(), 0);
+    inputs.any(|it| matches!(it.verb, Verb::Attribute(name) if &*name == "setdefault"))
+        || reads.any(|read| write.code.input(write.step(), 0).any(|it| it.offset == read.offset))
 }
 
 /// Whether it only adds to what is there.
