@@ -15,38 +15,44 @@ def made(function):
     hopstep.wait([ref := hopstep.remote(lambda: function()).remote()])
     return ref
 """
-# Each has what plain calls print.
+# Each has what plain calls print, and what tasks do.
 COPIES = {
     "older result": (
         "class Order: rates = [1]\nref = made(Order)\nOrder.rates[0] = 2\n"
         "print(call(lambda order: order.rates, ref))",
         "[2]",
+        "[1]",
     ),
     "older put of a function's class": (
         "def make():\n    class Order: rates = [1]\n    return Order()\n"
         "ref = hopstep.put(order := make())\norder.rates[0] = 2\n"
         "print(call(lambda order: order.rates, ref))",
         "[2]",
+        "[1]",
     ),
     "globals of another task's result": (
         "BOOKED = 0\nclass Order:\n    def book(self):\n        global BOOKED\n"
         "        BOOKED += 1\nprint(call(lambda order: order.book() or BOOKED, made(Order)))",
         "1",
+        "0",
     ),
     "global that the result's task has loaded": (
         "MODEL = None\nclass Order:\n    def price(self): return MODEL\n"
         "def load():\n    global MODEL\n    MODEL = [7]\n    return Order()\n"
         "print(call(lambda order: order.price(), made(load)), MODEL)",
         "[7] [7]",
+        "[7] None",
     ),
     "hash of a string": (
         "print(call(lambda: hash('north')) == hash('north'))",
         "True",
+        "False",
     ),
     "seeded or stored generator": (
         "import random\nfor rng in random.Random(1), hopstep.put(random.Random()):\n"
         "    print(len({call(lambda it: it.random(), rng) for _ in range(2)}))",
         "2\n2",
+        "1\n1",
     ),
     "finaliser of a changed copy": (
         "import gc, os\nclass Lease:\n    def __del__(self): os.environ['LEASE'] = 'free'\n"
@@ -54,6 +60,7 @@ COPIES = {
         "    return os.environ.pop('LEASE', 'held')\n"
         "print(call(use, [hopstep.put(lease := Lease())]))\ndel lease",
         "held",
+        "free",
     ),
 }
 
@@ -71,9 +78,9 @@ def run(shared_cluster, write_script):
 @known("a task has a copy, as in Ray")
 @pytest.mark.parametrize("name", COPIES)
 def test_a_copy_gives_the_plain_calls_answer(run, name):
-    script, answer = COPIES[name]
+    script, answer, as_in_ray = COPIES[name]
     printed = run(script)
-    assert "Traceback" not in printed
+    assert printed in (answer, as_in_ray)
     expect(printed, answer)
 
 
