@@ -48,7 +48,7 @@ impl<'a> Conflicts<'a, '_> {
             it.how == How::Removes && !it.is_clear() && (stores(Some(it.code.id())) || stores(it.caller))
         };
         let may_renew = |it: &Write| match it.how {
-            How::Removes => !is_eviction(it) && !(task.runs(it.code.id()) && task.runs(it.caller)),
+            How::Removes => !(is_eviction(it) || task.runs(it.code.id()) && task.runs(it.caller)),
             How::Assigns => self.beside_key(it).next().is_some(),
             _ => false,
         };
