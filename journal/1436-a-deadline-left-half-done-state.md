@@ -7,6 +7,8 @@ A module that had cached the ref of a late child likewise gave its error to task
 
 **Fix.** A process takes no further task once a wait has given it a deadline's error, or if it holds the ref of a child that goes late for an ancestor.
 
+The first fix knew only of the process that had launched the child. A second model found that one to which the ref had been returned was kept, so owners now note those too.
+
 **Cost.** A fork for each late parent. A late task that waits for nothing keeps its process. With `hopstep bench --rush 5 --duration 10 --nodes 3 --workers 1 --sessions 0`, the work that ended in time was 107% and 103% of saturation before, and 100% and 102% after.
 Those are alternating runs of development builds on a busy host, where saturation itself varied by a quarter.
 

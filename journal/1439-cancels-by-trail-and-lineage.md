@@ -6,7 +6,7 @@ A launcher is whoever holds a task's ref now. It need not be who caused the task
 | option | verdict |
 |---|---|
 | Tell every node of every cancel, and delete trails | Not built. Each cancel would cost 800 messages and 800 searches. The debugger's clocks and a client's shutdown use trails too |
-| Keep each attempt's trail with its task | Not built. A lost attempt leaves none, and a late task has no record |
+| Cancel along each earlier attempt's trail | Not enough. A lost attempt leaves none, and a late task has no record |
 | **Lineage says what is ended. Trails are the cheap way there, and any doubt about them tells every node** | Built, in `executor/strays.rs` |
 
 Nodes are told only once the task has failed. Sooner, a parent could catch its child's cancellation and return a value. For the same reason they end only tasks whose parents have ended.

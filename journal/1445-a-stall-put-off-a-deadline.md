@@ -6,4 +6,6 @@
 
 **Fix.** The word passes on to its children, and down its trail. It also goes to an original attempt whose backup is withdrawn, which used to be interrupted as if cancelled.
 
+A second model found that the children of an earlier attempt still started. The owner now tells those attempts' trails too. An attempt that was lost with its node leaves none.
+
 **Test.** `test_a_nodes_stall_does_not_put_off_the_deadline_of_its_tasks_children`.

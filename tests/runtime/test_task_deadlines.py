@@ -157,12 +157,17 @@ def test_a_task_that_goes_late_while_it_is_loaded_is_not_called(make_cluster, tm
     assert lines(tmp_path / "ran") == ["beside", "after"]
 
 
-def test_a_nodes_stall_does_not_put_off_the_deadline_of_its_tasks_children(make_cluster, tmp_path):
-    @hopstep.remote(node="n0")
+@pytest.mark.parametrize("attempts", [1, 2])
+def test_a_nodes_stall_does_not_put_off_the_deadline_of_its_tasks_children(
+    make_cluster, tmp_path, attempts
+):
+    @hopstep.remote(node="n0", retry_exceptions=True)
     def parent(box):
         late = noted.remote(tmp_path, "child", box[0])
         launch = hopstep.remote(lambda: noted.remote(tmp_path, "grandchild", box[0]) and None)
         hopstep.get(launch.remote())
+        if hopstep.current().attempt < attempts:
+            raise ConnectionError
         note(tmp_path / "launched")
         hopstep.wait([late])
 
@@ -184,13 +189,13 @@ def test_a_nodes_stall_does_not_put_off_the_deadline_of_its_tasks_children(make_
 
 
 def test_a_returned_refs_deadline_passes_while_its_node_is_silent(make_cluster, tmp_path):
-    cluster = make_cluster(1, 2)
-    ref = hopstep.get(
-        hopstep.remote(deadline=AMPLE)(lambda: gated.remote(tmp_path, "gate")).remote()
-    )
-    cluster.freeze("n0")
+    cluster = make_cluster(3, 2, node="n0")
+    request = hopstep.remote(node="n1", deadline=AMPLE)(lambda: gated.remote(tmp_path, "gate"))
+    ref = hopstep.get(request.remote())
+    # With no majority, neither is evicted.
+    cluster.freeze("n1", "n2")
     assert_late(ref)
-    cluster.thaw("n0")
+    cluster.thaw("n1", "n2")
 
 
 def test_the_loss_of_a_late_tasks_node_interrupts_nothing_below_it(make_cluster, tmp_path):
@@ -323,11 +328,19 @@ def test_no_task_finds_the_table_that_a_deadline_left_half_filled(make_cluster, 
         assert hopstep.get(total.options(node="n0").remote([0]), timeout=PATIENCE) == 3
 
 
-def test_a_process_that_keeps_a_ref_which_has_gone_late_is_not_used_again(make_cluster, tmp_path):
+@pytest.mark.parametrize("maker", [None, "n0", "n1"])
+def test_a_process_that_keeps_a_ref_which_has_gone_late_is_not_used_again(
+    make_cluster, tmp_path, maker
+):
+    def load():
+        return gated.options(node="n1").remote(tmp_path, "gate")
+
     @hopstep.remote(node="n0")
     def cached():
         if not hasattr(os, "kept_ref"):
-            os.kept_ref = gated.options(node="n1").remote(tmp_path, "gate")
+            os.kept_ref = (
+                hopstep.get(hopstep.remote(node=maker)(load).remote()) if maker else load()
+            )
         return [os.kept_ref]
 
     make_cluster(2, 1)

@@ -203,6 +203,12 @@ fn cancel_at(rt: &mut Runtime<impl Host>, (node, ticket): Place, mode: CancelMod
 
 pub fn on_trail_message(rt: &mut Runtime<impl Host>, from: PeerId, message: TrailMessage) {
     match message {
+        TrailMessage::Late(ticket) => {
+            let client = rt.executor.trails.all.get(&ticket).and_then(|it| it.task.as_ref()?.job.client());
+            if !from.is_guest() || client == Some(from) {
+                pass_lateness_on(rt, ticket);
+            }
+        }
         _ if from.is_guest() => {}
         TrailMessage::Laid(task, ticket) => join(rt, task, (from, ticket)),
         TrailMessage::Cleared(ticket) => forget(rt, (from, ticket)),
@@ -213,13 +219,12 @@ pub fn on_trail_message(rt: &mut Runtime<impl Host>, from: PeerId, message: Trai
                 note_broken(rt, parent);
             }
         }
-        TrailMessage::Late(ticket) => pass_lateness_on(rt, ticket),
         TrailMessage::TakeOver(ticket) => change_owner(rt, ticket, from),
     }
 }
 
 fn join(rt: &mut Runtime<impl Host>, task: TaskId, place: Place) {
-    rt.owner.note_trail(task);
+    rt.owner.note_trail(task, place);
     if rt.owner.get(&task).is_some_and(|owned| owned.is_late()) {
         rt.send(place.0, Message::Trail(TrailMessage::Late(place.1)));
     }

@@ -1,7 +1,7 @@
 //! Ending an owned task: it is cancelled at a user's wish, or abandoned once nobody waits for it.
 
 use hopstep_protocol::peer::{Abort, CancelMode, Message};
-use hopstep_protocol::{Failure, ObjectId, Outcome, TaskId, WorkerId};
+use hopstep_protocol::{Call, Failure, ObjectId, Outcome, TaskId, WorkerId};
 
 use super::{OwnedState, cancelled, fail, rushes};
 use crate::objects::lost;
@@ -36,26 +36,28 @@ fn cancel_task(rt: &mut Runtime<impl Host>, task: TaskId, mode: CancelMode) {
 }
 
 pub fn cancel_descendant(rt: &mut Runtime<impl Host>, task: TaskId, mode: CancelMode) {
-    retire_keeper(rt, task);
+    retire_keepers(rt, task);
     cancel_task(rt, task, mode);
 }
 
-/// The process that launched the task, if it keeps its ref and later tasks there may read that.
-fn keeper_of(rt: &Runtime<impl Host>, task: TaskId) -> Option<WorkerId> {
-    let owned = rt.owner.tasks.get(&task)?;
+/// Whether the process has a ref of the task's, which later tasks there may read.
+fn is_keeper(rt: &Runtime<impl Host>, worker: WorkerId, call: &Call) -> bool {
     // A process whose task has been given up serves on only if it lets go of such refs.
-    let keeper =
-        rt.workers.get(&owned.launched_in?).filter(|it| it.life == Life::Serving && it.interrupted == 0)?;
-    owned.launched_in.filter(|_| owned.spec.call.results().any(|id| keeper.grants.contains_key(&id)))
+    let serving = rt.workers.get(&worker).filter(|it| it.life == Life::Serving && it.interrupted == 0);
+    serving.is_some_and(|it| call.results().any(|id| it.grants.contains_key(&id)))
 }
 
 /// For a task that is about to fail for an ancestor's sake. Later tasks must not find that error in a module.
-pub(super) fn retire_keeper(rt: &mut Runtime<impl Host>, task: TaskId) {
-    keeper_of(rt, task).into_iter().for_each(|id| workers::drain(rt, id));
+pub(super) fn retire_keepers(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let Some(owned) = rt.owner.tasks.get(&task) else { return };
+    let keepers =
+        owned.launched_in.iter().chain(&owned.returned_to).filter(|it| is_keeper(rt, **it, &owned.spec.call));
+    Vec::from_iter(keepers.copied()).into_iter().for_each(|id| workers::drain(rt, id));
 }
 
 pub fn abandon_unless_kept(rt: &mut Runtime<impl Host>, task: TaskId) {
-    if keeper_of(rt, task).is_none() {
+    let Some(owned) = rt.owner.tasks.get(&task) else { return };
+    if !owned.launched_in.is_some_and(|worker| is_keeper(rt, worker, &owned.spec.call)) {
         abort_task(rt, task, Abort::Abandoned);
     }
 }

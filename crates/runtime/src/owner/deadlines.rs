@@ -4,15 +4,16 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::peer::Message;
-use hopstep_protocol::{Call, Failure, Outcome, TaskId};
+use hopstep_protocol::peer::{Message, TrailMessage};
+use hopstep_protocol::{Call, Failure, Outcome, PeerId, TaskId};
 
 use super::{OwnedState, aborts, inherited, rushes, tasks};
 use crate::agent::DebugTask;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, agent, objects};
 
-/// An earlier owner keeps an inherited task's time. Its word is waited for this long, as a value may be on its way.
+/// An earlier owner keeps an inherited task's time. A value that was made in time may be on its way, so that owner is
+/// asked this often for a sign of life, and overruled only if it gives none.
 const EARLIER_OWNERS_GRACE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
@@ -21,6 +22,7 @@ pub struct Deadline {
     due: Duration,
     /// It is the task's own, and no ancestor's.
     pub is_own: bool,
+    has_asked_earlier_owner: bool,
 }
 
 impl Deadline {
@@ -28,7 +30,11 @@ impl Deadline {
     #[inline]
     pub fn new(own: Option<Duration>, inherited: Option<Duration>, now: Duration) -> Option<Self> {
         let left = own.into_iter().chain(inherited).min()?;
-        Some(Self { due: now.saturating_add(left), is_own: own == Some(left) })
+        Some(Self {
+            due: now.saturating_add(left),
+            is_own: own == Some(left),
+            has_asked_earlier_owner: false,
+        })
     }
 }
 
@@ -71,17 +77,28 @@ pub fn check_deadline(rt: &mut Runtime<impl Host>, task: TaskId) {
     let Some(owned) = rt.owner.tasks.get(&task).filter(|owned| !owned.debug.is_deadline_held()) else {
         return;
     };
-    match owned.deadline {
+    match owned.state {
         _ if time_left(rt, task) != Some(Duration::ZERO) => watch_deadline(rt, task),
         // Only the earlier owner knows all the time that the debugger has taken.
-        _ if owned.is_inherited() && owned.debug.is_touched() => {}
-        Some(Deadline { due, .. }) if owned.is_inherited() && rt.now < due + EARLIER_OWNERS_GRACE => {
-            rt.timers.set(Alarm::Deadline(task), due + EARLIER_OWNERS_GRACE);
-        }
-        _ if owned.is_inherited() => {
-            inherited::overrule(rt, task, Outcome::Failed(Failure::Late, late(rt, &owned.spec.call)))
-        }
+        OwnedState::Inherited(_) if owned.debug.is_touched() => {}
+        OwnedState::Inherited(source) => doubt_earlier_owner(rt, task, source),
         _ => miss_deadline(rt, task),
+    }
+}
+
+fn doubt_earlier_owner(rt: &mut Runtime<impl Host>, task: TaskId, source: PeerId) {
+    let deadline = rt.owner.tasks.get_mut(&task).and_then(|owned| owned.deadline.as_mut());
+    let has_asked = deadline.is_some_and(|it| std::mem::replace(&mut it.has_asked_earlier_owner, true));
+    if has_asked && rt.peers.live.get(&source).is_some_and(|node| node.quiet) {
+        inherited::overrule(
+            rt,
+            task,
+            Outcome::Failed(Failure::Late, late(rt, &rt.owner.tasks[&task].spec.call)),
+        );
+    } else {
+        rt.send(source, Message::AskInTouch);
+        rt.timers.cancel(Alarm::Deadline(task));
+        rt.timers.set(Alarm::Deadline(task), rt.now + EARLIER_OWNERS_GRACE);
     }
 }
 
@@ -102,13 +119,15 @@ fn miss_deadline(rt: &mut Runtime<impl Host>, task: TaskId) {
 /// Just before its results fail.
 pub(super) fn note_late(rt: &mut Runtime<impl Host>, task: TaskId) {
     let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
+    let trails = owned.trails.clone();
     match owned.deadline.take() {
         Some(Deadline { is_own: true, .. }) => rushes::note_miss(rt, task),
         // Only the task whose deadline it was is reported if nobody reads its error.
         _ => {
             owned.cancelled = true;
-            aborts::retire_keeper(rt, task);
+            aborts::retire_keepers(rt, task);
         }
     }
     rt.timers.cancel(Alarm::Deadline(task));
+    trails.into_iter().for_each(|(node, ticket)| rt.send(node, Message::Trail(TrailMessage::Late(ticket))));
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use hopstep_protocol::peer::{Abort, Resolved, ReturnedRefState};
 use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket};
 
-use super::{AttemptEnd, Deadline, Owned, OwnedState, tasks};
+use super::{AttemptEnd, Deadline, Owned, OwnedState, aborts, tasks};
 use crate::agent::Records;
 use crate::{Host, Runtime, objects};
 
@@ -34,7 +34,11 @@ pub fn inherit_task(
     line.retain(|owner| *owner != rt.me);
     line.push(rt.me);
     let (state, deadline) = (OwnedState::Inherited(from), Deadline::new(None, left, rt.now));
-    tasks::own(rt, Owned { attempt, state, deadline, owners: line, ..Owned::new(spec, launcher) });
+    let returned_to = Vec::from_iter(launcher.and_then(|it| rt.executor.get(&it)?.worker()));
+    tasks::own(
+        rt,
+        Owned { returned_to, attempt, state, deadline, owners: line, ..Owned::new(spec, launcher) },
+    );
     true
 }
 
@@ -88,7 +92,7 @@ fn asks_earlier_owner(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
     release_results(rt, &early);
     results.for_each(|id| objects::ask_earlier_owner_for(rt, id, task, source));
     if is_cancelled {
-        super::abort_task(rt, task, Abort::Cancelled);
+        aborts::abort_task(rt, task, Abort::Cancelled);
     }
     true
 }
@@ -103,6 +107,9 @@ pub fn unless_early(
     let has_more =
         |it: &&mut Box<Owned<_>>| it.state == OwnedState::Inherited(from) && it.spec.call.options.returns > 1;
     let task = rt.objects.get(&id).and_then(|object| object.task);
+    if matches!(value.outcome, Outcome::Failed(Failure::Late, _)) {
+        task.into_iter().for_each(|task| aborts::retire_keepers(rt, task));
+    }
     let Some(owned) = task.and_then(|task| rt.owner.tasks.get_mut(&task)).filter(has_more) else {
         return Some(value);
     };
@@ -131,6 +138,7 @@ fn take_early_results(rt: &mut Runtime<impl Host>, task: TaskId) {
 
 /// Fails an inherited task without its earlier owner's word.
 pub(super) fn overrule(rt: &mut Runtime<impl Host>, task: TaskId, error: Outcome) {
+    aborts::retire_keepers(rt, task);
     let Some(owned) = tasks::disown(rt, task) else { return };
     for id in owned.spec.call.results() {
         if rt.objects.get(&id).is_some_and(|it| it.task == Some(task) && it.outcome.is_none()) {

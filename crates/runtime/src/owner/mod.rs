@@ -17,7 +17,7 @@ mod unfit;
 
 use std::collections::VecDeque;
 
-use hopstep_protocol::{PeerId, TaskId};
+use hopstep_protocol::{PeerId, TaskId, Ticket};
 use rustc_hash::FxHashMap;
 
 pub use self::aborts::{
@@ -104,8 +104,8 @@ impl<A: Records> Owner<A> {
         self.tasks.entry(task).and_modify(|owned| owned.state = OwnedState::Sent(node));
     }
 
-    pub fn note_trail(&mut self, task: TaskId) {
-        self.tasks.entry(task).and_modify(|owned| owned.has_trail = true);
+    pub fn note_trail(&mut self, task: TaskId, place: (PeerId, Ticket)) {
+        self.tasks.entry(task).and_modify(|owned| owned.trails.push(place));
     }
 
     /// Uses up one of the task's retries. False if none is left.

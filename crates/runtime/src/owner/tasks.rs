@@ -25,6 +25,8 @@ pub struct Owned<A: Records> {
     pub launcher: Option<Ticket>,
     /// The process that launched it, which may keep its refs for later tasks.
     pub(super) launched_in: Option<WorkerId>,
+    /// Those to which its refs were returned, and which may do the same.
+    pub(super) returned_to: Vec<WorkerId>,
     /// Its arguments' size, and its closure's if a task has made that for it.
     pub bytes: usize,
     pub state: OwnedState,
@@ -53,8 +55,8 @@ pub struct Owned<A: Records> {
     pub cancelled: bool,
     /// How a user has cancelled it.
     pub(super) cancel: Option<CancelMode>,
-    /// One of its attempts has ended before its descendants.
-    pub(super) has_trail: bool,
+    /// Those of its attempts that have ended before their descendants.
+    pub(super) trails: Vec<(PeerId, Ticket)>,
     /// An earlier attempt may have left descendants, which no cancel of the current one reaches.
     pub(super) has_strays: bool,
     /// This node's next verdict is that it lacks a version, and the task is to wait for another rather than fail.
@@ -125,6 +127,7 @@ impl<A: Records> Owned<A> {
             spec,
             launcher,
             launched_in: None,
+            returned_to: Vec::new(),
             state: OwnedState::Ready,
             owners: Vec::new(),
             early: Vec::new(),
@@ -140,7 +143,7 @@ impl<A: Records> Owned<A> {
             is_rushed: false,
             cancelled: false,
             cancel: None,
-            has_trail: false,
+            trails: Vec::new(),
             has_strays: false,
             excused: None,
             is_needed: false,
@@ -278,6 +281,7 @@ pub(super) fn disown<H: Host>(rt: &mut Runtime<H>, task: TaskId) -> Option<Box<O
 pub fn change_launcher(rt: &mut Runtime<impl Host>, task: TaskId, launcher: Option<Ticket>) {
     let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
     let old = std::mem::replace(&mut owned.launcher, launcher);
+    owned.returned_to.extend(launcher.and_then(|it| rt.executor.get(&it)?.worker()));
     executor::add_child(rt, launcher, task);
     agent::launcher_changed(rt, task, old);
 }
@@ -446,7 +450,7 @@ pub(super) fn retry_or_fail(rt: &mut Runtime<impl Host>, task: TaskId, end: Atte
         aborts::note_lost_track(rt, task);
     }
     let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
-    owned.has_strays |= owned.has_trail;
+    owned.has_strays |= !owned.trails.is_empty();
     if owned.cancelled {
         return fail(rt, task, Outcome::Failed(Failure::Cancelled, cancelled(task)));
     }

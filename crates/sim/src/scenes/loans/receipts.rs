@@ -375,8 +375,10 @@ fn a_later_owner_that_has_failed_a_ref_for_its_deadline_has_the_makers_value_dro
     scene.executor_returns(task, scene.returned, vec![EXECUTOR], Some(SECOND));
     scene.hear(READER, Message::Fetch(scene.returned));
     scene.wait_until(SECOND);
-    assert_eq!(scene.has_value(READER), None);
-    scene.wait_until(2 * SECOND);
+    scene.wait_until(9 * SECOND);
+    assert_eq!(scene.has_value(READER), None, "a value that was made in time may be on its way");
+    scene.node.on_peer_quiet(EXECUTOR, true);
+    scene.wait_until(10 * SECOND);
     assert_eq!(scene.has_value(READER), Some(false));
     scene.hear(EXECUTOR, Message::AskReceipt(scene.returned));
     let is_dropped = |sent: &(_, _)| matches!(sent, (EXECUTOR, Message::Receipt { is_lost: true, .. }));
