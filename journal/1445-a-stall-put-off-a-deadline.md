@@ -8,4 +8,6 @@
 
 A second model found that the children of an earlier attempt still started. The owner now tells those attempts' trails too. An attempt that was lost with its node leaves none.
 
+That case's test then failed in 2 runs of 20, with a value in place of the error. The deadline had ended the task's `wait`, and its result beat a starved client's timer, as an exception did in [1443](1443-a-cancel-missed-late-work.md). A value after the deadline now counts as late too.
+
 **Test.** `test_a_nodes_stall_does_not_put_off_the_deadline_of_its_tasks_children`.

@@ -31,10 +31,12 @@ pub fn retire_late_reader(rt: &mut Runtime<impl Host>, ticket: Ticket, error: &O
     }
 }
 
-/// An exception after the deadline is most often that of a wait. The task's error must not depend on which comes first.
+/// A deadline ends an attempt's waits, and so often the attempt. That verdict must not race with its owner's timer.
 pub(super) fn unless_late(rt: &Runtime<impl Host>, ticket: Ticket, verdict: Verdict) -> Verdict {
     match verdict {
-        Verdict::Raised { .. } if is_late(rt, ticket) && !rt.executor[&ticket].debug.is_touched() => {
+        Verdict::Returned(_) | Verdict::Raised { .. }
+            if is_late(rt, ticket) && !rt.executor[&ticket].debug.is_touched() =>
+        {
             Verdict::Failed(Failure::Late, owner::late(rt, &rt.executor[&ticket].spec.call))
         }
         verdict => verdict,

@@ -63,6 +63,15 @@ fn a_late_jobs_value_is_not_taken_for_that_of_the_next_with_its_key() {
 
 #[test]
 fn an_exception_after_the_deadline_does_not_beat_the_owners_timer() {
+    ends_as_late(Ending::Raised { error: Default::default(), retry: false });
+}
+
+#[test]
+fn nor_does_a_value() {
+    ends_as_late(Ending::Returned([Default::default()].into()));
+}
+
+fn ends_as_late(ending: Ending) {
     let (mut node, job) = (node(), JobId::saved(b"daily"));
     let (lineage, leeway, deps, loans, marker) = Default::default();
     let spec = Spec { call: call(job.0), job, depth: 0, callers: 0, lineage }.into();
@@ -78,7 +87,6 @@ fn an_exception_after_the_deadline_does_not_beat_the_owners_timer() {
     node.settle();
     let Some((worker, ToWorker::Run(offer))) = node.host.told.pop() else { panic!("the job is offered") };
     node.set_time(SECOND);
-    let ending = Ending::Raised { error: Default::default(), retry: false };
     node.on_worker(worker, FromWorker::Finished { ticket: offer.ticket, ending, spent: Default::default() });
     node.settle();
     let is_late =
