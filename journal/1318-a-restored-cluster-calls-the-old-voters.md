@@ -16,6 +16,8 @@
 A trial with production's credentials that starts while production is down does stop it, until it is given a token.
 
 **What is left.** Old nodes that boot while the new cluster is down, that are at new addresses, or that the call takes over a second to reach. Earlier releases' backups lack the row, and a backup of a restored cluster names only that cluster.
-A fix is left to try for clients: a cluster file that names the cluster's id. `restore` writes no cluster file today.
+A model that tested the fix found two more: the votes moved after the backup, or the folders did, which gives the cluster a new id. Left to try: call every member in turn, and stop any cluster that descends from the named one.
+`test_a_restored_cluster_stops_old_nodes_that_moved_after_the_backup` is expected to fail.
+A fix is also left to try for clients: a cluster file that names the cluster's id. `restore` writes no cluster file today.
 
 **Tests.** `test_a_restored_cluster_stops_old_nodes_that_boot_and_spares_a_running_cluster`. `test_old_nodes_that_boot_after_a_restore_save_nothing` now has the new cluster down, and is expected to fail.

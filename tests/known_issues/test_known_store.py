@@ -1,6 +1,7 @@
 """Open bugs in which a key gives a second value, though a sound disk still has the first."""
 
 import contextlib
+import shutil
 
 import pytest
 from open_bugs import expect, known
@@ -66,6 +67,30 @@ def test_old_nodes_that_boot_after_a_restore_save_nothing(machines, tmp_path):
     machines.kill()
     machines.start("n0", "n1", "n2")
     expect_no_second_value(machines, "n0", first)
+
+
+@known("a restored cluster knows only the id and the voters that its backup names")
+@pytest.mark.parametrize("moved", ["the vote", "the folders"])
+def test_a_restored_cluster_stops_old_nodes_that_moved_after_the_backup(tmp_path, moved):
+    with contextlib.closing(Machines(tmp_path, 3, listed=2)) as machines:
+        machines.found(2)
+        run_hopstep("backup", tmp_path / "backup", cluster=machines.file)
+        if moved == "the vote":
+            machines.stop("n0")
+            machines.start("n0")
+            machines.settle()
+            eventually(lambda: not machines.store("n0").exists(), PATIENCE)
+        machines.kill()
+        if moved == "the folders":
+            shutil.copytree((tmp_path / "n0").rename(tmp_path / "n0.old"), tmp_path / "n0")
+            machines.start("n0", "n1")
+            machines.settle()
+            machines.kill()
+        run_hopstep("restore", tmp_path / "backup", "--data-dir", tmp_path / "n2")
+        machines.start("n2", options=(f"--join={machines.addresses['n2']}",))
+        first = machines.order("paid")
+        machines.start("n0", "n1")
+        expect_no_second_value(machines, "n1", first)
 
 
 @known("it has the disk, the command and the network of a cluster of one that never grew")
