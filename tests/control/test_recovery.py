@@ -507,6 +507,8 @@ def test_a_majority_that_was_given_up_stops_when_its_successor_is_back(make_mach
         machines.kill("n0")
         links.start("n0", "n0", accept)
         result = machines.order("paid", "n0")
+        machines.kill("n0")
+        links.start("n0", "n0")
         links.cuts.clear()
         for name in old:
             machines.hear(name, "it was given up")

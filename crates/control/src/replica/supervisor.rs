@@ -438,7 +438,7 @@ async fn read_disk(life: &Life, store: Store) -> io::Result<Disk> {
         seal,
         may_be_restored,
         is_running: false,
-        is_intact: seal == Seal::Whole && noted.is_some() && last >= noted,
+        is_intact: seal == Seal::Whole && life.notes.vouch_for(cluster.id, last),
         is_behind: last < noted,
     })
 }

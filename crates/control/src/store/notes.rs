@@ -33,7 +33,12 @@ impl Notes {
         Self { synced: path("synced"), salt: path("salt"), known_salt: Mutex::default() }
     }
 
-    /// A log that reaches this entry holds all that this voter has acknowledged.
+    /// Whether a log that ends here is known to hold all that this voter has acknowledged.
+    pub fn vouch_for(&self, cluster: ClusterId, log: Option<LogId>) -> bool {
+        self.synced(cluster).is_some_and(|synced| log >= Some(synced))
+    }
+
+    /// The last entry that this voter is known to have synced.
     pub fn synced(&self, cluster: ClusterId) -> Option<LogId> {
         match read(&self.synced).as_deref() {
             Some(&[noted, term, leader, index]) if noted == cluster => {
@@ -111,16 +116,17 @@ mod tests {
     fn notes_outlive_a_life_and_vouch_only_for_their_own_log() {
         let folder = tempfile::tempdir().unwrap();
         let (life, entry) = (|| Notes::of(folder.path(), 1), |at| LogId::new(Vote::new(3, 1).leader_id, at));
-        assert_eq!(life().synced(7), None);
+        assert!(!life().vouch_for(7, Some(entry(9))));
         life().note_synced(7, entry(9)).unwrap();
-        assert_eq!([life().synced(7), life().synced(8)], [Some(entry(9)), None]);
-        assert_eq!(Notes::of(folder.path(), 2).synced(7), None);
+        let vouches = |cluster, at| life().vouch_for(cluster, Some(entry(at)));
+        assert_eq!([vouches(7, 8), vouches(7, 9), vouches(7, 10), vouches(8, 9)], [false, true, true, false]);
+        assert!(!Notes::of(folder.path(), 2).vouch_for(7, Some(entry(9))));
 
         let salt = life().salt();
         assert_eq!(life().salt(), salt);
         life().spend_tokens().unwrap();
         assert_ne!(life().salt(), salt);
         life().forget().unwrap();
-        assert_eq!(life().synced(7), None);
+        assert!(!vouches(7, 9));
     }
 }
