@@ -44,7 +44,10 @@ def test_jobs_that_need_a_later_node_are_not_refused(tmp_path):
         run_hopstep("restore", tmp_path / "backup", "--data-dir", tmp_path / "small")
         nodes.start("small", *SIZES["small"])
         with hopstep.init(nodes.file):
-            # The restored jobs would have been refused before this task is.
+            # The restored jobs would have been refused before this one is.
+            with pytest.raises(RefusedError):
+                hopstep.submit(price.options(num_cpus=5), gate).result(PATIENCE)
+            # A client waits for none of the backup's nodes.
             with pytest.raises(RefusedError):
                 hopstep.get(price.options(num_cpus=4).remote(gate), timeout=PATIENCE)
             nodes.start("large", *SIZES["large"])

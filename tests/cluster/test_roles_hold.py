@@ -117,3 +117,8 @@ def test_new_credentials_in_the_old_ones_place_are_not_revoked(machines, tmp_pat
     shutil.copytree(tmp_path / "new", machines.file.parent, dirs_exist_ok=True)
     machines.found()
     assert "n0" in run_hopstep("status", cluster=credential_of(machines, "ada")).stdout
+
+
+def test_a_tasks_child_is_any_user_of_another_cluster(machines, cluster):
+    words = [*HOPSTEP, "status", "--cluster", credential_of(machines, "ada")]
+    assert hopstep.get(hopstep.remote(subprocess.call).remote(words)) == 0

@@ -1,5 +1,6 @@
-"""Open bugs in which a cancel or a revocation is known only to machines that have gone."""
+"""Open bugs in which a cancel, a revocation or a role does not hold."""
 
+import os
 import shutil
 import signal
 import subprocess
@@ -7,7 +8,8 @@ import sys
 
 from open_bugs import expect, first_line, known
 
-from support import PATIENCE, environment, run_hopstep, suspend
+import hopstep
+from support import HOPSTEP, PATIENCE, environment, run_hopstep, suspend
 from support.machines import Machines
 from traces import lines
 
@@ -63,3 +65,21 @@ def test_a_revocation_outlasts_a_restore_on_new_machines(request, tmp_path):
     machines.start("n0")
     machines.settle()
     expect(run_hopstep("status", cluster=ada, check=False).returncode, 1)
+
+
+@known("only a variable tells a task's child whose it is")
+def test_a_child_with_chosen_variables_is_not_the_operator(request, tmp_path):
+    @hopstep.remote
+    def back_up():
+        env = {
+            it: os.environ.get(it, "")
+            for it in ("HOPSTEP_CLUSTER", "PYTHONPATH", "LD_LIBRARY_PATH")
+        }
+        return subprocess.call([*HOPSTEP, "backup", tmp_path / "backup"], env=env)
+
+    machines = Machines(tmp_path, 1)
+    request.addfinalizer(machines.close)
+    machines.found()
+    run_hopstep("credentials", "issue", "bob", "--out", tmp_path / "bob", cluster=machines.file)
+    with hopstep.init(tmp_path / "bob" / "cluster.json"):
+        expect(hopstep.get(back_up.remote(), timeout=PATIENCE), 1)

@@ -170,15 +170,18 @@ pub trait Surveyor {
         for response in usage {
             let Some(Answer::Usage(usage)) = response.answer else { continue };
             let theirs = usage.clients.iter().filter(|it| whose.includes(it.client, &it.user));
-            known.extend(theirs.map(|it| PeerId(it.client)));
+            known.extend(theirs.clone().map(|it| PeerId(it.client)));
+            let live = theirs.filter(|it| it.activity.weight().0 + it.activity.blocked > 0);
+            clients.extend(live.map(|it| PeerId(it.client)));
         }
+        let mut present = BTreeSet::new();
         // All of a client's jobs may be waiting in it, for a node that can take them.
         for response in self.ask_nodes(Question::ClientsOf(whose.clone()))? {
-            if let Some(Answer::Clients(present)) = response.answer {
-                clients.extend(present);
+            if let Some(Answer::Clients(more)) = response.answer {
+                present.extend(more);
             }
         }
-        let present = clients.clone();
+        clients.extend(&present);
         if let Whose::Client(client) = whose {
             clients.insert(client);
         }

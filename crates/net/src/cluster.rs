@@ -59,8 +59,10 @@ impl Cluster {
         let path = chosen.as_ref().map_or(self.credential.as_path(), Path::new);
         let credential = Credential::load(path)?;
         // A task's child inherits the node's variables, which may lead to the operator's credential.
+        let is_tasks_cluster =
+            std::env::var(hopstep_protocol::TASK_AUTHORITY_VARIABLE) == Ok(credential.authority());
         match (std::env::var(hopstep_protocol::TASK_USER_VARIABLE), &credential.identity().user) {
-            (Ok(user), holder) if !self.embedded && user != *holder => {
+            (Ok(user), holder) if is_tasks_cluster && user != *holder => {
                 Err(Error::NotTheTasksUser { user, holder: holder.clone(), path: path.into() })
             }
             _ => Ok(credential),

@@ -83,6 +83,8 @@ pub struct Identity {
 
 /// In a task's process and all that it starts: the task's user.
 pub const TASK_USER_VARIABLE: &str = "HOPSTEP_TASK_USER";
+/// Beside it: the authority of the task's cluster, outside which that name means nothing.
+pub const TASK_AUTHORITY_VARIABLE: &str = "HOPSTEP_TASK_AUTHORITY";
 
 /// Each role may do all that the ones before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -126,6 +126,7 @@ pub struct ForkServers {
     output: Option<File>,
     /// One for the cluster, as its tasks must agree on a string's hash. An outsider cannot guess it.
     hash_seed: String,
+    authority: String,
     /// Where workers put their clients' files.
     files: PathBuf,
     /// The node's working folder, by the name that it had at the start.
@@ -157,6 +158,7 @@ impl ForkServers {
             python,
             output,
             hash_seed,
+            authority: credential.authority(),
             files,
             folder: std::env::current_dir().unwrap_or_default(),
             all,
@@ -199,6 +201,7 @@ impl ForkServers {
             .envs(&environment.variables)
             .env(GIVEN_VARIABLE, encode_given(&environment.given))
             .env(FILES_VARIABLE, &self.files)
+            .env(hopstep_protocol::TASK_AUTHORITY_VARIABLE, &self.authority)
             .env("HOPSTEP_NODE_FOLDER", &self.folder);
         let process = watch(ForkServer::spawn(command)?)?;
         let (preload, imported, is_outdated, has_forked, workers) = Default::default();
