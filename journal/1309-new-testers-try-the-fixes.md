@@ -31,3 +31,8 @@ They also read the tests that the fixes changed. Every check of a saved value is
 | `test_giving_up_many_awaits_takes_no_quadratic_time` | It counts CPU time, so it would miss a wait |
 | `test_a_store_that_is_emptied_under_its_node...`, `test_a_restored_store_is_no_witness[in_place]`, and two in `test_witnesses.py` | Each accepts two outcomes or notices, with the same value |
 | `signal_machine` | It misses a descendant with a session of its own, and gains orphans |
+
+## Seeds
+
+160,000 fresh seeds ran before and after the first fixes of cancels and deadlines. Four broke a rule of the debugger both times, among them 220549, 1000221476 and 10000222275.
+10000226268 did only afterwards: a step pauses a late child, which stops its parent's deadline, but not a wait on that parent. None has a test yet.

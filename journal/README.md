@@ -92,6 +92,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 855 [A clock below Python](855-a-clock-below-python.md)
 - 895 [A paused task's memory is not lent](895-paused-memory-is-not-lent.md)
 - 686 [Where the promises end](686-where-the-promises-end.md)
+- 1300 [Work that is set aside](1300-work-that-is-set-aside.md)
+- 1303 [Fixes that were brought over](1303-fixes-that-were-brought-over.md)
 
 ### The marker, steps and `follow`
 
@@ -136,6 +138,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 614 [A step's error named only the healthy end of a lost connection](614-a-step-blamed-the-healthy-end.md)
 - 644 [A step came to a stop that was not yet shown](644-a-step-to-a-stop-that-was-not-yet-shown.md)
 - 673 [A step marked a backup](673-a-step-marked-a-backup.md)
+- 1230 [Why marked tasks started late](1230-why-marked-tasks-started-late.md)
 
 ### Attach, catch and a session's life
 
@@ -208,6 +211,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 856 [False timeouts that no clock in the worker mends](856-false-timeouts-at-one-remove.md)
 - 1021 [Plain readings, and other threads in real time](1021-plain-readings.md)
 - 1022 [What no design takes out of a pause](1022-what-no-design-takes-out-of-a-pause.md)
+- 1113 [A retry's sleep was as long as its way back to a pause](1113-a-retrys-long-sleep.md)
+- 1180 [An outage is counted as it passes, and jobs are compared where their lines part](1180-outages-in-open-waits-and-lines-that-part-above.md)
 
 ### Adoption and second copies
 
@@ -239,6 +244,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1020 [A child's verdict came ahead of the news](1020-a-verdict-ahead-of-the-news.md)
 - 1023 [A new key is no proof of another job](1023-a-new-key-is-no-proof.md)
 - 1030 [Showing a stop only when it is the only copy](1030-the-only-copy.md)
+- 1120 [A promised orphan counts](1120-a-promised-orphan-counts.md)
+- 1140 [Pins on a node that is cut off, and a second job that was still loading](1140-pins-on-a-cut-off-node-and-a-loading-twin.md)
 
 ### The tracer and breakpoints
 
@@ -344,6 +351,26 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1052 [A cancel finds descendants by their lineage](1052-a-cancel-by-lineage.md)
 - 1060 [Tasks that wait while slots are free](1060-tasks-that-wait-while-slots-are-free.md)
 - 1061 [A machine that is alive but slow](1061-a-machine-that-is-alive-but-slow.md)
+- 1152 [Pins in a zone that is cut off](1152-pins-in-a-zone-that-is-cut-off.md)
+- 1430 [A ref that was returned twice was lost with its node](1430-a-ref-that-was-returned-twice.md)
+- 1431 [A missed deadline bound a key to its error](1431-a-failed-argument-spent-a-key.md)
+- 1432 [A late job spoiled the next job with its key](1432-a-late-job-spoiled-its-namesake.md)
+- 1433 [A job failed when only its owner was lost](1433-a-job-failed-with-only-its-owner.md)
+- 1434 [A late job ran again and gave a value](1434-a-late-job-ran-again.md)
+- 1435 [An upgrade of the nodes became a saved job's result](1435-an-upgrade-spoiled-a-saved-job.md)
+- 1436 [A missed deadline left half-done state for later tasks](1436-a-deadline-left-half-done-state.md)
+- 1437 [A saved job could be called unknown](1437-a-saved-job-was-called-unknown.md)
+- 1438 [A job that shared a batch with its namesake's result never started](1438-a-job-in-its-namesakes-batch.md)
+- 1439 [A cancel goes by trails where they are whole, and by lineage elsewhere](1439-cancels-by-trail-and-lineage.md)
+- 1440 [A cancel missed a task whose ref was returned to an ended parent](1440-a-cancel-missed-a-returned-ref.md)
+- 1441 [A cancel missed what an earlier attempt had launched](1441-a-cancel-missed-an-earlier-attempt.md)
+- 1442 [A cancel ended another job's task](1442-a-cancel-ended-another-jobs-task.md)
+- 1443 [A cancel after a deadline ended nothing](1443-a-cancel-missed-late-work.md)
+- 1444 [A cancel of a deep task was lost with a node](1444-a-cancel-missed-deep-tasks.md)
+- 1445 [A stall let children start after their parent's deadline](1445-a-stall-put-off-a-deadline.md)
+- 1446 [A function began after its deadline](1446-a-function-began-after-its-deadline.md)
+- 1447 [A returned ref's deadline never passed](1447-a-returned-refs-deadline-never-passed.md)
+- 1448 [A lost node interrupted late work](1448-a-lost-node-interrupted-late-work.md)
 
 ### Refs and large values
 
@@ -455,6 +482,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 585 [Nested tasks drew the same numbers](585-nested-tasks-drew-alike.md)
 - 715 [Tasks from several threads drew the same numbers](715-launching-threads-gave-one-generators-numbers.md)
 - 847 [A script's values: right, an error, or Ray's](847-a-scripts-values-beside-ray.md)
+- 1301 [The collector met a half-made remote function](1301-a-half-made-remote-function.md)
+- 1304 [An error lost its assigned fields](1304-an-errors-assigned-fields.md)
 
 ### Code, files and packages
 
@@ -470,6 +499,16 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 711 [A cached set-up emptied the client's file](711-a-cached-set-up-emptied-the-clients-file.md)
 - 845 [A worker spares the client's files](845-a-worker-spares-the-clients-files.md)
 - 846 [A task used another version of a package in silence](846-versions-of-packages.md)
+- 1110 [A worker gave way in mid-work, and a library saw a later variable](1110-giving-way-and-late-variables.md)
+- 1130 [A set-up that overwrites rows, and records that the script kept from a log](1130-overwritten-rows-and-kept-records.md)
+- 1305 [`working_dir` obeyed a search tool's rules](1305-working-dir-obeyed-other-rules.md)
+- 1370 [A worker's exit overwrote the client's file](1370-a-workers-exit-overwrote-the-clients-file.md)
+- 1371 [Each worker rolled the log over](1371-each-worker-rolled-the-log-over.md)
+- 1372 [An import's SQL emptied a table in each worker](1372-an-imports-sql-emptied-a-table.md)
+- 1373 [Records that missed their log file](1373-records-that-missed-their-log.md)
+- 1374 [Two first workers emptied one file](1374-two-first-workers-emptied-one-file.md)
+- 1375 [An import's native code emptied the client's file in silence](1375-native-code-empties-a-file-in-silence.md)
+- 1376 [What is left open in set-ups and exits](1376-left-open-in-set-ups-and-exits.md)
 
 ### Module state
 
@@ -557,6 +596,19 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1010 [A repeated set-up is checked where it takes effect](1010-a-repeated-set-up-at-its-effect.md)
 - 1011 [Tasks append to the client's log files](1011-tasks-append-to-the-clients-log.md)
 - 1012 [Addresses, late imports, closures and finalisers](1012-ids-threads-and-closures.md)
+- 1400 [A table that the client loaded again stayed old in tasks](1400-a-refreshed-table-stayed-old.md)
+- 1401 [Clearing a library's cache reached no worker](1401-a-librarys-cache-was-not-cleared.md)
+- 1402 [A change inside native data reached no task](1402-a-change-inside-native-data.md)
+- 1403 [A changed msgspec struct failed its tasks](1403-a-changed-struct-failed-tasks.md)
+- 1404 [A child read the import's value of a global that the client had set](1404-a-child-read-the-imports-value.md)
+- 1405 [Tasks wrote to production after the client had switched to staging](1405-settings-inside-a-connection.md)
+- 1406 [A patch of a library's method or constant reached no task](1406-a-patched-method-was-dropped.md)
+- 1407 [A library's change to a cached object was dropped](1407-a-library-changed-a-cached-object.md)
+- 1408 [A worker's own ids and folders differed in silence](1408-a-workers-own-ids-and-folders.md)
+- 1409 [A hash that the client had fed was the worker's own](1409-a-fed-hash-was-the-workers-own.md)
+- 1410 [A setting was dropped from an object with its class's name](1410-an-object-with-its-classs-name.md)
+- 1411 [What only the client's import assigned in a library was dropped](1411-an-import-that-only-the-client-ran.md)
+- 1412 [A task's threads rounded by decimal's first default](1412-decimals-default-context.md)
 
 ### Links and clients
 
@@ -643,6 +695,18 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 901 [Each limit of the restart rule loses a result when it is run](901-the-limits-of-the-restart-rule-lose-results.md)
 - 1000 [A disk cannot say that it was rolled back, but its machine can](1000-what-a-disk-cannot-say-of-itself.md)
 - 1001 [Nodes that are given up cannot be told](1001-nodes-that-are-given-up-cannot-be-told.md)
+- 1250 [A vote belongs to one store](1250-a-vote-belongs-to-one-store.md)
+- 1252 [An interim group beside the real one](1252-an-interim-group-beside-the-real-one.md)
+- 1310 [A copy with the newest log was written over](1310-a-newer-copy-was-written-over.md)
+- 1311 [After a full stop, an empty disk is no answer](1311-an-empty-disk-is-no-answer.md)
+- 1312 [Frozen voters that were given up saved again](1312-frozen-voters-that-were-given-up.md)
+- 1313 [A store was given up with no word](1313-a-store-given-up-in-silence.md)
+- 1314 [Two refused nodes waited for each other](1314-refused-nodes-waited-for-each-other.md)
+- 1315 [A store could not open again on a full disk](1315-a-store-that-could-not-open-on-a-full-disk.md)
+- 1316 [The flipped bit in a store of 0.5.0](1316-the-flipped-bit-in-an-earlier-releases-store.md)
+- 1317 [Replacing a node left an even number of voters](1317-an-even-number-of-voters.md)
+- 1318 [A restored cluster calls the old voters](1318-a-restored-cluster-calls-the-old-voters.md)
+- 1319 [A snapshot took three times the state's room](1319-a-snapshot-took-three-times-the-state.md)
 
 ### Operating and security
 
@@ -661,6 +725,24 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 820 [Listings printed secrets that a repr hides](820-secrets-that-a-repr-hides.md)
 - 920 [Stacks from outside](920-stacks-from-outside.md)
 - 921 [Where a function's time goes](921-where-a-functions-time-goes.md)
+- 1340 [A drain left with the only store](1340-a-drain-left-with-the-only-store.md)
+- 1341 [A drain called a crash a success](1341-a-drain-called-a-crash-a-success.md)
+- 1342 [`up` founded a cluster beside running voters](1342-up-founded-beside-running-voters.md)
+- 1343 [A restore refused unfinished jobs](1343-a-restore-refused-unfinished-jobs.md)
+- 1344 [A new client was refused during a drain](1344-a-new-client-was-refused-during-a-drain.md)
+- 1345 [A drain failed a suspended client's tasks](1345-a-drain-failed-a-suspended-clients-tasks.md)
+- 1346 [A task's pool acted as the operator](1346-a-tasks-pool-acted-as-the-operator.md)
+- 1347 [A task read another user's timeout error](1347-a-task-read-anothers-timeout-error.md)
+- 1348 [Cancels left no audit line](1348-cancels-left-no-audit-line.md)
+- 1349 [A restore undid a revocation](1349-a-restore-undid-a-revocation.md)
+- 1350 [A cancelled job ran again](1350-a-cancelled-job-ran-again.md)
+- 1351 [`cancel --user` missed waiting jobs](1351-a-users-cancel-missed-waiting-jobs.md)
+- 1352 [A cancel took a node's silence for an answer](1352-a-cancel-took-silence-for-an-answer.md)
+- 1353 [A stopped restore left its draft](1353-a-stopped-restore-left-its-draft.md)
+- 1354 [`up` ignored a misplaced restore](1354-up-ignored-a-misplaced-restore.md)
+- 1355 [An older backup replaced a newer](1355-an-older-backup-replaced-a-newer.md)
+- 1356 [A renamed log was emptied](1356-a-renamed-log-was-emptied.md)
+- 1357 [Commands succeeded without their output](1357-commands-succeeded-without-their-output.md)
 
 ### Speed and its measurement
 
@@ -693,6 +775,10 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1042 [The voters at 2,000 nodes, and a slow leader](1042-voters-at-two-thousand-nodes.md)
 - 1072 [600 light clients kept forking](1072-many-light-clients.md)
 - 1073 [Sixty catches kept every node busy](1073-a-standing-catch.md)
+- 1150 [A slow start for jobs whose table is on its way](1150-a-slow-start-for-tables.md)
+- 1221 [Far neighbours in a full cluster](1221-far-neighbours-in-a-full-cluster.md)
+- 1222 [Two thousand joiners](1222-two-thousand-joiners.md)
+- 1231 [The bad days, on one host](1231-the-bad-days-on-one-host.md)
 
 ### The simulation and fuzzing
 
@@ -733,6 +819,10 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 941 [The fault run on starved cores](941-the-fault-run-on-starved-cores.md)
 - 1090 [An outside check of zones, deadlines and the new clocks](1090-an-outside-check-of-zones-deadlines-and-clocks.md)
 - 1091 [State, preloading and cancels, checked from outside](1091-state-checked-a-third-time.md)
+- 1306 [A check of pauses beside deadlines and drains](1306-a-check-of-pauses-beside-deadlines.md)
+- 1307 [A check of which code reaches a task, and of disks](1307-a-check-of-which-code-reaches-a-task.md)
+- 1308 [Recorded runs, and reports from the work that is set aside](1308-recorded-runs-and-old-reports.md)
+- 1309 [New testers try the fixes](1309-new-testers-try-the-fixes.md)
 
 ### Tests and their reviews
 
@@ -752,6 +842,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 942 [Review of two rules of the fault run](942-review-of-two-fault-run-rules.md)
 - 943 [Review of the last changed tests of 0.6.0](943-review-of-the-last-changed-tests.md)
 - 1080 [A review of changed checks, and of issues that were dropped](1080-a-review-of-changed-checks-and-dropped-issues.md)
+- 1280 [Tests that failed now and then](1280-tests-that-failed-now-and-then.md)
+- 1302 [A relay that knows who dialled](1302-a-relay-that-knows-who-dialled.md)
 
 ### The code's structure, and its reviews
 
