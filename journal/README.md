@@ -275,6 +275,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 822 [Function breakpoints were passed on Python 3.15](822-python-3-15.md)
 - 823 [Python 3.11: threads with no events, and a crash beside tracemalloc](823-other-threads-on-3-11.md)
 - 824 [Three known issues that stay](824-three-rows-that-stay.md)
+- 1460 [A first step ran past its line](1460-a-first-step-ran-past-its-line.md)
 
 ### Looking at values
 

@@ -50,10 +50,11 @@ pub(crate) fn forget(thread: ThreadHandle) {
 
 /// Brings CPython's tracing into line with the state. Call it after a change, before the thread can run on.
 pub(crate) fn sync(py: Python<'_>) -> PyResult<()> {
-    let needs = state::with(State::needs);
     if py.version_info() >= (3, 12) {
-        return monitoring::sync(py, &needs);
+        // Even if nothing is needed yet: the first look gives up Python's lock, and a resumed thread would run on.
+        let api = monitoring::api(py)?;
+        return monitoring::sync(py, api, &state::with(State::needs));
     }
-    settrace::sync(py, needs);
+    settrace::sync(py, state::with(State::needs));
     Ok(())
 }

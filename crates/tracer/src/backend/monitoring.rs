@@ -36,7 +36,7 @@ pub(super) struct Api {
     pub returns: u32,
 }
 
-fn api(py: Python<'_>) -> PyResult<&Api> {
+pub(super) fn api(py: Python<'_>) -> PyResult<&Api> {
     static API: PyOnceLock<Api> = PyOnceLock::new();
     API.get_or_try_init(py, || {
         let named = [
@@ -52,14 +52,13 @@ fn api(py: Python<'_>) -> PyResult<&Api> {
     })
 }
 
-pub(super) fn sync(py: Python<'_>, needs: &Needs) -> PyResult<()> {
+pub(super) fn sync(py: Python<'_>, api: &Api, needs: &Needs) -> PyResult<()> {
     let held = *TOOL.lock();
     if needs.threads.is_empty() {
         let Some(tool) = TOOL.lock().take() else { return Ok(()) };
         let lined = std::mem::take(&mut *LINED.lock());
-        return api(py)?.release(py, tool, lined);
+        return api.release(py, tool, lined);
     }
-    let api = api(py)?;
     let monitoring = api.monitoring.bind(py);
     let tool = held.map_or_else(|| api.claim(py), Ok)?;
     *TOOL.lock() = Some(tool);
