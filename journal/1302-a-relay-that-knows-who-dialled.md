@@ -23,3 +23,6 @@ Each ran 200 times on Python 3.14, in a development build, beside builds and oth
 | `test_a_pause_holds_a_ring_only_while_it_lasts` | 0. Its one failure stays untraced |
 | `test_a_parents_wait_ends_as_it_would_with_no_pause`, both cases | 0. It had failed on starved cores, which this load is not |
 | `test_a_task_that_fits_no_node_fails_and_the_others_run` | 0 |
+| `test_a_client_that_fills_its_link_sends_its_arguments_once` | 0 |
+
+`test_a_frozen_client_causes_no_second_copy` passed 15 runs of each case. `a_killed_node_is_suspected_before_its_silence_would_tell` was not looped.

@@ -11,3 +11,4 @@ I first suspected a line that had switched itself off, but each debug worker's c
 **Left.** An audit hook or a finaliser in Python could still let the task run between the resume and the switch. That was not tried. The resumed thread could switch events on itself.
 
 **Test.** `test_a_step_from_a_written_breakpoint_passes_no_line` has busy threads take the lock. With five steps a run it failed three runs of six on da515c39 with Python 3.14, and none with 3.11. It now takes ten.
+With the fix it passed 40 runs on each. The test that first showed it failed 5 runs of 60 before, and none of 100 after, on a quieter host.
