@@ -708,6 +708,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1317 [Replacing a node left an even number of voters](1317-an-even-number-of-voters.md)
 - 1318 [A restored cluster calls the old voters](1318-a-restored-cluster-calls-the-old-voters.md)
 - 1319 [A snapshot took three times the state's room](1319-a-snapshot-took-three-times-the-state.md)
+- 1461 [A leader outlasted the wait, and saving never resumed](1461-a-leader-that-outlasted-the-wait.md)
 
 ### Operating and security
 

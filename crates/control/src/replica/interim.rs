@@ -17,6 +17,7 @@ use crate::store::blocking;
 use crate::wire::Floor;
 
 const REGROW_WITHIN: Duration = Duration::from_secs(15);
+const CHECK_HANDOVER_EVERY: Duration = Duration::from_millis(250);
 const CHECK_LEASE_EVERY: Duration = Duration::from_millis(200);
 
 /// Its first members are the lives in this node's real store, as nodes with no vote may have run on.
@@ -111,6 +112,15 @@ impl Replica {
             }
             _ => self.commit(Command::Interim(change)).await.map(|_| None)?,
         })
+    }
+
+    /// A leader can outlast the whole wait, and then no election or joiner need come to make it take the lives over.
+    pub(super) async fn take_over_later(&self) {
+        loop {
+            tokio::time::sleep(CHECK_HANDOVER_EVERY).await;
+            // The next turn tries again.
+            let _ = self.take_over().await;
+        }
     }
 
     /// A leader does this before it changes the roster. A second try changes nothing.

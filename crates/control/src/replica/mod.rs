@@ -171,6 +171,7 @@ impl Replica {
                     backoff.pause().await;
                 }
                 tokio::join!(
+                    self.take_over_later(),
                     self.evict_the_silent(),
                     self.find_shut_ports(),
                     self.repair(),
