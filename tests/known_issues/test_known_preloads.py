@@ -108,7 +108,6 @@ def test_a_preloaded_library_reads_its_file_in_the_working_dir(install, wrong_an
     expect(wrong_answers(module, {"plotsrc": "dark"}, "runtime_env={'working_dir': '.'}"), "[]")
 
 
-@known("a module that another distribution provides counts as absent, and is then let through")
 def test_a_far_version_under_another_name_is_refused(install, wrong_answers, tmp_path, monkeypatch):
     install({"maps.py": "def version(): return 3", "maps_lite-3.4.dist-info/RECORD": "maps.py,,"})
     folder = tmp_path / "client" / "site-packages"
@@ -117,7 +116,6 @@ def test_a_far_version_under_another_name_is_refused(install, wrong_answers, tmp
     expect(wrong_answers("import maps\ndef f(): return maps.version()"), "[]")
 
 
-@known("the files of a bare folder come before an installed package's modules")
 def test_a_folder_with_a_librarys_name_replaces_none_of_it(install, wrong_answers):
     install({"broker/__init__.py": "from broker.producer import send"})
     install({"broker/producer.py": "def send(): return 'library'"})

@@ -86,19 +86,3 @@ print(hopstep.get(hopstep.remote(lambda it: isinstance(it[0].result(), Quote)).r
     path, key = write_script(script), uuid.uuid4()
     assert run_script(path, key, cluster=shared_cluster).stdout == "True\n"
     expect(run_script(path, key, cluster=shared_cluster).stdout, "True\n")
-
-
-@known("only the packages that the program names are compared, and only by their metadata")
-def test_a_task_does_not_use_another_version_of_a_package_with_no_metadata(
-    make_cluster, write_script, tmp_path, monkeypatch
-):
-    for side in "client", "node":
-        write_script(f"VERSION = {side!r}", f"{side}/site-packages/tariffs.py")
-    script = "import hopstep, tariffs\n"
-    script += "print(hopstep.get(hopstep.remote(lambda: tariffs.VERSION).remote()))"
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "node/site-packages"))
-    cluster = make_cluster(1, 1, connect=False)
-    env = {"PYTHONPATH": str(tmp_path / "client/site-packages")}
-    done = run_script(write_script(script, "app/main.py"), cluster=cluster, env=env, check=False)
-    assert not done.returncode or "VersionMismatchError" in done.stderr
-    expect(done.stdout, "")

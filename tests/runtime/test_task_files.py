@@ -200,3 +200,53 @@ def test_a_notebooks_cell_has_its_text_and_its_imports(shared_cluster, write_scr
     )
     out = run_script(script, cluster=shared_cluster, env={"IPYTHONDIR": str(tmp_path)}).stdout
     assert "raise KeyError(lazy.RATE)  # here" in out and "KeyError: 2" in out
+
+
+SHOP = """
+import logging, os, pathlib, sqlite3, tempfile
+BASE = pathlib.Path(__file__).resolve().parent.parent
+def db(): return sqlite3.connect(BASE / "orders.db", isolation_level=None)
+"""
+LOSSES = {
+    "appends": "def f(): open(BASE / 'ledger', 'a').write('row')",
+    "shipped file": "def f(): (BASE / 'shop/rates.txt').write_text('trial')",
+    "replaces": "def f(): (BASE / 'a').write_text('row'), os.replace(BASE / 'a', BASE / 'b')",
+    "opened by the import": "OUT = open(BASE / 'ledger', 'a')\ndef f(): OUT.write('row')",
+    "database": "def f(): db().execute('create table t (a)')",
+    "import's database": "IT = db()\n"
+    "IT.executescript('pragma journal_mode = wal; create table if not exists t (a)')\n"
+    "def f(): IT.execute('insert into t values (1)')",
+}
+HARMLESS = {
+    "scratch": "def f():\n    with tempfile.NamedTemporaryFile(dir=BASE) as it: it.write(b'1')",
+    "lock": "def f(): (BASE / 'lock').touch()",
+    "log": "logging.basicConfig(filename=BASE / 'log')\ndef f(): logging.error('row')",
+    "import's table": "(BASE / 'table').write_text('1')\ndef f(): (BASE / 'table').read_text()",
+    "import's header": "OUT = open(BASE / 'ledger', 'a')\nOUT.write('head')\ndef f(): pass",
+    "query": "IT = db()\nIT.execute('create table if not exists t (a)')\n"
+    "def f(): IT.execute('select * from t')",
+}
+
+
+def run_shop(run, text, runtime_env="{'py_modules': [shop]}"):
+    files = {"shop/__init__.py": SHOP + text, "shop/rates.txt": "real"}
+    return run("show(shop.f)", files, "import shop", runtime_env)
+
+
+@pytest.mark.parametrize("name", LOSSES)
+def test_a_task_that_leaves_rows_in_the_nodes_copy_raises(run, name):
+    (error,) = run_shop(run, LOSSES[name])
+    assert error.startswith("StateError: what a task writes to /") and "__file__" in error
+
+
+def test_so_does_one_whose_package_travels_by_itself(run):
+    assert run_shop(run, LOSSES["database"], None)[0].startswith("StateError: what a task writes")
+
+
+@pytest.mark.parametrize("name", HARMLESS)
+def test_a_write_to_the_nodes_copy_that_loses_nothing_passes(run, name):
+    assert run_shop(run, HARMLESS[name]) == ["None"]
+
+
+def test_a_task_may_write_in_working_dir(run):
+    assert run_shop(run, LOSSES["appends"], {"working_dir": "."}) == ["None"]

@@ -241,3 +241,16 @@ if os.path.exists("{tmp_path}/go"):
     start(2, old)
     (tmp_path / "go").touch()
     assert run_script(script, cluster=cluster, env={"PYTHONPATH": old}).stdout == "1.0.0\n"
+
+
+def test_a_package_with_no_metadata_is_compared_by_its_text(
+    make_cluster, write_script, tmp_path, monkeypatch
+):
+    for side, version in ("node", 1), ("equal", 1), ("other", 2):
+        write_script(f"VERSION = {version}", f"{side}/site-packages/tariffs.py")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "node/site-packages"))
+    cluster = make_cluster(1, 1, connect=False)
+    script = write_script(HEAD + "print(repr(call(at_once))[:20])", "app/main.py")
+    for side, said in ("equal", "1\n"), ("other", "VersionMismatchError\n"):
+        env = {"PYTHONPATH": str(tmp_path / side / "site-packages")}
+        assert run_script(script, cluster=cluster, env=env).stdout == said

@@ -18,6 +18,7 @@ use pyo3::types::{PyBytes, PyDict, PyInt, PyTuple};
 use pyo3::{ffi, intern};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
+use crate::bundle::{self, stray_writes};
 use crate::errors::StateError;
 use crate::imported;
 use crate::link::{Link, Port};
@@ -68,7 +69,7 @@ pub fn watch_files(py: Python<'_>) -> PyResult<()> {
     Ok(())
 }
 
-fn listen() {
+pub fn listen() {
     static AUDIT: Once = Once::new();
     // SAFETY: Python's lock is held, and the hook lives for good.
     AUDIT.call_once(|| _ = unsafe { PySys_AddAuditHook(audit, std::ptr::null_mut()) });
@@ -161,6 +162,9 @@ pub fn note_import(spec: &Bound<'_, PyAny>) -> PyResult<()> {
     #[cfg(feature = "debugger")]
     let _unseen = hopstep_tracer::unseen();
     let name = spec.getattr(intern!(py, "name"))?;
+    if name.extract().is_ok_and(bundle::is_bundled) {
+        ignore_failure(py, stray_writes::accept_imports_writes(py))?;
+    }
     if imported!(py, "hopstep._files.tables", "LIBRARIES")?.contains(&name)? {
         imported!(py, "hopstep._files.tables", "wrap")?.call1((name,))?;
     }
@@ -174,7 +178,10 @@ pub fn end_task(py: Python<'_>, has_returned: bool) -> PyResult<()> {
         return Ok(());
     }
     SETTLED.store(asked, Relaxed);
-    in_hook(|| of_worker!(py, "end_task")?.call1((has_returned,))).transpose().map(drop)
+    let judge = || {
+        of_worker!(py, "end_task")?.call1((has_returned,)).and(ignore_failure(py, stray_writes::judge(py)))
+    };
+    in_hook(judge).transpose().map(drop)
 }
 
 /// Python's `open`, which spares the files that the client has written.
@@ -187,8 +194,12 @@ pub fn open<'py>(
     let py = args.py();
     let mode = args.iter().nth(1).or_else(|| kwargs?.get_item(intern!(py, "mode")).ok()?);
     if mode.is_some_and(|mode| mode.extract::<&str>().is_ok_and(|mode| mode.contains(['w', 'a', '+']))) {
-        let open =
-            || imports::note_effect(py).and_then(|()| of_worker!(py, "open_instead")?.call(args, kwargs));
+        let open = || {
+            imports::note_effect(py)?;
+            let file = args.iter().next().or_else(|| kwargs?.get_item(intern!(py, "file")).ok()?);
+            file.map(|it| stray_writes::note_write(&it, false)).transpose()?;
+            of_worker!(py, "open_instead")?.call(args, kwargs)
+        };
         match in_hook(open) {
             Some(Ok(file)) if !file.is_none() => return Ok(file),
             Some(Err(error)) => ignore_failure(py, Err(error))?,
@@ -261,8 +272,15 @@ fn hear_in_client(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
         b"open" if flags & libc::O_ACCMODE != libc::O_RDONLY => args.get_item(0)?,
         b"sqlite3.connect" => args.get_item(0)?,
         b"os.rename" => args.get_item(1)?,
+        b"os.system" | b"subprocess.Popen" => {
+            bundle::note_new_files();
+            return Ok(());
+        }
         _ => return Ok(()),
     };
+    if file.extract::<PathBuf>().is_ok_and(|it| it.extension().is_some_and(|it| it == "py")) {
+        bundle::note_new_files();
+    }
     if !file.is_instance_of::<PyInt>() {
         hopstep_discreet::import(args.py(), "hopstep._files.client")?
             .call_method1("note", (file, flags & libc::O_TRUNC != 0))?;
@@ -280,6 +298,12 @@ fn hear_in_worker(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
         return of_worker!(py, "note_read")?.call1((file,)).map(drop);
     }
     imports::note_effect(py)?;
+    match event {
+        b"open" | b"os.truncate" => stray_writes::note_write(&file, false)?,
+        b"sqlite3.connect" => stray_writes::note_write(&file, true)?,
+        b"os.rename" => stray_writes::note_write(&args.get_item(1)?, false)?,
+        _ => {}
+    }
     let check = of_worker!(py, "check")?;
     match event {
         b"os.system" => of_worker!(py, "check_command")?.call1((file, py.None())),

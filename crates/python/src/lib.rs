@@ -104,7 +104,7 @@ mod _core {
     #[pymodule_export]
     use crate::{
         breakpoint,
-        bundle::{Installed, installed_bundle, watch_imports},
+        bundle::{Installed, has_moved_since_init, installed_bundle, watch_imports},
         client::{Connection, disown, init, is_initialized, shutdown},
         definitions::note_definition,
         files::{move_file, open, program_id, settle_files_soon, watch_files},

@@ -105,6 +105,7 @@ class Settings(NamedTuple):
     # By module: `decimal`'s as its import began, if it was not the first.
     precisions: dict[str, int] | None = None
     late_variables: bytes = b""
+    folder_since_init: str | None = None
 
     def are_renewed(self) -> bool:
         """Whether `apply_to_thread` has any to set."""
@@ -185,6 +186,7 @@ def describe(connecting: Mapping[str, set[str]] = {}) -> Settings | None:
         None,
         _precisions.copy(),
         _core.describe_late_variables(variables, _inherited),
+        folder if _core.has_moved_since_init() else None,
     )
     return settings if any(settings) else None
 
@@ -208,6 +210,12 @@ def apply_to_process(settings: Settings) -> None:
     if (settings.folder or settings.folders) and bundle and bundle.working_dir is None:
         _home = _folder()
         _go_to(settings.folder)
+    elif bundle and bundle.working_dir and (folder := settings.folder_since_init):
+        _home = _folder()
+        if f"{folder}/".startswith(f"{bundle.working_dir}/"):
+            os.makedirs(folder := bundle.locate(folder), exist_ok=True)
+        settings.folders.clear()
+        _go_to(folder)
     if settings.loggers:
         _logging.apply(settings.loggers, contextlib.ExitStack())
     if settings.locales:

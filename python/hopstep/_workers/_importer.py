@@ -114,7 +114,14 @@ class _Finder:
         if found is None:
             return None
         clients_path, is_file = found
+        # An installed package has won over the bare folder that holds this file.
+        if is_file and path and not any(map(_is_ours, path)) and PathFinder.find_spec(name, path):
+            return None
         return _spec(name, clients_path) if is_file else _namespace(name, clients_path, path)
+
+
+def _is_ours(folder: str) -> bool:
+    return type(sys.path_importer_cache.get(folder)) is _Folder or "-packages/" not in folder
 
 
 def _namespace(name: str, folder: str, path: Sequence[str] | None) -> ModuleSpec:

@@ -29,7 +29,8 @@ class PackageMissingError(VersionMismatchError, ModuleNotFoundError):
 
 def watch(module: str, name: str, theirs: str, ours: str | None, node: str, is_close: bool) -> None:
     said = f"the client has {name} {theirs}, and "
-    remedy = f"Install {name}=={theirs} on the nodes"
+    wanted = f"the same {name}" if theirs.startswith("text-") else f"{name}=={theirs}"
+    remedy = f"Install {wanted} on the nodes"
     if is_close:
         # The client shows each text once, so this names no node.
         _close[module] = f"hopstep: {said}its tasks use {ours}\n"

@@ -5,6 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 
 use hopstep_protocol::limits::MAX_CODE_BYTES;
@@ -13,7 +15,7 @@ use parking_lot::Mutex;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyDict, PyModule};
+use pyo3::types::{PyDict, PyList, PyModule};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::import_lines::{ahead_of_variables, with_packages};
@@ -26,6 +28,7 @@ use crate::worker::Worker;
 use crate::{imported, state};
 
 static COLLECTOR: LazyLock<Mutex<Collector>> = LazyLock::new(Mutex::default);
+static MAY_HAVE_NEW_FILES: AtomicBool = AtomicBool::new(false);
 
 #[derive(Default)]
 struct Collector {
@@ -39,6 +42,8 @@ struct Collector {
     standard: FxHashSet<String>,
     /// The folders that the imported modules were found in.
     roots: Vec<PathBuf>,
+    /// `sys.path`, at the last search.
+    path: Vec<Py<PyAny>>,
     imported: Modules,
     named: Named,
     env: RuntimeEnv,
@@ -56,15 +61,31 @@ struct Found {
 /// The bundle for a launch. Unless something has been imported since the last, this only counts modules.
 pub fn current(py: Python<'_>) -> PyResult<Arc<Blob>> {
     notice_imports(py)?;
-    if let Some(blob) = &COLLECTOR.lock().blob {
+    let path = imported!(py, "sys", "__dict__")?.get_item(intern!(py, "path"))?;
+    let has_new_files = MAY_HAVE_NEW_FILES.load(Relaxed);
+    if let Collector { blob: Some(blob), path: searched, .. } = &*COLLECTOR.lock()
+        && !has_new_files
+        && path.cast::<PyList>().map_or(true, |it| state::list_holds(it, searched))
+    {
         return Ok(blob.clone());
     }
     let stdlib = stdlib(py)?;
-    let entries = py.import("sys")?.getattr("path")?.try_iter()?.flatten();
+    let entries = Vec::from_iter(path.try_iter()?.flatten());
     let folders = entries
+        .iter()
         .filter_map(|entry| std::path::absolute(Path::new(".").join(entry.extract::<PathBuf>().ok()?)).ok());
     let (sites, own): (Vec<_>, _) = folders.partition(|folder| is_in_libraries(folder, stdlib));
-    COLLECTOR.lock().build(python_version(py), own, &sites)
+    let mut collector = COLLECTOR.lock();
+    let earlier = std::mem::replace(&mut collector.path, entries.into_iter().map(Bound::unbind).collect());
+    let blob = collector.build(python_version(py), own, &sites);
+    drop(collector);
+    drop(earlier);
+    blob
+}
+
+/// The client is writing a module, or running a command that may. A function's import would find that.
+pub fn note_new_files() {
+    MAY_HAVE_NEW_FILES.store(true, Relaxed);
 }
 
 /// Reads the files now, as they may be edited before the first launch, and imports what that will need.
@@ -83,6 +104,12 @@ pub fn configure(env: RuntimeEnv, versions: Versions) {
     (collector.env, collector.versions, collector.blob) = (env, versions, None);
     drop(collector);
     state::invalidate();
+}
+
+/// False unless there is a `working_dir`, beside which only a change of folder since `init` counts.
+#[pyfunction]
+pub fn has_moved_since_init() -> bool {
+    COLLECTOR.lock().env.folder_at_init.is_some_and(|it| super::home::identity(Path::new(".")) != Some(it))
 }
 
 /// Whether `name` is a module of the client's own, which it has imported and which workers get.
@@ -331,7 +358,13 @@ impl Collector {
         let mut imported = env.modules.clone();
         imported.retain(|name, _| !libraries.contains(top_level(name)) || is_module_asked_for(env, name));
         imported.extend(self.imported.clone().into_iter().filter(|(_, it)| !is_excluded(it.path())));
-        named.search(&Scope { roots: &roots, imported: &imported, libraries, is_excluded: &is_excluded })?;
+        let scope = Scope { roots: &roots, imported: &imported, libraries, is_excluded: &is_excluded };
+        let (earlier, found) = (self.blob.take(), named.modules.clone());
+        named.forget_outdated(&scope, MAY_HAVE_NEW_FILES.swap(false, Relaxed));
+        named.search(&scope)?;
+        if let Some(blob) = earlier.filter(|_| named.modules == found) {
+            return Ok(self.blob.insert(blob).clone());
+        }
 
         let mut modules = named.modules.clone();
         modules.extend(imported);
@@ -357,6 +390,7 @@ impl Collector {
         };
         let bundle = Bundle { python, modules, extras };
         let mut bytes = wire::encode_one(&bundle);
+        env.home.iter().for_each(|it| it.append_to(&mut bytes));
         self.versions.append_to(&mut bytes, &names, sites);
         needs.append_to(&mut bytes);
         if bytes.len() > MAX_CODE_BYTES {

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 
 use super::bytecode::Entry;
 use super::import_lines::ImportLines;
-use super::{Bundle, MAIN, is_word, mirror, python_version};
+use super::{Bundle, MAIN, home, is_word, mirror, python_version};
 use crate::imported;
 
 static INSTALLED: OnceLock<Py<Installed>> = OnceLock::new();
@@ -28,7 +28,10 @@ pub struct Installed {
     contents: FxHashMap<PathBuf, Bytes>,
     /// Where its files go, if any code needs them on disk.
     folder: PathBuf,
-    written: OnceLock<File>,
+    /// With its path less any links.
+    written: OnceLock<(File, PathBuf)>,
+    /// Those of `py_modules` for which the client's own folder serves.
+    at_hand: Vec<PathBuf>,
     bytecode: PathBuf,
 }
 
@@ -46,9 +49,13 @@ pub fn install(py: Python<'_>, code: &[u8], node: &str) -> Result<(), String> {
     let contents = bundle.files().filter_map(|(path, data)| Some((path.to_owned(), data?.clone()))).collect();
     let (folder, bytecode) =
         (Path::new(&all).join(format!("bundles/{}", BlobId::of(code))), Path::new(&all).join("bytecode"));
+    if !bundle.extras.asked_for.is_empty() {
+        crate::files::listen();
+    }
+    let at_hand = home::places_at_hand(code);
     let enter = || {
         let installed =
-            Py::new(py, Installed { bundle, contents, folder, written: OnceLock::new(), bytecode })?;
+            Py::new(py, Installed { bundle, contents, folder, written: OnceLock::new(), at_hand, bytecode })?;
         py.import("hopstep._workers._importer")?
             .call_method1("enter", (INSTALLED.get_or_init(|| installed),))
             .map(drop)
@@ -83,6 +90,22 @@ pub fn imported_at_top(modules: impl DoubleEndedIterator<Item = String>) -> Vec<
         }
     }
     found
+}
+
+impl Installed {
+    pub(super) fn is_written(&self) -> bool {
+        self.written.get().is_some()
+    }
+
+    /// For a path in the node's copy, and outside that of `working_dir`.
+    pub(super) fn clients_path(&self, path: &Path) -> Option<PathBuf> {
+        let theirs = Path::new("/").join(path.strip_prefix(&self.written.get()?.1).ok()?);
+        (!self.is_in_working_dir(&theirs)).then_some(theirs)
+    }
+
+    fn is_in_working_dir(&self, path: &Path) -> bool {
+        self.working_dir().is_some_and(|it| path.starts_with(it))
+    }
 }
 
 #[pymethods]
@@ -121,7 +144,7 @@ impl Installed {
         files.iter().find_map(|file| Some(self.contents.get_key_value(file)?.0.as_os_str()))
     }
 
-    fn has(&self, path: PathBuf) -> bool {
+    pub(super) fn has(&self, path: PathBuf) -> bool {
         self.contents.contains_key(&path)
     }
 
@@ -164,8 +187,10 @@ impl Installed {
         modules.map(|(name, _)| name).filter(|name| !name.contains('.') && *name != MAIN).collect()
     }
 
+    /// Whether `runtime_env` has shipped it, and only that copy will do.
     fn is_asked_for(&self, path: PathBuf) -> bool {
-        self.bundle.extras.asked_for.iter().any(|place| path.starts_with(place))
+        let mut shipped = self.bundle.extras.asked_for.iter().filter(|it| !self.at_hand.contains(&it.into()));
+        self.is_in_working_dir(&path) || shipped.any(|place| path.starts_with(place))
     }
 
     /// Where `write` puts what is at this path on the client.
@@ -175,7 +200,8 @@ impl Installed {
 
     fn write(&self, py: Python<'_>) -> PyResult<()> {
         if self.written.get().is_none() {
-            let _ = self.written.set(py.detach(|| mirror::write(&self.folder, &self.bundle))?);
+            let in_use = py.detach(|| mirror::write(&self.folder, &self.bundle))?;
+            let _ = self.written.set((in_use, self.folder.canonicalize()?));
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 mod bytecode;
 mod collect;
+mod home;
 mod hooks;
 mod import_lines;
 mod installed;
@@ -9,6 +10,8 @@ mod mirror;
 mod named;
 mod packages;
 mod runtime_env;
+pub mod stray_writes;
+mod trailer;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,8 +20,9 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 pub use collect::{
-    configure, current, imported_text, imported_texts, is_installed, is_library, is_shipped, name_imports,
-    notice_definition, notice_imports, notice_replaced, read_ahead, shipped_source, words_of,
+    configure, current, has_moved_since_init, imported_text, imported_texts, is_installed, is_library,
+    is_shipped, name_imports, note_new_files, notice_definition, notice_imports, notice_replaced, read_ahead,
+    shipped_source, words_of,
 };
 pub use hooks::watch_imports;
 use hopstep_protocol::{Blob, BlobId, Needs, wire};

@@ -3,14 +3,16 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use hopstep_protocol::limits::MAX_CODE_BYTES;
 use pyo3::PyResult;
 use rustc_hash::FxHashSet;
+use rustix::time::{ClockId, clock_gettime};
 
 use super::import_lines::{ImportLines, constants};
-use super::{Files, MAIN, Modules, Source, is_word, too_large};
+use super::{Files, MAIN, Modules, Source, is_word, too_large, top_level};
 
 /// The most entries that are read from a folder with no `__init__.py`, which may well hold only data.
 const MAX_LISTING: usize = 5000;
@@ -41,6 +43,8 @@ pub struct Named {
     /// The modules whose text has been searched.
     scanned: FxHashSet<String>,
     tried: FxHashSet<PathBuf>,
+    /// By the clock that dates files, in seconds and nanoseconds.
+    read_at: Option<(i64, i64)>,
 }
 
 impl Named {
@@ -59,7 +63,45 @@ impl Named {
         *self = Self { names: std::mem::take(&mut self.names), ..Self::default() };
     }
 
-    /// Adds what has come into view. Nothing is read twice, so the bundle changes as little as it can.
+    /// Forgets each module for which an import would now find another file, or another text.
+    pub fn forget_outdated(&mut self, scope: &Scope<'_>, may_have_new_files: bool) {
+        let now = clock_gettime(ClockId::RealtimeCoarse);
+        let (now, before) = ((now.tv_sec, now.tv_nsec), self.read_at);
+        self.read_at = before.filter(|_| !may_have_new_files).or(Some(now));
+        // A folder that has gone leaves what was read from it.
+        let is_new = |path: &Path| {
+            may_have_new_files
+                && path.metadata().is_ok_and(|it| Some((it.ctime(), it.ctime_nsec())) >= before)
+        };
+        let mut outdated = BTreeSet::new();
+        for (name, source) in self.modules.iter().filter(|(_, it)| it.text.is_some()) {
+            let places = scope.roots.iter().filter(|_| !name.contains('.')).map(|root| root.join(name));
+            let mut files = places.flat_map(|it| [it.join("__init__.py"), it.with_added_extension("py")]);
+            let mut is_hidden = || {
+                files
+                    .find(|it| it.is_file() && !(scope.is_excluded)(it))
+                    .is_some_and(|it| it != source.path())
+            };
+            if source.package().is_some_and(is_new)
+                || !scope.imported.contains_key(name) && (is_new(source.path()) || is_hidden())
+            {
+                outdated.insert(top_level(name).to_owned());
+            }
+        }
+        for (name, source) in self.modules.extract_if(.., |name, _| outdated.contains(top_level(name))) {
+            if !scope.imported.contains_key(&name) {
+                self.scanned.remove(&name);
+            }
+            self.bytes = self.bytes.saturating_sub(source.text.map_or(0, |it| it.len()));
+        }
+        let is_due = |name: &str| {
+            let is_found = self.modules.contains_key(name) || scope.imported.contains_key(name);
+            outdated.contains(name) || may_have_new_files && !is_found
+        };
+        self.tried.retain(|place| !place.file_name().and_then(|it| it.to_str()).is_some_and(is_due));
+    }
+
+    /// Adds what has come into view. Nothing else is read twice, so the bundle changes as little as it can.
     pub fn search(&mut self, scope: &Scope<'_>) -> PyResult<()> {
         for (name, source) in scope.imported.iter().filter(|(name, _)| !name.contains('.') && *name != MAIN) {
             if let Some(folder) = source.package().filter(|folder| self.tried.insert(folder.into())) {

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use super::top_level;
 
+/// Begins the version of a package that has no metadata. A digest of its first file follows.
+const UNLABELLED: &str = "text-";
+
 /// Saved jobs store this.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Package {
@@ -15,6 +18,12 @@ pub struct Package {
     /// What is installed.
     pub name: String,
     pub version: String,
+}
+
+impl Package {
+    pub fn is_unlabelled(&self) -> bool {
+        self.version.starts_with(UNLABELLED)
+    }
 }
 
 /// A folder of `sys.path`.
@@ -48,8 +57,28 @@ impl Site {
         })
     }
 
+    /// Those of what provides the same module here, under any name.
+    pub fn versions_like(&self, theirs: &Package) -> Vec<String> {
+        let (named, top) = (self.versions_of(&theirs.name), top_level(&theirs.module));
+        if theirs.is_unlabelled() {
+            return Vec::from_iter(self.digest(top));
+        }
+        if !named.is_empty() {
+            return named.into_iter().map(Into::into).collect();
+        }
+        let others = self.providers(top).into_iter();
+        others.filter(|it| it.module == theirs.module && !it.is_unlabelled()).map(|it| it.version).collect()
+    }
+
+    fn digest(&self, top: &str) -> Option<String> {
+        let place = self.folder.join(top);
+        let text =
+            fs::read(place.join("__init__.py")).or_else(|_| fs::read(place.with_extension("py"))).ok()?;
+        Some(format!("{UNLABELLED}{:016x}", xxhash_rust::xxh3::xxh3_64(&text)))
+    }
+
     /// An upgrade that was cut short leaves two.
-    pub fn versions_of(&self, name: &str) -> Vec<&str> {
+    fn versions_of(&self, name: &str) -> Vec<&str> {
         let its = self.installed().filter(|(_, it, _)| it.len() == name.len() && normalised(it) == name);
         its.map(|(.., version)| version).collect()
     }
@@ -62,10 +91,23 @@ impl Site {
             return vec![package(top.into(), top, version)];
         }
         let provider = |(entry, name, version)| {
-            let files = fs::read_to_string(self.folder.join(entry).join("RECORD")).ok()?;
-            Some(package(outermost_module(&files, top)?, name, version))
+            let read = |file| fs::read_to_string(self.folder.join(entry).join(file)).ok();
+            let module = match read("RECORD") {
+                Some(files) => outermost_module(&files, top),
+                // A system's packages have no list of files. Several may share a namespace.
+                None => read("top_level.txt")?
+                    .lines()
+                    .find(|it| *it == top && self.digest(top).is_some())
+                    .map(Into::into),
+            };
+            Some(package(module?, name, version))
         };
-        self.installed().filter_map(provider).collect()
+        let found: Vec<_> = self.installed().filter_map(provider).collect();
+        if found.is_empty() {
+            Vec::from_iter(self.digest(top).map(|it| package(top.into(), top, &it)))
+        } else {
+            found
+        }
     }
 }
 

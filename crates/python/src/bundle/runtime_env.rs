@@ -11,6 +11,7 @@ use pyo3::exceptions::{PyOSError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyModule, PyString};
 
+use super::home::{Home, identity};
 use super::{Extras, Modules, Source, is_installed, is_word, too_large, top_level};
 use crate::imported;
 
@@ -22,6 +23,8 @@ pub struct RuntimeEnv {
     pub(super) modules: Modules,
     pub(super) extras: Extras,
     pub(super) preload: Vec<String>,
+    pub(super) home: Option<Home>,
+    pub(super) folder_at_init: Option<(u64, u64)>,
     bytes: usize,
 }
 
@@ -58,8 +61,10 @@ impl RuntimeEnv {
             }
             let random = getrandom::u64().map_err(|error| PyOSError::new_err(error.to_string()))?;
             env.extras.working_dir = Some((folder.clone().into(), random));
+            env.folder_at_init = identity(Path::new("."));
             env.take(&folder, &folder)?;
         }
+        env.home = Home::of(&py_modules);
         for place in py_modules {
             env.take(&place, place.parent().unwrap_or(&place))?;
         }

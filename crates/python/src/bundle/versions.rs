@@ -4,12 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use bytes::Bytes;
-use hopstep_protocol::wire;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 
 use super::packages::{Package, Site, normalised};
-use super::top_level;
+use super::{top_level, trailer};
 use crate::imported;
 
 /// Follows the list and its length. Bundles up to 0.5.0 have none.
@@ -58,20 +57,18 @@ impl Versions {
         let packages: Vec<_> =
             packages.filter(|it| !self.allows(&it.name) && !self.allows(&it.module)).collect();
         if !packages.is_empty() {
-            let encoded = wire::encode_one(&packages);
-            bundle.extend([&encoded, &(encoded.len() as u32).to_le_bytes()[..], MARK].concat());
+            trailer::append(bundle, &packages, MARK);
         }
     }
 }
 
-fn of_client(bundle: &[u8]) -> Option<Vec<Package>> {
-    let (rest, length) = hopstep_protocol::Needs::split(bundle).0.strip_suffix(MARK)?.split_last_chunk()?;
-    wire::decode_one(&rest[rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..]).ok()
+pub(super) fn split(bundle: &[u8]) -> (&[u8], Option<Vec<Package>>) {
+    trailer::split(hopstep_protocol::Needs::split(bundle).0, MARK)
 }
 
 /// In a new worker. True if any package differs, and `hopstep._workers._versions` watches for it.
 pub fn compare_versions(py: Python<'_>, bundle: &Bytes, node: &str) -> PyResult<bool> {
-    let Some(packages) = of_client(bundle) else { return Ok(false) };
+    let Some(packages) = split(bundle).1 else { return Ok(false) };
     let path: Vec<PathBuf> = py.import("sys")?.getattr("path")?.extract()?;
     // The node's working folder is there too, and may be large.
     let is_site = |folder: &&PathBuf| {
@@ -83,11 +80,12 @@ pub fn compare_versions(py: Python<'_>, bundle: &Bytes, node: &str) -> PyResult<
     };
     let sites: Vec<_> = path.iter().filter(is_site).map(|it| Site::list(it)).collect();
     let mut differs = false;
-    for Package { module, name, version } in &packages {
+    for package @ Package { module, name, version } in &packages {
         let site = sites.iter().find(|it| it.has(top_level(module)));
-        let ours = site.map(|it| it.versions_of(name)).unwrap_or_default();
-        if !ours.contains(&version.as_str()) {
-            let is_close = ours.last().is_some_and(|it| major_and_minor(it) == major_and_minor(version));
+        let ours = site.map(|it| it.versions_like(package)).unwrap_or_default();
+        if !ours.contains(version) {
+            let is_close = !package.is_unlabelled()
+                && ours.last().is_some_and(|it| major_and_minor(it) == major_and_minor(version));
             let difference = (module, name, version, ours.last(), node, is_close);
             imported!(py, "hopstep._workers._versions", "watch")?.call1(difference)?;
             differs = true;

@@ -42,6 +42,7 @@ use pyo3::intern;
 use pyo3::prelude::*;
 pub use reach::{Scope, note_pickled, watch_by_value};
 pub use settings::note_chdir;
+pub use version::list_holds;
 pub use watch::Watch;
 
 use crate::link::Link;

@@ -1,0 +1,52 @@
+//! Shows a worker whether it is beside its client, and so has the very folders that `py_modules` names.
+//!
+//! It also makes the bundle this client's alone, so no other's tasks share a node's copy of it.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use super::{trailer, versions};
+
+const MARK: &[u8] = b"\0home\0";
+
+/// Saved jobs store this.
+#[derive(Serialize, Deserialize)]
+pub struct Home {
+    boot: Vec<u8>,
+    pid: u32,
+    /// Each with its device and inode.
+    places: Vec<(std::ffi::OsString, (u64, u64))>,
+}
+
+impl Home {
+    pub fn of(places: &[PathBuf]) -> Option<Self> {
+        let places: Vec<_> = places.iter().filter_map(|it| Some((it.into(), identity(it)?))).collect();
+        (!places.is_empty()).then_some(Self { boot: boot()?, pid: std::process::id(), places })
+    }
+
+    pub fn append_to(&self, bundle: &mut Vec<u8>) {
+        trailer::append(bundle, self, MARK);
+    }
+}
+
+/// In a worker. A job that has outlived its client has only what was shipped.
+pub fn places_at_hand(bundle: &[u8]) -> Vec<PathBuf> {
+    let is_here =
+        |it: &Home| boot().as_ref() == Some(&it.boot) && Path::new("/proc").join(it.pid.to_string()).exists();
+    let home = trailer::split::<Home>(versions::split(bundle).0, MARK).1.filter(is_here);
+    let places = home.into_iter().flat_map(|it| it.places);
+    places.filter(|(path, it)| identity(path.as_ref()) == Some(*it)).map(|(path, _)| path.into()).collect()
+}
+
+fn boot() -> Option<Vec<u8>> {
+    fs::read("/proc/sys/kernel/random/boot_id").ok()
+}
+
+/// An editor replaces a single file, so that goes by its folder.
+pub fn identity(place: &Path) -> Option<(u64, u64)> {
+    let folder = if place.is_file() { place.parent()? } else { place };
+    fs::metadata(folder).ok().map(|it| (it.dev(), it.ino()))
+}

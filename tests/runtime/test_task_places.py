@@ -1,0 +1,85 @@
+"""A task finds files, folders and modules where the plain call would."""
+
+import pytest
+
+from support import run_script
+
+HEAD = """
+import os, subprocess, sys, hopstep
+sys.dont_write_bytecode = True
+def init(**runtime_env): hopstep.init(runtime_env=runtime_env)
+def call(function): return hopstep.get(hopstep.remote(function).options(node="n0").remote())
+"""
+
+
+@pytest.fixture
+def run(shared_cluster, write_script):
+    def run(script, files):
+        for name, text in files.items():
+            write_script(text, name)
+        path = write_script(f"{HEAD}{script}\n", "main.py")
+        return run_script(path, cluster=shared_cluster, cwd=path.parent).stdout.split()
+
+    return run
+
+
+SHOP = """
+import pathlib
+LEDGER = pathlib.Path(__file__).parent.parent / "ledger.csv"
+RATES = pathlib.Path(__file__).with_name("rates.txt")
+def add():
+    with open(LEDGER, "a") as file: file.write("row")
+def read(): return RATES.read_text()
+def write(): RATES.write_text("trial")
+"""
+FILES = {"shop/__init__.py": SHOP, "shop/rates.txt": "real"}
+SHIPS = "import shop\ninit(py_modules=[shop])\n"
+
+
+def test_py_modules_keeps_the_rows_that_a_task_writes_beside_the_package(run):
+    assert run(SHIPS + "call(shop.add)\nprint(shop.LEDGER.read_text())", FILES) == ["row"]
+
+
+def test_a_client_does_not_find_what_another_wrote_in_py_modules(run):
+    script = SHIPS + "print(call(shop.read))\ncall(shop.write)"
+    assert run(script, FILES) + run(script, FILES) == ["real", "real"]
+
+
+@pytest.mark.parametrize("before", ["", "call(m.f)"], ids=["at first", "after a launch"])
+@pytest.mark.parametrize(
+    "change",
+    [
+        "sys.path.insert(0, os.path.abspath('v2'))",
+        "os.replace('v2/rates.py', 'rates.py')",
+        "open('rates.py', 'w').write('RATE = 2')",
+        "subprocess.run(['cp', 'v2/rates.py', '.'])",
+    ],
+    ids=["path", "moved", "written", "command"],
+)
+def test_a_late_import_gets_the_module_that_the_client_would(run, change, before):
+    files = {"rates.py": "RATE = 1", "v2/rates.py": "RATE = 2"}
+    files["m.py"] = "def f():\n    import rates\n    return rates.RATE"
+    assert run(f"import m\ninit()\n{before}\n{change}\nprint(call(m.f), m.f())", files) == ["2"] * 2
+
+
+@pytest.mark.parametrize("name", ["rates", "pack.rates"])
+def test_a_late_import_finds_a_module_that_was_generated_after_init(run, name):
+    files = {"pack/__init__.py": f"def f():\n    import {name}\n    return {name}.RATE"}
+    script = f"import pack\ninit()\nopen('{name.replace('.', '/')}.py', 'w').write('RATE = 2')\n"
+    assert run(script + "print(call(pack.f))", files) == ["2"]
+
+
+RATES = {"app/rates.txt": "default", "app/eu/rates.txt": "eu", "far/rates.txt": "far"}
+
+
+@pytest.mark.parametrize(
+    ("script", "found"),
+    [
+        ("init(working_dir='app')\nos.chdir('app/eu')", "eu"),
+        ("init(working_dir='app')\nos.chdir('far')", "far"),
+        ("os.chdir('app/eu')\ninit(working_dir='..')", "default"),
+    ],
+    ids=["inside", "outside", "before init"],
+)
+def test_a_change_of_folder_after_init_travels_beside_working_dir(run, script, found):
+    assert run(script + "\nprint(call(lambda: open('rates.txt').read()))", RATES) == [found]
