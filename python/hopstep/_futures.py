@@ -71,14 +71,14 @@ class Future(concurrent.futures.Future[T]):
         self._waiters = _Waiters(self)
         self.set_running_or_notify_cancel()
         self._is_unseen = True
-        _core.note_future(ref, is_new=True)
-        _core.when_ready(ref, _core.owned(self._resolve))
+        _core.note_future(ref, None)
+        self._request = _core.when_ready(ref, _core.owned(self._resolve))
 
     def _look(self) -> None:
         """Until then a debugged task cannot be waiting for it, so its pause stops no clock here."""
         if self._is_unseen and (ref := self._ref) is not None:
             self._is_unseen = False
-            _core.note_future(ref, is_new=False)
+            _core.note_future(ref, self._request)
 
     def done(self) -> bool:
         self._look()

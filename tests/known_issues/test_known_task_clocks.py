@@ -1,28 +1,22 @@
 """Open bugs: a task's clock gives a parent another answer after its child's pause."""
 
 import asyncio
-import copy
 import itertools
-import math
-import queue
-import sched
-import signal
+import marshal
 import socket
-import subprocess
 import threading
 import time
-import xmlrpc.client
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from open_bugs import expect, known, new_session, outcome, result
 
 import hopstep
-from support import PATIENCE, launch
+from support import PATIENCE, launch, stop_in
 
 pytestmark = pytest.mark.debugger
 
-TIMEOUT, PAUSE = 3, 5
+TIMEOUT, PAUSE = 2, 3
 
 
 @hopstep.remote(num_cpus=0)
@@ -32,66 +26,19 @@ def child(up):
 
 
 def a_childs_reading(up):
-    return hopstep.get(child.remote(up)) <= time.monotonic()
+    return time.monotonic() <= hopstep.get(child.remote(up)) <= time.monotonic()
 
 
-def a_copied_reading(up):
+def a_converted_deadline(up):
+    time.monotonic()
     hopstep.get(child.remote(up))
-    return copy.deepcopy(time.monotonic()) <= time.monotonic()
-
-
-def a_rounded_deadline(up):
-    hopstep.get(child.remote(up))
-    return math.ceil(time.monotonic() + 1) - time.monotonic() <= 2
+    return int(time.monotonic()) + 1 - time.monotonic() <= 1
 
 
 def a_serialised_reading(up):
+    began = time.monotonic()
     hopstep.get(child.remote(up))
-    return outcome(lambda: "<double>" in xmlrpc.client.dumps((time.monotonic(),)), TypeError)
-
-
-def goes_on(up, heartbeat):
-    beats, done = [time.time()], threading.Event()
-    with ThreadPoolExecutor() as pool:
-        pool.submit(heartbeat, lambda: beats.append(time.time()) or True, done)
-        hopstep.get(child.remote(up))
-        done.set()
-    return all(b - a < TIMEOUT for a, b in itertools.pairwise([*beats, time.time()]))
-
-
-def a_numbered_heartbeat(up):
-    def heartbeat(renew, done):
-        for _ in itertools.count():
-            renew()
-            if done.wait(0.1):
-                break
-
-    return goes_on(up, heartbeat)
-
-
-def a_heartbeat_that_can_fail(up):
-    def heartbeat(renew, done):
-        due = time.monotonic()
-        while not done.wait(0.02):
-            if time.monotonic() >= due:
-                due += 0.1
-                if not renew():
-                    break
-
-    return goes_on(up, heartbeat)
-
-
-def a_scheduled_heartbeat(up):
-    def heartbeat(renew, done):
-        def tick():
-            if renew() and not done.is_set():
-                scheduler.enter(0.1, 0, tick)
-
-        scheduler = sched.scheduler()
-        tick()
-        scheduler.run()
-
-    return goes_on(up, heartbeat)
+    return outcome(lambda: bool(marshal.dumps([began, time.monotonic()])), ValueError)
 
 
 def a_heartbeat_in_the_awaiting_loop(up):
@@ -146,7 +93,7 @@ def is_in_time(up, clock):
 
 
 def whole_seconds(up):
-    return is_in_time(up, lambda: time.monotonic_ns() // 10**9)
+    return is_in_time(up, lambda: int(time.monotonic()))
 
 
 def the_time_of_day(up):
@@ -181,49 +128,28 @@ def a_socket(up):
     return outcome(lambda: near.recv(1) == b"", TimeoutError)
 
 
-def an_alarm_that_is_set_in_the_pause(up):
-    box = queue.SimpleQueue()
-    child.remote(up).future().add_done_callback(lambda _: box.put(True))
-    subprocess.run(["sleep", "1"], check=True)
-    signal.signal(signal.SIGALRM, lambda *_: box.put(False))
-    signal.alarm(TIMEOUT)
-    try:
-        return box.get()
-    finally:
-        signal.alarm(0)
-
-
 @hopstep.remote(num_cpus=0)
 def parent(program, folder):
     return program(folder / program.__name__)
 
 
-def expect_true_after_a_pause(folder, *programs):
+def expect_true_after_a_pause(folder, program):
     with new_session() as s:
-        s.break_at("child")
-        refs = {it.__name__: launch(s, parent, it, folder) for it in programs}
-        for _ in refs:
-            s.wait(PATIENCE)
+        ref, stop = stop_in(s, "child", parent, program, folder)
         time.sleep(PAUSE)
-        s.resume_all()
-        expect({name: result(ref) for name, ref in refs.items()}, dict.fromkeys(refs, True))
+        stop.resume()
+        expect(result(ref), True)
 
 
-@known("a plain number counts as a reading from before the pause")
-def test_a_plain_time_from_after_a_pause_is_not_in_the_future(cluster, tmp_path):
-    expect_true_after_a_pause(tmp_path, a_childs_reading, a_copied_reading, a_rounded_deadline)
+@known("a plain number that is compared with a reading is taken for a deadline from before")
+@pytest.mark.parametrize("program", [a_childs_reading, a_converted_deadline])
+def test_a_plain_time_from_after_a_pause_is_not_in_the_future(cluster, tmp_path, program):
+    expect_true_after_a_pause(tmp_path, program)
 
 
-@known("a reading after a pause is of a subclass of float")
+@known("a reading is of a subclass of float once a pause has come between two of them")
 def test_a_reading_can_be_serialised_after_a_pause(cluster, tmp_path):
     expect_true_after_a_pause(tmp_path, a_serialised_reading)
-
-
-@known("on a thread that is no daemon, only some shapes of loop are taken for heartbeats")
-def test_a_heartbeat_of_any_shape_goes_on_through_a_pause(cluster, tmp_path):
-    expect_true_after_a_pause(
-        tmp_path, a_numbered_heartbeat, a_heartbeat_that_can_fail, a_scheduled_heartbeat
-    )
 
 
 @known("all the timers of a loop that awaits a ref go by the task's clock")
@@ -232,23 +158,20 @@ def test_a_heartbeat_in_the_awaiting_loop_goes_on_through_a_pause(cluster, tmp_p
 
 
 @known("only some shapes of loop are taken for polls")
-def test_a_poll_of_any_shape_outlasts_a_pause(cluster, tmp_path):
-    expect_true_after_a_pause(
-        tmp_path, a_while_that_counts, turns_that_rest_on_an_event, a_coroutine_that_polls
-    )
+@pytest.mark.parametrize(
+    "program", [a_while_that_counts, turns_that_rest_on_an_event, a_coroutine_that_polls]
+)
+def test_a_poll_of_any_shape_outlasts_a_pause(cluster, tmp_path, program):
+    expect_true_after_a_pause(tmp_path, program)
 
 
 @known("these go by the real time")
-def test_a_deadline_of_any_kind_outlasts_a_pause(cluster, tmp_path):
-    expect_true_after_a_pause(
-        tmp_path,
-        whole_seconds,
-        the_time_of_day,
-        a_deadline_that_is_passed_on,
-        a_daemon_watchdog,
-        a_socket,
-        an_alarm_that_is_set_in_the_pause,
-    )
+@pytest.mark.parametrize(
+    "program",
+    [whole_seconds, the_time_of_day, a_deadline_that_is_passed_on, a_daemon_watchdog, a_socket],
+)
+def test_a_deadline_of_any_kind_outlasts_a_pause(cluster, tmp_path, program):
+    expect_true_after_a_pause(tmp_path, program)
 
 
 @known("a client that is not under `hopstep debug` has no clock")

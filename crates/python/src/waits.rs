@@ -261,26 +261,26 @@ fn part<'py>(all: &Bound<'py, PyList>, indices: &[usize]) -> PyResult<Parted<'py
 pub fn when_ready(object_ref: Bound<'_, ObjectRef>, callback: Bound<'_, PyAny>) -> PyResult<RequestId> {
     let (caller, waiting, _) = waiting(&[object_ref], None)?;
     #[cfg(feature = "debugger")]
-    crate::debug::clock::note_future();
+    crate::debug::clock::threads::note_future(waiting.request);
     let request = waiting.request;
     let message = FromWorker::Wait { waiting: Waiting { aside: true, ..waiting }, count: 1 };
     caller.ask_later(request, message, callback).map(|()| request)
 }
 
-/// Tells a debugged task's clock that a future is about to be made, or is being looked at.
+/// Tells a debugged task's clock that a future is about to be made, or that the one with this request is being looked at.
 #[pyfunction]
-pub fn note_future(object_ref: &ObjectRef, is_new: bool) {
+pub fn note_future(object_ref: &ObjectRef, looked_at: Option<RequestId>) {
     #[cfg(feature = "debugger")]
-    crate::debug::clock::note_future();
+    looked_at.into_iter().for_each(crate::debug::clock::threads::note_future);
     #[cfg(feature = "debugger")]
     if hopstep_tracer::is_active()
         && let Ok(caller) = Caller::on(object_ref.link.clone())
     {
         use hopstep_protocol::debug::FromTracer::{LooksAtFuture, MakesFuture};
-        let message = if is_new { MakesFuture } else { LooksAtFuture };
+        let message = if looked_at.is_none() { MakesFuture } else { LooksAtFuture };
         object_ref.link.send(FromWorker::Debug(Box::new(message(caller.ticket()))));
     }
-    let _ = (object_ref, is_new);
+    let _ = (object_ref, looked_at);
 }
 
 /// Has the program's own `callback` called on a third thread, where it holds up no `when_ready`.

@@ -9,6 +9,7 @@ import enum
 import functools
 import sys
 import threading
+import traceback
 from collections import ChainMap
 from collections.abc import Iterable, Mapping
 from itertools import pairwise, takewhile
@@ -35,18 +36,32 @@ class Loop(enum.IntEnum):
     COUNTED = 4
 
 
-def is_heartbeat() -> bool:
-    """Whether the calling thread is a daemon, or a `Timer` that may start the next one."""
+def waits_once() -> bool:
+    """Whether the timed wait of a task's other thread is a timeout, and no rest between beats."""
+    if not is_helper():
+        return False
+    calls = {frame.f_code.co_qualname for frame, _ in traceback.walk_stack(sys._getframe())}
+    # An `Event` gives a result as its time runs out, where a queue or a future raises.
+    most = Loop.NONE if "Event.wait" in calls else Loop.FIXED
+    return around_caller()[0] <= most and "scheduler.run" not in calls
+
+
+def can_give_up() -> bool:
+    return around_caller()[0] != Loop.PATIENT
+
+
+def is_helper() -> bool:
+    """Whether the calling thread is neither a daemon nor a `Timer` that may start the next one."""
     # `current_thread` would make an object for a native thread.
     thread = threading._active.get(threading.get_ident())  # type: ignore[attr-defined]
     if thread is None or thread.daemon:
-        return True
-    if not isinstance(thread, threading.Timer):
         return False
+    if not isinstance(thread, threading.Timer):
+        return True
     ring: Any = getattr(thread.function, "func", thread.function)
     kinds = type(getattr(ring, "__self__", None)).__mro__
     near = ChainMap(*map(vars, kinds), getattr(ring, "__globals__", {}))  # type: ignore[arg-type]
-    return any("start" in _mentions(it) for it in (ring, *map(near.get, _mentions(ring))))
+    return not any("start" in _mentions(it) for it in (ring, *map(near.get, _mentions(ring))))
 
 
 def _mentions(function: object) -> tuple[str, ...]:

@@ -118,6 +118,11 @@ impl ClientPort {
         self.send(message);
     }
 
+    #[cfg(feature = "debugger")]
+    pub fn awaits(&self, request: RequestId) -> bool {
+        self.replies.awaits(request)
+    }
+
     pub fn withdraw(&self, request: RequestId) {
         if self.replies.forget(request).is_some() {
             self.send(FromWorker::Withdraw(request));

@@ -79,6 +79,11 @@ impl Replies {
         askers.len()
     }
 
+    #[cfg(feature = "debugger")]
+    pub fn awaits(&self, request: RequestId) -> bool {
+        self.askers.lock().contains_key(&request)
+    }
+
     pub fn forget(&self, request: RequestId) -> Option<Asker> {
         self.askers.lock().remove(&request)
     }

@@ -6,9 +6,10 @@ mod functions;
 mod imports;
 pub mod outside;
 pub mod polls;
+pub mod readings;
+pub mod threads;
 mod waits;
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -34,9 +35,7 @@ struct Clock {
     told_at: f64,
     lag: f64,
     last_read: f64,
-    /// What it had lost as `time` last gave a plain number, and whether it gives them no more.
-    hidden: f64,
-    is_shown: bool,
+    shown: readings::Shown,
     /// Its loops may be polling for a paused task.
     is_near_pause: bool,
 }
@@ -47,17 +46,6 @@ impl Clock {
         let lag = self.lag + (now - self.told_at) * (1.0 - self.rate);
         self.last_read = (now - lag).max((self.last_read + 1e-9).next_up()).min(now);
         now - self.last_read
-    }
-
-    /// What a reading of `time` leaves out. Until a pause, readings are plain numbers, however tracing slows the task.
-    fn shown_at(&mut self, now: f64) -> f64 {
-        let lost = self.lost_at(now);
-        // An event loop may have a tight timeout round a ref.
-        self.is_shown |= ROLE.get() == Some(Role::Awaits);
-        if !self.is_shown {
-            self.hidden = lost;
-        }
-        lost - self.hidden
     }
 }
 
@@ -111,46 +99,12 @@ fn tell(message: FromTracer) {
     }
 }
 
-/// What one of a task's other threads goes by.
-#[derive(Clone, Copy, PartialEq)]
-enum Role {
-    /// A daemon, or a thread that has shown itself to be a heartbeat: the real time.
-    Beats,
-    /// The clock, except in a loop that may be a heartbeat.
-    Helps,
-    /// It has taken a ref's future: the clock, except in a loop that cannot give up.
-    Awaits,
-}
-
-thread_local! {
-    static ROLE: Cell<Option<Role>> = const { Cell::new(None) };
-}
-
-fn role(py: Python<'_>) -> Role {
-    if is_own_thread() {
-        return Role::Awaits;
-    }
-    let role = ROLE.get().unwrap_or_else(|| {
-        let _unseen = hopstep_tracer::unseen();
-        // A profiler may read the clock meanwhile.
-        ROLE.set(Some(Role::Beats));
-        let beats = module(py, "hopstep._debugged._loops")
-            .and_then(|it| it.call_method0("is_heartbeat")?.is_truthy());
-        if beats.unwrap_or(true) { Role::Beats } else { Role::Helps }
-    });
-    ROLE.set(Some(role));
-    role
-}
-
-#[inline]
-pub fn note_future() {
-    ROLE.set(Some(Role::Awaits));
-}
-
 /// A thread, or a pool's job, begins or ends its work for a task.
 #[inline]
 pub fn note_side_work(has_ended: bool) {
-    ROLE.set(None);
+    if !has_ended {
+        threads::begin_work();
+    }
     if is_armed() {
         outside::note_work(has_ended);
     }
@@ -189,11 +143,14 @@ pub fn set(py: Python<'_>, ticket: Ticket, pace: Pace, lag_nanos: i64, is_near_p
         return;
     }
     let (rate, lag, now, lost) = (pace.rate(), lag_nanos as f64 / 1e9, real_time(), lost_by(ticket));
-    let (hidden, is_shown) = clock_of(ticket).map_or((0.0, false), |old| (old.hidden, old.is_shown));
+    let mut shown = clock_of(ticket).map(|old| old.shown).unwrap_or_default();
     // A leap comes from a result that an earlier pause has made late.
-    let is_shown = is_shown || pace == Pace::Paused || is_near_pause || lag - lost > UNNOTICED;
-    let clock = Clock { rate, told_at: now, lag, last_read: now - lost, hidden, is_shown, is_near_pause };
+    shown.is_shown |= pace == Pace::Paused || is_near_pause || lag - lost > UNNOTICED;
+    let clock = Clock { rate, told_at: now, lag, last_read: now - lost, shown, is_near_pause };
     CLOCKS.lock().insert(ticket, clock);
+    if shown.is_shown {
+        readings::note_moment(ticket, now, readings::left_out(ticket, now));
+    }
     if !is_armed() && arm(py).is_ok() {
         imports::restart_waits();
     }
@@ -207,6 +164,7 @@ pub fn set(py: Python<'_>, ticket: Ticket, pace: Pace, lag_nanos: i64, is_near_p
 #[cold]
 pub fn forget(ticket: Ticket) {
     CLOCKS.lock().remove(&ticket);
-    ROLE.set(None);
+    readings::forget(ticket);
+    threads::begin_work();
     waits::hold_alarm(false);
 }

@@ -19,7 +19,7 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::PyTuple;
 
-use self::clock::outside;
+use self::clock::{outside, readings, threads};
 use crate::decorated::known_as;
 use crate::link::{Caller, Link, Port, Slot};
 use crate::refs::ObjectRef;
@@ -76,6 +76,7 @@ fn look_up_marking(py: Python<'_>) -> PyResult<Option<SessionRoute>> {
 pub fn note_waiter(py: Python<'_>, link: &Link, waiting: &Waiting) -> PyResult<()> {
     if clock::is_armed() {
         outside::before_request();
+        threads::catch_up(false);
         clock::polls::before_request(py, &waiting.objects, waiting.timeout == Some(Duration::ZERO))?;
     } else if MARKING.get(py).is_some() && matches!(link.port, Port::Client(_)) {
         clients::note_turn(link, waiting.request);
@@ -87,6 +88,7 @@ pub fn note_waiter(py: Python<'_>, link: &Link, waiting: &Waiting) -> PyResult<(
 pub fn note_wait_ended() {
     if clock::is_armed() {
         outside::note_work(false);
+        threads::catch_up(true);
     }
 }
 
@@ -240,12 +242,13 @@ pub fn is_marked(offer: &Offer) -> bool {
 }
 
 #[inline]
-pub fn enter(offer: &Offer, function: &Bound<'_, PyAny>) -> PyResult<()> {
+pub fn enter(offer: &Offer, Loaded { function, args, kwargs }: &Loaded<'_>) -> PyResult<()> {
     match offer.debug.as_deref() {
         None => {}
         Some(OfferDebug::Test(catches)) => tracer::watch(offer.ticket, catches, &known_as(function))?,
         Some(OfferDebug::Marked { session, stop }) => {
             let _ = clock::arm(function.py());
+            readings::begin(offer.ticket, (function, args, kwargs).into_pyobject(function.py())?);
             let _ = subprocesses::watch(function.py());
             tracer::enter(offer.ticket, *session, stop.clone(), &known_as(function));
         }

@@ -70,6 +70,7 @@ impl Drop for ScriptThread<'_> {
 pub fn start_script_thread(py: Python<'_>) -> bool {
     let is_new = ENLISTED.load(Relaxed) && !hopstep_tracer::is_traced(py);
     if is_new {
+        super::clock::threads::begin_work();
         hopstep_tracer::thread_started(py, Ticket::CLIENT, None);
     }
     is_new

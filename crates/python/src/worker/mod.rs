@@ -255,6 +255,11 @@ impl Worker {
         self.reschedule(None);
     }
 
+    #[cfg(feature = "debugger")]
+    pub fn awaits(&self, request: RequestId) -> bool {
+        self.schedule.lock().awaits(request)
+    }
+
     pub fn withdraw(&'static self, request: RequestId) {
         let asker = self.schedule.lock().withdraw(request);
         if asker.is_some() {

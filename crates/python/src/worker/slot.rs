@@ -222,6 +222,11 @@ impl Schedule {
         }
     }
 
+    #[cfg(feature = "debugger")]
+    pub fn awaits(&self, id: RequestId) -> bool {
+        self.requests.contains_key(&id)
+    }
+
     pub fn withdraw(&mut self, id: RequestId) -> Option<Asker> {
         let Request { by, slot, asker } = self.requests.remove(&id)?;
         if let Some(live) = self.live.get_mut(&by) {

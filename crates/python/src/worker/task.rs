@@ -248,7 +248,7 @@ impl<'py> Task<'py> {
             self.worker.send(&FromWorker::Started(offer.ticket));
         }
         #[cfg(feature = "debugger")]
-        crate::debug::enter(offer, &loaded.function)?;
+        crate::debug::enter(offer, &loaded)?;
         let kwargs = (!loaded.kwargs.is_empty()).then_some(&loaded.kwargs);
         let value = context.run(&loaded.function, loaded.args.iter_borrowed(), kwargs)?;
         let kind = value.get_type();

@@ -8,13 +8,13 @@ use hopstep_protocol::Ticket;
 use hopstep_tracer::import;
 use pyo3::exceptions::PyLookupError;
 use pyo3::ffi::{self, PyObject};
-use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyFloat, PyInt};
 
 use super::polls::{self, Loop};
+use super::readings::{lost_by_caller, tag, tag_at};
 use super::waits::Wait;
-use super::{CLOCKS, Role, imports, is_armed, is_timed, role, ticket};
+use super::{imports, is_armed, is_own_thread, is_timed, threads, ticket};
 
 /// At exit Python unwinds a daemon thread as it wakes, so nothing may be left to drop across such a call.
 type Function = unsafe extern "C-unwind" fn(*mut PyObject, *mut PyObject) -> *mut PyObject;
@@ -29,13 +29,14 @@ const STAND_INS: [(&str, &CStr, Function); 6] = [
 ];
 
 static ORIGINALS: [OnceLock<Function>; STAND_INS.len()] = [const { OnceLock::new() }; STAND_INS.len()];
-/// The types of readings in seconds, and in nanoseconds.
-static READINGS: OnceLock<(Py<PyAny>, Py<PyAny>)> = OnceLock::new();
+/// Gives a number its tag.
+static TAGGED: OnceLock<Py<PyAny>> = OnceLock::new();
 
 pub(super) fn install(py: Python<'_>) -> PyResult<()> {
-    let types = super::module(py, "hopstep._debugged._paced")?
-        .call_method1("install", (wrap_pyfunction!(own_clock, py)?,))?;
-    let _ = READINGS.set(types.extract()?);
+    let tags = super::module(py, "hopstep._debugged._readings")?;
+    tags.call_method1("install", (wrap_pyfunction!(lost_by_caller, py)?, wrap_pyfunction!(tag_at, py)?))?;
+    let _ = TAGGED.set(tags.getattr("tagged")?.unbind());
+    super::module(py, "hopstep._debugged._paced")?.call_method0("install")?;
     for ((module, name, stand_in), original) in STAND_INS.into_iter().zip(&ORIGINALS) {
         // SAFETY: Python's lock is held. A built-in module's table is static and writable, and ends with a null name.
         // These functions all take one argument or none, so they have this signature.
@@ -66,32 +67,6 @@ fn returned(py: Python<'_>, result: PyResult<Bound<'_, PyAny>>) -> *mut PyObject
     })
 }
 
-/// A thread that goes by the real time has a clock of its own, which leaves out only its own stops.
-fn threads_clock() -> i128 {
-    // SAFETY: it takes nothing.
-    -1 - i128::from(unsafe { libc::gettid() })
-}
-
-#[pyfunction]
-fn own_clock(py: Python<'_>) -> i128 {
-    ticket().filter(|_| role(py) != Role::Beats).map_or_else(threads_clock, |ticket| ticket.0.into())
-}
-
-/// Any other thread's reading notes the task's clock, as the task may compare it with its own.
-fn tag(now: impl FnOnce() -> f64) -> Option<(i128, f64)> {
-    let parked = hopstep_tracer::time_parked();
-    if !parked.is_zero() && Python::attach(own_clock) < 0 {
-        return Some((threads_clock(), parked.as_secs_f64()));
-    }
-    if CLOCKS.lock().is_empty() {
-        return None;
-    }
-    let (own, mut clocks) = (ticket(), CLOCKS.lock());
-    let its = own.or_else(|| clocks.keys().next_back().copied())?;
-    let clock = clocks.get_mut(&its)?;
-    Some((its.0.into(), clock.shown_at(now()))).filter(|(_, lost)| *lost > 0.0)
-}
-
 unsafe extern "C-unwind" fn read<const N: usize>(
     module: *mut PyObject,
     none: *mut PyObject,
@@ -108,21 +83,14 @@ unsafe extern "C-unwind" fn read<const N: usize>(
     // SAFETY: it is a live number.
     let now =
         || unsafe { ffi::PyFloat_AsDouble(real) / if ffi::PyFloat_Check(real) == 0 { 1e9 } else { 1.0 } };
-    let Some((owner, lost)) = (is_armed() && !real.is_null()).then(|| tag(now)).flatten() else {
+    let Some(tag) = (is_armed() && !real.is_null()).then(|| tag(now)).flatten() else {
         return real;
     };
     Python::attach(|py| {
         // SAFETY: the original has given a new reference.
-        let (real, (seconds, nanos)) = (unsafe { Bound::from_owned_ptr(py, real) }, READINGS.wait());
-        let tagged = || {
-            let (kind, tag) = match real.is_instance_of::<PyFloat>() {
-                true => (seconds, (owner, lost).into_pyobject(py)?),
-                false => (nanos, (owner, (lost * 1e9) as i64).into_pyobject(py)?),
-            };
-            let reading = kind.bind(py).call1((&real,))?;
-            reading.setattr(intern!(py, "_tag"), tag).map(|()| reading)
-        };
-        returned(py, tagged())
+        let (_unseen, real) = (hopstep_tracer::unseen(), unsafe { Bound::from_owned_ptr(py, real) });
+        let per_second = if real.is_instance_of::<PyFloat>() { 1 } else { 1_000_000_000 };
+        returned(py, TAGGED.wait().bind(py).call1((real, tag, per_second)))
     })
 }
 
@@ -130,7 +98,10 @@ unsafe extern "C-unwind" fn sleep<const N: usize>(
     module: *mut PyObject,
     length: *mut PyObject,
 ) -> *mut PyObject {
-    let paced = ticket().filter(|ticket| is_timed(*ticket) && Python::attach(role) != Role::Beats);
+    let may_be_timeout =
+        |ticket| is_own_thread() || polls::has_just_polled(ticket) || Python::attach(threads::waits_once);
+    threads::catch_up(false);
+    let paced = ticket().filter(|ticket| is_timed(*ticket) && may_be_timeout(*ticket));
     let paced = paced.and_then(|ticket| {
         Python::attach(|py| {
             // SAFETY: the argument outlives the call.
@@ -161,9 +132,6 @@ fn sleep_in_parts<T>(
     }
     let (kind, rest) = polls::before_sleep(py, ticket)?;
     let is_timeout = kind == Loop::None || rest.as_ref().is_some_and(|rest| rest.is_timeout);
-    if role(py) == Role::Helps && rest.is_none() {
-        polls::note_if_heartbeat(kind);
-    }
     // A step over a sleep must end, and a paused thread's siblings run on.
     let is_put_off = || is_timeout && !hopstep_tracer::is_stopped_or_stepping(ticket);
     let mut wait = Wait::begin(ticket, length, rest);

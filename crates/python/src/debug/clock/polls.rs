@@ -9,7 +9,7 @@ use hopstep_protocol::{ObjectId, Ticket};
 use pyo3::prelude::*;
 use rustc_hash::FxHashSet;
 
-use super::{ROLE, Role, clock_of, is_own_thread, role, tell, ticket};
+use super::{clock_of, is_own_thread, tell, threads, ticket};
 
 /// The clock runs this far between two words to the runtime.
 pub(super) const TICK: Duration = Duration::from_millis(25);
@@ -114,6 +114,10 @@ impl Rest {
     }
 }
 
+pub(super) fn has_just_polled(ticket: Ticket) -> bool {
+    with_polling(ticket, |it| it.kind.is_some())
+}
+
 pub(super) fn rest_after_poll(ticket: Ticket) -> Option<Rest> {
     with_polling(ticket, |it| {
         Some(Rest { ticket, is_timeout: it.kind? > Loop::Patient, polled: it.take_polled() })
@@ -172,7 +176,7 @@ fn note_turn(py: Python<'_>, counts: fn(Loop) -> bool) -> PyResult<()> {
 #[cold]
 pub fn before_request(py: Python<'_>, objects: &[ObjectId], is_poll: bool) -> PyResult<()> {
     let Some(ticket) = ticket() else { return Ok(()) };
-    if !is_poll || !is_near_pause(ticket) || role(py) == Role::Beats {
+    if !threads::note_request(py, is_poll && is_near_pause(ticket)) {
         with_polling(ticket, Polling::take_polled);
         return Ok(());
     }
@@ -186,35 +190,4 @@ pub fn before_request(py: Python<'_>, objects: &[ObjectId], is_poll: bool) -> Py
         report(ticket, objects, turn);
     }
     Ok(())
-}
-
-/// A heartbeat may also time itself by readings of the clock, as `Queue.get` does.
-pub(super) fn note_if_heartbeat(kind: Loop) {
-    if kind == Loop::Patient {
-        ROLE.set(Some(Role::Beats));
-    }
-}
-
-/// For a timed wait that has run out in real time. One in a `while` loop may be a heartbeat's.
-pub(super) fn is_no_heartbeat() -> bool {
-    let look = |py: Python<'_>| {
-        let kind = || around_caller(py).map_or(Loop::Patient, |place| place.kind);
-        match role(py) {
-            Role::Beats => false,
-            Role::Awaits => kind() != Loop::Patient,
-            Role::Helps => {
-                let kind = kind();
-                note_if_heartbeat(kind);
-                !matches!(kind, Loop::Patient | Loop::Limited)
-            }
-        }
-    };
-    // SAFETY: a task is running, so the interpreter is. It has let go of its lock for this wait, unknown to PyO3.
-    ROLE.get() != Some(Role::Beats)
-        && unsafe {
-            let state = pyo3::ffi::PyGILState_Ensure();
-            let answer = Python::attach(look);
-            pyo3::ffi::PyGILState_Release(state);
-            answer
-        }
 }

@@ -11,7 +11,7 @@ use libc::{clockid_t, epoll_event, sem_t, timespec, timeval};
 use parking_lot::Mutex;
 
 use super::polls::{self, Rest};
-use super::{CLOCKS, UNNOTICED, is_own_thread, is_timed, lost_by, outside, tell, ticket};
+use super::{CLOCKS, UNNOTICED, is_own_thread, is_timed, lost_by, outside, tell, threads, ticket};
 
 /// A clock that stands still would otherwise have a short wait spin.
 const LEAST: Duration = Duration::from_millis(2);
@@ -22,6 +22,8 @@ pub(super) fn stand_in(name: &str) -> Option<*const ()> {
         "sem_timedwait" => sem_timedwait as _,
         "sem_clockwait" => sem_clockwait as _,
         "epoll_wait" => epoll_wait as _,
+        "alarm" => alarm as _,
+        "setitimer" => setitimer as _,
         _ => return None,
     })
 }
@@ -52,6 +54,7 @@ impl Wait {
         let is_put_off = lost > 1e-6 && is_put_off();
         if is_put_off {
             outside::note_put_off(lost - self.put_off);
+            threads::catch_up(true);
             self.put_off = lost;
         }
         self.rest.iter().for_each(Rest::tick);
@@ -91,6 +94,7 @@ fn wait(on: On, length: Option<Duration>, mut call: impl FnMut(Option<Duration>)
         tell(FromTracer::Blocks(ticket));
     }
     outside::note_work(true);
+    threads::catch_up(false);
     let began = Instant::now();
     let rest = if on == On::Lock { polls::rest_after_poll } else { polls::rest_of_event_loop };
     let mut timed = length.map(|length| Wait::begin(ticket, length, rest(ticket)));
@@ -98,17 +102,21 @@ fn wait(on: On, length: Option<Duration>, mut call: impl FnMut(Option<Duration>)
         let (outcome, error) = (call(timed.as_ref().map(Wait::next_part)), errno());
         let has_timed_out =
             if on == On::Lock { outcome < 0 && error == libc::ETIMEDOUT } else { outcome == 0 };
-        let is_patient = timed.as_ref().and_then(|it| it.rest.as_ref()).is_some_and(|it| !it.is_timeout);
+        let ends_a_poll = timed.as_ref().and_then(|it| it.rest.as_ref()).map(|it| it.is_timeout);
         // An event loop looks at the clock for itself.
-        let is_put_off = || on == On::Lock && (is_own_thread() && !is_patient || polls::is_no_heartbeat());
+        let is_put_off =
+            || on == On::Lock && ends_a_poll.unwrap_or_else(|| is_own_thread() || threads::is_in_timeout());
         if !has_timed_out || !timed.as_mut().is_some_and(|it| it.goes_on(is_put_off)) {
             break (outcome, error, has_timed_out);
         }
     };
     // Its caller may go on to work out how much of its timeout is left.
-    if timed.is_some_and(|it| lost_by(ticket) - it.lost_before > UNNOTICED) {
-        CLOCKS.lock().entry(ticket).and_modify(|clock| clock.is_shown = true);
+    let has_lost_time = timed.is_some_and(|it| lost_by(ticket) - it.lost_before > UNNOTICED);
+    if has_lost_time {
+        CLOCKS.lock().entry(ticket).and_modify(|clock| clock.shown.is_shown = true);
     }
+    let was_timeout = || has_lost_time && !has_timed_out && !is_own_thread() && threads::is_in_timeout();
+    threads::catch_up(on == On::Lock && (length.is_none() || was_timeout()));
     outside::note_work(on != On::Lock);
     if is_told && !has_timed_out {
         note_sleep(ticket, began.elapsed(), began.elapsed());
@@ -184,10 +192,36 @@ unsafe extern "C" fn epoll_wait(
     })
 }
 
+static HELD_SINCE: Mutex<Option<Instant>> = Mutex::new(None);
+
+/// An alarm that is set during a pause is held too.
+fn set_alarm<T>(call: impl FnOnce() -> T) -> T {
+    if !super::is_armed() || HELD_SINCE.lock().is_none() {
+        return call();
+    }
+    hold_alarm(false);
+    let outcome = call();
+    hold_alarm(true);
+    outcome
+}
+
+extern "C" fn alarm(seconds: libc::c_uint) -> libc::c_uint {
+    // SAFETY: it takes a number.
+    set_alarm(|| unsafe { libc::alarm(seconds) })
+}
+
+unsafe extern "C" fn setitimer(
+    which: c_int,
+    new: *const libc::itimerval,
+    old: *mut libc::itimerval,
+) -> c_int {
+    // SAFETY: they are the caller's arguments.
+    set_alarm(|| unsafe { libc::syscall(libc::SYS_setitimer, which, new, old) as c_int })
+}
+
 /// Stops or restarts a `signal.alarm`. It is moved far off and not removed, so the task can still cancel or replace it.
 pub(super) fn hold_alarm(is_held: bool) {
     const FAR: Duration = Duration::from_secs(1 << 30);
-    static HELD_SINCE: Mutex<Option<Instant>> = Mutex::new(None);
     let mut since = HELD_SINCE.lock();
     if since.is_some() == is_held {
         return;

@@ -1,0 +1,146 @@
+"""A task's other threads go on through a pause, unless they wait for the task or for a ref."""
+
+import asyncio
+import itertools
+import queue
+import sched
+import select
+import signal
+import threading
+import time
+from concurrent.futures import Future, ThreadPoolExecutor, as_completed
+
+from debugging import result
+
+import hopstep
+from support import PATIENCE, eventually, stop_in
+from traces import lines, note, until
+
+
+@hopstep.remote(num_cpus=0)
+def child():
+    pass
+
+
+def numbered(renew, done):
+    for _ in itertools.count():
+        renew()
+        if done.wait(0.05):
+            break
+
+
+def by_a_sentinel(renew, done):
+    for _ in iter(lambda: done.wait(0.05), True):
+        renew()
+
+
+def that_can_fail(renew, done):
+    due = time.monotonic()
+    while not done.wait(0.02):
+        if time.monotonic() >= due:
+            due += 0.05
+            if renew():
+                break
+
+
+def scheduled(renew, done):
+    def tick():
+        renew()
+        if not done.is_set():
+            scheduler.enter(0.05, 0, tick)
+
+    scheduler = sched.scheduler()
+    tick()
+    scheduler.run()
+
+
+def through_a_task(renew, done):
+    other = hopstep.remote(num_cpus=0)(lambda: None)
+    that_can_fail(lambda: other.remote().future().result() or renew(), done)
+
+
+async def beats(renew, done):
+    while not done.is_set():
+        renew()
+        await asyncio.sleep(0.05)
+
+
+def in_its_own_event_loop(renew, done):
+    asyncio.run(beats(renew, done))
+
+
+def test_a_heartbeat_of_any_shape_goes_on_through_a_pause(s, tmp_path):
+    shapes = [numbered, by_a_sentinel, that_can_fail, scheduled, through_a_task]
+    paths = {it: tmp_path / it.__name__ for it in [*shapes, in_its_own_event_loop]}
+
+    @hopstep.remote
+    def holds_leases():
+        done = threading.Event()
+        with ThreadPoolExecutor(len(paths)) as pool:
+            for heartbeat, path in paths.items():
+                pool.submit(heartbeat, lambda path=path: note(path), done)
+            hopstep.get(child.remote())
+            done.set()
+
+    ref, stop = stop_in(s, "child", holds_leases)
+    for path, before in [(path, len(lines(path))) for path in paths.values()]:
+        assert until(lambda path=path, before=before: len(lines(path)) > before + 10, 20), path.name
+    stop.resume()
+    result(ref)
+
+
+def test_a_threads_timeout_on_what_the_task_will_do_outlasts_a_pause(s, gate, log):
+    @hopstep.remote
+    def feeds():
+        box, done, futures = queue.Queue(), threading.Event(), [Future(), Future()]
+
+        def in_the_pause(wait):
+            until(gate.exists)
+            note(log)
+            return wait()
+
+        waits = [
+            lambda: all([box.get(timeout=2) for _ in range(2)]),
+            lambda: done.wait(2),
+            lambda: time.sleep(2) or done.is_set(),
+            lambda: len([*as_completed(futures, 2)]) == 2,
+        ]
+        with ThreadPoolExecutor(len(waits)) as pool:
+            waited = pool.map(in_the_pause, waits)
+            hopstep.get(child.remote())
+            done.set()
+            for future in futures:
+                box.put(True)
+                future.set_result(None)
+                time.sleep(0.05)
+            return [*waited]
+
+    ref, stop = stop_in(s, "child", feeds)
+    gate.touch()
+    eventually(lambda: len(lines(log)) == 4, PATIENCE)
+    time.sleep(2.5)
+    stop.resume()
+    assert result(ref) == [True] * 4
+
+
+def test_an_alarm_that_is_set_in_a_pause_outlasts_it(s, gate, log):
+    @hopstep.remote
+    def waits():
+        box = queue.SimpleQueue()
+        child.remote().future().add_done_callback(lambda _: box.put(True))
+        while not gate.exists():
+            select.select([], [], [], 0.02)
+        signal.signal(signal.SIGALRM, lambda *_: box.put(False))
+        signal.alarm(2)
+        note(log)
+        try:
+            return box.get()
+        finally:
+            signal.alarm(0)
+
+    ref, stop = stop_in(s, "child", waits)
+    gate.touch()
+    eventually(log.exists, PATIENCE)
+    time.sleep(2.5)
+    stop.resume()
+    assert result(ref)
