@@ -100,7 +100,7 @@ def test_a_threads_timeout_on_what_the_task_will_do_outlasts_a_pause(s, gate, lo
             return wait()
 
         waits = [
-            lambda: all([box.get(timeout=2) for _ in range(2)]),
+            lambda: [box.get(timeout=2) for _ in range(2)] == [True, True],
             lambda: done.wait(2),
             lambda: time.sleep(2) or done.is_set(),
             lambda: len([*as_completed(futures, 2)]) == 2,

@@ -64,7 +64,7 @@ def tagged(value: Any, tag: Tag | None, per_second: float) -> Any:
     """A second later it would be `per_second` more."""
     if (kind := _KINDS.get(type(value))) is None or tag is None or not per_second:
         return value
-    reading = type(value).__new__(kind, value)
+    reading = value.__new__(kind, value)
     reading._tag, reading._per_second = tag, per_second
     return reading
 
