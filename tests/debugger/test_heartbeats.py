@@ -56,7 +56,7 @@ def scheduled(renew, done):
 
 def through_a_task(renew, done):
     other = hopstep.remote(num_cpus=0)(lambda: None)
-    that_can_fail(lambda: other.remote().future().result() or renew(), done)
+    that_can_fail(lambda: hopstep.get(other.remote()) or renew(), done)
 
 
 async def beats(renew, done):

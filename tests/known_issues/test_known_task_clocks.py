@@ -58,6 +58,22 @@ def a_heartbeat_in_the_awaiting_loop(up):
     return all(b - a < TIMEOUT for a, b in itertools.pairwise([*beats, time.time()]))
 
 
+def a_heartbeat_through_a_future(up):
+    beats, done = [time.time()], threading.Event()
+    renew = hopstep.remote(num_cpus=0)(lambda: time.sleep(0.2))
+
+    def heartbeat():
+        while not done.is_set():
+            renew.remote().future().result()
+            beats.append(time.time())
+
+    with ThreadPoolExecutor() as pool:
+        pool.submit(heartbeat)
+        hopstep.get(child.remote(up))
+        done.set()
+    return all(b - a < TIMEOUT for a, b in itertools.pairwise([*beats, time.time()]))
+
+
 def a_while_that_counts(up):
     child.remote(up)
     turns = 0
@@ -155,6 +171,11 @@ def test_a_reading_can_be_serialised_after_a_pause(cluster, tmp_path):
 @known("all the timers of a loop that awaits a ref go by the task's clock")
 def test_a_heartbeat_in_the_awaiting_loop_goes_on_through_a_pause(cluster, tmp_path):
     expect_true_after_a_pause(tmp_path, a_heartbeat_in_the_awaiting_loop)
+
+
+@known("a task's futures are answered by its clock, whichever thread has made them")
+def test_a_heartbeat_that_waits_for_futures_goes_on_through_a_pause(cluster, tmp_path):
+    expect_true_after_a_pause(tmp_path, a_heartbeat_through_a_future)
 
 
 @known("only some shapes of loop are taken for polls")
