@@ -49,29 +49,6 @@ def test_a_set_up_that_the_client_has_run_appends_only_once(run):
     expect(run(module, script).stdout, "head\n")
 
 
-@known("a seek is taken to be meant, though the worker's import may have noted the place")
-def test_a_task_that_seeks_to_where_its_import_left_off_leaves_the_clients_rows(run):
-    module = """
-open(PATH, 'a').close()
-OUT = open(PATH, 'r+b', 0)
-def add(row): OUT.seek(OUT.tell()), OUT.write(row)
-"""
-    script = "m.add(b'a')\ncall(lambda: m.add(b'b'))\nprint('a' in open(m.PATH).read())"
-    expect(run(module, script).stdout, "True\n")
-
-
-@known("once tasks have changed a module's data, a handler's statements may be saving that")
-def test_an_exit_handlers_statement_leaves_the_clients_rows(run):
-    module = """
-CALLS = []
-def db(): return sqlite3.connect(PATH, isolation_level=None)
-db().execute('create table if not exists t (a)')
-atexit.register(lambda: db().execute('delete from t'))
-"""
-    script = "call(lambda: m.CALLS.append(1), lambda: m.db().execute('insert into t values (1)'))\n"
-    expect(run(module, script + "print(*m.db().execute('select a from t'))").stdout, "(1,)\n")
-
-
 @known("a record whose filter cannot run in the worker is printed")
 def test_a_record_is_not_printed_past_a_filter_that_has_no_pickle(run):
     script = "m.logging.basicConfig(filename=m.PATH)\n"
@@ -85,24 +62,6 @@ def test_a_log_file_gets_a_record_that_a_filter_with_no_pickle_would_pass(run):
     script += "m.logging.root.addFilter(lambda it, lock=m.threading.Lock(): True)\n"
     script += "call(lambda: m.logging.error('a'))\nprint(*open(m.PATH), end='')"
     expect(run("", script).stdout, "ERROR:root:a\n")
-
-
-@known("only the file that a connection opens first decides whether it is checked")
-def test_an_import_leaves_the_rows_of_a_database_that_it_attaches(run):
-    module = "db = sqlite3.connect('', isolation_level=None)\ndb.execute('attach ? as a', [PATH])\n"
-    module += "db.executescript('create table if not exists a.t (k); delete from a.t')"
-    script = "m.db.execute('insert into t values (1)')\ncall(lambda: m.PATH)\n"
-    expect(run(module, script + "print(*m.db.execute('select k from t'))").stdout, "(1,)\n")
-
-
-@known('a handler that opens a file with "r+" is taken to have read it')
-def test_a_shelf_that_writes_back_leaves_the_clients_change(run):
-    module = (
-        "import dbm.dumb, shelve\ndef book(): return shelve.Shelf(dbm.dumb.open(PATH), 4, True)\n"
-    )
-    module += "IT = book()\nIT.setdefault('a', 0)"
-    script = "call(lambda: m.PATH, lambda: (m.IT.update(a=1), m.IT.close()))\nprint(m.book()['a'])"
-    expect(run(module, script).stdout, "1\n")
 
 
 @known("a copy that a task has changed is finalised, and only files are spared")

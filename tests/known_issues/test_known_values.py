@@ -35,17 +35,17 @@ def test_a_ref_that_a_native_object_hides_is_freed(make_cluster, write_script):
     run_script(script, str(cluster.pid("n0")), cluster=cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="only Python's own calls are seen")
-def test_an_imports_native_code_leaves_the_clients_rows(run, write_script):
-    module = (
-        "import ctypes\nPATH = __file__ + '.csv'\nctypes.CDLL(None).creat(PATH.encode(), 0o666)"
-    )
+@pytest.mark.xfail(strict=True, reason="only a file that shrinks during an import is noticed")
+def test_a_set_ups_native_code_leaves_the_clients_rows(run, write_script):
+    module = "import ctypes, functools\nPATH = __file__ + '.csv'\n@functools.cache\n"
+    module += "def begin(): ctypes.CDLL(None).creat(PATH.encode(), 0o666)"
     write_script(module, "report.py")
     run("""
         import pathlib, hopstep, report
 
+        report.begin()
         pathlib.Path(report.PATH).write_text("row")
-        hopstep.wait([hopstep.remote(lambda: report.PATH).remote()])
+        hopstep.wait([hopstep.remote(lambda: report.begin()).remote()])
         assert pathlib.Path(report.PATH).read_text() == "row"
     """)
 

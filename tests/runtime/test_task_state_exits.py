@@ -84,6 +84,56 @@ def test_a_workers_end_leaves_the_clients_table(end):
     assert end(TABLE, add, look) == "(1,)"
 
 
+COUNTS = """
+def db(): return sqlite3.connect(PATH)
+def rows(): return dict(db().execute('select * from t order by k'))
+def run(*args):
+    with db() as it: it.execute(*args)
+run('create table if not exists t (k primary key, n)')
+run("insert or ignore into t values ('a', 0), ('b', 0), ('c', 0)")
+ROWS, CALLS = rows(), []
+def f(): CALLS.append(1), {}
+@atexit.register
+def save():
+    with db() as it:
+        if CALLS: {}
+"""
+CHANGES = "m.db().executescript('''update t set n = 5 where k = 'a'; delete from t where k = 'c';"
+CHANGES += " insert into t values ('d', 1)''')"
+SAVE = "it.executemany('{} into t values (?, ?) {}', ROWS.items())"
+UPSERT = "on conflict do update set n = excluded.n"
+EMPTY = "it.execute('delete from t'), "
+# What a task does, what the handler does, and the rows that are then not as the client left them.
+HANDLERS = {
+    "replaces": ("ROWS.update(b=2)", SAVE.format("insert or replace", ""), {"b": 2}),
+    "upserts": ("ROWS.pop('c'), ROWS.update(e=2)", SAVE.format("insert", UPSERT), {"e": 2}),
+    "updates": ("", "it.execute(\"update t set n = 0 where k = 'a'\")", {}),
+    "saves it whole": ("ROWS.update(b=2, d=1)", EMPTY + SAVE.format("insert", ""), {"b": 2}),
+    "has a new value": ("ROWS.update(a=7)", SAVE.format("replace", ""), {"a": 7}),
+    "subtracts": ("", "it.execute(\"update t set n = n - 5 where k = 'a'\")", {"a": 0}),
+    "acknowledges": ("", "it.execute(\"delete from t where k = 'd'\")", {"d": None}),
+    "reads again": ("", "rows(), it.execute(\"update t set n = 0 where k = 'a'\")", {"a": 0}),
+    "undoes its task's": (
+        "run(\"update t set n = 9 where k = 'b'\")",
+        "it.execute(\"update t set n = 0 where k = 'b'\")",
+        {},
+    ),
+}
+
+
+@pytest.mark.parametrize("name", HANDLERS)
+def test_a_handler_saves_its_tasks_rows_and_puts_no_old_one_back(end, name):
+    task, handler, saved = HANDLERS[name]
+    rows = {k: it for k, it in ({"a": 5, "b": 0, "d": 1} | saved).items() if it is not None}
+    assert end(COUNTS.format(task, handler), CHANGES, "m.rows()") == str(rows)
+
+
+def test_a_shelf_writes_back_only_what_tasks_have_changed(end):
+    module = "import dbm.dumb\ndef book(): return shelve.Shelf(dbm.dumb.open(PATH), 4, True)\n"
+    module += "IT = book()\nIT.setdefault('a', 0), IT.setdefault('b', [0])\ndef f(): IT['b'][0] = 2"
+    assert end(module, "m.IT['a'] = 1; m.IT.close()", "dict(m.book())") == "{'a': 1, 'b': [2]}"
+
+
 ADDS = "def f(): ROWS['task'] = 2\n"
 
 
@@ -110,9 +160,9 @@ def test_a_handler_with_nothing_to_save_gains_nothing_by_reading_the_file(end):
     ["import array\nN = array.array('b')\ndef f(): N.append(1)", "def f(): db()"],
     ids=["native object", "connection"],
 )
-def test_a_handlers_statement_runs_if_tasks_may_have_left_it_work(end, more):
+def test_it_does_so_though_tasks_may_have_left_the_handler_work(end, more):
     add, look = "m.db().execute('insert into t values (1)')", "*m.db().execute('select a from t')"
-    assert end(TABLE + more, add, look) == ""
+    assert end(TABLE + more, add, look) == "(1,)"
 
 
 LOCKED = """

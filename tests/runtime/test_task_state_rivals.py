@@ -59,7 +59,20 @@ def test_set_ups_that_write_a_file_whole_replace_it(run, write):
     ["ctypes.CDLL(None).creat(PATH.encode(), 0o666)", "os.system(f'cd {HERE}; : > ro$()ws')"],
     ids=["native", "subprocess"],
 )
-def test_an_import_that_empties_the_clients_file_unseen_raises(run, statement):
+def test_an_import_that_empties_the_clients_file_unseen_raises(run, statement, tmp_path):
     script = "import m\nwith open(m.PATH, 'a') as it: it.write('row')\ntry: call(lambda: m.PATH)\n"
     script += "except hopstep.exceptions.StateError as error: print(error)"
     assert "rows has lost rows of the client's" in run(script, "", {"m": HEAD + statement})
+    assert [it.read_text() for it in tmp_path.glob("*rows*")] == ["row", "row"]
+
+
+@pytest.mark.parametrize(
+    ("mode", "place", "left"),
+    [("'r+b', 0", "OUT.tell()", "a"), ("'r+b', 0", "0", "b"), ("'r+b'", "0", "b")],
+)
+def test_a_task_overwrites_rows_only_at_a_place_of_its_choice(run, mode, place, left):
+    module = f"open(PATH, 'a').close()\nOUT = open(PATH, {mode})\n"
+    module += f"def add(row): OUT.seek({place}), OUT.write(row), OUT.flush()"
+    script = "import m\nm.add(b'a')\ntry: call(m.add, b'b')\n"
+    script += "except hopstep.exceptions.StateError: pass\nprint(open(m.PATH).read())"
+    assert run(script, "", {"m": HEAD + module}) == f"{left}\n"

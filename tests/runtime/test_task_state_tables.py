@@ -125,3 +125,31 @@ def test_a_statement_is_known_to_be_harmless(text):
 )
 def test_any_other_statement_is_not(text):
     assert list(statements.doubtful(text))
+
+
+ATTACHES = """
+import sqlite3
+db = sqlite3.connect({}, isolation_level=None)
+db.execute('attach ? as far', [PATH]), db.execute("attach ':memory:' as own")
+db.execute('attach ? as mine', [f'{{PATH}}{{os.getpid()}}'])
+for it in 'far.t', 'own.u', 'mine.v': db.execute(f'create table if not exists {{it}} (k)')
+db.execute({!r})
+"""
+
+
+@pytest.mark.parametrize("main", ["''", "PATH + '.main'"])
+@pytest.mark.parametrize(
+    ("statement", "outcome"),
+    [
+        ("delete from far.t", "StateError"),
+        ("update t set k = 0", "StateError"),
+        ("delete from far.t where k < 0", "ran"),
+        ("insert into u select * from far.t", "ran"),
+        ("insert into mine.v values (1)", "ran"),
+    ],
+)
+def test_an_import_leaves_the_rows_of_a_database_that_it_attaches(run, main, statement, outcome):
+    script = "m.db.execute('insert into t values (7)')\n"
+    script += "print(tried(lambda: m.PATH and None), *m.db.execute('select k from t'))"
+    module = HEAD + ATTACHES.format(main, statement)
+    assert run(TRIED + script, "", {"m": module}) == f"{outcome} (7,)\n"

@@ -2,6 +2,11 @@
 //!
 //! The hooks are native, so they add no frame to a traceback, and a launch that follows no write runs no Python.
 
+mod old_rows;
+mod shelves;
+mod sqlite;
+mod unseen;
+
 use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::path::PathBuf;
@@ -10,6 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
+pub use old_rows::OldRows;
 use parking_lot::Mutex;
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;
@@ -17,6 +23,9 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyDict, PyInt, PyTuple};
 use pyo3::{ffi, intern};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
+pub use shelves::guard_shelves;
+pub use sqlite::database_of;
+pub use unseen::BeforeImport;
 
 use crate::bundle::{self, stray_writes};
 use crate::errors::StateError;

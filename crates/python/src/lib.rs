@@ -107,7 +107,10 @@ mod _core {
         bundle::{Installed, has_moved_since_init, installed_bundle, watch_imports},
         client::{Connection, disown, init, is_initialized, shutdown},
         definitions::note_definition,
-        files::{move_file, open, program_id, settle_files_soon, watch_files},
+        files::{
+            BeforeImport, OldRows, database_of, guard_shelves, move_file, open, program_id,
+            settle_files_soon, watch_files,
+        },
         function::{_function, _with_options, RemoteFunction, WithOptions, remote},
         launch::{Job, job, submit},
         main,

@@ -5,6 +5,7 @@ If they have not, all that it could save is an old copy of what the client has.
 
 import atexit
 import contextlib
+import functools
 import gc
 import sys
 from collections.abc import Iterator
@@ -52,12 +53,13 @@ def importing(name: str, is_outermost: bool) -> Iterator[None]:
     _imported.append(name)
     if is_outermost and _handlers is not None:
         _handlers += atexit._ncallbacks() - before
-        if _digests or _may_save():
+        if _digests or may_save():
             _digests.update({it: _digest(it) for it in _imported if it not in _digests})
             versions.note_contents()
 
 
-def _may_save() -> bool:
+@functools.cache
+def may_save() -> bool:
     """This only spares most programs the digests, without which anything may be new."""
     bundle, words = _core.installed_bundle(), ("atexit", "__del__", "finalize", "shelve", "dbm")
     return bool(bundle and any(bundle.mentions(it, True) for it in words))

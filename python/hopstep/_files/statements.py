@@ -67,5 +67,9 @@ def only_adds(statement: str) -> bool:
     return bool(_ADDITION.match(statement))
 
 
+def table_of(text: str) -> str:
+    return next((found[1] for it in _split(text) if (found := _TARGET.search(it))), "")
+
+
 def summary(statement: str) -> str:
     return target[0] if (target := _TARGET.match(statement)) else statement[:40]

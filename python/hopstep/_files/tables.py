@@ -6,13 +6,15 @@ Each statement is judged as it reaches a driver, so it may be computed, or an OR
 import contextlib
 import functools
 import os
+import re
 import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from hopstep._files import leaving, statements, versions, worker
+from hopstep import _core
+from hopstep._files import leaving, news, statements, versions, worker
 from hopstep._files.rehearsal import Rehearsal
 from hopstep._process import _variables
 from hopstep.exceptions import StateError
@@ -24,16 +26,18 @@ _DRIVERS = {
     "pymysql": ("pymysql.cursors", "Cursor", "execute"),
     "sqlalchemy": ("sqlalchemy", "Connection", "_exec_single_context _exec_insertmany_context"),
 }
-LIBRARIES = frozenset({"sqlite3", *(module for module, _, _ in _DRIVERS.values())})
+LIBRARIES = frozenset({"shelve", "sqlite3", *(module for module, _, _ in _DRIVERS.values())})
 
 _MOST_REMEMBERED = 1024
+_MOST_GUARDED = 16
 
 _wrapped: set[str] = set()
 _used_by_tasks: set[str] = set()
 # Whether the client has run a set-up that tasks may run again.
 _has_set_ups = False
 # SQLite's connections that are traced only during imports and the exit, as that slows each row.
-_traced = weakref.WeakKeyDictionary[Any, Callable[[str], None]]()
+_traced = weakref.WeakKeyDictionary[Any, "_Tracer"]()
+_old_rows: dict[str, _core.OldRows] = {}
 _this_thread = threading.local()
 
 
@@ -63,17 +67,15 @@ def importing() -> Iterator[None]:
         trace_all(is_on=_has_set_ups or leaving.is_exiting)
         for it in vars(_this_thread).pop("rehearsals", ()):
             it.close()
+        for rows in list(_old_rows.values()):
+            rows.remember()
 
 
 def trace_all(is_on: bool = True) -> None:
     for it in LIBRARIES & sys.modules.keys():
         wrap(it)
-    for connection, callback in list(_traced.items()):
-        # It may be closed, or another thread's.
-        with contextlib.suppress(connection.Error):
-            sys.modules["_sqlite3"].Connection.set_trace_callback(
-                connection, callback if is_on else None
-            )
+    for tracer in list(_traced.values()):
+        tracer.switch(is_on)
 
 
 def wrap(name: str) -> None:
@@ -83,6 +85,8 @@ def wrap(name: str) -> None:
     # Its import may have failed or be under way, and another version may have other names.
     with contextlib.suppress(AttributeError, KeyError):
         module = sys.modules[name]
+        if name == "shelve":
+            _core.guard_shelves(module)
         if name == "sqlite3":
             vars(module)["connect"] = module.dbapi2.connect = _tracing(module)
         for _, kind, methods in [it for it in _DRIVERS.values() if it[0] == name]:
@@ -181,27 +185,71 @@ def _tracing(sqlite3: Any) -> Callable[..., Any]:
         is_tasks = not (leaving.is_exiting or worker.is_importing())
         if is_tasks and len(_used_by_tasks) < _MOST_REMEMBERED:
             _used_by_tasks.add(os.path.realpath(path))
-        is_shared = _is_watching() and (
-            worker.is_clients(path) or versions.is_recent(os.path.realpath(path))
-        )
-        if len(args) > 4 or not is_shared:
+        path, is_shared = os.path.realpath(path), _is_watching() and _is_shared(path)
+        may_save = not leaving.is_exiting and news.may_save() and os.path.isfile(path)
+        if may_save and len(_old_rows) < _MOST_GUARDED:
+            _old_rows.setdefault(path, _core.OldRows(path))
+        if (rows := _old_rows.get(path)) and is_tasks:
+            rows.remember()
+        if len(args) > 4 or not (is_shared or rows or (_is_watching() and _may_attach())):
             return connect(database, *args, **keywords)
         if keywords.get("factory", sqlite3.Connection) is sqlite3.Connection:
             keywords["factory"] = referable
         connection = connect(database, *args, **keywords)
-        _traced[connection] = functools.partial(
-            _trace, weakref.ref(connection), Rehearsal(os.path.realpath(path))
-        )
-        sqlite3.Connection.set_trace_callback(connection, _traced[connection])
+        _traced[connection] = _Tracer(connection, Rehearsal(path) if is_shared else None, rows)
+        _traced[connection].switch(_is_watching())
         return connection
 
     return traced
 
 
-def _trace(connection: Any, rehearsal: Rehearsal, statement: str) -> None:
+def _is_shared(path: str) -> bool:
+    return worker.is_clients(path) or versions.is_recent(os.path.realpath(path))
+
+
+@functools.cache
+def _may_attach() -> bool:
+    return bool((bundle := _core.installed_bundle()) and bundle.mentions("ATTACH", True))
+
+
+class _Tracer:
     """It cannot raise, so the import or the task does as it ends."""
-    rehearsal.follow(statement, connection().in_transaction)
-    if worker.is_importing():
-        vars(_this_thread).setdefault("rehearsals", set()).add(rehearsal)
-    if _judge(statement, rehearsal):
-        connection().interrupt()
+
+    def __init__(self, connection: Any, main: Rehearsal | None, rows: _core.OldRows | None) -> None:
+        self._connection, self._main, self._rows = weakref.ref(connection), main, rows
+        # By path, once it has attached any. `None` for one that is this worker's own.
+        self._attached: dict[str, Rehearsal | None] | None = None
+
+    def switch(self, is_on: bool) -> None:
+        sqlite3, is_on = sys.modules["_sqlite3"], is_on and bool(self._main or _may_attach())
+        # It may be gone, closed, or another thread's.
+        with contextlib.suppress(sqlite3.Error, TypeError):
+            sqlite3.Connection.set_trace_callback(self._connection(), self if is_on else self._rows)
+            if self._rows and leaving.is_exiting:
+                self._rows.guard(self._connection())
+
+    def __call__(self, statement: str) -> None:
+        connection: Any = self._connection()
+        if self._rows and not worker.is_importing():
+            self._rows(statement)
+        rehearsal, statement = self._of_table(statement)
+        if rehearsal:
+            rehearsal.follow(statement, connection.in_transaction)
+            if worker.is_importing():
+                vars(_this_thread).setdefault("rehearsals", set()).add(rehearsal)
+            if _judge(statement, rehearsal):
+                connection.interrupt()
+
+    def _of_table(self, text: str) -> tuple[Rehearsal | None, str]:
+        if named := re.match(r"(?i)\s*attach\b[^']*'([^']*)", text):
+            self._attached = self._attached or {}
+            worker.note_if_new(named[1])
+            if not (leaving.is_exiting or worker.is_importing()):
+                _used_by_tasks.add(os.path.realpath(named[1]))
+        table = self._attached is not None and statements.table_of(text)
+        name, path = (table and _core.database_of(self._connection(), table)) or ("main", "")
+        if name == "main" or self._attached is None:
+            return self._main, text
+        if path not in self._attached:
+            self._attached[path] = Rehearsal(os.path.realpath(path)) if _is_shared(path) else None
+        return self._attached[path], re.sub(rf'(?i)"?\b{re.escape(name)}"?\.', "", text, count=1)

@@ -15,6 +15,7 @@ from hopstep.exceptions import StateError
 
 def guard(raw: io.FileIO, error: StateError) -> None:
     vars(raw)["write"] = functools.partial(_write, weakref.ref(raw), str(error))
+    vars(raw)["tell"] = functools.partial(_tell, weakref.ref(raw))
     vars(raw)["seek"] = functools.partial(_seek, weakref.ref(raw))
 
 
@@ -28,10 +29,17 @@ def _write(raw: Any, problem: str, data: Any, /) -> int:
     return io.FileIO.write(raw(), data)
 
 
+def _tell(raw: Any) -> int:
+    place = io.FileIO.tell(raw())
+    vars(raw())["_told"] = None if _is_importing() else place
+    return place
+
+
 def _seek(raw: Any, offset: int, whence: int = os.SEEK_SET, /) -> int:
     is_stale = leaving.is_anothers(os.path.realpath(f"/proc/self/fd/{raw().fileno()}"))
-    # Each flush seeks to where it is.
-    if (offset, whence) != (0, os.SEEK_CUR) and not (_is_importing() or is_stale):
-        for name in "write", "seek":
+    # Each flush seeks to where it is. A place that `tell` gave is this process's, and no choice.
+    stays = (offset, whence) in ((0, os.SEEK_CUR), (vars(raw()).get("_told"), os.SEEK_SET))
+    if not stays and not (_is_importing() or is_stale):
+        for name in "write", "seek", "tell":
             vars(raw()).pop(name, None)
     return io.FileIO.seek(raw(), offset, whence)

@@ -454,28 +454,17 @@ def _open_stand_ins() -> list[_StandIn]:
 def importing(name: str) -> Iterator[None]:
     is_outermost = not is_importing()
     _this_thread.is_importing = True
+    is_checked = is_outermost and _written.host == os.uname().nodename
+    before = _core.BeforeImport(_written.natively_made if is_checked else ())
     try:
-        with news.importing(name, is_outermost), _standing_in(name), _checking_sizes(name):
+        with news.importing(name, is_outermost), _standing_in(name):
             yield
     finally:
         _this_thread.is_importing = not is_outermost
+        before.check(name)
         # A library may have turned it into an error of its own, or the module have caught it.
         if refusal := vars(_this_thread).pop("refusal", None):
             raise refusal
-
-
-@contextlib.contextmanager
-def _checking_sizes(name: str) -> Iterator[None]:
-    """Native code and subprocesses cannot be stopped, but the loss need not be silent."""
-    is_near = _written.host == os.uname().nodename
-    before = {it: versions.stamp(it) for it in _written.natively_made if is_near}
-    yield
-    for path, old in before.items():
-        if old and (new := versions.stamp(path)) and new[2] == old[2] and new[1] < old[1]:
-            raise StateError(
-                f"{path} has lost rows of the client's while a worker imported {name}, as each "
-                "worker does. Make that file in a function which only the client calls"
-            )
 
 
 def is_importing() -> bool:
