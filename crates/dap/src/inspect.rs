@@ -170,7 +170,10 @@ impl Inspector {
             variables.iter().zip(values(&self.session, key, frame, &variables)).zip(range.clone())
         {
             let (expression, path) = match &handle.value {
-                Some(parent) => (parent.expression.clone(), [&parent.path[..], &[index]].concat()),
+                Some(parent) => (
+                    parent.expression.clone(),
+                    [&parent.path[..], &[(index, variable.name.clone())]].concat(),
+                ),
                 None => (variable.name.clone().into(), Vec::new()),
             };
             let mut row =

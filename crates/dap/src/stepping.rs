@@ -84,12 +84,12 @@ impl Adapter {
                 way.with_context(|| format!("there is no target {id}"))?.1
             }
         };
-        self.begin_step(&stop, motion)?;
+        self.begin_step(&stop, 0, motion)?;
         Ok(Value::Null)
     }
 
-    fn begin_step(&self, from: &Arc<Stop>, motion: Motion) -> Result<()> {
-        self.debuggee()?.step(from, motion);
+    fn begin_step(&self, from: &Arc<Stop>, frame: usize, motion: Motion) -> Result<()> {
+        self.debuggee()?.step(from, frame, motion)?;
         self.threads.lock().stepping(from);
         Ok(())
     }
@@ -108,7 +108,9 @@ impl Adapter {
         let Evaluate { expression, frame_id, .. } = request.arguments()?;
         let (name, rest) = expression.trim().split_once(' ').unwrap_or((expression.trim(), ""));
         let (inspector, rest) = (self.inspector()?, rest.trim());
-        let step = |motion| self.begin_step(&inspector.frame_or_newest(frame_id)?.stop, motion);
+        let step = |motion| {
+            inspector.frame_or_newest(frame_id).and_then(|it| self.begin_step(&it.stop, it.frame, motion))
+        };
         match name {
             ":into" => step(Motion::Into(into_target(rest)))?,
             ":follow" => step(Motion::Follow((!rest.is_empty()).then(|| rest.to_owned())))?,

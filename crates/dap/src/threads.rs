@@ -50,7 +50,7 @@ pub struct Handle {
 pub struct ValueAt {
     /// With the session's names as they were before it ran, as it runs again for each page.
     pub expression: Input,
-    pub path: Vec<u32>,
+    pub path: Vec<(u32, String)>,
     pub children: u32,
 }
 

@@ -6,9 +6,11 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use hopstep_client::{Embedded, Tool};
-use hopstep_session::{Error, JobId, Motion, Options, Pending, Session, Stop, StopKey, TaskId, Update};
+use hopstep_session::{
+    Error, JobId, Motion, Options, Pending, Session, Stop, StopKey, Target, TaskId, Update,
+};
 use parking_lot::Mutex;
 
 use crate::script::Process;
@@ -126,13 +128,21 @@ impl Debuggee {
     }
 
     /// Returns at once. The landing or the failure is a [`Happening`].
-    pub fn step(&self, from: &Stop, motion: Motion) {
+    /// `frame` is an index into the backtrace. A launching task is not paused, so from its frames the stop's own task moves.
+    pub fn step(&self, from: &Stop, frame: usize, motion: Motion) -> Result<()> {
+        let is_own = from.backtrace().get(frame).is_none_or(|it| it.hops == 0);
+        ensure!(
+            is_own || !matches!(motion, Motion::Follow(Some(_)) | Motion::Into(Target::Name(_))),
+            "the selected frame is of a task that is not paused: select one of the paused task, or pause that task"
+        );
         let may_run_out = in_script(&from.node)
             && matches!(
                 motion,
                 Motion::Next | Motion::Until(_) | Motion::Step | Motion::StepOrInto | Motion::Finish
             );
+        let motion = motion.in_frame(if is_own { frame as u32 } else { 0 });
         self.report_end(Some(from.key), may_run_out, self.session.step(from.key, motion, None));
+        Ok(())
     }
 
     /// Like a step.

@@ -2,24 +2,36 @@
 
 use crate::value::{Graph, Id, Kind, Object, Value};
 
+/// A date or a time: its text up to the zone, and that.
+pub fn moment(graph: &Graph, object: &Object) -> Option<(String, Option<Id>)> {
+    let args = graph.items(object.args, Kind::Tuple)?;
+    let Value::Bytes(bytes) = graph[*args.first()?] else { return None };
+    // The top bit of a datetime's month, and of a time's hour, is `fold`.
+    let date = |[high, low, month, day]: [u8; 4]| {
+        format!("{}, {}, {day}", u16::from_be_bytes([high, low]), month & 0x7f)
+    };
+    let time =
+        |[hour, minute, second, high, middle, low]: [u8; 6]| match u32::from_be_bytes([0, high, middle, low])
+        {
+            0 => format!("{}, {minute}, {second}", hour & 0x7f),
+            micros => format!("{}, {minute}, {second}, {micros}", hour & 0x7f),
+        };
+    let text = match maker_of(graph, object)? {
+        (b"datetime", b"date") => format!("date({}", date(*bytes.first_chunk()?)),
+        (b"datetime", b"time") => format!("time({}", time(*bytes.first_chunk()?)),
+        (b"datetime", b"datetime") => {
+            format!("datetime({}, {}", date(*bytes.first_chunk()?), time(*bytes.last_chunk()?))
+        }
+        _ => return None,
+    };
+    Some((text, args.get(1).copied()))
+}
+
 /// The whole text for such an object.
 pub fn shown(graph: &Graph, object: &Object) -> Option<String> {
     let args = graph.items(object.args, Kind::Tuple)?;
     let bytes = |id: &Id| if let Value::Bytes(bytes) = graph[*id] { Some(bytes) } else { None };
     Some(match maker_of(graph, object)? {
-        (b"datetime", b"date" | b"datetime") => {
-            let (&[high, low, month, day], time) = bytes(args.first()?)?.split_first_chunk()?;
-            // The month's top bit is `fold`.
-            let date = format!("{}, {}, {day}", u16::from_be_bytes([high, low]), month & 0x7f);
-            match time {
-                [hour, minute, second, ..] => format!("datetime({date}, {hour}, {minute}, {second})"),
-                _ => format!("date({date})"),
-            }
-        }
-        (b"datetime", b"time") => {
-            let [hour, minute, second] = bytes(args.first()?)?.first_chunk()?;
-            format!("time({}, {minute}, {second})", hour & 0x7f)
-        }
         (b"uuid", b"UUID") => {
             let number = match graph[*graph.items(object.state?, Kind::Dict)?.get(1)?] {
                 Value::Int(number) => number.cast_unsigned(),

@@ -124,6 +124,11 @@ impl<'a> Text<'a> {
         let args = graph.items(object.args, Kind::Tuple).unwrap_or_default();
         if let Some(shown) = library::shown(graph, object) {
             return self.put(&shown);
+        } else if let Some((start, zone)) = library::moment(graph, object) {
+            let zone = |text: &mut Self| {
+                zone.map_or(Some(()), |it| text.between(", tzinfo=", "", |text| text.value(it)))
+            };
+            return self.between(&start, ")", zone);
         }
         match (graph.global(object.maker), args) {
             (Some((module, _)), [id, ..])

@@ -241,7 +241,7 @@ impl Session {
         stop: StopKey,
         frame: usize,
         expression: Input,
-        path: &[u32],
+        path: &[(u32, String)],
         range: std::ops::Range<u32>,
     ) -> Pending<Scope> {
         self.inspect(stop, frame, Inspection::Children { expression, path: path.into(), range })

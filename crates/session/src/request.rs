@@ -82,7 +82,7 @@ pub enum Inspection {
     Pickle(Input),
     Children {
         expression: Input,
-        path: Vec<u32>,
+        path: Vec<(u32, String)>,
         range: Range<u32>,
     },
 }

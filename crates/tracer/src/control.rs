@@ -192,6 +192,7 @@ fn ask(py: Python<'_>, id: u64, ticket: Ticket, query: Query) -> PyResult<Option
         }
     };
     let Some((thread, view)) = find_frame(py, ticket, &frame)? else { return Ok(Some(Answer::Gone)) };
+    let view = view.on(thread);
     let answer = question.in_place(py, &view.scope(py)?).ok();
     if answer.is_none() {
         stop::run_on(thread, move |py| {

@@ -9,6 +9,7 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyString, PyTuple};
 use pyo3::{ffi, intern};
 
+use crate::inspect::home::Home;
 use crate::inspect::known::import;
 use crate::inspect::known::{is_builtin, is_export};
 use crate::{ThreadHandle, fast_locals};
@@ -105,6 +106,21 @@ impl<'py> Code<'py> {
     pub fn nested(&self) -> PyResult<Vec<Self>> {
         let constants = self.0.getattr(intern!(self.0.py(), "co_consts"))?.cast_into::<PyTuple>()?;
         Ok(constants.iter().filter(|constant| constant.get_type().is(self.0.get_type())).map(Self).collect())
+    }
+
+    fn has_variable(&self, name: &Bound<'py, PyAny>) -> PyResult<bool> {
+        let (py, has) = (name.py(), |group| self.0.getattr(group)?.contains(name));
+        Ok(has(intern!(py, "co_varnames"))?
+            || has(intern!(py, "co_cellvars"))?
+            || has(intern!(py, "co_freevars"))?)
+    }
+
+    /// From Python 3.12, a comprehension's variable is listed as its function's, which may use a global of that name.
+    fn loads_global(&self, name: &Bound<'py, PyAny>) -> PyResult<bool> {
+        let Ok(index) = self.0.getattr("co_names")?.cast::<PyTuple>()?.index(name) else { return Ok(false) };
+        let load: u8 = import(name.py(), "opcode")?.getattr("opmap")?.get_item("LOAD_GLOBAL")?.extract()?;
+        let bytecode: Vec<u8> = self.0.getattr("co_code")?.extract()?;
+        Ok(bytecode.chunks(2).any(|it| it[0] == load && usize::from(it[1] >> 1) == index % 128))
     }
 
     pub fn parameters(&self) -> PyResult<Parameters<'py>> {
@@ -273,7 +289,7 @@ impl<'py> Live<'py> {
     pub fn scope(&self) -> PyResult<Scope> {
         let locals = PyDict::new(self.0.py());
         self.copy_locals(&locals)?;
-        Ok(Scope { locals: locals.unbind(), globals: self.globals()?.unbind() })
+        Ok(Scope { code: Some(share(&self.code().0)), ..Scope::new(locals, self.globals()?) })
     }
 
     fn copy_locals(&self, into: &Bound<'py, PyDict>) -> PyResult<()> {
@@ -293,11 +309,26 @@ impl<'py> Live<'py> {
 pub(crate) struct Scope {
     pub locals: Py<PyDict>,
     pub globals: Py<PyDict>,
+    pub home: Home,
+    code: Option<Shared>,
 }
 
 impl Scope {
+    pub fn new(locals: Bound<'_, PyDict>, globals: Bound<'_, PyDict>) -> Self {
+        Self { locals: locals.unbind(), globals: globals.unbind(), home: Home::default(), code: None }
+    }
+
+    /// Whether a variable of the function hides this global, as it does even while it is unbound.
+    pub fn hides(&self, name: &Bound<'_, PyAny>) -> PyResult<bool> {
+        let Some(code) = self.code.as_ref().map(|code| Code(code.bind(name.py()).clone())) else {
+            return Ok(false);
+        };
+        Ok(code.has_flag(CO_OPTIMIZED)? && code.has_variable(name)? && !code.loads_global(name)?)
+    }
+
     pub fn clone_ref(&self, py: Python<'_>) -> Self {
-        Self { locals: self.locals.clone_ref(py), globals: self.globals.clone_ref(py) }
+        let (home, code) = (self.home.clone(), self.code.clone());
+        Self { locals: self.locals.clone_ref(py), globals: self.globals.clone_ref(py), home, code }
     }
 }
 
@@ -310,15 +341,22 @@ pub(crate) struct View {
     comprehensions: Vec<Shared>,
     /// The exception or the returned value that the stop is about, and its name in expressions.
     pub outcome: Option<(&'static str, Shared)>,
+    home: Home,
 }
 
 impl View {
+    /// For a question that another thread may answer.
+    pub fn on(mut self, thread: ThreadHandle) -> Self {
+        self.home.thread = Some(thread);
+        self
+    }
+
     pub fn live<'py>(&self, py: Python<'py>) -> Live<'py> {
         Live(self.frame.bind(py).clone())
     }
 
     pub fn scope(&self, py: Python<'_>) -> PyResult<Scope> {
-        let scope = self.live(py).scope()?;
+        let scope = Scope { home: self.home.clone(), ..self.live(py).scope()? };
         for frame in &self.comprehensions {
             Live(frame.bind(py).clone()).copy_locals(scope.locals.bind(py))?;
         }
@@ -353,6 +391,7 @@ fn views<'py>(stack: impl Iterator<Item = (Live<'py>, u32)>) -> PyResult<Vec<Vie
                 frame: share(&frame.0),
                 comprehensions: Vec::new(),
                 outcome: None,
+                home: Home::default(),
             }),
         }
         shown_caller = Some(code);
@@ -406,10 +445,20 @@ pub(crate) fn stack_of_coroutines(task: &Bound<'_, PyAny>) -> PyResult<Vec<View>
     });
     let frames =
         chain.filter_map(|(it, kind)| it.getattr(format!("{kind}_frame")).ok().filter(|it| !it.is_none()));
-    views(frames.map(Live).map(|frame| {
+    let mut views = views(frames.map(Live).map(|frame| {
         let line = frame.line();
         (frame, line)
-    }))
+    }))?;
+    let context = task.and_then(context_of);
+    views.iter_mut().for_each(|view| view.home.context.clone_from(&context));
+    Ok(views)
+}
+
+/// Python 3.11 has no `get_context`.
+fn context_of(task: &Bound<'_, PyAny>) -> Option<Shared> {
+    let held = import(task.py(), "gc").ok()?.call_method1("get_referents", (task,)).ok()?;
+    let is_context = |it: &Bound<'_, PyAny>| is_export(&it.get_type(), "_contextvars", "Context");
+    held.try_iter().ok()?.flatten().find(is_context).as_ref().map(share)
 }
 
 /// The coroutine or async generator that an awaited object is, and the prefix of its attributes.

@@ -39,7 +39,7 @@ pub fn expression(bytes: &[u8]) {
         });
         let calls = names.bind(py).as_any().get_item("calls").unwrap();
         calls.call_method0("clear").unwrap();
-        let scope = Scope { locals: PyDict::new(py).unbind(), globals: names.clone_ref(py) };
+        let scope = Scope::new(PyDict::new(py), names.bind(py).clone());
         let expression = Expression::parse(py, &text);
         let kind = |error: PyErr| error.get_type(py).to_string();
         let ours = match expression.in_place(py, &scope) {

@@ -28,12 +28,13 @@ struct Departure {
 }
 
 pub(crate) fn depart(py: Python<'_>, id: StopId, motion: Motion, step: StepId) -> PyResult<()> {
-    let ticket = id.ticket;
+    let (ticket, (motion, frame)) = (id.ticket, motion.and_frame());
     let departure = state::with(|state| {
         let (thread, stop) = state.find_stop(|stop| stop.paused.stop == id)?;
         stop.arming = None;
-        let (view, stage, held) = (stop.stack[0].clone(), stop.stage, stop.held.clone());
-        let is_hardcoded = stop.paused.reason == Reason::Hardcoded;
+        let (view, held) = (stop.stack.get(frame as usize)?.clone().on(thread), stop.held.clone());
+        let stage = if frame > 0 && stop.stage == Stage::Returning { Stage::InLine } else { stop.stage };
+        let is_hardcoded = frame == 0 && stop.paused.reason == Reason::Hardcoded;
         Some(Departure { thread, ticket, step, view, stage, held, is_hardcoded })
     });
     let Some(departure) = departure else {
@@ -59,6 +60,7 @@ pub(crate) fn depart(py: Python<'_>, id: StopId, motion: Motion, step: StepId) -
         }
         Motion::Follow(None) => departure.arm(true, FromTracer::Follow { ticket, step, object: None }),
         Motion::Follow(Some(expression)) => departure.follow(py, expression)?,
+        Motion::Outer(..) => unreachable!("its frame has been taken off"),
     }
     Ok(())
 }

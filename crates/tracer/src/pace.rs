@@ -13,7 +13,7 @@ use crate::{ThreadHandle, alarm};
 
 /// A thread is slowed while it has at least this many events in each window.
 const BUSY_EVENTS: u64 = 8192;
-const WINDOW: Duration = Duration::from_millis(40);
+pub(crate) const WINDOW: Duration = Duration::from_millis(40);
 /// What an event that needs a closer look costs, in events that do not.
 const ATTENDED_COST: u64 = 32;
 /// A condition in a tight loop slows it some 40 times, far more than `Pace::Slow` makes up for.
@@ -54,6 +54,10 @@ pub(crate) struct Meter {
 }
 
 impl Meter {
+    pub fn pace(&self) -> Pace {
+        self.tracing
+    }
+
     pub fn stand_by(&mut self) {
         self.stands_by = true;
     }
@@ -97,7 +101,7 @@ impl Meter {
     }
 
     /// True if the thread has just become slowed.
-    fn charge(&mut self, took: Duration) -> bool {
+    pub fn charge(&mut self, took: Duration) -> bool {
         self.owed += took.as_secs_f64();
         let is_slowed = self.tracing == Pace::Normal && self.owed > TOLERANCE;
         if is_slowed {
@@ -107,7 +111,7 @@ impl Meter {
     }
 
     /// False once the thread is no longer slowed.
-    fn end_window(&mut self, number: u32, lasted: Duration) -> bool {
+    pub fn end_window(&mut self, number: u32, lasted: Duration) -> bool {
         self.owed = (self.owed - lasted.as_secs_f64() * (1.0 - self.tracing.rate())).max(-TOLERANCE);
         if self.tracing == Pace::Slow {
             self.credit -= lasted.as_secs_f64() * (1.0 - self.tracing.rate());

@@ -1,11 +1,14 @@
-//! Catches by line and by result. A watched task is not traced: only the code that a catch names gives events.
+//! Catches by line, by result and beneath a decorator. A watched task is not traced: only the code that a catch names gives events.
 //!
 //! A process keeps a catch from its first offer until `Uncatch`, so that its lines are looked for only once.
+
+mod toll;
 
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock, Once};
+use std::time::Instant;
 
 use hopstep_protocol::debug::{Catch, FromTracer, Location, Moment, Reason};
 use hopstep_protocol::{PeerId, Ticket};
@@ -13,13 +16,14 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use rustc_hash::FxHashMap;
+use toll::Toll;
 
 use crate::backend::watching;
 use crate::frames::{Code, Live, Scope, Shared, address, share, stack_from};
 use crate::guard::{contained, in_sandbox};
 use crate::hooks::RETURNED;
 use crate::host::{host, send};
-use crate::inspect::catch::holds;
+use crate::inspect::catch::{awaits_entry, holds};
 use crate::names::is_function_named;
 use crate::sites::{Sites, When, take_dead_code};
 use crate::snapshots::Snapshot;
@@ -54,10 +58,11 @@ struct Kept {
 #[derive(Clone)]
 struct Watched {
     ticket: Ticket,
-    /// The code of its function, if a catch waits for that to return.
+    /// The code of its function, if a catch waits for that to start or return.
     code: Option<Shared>,
     /// Those that have yet to match it.
     orders: Vec<Order>,
+    toll: Arc<Toll>,
 }
 
 /// Which events of some code a catch needs.
@@ -69,7 +74,7 @@ pub(crate) struct Interest {
 
 impl Watches {
     fn by_line(&self) -> impl Iterator<Item = &Kept> {
-        self.catches.iter().filter(|it| matches!(it.order.1.moment, Moment::Line(_)))
+        self.catches.iter().filter(|it| it.order.1.moment != Moment::Return)
     }
 
     fn find(&mut self, serial: u64) -> Option<&mut Kept> {
@@ -114,22 +119,33 @@ fn change<T>(py: Python<'_>, work: impl FnOnce(&mut Watches) -> T) -> T {
 }
 
 /// For `OfferDebug::Test`: on the task's thread, just before `function` is called.
-pub fn watch(ticket: Ticket, catches: &[(PeerId, Catch)], function: &Bound<'_, PyAny>) -> PyResult<()> {
+pub fn watch(
+    ticket: Ticket,
+    catches: &[(PeerId, Catch)],
+    called: &Bound<'_, PyAny>,
+    function: &Bound<'_, PyAny>,
+) -> PyResult<()> {
     let py = function.py();
     contained(py, || {
-        let mut watched = Watched { ticket, code: None, orders: Vec::new() };
-        for order @ (_, catch) in catches {
-            match catch.moment {
-                Moment::Line(_) => {}
-                Moment::Return if is_function_named(function, &catch.place)? => {
-                    watched.code = Code::of_function(function).map(|code| share(&code.0));
-                }
-                _ => continue,
+        let is_watching = |catch: &Catch| match catch.moment {
+            Moment::Line(_) => Ok(true),
+            Moment::Return => is_function_named(function, &catch.place),
+            Moment::Start | Moment::Raise => Ok(awaits_entry(catch, called, function)),
+        };
+        let mut orders = Vec::new();
+        for order in catches {
+            if is_watching(&order.1)? {
+                orders.extend(keep(py, order)?);
             }
-            watched.orders.extend(keep(py, order)?);
         }
-        if !watched.orders.is_empty() {
-            watched.code.iter().try_for_each(|code| watching::watch_returns(code.bind(py)))?;
+        let has = |moment| orders.iter().any(|order| order.1.moment == moment);
+        let code = (has(Moment::Start) || has(Moment::Return)).then(|| Code::of_function(function)).flatten();
+        if let Some(code) = code.as_ref().filter(|_| has(Moment::Return)) {
+            watching::watch_returns(&code.0)?;
+        }
+        if !orders.is_empty() {
+            let watched =
+                Watched { ticket, code: code.map(|it| share(&it.0)), orders, toll: Toll::new(ticket) };
             change(py, |watches| watches.attempts.insert(ThreadHandle::current(py), watched));
         }
         Ok(())
@@ -187,8 +203,11 @@ pub(crate) fn bind(code: &Code<'_>, globals: &Bound<'_, PyDict>) -> PyResult<()>
     let (py, key) = (code.0.py(), address(&code.0));
     let unbound = || Some(WATCHES.lock().by_line().find(|it| !it.sites.contains_key(&key))?.order.clone());
     while let Some(order) = unbound() {
-        let (session, catch @ &Catch { moment: Moment::Line(line), .. }) = (order.0, &order.1) else { break };
-        let location = Location::Line { file: catch.place.clone(), line };
+        let (session, catch) = (order.0, &order.1);
+        let location = match catch.moment {
+            Moment::Line(line) => Location::Line { file: catch.place.clone(), line },
+            _ => Location::Function(catch.place.clone()),
+        };
         let sites = match Sites::find(code, globals, [&location].into_iter()) {
             Err(error) if interrupts::is_interrupt(py, &error) => return Err(error),
             sites => Arc::new(sites.unwrap_or_else(|_| Sites::none(code))),
@@ -218,12 +237,41 @@ fn own(py: Python<'_>) -> Option<Watched> {
     watches.attempts.values().find(|it| runs_one_task() || host.threads(py, it.ticket).contains(&me)).cloned()
 }
 
+/// Counts a line of the calling thread that a catch has made an event of.
+pub(crate) fn count_line(py: Python<'_>) {
+    own(py).inspect(|watched| _ = watched.pays_for_line(py));
+}
+
+impl Watched {
+    /// False if the attempt has lost too much time, and is no longer watched.
+    fn pays_for_line(&self, py: Python<'_>) -> bool {
+        self.toll.add(|meter| meter.count(false, || None));
+        if !self.toll.is_too_high() {
+            return true;
+        }
+        let by_line = self.orders.iter().filter(|order| order.1.moment != Moment::Return);
+        for order in by_line.filter(|order| take_turn(py, self.ticket, order)) {
+            let error = "watching for it has cost a task over a second, so the rest of that task ran unwatched. \
+                         Catch outside its busy loop";
+            send(FromTracer::CatchFailed { session: order.0, catch: order.1.id, error: error.into() });
+        }
+        false
+    }
+}
+
 /// The calling thread has come to a line, or jumps within it. True if it has paused there.
 pub(crate) fn on_line(frame: &Live<'_>, line: u32, is_jump: bool) -> PyResult<bool> {
     let (py, code) = (frame.0.py(), frame.code());
-    let Some(Watched { ticket, orders, .. }) = own(py) else { return Ok(false) };
+    let Some(Watched { ticket, orders, code: tasks, toll }) = own(py).filter(|it| it.pays_for_line(py))
+    else {
+        return Ok(false);
+    };
     let mut has_paused = false;
     for order in orders {
+        let began = Instant::now();
+        if order.1.moment == Moment::Start && tasks.as_ref().is_none_or(|it| !code.0.is(&**it)) {
+            continue;
+        }
         let sites_in =
             |code: &Code<'_>| WATCHES.lock().find(order.1.serial)?.sites.get(&address(&code.0)).cloned();
         let (Some(sites), offset) = (sites_in(&code), frame.offset()?) else { continue };
@@ -242,22 +290,24 @@ pub(crate) fn on_line(frame: &Live<'_>, line: u32, is_jump: bool) -> PyResult<bo
         } else {
             frame.scope()?
         };
-        has_paused |= Visit { ticket, frame, line: site.shown, returned: None }.test(&order, scope)?;
+        has_paused |= Visit { ticket, frame, line: site.shown, returned: None, toll: &toll, began }
+            .test(&order, scope)?;
     }
     Ok(has_paused)
 }
 
 /// The calling thread's innermost frame is returning `value`.
 pub(crate) fn on_return<'py>(frame: &Live<'py>, value: &Bound<'py, PyAny>) -> PyResult<()> {
-    let Some(Watched { ticket, code: Some(code), orders }) = own(value.py()) else { return Ok(()) };
+    let Some(Watched { ticket, code: Some(code), orders, toll }) = own(value.py()) else { return Ok(()) };
     let is_tasks = |frame: &Live<'_>| frame.code().0.is(&*code);
     if !is_tasks(frame) || frame.outwards().skip(1).any(|caller| is_tasks(&caller)) {
         return Ok(());
     }
     for order in orders.iter().filter(|order| order.1.moment == Moment::Return) {
-        let scope = frame.scope()?;
+        let (began, scope) = (Instant::now(), frame.scope()?);
         scope.locals.bind(value.py()).set_item(RETURNED, value)?;
-        Visit { ticket, frame, line: frame.line(), returned: Some(value) }.test(order, scope)?;
+        Visit { ticket, frame, line: frame.line(), returned: Some(value), toll: &toll, began }
+            .test(order, scope)?;
     }
     Ok(())
 }
@@ -268,6 +318,8 @@ struct Visit<'a, 'py> {
     frame: &'a Live<'py>,
     line: u32,
     returned: Option<&'a Bound<'py, PyAny>>,
+    toll: &'a Arc<Toll>,
+    began: Instant,
 }
 
 impl Visit<'_, '_> {
@@ -277,7 +329,10 @@ impl Visit<'_, '_> {
         let is_match = holds(py, session, catch, &scope);
         drop(scope);
         interrupts::raise_kept()?;
-        if !is_match || !self.frame.is_shown()? || !self.take_turn(order) {
+        self.toll.add(|meter| meter.charge(self.began.elapsed()));
+        // A loop can come back to a function's first line, with other values.
+        let is_last = catch.moment == Moment::Start || is_match && self.frame.is_shown()?;
+        if !(is_last && take_turn(py, ticket, order) && is_match) {
             return Ok(false);
         }
         let mut stack = stack_from(Some(self.frame.clone()))?;
@@ -296,12 +351,12 @@ impl Visit<'_, '_> {
         state::with(|state| state.trace(ticket, None, &[ThreadHandle::current(py)]));
         stop::pause_here(py, scene, Reason::Caught, None).map(|()| true)
     }
+}
 
-    /// A catch has one turn at an attempt, though a loop or another thread may match again.
-    fn take_turn(&self, order: &Order) -> bool {
-        change(self.frame.0.py(), |watches| {
-            let own = watches.attempts.values_mut().find(|it| it.ticket == self.ticket);
-            own.is_some_and(|own| own.orders.extract_if(.., |it| Arc::ptr_eq(it, order)).count() > 0)
-        })
-    }
+/// A catch has one turn at an attempt, though a loop or another thread may match again.
+fn take_turn(py: Python<'_>, ticket: Ticket, order: &Order) -> bool {
+    change(py, |watches| {
+        let own = watches.attempts.values_mut().find(|it| it.ticket == ticket);
+        own.is_some_and(|own| own.orders.extract_if(.., |it| Arc::ptr_eq(it, order)).count() > 0)
+    })
 }

@@ -41,7 +41,13 @@ impl Catch {
 
     /// Whether a worker that was offered it needs `ToTracer::Uncatch`.
     pub fn lives_in_workers(&self) -> bool {
-        matches!(self.moment, Moment::Line(_) | Moment::Return) || self.keeps.is_some()
+        matches!(self.moment, Moment::Line(_) | Moment::Return)
+            || self.keeps.is_some()
+            || self.reads_parameters()
+    }
+
+    pub fn reads_parameters(&self) -> bool {
+        self.moment == Moment::Start && (self.condition.is_some() || self.keeps.is_some())
     }
 
     /// The same for each attempt of a task. The id is mixed, as launches often take turns among functions.

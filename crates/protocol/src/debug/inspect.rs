@@ -125,7 +125,8 @@ pub enum Query {
     Children {
         frame: FrameOf,
         expression: Input,
-        path: Vec<u32>,
+        /// Each with the name that it had, as a live value can change.
+        path: Vec<(u32, String)>,
         start: u32,
         count: u32,
     },

@@ -72,6 +72,46 @@ pub enum Motion {
     StepOrInto,
     /// Goes on with the step that this pause cut short, as its breakpoint's hit was not due.
     Onward,
+    /// From this frame of the stop, counting from the innermost.
+    Outer(u32, OuterMotion),
+}
+
+/// The motions that depend on a frame. `Motion` itself would let a message nest with no bound.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OuterMotion {
+    Next,
+    Until(Option<u32>),
+    Finish,
+    Into(Target),
+    Follow(String),
+}
+
+impl Motion {
+    pub fn in_frame(self, frame: u32) -> Self {
+        let outer = match self {
+            _ if frame == 0 => return self,
+            Self::Next => OuterMotion::Next,
+            Self::Until(line) => OuterMotion::Until(line),
+            Self::Finish => OuterMotion::Finish,
+            Self::Into(target) => OuterMotion::Into(target),
+            Self::Follow(Some(expression)) => OuterMotion::Follow(expression),
+            _ => return self,
+        };
+        Self::Outer(frame, outer)
+    }
+
+    /// Undoes `in_frame`.
+    pub fn and_frame(self) -> (Self, u32) {
+        let Self::Outer(frame, outer) = self else { return (self, 0) };
+        let motion = match outer {
+            OuterMotion::Next => Self::Next,
+            OuterMotion::Until(line) => Self::Until(line),
+            OuterMotion::Finish => Self::Finish,
+            OuterMotion::Into(target) => Self::Into(target),
+            OuterMotion::Follow(expression) => Self::Follow(Some(expression)),
+        };
+        (motion, frame)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

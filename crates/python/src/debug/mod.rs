@@ -215,7 +215,7 @@ pub fn test_catches(offer: &Offer, loaded: &PyResult<Loaded<'_>>) -> Option<From
     let OfferDebug::Test(catches) = offer.debug.as_deref()? else { return None };
     let Loaded { function, args, kwargs } = loaded.as_ref().ok()?;
     let (session, catch) =
-        tracer::test_catches(offer.ticket, catches, &known_as(function), args, Some(kwargs))?;
+        tracer::test_catches(offer.ticket, catches, function, &known_as(function), args, Some(kwargs))?;
     Some(FromWorker::Debug(Box::new(FromTracer::Matched { ticket: offer.ticket, session, catch })))
 }
 
@@ -245,7 +245,9 @@ pub fn is_marked(offer: &Offer) -> bool {
 pub fn enter(offer: &Offer, Loaded { function, args, kwargs }: &Loaded<'_>) -> PyResult<()> {
     match offer.debug.as_deref() {
         None => {}
-        Some(OfferDebug::Test(catches)) => tracer::watch(offer.ticket, catches, &known_as(function))?,
+        Some(OfferDebug::Test(catches)) => {
+            tracer::watch(offer.ticket, catches, function, &known_as(function))?
+        }
         Some(OfferDebug::Marked { session, stop }) => {
             let _ = clock::arm(function.py());
             readings::begin(offer.ticket, (function, args, kwargs).into_pyobject(function.py())?);

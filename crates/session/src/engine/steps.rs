@@ -139,8 +139,9 @@ impl Engine {
         timeout: Option<Duration>,
     ) -> Result<()> {
         let stop = self.stops.usable(from)?;
+        let (motion, frame) = motion.and_frame();
         let goal = match &motion {
-            Motion::Continue | Motion::Onward => {
+            Motion::Continue | Motion::Onward | Motion::Outer(..) => {
                 return Err(Error::Invalid("continuing has no landing: resume instead".into()));
             }
             Motion::Next | Motion::Step | Motion::StepOrInto => "to finish its line",
@@ -156,7 +157,7 @@ impl Engine {
             }
         };
         let waiting_for = format!("{stop} {goal}: its own code is still running");
-        let id = self.start_moving(&stop, motion.clone());
+        let id = self.start_moving(&stop, motion.clone().in_frame(frame));
         self.steps.insert(id, Step::new(stop.task, Some((stop, motion)), waiting_for, self.now));
         self.await_step(call, id, timeout);
         Ok(())

@@ -181,6 +181,7 @@ impl Turn<'_> {
             | Motion::Step
             | Motion::StepOrInto
             | Motion::Finish
+            | Motion::Outer(..)
             | Motion::Onward => self.resume(Mode::Next(step), None),
             Motion::Into(target) => self.step_into(target, step),
         }

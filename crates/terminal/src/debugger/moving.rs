@@ -39,11 +39,11 @@ impl Debugger {
     }
 
     pub(super) fn step(&mut self, motion: Motion) -> Result<()> {
-        let from = self.focus()?.stop.clone();
+        let (from, frame) = self.focus().map(|focus| (focus.stop.clone(), focus.frame))?;
         self.begin_step()?;
         let is_finish = motion == Motion::Finish;
         self.replays.note_step(from.task, &motion);
-        self.debuggee.step(&from, motion);
+        self.debuggee.step(&from, frame, motion).inspect_err(|_| self.stepping = false)?;
         self.wait()?;
         if is_finish && self.focus().is_ok_and(|focus| focus.stop.from == Some(from.key)) {
             // There is none if the function raised.

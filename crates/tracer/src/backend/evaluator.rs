@@ -119,7 +119,10 @@ pub(super) fn on_line(frame: &Live<'_>) -> Option<bool> {
         }
         match watches::has_site(code, |sites| sites.has_line(line)) {
             true => thread.work(py, || watches::on_line(frame, line, false)),
-            false => Some(false),
+            false => thread.work(py, || {
+                watches::count_line(py);
+                Ok(false)
+            }),
         }
     })
 }

@@ -14,10 +14,10 @@ use pyo3::types::{PyDict, PyTuple};
 use super::display::exception;
 use super::expression::{Expression, Failure};
 use crate::failures;
-use crate::frames::{Code, Scope, unwrapped};
+use crate::frames::{Code, Scope, instance_dict, unwrapped};
 use crate::guard::contained;
 use crate::host::send;
-use crate::names::is_function_named;
+use crate::names::{is_function_named, is_named};
 use crate::sites::first_line;
 use crate::snapshots::Snapshot;
 
@@ -34,9 +34,11 @@ static SEEN: Mutex<BTreeSet<(PeerId, u32)>> = Mutex::new(BTreeSet::new());
 
 /// For `OfferDebug::Test`: the session and id of the first catch that this call matches. No user code runs:
 /// a condition that needs any does not match, and nor does one that raises. The session is told of both.
+/// `function` is what people know `called` by, beneath decorators that `__wrapped__` does not show.
 pub fn test_catches(
     ticket: Ticket,
     catches: &[(PeerId, Catch)],
+    called: &Bound<'_, PyAny>,
     function: &Bound<'_, PyAny>,
     args: &Bound<'_, PyTuple>,
     kwargs: Option<&Bound<'_, PyDict>>,
@@ -44,7 +46,8 @@ pub fn test_catches(
     let py = function.py();
     failures::watch(ticket, catches);
     report_sightings(catches, function);
-    let mut catches = catches.iter().filter(|(_, catch)| catch.moment == Moment::Start).peekable();
+    let is_due = |catch: &Catch| catch.moment == Moment::Start && !awaits_entry(catch, called, function);
+    let mut catches = catches.iter().filter(|(_, catch)| is_due(catch)).peekable();
     catches.peek()?;
     let test = || {
         let (scope, mut first) = (bind(function, args, kwargs)?, None);
@@ -62,6 +65,20 @@ pub fn test_catches(
         Ok(first)
     };
     contained(py, test).unwrap_or(None)
+}
+
+/// A decorator can change the arguments, so only the function's own frame has its parameters.
+pub(crate) fn awaits_entry(catch: &Catch, called: &Bound<'_, PyAny>, function: &Bound<'_, PyAny>) -> bool {
+    let is_entered = |inner: Bound<'_, PyAny>| {
+        let globals = inner.getattr("__globals__")?.cast_into()?;
+        is_named(&Code(inner.getattr("__code__")?), &globals, &catch.place)
+    };
+    // `singledispatch` passes them on as they are, and to another function.
+    let dispatches =
+        || instance_dict(function).is_some_and(|dict| dict.contains("dispatch").unwrap_or(false));
+    let inner = || unwrapped(function).filter(|inner| !inner.is(called));
+    catch.reads_parameters()
+        && inner().is_some_and(|inner| !dispatches() && is_entered(inner).unwrap_or(false))
 }
 
 /// Where the task is about to begin.
@@ -153,9 +170,10 @@ fn bind<'py>(
     let py = function.py();
     let kwargs = kwargs.map_or_else(|| PyDict::new(py), Bound::clone);
     let Some(function) = unwrapped(function) else {
-        return Ok(Scope { locals: kwargs.unbind(), globals: PyDict::new(py).unbind() });
+        return Ok(Scope::new(kwargs, PyDict::new(py)));
     };
-    let (names, bound) = (Code(function.getattr(intern!(py, "__code__"))?).parameters()?, PyDict::new(py));
+    let code = Code(function.getattr(intern!(py, "__code__"))?);
+    let (names, bound) = (code.parameters()?, PyDict::new(py));
     if let Ok(defaults) = function.getattr(intern!(py, "__defaults__"))?.cast::<PyTuple>() {
         names
             .positional
@@ -168,13 +186,19 @@ fn bind<'py>(
     if let Ok(defaults) = function.getattr(intern!(py, "__kwdefaults__"))?.cast::<PyDict>() {
         bound.update(defaults.as_mapping())?;
     }
-    bound.update(kwargs.as_mapping())?;
+    let extras = PyDict::new(py);
+    for (name, value) in kwargs {
+        let mut named =
+            names.positional.iter().skip(code.number("co_posonlyargcount")? as usize).chain(&names.keyword);
+        let is_named = named.any(|it| it.eq(&name).unwrap_or(false));
+        if is_named { &bound } else { &extras }.set_item(name, value)?;
+    }
     if let Some(name) = names.star {
         bound.set_item(name, args.get_slice(names.positional.len(), args.len()))?;
     }
     if let Some(name) = names.double_star {
-        bound.set_item(name, kwargs)?;
+        bound.set_item(name, extras)?;
     }
     let globals = function.getattr(intern!(py, "__globals__"))?.cast_into()?;
-    Ok(Scope { locals: bound.unbind(), globals: globals.unbind() })
+    Ok(Scope::new(bound, globals))
 }

@@ -46,6 +46,7 @@ impl Expression {
         // Some of the trusted code is Python.
         let _unseen = unseen();
         let _quiet = Quiet::begin(py)?;
+        let _context = scope.home.enter(py)?;
         InPlace::new(py, scope, self.implied.as_ref()).value(tree)
     }
 
@@ -78,6 +79,11 @@ impl Expression {
 /// All the names in one new dict, or a generator expression would not see the locals.
 pub(crate) fn namespace<'py>(py: Python<'py>, scope: &Scope) -> PyResult<Bound<'py, PyDict>> {
     let names = scope.globals.bind(py).copy()?;
+    for name in names.keys() {
+        if scope.hides(&name)? {
+            names.del_item(name)?;
+        }
+    }
     names.update(scope.locals.bind(py).as_mapping())?;
     Ok(names)
 }

@@ -161,9 +161,11 @@ impl<'a, 'py> InPlace<'a, 'py> {
         }
         // SAFETY: the call returns a borrowed reference to a dict.
         let builtins = unsafe { Bound::from_borrowed_ptr(py, ffi::PyEval_GetBuiltins()) };
-        let namespaces = [self.scope.locals.bind(py), self.scope.globals.bind(py)];
-        for namespace in namespaces.into_iter().chain(builtins.cast::<PyDict>()) {
-            if let Some(value) = namespace.get_item(name)? {
+        let (locals, globals) = (self.scope.locals.bind(py), self.scope.globals.bind(py));
+        for namespace in [locals, globals].into_iter().chain(builtins.cast::<PyDict>()) {
+            if let Some(value) = namespace.get_item(name)?
+                && !(namespace.is(globals) && self.scope.hides(name.bind(py))?)
+            {
                 return Ok(value);
             }
         }

@@ -6,6 +6,7 @@ use pyo3::types::{PyDict, PyString, PyType};
 use pyo3::{ffi, intern};
 
 use super::attributes::class_attribute;
+use super::home::Entered;
 use crate::frames::instance_dict;
 use crate::interrupts;
 
@@ -159,18 +160,11 @@ fn has_lasting_memory(array: &Bound<'_, PyAny>) -> bool {
     false
 }
 
-// Every CPython exports these, though the stable ABI does not list them.
-unsafe extern "C" {
-    fn PyContext_CopyCurrent() -> *mut ffi::PyObject;
-    fn PyContext_Enter(context: *mut ffi::PyObject) -> std::ffi::c_int;
-    fn PyContext_Exit(context: *mut ffi::PyObject) -> std::ffi::c_int;
-}
-
 /// Arithmetic sets flags in `decimal`'s context, and numpy's can warn. Both follow context variables, so once
 /// such a value turns up, the thread works in a copy of its context until this is dropped.
 #[derive(Default)]
 pub(crate) struct Shield<'py> {
-    context: Option<Bound<'py, PyAny>>,
+    context: Option<Entered<'py>>,
     /// Before numpy 2 the error state is the thread's, so leaving the context does not restore it.
     errstate: Option<Bound<'py, PyAny>>,
     covers: Vec<Scalar>,
@@ -182,12 +176,7 @@ impl<'py> Shield<'py> {
             return Ok(());
         }
         if self.context.is_none() {
-            // SAFETY: the first call returns a new context or sets an error, and a new context can be entered.
-            self.context = Some(unsafe {
-                let context = Bound::from_owned_ptr_or_err(py, PyContext_CopyCurrent())?;
-                PyContext_Enter(context.as_ptr());
-                context
-            });
+            self.context = Some(Entered::copy_of_own(py)?);
         }
         self.covers.push(scalar);
         if let (Scalar::Decimal, Some(decimal)) = (scalar, loaded(py, "_decimal")) {
@@ -210,10 +199,6 @@ impl Drop for Shield<'_> {
             let py = errstate.py();
             let exit = errstate.call_method1(intern!(py, "__exit__"), (py.None(), py.None(), py.None()));
             _ = exit.inspect_err(interrupts::keep);
-        }
-        if let Some(context) = &self.context {
-            // SAFETY: this thread entered it, and has entered no other since.
-            unsafe { PyContext_Exit(context.as_ptr()) };
         }
     }
 }

@@ -5,6 +5,7 @@ mod calls;
 pub(crate) mod catch;
 pub(crate) mod display;
 pub(crate) mod expression;
+pub(crate) mod home;
 mod implied;
 mod in_place;
 pub(crate) mod known;

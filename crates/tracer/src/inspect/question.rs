@@ -28,7 +28,7 @@ pub(crate) enum Question {
     Value(Expression),
     Pickle(Expression),
     Exec(Input),
-    Children { of: Expression, path: Vec<u32>, start: u32, count: u32 },
+    Children { of: Expression, path: Vec<(u32, String)>, start: u32, count: u32 },
 }
 
 impl Question {
@@ -121,8 +121,11 @@ impl Question {
                     }
                     Some(_) => return Err(Failure::NeedsSandbox("to run statements".into())),
                 };
-                for index in path {
-                    let Some((_, member)) = page(&value, *index, 1)?.pop() else { return Ok(Answer::Gone) };
+                for (index, name) in path {
+                    let Some((_, member)) = page(&value, *index, 1)?.pop().filter(|(its, _)| its == name)
+                    else {
+                        return Ok(Answer::Error(format!("{name} has moved or gone: list its parent again")));
+                    };
                     value = member;
                 }
                 list(page(&value, *start, MAX_CHILDREN.min(*count as usize))?)

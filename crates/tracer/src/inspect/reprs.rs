@@ -61,6 +61,11 @@ fn model_fields(value: &Bound<'_, PyAny>) -> Option<Vec<String>> {
         let method = class_attribute(&class, &PyString::intern(py, hook))?;
         (is_from(&method, "pydantic") && !method.hasattr("__wrapped__").ok()?).then_some(())?;
     }
+    // Its repr has extra and computed fields too.
+    let extra = read(value, intern!(py, "__pydantic_extra__"))?.ok();
+    let computed = class_attribute(&class, intern!(py, "__pydantic_computed_fields__"));
+    let is_empty = |it: Bound<'_, PyAny>| it.is_none() || it.cast::<PyDict>().is_ok_and(|it| it.is_empty());
+    extra.into_iter().chain(computed).all(is_empty).then_some(())?;
     let shown = |(name, field): (Bound<'_, PyAny>, Bound<'_, PyAny>)| {
         read(&field, intern!(py, "repr"))?.ok()?.extract::<bool>().ok()?.then(|| name.extract().ok())?
     };

@@ -2,7 +2,7 @@
 //!
 //! Every number stays taken, or a file object of the job's would come to read whatever is opened next. What can
 //! be made anew is: a file that is open only for reading, and the means by which a native event loop wakes itself,
-//! as polars's does. Any other descriptor fails.
+//! as polars's does. Any other descriptor fails, except in `fstat`.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -27,7 +27,7 @@ pub(super) fn replace(answer: RawFd, printed: RawFd) -> io::Result<()> {
         let anew = match () {
             () if old.is("eventfd") => old.counter(&mut counters),
             () if old.is("eventpoll") => old.epoll(&counters),
-            () => old.file(),
+            () => old.file().or_else(|| old.only_to_stat()),
         };
         let new = anew.as_ref().map_or(dead.as_raw_fd(), AsRawFd::as_raw_fd);
         // SAFETY: it takes numbers, and the old descriptor's users find the new one.
@@ -67,6 +67,11 @@ impl Old {
         let mut file =
             (only_reads && fs::metadata(&path).ok()?.is_file()).then(|| File::open(&path).ok())??;
         file.seek(SeekFrom::Start(field(&self.info, "pos:", 10)?)).ok().map(|_| file.into())
+    }
+
+    fn only_to_stat(&self) -> Option<OwnedFd> {
+        let path = format!("/proc/self/fd/{}", self.number);
+        File::options().read(true).custom_flags(libc::O_PATH).open(path).ok().map(OwnedFd::from)
     }
 
     fn counter(&self, counters: &mut Counters) -> Option<OwnedFd> {

@@ -8,7 +8,9 @@ use pyo3::ffi;
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyCFunction};
 
+use super::others;
 use crate::inspect::known::import;
+
 const HARMLESS_DEVICES: [&str; 3] = ["/dev/null", "/dev/zero", "/dev/urandom"];
 
 /// The global generator of `random`, and its state.
@@ -24,6 +26,7 @@ pub(super) fn random_state(py: Python<'_>) -> PyResult<Dice<'_>> {
 /// Makes this the interpreter's only thread. At-fork hooks run here, already confined.
 /// `ids` are those of the task's process and of its parent.
 pub(super) fn revive(py: Python<'_>, dice: Option<Dice<'_>>, ids: [u32; 2]) -> PyResult<()> {
+    let threads = others::Threads::note(py);
     // No `before` hook has run, as that would be in the task. So one that frees what that locks raises here.
     // SAFETY: Python's lock is held. An import would wait for a lock that has yet to be renewed.
     let hook =
@@ -34,6 +37,8 @@ pub(super) fn revive(py: Python<'_>, dice: Option<Dice<'_>>, ids: [u32; 2]) -> P
     // SAFETY: this is a fresh child whose forking thread held Python's lock and the import lock.
     unsafe { ffi::PyOS_AfterFork_Child() };
     import(py, "sys")?.setattr("unraisablehook", hook)?;
+    threads.map(others::Threads::show_as_running).transpose()?;
+    others::guard_polls(py)?;
     // `random` has just reseeded itself, but an expression should draw what the task would.
     if let Some((generator, state)) = dice {
         import(py, "_random")?.getattr("Random")?.call_method1("setstate", (generator, state))?;

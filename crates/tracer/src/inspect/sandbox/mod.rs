@@ -4,6 +4,7 @@ mod confine;
 mod descriptors;
 mod interpreter;
 mod opening;
+mod others;
 mod pools;
 pub(crate) mod threads;
 
@@ -136,6 +137,7 @@ impl Child {
         let forked = scope().and_then(|scope| {
             let (dice, pools) =
                 (interpreter::random_state(py).inspect_err(interrupts::keep).ok(), pools::find(py));
+            let (_context, take_locals) = (scope.home.enter(py)?, scope.home.locals(py)?);
             let memory_limit =
                 threads::memory("self").map_or(u64::MAX, |(used, _)| used + MEMORY_LIMIT_BYTES);
             let ((answer, theirs), output) = (UnixStream::pair()?, memory_file()?);
@@ -145,7 +147,10 @@ impl Child {
             // end sends no `SIGCHLD`, and is invisible to the job's `os.wait()`.
             // SAFETY: with no flags and no stack this is `fork`. The child never returns from `serve`.
             match check(unsafe { libc::syscall(libc::SYS_clone, 0usize, 0usize, 0usize, 0usize, 0usize) })? {
-                0 => serve(py, theirs, &output, &held, dice, ids, || work(&scope)),
+                0 => {
+                    let revive = || take_locals(py).and_then(|()| interpreter::revive(py, dice, ids));
+                    serve(theirs, &output, &held, revive, || work(&scope))
+                }
                 id => Ok(Self { id: id as libc::pid_t, answer, output, memory_limit }),
             }
         });
@@ -219,12 +224,10 @@ fn memory_file() -> io::Result<File> {
 
 /// The whole life of the copy.
 fn serve<T: Serialize>(
-    py: Python<'_>,
     socket: UnixStream,
     output: &File,
     pools: &pools::Held,
-    dice: Option<interpreter::Dice<'_>>,
-    ids: [u32; 2],
+    revive: impl FnOnce() -> PyResult<()>,
     work: impl FnOnce() -> Answer<T>,
 ) -> ! {
     guard::become_sandbox();
@@ -232,7 +235,7 @@ fn serve<T: Serialize>(
     let _ = catch_unwind(AssertUnwindSafe(|| {
         let ready = confine::confine(socket.as_raw_fd(), output.as_raw_fd()).and_then(|()| {
             pools.revive();
-            Ok(interpreter::revive(py, dice, ids)?)
+            Ok(revive()?)
         });
         let answer =
             ready.map_err(|error| format!("cannot evaluate safely here: {error}")).and_then(|()| work());
