@@ -16,7 +16,7 @@ use hopstep_runtime::view::owner;
 use hopstep_runtime::view::owner::OwnedState;
 use hopstep_runtime::{DebugAttempt, Runtime};
 
-use crate::adoption::siblings;
+use crate::adoption::{siblings, twin_jobs};
 use crate::holds::parentless;
 use crate::runtime::{Host, Owned};
 use crate::send::{notify, relay, tell_agent};
@@ -157,6 +157,7 @@ pub(crate) fn mark_running_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket, 
     if let Some(who) = marking::who(rt, ticket).filter(|_| is_paused && is_news) {
         relay(rt, ticket, Notice::Traced { who, lineage: lineage.to_vec() });
     }
+    twin_jobs::review_attempt(rt, ticket);
     let Some(marker) = marking::child_marker(rt, ticket, Vec::new()) else { return Vec::new() };
     let children = rt.executor[&ticket].children.clone();
     children.into_iter().filter_map(|child| mark_running_task(rt, child, marker.clone())).collect()

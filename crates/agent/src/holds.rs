@@ -69,19 +69,20 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let Some(state) = &mut attempt.debug.record else { return };
     state.pause_share = (!state.pauses.is_empty()).then(|| rt.room.pauses.clone());
     let paused = pace_if(!state.pauses.is_empty(), Pace::Paused);
-    let is_kept_back = state.is_twin || state.awaits_resume || state.caught_by.is_some() || state.cancelled;
+    let is_twin = state.is_twin || state.copy.is_still;
+    let is_kept_back = is_twin || state.awaits_resume || state.caught_by.is_some() || state.cancelled;
     let held = paused.max(pace_if(is_kept_back, Pace::Stopped));
     let work = pace_if(state.setting_up, Pace::Stopped).max(state.tracing);
     let own = held.max(work);
     // A sleep goes on through a pause, so the result falls behind only once that is over.
-    let is_sleeping = state.tracing == Pace::Sleeping && state.pauses.len() == 1;
+    let is_sleeping = state.tracing == Pace::Sleeping && state.pauses.len() + usize::from(is_twin) == 1;
     let at = AttemptAt { peer: rt.me, ticket };
     let waits =
         if state.time.is_working_beside_futures() { Paced::default() } else { state.waits.slowest_for(at) };
     let awaited = waits.max(state.launching.into());
     state.has_awaited_pause |= awaited.pace == Pace::Paused;
     // A twin waits for a pause as a reader does, and tasks' own clocks leave out only pauses.
-    let twin = pace_if(state.is_twin, Pace::Paused);
+    let twin = pace_if(is_twin && !is_sleeping, Pace::Paused);
     let result = awaited.max(if is_sleeping { Pace::Sleeping } else { own }.max(twin).into());
     // A retry on its way back to a pause stops every timer, but its own clock runs.
     let replay = pace_if(state.replaying, Pace::Stopped);

@@ -5,7 +5,7 @@ use hopstep_protocol::{PeerId, WorkerId};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::requests;
 
-use crate::adoption::{launches, lent, newcomers, orphans, renaming, retries, twin_jobs};
+use crate::adoption::{copies, launches, lent, newcomers, orphans, renaming, retries, twin_jobs};
 use crate::attach::{catch, leave, recall, reservations};
 use crate::credit::jobs::Submission;
 use crate::holds::{parentless, reports, showing, unheard};
@@ -41,7 +41,12 @@ fn on_command(rt: &mut Runtime<impl Host>, session: PeerId, command: Command) {
         Command::Configure(config) => subscriptions::configure(rt, session, config),
         Command::Rest => subscriptions::note_rest_heard(rt, session),
         Command::End => fence::pass_fence(rt, session, fence::Release::End),
-        Command::Move { stop, motion, step, by } => permits::take_move(rt, session, stop, motion, step, by),
+        Command::Move { stop, motion, step, by } => {
+            if by.is_some() {
+                copies::let_run_on(rt, session, stop.ticket);
+            }
+            permits::take_move(rt, session, stop, motion, step, by)
+        }
         Command::Renew { step, by } => permits::take_renewal(rt, session, step, by),
         Command::Discard(ticket) => fence::pass_fence(rt, session, fence::Release::Discard(ticket)),
         Command::Launch(command) => launches::on_launch_command(rt, session, *command),
@@ -147,6 +152,7 @@ pub(crate) fn on_tracer(rt: &mut Runtime<impl Host>, worker: WorkerId, message: 
         FromTracer::Imported => _ = rt.agent.importing.remove(&worker),
         FromTracer::Paused(paused) => stops::note_paused(rt, worker, paused),
         FromTracer::Resumed(stop) => stops::note_resumed(rt, stop),
+        FromTracer::Still { ticket, is_still } => copies::note_still(rt, ticket, is_still),
         FromTracer::SawId { ticket, object, look } => renaming::note_seen_id(rt, ticket, object, look),
         FromTracer::MakesFuture(ticket) => race::expect_future(rt, ticket),
         FromTracer::LooksAtFuture(ticket) => race::await_futures(rt, ticket),

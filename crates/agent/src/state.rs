@@ -245,8 +245,9 @@ pub struct AttemptRecord {
 
     pub tracing: Pace,
     pub setting_up: bool,
-    /// A `Guard` keeps it from starting.
+    /// It is kept from starting, as it may repeat a paused task.
     pub is_twin: bool,
+    pub copy: crate::adoption::copies::Copy,
     /// That twin has been loaded, and its worker waits for this answer.
     pub start_request: Option<hopstep_protocol::worker::RequestId>,
     /// It cannot start, as paused work uses the memory that it needs.

@@ -15,7 +15,7 @@ use hopstep_runtime::view::lanes::LaneId;
 use hopstep_runtime::view::{executor, workers};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::adoption::{launches, orphans, twin_jobs};
+use crate::adoption::{copies, launches, orphans, twin_jobs};
 use crate::attach::{catch, reservations};
 use crate::marking::preforks;
 use crate::runtime::Host;
@@ -131,10 +131,14 @@ pub(crate) fn configure(rt: &mut Runtime<impl Host>, session: PeerId, config: Co
     };
     let old = subscription.config.take().unwrap_or_default();
     let holds_changed = old.replaying != config.replaying || old.above_stops != config.above_stops;
+    let sole_changed = old.sole != config.sole;
     (subscription.config, subscription.unacknowledged) = (Some(config), true);
-    for worker in subscription.tracers.keys().copied().collect::<Vec<_>>() {
-        send_config(rt, session, worker);
+    let tracers: Vec<_> = subscription.tracers.keys().copied().collect();
+    // First, so that a tracer which has the config has had the order to keep a copy still.
+    if sole_changed {
+        copies::review_attempts_of(rt, session);
     }
+    tracers.into_iter().for_each(|worker| send_config(rt, session, worker));
     marking::trace_script(rt, session);
     acknowledge(rt, session);
     if holds_changed {
@@ -290,6 +294,7 @@ pub(crate) fn unmark_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         Some((false, true)) => return executor::give_up(rt, ticket, None),
         _ => {}
     }
+    twin_jobs::review_attempt(rt, ticket);
     let waiting = |state| matches!(state, AttemptState::Queued { .. } | AttemptState::Offered { .. });
     if rt.executor.get(&ticket).is_some_and(|attempt| waiting(attempt.state))
         && executor::unschedule(rt, ticket)

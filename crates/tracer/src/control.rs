@@ -23,7 +23,7 @@ use crate::pace::Meter;
 use crate::search::Held;
 use crate::state::{self, State, fail};
 use crate::stop::{self, Scene, Stage};
-use crate::{ThreadHandle, alarm, backend, call_ids, failures, motion, source, watches};
+use crate::{ThreadHandle, alarm, backend, call_ids, failures, motion, source, standstill, watches};
 
 /// How long a thread has to reach a line by itself, before it is shown as paused where it is.
 const HALT_PATIENCE: Duration = Duration::from_millis(20);
@@ -54,6 +54,8 @@ fn act(py: Python<'_>, message: ToTracer) -> PyResult<()> {
             .unwrap_or_else(|error| fail(stop.ticket, step, StepError::Invalid, exception(py, &error))),
         ToTracer::Armed { step, success } => state::with(|state| state.armed(step, success)),
         ToTracer::Pause { ticket, step, reason } => halt(py, ticket, step, reason),
+        ToTracer::Still { ticket, is_still: true } => standstill::begin(py, ticket),
+        ToTracer::Still { ticket, is_still: false } => standstill::end(ticket),
         ToTracer::Clock { .. } | ToTracer::Held { .. } | ToTracer::Renamed { .. } => {}
         ToTracer::Watch { ticket, catches } => failures::watch(ticket, &catches),
         ToTracer::Uncatch(serial) => watches::end_catch(py, serial)?,
@@ -164,6 +166,7 @@ pub fn interrupt(ticket: Ticket, exception: &Bound<'_, PyType>) {
             state.resume(thread, Mode::Run, None);
         });
     }
+    state::with(|state| state.set_still(ticket, false));
 }
 
 /// `None` if the answer will be sent later, from the sandbox.

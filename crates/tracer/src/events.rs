@@ -67,7 +67,7 @@ impl State {
             return may_have_site && (self.is_stray() || self.unbound(code).is_some());
         };
         let is_stepped = matches!(event, Event::Line(_) | Event::Return) && thread.mode.watches(code);
-        let matters = may_have_site || is_stepped || thread.stop.is_some();
+        let matters = may_have_site || is_stepped || thread.must_park();
         let ticket = thread.ticket;
         let main_id = || self.attempts.get(&ticket)?.main_id;
         if thread.meter.count(matters, main_id) {
@@ -120,7 +120,7 @@ pub(crate) fn dispatch(
 fn attend(py: Python<'_>, frame: &Live<'_>, event: Event, value: Option<&Bound<'_, PyAny>>) -> PyResult<()> {
     let me = ThreadHandle::current(py);
     // A thread that was paused from outside first leaves the standard library, whose locks its neighbours need.
-    if state::with(|state| state.stop_mut(me).is_some())
+    if state::with(|state| state.threads.get(&me).is_some_and(|thread| thread.must_park()))
         && (frame.code().origin()? == Origin::Library || !frame.can_import()?)
     {
         return Ok(());

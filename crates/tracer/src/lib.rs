@@ -34,6 +34,7 @@ mod search;
 mod sites;
 mod snapshots;
 mod source;
+mod standstill;
 mod state;
 mod stop;
 mod strays;

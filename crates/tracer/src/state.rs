@@ -64,6 +64,8 @@ pub(crate) struct Attempt {
     /// The `follow` steps during which its breakpoints do not fire.
     pub following: Vec<StepId>,
     pub pace: Pace,
+    /// It is a copy of a paused task.
+    pub is_still: bool,
 }
 
 pub(crate) struct Thread {
@@ -71,6 +73,8 @@ pub(crate) struct Thread {
     pub mode: Mode,
     /// A thread that was blocked when this was set parks at its next event.
     pub stop: Option<Stop>,
+    /// As its attempt's.
+    pub is_still: bool,
     /// Set while the thread is parked. Dropping it wakes the thread.
     pub callbacks: Option<Sender<Callback>>,
     /// The code whose first line comes next, if it has a function breakpoint.
@@ -85,9 +89,13 @@ impl Thread {
         self.is_unparked() || self.mode.watches(code)
     }
 
-    /// Whether it has been reported as paused, but is still running or blocked.
+    pub fn must_park(&self) -> bool {
+        self.stop.is_some() || self.is_still
+    }
+
+    /// Whether it has been reported as paused or still, but is still running or blocked.
     pub fn is_unparked(&self) -> bool {
-        self.stop.is_some() && self.callbacks.is_none()
+        self.must_park() && self.callbacks.is_none()
     }
 }
 
@@ -186,7 +194,14 @@ impl State {
     /// Traces these threads as part of an attempt. If it is new, the first is its own.
     pub fn trace(&mut self, ticket: Ticket, session: Option<PeerId>, threads: &[ThreadHandle]) {
         if let Some(&main) = threads.first() {
-            let fresh = Attempt { session, main, main_id: None, following: Vec::new(), pace: Pace::Normal };
+            let fresh = Attempt {
+                session,
+                main,
+                main_id: None,
+                following: Vec::new(),
+                pace: Pace::Normal,
+                is_still: false,
+            };
             self.attempts.entry(ticket).or_insert(fresh);
             guard::set_active(true);
         }
@@ -201,6 +216,7 @@ impl State {
                     ticket,
                     mode: Mode::Run,
                     stop: None,
+                    is_still: self.attempts.get(&ticket).is_some_and(|it| it.is_still),
                     callbacks: None,
                     entering: None,
                     meter,

@@ -177,11 +177,11 @@ pub(crate) fn catch_up(py: Python<'_>) -> PyResult<()> {
     backend::sync(py)
 }
 
-/// Waits for as long as the calling thread has a stop, and runs its callbacks.
+/// Waits for as long as the calling thread has a stop or is kept still, and runs its callbacks.
 pub(crate) fn park(py: Python<'_>) -> PyResult<()> {
     let me = ThreadHandle::current(py);
     let begin = |state: &mut State| {
-        let thread = state.threads.get_mut(&me).filter(|thread| thread.stop.is_some())?;
+        let thread = state.threads.get_mut(&me).filter(|thread| thread.must_park())?;
         let (sender, callbacks) = mpsc::channel();
         thread.callbacks = Some(sender);
         let ticket = thread.ticket;

@@ -4,17 +4,17 @@
 //! A job's owner decides whether the job is a twin, and does not send its top-level task. If that has gone already,
 //! executors hold back those of the job's tasks that would repeat a paused one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use hopstep_protocol::debug::{Guard, GuardNotice, Leaves, Notice, Twins};
+use hopstep_protocol::debug::{AttemptAt, Guard, GuardNotice, Leaves, Notice, Twins};
 use hopstep_protocol::worker::{Reply, RequestId};
 use hopstep_protocol::{Call, JobId, Origin, PeerId, Spec, TaskId, Ticket, WorkerId};
-use hopstep_runtime::Runtime;
 use hopstep_runtime::view::executor::AttemptState;
 use hopstep_runtime::view::timers::Alarm;
 use hopstep_runtime::view::{executor, requests};
+use hopstep_runtime::{DebugAttempt, Runtime};
 
-use crate::adoption::{keys, newcomers};
+use crate::adoption::{copies, keys, newcomers};
 use crate::runtime::{Host, Owned};
 use crate::send::notify;
 use crate::state::{attempt_state, change_attempt, change_task, tasks_where};
@@ -228,8 +228,9 @@ pub(crate) fn note_submit(rt: &mut Runtime<impl Host>, call: &Call) {
 /// For an attempt that has its code, without which its function's name is not known.
 #[inline]
 pub(crate) fn hold_attempt_if_twin(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
-    let waits = !rt.agent.guards.is_empty() && review_attempt(rt, ticket);
-    if waits {
+    let has_guards = !rt.agent.guards.is_empty();
+    let waits = (has_guards || attempt_state(rt, ticket).is_some()) && review_attempt(rt, ticket);
+    if waits && has_guards {
         review_twins(rt);
     }
     waits
@@ -260,19 +261,39 @@ fn is_barred(rt: &Runtime<impl Host>, spec: &Spec) -> bool {
     rt.agent.guards.0.iter().any(|(key, it)| is_barred_by(rt, key.0, &it.guard, spec))
 }
 
+fn is_task(rt: &Runtime<impl Host>, spec: &Spec, (depth, function): &(u32, String)) -> bool {
+    *depth == spec.depth && function == rt.blobs.function_name(&spec.call)
+}
+
 fn is_barred_by(rt: &Runtime<impl Host>, session: PeerId, guard: &Guard, spec: &Spec) -> bool {
-    let is_its_task = |(depth, function): &(u32, String)| {
-        *depth == spec.depth && function == rt.blobs.function_name(&spec.call)
-    };
     guard.started.contains(&spec.job)
-        && (spec.depth == 0 || guard.tasks.iter().any(is_its_task))
+        && (spec.depth == 0 || guard.tasks.iter().any(|task| is_task(rt, spec, task)))
         && listing::may_see(rt, session, spec)
 }
 
-/// Says whether the attempt waits.
-fn review_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
+/// The paused tasks of guarded jobs that the attempt is a copy of.
+pub(super) fn pauses_repeated_by(rt: &Runtime<impl Host>, ticket: Ticket) -> BTreeSet<AttemptAt> {
+    let (spec, lane) = (&rt.executor[&ticket].spec, rt.executor[&ticket].debug.lane());
+    let guards = rt.agent.guards.0.iter().filter(|((session, _), Guarded { guard, .. })| {
+        is_barred_by(rt, *session, guard, spec)
+            && (guard.standstill.equal.contains(&spec.job) || lane == Some(*session))
+            && !rt.agent.leases.is_released(*session)
+    });
+    let paused = guards.flat_map(|(_, it)| &it.guard.standstill.paused);
+    paused.filter(|(_, task)| is_task(rt, spec, task)).map(|(at, _)| *at).collect()
+}
+
+/// Says whether the attempt waits to start.
+pub(crate) fn review_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
+    let waits = review_start(rt, ticket);
+    copies::review_standstill(rt, ticket);
+    waits
+}
+
+fn review_start(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
+    let is_asking = copies::awaits_word(rt, ticket);
     let Some(attempt) = rt.executor.get(&ticket) else { return false };
-    let (is_barred, worker) = (is_barred(rt, &attempt.spec), attempt.worker());
+    let (is_barred, worker) = (is_asking || is_barred(rt, &attempt.spec), attempt.worker());
     let waits = attempt_state(rt, ticket).is_some_and(|state| state.is_twin);
     if is_barred == waits || is_barred && !executor::unschedule(rt, ticket) {
         return waits;
@@ -309,6 +330,7 @@ fn review_twins(rt: &mut Runtime<impl Host>) {
         let barred = specs.filter(|spec| is_barred_by(rt, session, &guarded.guard, spec));
         let twins = Twins {
             started: started.iter().map(|it| it.job).collect(),
+            equal: started.iter().filter(|it| it.lacks == Some(Leaves::new())).map(|it| it.job).collect(),
             waiting: waiting.iter().map(|it| it.job).chain(barred.map(|spec| spec.job)).next(),
         };
         if twins != guarded.told {

@@ -8,6 +8,7 @@ use hopstep_runtime::Runtime;
 use hopstep_runtime::view::owner::OwnedState;
 use hopstep_runtime::view::{executor, owner};
 
+use crate::adoption::twin_jobs;
 use crate::runtime::Host;
 use crate::send::{fail_step, report_waiting, route_to, tell_agent, tell_tracer};
 use crate::state::{TaskRecord, attempt_state, attempts_where, change_attempt, change_task, route_of};
@@ -212,6 +213,7 @@ pub(crate) fn await_landing(rt: &mut Runtime<impl Host>, ticket: Ticket, token: 
         (state.step, state.awaits_landing) = (Some(token.step), true);
         state.landings.push(token.step);
     });
+    twin_jobs::review_attempt(rt, ticket);
 }
 
 fn displace(rt: &mut Runtime<impl Host>, earlier: Option<Token>, by: Token) {

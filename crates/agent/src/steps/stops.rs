@@ -8,7 +8,7 @@ use hopstep_protocol::{Failure, PeerId, Ticket, WorkerId};
 use hopstep_runtime::view::{executor, workers};
 use hopstep_runtime::{DebugAttempt, Runtime};
 
-use crate::adoption::{launches, orphans, renaming};
+use crate::adoption::{launches, orphans, renaming, twin_jobs};
 use crate::attach::catch;
 use crate::holds::{parentless, reports, showing};
 use crate::marking::warm_nodes;
@@ -44,6 +44,7 @@ pub(crate) fn note_paused(rt: &mut Runtime<impl Host>, worker: WorkerId, paused:
         (state.entry, state.setting_up) = (None, false);
     });
     reports::end_lingering(rt, ticket);
+    twin_jobs::review_attempt(rt, ticket);
     // No other task starts beside a paused one in a shared worker, as it could keep Python's lock for ever.
     if rt.workers.get(&worker).is_some_and(|it| it.profile.is_shared) {
         workers::drain(rt, worker);
@@ -179,6 +180,7 @@ pub(crate) fn disarm(rt: &mut Runtime<impl Host>, session: PeerId, step: StepId)
             }
         });
         orphans::cancel_if_free(rt, ticket);
+        twin_jobs::review_attempt(rt, ticket);
     }
     let tracers = rt.agent.sessions.get(&session).map(|it| it.tracers.keys().copied().collect::<Vec<_>>());
     for worker in tracers.into_iter().flatten() {

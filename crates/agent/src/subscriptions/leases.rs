@@ -12,6 +12,7 @@ use hopstep_protocol::timing::{REPORT_SILENCE_EVERY, SILENCE_RELAYED_FOR};
 use hopstep_protocol::{Demand, Lapse, PeerId, Silence};
 use hopstep_runtime::Runtime;
 
+use crate::adoption::copies;
 use crate::attach::catch;
 use crate::holds::showing;
 use crate::runtime::Host;
@@ -179,6 +180,7 @@ pub(crate) fn take_release(rt: &mut Runtime<impl Host>, session: PeerId) {
     notify(rt, session, Notice::Released(rt.me));
     catch::end_catches(rt, session);
     subscriptions::start_configured(rt, session);
+    copies::review_attempts_of(rt, session);
     for ticket in attempts_where(rt, |state| state.is_marked_by(session)) {
         showing::show_stops_of(rt, ticket);
         for stop in attempt_state(rt, ticket).map(|state| state.pauses.clone()).unwrap_or_default() {

@@ -136,7 +136,18 @@ pub struct Rival {
     pub retry: Option<(TaskId, u32)>,
 }
 
-/// A task that waits at its owner for a `Clearance`.
+/// A paused task below a retry, by as much as a node can tell of what may repeat it. The fields are as in `Who`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Sole {
+    pub job: JobId,
+    pub depth: u32,
+    pub callers: u32,
+    pub function: String,
+    /// A copy has another.
+    pub retry_above: Option<AttemptAt>,
+}
+
+/// A task that waits at its owner for a `Clearance`, or an attempt that waits for `RunOn`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Question {
     pub job: JobId,
@@ -202,6 +213,8 @@ pub enum LaunchCommand {
     Drop(Stray),
     /// The answer to `Asks` waits for a paused task.
     AwaitsPause(TaskId),
+    /// Answers `MayBeCopy`.
+    RunOn(Ticket),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -236,6 +249,8 @@ pub enum LaunchNotice {
     Dropped(Stray),
     /// An attempt cannot stop again, which was adopted, or was paused in a guarded job.
     Ended(Ticket),
+    /// The attempt is like one of `Config::sole`, and stands still until `RunOn`.
+    MayBeCopy(Ticket, Question),
 }
 
 #[cfg(test)]

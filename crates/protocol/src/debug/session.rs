@@ -1,6 +1,6 @@
 //! Messages between a session and agents.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Answer, AttemptAt, Breakpoints, Catch, Guard, GuardNotice, Hop, KeptStack, KeptVariables, LaunchCommand,
-    LaunchNotice, Motion, Paused, Progress, Query, Remark, StepId, StopId, Submitters, Who,
+    LaunchNotice, Motion, Paused, Progress, Query, Remark, Sole, StepId, StopId, Submitters, Who,
 };
 use crate::{Identity, JobId, ObjectId, Origin, PeerId, TaskId, Ticket};
 
@@ -23,6 +23,8 @@ pub struct Config {
     pub guarded: BTreeSet<JobId>,
     /// Attempts above a stop whose hold may not reach them, after a failure or an adoption. Their timeouts stand still.
     pub above_stops: BTreeSet<AttemptAt>,
+    /// The stops whose copies must stand still, each with the version at which the latest such task paused.
+    pub sole: BTreeMap<Sole, u64>,
 }
 
 /// An attach has been passed on to this peer, which will report on this task.

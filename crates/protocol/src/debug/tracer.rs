@@ -65,6 +65,11 @@ pub enum ToTracer {
         step: StepId,
         reason: Reason,
     },
+    /// Have all of an attempt's threads wait at their next lines, with no stop, or let them go on. It need not be traced.
+    Still {
+        ticket: Ticket,
+        is_still: bool,
+    },
     /// The attempt's clock goes at this pace, and has lost this much since it began. Its threads' timeouts go by it.
     Clock {
         ticket: Ticket,
@@ -119,6 +124,11 @@ pub enum FromTracer {
     /// The attempt gives up its slot, and timers stop, until `Resumed`.
     Paused(Paused),
     Resumed(StopId),
+    /// `ToTracer::Still` has taken effect.
+    Still {
+        ticket: Ticket,
+        is_still: bool,
+    },
     /// From any attempt: its code has got this ref's id, as text or bytes.
     SawId {
         ticket: Ticket,

@@ -1,9 +1,10 @@
 //! What keeps a retry's saved job from starting beside the paused job that it repeats.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::AttemptAt;
 use crate::{JobId, Origin};
 
 /// A standing order to every node, for a job that a task submitted and that has a stop.
@@ -17,6 +18,16 @@ pub struct Guard {
     pub started: BTreeSet<JobId>,
     /// The depth and function of each task that must not start in those.
     pub tasks: BTreeSet<(u32, String)>,
+    pub standstill: Standstill,
+}
+
+/// Which of the twins' running tasks stand still.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standstill {
+    /// The depth and function of each task that is paused now.
+    pub paused: BTreeMap<AttemptAt, (u32, String)>,
+    /// As `Twins::equal`. Any other twin may be unrelated production, and runs on unless the session has marked it.
+    pub equal: BTreeSet<JobId>,
 }
 
 /// Hashes of the numbers and strings in a call, and one of the whole call.
@@ -26,6 +37,8 @@ pub type Leaves = BTreeSet<u32>;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Twins {
     pub started: BTreeSet<JobId>,
+    /// Those of them whose calls are the guarded job's own.
+    pub equal: BTreeSet<JobId>,
     /// One that it holds back, or a task of which it does.
     pub waiting: Option<JobId>,
 }

@@ -120,9 +120,11 @@ impl Engine {
         self.poll_steps();
         self.finish_peer_waits();
         self.review_guards();
+        self.review_copies();
         if !self.stops.early.is_empty() {
             self.land_early_steps();
             self.review_guards();
+            self.review_copies();
         }
         self.review_launches();
         self.refresh_watches();
@@ -141,6 +143,7 @@ impl Engine {
             self.matches.next_deadline(),
             self.retries.launches.next_review,
             self.guards.next_review,
+            self.retries.copies.next_review,
         ];
         peer_waits.chain(polls).chain(others.into_iter().flatten()).min()
     }

@@ -205,7 +205,7 @@ impl Engine {
     }
 
     /// Gives the peers that it went to.
-    fn send_config(&mut self) -> BTreeSet<PeerId> {
+    pub(crate) fn send_config(&mut self) -> BTreeSet<PeerId> {
         self.points.version += 1;
         let (config, subscribers) = (self.config(), &self.peers.subscribers - &self.peers.resting);
         for &peer in &subscribers {
@@ -234,6 +234,7 @@ impl Engine {
             replaying: self.retries.launches.replaying.clone(),
             guarded: self.retries.launches.guarded.clone(),
             above_stops: self.retries.above_stops.clone(),
+            sole: self.retries.copies.sole.clone(),
         }
     }
 

@@ -38,7 +38,7 @@ fn it_is_shown_once_every_node_knows_of_the_twins_that_had_started() {
     let mut bench = Bench::new();
     pause_in_submitted_job(&mut bench);
     let (first, _) = order(&mut bench);
-    let twins = Twins { started: [JobId::saved(b"twin")].into(), waiting: None };
+    let twins = Twins { started: [JobId::saved(b"twin")].into(), ..Twins::default() };
     bench.tell(N2, Notice::Guard(GuardNotice::Twins(JOB, twins.clone())));
     [N1, N2, N3].into_iter().for_each(|node| bench.tell(node, Notice::Guarded(first)));
     let (second, guards) = order(&mut bench);
@@ -134,7 +134,7 @@ fn a_step_to_a_shown_stop_does_not_hide_it_while_other_guards_are_on_their_way()
     pause_in_submitted_job(&mut bench);
     let (id, _) = order(&mut bench);
     [N1, N2, N3].into_iter().for_each(|node| bench.tell(node, Notice::Guarded(id)));
-    let twins = Twins { started: [JobId::saved(b"twin")].into(), waiting: None };
+    let twins = Twins { started: [JobId::saved(b"twin")].into(), ..Twins::default() };
     bench.tell(N2, Notice::Guard(GuardNotice::Twins(JOB, twins)));
     order(&mut bench);
     bench.tell(N1, paused(&[who(1, N1)], 1, Reason::Into, Some(step)));
@@ -194,7 +194,7 @@ fn the_client_above_the_submitter_has_the_guard_for_as_long_as_the_nodes() {
 fn a_twins_tasks_do_not_wait_for_one_that_has_ended() {
     let mut bench = Bench::new();
     pause_in_submitted_job(&mut bench);
-    let twins = Twins { started: [JobId::saved(b"twin")].into(), waiting: None };
+    let twins = Twins { started: [JobId::saved(b"twin")].into(), ..Twins::default() };
     bench.tell(N2, Notice::Guard(GuardNotice::Twins(JOB, twins)));
     resume(&mut bench);
     bench.pass(SECOND);

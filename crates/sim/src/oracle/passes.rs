@@ -101,6 +101,7 @@ impl Oracle {
 
     /// The run does the next thing in its script.
     pub fn note_progress(&mut self, run: RunId) {
+        self.check_standstill(run);
         let due = self.passes.due.remove(&run).filter(|key| self.passes.points.contains_key(key));
         if let Some((session, _)) = due.filter(|(session, _)| self.sessions[session]) {
             self.passes.passed.entry((run, session)).or_insert(self.now);

@@ -213,6 +213,36 @@ impl Oracle {
         }
     }
 
+    pub fn note_still(&mut self, _run: RunId, is_still: bool) {
+        if is_still {
+            self.count("copies kept still");
+        }
+    }
+
+    /// The run is about to do something. Only a machine that the session cannot reach lets a copy do so.
+    pub(super) fn check_standstill(&mut self, copy: RunId) {
+        let Run { script, peer, .. } = self.runs[copy];
+        let is_original = |run: &&RunId| {
+            **run != copy
+                && self.runs[**run].script == script
+                && self.runs[**run].shown.is_some()
+                && self.is_in_safe_hands(**run)
+        };
+        let Some(&paused) = self.pauses.paused.iter().find(is_original) else { return };
+        let way = self.hosts([]).and(self.runs[paused].seen_by).and([peer]);
+        let is_out_of_reach = self.evicted.contains(&peer)
+            || self.last_harm(&way).is_some_and(|at| self.now < at + HEARD_WITHIN);
+        if !excuse!(self, "moves of copies", is_out_of_reach) {
+            let detail = format!(
+                "run {copy} moves beside {}, {}, same job {}",
+                self.name(paused),
+                self.describe(paused),
+                self.share_a_job(copy, paused)
+            );
+            self.broken("a paused task's copy stands still", detail);
+        }
+    }
+
     fn share_a_job(&self, one: RunId, other: RunId) -> bool {
         self.runs[one].task.map(|it| it.0) == self.runs[other].task.map(|it| it.0)
     }

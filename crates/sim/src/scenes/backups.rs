@@ -221,7 +221,14 @@ fn a_marked_retry_names_the_attempt_that_was_cut_off() {
 fn a_client_sends_its_guards_ahead_of_a_retry() {
     let mut scene = Scene::new(3);
     let (origin, leaves, started, tasks) = Default::default();
-    let guards = vec![Guard { job: JobId::saved(b"old"), origin, leaves, started, tasks }];
+    let guards = vec![Guard {
+        job: JobId::saved(b"old"),
+        origin,
+        leaves,
+        started,
+        tasks,
+        standstill: Default::default(),
+    }];
     scene.command(Command::Guard { id: 0, guards });
     scene.client.on_member(&Member {
         name: scene.first.to_string(),

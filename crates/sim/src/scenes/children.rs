@@ -505,7 +505,10 @@ fn starts_twin_job(takeovers: u32, word: impl Fn(&mut Scene, Vec<Guard>)) -> boo
     let mut scene = Scene::new();
     let (task, [old, new]) = (scene.mint.task(1), [b"old", b"new"].map(|it| JobId::saved(it)));
     let (origin, (leaves, started, tasks)) = (Origin::clone(&submitted_by(task, 1)), Default::default());
-    word(&mut scene, vec![Guard { job: old, origin, leaves, started, tasks }]);
+    word(
+        &mut scene,
+        vec![Guard { job: old, origin, leaves, started, tasks, standstill: Default::default() }],
+    );
     let (mut call, (user, blobs, objects, marker)) = (call(new.0), Default::default());
     (call.options.node, call.options.origin) = (Some("other".into()), Some(submitted_by(task, 2)));
     scene.node.on_job_assigned(Assigned { job: SavedJob { call, user, blobs, objects, marker }, takeovers });

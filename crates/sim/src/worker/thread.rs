@@ -77,7 +77,10 @@ impl Thread {
     }
 
     pub fn wants_slot(&self) -> bool {
-        !self.has_slot && !self.trace.is_paused() && !matches!(self.state, State::Blocked(_) | State::Ended)
+        !self.has_slot
+            && !self.trace.is_paused()
+            && !self.trace.is_still
+            && !matches!(self.state, State::Blocked(_) | State::Ended)
     }
 
     pub fn busy_until(&self) -> Option<Duration> {

@@ -23,6 +23,7 @@ pub struct Trace {
     held: Vec<Candidate>,
     /// It was paused in the middle of its work, which stands for a sleep and so goes on.
     pub is_sleeping: bool,
+    pub is_still: bool,
 }
 
 #[derive(Default)]
@@ -128,6 +129,9 @@ impl Worker {
                     self.process.report(refuse(ticket, step, StepError::TaskFinished));
                 }
             }
+            ToTracer::Still { ticket, is_still } => {
+                _ = self.with_thread(ticket, cx, |turn| turn.set_still(is_still))
+            }
             ToTracer::Renamed { ticket, renames } => {
                 self.with_thread(ticket, cx, |turn| {
                     turn.thread.rename(&renames);
@@ -155,8 +159,20 @@ impl Turn<'_> {
     fn forget(&mut self, session: PeerId) {
         if self.thread.trace.session == Some(session) {
             self.resume(Mode::Run, None);
+            self.set_still(false);
             self.thread.trace = Trace::default();
             self.cx.oracle.note_traced(self.thread.run, None);
+        }
+    }
+
+    fn set_still(&mut self, is_still: bool) {
+        if std::mem::replace(&mut self.thread.trace.is_still, is_still) != is_still {
+            self.process.report(FromTracer::Still { ticket: self.thread.ticket, is_still });
+            self.cx.oracle.note_still(self.thread.run, is_still);
+            self.thread.has_slot &= !is_still;
+            if !self.thread.trace.is_paused() {
+                self.set_sleeping(is_still && matches!(self.thread.state, State::Busy(_)));
+            }
         }
     }
 
@@ -409,6 +425,7 @@ impl Turn<'_> {
 
     pub(super) fn interrupted(&mut self) {
         self.abandon_step(None, StepError::TaskFinished);
+        self.set_still(false);
         self.resume(Mode::Run, None);
     }
 

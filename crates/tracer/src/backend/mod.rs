@@ -34,7 +34,7 @@ impl State {
             let watches = thread.is_unparked() || thread.mode.is_watching();
             let has_points = self.session_of(*handle).is_some_and(|session| !session.points.all.is_empty());
             any_watches |= watches;
-            threads.extend((watches || has_points || thread.stop.is_some()).then_some(*handle));
+            threads.extend((watches || has_points || thread.must_park()).then_some(*handle));
         }
         let lined = self.sessions.values().flat_map(|session| &session.lined).cloned().collect();
         let has_points = self.sessions.values().any(|session| !session.points.all.is_empty());

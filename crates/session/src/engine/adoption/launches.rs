@@ -109,6 +109,9 @@ impl Engine {
                     .into_iter()
                     .for_each(|it| it.key = Some(key.clone()));
             }
+            LaunchNotice::MayBeCopy(ticket, question) => {
+                self.retries.copies.note_question(at(ticket), question)
+            }
             LaunchNotice::NewJob(job) => self.retries.fates.forget(job.0),
             LaunchNotice::Found(rival) => self.retries.rivals.note_found(rival),
             LaunchNotice::KnownAs(ticket, chain) => self.retries.fates.note_adoption(at(ticket), chain),
@@ -449,9 +452,7 @@ impl Engine {
 
     /// What an older attempt has left does not know that it has been replaced, and would launch without asking.
     fn publish_guarded(&mut self) {
-        let is_in_retry = |stop: &&Arc<Stop>| {
-            self.retries.fates.ancestry(stop.chain()).any(|who| who.retry_above.is_some())
-        };
+        let is_in_retry = |stop: &&Arc<Stop>| self.is_in_retry(stop);
         let guarded: BTreeSet<_> = self.stops_in_hand().filter(is_in_retry).map(|stop| stop.job).collect();
         if guarded != self.retries.launches.guarded && self.ending.is_none() {
             self.retries.launches.guarded = guarded;

@@ -9,6 +9,7 @@ use hopstep_protocol::timing::LATELY_PAUSED;
 use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
 
 use crate::engine::Engine;
+use crate::engine::adoption::copies::Copies;
 use crate::engine::adoption::fates::Fates;
 use crate::engine::adoption::launches::Launches;
 use crate::engine::adoption::orphans::Orphans;
@@ -34,6 +35,7 @@ pub(crate) struct Retries {
     pub fates: Fates,
     pub orphans: Orphans,
     pub launches: Launches,
+    pub copies: Copies,
     pub siblings: Siblings,
     pub rivals: Rivals,
     pub dropped: Strays,
@@ -63,6 +65,10 @@ impl Retries {
         self.changed = true;
     }
 
+    pub fn has_changed(&self) -> bool {
+        self.changed
+    }
+
     pub fn take_change(&mut self) -> bool {
         std::mem::take(&mut self.changed)
     }
@@ -82,12 +88,20 @@ impl Engine {
         self.steps.values().filter_map(Step::origin).chain(self.stops.held())
     }
 
+    /// Where each step began that is to stop its own task again and has not lasted this long, and when it will have.
+    pub(crate) fn stops_in_steps(
+        &self,
+        patience: Duration,
+    ) -> impl Iterator<Item = (&Arc<Stop>, Option<Duration>)> {
+        let stepping = self.steps.values().filter(|step| !step.is_following());
+        stepping
+            .filter_map(move |step| Some((step.origin()?, Some(step.began + patience))))
+            .filter(|(_, until)| Some(self.now) < *until)
+    }
+
     /// The stops that are paused or may be again in a moment, and until when that holds if it runs out.
     pub(crate) fn stops_in_play(&self) -> impl Iterator<Item = (&Arc<Stop>, Option<Duration>)> {
-        let stepping = self.steps.values().filter(|step| !step.is_following());
-        let stepping = stepping
-            .filter_map(|step| Some((step.origin()?, Some(step.began + STEPPING_TWIN_PATIENCE))))
-            .filter(|(_, until)| Some(self.now) < *until);
+        let stepping = self.stops_in_steps(STEPPING_TWIN_PATIENCE);
         let lately = self.retries.lately.iter().rev().map(|(at, stop)| (stop, Some(*at + TWIN_PATIENCE)));
         let lately = lately.take_while(|(_, until)| Some(self.now) < *until);
         self.stops.held().map(|stop| (stop, None)).chain(stepping).chain(lately)

@@ -1,12 +1,13 @@
 //! The guards on saved jobs that tasks have submitted. A retry of such a task makes a new job, which must wait.
 //!
 //! Invariant: a stop in such a job is shown only once every node has its guard or has been evicted, and is given back
-//! if that takes too long. A twin that had started by then runs on, but starts no task that repeats a paused one.
+//! if that takes too long. A twin that had started by then starts no task that repeats a paused one, and if it is the
+//! same call or is marked, such a task that is running stands still.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AttemptAt, Command, Guard, GuardNotice, Leaves, Twins};
+use hopstep_protocol::debug::{AttemptAt, Command, Guard, GuardNotice, Leaves, Standstill, Twins};
 use hopstep_protocol::timing::ACK_WITHIN;
 use hopstep_protocol::{JobId, Origin, PeerId};
 
@@ -73,7 +74,7 @@ impl Engine {
         if self.stops.held.get(&key).is_some_and(|held| self.origin_to_guard(&held.stop).is_some()) {
             self.guards.unshown.push((key, landing, self.now));
         } else {
-            self.show_now(key, landing);
+            self.show_when_sole(key, landing);
         }
     }
 
@@ -105,7 +106,7 @@ impl Engine {
                     format!("{node} does not answer, and could start the job of {stop} again, so it runs on");
                 self.give_back(key, Error::MachineLost, why);
             } else {
-                self.show_now(key, landing);
+                self.show_when_sole(key, landing);
             }
         }
         self.guards.next_review = next_review;
@@ -122,13 +123,24 @@ impl Engine {
                 guard.tasks.insert((stop.raw.who.depth, stop.raw.who.function.clone()));
             }
         }
+        for (stop, until) in self.stops_at_rest() {
+            if let Some(guard) = guards.get_mut(&stop.job).filter(|guard| !guard.started.is_empty()) {
+                guard
+                    .standstill
+                    .paused
+                    .insert(stop.at(), (stop.raw.who.depth, stop.raw.who.function.clone()));
+                runs_out = runs_out.into_iter().chain(until).min();
+            }
+        }
         (guards.into_values().collect(), runs_out)
     }
 
     fn guard_of(&self, job: JobId, origin: Origin) -> Guard {
         let leaves = self.guards.leaves.get(&job).map(|(_, leaves)| leaves.clone());
         let started = self.twins_of(job).flat_map(|twins| &twins.started).copied().collect();
-        Guard { job, origin, leaves: leaves.unwrap_or_default(), started, tasks: BTreeSet::new() }
+        let equal = self.twins_of(job).flat_map(|twins| &twins.equal).copied().collect();
+        let standstill = Standstill { equal, paused: BTreeMap::new() };
+        Guard { job, origin, leaves: leaves.unwrap_or_default(), started, tasks: BTreeSet::new(), standstill }
     }
 
     fn twins_of(&self, job: JobId) -> impl Iterator<Item = &Twins> {

@@ -1,0 +1,114 @@
+//! Attempts here that may be copies of a paused task, and that were launched before anything could hold them back.
+//!
+//! One that has not started waits, and one that has stands still at its next line. In the paused task's own job it asks
+//! the session, which knows better what is a copy. In a second saved job, the `Guard` decides.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use hopstep_protocol::debug::{AttemptAt, LaunchNotice, Question, ToTracer};
+use hopstep_protocol::{PeerId, Ticket};
+use hopstep_runtime::Runtime;
+use hopstep_runtime::view::executor;
+
+use crate::adoption::{launches, twin_jobs};
+use crate::runtime::Host;
+use crate::send::tell_tracer;
+use crate::state::{attempt_state, attempts_where, change_attempt};
+use crate::{marking, subscriptions};
+
+#[derive(Default)]
+pub struct Copy {
+    /// It waits for `RunOn`.
+    is_asking: bool,
+    /// The latest round of `Config::sole`, and the guards' pauses, that it may run beside.
+    cleared_round: u64,
+    cleared_pauses: BTreeSet<AttemptAt>,
+    /// Its tracer has been told to keep it still.
+    is_ordered: bool,
+    /// That has taken effect, so it has no slot.
+    pub is_still: bool,
+}
+
+/// The latest round in which its session has named a stop that the attempt may repeat.
+fn round_of(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<u64> {
+    let attempt = rt.executor.get(&ticket)?;
+    let (spec, session) = (&attempt.spec, attempt.debug.session()?);
+    let config = rt.agent.sessions.get(&session)?.config.as_ref()?;
+    let alike = config.sole.iter().filter(|(it, _)| {
+        (it.job, it.depth, it.callers) == (spec.job, spec.depth, spec.callers)
+            && it.retry_above != marking::retry_above(spec)
+            && it.function == rt.blobs.function_name(&spec.call)
+    });
+    alike.map(|(_, round)| *round).max().filter(|_| !rt.agent.leases.is_released(session))
+}
+
+/// Asks the session if that is due, and says whether the attempt waits for the answer. A step's target does not.
+pub(super) fn awaits_word(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
+    let Some(state) = attempt_state(rt, ticket) else { return false };
+    let is_asking = state.step.is_none()
+        && rt.executor.is_working(ticket)
+        && round_of(rt, ticket) > Some(state.copy.cleared_round);
+    if is_asking == state.copy.is_asking {
+        return is_asking;
+    }
+    if let Some((marker, own)) = state.marker.as_ref().zip(marking::who(rt, ticket)).filter(|_| is_asking) {
+        let chain = marker.lineage.iter().map(|hop| hop.who.clone()).chain([own]).collect();
+        let (job, submitters) = (rt.executor[&ticket].spec.job, Arc::clone(&marker.submitters));
+        let question = LaunchNotice::MayBeCopy(ticket, Question { job, chain, submitters });
+        launches::tell_launch(rt, marker.route.session, question);
+    }
+    change_attempt(rt, ticket, |state| state.copy.is_asking = is_asking);
+    is_asking
+}
+
+/// For an attempt that `twin_jobs::review_attempt` has just kept from starting, if it could.
+pub(super) fn review_standstill(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let Some(attempt) = rt.executor.get(&ticket) else { return };
+    let (state, pauses) = (attempt_state(rt, ticket), twin_jobs::pauses_repeated_by(rt, ticket));
+    let repeats_pause =
+        |at| state.is_none_or(|state| state.step.is_none() && !state.copy.cleared_pauses.contains(at));
+    let is_asking = state.is_some_and(|state| state.copy.is_asking);
+    let is_due = attempt.worker().is_some() && (is_asking || pauses.iter().any(repeats_pause));
+    let has_stale = state.is_some_and(|state| !state.copy.cleared_pauses.is_subset(&pauses));
+    let is_news = is_due != state.is_some_and(|state| state.copy.is_ordered);
+    let (worker, asked) = (attempt.worker(), attempt.debug.session().filter(|_| is_asking));
+    if is_news || has_stale {
+        change_attempt(rt, ticket, |state| {
+            state.copy.is_ordered = is_due;
+            state.copy.cleared_pauses.retain(|at| pauses.contains(at));
+        });
+    }
+    if let Some(worker) = worker.filter(|_| is_news) {
+        tell_tracer(rt, worker, ToTracer::Still { ticket, is_still: is_due });
+        // The stop is shown once the session's tracers have its config, so this one is to be among them.
+        asked.into_iter().for_each(|session| subscriptions::introduce(rt, session, worker));
+    }
+}
+
+pub(crate) fn note_still(rt: &mut Runtime<impl Host>, ticket: Ticket, is_still: bool) {
+    if attempt_state(rt, ticket).is_some_and(|state| state.copy.is_still != is_still) {
+        change_attempt(rt, ticket, |state| state.copy.is_still = is_still);
+        if is_still {
+            crate::race::begin_keeping_order(rt, ticket);
+            executor::begin_wait(rt, ticket);
+        } else {
+            executor::end_wait(rt, ticket);
+        }
+    }
+}
+
+/// The session has found that it is no copy, or the engineer has moved it.
+pub(crate) fn let_run_on(rt: &mut Runtime<impl Host>, session: PeerId, ticket: Ticket) {
+    if attempt_state(rt, ticket).is_some_and(|state| state.is_marked_by(session)) {
+        let cleared = (round_of(rt, ticket).unwrap_or(0), twin_jobs::pauses_repeated_by(rt, ticket));
+        change_attempt(rt, ticket, |state| (state.copy.cleared_round, state.copy.cleared_pauses) = cleared);
+        twin_jobs::review_attempt(rt, ticket);
+    }
+}
+
+pub(crate) fn review_attempts_of(rt: &mut Runtime<impl Host>, session: PeerId) {
+    for ticket in attempts_where(rt, |state| state.is_marked_by(session) || state.copy.is_ordered) {
+        twin_jobs::review_attempt(rt, ticket);
+    }
+}

@@ -1,0 +1,147 @@
+//! Copies of a paused task that another attempt above it had launched before the stop.
+//!
+//! Invariant: a stop below a retry is shown only once every node with the session's work has heard of it, or is silent.
+//! Those keep still whatever may repeat it, until the session says that it may run on.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopstep_protocol::debug::{AttemptAt, LaunchCommand, Question, Sole, Who};
+use hopstep_protocol::timing::ACK_WITHIN;
+
+use crate::engine::Engine;
+use crate::engine::adoption::rivals::is_unconfirmed;
+use crate::engine::peer_waits::Expect;
+use crate::engine::steps::Landing;
+use crate::limits::STEPPING_COPY_PATIENCE;
+use crate::{EventKind, Stop, StopKey};
+
+#[derive(Default)]
+pub(crate) struct Copies {
+    /// As the subscribers were last told.
+    pub sole: BTreeMap<Sole, u64>,
+    /// The paused attempts that they have been told of.
+    named: BTreeSet<AttemptAt>,
+    /// Those for which they have yet to answer. The next round waits, so a thousand stops do not make a thousand.
+    unanswered: BTreeSet<AttemptAt>,
+    /// The attempts that stand still, and whether the user has heard of each.
+    waiting: BTreeMap<AttemptAt, (Question, bool)>,
+    unshown: Vec<(StopKey, Option<Landing>)>,
+    /// When a step has lasted too long to keep a copy still.
+    pub next_review: Option<Duration>,
+}
+
+impl Copies {
+    pub fn note_question(&mut self, at: AttemptAt, question: Question) {
+        self.waiting.insert(at, (question, false));
+    }
+}
+
+fn sole(stop: &Stop) -> Sole {
+    let Who { depth, callers, retry_above, ref function, .. } = stop.raw.who;
+    Sole { job: stop.job, depth, callers, function: function.clone(), retry_above }
+}
+
+impl Engine {
+    /// The stops whose running copies stand still, and until when that holds if it runs out.
+    ///
+    /// Such a copy may have a lock that the task needs, so it does not wait for long while the task runs.
+    pub(crate) fn stops_at_rest(&self) -> impl Iterator<Item = (&Arc<Stop>, Option<Duration>)> {
+        self.stops.held().map(|stop| (stop, None)).chain(self.stops_in_steps(STEPPING_COPY_PATIENCE))
+    }
+
+    pub(crate) fn is_in_retry(&self, stop: &Stop) -> bool {
+        let fates = &self.retries.fates;
+        stop.raw.who.retry_above.is_some()
+            || !fates.is_empty() && fates.ancestry(stop.chain()).any(|who| who.retry_above.is_some())
+    }
+
+    pub(crate) fn show_when_sole(&mut self, key: StopKey, landing: Option<Landing>) {
+        let Copies { named, unanswered, .. } = &self.retries.copies;
+        let is_early = |stop: &Stop| {
+            self.is_in_retry(stop) && (!named.contains(&stop.at()) || unanswered.contains(&stop.at()))
+        };
+        if self.stops.held.get(&key).is_some_and(|held| is_early(&held.stop)) {
+            self.retries.copies.unshown.push((key, landing));
+        } else {
+            self.show_now(key, landing);
+        }
+    }
+
+    pub(crate) fn review_copies(&mut self) {
+        if self.ending.is_some() {
+            self.retries.copies = Copies::default();
+            return;
+        }
+        let in_retries = self.stops_at_rest().filter(|(stop, _)| self.is_in_retry(stop));
+        let (stops, ends): (Vec<_>, Vec<_>) = in_retries.map(|(stop, until)| (stop.clone(), until)).unzip();
+        self.retries.copies.next_review = ends.into_iter().flatten().min();
+        let paused: BTreeSet<_> = stops.iter().map(|stop| stop.at()).collect();
+        let has_moved = paused != self.retries.copies.named;
+        if has_moved {
+            self.publish_sole(&stops, &paused);
+        }
+        if has_moved || self.retries.has_changed() {
+            self.answer_copies(&stops);
+        }
+        for (key, landing) in std::mem::take(&mut self.retries.copies.unshown) {
+            self.show_when_sole(key, landing);
+        }
+    }
+
+    fn publish_sole(&mut self, stops: &[Arc<Stop>], paused: &BTreeSet<AttemptAt>) {
+        let round = self.config_version() + 1;
+        let Copies { sole: told, named, unanswered, .. } = &mut self.retries.copies;
+        let (before, needed) = (told.len(), stops.iter().map(|stop| sole(stop)).collect::<BTreeSet<_>>());
+        told.retain(|it, _| needed.contains(it));
+        named.retain(|at| paused.contains(at));
+        if unanswered.is_empty() && named != paused {
+            for stop in stops.iter().filter(|stop| named.insert(stop.at())) {
+                told.insert(sole(stop), round);
+                unanswered.insert(stop.at());
+            }
+            let nodes = self.send_config().into_iter().filter(|peer| !peer.is_guest());
+            self.gather(nodes, Expect::Configured(round), ACK_WITHIN, |engine, _| {
+                engine.retries.copies.unanswered.clear()
+            });
+            self.finish_peer_waits();
+        } else if told.len() < before {
+            self.send_config();
+        }
+    }
+
+    fn answer_copies(&mut self, stops: &[Arc<Stop>]) {
+        let in_hand: BTreeSet<_> = self.stops_in_hand().map(|stop| stop.at()).collect();
+        for (at, (question, is_reported)) in std::mem::take(&mut self.retries.copies.waiting) {
+            let original = stops.iter().find(|stop| !in_hand.contains(&at) && self.is_copy(stop, &question));
+            let Some((stop, own)) = original.zip(question.chain.last()) else {
+                self.tell_launch(at.peer, LaunchCommand::RunOn(at.ticket));
+                continue;
+            };
+            if !is_reported {
+                let what = format!(
+                    "keeps task {} waiting, which another attempt of its caller has launched",
+                    own.task
+                );
+                self.report_orphan(stop, EventKind::Relaunched, &what);
+            }
+            self.retries.copies.waiting.insert(at, (question, true));
+        }
+    }
+
+    fn is_copy(&self, stop: &Stop, question: &Question) -> bool {
+        let (fates, siblings, own) = (&self.retries.fates, &self.retries.siblings, &stop.raw.who);
+        let is_alike =
+            |it: &&Who| (question.job, it.depth, &it.function) == (stop.job, own.depth, &own.function);
+        let Some(other) = question.chain.last().filter(is_alike) else { return false };
+        let (ours, theirs) = (fates.chain(stop.chain()), fates.chain(&question.chain));
+        // With no ancestors to go by, it may as well be of another branch of the job.
+        let is_like_leftover = is_unconfirmed(&theirs)
+            && (own.fingerprint.digest == other.fingerprint.digest
+                || own.fingerprint.turn == other.fingerprint.turn);
+        own.retry_above != other.retry_above
+            && (fates.is_retry_of(&ours, &theirs) || fates.is_retry_of(&theirs, &ours) || is_like_leftover)
+            && !(siblings.are_apart(&ours, &theirs) || siblings.are_apart(&theirs, &ours))
+    }
+}

@@ -1,0 +1,185 @@
+"""A copy that another attempt had launched before the stop stands still during the pause."""
+
+import fcntl
+import threading
+import time
+
+import pytest
+from debugging import at, event, result
+
+import hopstep
+from support import PATIENCE, eventually, launch
+from traces import lines, note, until
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(nodes=3, node="n0")
+
+
+def mark(folder):
+    return folder / f"turns of {hopstep.current().task_id}"
+
+
+def beat(path, over):
+    while not over.exists():
+        note(path)
+        time.sleep(0.005)
+
+
+@hopstep.remote(node="n2", num_cpus=0.25)
+def fare(folder, city, has_thread=False):
+    path = mark(folder)
+    if has_thread:
+        threading.Thread(target=beat, args=(path, folder / "over")).start()
+    note(folder / city, f"{hopstep.current().task_id} {hopstep.current().job_id}")
+    beat(path, folder / "over")
+    return city
+
+
+@hopstep.remote(node="n1", num_cpus=0.25, retry_exceptions=True)
+def route(folder, start):
+    read = start(folder)
+    if hopstep.current().attempt == 1:
+        until(lambda: lines(folder / "Oslo") and not (folder / "stay").exists())
+        raise OSError("the database hiccuped")
+    return read()
+
+
+def calls(folder, **options):
+    ref = fare.options(**options).remote(folder, "Oslo", has_thread=True)
+    return lambda: hopstep.get(ref)
+
+
+def shares(folder):
+    return calls(folder, shares_process=True)
+
+
+def submits(folder):
+    return hopstep.submit(fare, folder, "Oslo", has_thread=True).result
+
+
+def both(folder, city="Oslo"):
+    """The task and the job of each attempt's call."""
+    eventually(lambda: len(lines(folder / city)) == 2, PATIENCE, "both calls to start")
+    return [line.split() for line in lines(folder / city)]
+
+
+def turns(folder, task):
+    return len(lines(folder / f"turns of {task}"))
+
+
+def await_turns(folder, task):
+    before = turns(folder, task)
+    eventually(lambda: turns(folder, task) > before + 20, PATIENCE, f"{task} to run on")
+
+
+def assert_still(folder, task):
+    """Each of its two threads may finish its line."""
+    before = turns(folder, task)
+    assert not until(lambda: turns(folder, task) > before + 2, 0.5)
+
+
+@pytest.mark.parametrize("is_marked", [False, True], ids=["attached", "marked"])
+@pytest.mark.parametrize("start", [calls, shares, submits])
+def test_a_running_copy_stands_still_until_the_resume(s, tmp_path, start, is_marked):
+    ref = launch(s, route, tmp_path, start) if is_marked else route.remote(tmp_path, start)
+    (copy, _), (own, _) = both(tmp_path)
+    stop = s.pause(own, timeout=PATIENCE)
+    assert_still(tmp_path, copy)
+    stop.resume()
+    await_turns(tmp_path, copy)
+    s.pause(own, timeout=PATIENCE)
+    assert_still(tmp_path, copy)
+    s.detach()
+    await_turns(tmp_path, copy)
+    note(tmp_path / "over")
+    assert result(ref) == "Oslo"
+
+
+def test_a_caught_tasks_copy_stands_still_and_its_sibling_runs_on(s, tmp_path):
+    def calls_two(folder):
+        refs = [fare.remote(folder, city) for city in ("Bergen", "Oslo")]
+        until(lambda: lines(folder / "Bergen"))
+        return lambda: hopstep.get(refs)
+
+    note(tmp_path / "stay")
+    ref = route.remote(tmp_path, calls_two)
+    copy, _ = eventually(lambda: lines(tmp_path / "Oslo"), PATIENCE)[0].split()
+    s.catch("fare", "city == 'Oslo'")
+    (tmp_path / "stay").unlink()
+    stop = s.wait(PATIENCE)
+    assert_still(tmp_path, copy)
+    assert copy in event(s, "relaunched").detail
+    for sibling, _ in both(tmp_path, "Bergen"):
+        await_turns(tmp_path, sibling)
+    stop.resume()
+    await_turns(tmp_path, copy)
+    note(tmp_path / "over")
+    assert result(ref) == ["Bergen", "Oslo"]
+
+
+def test_a_second_job_that_stands_still_holds_its_readers_timeout(s, tmp_path):
+    @hopstep.remote(num_cpus=0)
+    def reads(job):
+        note(tmp_path / "reading")
+        return hopstep.job(job).result(timeout=2)
+
+    ref = route.remote(tmp_path, submits)
+    (_, job), (own, _) = both(tmp_path)
+    stop = s.pause(own, timeout=PATIENCE)
+    reader = reads.remote(job)
+    assert until((tmp_path / "reading").exists)
+    assert not until(lambda: hopstep.wait([reader], timeout=0)[0], 2.5)
+    note(tmp_path / "over")
+    stop.resume()
+    assert (result(ref), result(reader)) == ("Oslo", "Oslo")
+
+
+def test_a_job_that_stands_still_can_be_cancelled(s, tmp_path):
+    route.remote(tmp_path, submits)
+    (_, job), (own, _) = both(tmp_path)
+    s.pause(own, timeout=PATIENCE)
+    hopstep.job(job).cancel()
+    with pytest.raises(hopstep.exceptions.TaskCancelledError):
+        hopstep.job(job).result(timeout=PATIENCE)
+    note(tmp_path / "over")
+
+
+def test_productions_running_job_with_other_arguments_runs_on(s, tmp_path):
+    def submits_the_next(folder):
+        city = "Oslo" if hopstep.current().attempt == 1 else "Bergen"
+        return hopstep.submit(fare, folder, city).result
+
+    ref = route.remote(tmp_path, submits_the_next)
+    own, _ = eventually(lambda: lines(tmp_path / "Bergen"), PATIENCE)[0].split()
+    stop = s.pause(own, timeout=PATIENCE)
+    await_turns(tmp_path, lines(tmp_path / "Oslo")[0].split()[0])
+    note(tmp_path / "over")
+    stop.resume()
+    assert result(ref) == "Bergen"
+
+
+def test_a_step_gets_a_lock_that_the_copy_has(s, tmp_path):
+    @hopstep.remote(node="n2", num_cpus=0.25)
+    def books(folder):
+        with (folder / "lock").open("a") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)  # @lock
+            note(folder / "Oslo")
+            return until((folder / "over").exists)
+
+    def start(folder):
+        ref = books.remote(folder)
+        return lambda: hopstep.get(ref)
+
+    note(tmp_path / "stay")
+    ref = launch(s, route, tmp_path, start)
+    assert until((tmp_path / "Oslo").exists)
+    s.break_at(at("lock", __file__))
+    (tmp_path / "stay").unlink()
+    stop = s.wait(PATIENCE)
+    note(tmp_path / "over")
+    landing = stop.next(timeout=PATIENCE)
+    assert landing.line == stop.line + 1
+    landing.resume()
+    assert result(ref)
