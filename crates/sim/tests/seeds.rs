@@ -36,6 +36,7 @@ fn the_promises_hold_in_storms() {
     let report = hopstep_sim::run_all(FIRST_STORM..FIRST_STORM + STORMS);
     assert!(report.violations.is_empty(), "{:#?}", report.violations);
     assert!(report.counts.get("paused tasks adopted") >= Some(&200), "{:#?}", report.counts);
+    assert!(report.counts.get("copies kept still") >= Some(&20), "{:#?}", report.counts);
     assert!(report.counts.get("launches that waited for a twin") >= Some(&20), "{:#?}", report.counts);
 }
 

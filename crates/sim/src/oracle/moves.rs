@@ -80,6 +80,9 @@ impl Oracle {
 
     /// An order has made a thread leave its stop.
     pub fn note_departure(&mut self, run: RunId, stop: StopId) {
+        if self.moves.contains_key(&(run, stop)) {
+            self.note_moved_by_engineer(run);
+        }
         let Some(shown) = self.moves.get_mut(&(run, stop)) else { return };
         shown.has_left = true;
         if shown.is_vouched_for {

@@ -31,6 +31,8 @@ pub struct Pauses {
     pub paused_at: BTreeMap<RunId, Duration>,
     /// When each run's latest stop was shown.
     shown_at: BTreeMap<RunId, Duration>,
+    /// When the engineer last resumed each run, stepped from it, or had a step come to it.
+    moved_by_engineer: BTreeMap<RunId, Duration>,
     /// The pauses that are over.
     spans: Vec<(RunId, Range<Duration>)>,
     /// When a session has heard of a retry.
@@ -213,13 +215,11 @@ impl Oracle {
         }
     }
 
-    pub fn note_still(&mut self, _run: RunId, is_still: bool) {
-        if is_still {
-            self.count("copies kept still");
-        }
+    pub fn note_moved_by_engineer(&mut self, run: RunId) {
+        self.pauses.moved_by_engineer.insert(run, self.now);
     }
 
-    /// The run is about to do something. Only a machine that the session cannot reach lets a copy do so.
+    /// The run is about to do something. A copy may only at the engineer's own order, or out of the session's reach.
     pub(super) fn check_standstill(&mut self, copy: RunId) {
         let Run { script, peer, .. } = self.runs[copy];
         let is_original = |run: &&RunId| {
@@ -229,6 +229,9 @@ impl Oracle {
                 && self.is_in_safe_hands(**run)
         };
         let Some(&paused) = self.pauses.paused.iter().find(is_original) else { return };
+        if self.pauses.moved_by_engineer.get(&copy).copied() >= self.runs[paused].first_shown.map(|it| it.1) {
+            return;
+        }
         let way = self.hosts([]).and(self.runs[paused].seen_by).and([peer]);
         let is_out_of_reach = self.evicted.contains(&peer)
             || self.last_harm(&way).is_some_and(|at| self.now < at + HEARD_WITHIN);
@@ -309,7 +312,7 @@ impl Oracle {
             .chain(above.into_iter().filter(may_own))
     }
 
-    /// What a failed attempt launched before the pause runs on, as with no debugger. So does a machine that has been cut off.
+    /// Whether the copy must not even have started. Any other is left to `check_standstill`.
     fn replaces(&self, copy: RunId, paused: RunId) -> bool {
         let line = |run| self.line_of_runs(run);
         let is_zombie =

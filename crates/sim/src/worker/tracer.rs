@@ -168,7 +168,7 @@ impl Turn<'_> {
     fn set_still(&mut self, is_still: bool) {
         if std::mem::replace(&mut self.thread.trace.is_still, is_still) != is_still {
             self.process.report(FromTracer::Still { ticket: self.thread.ticket, is_still });
-            self.cx.oracle.note_still(self.thread.run, is_still);
+            self.cx.oracle.count(if is_still { "copies kept still" } else { "copies let go" });
             self.thread.has_slot &= !is_still;
             if !self.thread.trace.is_paused() {
                 self.set_sleeping(is_still && matches!(self.thread.state, State::Busy(_)));
@@ -246,6 +246,7 @@ impl Turn<'_> {
     }
 
     fn halt(&mut self, step: StepId, reason: Reason) {
+        self.cx.oracle.note_moved_by_engineer(self.thread.run);
         self.cx.oracle.note_step_through(step, self.thread.run);
         if let Some(stop) = self.thread.trace.stop.clone() {
             let is_at_entry = (stop.frames[0].line, self.thread.begun) == (0, Some(0));
