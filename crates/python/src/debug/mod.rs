@@ -177,8 +177,10 @@ pub fn handle(py: Python<'_>, worker: &Worker, message: ToTracer) {
     if let ToTracer::Trace { .. } = message {
         let _ = subprocesses::watch(py);
     }
-    if let ToTracer::Trace { ticket, .. } | ToTracer::Pause { ticket, .. } | ToTracer::Clock { ticket, .. } =
-        message
+    if let ToTracer::Trace { ticket, .. }
+    | ToTracer::Pause { ticket, .. }
+    | ToTracer::Still { ticket, .. }
+    | ToTracer::Clock { ticket, .. } = message
         && let Some(attempt) = worker.attempt(ticket)
         && let threads @ Threads { has_begun: false, .. } = &mut *attempt.threads.lock()
     {
