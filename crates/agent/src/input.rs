@@ -43,7 +43,7 @@ fn on_command(rt: &mut Runtime<impl Host>, session: PeerId, command: Command) {
         Command::End => fence::pass_fence(rt, session, fence::Release::End),
         Command::Move { stop, motion, step, by } => {
             if by.is_some() {
-                copies::let_run_on(rt, session, stop.ticket);
+                copies::note_moved_by_engineer(rt, session, stop.ticket);
             }
             permits::take_move(rt, session, stop, motion, step, by)
         }

@@ -154,7 +154,14 @@ impl State {
         let theirs =
             self.attempts.iter().filter(|(_, attempt)| attempt.session.is_none_or(|own| own == session));
         for ticket in theirs.map(|(ticket, _)| *ticket).collect::<Vec<_>>() {
-            self.remove_attempt(ticket);
+            match self.attempts.get_mut(&ticket).filter(|it| it.is_still) {
+                // The pause that it waits for may be another session's.
+                Some(attempt) => {
+                    (attempt.session, attempt.following) = Default::default();
+                    self.threads_of(ticket).into_iter().for_each(|it| self.resume(it, Mode::Run, None));
+                }
+                None => self.remove_attempt(ticket),
+            }
         }
         let old = self.sessions.remove(&session);
         self.discard(old);

@@ -98,12 +98,20 @@ pub(crate) fn note_still(rt: &mut Runtime<impl Host>, ticket: Ticket, is_still: 
     }
 }
 
-/// The session has found that it is no copy, or the engineer has moved it.
 pub(crate) fn let_run_on(rt: &mut Runtime<impl Host>, session: PeerId, ticket: Ticket) {
     if attempt_state(rt, ticket).is_some_and(|state| state.is_marked_by(session)) {
-        let cleared = (round_of(rt, ticket).unwrap_or(0), twin_jobs::pauses_repeated_by(rt, ticket));
-        change_attempt(rt, ticket, |state| (state.copy.cleared_round, state.copy.cleared_pauses) = cleared);
+        let round = round_of(rt, ticket).unwrap_or(0);
+        change_attempt(rt, ticket, |state| state.copy.cleared_round = round);
         twin_jobs::review_attempt(rt, ticket);
+    }
+}
+
+/// Two jobs that repeat each other can both have stops, and the engineer may move either.
+pub(crate) fn note_moved_by_engineer(rt: &mut Runtime<impl Host>, session: PeerId, ticket: Ticket) {
+    if attempt_state(rt, ticket).is_some_and(|state| state.is_marked_by(session) && state.copy.is_ordered) {
+        let pauses = twin_jobs::pauses_repeated_by(rt, ticket);
+        change_attempt(rt, ticket, |state| state.copy.cleared_pauses = pauses);
+        let_run_on(rt, session, ticket);
     }
 }
 

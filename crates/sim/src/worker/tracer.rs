@@ -159,8 +159,11 @@ impl Turn<'_> {
     fn forget(&mut self, session: PeerId) {
         if self.thread.trace.session == Some(session) {
             self.resume(Mode::Run, None);
-            self.set_still(false);
-            self.thread.trace = Trace::default();
+            self.thread.trace = Trace {
+                is_still: self.thread.trace.is_still,
+                is_sleeping: self.thread.trace.is_sleeping,
+                ..Trace::default()
+            };
             self.cx.oracle.note_traced(self.thread.run, None);
         }
     }
