@@ -42,7 +42,9 @@ fn was_passed_by(rt: &Runtime<impl Host>, owned: &Owned, session: PeerId) -> boo
         // The attach goes on from there when the other session ends, and gives the task its true place.
         Some(parent) if parent.debug.session().is_some_and(|other| other != session) => false,
         Some(parent) => reach(owned.debug.marker()) < reach(parent.debug.marker()),
-        None => owned.spec.depth > 0,
+        None if owned.spec.depth > 0 => true,
+        // A saved job's result is stored at its deadline, and its top-level task runs on.
+        None => owned.spec.job.client().is_none() && rt.saved.running(owned.spec.job).is_none(),
     }
 }
 

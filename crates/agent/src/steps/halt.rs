@@ -203,6 +203,15 @@ pub(crate) fn halt_attempt(rt: &mut Runtime<impl Host>, owner: PeerId, task: Tas
     }
 }
 
+/// The attempt moves to another node before it has begun, so a step that was to land in it goes along.
+pub(crate) fn hand_back(rt: &mut Runtime<impl Host>, ticket: Ticket, route: SessionRoute, step: StepId) {
+    let attempt = &rt.executor[&ticket];
+    // The step passed the role check as it came here.
+    let token = Token { route, step, access: Access::of_user(&attempt.spec.call.options.tenant.user) };
+    let (object, halt) = (attempt.known_as.0.result(0), Halt { token, reason: Reason::Into, origin: None });
+    tell_agent(rt, attempt.owner, AgentMessage::HaltTask { object, halt });
+}
+
 /// Its first pause lands every step that has come before it starts. After that, its tracer decides between them.
 pub(crate) fn await_landing(rt: &mut Runtime<impl Host>, ticket: Ticket, token: Token) {
     change_attempt(rt, ticket, |state| {

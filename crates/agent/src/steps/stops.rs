@@ -245,6 +245,9 @@ pub(crate) fn on_concluding(
 fn end_step_of(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<&Verdict>) {
     let (Some(route), Some(state)) = (route_of(rt, ticket), attempt_state(rt, ticket)) else { return };
     let (step, paused) = (state.step, !state.pauses.is_empty());
+    if matches!(verdict, Some(Verdict::Bounced(_) | Verdict::Declined(_))) {
+        return state.landings.clone().into_iter().for_each(|step| halt::hand_back(rt, ticket, route, step));
+    }
     let overtaken: Vec<_> = state.landings.iter().copied().filter(|it| Some(*it) != step).collect();
     // Its tracer has said nothing of the step, and its worker may exit before it does.
     let is_stranded = state.awaits_landing || step.is_some_and(|step| state.landings.contains(&step));

@@ -94,7 +94,7 @@ impl Access {
         if identity.role >= Role::Oncall { Self::Everybody } else { Self::of_user(&identity.user) }
     }
 
-    fn of_user(user: &str) -> Self {
+    pub fn of_user(user: &str) -> Self {
         Self::User(blake3::hash(user.as_bytes()).into())
     }
 
