@@ -195,8 +195,9 @@ pub(crate) fn describe(rt: &mut Runtime<impl Host>, route: SessionRoute, id: u64
         return tell_agent(rt, borrowed.owner, AgentMessage::Describe { id, object, route });
     }
     let outcome = rt.objects.outcome(object);
-    let pending =
-        rt.owner.get(&found.and_then(|it| it.task).unwrap_or(object.0)).filter(|_| outcome.is_none());
+    // A task runs on past its deadline.
+    let may_run = matches!(outcome, None | Some(Outcome::Failed(hopstep_protocol::Failure::Late, _)));
+    let pending = rt.owner.get(&found.and_then(|it| it.task).unwrap_or(object.0)).filter(|_| may_run);
     let row = (found.is_some() || pending.is_some()).then(|| ObjectRow {
         pending: pending.map(|owned| owned_row(rt, &Asker::new(route.session), owned)),
         made_on: found.and_then(|it| it.debug.watch.as_ref()?.made_on),

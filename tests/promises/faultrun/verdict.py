@@ -373,7 +373,7 @@ def errors_are_explicit_and_have_a_cause(history):
 def _is_older_work(history: History, pause: Pause, row: Row) -> bool:
     """Whether the row comes from an attempt that a fault replaced with one of the pause's own.
 
-    Such work was there first, so it is no copy of the paused task, and it does not wait for it.
+    Such work was there first, so it does not wait for the paused task.
     """
     if row.role == "client":
         return False
@@ -384,15 +384,21 @@ def _is_older_work(history: History, pause: Pause, row: Row) -> bool:
     return older and bool(history.job_harms(*before) or history.mishaps(*before))
 
 
-def _was_on_its_way(history: History, pause: Pause, row: Row) -> bool:
-    """Whether a retry from before the pause can have launched this before it knew of the pause."""
-    retried = any(start.at < pause.begun for start in history.restarts(pause.label))
-    other = (row.task, row.attempt) != (pause.task, pause.attempt)
-    return retried and other and row.at < pause.begun + IN_FLIGHT
+def _is_out_of_reach(history: History, pause: Pause, row: Row) -> bool:
+    """Whether it is a copy's, and the order to stand still cannot have stopped it yet."""
+    if (row.task, row.attempt) == (pause.task, pause.attempt):
+        return False
+    if not any(start.at < pause.begun for start in history.restarts(pause.label)):
+        return False
+    # It may finish its line, and the recorder's own delay is part of that.
+    is_cut_off = history.harms(pause.begun - BOUND, row.at, [row.node])
+    return row.at < pause.begun + IN_FLIGHT or bool(is_cut_off) and _is_older_work(history, pause, row)
 
 
 def _is_an_earlier_job(history: History, pause: Pause, row: Row) -> bool:
-    """Whether the row is from another saved job, which had started when the pause began."""
+    """Whether the row is from production's saved job with other arguments, which had started."""
+    if history.habit(pause.label, "argument") == "constant" or history.visit(pause.label).mode == "marked":
+        return False
     if history.habit(pause.label, "launch") != "submit" or row.task == pause.task:
         return False
     own = (it for it in history.of("task", pause.label) if it.mark == "start")
@@ -408,7 +414,7 @@ def a_paused_task_stands_still_and_is_not_copied(history):
             # A lost machine's task is retried, but the paused attempt itself never moves.
             until = held if (row.task, row.attempt) == (pause.task, pause.attempt) else safe
             moved = row.role == pause.role and pause.begun < row.at < until
-            excuses = _is_older_work, _was_on_its_way, _is_an_earlier_job
+            excuses = _is_out_of_reach, _is_an_earlier_job
             if moved and not any(excuse(history, pause, row) for excuse in excuses):
                 yield pause, row
 

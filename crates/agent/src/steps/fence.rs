@@ -143,9 +143,11 @@ pub(crate) fn retry_pauses(rt: &mut Runtime<impl Host>, session: PeerId) {
 
 pub(crate) fn fences_start(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
     let Some(session) = route_of(rt, ticket).map(|route| route.session) else { return false };
-    let (has_lease, clock) = (rt.host.has_lease(), rt.host.clock());
+    // An owner that has been out of reach for long retries the task, though this node may keep its lease.
+    let is_cut_off = rt.host.unanswering(ADRIFT_AFTER).contains(&rt.executor[&ticket].owner);
+    let (is_sure, clock) = (rt.host.has_lease() && !is_cut_off, rt.host.clock());
     let Some(fence) = rt.agent.sessions.get_mut(&session).map(|it| &mut it.fence) else { return false };
-    let is_shut = !has_lease && clock >= fence.sure_until;
+    let is_shut = !is_sure && clock >= fence.sure_until;
     if std::mem::replace(&mut fence.is_shut, is_shut) || is_shut {
         hold_queue(rt, session, is_shut);
     }

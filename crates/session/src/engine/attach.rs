@@ -85,12 +85,7 @@ impl Engine {
                 if nodes.len() <= 1 {
                     return then(self, nodes.first().copied().ok_or_else(gone));
                 }
-                let (id, object) = (self.next_serial(), job.0.result(0));
-                nodes.iter().for_each(|node| self.command(*node, Command::Describe { id, object }));
-                self.gather(nodes, Expect::Owner(id), ACK_WITHIN, move |engine, gathered| {
-                    let owns = |heard: &Heard| matches!(heard, Heard::Notice(Notice::Object(_, Some(row))) if row.pending.is_some());
-                    then(engine, gathered.answers.iter().find(|it| owns(&it.1)).map(|it| it.0).ok_or_else(gone));
-                });
+                self.find_owner(job.0, nodes, move |engine, owner| then(engine, owner.ok_or_else(gone)));
             }
             Some(peer) => self.probe([peer], move |engine, gathered| {
                 if !gathered.answers.is_empty() {
@@ -111,6 +106,20 @@ impl Engine {
                 });
             }
         }
+    }
+
+    pub(crate) fn find_owner(
+        &mut self,
+        task: TaskId,
+        nodes: Vec<PeerId>,
+        then: impl FnOnce(&mut Self, Option<PeerId>) + Send + 'static,
+    ) {
+        let (id, object) = (self.next_serial(), task.result(0));
+        nodes.iter().for_each(|node| self.command(*node, Command::Describe { id, object }));
+        self.gather(nodes, Expect::Owner(id), ACK_WITHIN, move |engine, gathered| {
+            let owns = |heard: &Heard| matches!(heard, Heard::Notice(Notice::Object(_, Some(row))) if row.pending.is_some());
+            then(engine, gathered.answers.iter().find(|it| owns(&it.1)).map(|it| it.0));
+        });
     }
 
     pub(crate) fn attach(&mut self, job: JobId, then: impl FnOnce(&mut Self, Result<()>) + Send + 'static) {

@@ -77,6 +77,20 @@ fn it_is_given_back_if_a_silent_node_is_not_evicted_in_time() {
 }
 
 #[test]
+fn its_refusal_names_the_node_that_has_been_silent_longest() {
+    let mut bench = Bench::new();
+    pause_in_submitted_job(&mut bench);
+    let (id, _) = order(&mut bench);
+    [N1, N2].into_iter().for_each(|node| bench.tell(node, Notice::Guarded(id)));
+    bench.pass(SECOND * 39 / 10);
+    let twins = Twins { started: [JobId::saved(b"twin")].into(), ..Twins::default() };
+    bench.tell(N2, Notice::Guard(GuardNotice::Twins(JOB, twins)));
+    bench.pass(SECOND / 10);
+    let refusal = bench.engine.events().pop().expect("the stop is refused");
+    assert!(refusal.detail.starts_with("machine n3 does not answer"), "{refusal:?}");
+}
+
+#[test]
 fn a_node_that_asks_before_it_is_known_to_have_joined_gets_the_guards_first() {
     let (mut bench, newcomer) = (Bench::new(), PeerId::node(77));
     pause_in_submitted_job(&mut bench);

@@ -8,6 +8,7 @@ mod bounces;
 mod children;
 mod clocks;
 mod copies;
+mod cut_off_owners;
 mod executor;
 mod far_nodes;
 mod landings;

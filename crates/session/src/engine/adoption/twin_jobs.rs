@@ -28,8 +28,8 @@ pub(crate) struct Guards {
     sent: Vec<Guard>,
     /// They have yet to answer that. The next order waits, so a catch of a thousand jobs does not send a thousand.
     is_unanswered: bool,
-    /// The nodes that have not, however long ago it was sent, and its id.
-    silent: BTreeMap<PeerId, u64>,
+    /// The nodes that have not, however long ago it was sent: its id, and since when each has owed an answer.
+    silent: BTreeMap<PeerId, (u64, Duration)>,
     /// Who has that order, but may not be a known node: the submitters' clients, and nodes that have just joined.
     others: BTreeSet<PeerId>,
     /// The jobs whose guards every node has had.
@@ -49,7 +49,7 @@ pub(crate) struct Guards {
 
 impl Guards {
     pub fn note_answer(&mut self, node: PeerId, id: u64) {
-        if self.silent.get(&node) == Some(&id) {
+        if self.silent.get(&node).is_some_and(|it| it.0 == id) {
             self.silent.remove(&node);
         }
     }
@@ -88,7 +88,7 @@ impl Engine {
             self.push_guards(guards);
         }
         self.guards.silent.retain(|node, _| !self.peers.is_evicted(*node));
-        let silent = self.guards.silent.keys().next().copied();
+        let silent = self.guards.silent.iter().min_by_key(|(_, (_, since))| *since).map(|(node, _)| *node);
         if silent.is_none() {
             self.guards.confirmed.extend(self.guards.sent.iter().map(|guard| guard.job));
         }
@@ -162,7 +162,8 @@ impl Engine {
         others.iter().for_each(|peer| self.command(*peer, Command::Guard { id, guards: guards.clone() }));
         others.retain(|peer| !guards.is_empty() && (!peer.is_guest() || clients.contains(peer)));
         self.guards.others = others;
-        self.guards.silent = nodes.iter().map(|node| (*node, id)).collect();
+        let since = |node| self.guards.silent.get(node).map_or(self.now, |it| it.1);
+        self.guards.silent = nodes.iter().map(|node| (*node, (id, since(node)))).collect();
         (self.guards.sent, self.guards.is_unanswered) = (guards, true);
         self.gather(nodes, Expect::Guarded(id), GUARD_WITHIN, |engine, _| {
             engine.guards.is_unanswered = false
@@ -178,7 +179,7 @@ impl Engine {
     fn repeat_guards(&mut self, node: PeerId) {
         self.guards.others.insert(node);
         // The order that it has yet to answer may have been lost with a channel.
-        let id = self.guards.silent.get(&node).copied().unwrap_or_default();
+        let id = self.guards.silent.get(&node).map_or(0, |it| it.0);
         self.command(node, Command::Guard { id, guards: self.guards.sent.clone() });
     }
 
