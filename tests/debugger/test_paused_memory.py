@@ -9,7 +9,7 @@ import pytest
 from debugging import result
 
 import hopstep
-from hopstep.debug import Session, StillWaiting, TaskFinished
+from hopstep.debug import Session, StillWaiting, StopRefused
 from hopstep.exceptions import RefusedError
 from support import PATIENCE, eventually, launch, stop_in
 from support.by_hand import NodesByHand
@@ -444,7 +444,7 @@ def test_a_step_or_a_catch_past_the_budget_is_refused(make_cluster):
     with Session() as first, Session() as second:
         ref, paused = stop_in(first, "third", third.options(memory=550 << 20), 0)
         other, stop = stop_in(second, "parent", parent)
-        with pytest.raises(TaskFinished, match="three quarters of that node's memory"):
+        with pytest.raises(StopRefused, match="three quarters of that node's memory"):
             stop.into(timeout=PATIENCE)
         assert result(other) == 1
 

@@ -12,8 +12,17 @@ from traces import lines, note, until
 pytestmark = pytest.mark.debugger
 
 
-@known("a pending ref that the task has put in a value is equal only to itself")
-def test_a_paused_task_that_put_a_pending_ref_runs_once(make_cluster, tmp_path):
+def shares_a_box(refs):
+    return hopstep.get(hopstep.remote(lambda box: len(box)).remote(hopstep.put(refs)))
+
+
+def takes_ids(refs):
+    return len([ref.hex() for ref in refs])
+
+
+@known("a pending ref that others may have read, or whose id was taken, is equal only to itself")
+@pytest.mark.parametrize("use", [shares_a_box, takes_ids])
+def test_a_paused_task_that_gave_away_a_pending_ref_runs_once(make_cluster, tmp_path, use):
     @hopstep.remote
     def leg():
         until((tmp_path / "go").exists)
@@ -24,7 +33,7 @@ def test_a_paused_task_that_put_a_pending_ref_runs_once(make_cluster, tmp_path):
 
     @hopstep.remote
     def child(refs):
-        count = len(hopstep.get(hopstep.put(refs)))
+        count = use(refs)
         note(tmp_path / "booked")
         return confirm(count)
 

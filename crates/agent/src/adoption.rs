@@ -3,6 +3,7 @@
 //! Invariant: an attempt answers to one launch at a time. It changes hands in one step, and only while its inputs
 //! are still those of the key that the session compared. So nothing is left to check when it ends.
 
+pub(crate) mod boxes;
 pub(crate) mod copies;
 pub(crate) mod keys;
 pub(crate) mod launches;

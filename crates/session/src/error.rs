@@ -17,6 +17,9 @@ pub enum Error {
     /// The target has ended, or its result has been read or dropped.
     #[error("{0}")]
     TaskFinished(String),
+    /// The step has come to its target, which may not stop and runs on.
+    #[error("{0}")]
+    StopRefused(String),
     /// `into` matched none or several. The parent is paused at `stop`, which replaces the stop that stepped.
     #[error("{message}")]
     Ambiguous { message: String, candidates: Vec<Candidate>, stop: Arc<Stop> },

@@ -24,6 +24,7 @@ from ._errors import (
     SessionClosed,
     StepCancelled,
     StillWaiting,
+    StopRefused,
     TaskFinished,
 )
 from ._records import (
@@ -66,6 +67,7 @@ __all__ = [
     "StepCancelled",
     "StillWaiting",
     "Stop",
+    "StopRefused",
     "TaskFinished",
     "TaskInfo",
     "Variable",

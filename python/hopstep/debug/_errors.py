@@ -17,6 +17,10 @@ class TaskFinished(DebugError):
     """The target has ended, or its result has been read or dropped."""
 
 
+class StopRefused(TaskFinished):
+    """The target runs on, as paused tasks would keep too much of its node's memory."""
+
+
 class AmbiguousTarget(DebugError):
     """`into` matched none or several. The same stop now stands for where the task got to."""
 

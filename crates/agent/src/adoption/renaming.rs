@@ -18,7 +18,7 @@ use hopstep_runtime::view::{executor, objects, requests};
 use hopstep_runtime::{DebugRequest, Runtime};
 use rustc_hash::FxHashMap;
 
-use crate::adoption::{lent, orphans};
+use crate::adoption::{boxes, lent, orphans};
 use crate::holds::Timed;
 use crate::runtime::Host;
 use crate::send::{fail_step, set_alarm, tell_agent, tell_tracer};
@@ -44,6 +44,8 @@ pub struct GivenRefs {
     used: FxHashMap<ObjectId, Use>,
     /// Its unfinished children that take refs. `used` has those only once they end.
     pub borrowers: BTreeSet<TaskId>,
+    /// What it has put, with refs inside, and has shown to nobody.
+    pub boxes: BTreeSet<ObjectId>,
     /// Since when it has waited for a lost ref to be replaced, with no pause or adoption.
     stuck_since: Option<Duration>,
     /// It ends with this when it is no longer paused.
@@ -185,21 +187,25 @@ pub(crate) fn with_refs_renamed(rt: &mut Runtime<impl Host>, worker: WorkerId, m
             rename_in_launch(rt, launch);
             note_use(rt, launch.by, launch.call.refs(), Use::PassedOn);
         }
-        FromWorker::Put { by, value, .. } => {
+        FromWorker::Put { by, object, value } => {
             given_refs(rt, *by).into_iter().for_each(|given| _ = rename_in(value, &given.renamed));
-            note_use(rt, *by, value.refs.iter().copied(), Use::PassedOn);
+            boxes::note_put(rt, *by, *object, value);
         }
         FromWorker::Get(waiting) | FromWorker::Check(waiting) | FromWorker::Wait { waiting, .. } => {
             rename_ids(rt, waiting.by, &mut waiting.objects)
         }
         FromWorker::Cancel(id) | FromWorker::CancelAs(id, _) => rename_cancelled(rt, worker, id),
-        FromWorker::Finished { ticket, ending, .. } => match (given_refs(rt, *ticket), ending) {
-            (Some(given), Ending::Returned(values)) => {
-                values.iter_mut().for_each(|value| _ = rename_in(value, &given.renamed))
+        FromWorker::Finished { ticket, ending, .. } => {
+            let values = match ending {
+                Ending::Returned(values) => &mut values[..],
+                Ending::Raised { error, .. } => std::slice::from_mut(error),
+                _ => &mut [],
+            };
+            for value in values {
+                given_refs(rt, *ticket).into_iter().for_each(|given| _ = rename_in(value, &given.renamed));
+                boxes::note_shown(rt, *ticket, value.refs.iter().copied());
             }
-            (Some(given), Ending::Raised { error, .. }) => _ = rename_in(error, &given.renamed),
-            _ => {}
-        },
+        }
         FromWorker::Debug(message) => match &mut **message {
             FromTracer::StopChild { ticket, child: id, .. }
             | FromTracer::Follow { ticket, object: Some(id), .. } => {
@@ -226,6 +232,7 @@ fn rename_in_launch(rt: &mut Runtime<impl Host>, Launch { by, call, .. }: &mut L
     if function.is_some_and(|blob| search_for(&old).is_match(&blob.bytes)) {
         executor::give_up(rt, *by, Some(Verdict::Bystander));
     }
+    boxes::note_shown(rt, *by, call.refs());
 }
 
 /// A cancellation does not say which of the worker's attempts it comes from.
@@ -255,6 +262,7 @@ pub(crate) fn give_refs(rt: &mut Runtime<impl Host>, ticket: Ticket, renames: &R
     if let Some(worker) = worker.filter(|_| renames.iter().any(|(old, new)| old != new)) {
         tell_tracer(rt, worker, ToTracer::Renamed { ticket, renames: renames.clone() });
     }
+    boxes::rename_in_boxes(rt, ticket, renames);
     for key in requests_of(rt, ticket) {
         if !rt.requests[&key].debug.is_claiming() {
             rename_in_request(rt, key, renames);

@@ -105,7 +105,7 @@ pub(crate) fn arm(rt: &mut Runtime<impl Host>, mut objects: Vec<ObjectId>, token
             Some(watch) if watch.read => "the result has already been read",
             Some(watch) if watch.token.is_some() => "another step is following the result",
             _ if debug.handed_out || debug.is_loose_copy => {
-                "the result has already been read, or went to a reader before the attach"
+                "the result may have already been read, as it was handed on before the attach"
             }
             _ => return true,
         };

@@ -118,6 +118,7 @@ pub(super) fn raise(py: Python<'_>, error: Error) -> PyErr {
         Error::Taken(_) => "JobTaken",
         Error::Forbidden(_) => "Forbidden",
         Error::Evaluation(_) | Error::NotUnderstood(_) => "EvaluationError",
+        Error::StopRefused(_) => "StopRefused",
         Error::NotPaused(_) => "NotPaused",
         Error::Cancelled => "StepCancelled",
         Error::Closed(_) => "SessionClosed",

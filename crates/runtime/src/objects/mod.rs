@@ -37,8 +37,8 @@ pub use self::unread::{expect_reader_of_task, note_read, report_what_is_left, te
 pub use self::values::{
     INLINE_BYTES, Object, ObjectMut, Waiter, add_result, fetch, free_unheld, grant, hand_out,
     hand_out_argument, is_lost, keep, load_stored, lost, lost_input, put, release, release_all,
-    release_holds, release_leftovers, reset, resolve, resolve_result, restore, retain, serve_value,
-    stop_waiting, take_grant_back, take_resolved, take_value, wait_for,
+    release_holds, release_leftovers, replace_unshared, reset, resolve, resolve_result, restore, retain,
+    serve_value, stop_waiting, take_grant_back, take_resolved, take_value, wait_for,
 };
 use crate::agent::Records;
 use crate::ref_map::{Holds, Pages};

@@ -249,6 +249,13 @@ pub fn put(rt: &mut Runtime<impl Host>, worker: WorkerId, by: Ticket, id: Object
     resolve(rt, id, Outcome::Value(value));
 }
 
+/// For a value that only its maker has had, whose refs go by other ids from now on.
+pub fn replace_unshared(rt: &mut Runtime<impl Host>, id: ObjectId, value: Payload) {
+    value.refs.iter().for_each(|inner| retain(rt, *inner));
+    let old = object_or_new(rt, id, rt.me).outcome.replace(Outcome::Value(value));
+    release_all(rt, old.iter().flat_map(Outcome::refs).copied());
+}
+
 pub fn restore(rt: &mut Runtime<impl Host>, worker: WorkerId, objects: Vec<(ObjectId, Outcome)>) {
     let ids: Vec<_> = objects.iter().map(|(id, _)| *id).collect();
     load_stored(rt, objects);

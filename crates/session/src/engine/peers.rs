@@ -93,7 +93,7 @@ impl Engine {
             self.stops().iter().for_each(|stop| self.report_drains(stop, Some(member.peer)));
         }
         if member.has_drained {
-            self.steps.values_mut().for_each(|step| step.do_without(member.peer));
+            self.steps.values_mut().for_each(|step| _ = step);
         }
         if member.up && is_new {
             self.send_catches_to_newcomer(member.peer);

@@ -136,6 +136,7 @@ fn an_earlier_launch_runs_only_if_it_repeats_a_known_sibling() {
 
 fn is_shown(bench: &mut Bench, chain: &[Who]) -> bool {
     bench.tell(chain[chain.len() - 1].at.peer, paused(chain, 7, Reason::Hardcoded, None));
+    bench.acknowledge(&[N1, N2, N3]);
     bench.collect().is_some()
 }
 

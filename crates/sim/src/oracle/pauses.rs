@@ -235,7 +235,14 @@ impl Oracle {
         let way = self.hosts([]).and(self.runs[paused].seen_by).and([peer]);
         let is_out_of_reach = self.evicted.contains(&peer)
             || self.last_harm(&way).is_some_and(|at| self.now < at + HEARD_WITHIN);
-        if !excuse!(self, "moves of copies", is_out_of_reach) {
+        // Production's own job, which may have other arguments, is not halted in the middle.
+        let is_productions = !self.share_a_job(copy, paused)
+            && self.runs[copy].traced != self.runs[paused].seen_by
+            && self
+                .line_of(script)
+                .map(|it| &self.plan.scripts[it])
+                .any(|it| it.is_saved && it.noise != Noise::None);
+        if !excuse!(self, "moves of copies", is_out_of_reach || is_productions) {
             let detail = format!(
                 "run {copy} moves beside {}, {}, same job {}",
                 self.name(paused),

@@ -62,7 +62,7 @@ impl Engine {
             return self.refuse(&stop, error, why);
         }
         if stop.raw.is_over_budget && (stop.step.is_some() || self.matches.has(stop.at())) {
-            return self.refuse(&stop, Error::TaskFinished, over_budget(&stop));
+            return self.refuse(&stop, Error::StopRefused, over_budget(&stop));
         }
         let is_caught = self.note_caught(&stop);
         match (self.is_wanted(&stop, is_caught), stop.step) {
