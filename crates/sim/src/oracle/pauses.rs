@@ -229,6 +229,9 @@ impl Oracle {
                 && self.is_in_safe_hands(**run)
         };
         let Some(&paused) = self.pauses.paused.iter().find(is_original) else { return };
+        if self.is_in_a_step(copy) {
+            self.note_moved_by_engineer(copy);
+        }
         if self.pauses.moved_by_engineer.get(&copy).copied() >= self.runs[paused].first_shown.map(|it| it.1) {
             return;
         }

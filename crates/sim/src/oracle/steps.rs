@@ -60,6 +60,10 @@ impl Oracle {
         self.step(step).through.push(run);
     }
 
+    pub(super) fn is_in_a_step(&self, run: RunId) -> bool {
+        self.steps.values().any(|step| step.armed_in.is_some() && step.through.contains(&run))
+    }
+
     /// For how long the steps that lately went through a waiter or what it awaits may keep its timer from firing.
     pub(super) fn held_by_steps(&self, waiter: ScriptId, awaited: ScriptId) -> Duration {
         let scripts = [waiter, awaited];

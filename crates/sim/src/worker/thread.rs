@@ -150,9 +150,6 @@ impl Turn<'_> {
         if self.cx.chance(0.3) {
             self.thread.state = State::Busy(self.cx.within(Duration::from_micros(200)));
         }
-        if self.thread.trace.step().is_some() {
-            self.cx.oracle.note_moved_by_engineer(self.thread.run);
-        }
         self.cx.oracle.note_progress(self.thread.run);
         self.perform(op);
     }
