@@ -272,6 +272,7 @@ fn prepare_reader(rt: &mut Runtime<impl Host>, ticket: Option<Ticket>, token: To
         return too_late("the result has been read, by a task that another session has");
     }
     halt::await_landing(rt, ticket, token);
+    crate::adoption::twin_jobs::review_attempt(rt, ticket);
     if let Some(who) = marking::who(rt, ticket).filter(|_| rt.executor[&ticket].debug.is_paused()) {
         let what = format!("the reader, {} (task {}), to be resumed", who.function, who.task);
         report_waiting(rt, token, None, what);

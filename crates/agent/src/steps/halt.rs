@@ -222,7 +222,6 @@ pub(crate) fn await_landing(rt: &mut Runtime<impl Host>, ticket: Ticket, token: 
         (state.step, state.awaits_landing) = (Some(token.step), true);
         state.landings.push(token.step);
     });
-    twin_jobs::review_attempt(rt, ticket);
 }
 
 fn displace(rt: &mut Runtime<impl Host>, earlier: Option<Token>, by: Token) {
@@ -241,6 +240,7 @@ fn halt_here(rt: &mut Runtime<impl Host>, ticket: Ticket, halt: Halt) {
     }
     await_landing(rt, ticket, halt.token);
     stop_soonest(rt, ticket, step, halt.reason.clone());
+    twin_jobs::review_attempt(rt, ticket);
     answer_halt(rt, halt, None);
 }
 
