@@ -392,12 +392,17 @@ def _is_out_of_reach(history: History, pause: Pause, row: Row) -> bool:
         return False
     # It may finish its line, and the recorder's own delay is part of that.
     is_cut_off = history.job_harms(pause.label, pause.begun - BOUND, row.at)
-    return row.at < pause.begun + IN_FLIGHT or bool(is_cut_off) and _is_older_work(history, pause, row)
+    return (
+        row.at < pause.begun + IN_FLIGHT or (bool(is_cut_off) and _is_older_work(history, pause, row))
+    )
 
 
 def _is_an_earlier_job(history: History, pause: Pause, row: Row) -> bool:
     """Whether the row is from production's saved job with other arguments, which had started."""
-    if history.habit(pause.label, "argument") == "constant" or history.visit(pause.label).mode == "marked":
+    if (
+        history.habit(pause.label, "argument") == "constant"
+        or history.visit(pause.label).mode == "marked"
+    ):
         return False
     if history.habit(pause.label, "launch") != "submit" or row.task == pause.task:
         return False
