@@ -1,4 +1,4 @@
-"""A paused task that has put a pending ref in a value is adopted, and the value gets the new ref."""
+"""A paused task that has put a pending ref in a value is adopted, with the new ref in there."""
 
 import os
 import signal

@@ -392,8 +392,8 @@ def _is_out_of_reach(history: History, pause: Pause, row: Row) -> bool:
         return False
     # It may finish its line, and the recorder's own delay is part of that.
     is_cut_off = history.job_harms(pause.label, pause.begun - BOUND, row.at)
-    return (
-        row.at < pause.begun + IN_FLIGHT or (bool(is_cut_off) and _is_older_work(history, pause, row))
+    return row.at < pause.begun + IN_FLIGHT or (
+        bool(is_cut_off) and _is_older_work(history, pause, row)
     )
 
 
