@@ -27,15 +27,14 @@ def holder(folder):
 
 
 @known("a pending ref has one line of owners, so a second caller only borrows it")
-def test_a_kept_ref_outlives_its_node_while_another_caller_holds_it(make_cluster, tmp_path):
+def test_a_kept_ref_outlives_the_node_of_another_caller_that_had_it_first(make_cluster, tmp_path):
     cluster = make_cluster(3, 1, node="n0")
     # With all in reach from the start, they have one state, and so one process.
     hopstep.put((lookup, holder))
-    other = holder.remote(tmp_path)
+    holder.options(max_retries=0).remote(tmp_path)
     held = first_line(tmp_path / "held")
     ref = result(lookup.remote(tmp_path))
     assert ref.hex() == held
-    cluster.kill("n1")
+    cluster.kill("n2")
     note(tmp_path / "go")
-    assert result(other) == 120
     expect(outcome(lambda: result(ref), ObjectLostError), 120)

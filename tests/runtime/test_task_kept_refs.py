@@ -70,6 +70,31 @@ def quote(gate, has_ref):
     return hopstep.get(ref)
 
 
+@pytest.mark.parametrize("other", ["holds it", "has dropped it since"])
+def test_a_kept_ref_that_another_caller_had_first_outlives_its_node(make_cluster, tmp_path, other):
+    @hopstep.remote(node="n2", max_retries=0)
+    def hold():
+        ref = hopstep.get(current_rates.remote(gate))
+        announce(tmp_path / "held", ref.hex())
+        block_until(tmp_path / "drop")
+
+    cluster, gate = make_cluster(3, 1, node="n0"), tmp_path / "gate"
+    # With all in reach from the start, they have one state, and so one process.
+    hopstep.put((current_rates, hold))
+    holder = hold.remote()
+    eventually((tmp_path / "held").exists, PATIENCE)
+    ref = hopstep.get(current_rates.remote(gate))
+    assert ref.hex() == (tmp_path / "held").read_text()
+    if other == "has dropped it since":
+        # This follows the client's word to that node that it has the ref too.
+        hopstep.get(hopstep.remote(node="n2", num_cpus=0)(abs).remote(0))
+        (tmp_path / "drop").touch()
+        hopstep.get(holder)
+    cluster.kill("n1")
+    gate.touch()
+    assert hopstep.get(ref, timeout=PATIENCE) == 120
+
+
 def test_a_callers_timeout_leaves_a_kept_ref_to_later_jobs(make_cluster, tmp_path):
     make_cluster(3, 1)
     gate = tmp_path / "gate"

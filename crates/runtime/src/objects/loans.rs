@@ -128,7 +128,24 @@ pub fn lend_directly(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) {
     rt.send(to, Message::Lent(id));
 }
 
+/// A client has no retry that could repair a ref. So it fetches a lent value at once, and meanwhile has the ref's other
+/// owner keep it too.
+pub(super) fn secure_in_client(rt: &mut Runtime<impl Host>, Loan { object: id, owner, .. }: Loan) {
+    values::fetch(rt, id, None);
+    if rt.objects.table.get(&id).is_some_and(|it| it.other_owner == Some(owner) && it.outcome.is_none()) {
+        rt.send(owner, Message::Borrow(id));
+    }
+}
+
 pub fn switch_lender(rt: &mut Runtime<impl Host>, owner: PeerId, id: ObjectId) {
+    let is_second =
+        |it: &&mut Object<_>| rt.me.is_guest() && it.other_owner == Some(owner) && it.outcome.is_none();
+    if let Some(object) = rt.objects.table.get_mut(&id).filter(is_second)
+        && let none @ None = &mut object.receipts.get_or_insert_default().second_lender
+    {
+        *none = Some(owner);
+        return;
+    }
     let object = rt.objects.table.get_mut(&id).filter(|object| object.owner == owner);
     if let Some(redundant) = object.map_or(Some(owner), |object| object.lender.replace(owner)) {
         rt.send(redundant, Message::Repay(id));
@@ -149,6 +166,7 @@ pub fn settle_loans_with(rt: &mut Runtime<impl Host>, peer: PeerId) {
     let (mut ownerless, mut unanswered) = (Vec::new(), Vec::new());
     for (id, object) in rt.objects.table.unshelved_mut() {
         object.lender.take_if(|lender| *lender == peer);
+        object.receipts.iter_mut().for_each(|it| _ = it.second_lender.take_if(|lender| *lender == peer));
         object.waiters.retain(|waiter| waiter.peer() != Some(peer));
         let asked = object.asked.take_if(|asked| *asked == peer).is_some();
         if object.owner == peer {

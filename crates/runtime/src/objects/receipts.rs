@@ -18,6 +18,8 @@ pub struct Receipts {
     is_delivered: bool,
     /// The earlier owner that waits for ours.
     owed: Option<PeerId>,
+    /// In a client that has only borrowed the ref: its later owner, which keeps it for us too until it has an outcome.
+    pub(super) second_lender: Option<PeerId>,
 }
 
 impl<A: Records> Object<A> {
@@ -62,6 +64,12 @@ pub(super) fn has_other_line(rt: &Runtime<impl Host>, id: ObjectId, next: PeerId
     let mut later_owners = object.receipts.iter().flat_map(|it| &it.awaited);
     // A client passes no ref on.
     later_owners.any(|owner| !(*owner == next && next.is_guest() || has_let_go(rt, id, *owner)))
+}
+
+/// The node that would run the call again if this one were lost.
+pub(super) fn heir_of(rt: &Runtime<impl Host>, id: ObjectId) -> Option<PeerId> {
+    let mut later_owners = rt.objects.table.get(&id)?.receipts.as_ref()?.awaited.iter().copied();
+    later_owners.find(|owner| rt.peers.live.contains_key(owner) && !has_let_go(rt, id, *owner))
 }
 
 /// Their receipts would count for the next later owner's.
@@ -154,16 +162,23 @@ fn send_receipt(rt: &mut Runtime<impl Host>, to: PeerId, object: ObjectId, is_lo
 fn give_receipt(rt: &mut Runtime<impl Host>, id: ObjectId) {
     let Some(object) = rt.objects.table.get_mut(&id) else { return };
     let is_lost = object.outcome.as_ref().is_some_and(is_lost);
-    if let Some(owner) = object.receipts.take().and_then(|receipts| receipts.owed) {
+    if let Some(receipts) = object.receipts.take() {
+        close(rt, id, &receipts, is_lost);
+    }
+}
+
+fn close(rt: &mut Runtime<impl Host>, id: ObjectId, receipts: &Receipts, is_lost: bool) {
+    if let Some(owner) = receipts.owed {
         send_receipt(rt, owner, id, is_lost);
+    }
+    if let Some(lender) = receipts.second_lender {
+        rt.send(lender, Message::Repay(id));
     }
 }
 
 /// Nobody runs a call again for a ref that has been dropped.
 pub(super) fn give_last_receipt(rt: &mut Runtime<impl Host>, id: ObjectId, receipts: &Receipts) {
-    if let Some(owner) = receipts.owed {
-        send_receipt(rt, owner, id, false);
-    }
+    close(rt, id, receipts, false);
 }
 
 pub fn take_receipt(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: ObjectId, is_lost: bool) {

@@ -4,7 +4,7 @@
 //! `owner_chain` says what happens if that fails.
 
 use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
-use hopstep_protocol::peer::{Message, Provenance, ReturnedRef, ReturnedRefState, Transfer};
+use hopstep_protocol::peer::{Loan, Message, Provenance, ReturnedRef, ReturnedRefState, Transfer};
 use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashSet;
 
@@ -35,13 +35,22 @@ pub fn transfer_refs(
         }
         let ours = rt.objects.table.get(&id).filter(|object| {
             // A pending ref with no maker is a saved job's, and a task's caller could abandon it.
-            // A client gets every value that is here, since no retry would repair its ref if a loan were lost.
-            let is_anyones = (object.maker.is_none() || later_owner.is_guest()) && object.outcome.is_some();
+            // A client gets every value that may be read, since no retry would repair its ref if a loan were lost.
+            let is_anyones = object.outcome.is_some()
+                && (object.maker.is_none()
+                    || later_owner.is_guest() && !receipts::has_other_line(rt, id, later_owner));
             // A process has kept it from an earlier task. It gets one line of owners, or two could run it again.
             let is_left_over = object.outcome.is_none()
                 && object.maker.is_some_and(|maker| !rt.executor.is_working(maker))
                 && !receipts::has_other_line(rt, id, later_owner);
-            maker.is_some() && object.owner == rt.me && (is_anyones || is_left_over || object.maker == maker)
+            // An adopted task has two callers. If the first is silent, its eviction would take a mere loan's value along.
+            let has_heir = || {
+                receipts::heir_of(rt, id)
+                    .is_some_and(|heir| heir != later_owner && !rt.peers.live[&heir].quiet)
+            };
+            maker.is_some()
+                && object.owner == rt.me
+                && (is_anyones || is_left_over || object.maker == maker && !has_heir())
         });
         let pending = ours.and_then(|object| rt.owner.get(&object.task?));
         if let Some(outcome) = ours.and_then(|object| object.outcome.as_ref()) {
@@ -59,8 +68,13 @@ pub fn transfer_refs(
     if bytes > MAX_CARGO_BYTES {
         return Err(too_large("a task's results and the values that they refer to", bytes));
     }
-    let loans = foreign.into_iter().map(|id| loans::lend(rt, later_owner, id)).collect();
-    let mut transfer = Transfer { loans, ..Transfer::default() };
+    let mut transfer = Transfer::default();
+    for id in foreign {
+        transfer.loans.push(loans::lend(rt, later_owner, id));
+        if let Some(owner) = receipts::heir_of(rt, id).filter(|_| later_owner.is_guest()) {
+            transfer.loans.push(Loan { owner, ..loans::lend(rt, later_owner, id) });
+        }
+    }
     made.into_iter().for_each(|id| add_returned_ref(rt, later_owner, id, &mut transfer));
     Ok(transfer)
 }
@@ -135,10 +149,8 @@ pub fn accept_transfer(
 ) {
     for loan in transfer.loans {
         loans::borrow(rt, from, loan);
-        // A client fetches a lent value at once, as it has no retry that could repair the ref if the lender were
-        // lost.
         if rt.me.is_guest() {
-            values::fetch(rt, loan.object, None);
+            loans::secure_in_client(rt, loan);
         }
     }
     // Returned refs refer to each other, so all must exist before any is filled in.

@@ -350,20 +350,57 @@ fn a_saved_jobs_copy_of_a_value_needs_no_receipt_at_the_node_that_made_it() {
     }
 }
 
+impl Scene {
+    /// The ref's maker returns it once more. Says whether this caller becomes its owner.
+    fn returns_again_to(&mut self, caller: PeerId, by: Option<Ticket>) -> bool {
+        let by = by.or(self.node.objects[&self.returned].maker).expect("it was made here");
+        let verdict =
+            Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![self.returned], false))].into());
+        let task = Mint::new(caller, WorkerId(1)).task(1);
+        hopstep_runtime::view::executor::send_verdict(&mut self.node, caller, (task, 1), by, verdict);
+        self.node.settle();
+        let mut sent = self.node.host.sent.iter().rev();
+        let passes = sent.find_map(|(to, message)| match message {
+            Message::Done { transfer, .. } if *to == caller => Some(!transfer.returned_refs.is_empty()),
+            _ => None,
+        });
+        passes.expect("it has the verdict")
+    }
+}
+
+#[test]
+fn a_ref_that_an_adopted_task_returns_to_two_callers_passes_only_to_the_first() {
+    let mut scene = Scene::new();
+    scene.node.on_member(&member(LATER_OWNER));
+    assert!(!scene.returns_again_to(PeerId::node(5), None), "both could run its call again");
+    scene.child_ends();
+    scene.receipt_from(LATER_OWNER);
+    assert_eq!(scene.has_value(READER), Some(true));
+}
+
+#[test]
+fn a_client_is_not_given_a_kept_refs_value_before_its_later_owner_has_that() {
+    let mut scene = Scene::new();
+    scene.child_ends();
+    let (_, by) = scene.start_for(CLIENT, Mint::new(NODE, WorkerId(7)).task(1));
+    assert!(!scene.returns_again_to(CLIENT, Some(by)), "read early");
+    scene.receipt_from(LATER_OWNER);
+    assert!(scene.returns_again_to(CLIENT, Some(by)));
+}
+
 /// An open bug: the evicted caller may have passed the ref on to a peer that runs its call again.
 #[test]
 #[should_panic = "read early"]
 fn a_ref_that_an_adopted_task_returns_to_two_callers_is_not_read_on_the_doomed_ones_receipt() {
-    let mut scene = Scene::new();
-    let by = scene.node.objects[&scene.returned].maker.expect("it was made here");
-    let verdict =
-        Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![scene.returned], false))].into());
-    let (adopter, task) = (PeerId::node(5), Mint::new(PeerId::node(5), WorkerId(1)).task(1));
-    hopstep_runtime::view::executor::send_verdict(&mut scene.node, adopter, (task, 1), by, verdict);
+    let (mut scene, adopter) = (Scene::new(), PeerId::node(5));
+    scene.node.on_member(&member(LATER_OWNER));
+    scene.node.on_peer_quiet(LATER_OWNER, true);
+    let is_owner = scene.returns_again_to(adopter, None);
+    scene.node.on_peer_quiet(LATER_OWNER, false);
     scene.child_ends();
     scene.receipt_from(LATER_OWNER);
     scene.node.on_member(&Member { up: false, ..member(adopter) });
-    assert_ne!(scene.has_value(READER), Some(true), "read early");
+    assert!(!is_owner || scene.has_value(READER) != Some(true), "read early");
 }
 
 #[test]
