@@ -1,5 +1,6 @@
 """A cancel holds for the jobs that only their client knows of."""
 
+import os
 import signal
 import subprocess
 import sys
@@ -11,7 +12,7 @@ import hopstep
 from hopstep.exceptions import TaskCancelledError
 from support import PATIENCE, environment, eventually, run_hopstep, suspend
 from support.by_hand import NodesByHand
-from traces import lines
+from traces import lines, note
 
 PURGE = """
     import os, sys, time, hopstep
@@ -66,3 +67,84 @@ def test_a_silent_node_is_not_taken_to_have_none_of_the_job(make_cluster):
     cluster.freeze("n1", "n2")
     with pytest.raises(ConnectionError, match="may run on there"):
         hopstep.job(job).cancel()
+
+
+@pytest.mark.parametrize("whom", ["the job", "the user"])
+def test_a_cancelled_job_stays_so_when_its_client_finds_only_restarted_nodes(
+    make_cluster, write_script, tmp_path, whom
+):
+    def restart():
+        cluster.kill("n0", "n1")
+        cluster.up()
+
+    cluster, runs = make_cluster(nodes=2, workers=1, connect=False), tmp_path / "runs"
+    words = [sys.executable, write_script(PURGE), runs]
+    with subprocess.Popen(words, env=environment(cluster), stdout=-1, text=True) as client:
+        try:
+            (job,) = eventually(lambda: lines(runs), PATIENCE)
+            suspend(client)
+            # Or the order would wait for the client in its connection.
+            restart()
+            run_hopstep(
+                "cancel",
+                job if whom == "the job" else "--user=operator",
+                cluster=cluster,
+                check=False,
+            )
+            restart()
+            runs.with_suffix(".gate").touch()
+            client.send_signal(signal.SIGCONT)
+            assert client.communicate(timeout=PATIENCE)[0] == "TaskCancelledError\n"
+        finally:
+            client.kill()
+    assert lines(runs) == [job]
+
+
+@pytest.mark.parametrize("connects", ["before", "after"])
+def test_a_stored_cancel_spares_later_jobs_when_their_client_changes_gateway(
+    make_cluster, tmp_path, connects
+):
+    @hopstep.remote(node="n0")
+    def sit():
+        note(tmp_path / "began")
+        while not (tmp_path / "gate").exists():
+            time.sleep(0.01)
+        return 5040
+
+    def launch_once_allowed():
+        ref = sit.remote()
+        eventually(
+            lambda: lines(tmp_path / "began") or hopstep.wait([ref], timeout=0.1)[0], PATIENCE
+        )
+        return lines(tmp_path / "began") and [ref]
+
+    cluster = make_cluster(nodes=2, workers=2, node="n1")
+    run_hopstep("cancel", "--user=operator", cluster=cluster, check=False)
+    if connects == "after":
+        hopstep.shutdown()
+        hopstep.init(cluster.file, node="n1")
+    (ref,) = eventually(launch_once_allowed, PATIENCE)
+    cluster.kill("n1")
+    assert hopstep.get(hopstep.remote(abs).remote(-1), timeout=PATIENCE) == 1
+    note(tmp_path / "gate")
+    assert hopstep.get(ref, timeout=PATIENCE) == 5040
+
+
+@pytest.mark.parametrize("whom", ["the job", "the user"])
+def test_a_cancel_fails_if_the_tasks_node_is_evicted_before_it_answers(
+    make_cluster, tmp_path, whom
+):
+    @hopstep.remote(node="n3", max_retries=0)
+    def sit():
+        note(tmp_path / "job", hopstep.current().job_id)
+        time.sleep(600)
+
+    cluster = make_cluster(nodes=4, workers=1, node="n0")
+    sit.remote()
+    (job,) = eventually(lambda: lines(tmp_path / "job"), PATIENCE)
+    os.kill(cluster.pid("n3"), signal.SIGSTOP)
+    done = run_hopstep(
+        "cancel", job if whom == "the job" else "--user=operator", cluster=cluster, check=False
+    )
+    # A starved command may find the job over, as the eviction has failed it.
+    assert done.returncode == 1, done.stdout

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import multiprocessing
+import os
 import shutil
 import subprocess
 import sys
@@ -122,3 +123,23 @@ def test_new_credentials_in_the_old_ones_place_are_not_revoked(machines, tmp_pat
 def test_a_tasks_child_is_any_user_of_another_cluster(machines, cluster):
     words = [*HOPSTEP, "status", "--cluster", credential_of(machines, "ada")]
     assert hopstep.get(hopstep.remote(subprocess.call).remote(words)) == 0
+
+
+def test_a_child_with_chosen_variables_is_not_the_operator(machines, tmp_path):
+    @hopstep.remote
+    def status(*words):
+        names = ("HOPSTEP_CLUSTER", "PYTHONPATH", "LD_LIBRARY_PATH")
+        env = {name: os.environ.get(name, "") for name in names}
+        command = ["/bin/sh", "-c", '"$@"; exit $?', "sh", *HOPSTEP, "status", *words]
+        return subprocess.run(
+            command, env=env, capture_output=True, check=False, start_new_session=True
+        )
+
+    own = tmp_path / "cy" / "cluster.json"
+    run_hopstep("credentials", "issue", "cy", "--out", own.parent, cluster=machines.file)
+    with hopstep.init(own):
+        refused, allowed = hopstep.get(
+            [status.remote(), status.remote("--cluster", own)], timeout=PATIENCE
+        )
+    assert b"a task of cy has started this process" in refused.stderr
+    assert (refused.returncode, allowed.returncode) == (1, 0)

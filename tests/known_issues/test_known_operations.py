@@ -3,49 +3,14 @@
 import os
 import shutil
 import signal
-import subprocess
-import sys
+import time
 
 from open_bugs import expect, first_line, known
 
 import hopstep
-from support import HOPSTEP, PATIENCE, environment, run_hopstep, suspend
+from support import PATIENCE, eventually, run_hopstep
 from support.machines import Machines
-from traces import lines
-
-CLIENT = """
-    import os, sys, time, hopstep
-    @hopstep.remote
-    def purge(log):
-        is_first = not os.path.exists(log)
-        with open(log, "a") as runs:
-            print(hopstep.current().job_id, file=runs)
-        time.sleep(600 * is_first)
-    hopstep.wait([purge.remote(sys.argv[1])])
-"""
-
-
-@known("only the nodes that were up remember a cancel that its client did not hear")
-def test_a_cancelled_job_stays_so_when_its_client_finds_a_restarted_node(
-    make_cluster, write_script, tmp_path
-):
-    cluster, runs = make_cluster(nodes=1, workers=1, connect=False), tmp_path / "runs"
-    words = [sys.executable, write_script(CLIENT), runs]
-    with subprocess.Popen(words, env=environment(cluster)) as client:
-        try:
-            job = first_line(runs)
-            suspend(client)
-            # Or the order would wait for the client in its connection.
-            cluster.kill("n0")
-            cluster.up()
-            run_hopstep("cancel", job, cluster=cluster, check=False)
-            cluster.kill("n0")
-            cluster.up()
-            client.send_signal(signal.SIGCONT)
-            client.wait(PATIENCE)
-        finally:
-            client.kill()
-    expect(lines(runs), [job])
+from traces import lines, note, until
 
 
 @known("a revocation after the backup is lost if the new machines get no revoked.txt")
@@ -67,19 +32,22 @@ def test_a_revocation_outlasts_a_restore_on_new_machines(request, tmp_path):
     expect(run_hopstep("status", cluster=ada, check=False).returncode, 1)
 
 
-@known("only a variable tells a task's child whose it is")
-def test_a_child_with_chosen_variables_is_not_the_operator(request, tmp_path):
-    @hopstep.remote
-    def back_up():
-        env = {
-            it: os.environ.get(it, "")
-            for it in ("HOPSTEP_CLUSTER", "PYTHONPATH", "LD_LIBRARY_PATH")
-        }
-        return subprocess.call([*HOPSTEP, "backup", tmp_path / "backup"], env=env)
+@known("an evicted node counts as dead, though only its own process may be frozen")
+def test_a_cancel_ends_an_attempt_under_a_frozen_node_that_was_evicted_before(
+    make_cluster, tmp_path
+):
+    @hopstep.remote(node="n2")
+    def purge():
+        note(tmp_path / "runs", hopstep.current().job_id)
+        while not (tmp_path / "cancelled").exists():
+            time.sleep(0.01)
+        note(tmp_path / hopstep.current().node)
 
-    machines = Machines(tmp_path, 1)
-    request.addfinalizer(machines.close)
-    machines.found()
-    run_hopstep("credentials", "issue", "bob", "--out", tmp_path / "bob", cluster=machines.file)
-    with hopstep.init(tmp_path / "bob" / "cluster.json"):
-        expect(hopstep.get(back_up.remote(), timeout=PATIENCE), 1)
+    cluster = make_cluster(3, 1, node="n0")
+    purge.remote()
+    job = first_line(tmp_path / "runs")
+    os.kill(cluster.pid("n2"), signal.SIGSTOP)
+    eventually(lambda: len(lines(tmp_path / "runs")) > 1, PATIENCE)
+    has_failed = run_hopstep("cancel", job, cluster=cluster, check=False).returncode
+    note(tmp_path / "cancelled")
+    expect(not has_failed and until((tmp_path / "n2").exists, 10), False)

@@ -1,7 +1,6 @@
-"""Open bugs in which a key gives a second value, though a sound disk still has the first."""
+"""Open bugs in which a key gives a second value."""
 
 import contextlib
-import shutil
 
 import pytest
 from open_bugs import expect, known
@@ -39,23 +38,6 @@ def test_a_majority_that_was_given_up_while_only_cut_off_saves_nothing(tmp_path)
         expect_no_second_value(machines, "n1", machines.order("paid", "n0"))
 
 
-@known("the voters wait only for each other, and not for one whose vote a spare has taken")
-def test_voters_that_a_former_voters_token_gave_up_save_nothing(machines):
-    machines.found(3)
-    machines.start("n3")
-    machines.kill("n0")
-    machines.settle()
-    eventually(lambda: machines.voters() == ["n1", "n2", "n3"], PATIENCE)
-    machines.kill()
-    machines.start("n0")
-    token = machines.hear("n0", TOKEN)[0].partition("=")[2]
-    (machines.dir / "n0/accept-data-loss").write_text(token)
-    first = machines.order("paid")
-    machines.kill()
-    machines.start("n1", "n2", "n3")
-    expect_no_second_value(machines, "n1", first)
-
-
 @known("nothing can tell the old nodes of a restored cluster that is down")
 def test_old_nodes_that_boot_after_a_restore_save_nothing(machines, tmp_path):
     machines.found(3)
@@ -67,45 +49,6 @@ def test_old_nodes_that_boot_after_a_restore_save_nothing(machines, tmp_path):
     machines.kill()
     machines.start("n0", "n1", "n2")
     expect_no_second_value(machines, "n0", first)
-
-
-@known("a restored cluster knows only the id and the voters that its backup names")
-@pytest.mark.parametrize("moved", ["the vote", "the folders"])
-def test_a_restored_cluster_stops_old_nodes_that_moved_after_the_backup(tmp_path, moved):
-    with contextlib.closing(Machines(tmp_path, 3, listed=2)) as machines:
-        machines.found(2)
-        run_hopstep("backup", tmp_path / "backup", cluster=machines.file)
-        if moved == "the vote":
-            machines.stop("n0")
-            machines.start("n0")
-            machines.settle()
-            eventually(lambda: not machines.store("n0").exists(), PATIENCE)
-        machines.kill()
-        if moved == "the folders":
-            shutil.copytree((tmp_path / "n0").rename(tmp_path / "n0.old"), tmp_path / "n0")
-            machines.start("n0", "n1")
-            machines.settle()
-            machines.kill()
-        run_hopstep("restore", tmp_path / "backup", "--data-dir", tmp_path / "n2")
-        machines.start("n2", options=(f"--join={machines.addresses['n2']}",))
-        first = machines.order("paid")
-        machines.start("n0", "n1")
-        expect_no_second_value(machines, "n1", first)
-
-
-@known("it has the disk, the command and the network of a cluster of one that never grew")
-def test_a_founder_that_lists_nobody_saves_nothing_after_a_rollback_and_a_reboot(tmp_path):
-    with contextlib.closing(Machines(tmp_path, 3, listed=1)) as machines:
-        machines.found(1)
-        eventually((machines.dir / "n0/control/voters").exists, PATIENCE)
-        roll_back = snapshot_now(machines, "n0")
-        machines.start("n1", "n2")
-        machines.settle()
-        first = machines.order("paid")
-        machines.reboot()
-        roll_back()
-        machines.start("n0")
-        expect_no_second_value(machines, "n0", first)
 
 
 @known("it is just like a voter that was killed as the snapshot was made")
@@ -123,3 +66,30 @@ def test_a_voter_that_is_rolled_back_with_its_memory_does_not_go_on_with_one_beh
             note.with_suffix(".old").rename(note)
         links.start("n1", "n2")
         expect_no_second_value(machines, "n1", first)
+
+
+@known("every disk, command and message is as after a power cut at the time of the snapshot")
+def test_voters_that_are_all_rolled_back_and_reboot_give_no_second_value(machines):
+    machines.found(3)
+    roll_back = snapshot_now(machines, "n0", "n1", "n2")
+    first = machines.order("paid")
+    machines.reboot()
+    roll_back()
+    machines.start("n0", "n1", "n2")
+    expect_no_second_value(machines, "n0", first)
+
+
+@known("it has the disks, the command and the network of a cluster of one that never grew")
+def test_a_founder_whose_whole_machine_is_rolled_back_to_when_it_was_alone_saves_nothing(tmp_path):
+    with contextlib.closing(Machines(tmp_path, 3, listed=1)) as machines:
+        machines.found(1)
+        eventually((machines.dir / "n0/control/voters").exists, PATIENCE)
+        roll_back = snapshot_now(machines, "n0")
+        machines.start("n1", "n2")
+        machines.settle()
+        first = machines.order("paid")
+        machines.reboot()
+        roll_back()
+        machines.file.with_name("voters-of-n0.txt").unlink()
+        machines.start("n0")
+        expect_no_second_value(machines, "n0", first)

@@ -72,6 +72,43 @@ def test_an_argument_that_the_cluster_has_failed_leaves_the_key_free(
     assert_key_is_free()
 
 
+@pytest.mark.parametrize("error", [WorkerCrashedError, LookupError], ids=["passed on", "wrapped"])
+def test_a_crash_below_an_argument_leaves_the_key_free(make_cluster, error):
+    @hopstep.remote
+    def price():
+        try:
+            return hopstep.get(crash.remote(None))
+        except WorkerCrashedError as crashed:
+            if error is WorkerCrashedError:
+                raise
+            raise error("no price") from crashed
+
+    make_cluster(1, 2)
+    taxed = hopstep.remote(lambda: hopstep.get(price.remote()) * 1.2)
+    for argument in (price, taxed):
+        with pytest.raises(error):
+            hopstep.submit(book, argument.remote(), key="order")
+    assert_key_is_free()
+
+
+def test_an_arguments_own_exception_is_the_jobs_result(make_cluster):
+    make_cluster(1, 2)
+    job = hopstep.submit(book, hopstep.remote(lambda: 1 / 0).remote(), key="order")
+    with pytest.raises(ZeroDivisionError):
+        job.result(PATIENCE)
+
+
+def test_a_key_gives_its_job_though_a_new_argument_has_crashed(make_cluster, tmp_path):
+    def again(key):
+        return hopstep.submit(book, crash.remote(None), key=key).id
+
+    make_cluster(1, 3)
+    done, running = hopstep.submit(book, 5040, key="a"), hopstep.submit(hang, tmp_path, key="b")
+    assert done.result(PATIENCE) == 5040
+    assert [again("a"), again("b")] == [done.id, running.id]
+    assert hopstep.get(hopstep.remote(again).remote("a"), timeout=PATIENCE) == done.id
+
+
 def test_a_late_job_that_runs_on_does_not_spoil_the_next_with_its_key(tmp_path):
     def has_expired():
         with pytest.raises((DeadlineExceededError, ObjectLostError)) as raised:

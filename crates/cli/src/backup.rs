@@ -162,6 +162,7 @@ pub async fn restore(RestoreArgs { file, data_dir }: RestoreArgs) -> Result<()> 
     let contents = restored.with_context(|| format!("cannot restore {}", file.display()))?;
     say(format_args!("Restored {contents} to {}.", data_dir.display()));
     say("Start the new cluster's first node on that folder, and the others on empty ones.");
+    say("Then give every client that node's cluster file, which makes it refuse the old nodes.");
     say(
         "Move the old nodes' data folders out of their reach before they boot, or give the new cluster and all its",
     );

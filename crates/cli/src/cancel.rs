@@ -39,10 +39,13 @@ fn cancel_each(tool: &mut Tool, jobs: Vec<JobId>) -> Result<()> {
         match tool.cancel_job(job)? {
             Cancellation::Cancelled => say(format!("Cancelled job {job}.")),
             Cancellation::NotRunning => problems.push(format!("job {job} is not running")),
-            Cancellation::ClientIsSilent { had_tasks: false } => {
+            Cancellation::ClientIsSilent { had_tasks: false, .. } => {
                 problems.push(format!("job {job} is not running on any node, and its client does not answer"));
             }
-            Cancellation::ClientIsSilent { had_tasks: true } => problems.push(format!(
+            Cancellation::ClientIsSilent { is_stored: true, .. } => problems.push(format!(
+                "the tasks of job {job} are cancelled, but its client does not answer. It is told if it comes back"
+            )),
+            Cancellation::ClientIsSilent { .. } => problems.push(format!(
                 "the tasks of job {job} are cancelled, but its client does not answer. If that comes back, only a \
                  node that has started since would run the job again"
             )),
@@ -54,7 +57,7 @@ fn cancel_each(tool: &mut Tool, jobs: Vec<JobId>) -> Result<()> {
 }
 
 fn cancel_all(tool: &mut Tool, name: &str, whose: Whose) -> Result<()> {
-    let Sweep { jobs, had_tasks, has_all_saved, silent, is_client_silent, forbidden } =
+    let Sweep { jobs, had_tasks, has_all_saved, silent, is_stored, may_run_on, forbidden } =
         tool.cancel_all(whose)?;
     let jobs = jobs.len();
     if let Some(user) = forbidden {
@@ -72,6 +75,10 @@ fn cancel_all(tool: &mut Tool, name: &str, whose: Whose) -> Result<()> {
         _ => format!("Cancelled {jobs} jobs of {name}."),
     });
     ensure!(has_all_saved, doubt);
-    ensure!(!is_client_silent, "a client that did not answer may run its jobs again if it comes back");
+    ensure!(!may_run_on, "tasks may run on where a node did not answer");
+    ensure!(
+        is_stored,
+        "the voters did not answer, so a client that is away may run its jobs again: try again"
+    );
     Ok(())
 }

@@ -56,7 +56,7 @@ fn create(dir: &Path, nodes: Vec<NodeAddress>) -> Result<()> {
 }
 
 fn issue(file: &Path, user: String, role: UserRole, out: Option<PathBuf>) -> Result<()> {
-    let nodes = Cluster::load(file)?.nodes;
+    let Cluster { nodes, replaces, .. } = Cluster::load(file)?;
     let role = match role {
         UserRole::Engineer => Role::Engineer,
         UserRole::Oncall => Role::Oncall,
@@ -68,7 +68,8 @@ fn issue(file: &Path, user: String, role: UserRole, out: Option<PathBuf>) -> Res
     credential.save(&out.join(USER_CREDENTIAL))?;
     let mut issued = File::options().append(true).create(true).open(file.with_file_name(ISSUED_FILE))?;
     writeln!(issued, "{user} {}", credential.fingerprint())?;
-    Cluster { nodes, credential: USER_CREDENTIAL.into(), embedded: false }.save(&out.join(CLUSTER_FILE))?;
+    Cluster { nodes, credential: USER_CREDENTIAL.into(), embedded: false, replaces }
+        .save(&out.join(CLUSTER_FILE))?;
     if RevokedList::beside(file, &credential)?.names.contains(&user) {
         eprintln!("hopstep: the name {user} has been revoked, so nodes will refuse this credential too");
     }

@@ -141,6 +141,8 @@ fn configure(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result<Co
         join,
         credential: Credential::load(&credential)?,
         data_dir: folder::make_private(&args.data_dir)?,
+        config_dir: (!args.embedded).then_some(std::path::absolute(&credential)?.with_file_name("")),
+        cluster_file: cluster.map(Path::to_owned),
         slots: args.workers.unwrap_or_else(cores),
         memory: args.memory.map(|size| size.as_u64()),
         metrics: args.metrics,

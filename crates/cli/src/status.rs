@@ -44,6 +44,7 @@ struct Row {
     workers: u32,
     incarnation: u64,
     voter: bool,
+    behind: bool,
     draining: bool,
     zone: Option<String>,
     version: Option<String>,
@@ -72,6 +73,7 @@ async fn gather(net: &mut Net) -> Result<Status> {
         incarnation: member.incarnation,
         draining: member.is_draining(),
         voter: group_status.voters.contains(&member.name),
+        behind: group_status.behind.contains(&member.name),
         zone: given(&member.zone),
         version: given(&member.version),
         left: member.left,
@@ -128,6 +130,9 @@ fn text(status: &Status) -> String {
         text += &format!(
             "\nZone {zone} has most of the voters, so its loss would stop saving. Three zones of two nodes each avoid that."
         );
+    }
+    for Row { name, .. } in status.nodes.iter().filter(|node| node.behind) {
+        text += &format!("\nThe store on {name} has not caught up. If that lasts, see its log and its disk.");
     }
     if status.leader.is_none() {
         text += "\nThe control group has no leader: tasks run on, but saved jobs and joins wait.";

@@ -335,6 +335,7 @@ impl Driver {
             }
             Event::Quiet(peer, quiet) => self.runtime.on_peer_quiet(peer, quiet),
             Event::Member(member) => self.runtime.on_member(&member),
+            Event::Cancel(order) => self.runtime.on_cancel_order(*order),
             Event::Dedicated(nodes) => self.runtime.on_dedicated(nodes),
             Event::Gateway(_) if self.outage.take().is_some() => {
                 self.mailbox.set_outage(None);

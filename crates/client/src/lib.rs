@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use driver::Driver;
 pub use embedded::Embedded;
+pub use hopstep_net::mark_as_task_of;
 use hopstep_net::{Cluster, Net};
 use hopstep_protocol::worker::{FromWorker, RequestId, ToWorker};
 use hopstep_protocol::{GuestKind, Identity, Mint, PeerId, WorkerId};

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use hopstep_protocol::survey::{Answer, Question, Response, Survey, Target, Whose};
+use hopstep_protocol::survey::{Answer, Question, Response, Survey, Target, Whose, wall_clock_ms};
 use hopstep_protocol::timing::SUSPECT_AFTER;
 use hopstep_protocol::{JobId, PeerId, TaskId};
 
@@ -25,8 +25,10 @@ pub enum Cancellation {
         why: String,
         had_tasks: bool,
     },
-    /// The nodes have ended its tasks and will refuse its retries, but one that starts later would not.
+    /// The nodes have ended its tasks.
     ClientIsSilent {
+        /// The client will hear of it. Otherwise only the nodes that are up refuse its retries.
+        is_stored: bool,
         had_tasks: bool,
     },
     /// Why not.
@@ -44,7 +46,10 @@ pub struct Sweep {
     pub has_all_saved: bool,
     /// The nodes and clients that did not answer, whose jobs may run on.
     pub silent: BTreeSet<String>,
-    pub is_client_silent: bool,
+    /// Whether a client that is away will hear of it.
+    pub is_stored: bool,
+    /// Whether a node that had tasks of theirs did not answer.
+    pub may_run_on: bool,
     /// The user whose work the asker may not cancel.
     pub forbidden: Option<String>,
 }
@@ -74,6 +79,20 @@ impl NoSuchFailure {
         let silent = responses.iter().find(|response| response.answer.is_none());
         refusal.or(silent.map(|it| Self::Silent(task, it.name.clone()))).unwrap_or(Self::Unknown(task))
     }
+}
+
+/// The nodes that had some of the cancelled tasks, and never answered. Their eviction does not show that those have
+/// ended, as a node's own process can be frozen while its workers run.
+fn silent_executors(responses: &[Response]) -> Vec<String> {
+    let mut executors = BTreeSet::new();
+    for response in responses {
+        if let Some(Answer::Ended(peers)) = &response.answer {
+            executors.extend(peers.iter().copied());
+        }
+    }
+    let last = BTreeMap::from_iter(responses.iter().map(|it| (it.peer, it)));
+    let silent = last.into_values().filter(|it| it.answer.is_none() && executors.contains(&it.peer));
+    silent.map(|it| it.name.clone()).collect()
 }
 
 pub trait Surveyor {
@@ -124,20 +143,22 @@ pub trait Surveyor {
         Ok(self.survey(survey)?.into_iter().map(|it| (it.peer, it.answer.is_some())).collect())
     }
 
-    /// Has the gateway write a line in its `audit.log`. If that is silent, another has taken its place by the second try.
+    /// Has the gateway write a line in its `audit.log`.
     fn audit(&mut self, target: Target, is_refused: bool) -> Result<(), Self::Error> {
-        let question = Question::NoteCancel { target, is_refused };
+        self.ask_gateway(Question::NoteCancel { target, is_refused }).map(drop)
+    }
+
+    /// If that is silent, another has taken its place by the second try.
+    fn ask_gateway(&mut self, question: Question) -> Result<Option<Answer>, Self::Error> {
         let survey = Survey { question, asks_nodes: false, clients: Vec::new(), within: ANSWER_WITHIN };
-        if self.survey(survey.clone())?.iter().all(|it| it.answer.is_none()) {
-            self.survey(survey)?;
-        }
-        Ok(())
+        let mut ask = || Ok(self.survey(survey.clone())?.pop().and_then(|response| response.answer));
+        ask()?.map_or_else(ask, |answer| Ok(Some(answer)))
     }
 
     /// Ends every job of a client or a user, however many.
     fn cancel_all(&mut self, whose: Whose) -> Result<Sweep, Self::Error> {
         self.audit(Target::AllOf(whose.clone()), false)?;
-        let mut sweep = Sweep::default();
+        let (mut sweep, id, given_ms) = (Sweep::default(), rand::random(), wall_clock_ms());
         // Plain jobs need no voters, so the first round hardly waits for those.
         for within in [OWNERS_WITHIN, ANSWER_WITHIN, ANSWER_WITHIN] {
             // First, as it waits until a node that has just died is evicted.
@@ -147,7 +168,7 @@ pub trait Surveyor {
             if !has_leader && within != OWNERS_WITHIN {
                 break;
             }
-            let answered = self.cancel_owned(whose.clone(), usage, &mut sweep)?;
+            let answered = self.cancel_owned(whose.clone(), id, usage, &mut sweep)?;
             sweep.has_all_saved = owners.iter().all(|(node, is_ready)| *is_ready && answered.contains(node));
             if sweep.has_all_saved || sweep.forbidden.is_some() {
                 break;
@@ -155,6 +176,10 @@ pub trait Surveyor {
         }
         if sweep.forbidden.is_some() {
             self.audit(Target::AllOf(whose), true)?;
+        } else if sweep.has_all_saved {
+            // No node need know of a client that has been away for long.
+            let question = Question::StoreCancel { id, target: Target::AllOf(whose), given_ms };
+            sweep.is_stored = self.ask_gateway(question)?.is_some();
         }
         Ok(sweep)
     }
@@ -163,6 +188,7 @@ pub trait Surveyor {
     fn cancel_owned(
         &mut self,
         whose: Whose,
+        id: u64,
         usage: Vec<Response>,
         sweep: &mut Sweep,
     ) -> Result<BTreeSet<PeerId>, Self::Error> {
@@ -174,30 +200,28 @@ pub trait Surveyor {
             let live = theirs.filter(|it| it.activity.weight().0 + it.activity.blocked > 0);
             clients.extend(live.map(|it| PeerId(it.client)));
         }
-        let mut present = BTreeSet::new();
         // All of a client's jobs may be waiting in it, for a node that can take them.
         for response in self.ask_nodes(Question::ClientsOf(whose.clone()))? {
             if let Some(Answer::Clients(more)) = response.answer {
-                present.extend(more);
+                clients.extend(more);
             }
         }
-        clients.extend(&present);
         if let Whose::Client(client) = whose {
             clients.insert(client);
         }
         let known = Vec::from_iter(&known | &clients);
         let clients = clients.into_iter().filter(|peer| peer.is_guest()).collect();
-        let question = Question::CancelResultsOf(whose.clone(), known.clone());
+        let question = Question::CancelResultsOf(whose.clone(), known.clone(), id);
         let mut jobs = Vec::new();
         let mut responses =
             self.survey(Survey { question, asks_nodes: true, clients, within: ANSWER_WITHIN })?;
         let answered = responses.iter().filter(|it| it.answer.is_some()).map(|it| it.peer).collect();
         responses.extend(self.ask_nodes(Question::CancelTasksOf(whose, known))?);
+        sweep.may_run_on |= !silent_executors(&responses).is_empty();
         for Response { peer, name, answer } in responses {
-            sweep.is_client_silent |= present.contains(&peer) && answer.is_none();
             match answer {
                 Some(Answer::Jobs(more)) => jobs.extend(more),
-                Some(Answer::Count(tasks)) => sweep.had_tasks |= tasks > 0,
+                Some(Answer::Ended(_)) => sweep.had_tasks = true,
                 Some(Answer::Forbidden(user)) => sweep.forbidden = Some(user.into()),
                 Some(_) => {}
                 None if peer.is_guest() => _ = sweep.silent.insert(format!("client {peer}")),
@@ -224,6 +248,7 @@ pub trait Surveyor {
         let clients: Vec<PeerId> = job.client().filter(|peer| peer.is_guest()).into_iter().collect();
         let (is_saved, mut found) = (job.client().is_none(), false);
         let (mut was_too_late, mut is_client_silent, mut silent_nodes) = (false, false, Vec::new());
+        let mut all_responses = Vec::new();
         self.audit(Target::Job(job), false)?;
         for question in [Question::CancelResult(job), Question::CancelTasks(job)] {
             let question = if is_client_silent { Question::CancelTasksOfAbsentClient(job) } else { question };
@@ -237,9 +262,10 @@ pub trait Surveyor {
                 let silent = responses.iter().filter(|it| !is_first && it.answer.is_none());
                 let silent_before =
                     std::mem::replace(&mut silent_nodes, silent.map(|it| it.name.clone()).collect());
+                all_responses.extend_from_slice(&responses);
                 for answer in responses.into_iter().filter_map(|response| response.answer) {
                     match answer {
-                        Answer::Count(count) => found |= count > 0,
+                        Answer::Ended(_) => found = true,
                         Answer::Forbidden(user) => {
                             let why = format!("job {job} is {user}'s: cancelling it needs the oncall role");
                             self.audit(Target::Job(job), true)?;
@@ -262,13 +288,19 @@ pub trait Surveyor {
                 }
             }
         }
+        let order =
+            Question::StoreCancel { id: rand::random(), target: Target::Job(job), given_ms: u64::MAX };
+        let is_stored = is_client_silent && self.ask_gateway(order)?.is_some();
+        if silent_nodes.is_empty() {
+            silent_nodes = silent_executors(&all_responses);
+        }
         if !silent_nodes.is_empty() {
             let why =
                 format!("no answer from {}, so tasks of job {job} may run on there", silent_nodes.join(", "));
             return Ok(Cancellation::InDoubt { why, had_tasks: found && !was_too_late });
         }
         if is_client_silent {
-            return Ok(Cancellation::ClientIsSilent { had_tasks: found });
+            return Ok(Cancellation::ClientIsSilent { is_stored, had_tasks: found });
         }
         Ok(if found && !was_too_late { Cancellation::Cancelled } else { Cancellation::NotRunning })
     }

@@ -19,7 +19,7 @@ fn connect(on_guest: impl Fn(&mut Net) + Send + 'static) -> (Client, mpsc::Recei
     let (file, credential) = (folder.path().join("cluster.json"), folder.path().join("ada.pem"));
     issue("ada", Role::Engineer).save(&credential).unwrap();
     let nodes = vec![NodeAddress { name: name.clone(), address: address.clone() }];
-    Cluster { nodes, credential, embedded: false }.save(&file).unwrap();
+    Cluster { nodes, credential, ..Cluster::default() }.save(&file).unwrap();
 
     let member = Member {
         name,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use hopstep_net::Credential;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::{Assigned, JobStatus};
+use hopstep_protocol::survey::CancelOrder;
 use hopstep_protocol::{JobId, Lapse, Member, PeerId};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,10 @@ pub struct Config {
     pub me: Member,
     /// Its files go in `control/` under this.
     pub data_dir: PathBuf,
+    /// A folder that is not rolled back with `data_dir`.
+    pub config_dir: Option<PathBuf>,
+    /// A restored node notes in it which cluster it replaces.
+    pub cluster_file: Option<PathBuf>,
     /// Addresses of other nodes. It may hold this node's own.
     pub join: Vec<String>,
     /// Start a new cluster, unless this node or one on its join list has been in one.
@@ -74,14 +79,19 @@ pub enum Event {
     /// Comes once for a job in one life, and before the status that answers its `Save`.
     JobAssigned(Assigned),
     JobStatus(JobId, JobStatus),
+    /// Answers a `Finish` whose job a token has given up.
+    JobGivenUp(JobId),
     /// The whole revoked set. If it is not empty, it first comes before `Joined`.
     Revoked(Vec<String>),
     /// Each decision about a session, after any eviction that was decided before it. The latest come before `Joined`.
     Lapse(Lapse),
+    /// Those that this life has not been told of, oldest first.
+    Cancels(Vec<CancelOrder>),
     /// Why saved jobs wait for voters, or `None` once they no longer do.
     SavingWaits(Option<String>),
     /// Incarnations can be compared only within one era. The first comes before `Joined`.
-    Era(u64),
+    /// With it come the ids of the cluster and of those that it was started again from.
+    Era(u64, Vec<u64>),
 }
 
 /// What the voters wait for, before they trust their stores.
@@ -103,6 +113,8 @@ pub struct Wait {
 pub struct Group {
     pub leader: Option<String>,
     pub voters: Vec<String>,
+    /// The replicas that are up, and whose stores have not caught up in this life.
+    pub behind: Vec<String>,
     /// As many voters as the live nodes call for are up and have caught up, and are spread over the zones.
     pub complete: bool,
     /// Saved jobs wait, while all else goes on.

@@ -4,6 +4,7 @@ use std::fmt;
 use std::num::ParseIntError;
 
 use hopstep_protocol::saved::{JobRequest, SavedJob, SavedResult};
+use hopstep_protocol::survey::CancelOrder;
 use hopstep_protocol::{Blob, BlobId, JobId, Lapse, Member, PeerId, stored};
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
@@ -148,6 +149,8 @@ pub enum Request {
     /// Changes nothing, but goes through the log, and is followed by any `Sweep` that jobs wait for. The answer
     /// encloses the job if the asker owns it.
     Claim(JobId),
+    /// From format 6.
+    Cancel(JobId, #[serde(with = "stored")] CancelOrder),
 }
 
 impl Request {
@@ -161,13 +164,18 @@ impl Request {
             JobRequest::Finish(job, result) => Self::Finish(job, result),
             JobRequest::Mark(job, marker) => Self::Mark(job, marker),
             JobRequest::Inherit(job) => Self::Claim(job),
+            JobRequest::Cancel(job, order) => Self::Cancel(job, *order),
         }
     }
 
     pub fn job(&self) -> JobId {
         match self {
             Self::Save(packed) => packed.id(),
-            Self::Find(job) | Self::Finish(job, _) | Self::Mark(job, _) | Self::Claim(job) => *job,
+            Self::Find(job)
+            | Self::Finish(job, _)
+            | Self::Mark(job, _)
+            | Self::Claim(job)
+            | Self::Cancel(job, _) => *job,
         }
     }
 }

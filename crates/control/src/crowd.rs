@@ -63,6 +63,8 @@ pub fn start_node(
         data_dir: folder.join(index.to_string()),
         found: index == 0,
         is_first_start: true,
+        config_dir: None,
+        cluster_file: None,
         lists_all: true,
         accept_data_loss: None,
         retention: DEFAULT_RETENTION,

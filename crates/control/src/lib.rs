@@ -207,7 +207,10 @@ impl Control {
         let mut voters: Vec<_> = roster.raft_membership.voter_ids().filter_map(name).collect();
         voters.sort();
         let wait = roster.interim.as_ref().map(|interim| interim.wait.clone());
+        let lives =
+            roster.raft_membership.nodes().filter_map(|(_, it)| Some(&roster.living(&it.name)?.member));
         Group {
+            behind: lives.filter(|it| !roster.ready.contains(&it.peer)).map(|it| it.name.clone()).collect(),
             leader: leader.and_then(name),
             voters: wait.as_ref().map_or(voters, |wait| wait.voters.clone()),
             complete: roster.is_complete() && replica::is_spread(&roster) && wait.is_none(),

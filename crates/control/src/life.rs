@@ -112,6 +112,13 @@ impl Life {
         *self.cluster.lock()
     }
 
+    /// Its cluster, and those that this was started again from.
+    pub fn lineage(&self) -> Vec<ClusterId> {
+        let floors = self.supervisors().filter_map(|it| Some(it.floor()?.cluster));
+        let known = floors.chain(self.supervisor.store().map(|store| store.cluster));
+        known.flat_map(|it| it.origins()).map(|(id, _)| id).chain(self.cluster()).collect()
+    }
+
     pub fn set_cluster(&self, cluster: ClusterId) {
         *self.cluster.lock() = Some(cluster);
     }
@@ -211,7 +218,7 @@ impl Life {
         self.enter(Supervisor::new(next.group()).into());
         self.leader.send_replace(None);
         self.roster.send_modify(|roster| {
-            (roster.version, roster.lapses) = (took_over.at, Vec::new());
+            (roster.version, roster.lapses, roster.cancels) = (took_over.at, Vec::new(), Vec::new());
             self.merge(roster, next);
         });
     }
@@ -220,7 +227,7 @@ impl Life {
         if roster.version == 0 || news.group() != roster.group() {
             // An interim group that is not taken over takes its count of each name's lives with it.
             let last_interim = news.group().or(news.took_over.and_then(|it| it.from));
-            self.tell(Event::Era(self.cluster().unwrap_or(0) ^ last_interim.unwrap_or(0)));
+            self.tell(Event::Era(self.cluster().unwrap_or(0) ^ last_interim.unwrap_or(0), self.lineage()));
         }
         if news.revoked != roster.revoked {
             self.tell(Event::Revoked(news.revoked.iter().cloned().collect()));
@@ -230,6 +237,12 @@ impl Life {
             self.tell(Event::SavingWaits(notice(&news)));
         }
         let lapses = news.lapses_since(roster.version);
+        // A group that has taken over may have some from before that.
+        let known_to = if news.group() == roster.group() { roster.version } else { 0 };
+        let cancels = Vec::from_iter(news.cancels_since(known_to).into_iter().map(|(_, order)| order));
+        if !cancels.is_empty() {
+            self.tell(Event::Cancels(cancels));
+        }
         let (was_dedicated, forgotten_to) = (roster.dedicated(), roster.forgotten_to);
         let (changes, forgotten) = roster.merge(news);
         let me = &self.config.me;

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::sync::{Arc, OnceLock};
 
+use hopstep_protocol::survey::CancelOrder;
 use hopstep_protocol::{Lapse, Member, PeerId, stored};
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +60,12 @@ pub struct Roster {
     pub revoked: BTreeSet<String>,
     /// The latest decisions about sessions, oldest first, each with its log index.
     pub lapses: Vec<(u64, Lapse)>,
+    /// The latest cancels that a client may have missed, in the same way.
+    pub cancels: Vec<(u64, CancelOrder)>,
+    /// The addresses, by name, of voters that lost their votes while they were down, and have not joined since. Each
+    /// still takes itself for a voter, and would take a token. Only stores keep this.
+    #[serde(skip)]
+    pub former_voters: BTreeMap<String, String>,
     /// The latest changes, oldest first. Without it, telling every node of one would look at every record for each.
     #[serde(skip)]
     recent: VecDeque<(u64, Arc<str>)>,
@@ -87,6 +94,15 @@ impl Roster {
     pub fn add_lapses(&mut self, lapses: impl IntoIterator<Item = (u64, Lapse)>) {
         self.lapses.extend(lapses);
         self.lapses.drain(..self.lapses.len().saturating_sub(MAX_LAPSES));
+    }
+
+    pub fn add_cancels(&mut self, cancels: impl IntoIterator<Item = (u64, CancelOrder)>) {
+        self.cancels.extend(cancels);
+        self.cancels.drain(..self.cancels.len().saturating_sub(CancelOrder::MOST_KEPT));
+    }
+
+    pub fn cancels_since(&self, version: u64) -> Vec<(u64, CancelOrder)> {
+        self.cancels[self.cancels.partition_point(|(at, _)| *at <= version)..].to_vec()
     }
 
     pub fn lapses_since(&self, version: u64) -> Vec<(u64, Lapse)> {
@@ -153,7 +169,24 @@ impl Roster {
     }
 
     pub fn insert(&mut self, record: Arc<Record>) -> Option<Arc<Record>> {
+        if record.member.up {
+            self.former_voters.remove(&record.member.name);
+        }
         self.records.insert(record.member.name.as_str().into(), record)
+    }
+
+    pub fn set_replicas(&mut self, new: RaftMembership) {
+        let old = std::mem::replace(&mut self.raft_membership, new);
+        let voters = BTreeSet::from_iter(self.raft_membership.voter_ids());
+        for former in old.voter_ids().filter(|id| !voters.contains(id)).filter_map(|id| old.get_node(&id)) {
+            if let Some(Record { member, .. }) = self.record(&former.name).filter(|it| !it.member.up) {
+                self.former_voters.insert(member.name.clone(), member.address.clone());
+            }
+        }
+        // Only a token or a move leaves one voter of several, and gives up all other stores.
+        if voters.len() == 1 {
+            self.former_voters.clear();
+        }
     }
 
     /// Takes a name's life as another group had it, and returns the life that thereby ends.
@@ -228,6 +261,7 @@ impl Roster {
             ready: self.ready.clone(),
             revoked: self.revoked.clone(),
             lapses: self.lapses_since(version),
+            cancels: self.cancels_since(version),
             ..Self::default()
         }
     }
@@ -246,7 +280,9 @@ impl Roster {
         records.sort_by_key(|record| record.changed_at);
         news.records = std::mem::take(&mut self.records);
         self.add_lapses(news.lapses_since(self.version));
+        self.add_cancels(news.cancels_since(self.version));
         *self = Self {
+            cancels: std::mem::take(&mut self.cancels),
             live_count: OnceLock::new(),
             live_peers: OnceLock::new(),
             lapses: std::mem::take(&mut self.lapses),

@@ -1,5 +1,6 @@
 //! What nodes say to each other about the control group, and the connections that carry it.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -42,7 +43,8 @@ pub enum Purpose {
     /// To a member of an interim group, which answers with that group's last `Roster`.
     CloseInterim,
     /// A backup of this cluster has been restored, and that one's leader is at this address. It has no answer.
-    Supersede { cluster: ClusterId, by: String },
+    /// A node passes it on to the voters that it knows, unless it `is_relayed`.
+    Supersede { cluster: ClusterId, by: String, is_relayed: bool },
     /// For the replica with this id in this group, and no other.
     Replica(GroupId, RaftNodeId, Service),
 }
@@ -99,8 +101,8 @@ pub enum Welcome {
     OtherCluster,
     /// This cluster was restarted from the joiner's, without the last entries of the joiner's store.
     LeftBehind,
-    /// The leader cannot connect to the joiner's address, for this reason.
-    Unreachable(String),
+    /// What has to be mended first.
+    NotYet(String),
 }
 
 /// How far the group is known to have got. A node takes no part in Raft until it has one.
@@ -167,6 +169,10 @@ pub struct Disk {
     pub is_intact: bool,
     /// It is known not to.
     pub is_behind: bool,
+    /// The last entry that its machine remembers it to have had.
+    pub noted: Option<LogId>,
+    /// As of the end of its log, until it has a floor.
+    pub former_voters: BTreeMap<String, String>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::credential::{Credential, read_small, replace_file};
 use crate::error::Error;
+use crate::task_user::task_user;
 
 const WHAT: &str = "cluster file";
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cluster {
     /// Any one of these is enough: the others are learned from it.
     pub nodes: Vec<NodeAddress>,
@@ -19,6 +20,9 @@ pub struct Cluster {
     /// It is one script's own, and lasts no longer, so no credential but this one can be meant for it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub embedded: bool,
+    /// The ids of the clusters that this one was restored from. Their nodes have the same credentials, and are refused.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub replaces: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,10 +34,27 @@ pub struct NodeAddress {
 
 impl Cluster {
     pub fn load(path: &Path) -> Result<Self, Error> {
-        let text = File::open(path).and_then(read_small).map_err(|why| Error::file(WHAT, path, why))?;
-        let mut cluster = Self::parse(&text).map_err(|why| Error::file(WHAT, path, why))?;
+        let mut cluster = Self::read(path)?;
         cluster.credential = path.parent().unwrap_or(path).join(&cluster.credential);
         Ok(cluster)
+    }
+
+    fn read(path: &Path) -> Result<Self, Error> {
+        let text = File::open(path).and_then(read_small).map_err(|why| Error::file(WHAT, path, why))?;
+        Self::parse(&text).map_err(|why| Error::file(WHAT, path, why))
+    }
+
+    pub(crate) fn has_replaced(&self, id: u64) -> bool {
+        self.replaces.contains(&format!("{id:016x}"))
+    }
+
+    pub fn note_replaced(path: &Path, id: u64) -> Result<(), Error> {
+        let mut cluster = Self::read(path)?;
+        if cluster.has_replaced(id) {
+            return Ok(());
+        }
+        cluster.replaces.push(format!("{id:016x}"));
+        cluster.save(path)
     }
 
     pub(crate) fn parse(text: &str) -> Result<Self, String> {
@@ -58,11 +79,8 @@ impl Cluster {
         let chosen = std::env::var_os("HOPSTEP_CREDENTIAL").filter(|path| !path.is_empty() && !self.embedded);
         let path = chosen.as_ref().map_or(self.credential.as_path(), Path::new);
         let credential = Credential::load(path)?;
-        // A task's child inherits the node's variables, which may lead to the operator's credential.
-        let is_tasks_cluster =
-            std::env::var(hopstep_protocol::TASK_AUTHORITY_VARIABLE) == Ok(credential.authority());
-        match (std::env::var(hopstep_protocol::TASK_USER_VARIABLE), &credential.identity().user) {
-            (Ok(user), holder) if is_tasks_cluster && user != *holder => {
+        match (task_user(&credential.authority()), &credential.identity().user) {
+            (Some(user), holder) if user != *holder => {
                 Err(Error::NotTheTasksUser { user, holder: holder.clone(), path: path.into() })
             }
             _ => Ok(credential),

@@ -1,6 +1,7 @@
 //! What a `Net` tells its driver.
 
 use bytes::Bytes;
+use hopstep_protocol::survey::CancelOrder;
 use hopstep_protocol::{Guest, Identity, Member, PeerId};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,6 +22,8 @@ pub enum Event {
     Member(Member),
     /// For a guest: the whole set of nodes that are to get no work that another could do. It starts empty.
     Dedicated(Vec<PeerId>),
+    /// For a guest: one that was given after it first connected. It comes before all else from a new gateway.
+    Cancel(Box<CancelOrder>),
     /// For a guest: it has moved to this node. Its channels carry on.
     Gateway(PeerId),
     /// For a guest: it reaches no node, and why. It keeps trying, and `Gateway` follows if it succeeds.

@@ -3,6 +3,7 @@
 use std::io;
 
 use bytes::{Buf, Bytes, BytesMut};
+use hopstep_protocol::survey::CancelOrder;
 use hopstep_protocol::{Guest, Identity, Member, PeerId};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,7 @@ pub(crate) enum Frame {
     Guests(Vec<Guest>),
     Request(u64),
     Reply(u64),
+    Cancels(Vec<CancelOrder>),
 }
 
 impl Frame {

@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
+use hopstep_protocol::survey::{CancelOrder, wall_clock_ms};
 use hopstep_protocol::timing::{
     CHECK_AFTER, DOUBT_GATEWAY_AFTER, GATEWAY_STALLED_AFTER, LEAVE_GATEWAY_AFTER, SUSPECT_AFTER,
 };
 use hopstep_protocol::{GuestKind, Member, PeerId};
 use rand::seq::{IteratorRandom, SliceRandom};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::cluster::NodeAddress;
+use crate::cluster::{Cluster, NodeAddress};
 use crate::credential::Credential;
 use crate::error::Error;
 use crate::event::Event;
@@ -55,7 +56,7 @@ pub(crate) struct Guest {
     credential: Credential,
     nonce: u64,
     kind: GuestKind,
-    listed: Vec<NodeAddress>,
+    cluster: Cluster,
     /// The node that the user named, which is kept even if it is dedicated.
     named: Option<String>,
     next_move: Duration,
@@ -76,22 +77,19 @@ pub(crate) struct Guest {
     last_request: u64,
     wants_guests: bool,
     next_look_up: Duration,
+    began_ms: u64,
+    known_cancels: FxHashSet<u64>,
 }
 
 impl Guest {
-    pub fn new(
-        listed: Vec<NodeAddress>,
-        named: Option<&str>,
-        credential: Credential,
-        kind: GuestKind,
-    ) -> Self {
+    pub fn new(cluster: Cluster, named: Option<&str>, credential: Credential, kind: GuestKind) -> Self {
         let nonce = rand::random();
         Self {
             me: guest_id(&credential.holder, nonce),
             credential,
             nonce,
             kind,
-            listed,
+            cluster,
             named: named.map(str::to_owned),
             next_move: Duration::ZERO,
             move_pause: MOVE_PAUSE.0,
@@ -108,12 +106,15 @@ impl Guest {
             last_request: 0,
             wants_guests: false,
             next_look_up: Duration::ZERO,
+            began_ms: wall_clock_ms(),
+            known_cancels: FxHashSet::default(),
         }
     }
 
     /// Tries `preferred`, and then every listed node unless there is a gateway already.
     pub fn connect(&mut self, preferred: Option<&str>, shared: &mut Shared) {
-        let others = self.listed.iter().map(|node| &node.address).filter(|it| Some(it.as_str()) != preferred);
+        let others =
+            self.cluster.nodes.iter().map(|node| &node.address).filter(|it| Some(it.as_str()) != preferred);
         let mut candidates: VecDeque<_> = others.filter(|_| self.link.is_none()).cloned().collect();
         candidates.make_contiguous().shuffle(&mut rand::rng());
         preferred.inspect(|address| candidates.push_front((*address).to_owned()));
@@ -138,7 +139,7 @@ impl Guest {
         // A member comes first, or every guest would end up on the few listed nodes that are not dedicated.
         let is_fit =
             |node: &&NodeAddress| !members.named(&node.name).is_some_and(|it| members.is_dedicated(it.peer));
-        let listed = self.sample(self.listed.iter().filter(is_fit).map(|node| &node.address));
+        let listed = self.sample(self.cluster.nodes.iter().filter(is_fit).map(|node| &node.address));
         let candidates = in_turn(&self.sample_members(members), &listed, []);
         self.search =
             Some(Search { candidates, optional: true, is_leaving_dedicated: true, ..Search::default() });
@@ -178,6 +179,14 @@ impl Guest {
             Input::Opened(welcome) if shared.peers.is_gone(welcome.node) => {
                 self.on_failed(link, Error::NoNode("the one that did has been evicted".into()), shared);
             }
+            Input::Opened(welcome) if welcome.lineage.iter().any(|id| self.cluster.has_replaced(*id)) => {
+                let address =
+                    self.search.as_ref().and_then(|it| it.dials.get(&link)).cloned().unwrap_or_default();
+                let why =
+                    "a restored cluster has replaced that node's, as \"replaces\" in the cluster file says"
+                        .into();
+                self.on_failed(link, Error::Refused { address, why }, shared);
+            }
             Input::Opened(welcome) => self.settle(link, &welcome, shared),
             Input::Failed(error) => self.on_failed(link, error, shared),
         }
@@ -187,6 +196,7 @@ impl Guest {
         match frame {
             Frame::Packet(packet) => shared.peers.on_packet(packet, body),
             Frame::Member(member) => self.on_member(&member, shared),
+            Frame::Cancels(orders) => self.on_cancels(&orders, shared),
             Frame::Dedicated(nodes) => note_dedicated(nodes, shared),
             Frame::Guests(directory) => {
                 shared.peers.on_directory(&directory);
@@ -198,6 +208,15 @@ impl Guest {
                 shared.peers.emit(Event::Reply { request, body });
             }
             Frame::Reply(_) | Frame::Ping | Frame::ListGuests | Frame::Request(_) => {}
+        }
+    }
+
+    /// The first gateway may have lacked an old order, so the clocks have a say too.
+    fn on_cancels(&mut self, orders: &[CancelOrder], shared: &mut Shared) {
+        for order in
+            orders.iter().filter(|it| it.given_ms > self.began_ms && self.known_cancels.insert(it.id))
+        {
+            shared.peers.emit(Event::Cancel(order.clone().into()));
         }
     }
 
@@ -243,6 +262,10 @@ impl Guest {
         }
         (self.address, self.steady_since, self.unreachable) = (address, shared.links.now, false);
         self.trouble = None;
+        if shared.peers.moves == 0 {
+            self.known_cancels.extend(welcome.cancels.iter().map(|order| order.id));
+        }
+        self.on_cancels(&welcome.cancels, shared);
         shared.peers.here.node = welcome.node;
         shared.peers.moves += 1;
         shared.peers.ping_all(false);
@@ -255,7 +278,7 @@ impl Guest {
         }
         // After a restore the cluster counts lives anew. And it may have forgotten one that ended while we were away.
         let is_new_era = shared.members.era != welcome.era;
-        let listed: rustc_hash::FxHashSet<_> = welcome.members.iter().map(|it| it.peer).collect();
+        let listed: FxHashSet<_> = welcome.members.iter().map(|it| it.peer).collect();
         let is_over = |it: &Member| {
             !listed.contains(&it.peer) && (is_new_era || it.number <= welcome.lives && welcome.lives > 0)
         };
@@ -300,9 +323,10 @@ impl Guest {
     /// The file's addresses take turns with the members', as a laptop may reach only the former.
     fn candidates(&self, optional: bool, shared: &Shared) -> VecDeque<String> {
         let is_down = |node: &&NodeAddress| shared.members.named(&node.name).is_some_and(|it| !it.up);
-        let listed = self.sample(self.listed.iter().filter(|node| !is_down(node)).map(|node| &node.address));
+        let listed =
+            self.sample(self.cluster.nodes.iter().filter(|node| !is_down(node)).map(|node| &node.address));
         let members = self.sample_members(&shared.members);
-        let restarted = self.sample(self.listed.iter().filter(is_down).map(|node| &node.address));
+        let restarted = self.sample(self.cluster.nodes.iter().filter(is_down).map(|node| &node.address));
         let last_resorts = [&self.address].into_iter().chain(&restarted).filter(|_| !optional);
         in_turn(&listed, &members, last_resorts)
     }

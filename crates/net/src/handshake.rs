@@ -4,6 +4,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
+use hopstep_protocol::survey::CancelOrder;
 use hopstep_protocol::{GuestKind, Member, PeerId, wire};
 use rustls::pki_types::ServerName;
 use serde::de::DeserializeOwned;
@@ -48,8 +49,10 @@ pub(crate) struct Welcome {
     pub node: PeerId,
     /// For a guest.
     pub members: Vec<Member>,
+    pub cancels: Vec<CancelOrder>,
     pub dedicated: Vec<PeerId>,
     pub era: u64,
+    pub lineage: Vec<u64>,
     /// A life up to this `number` that is not listed is over.
     pub lives: u64,
 }

@@ -45,6 +45,7 @@ mod peers;
 mod shared;
 mod shortcuts;
 mod stream;
+mod task_user;
 mod tcp;
 
 pub use cluster::{Cluster, NodeAddress};
@@ -54,4 +55,5 @@ pub use event::{Asker, Counters, Event};
 pub use listener::{Incoming, Listener};
 pub use net::Net;
 pub use stream::{Stream, StreamReader, StreamWriter, dial};
+pub use task_user::mark_as_task_of;
 pub use tcp::connect as connect_tcp;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use hopstep_protocol::survey::CancelOrder;
 use hopstep_protocol::{Member, PeerId};
 use rustc_hash::FxHashMap;
 
@@ -9,8 +10,12 @@ use rustc_hash::FxHashMap;
 pub(crate) struct Members {
     /// Lives' numbers can be compared only within one.
     pub era: u64,
+    /// On a node: the ids of its cluster, and of those that this was started again from.
+    pub lineage: Vec<u64>,
     /// On a node: a life up to this `number` that it does not list is over.
     pub lives: u64,
+    /// On a node: the latest, oldest first.
+    pub cancels: Vec<CancelOrder>,
     by_name: BTreeMap<String, Member>,
     /// Of those that are up.
     addresses: FxHashMap<PeerId, String>,

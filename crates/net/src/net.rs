@@ -7,6 +7,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
+use hopstep_protocol::survey::CancelOrder;
 use hopstep_protocol::timing::{CALM_NET_TICK, IDLE_NET_TICK, NET_TICK};
 use hopstep_protocol::{GuestKind, Identity, Member, PeerId, wire};
 use serde::Serialize;
@@ -67,7 +68,7 @@ impl Net {
         kind: GuestKind,
         preferred: Option<&str>,
     ) -> Result<Self, Error> {
-        let guest = Guest::new(cluster.nodes.clone(), preferred, credential.clone(), kind);
+        let guest = Guest::new(cluster.clone(), preferred, credential.clone(), kind);
         let mut net = Self::new(guest.me, Side::Guest(guest));
         net.shared.peers.is_session = kind == GuestKind::Session;
         let listed = cluster.nodes.iter().find(|node| Some(node.name.as_str()) == preferred);
@@ -265,9 +266,10 @@ impl Net {
         self.shared.peers.hold_open(guest, on);
     }
 
-    /// For a node: an id by which a guest knows that the cluster has begun to count lives anew.
-    pub fn set_era(&mut self, era: u64) {
-        self.shared.members.era = era;
+    /// For a node: an id by which a guest knows that the cluster has begun to count lives anew, and those by which it
+    /// knows a cluster that has been replaced.
+    pub fn set_era(&mut self, era: u64, lineage: Vec<u64>) {
+        (self.shared.members.era, self.shared.members.lineage) = (era, lineage);
     }
 
     /// For a node: a change of membership, its own included. Its guests are told.
@@ -284,6 +286,11 @@ impl Net {
     /// For a node: the whole set of nodes that are to be no relay or gateway if another can. Its guests are told.
     pub fn set_dedicated(&mut self, nodes: &[PeerId]) {
         self.as_node(|node, shared| node.set_dedicated(nodes, shared));
+    }
+
+    /// For a node: its guests are told, and so is each that connects later.
+    pub fn add_cancels(&mut self, orders: Vec<CancelOrder>) {
+        self.as_node(|node, shared| node.add_cancels(orders, shared));
     }
 
     /// For a node: whether the control group can evict. While it cannot, long idle channels are probed too.

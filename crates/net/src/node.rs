@@ -5,6 +5,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
+use hopstep_protocol::survey::CancelOrder;
 use hopstep_protocol::timing::{ANSWER_FOR_CLIENT, GRACE, KEEP_ALIVE_AFTER};
 use hopstep_protocol::{Guest, GuestKind, Member, PeerId, Role};
 use rustc_hash::FxHashMap;
@@ -109,7 +110,11 @@ impl Node {
     ) -> std::io::Result<()> {
         let (dedicated, era, lives) =
             (shared.members.dedicated.clone(), shared.members.era, shared.members.lives);
-        let welcome = |members| Ok(Welcome { node: self.me, members, dedicated, era, lives });
+        let is_client = matches!(hello, Hello::Guest { kind: GuestKind::Client, .. });
+        let cancels = if is_client { shared.members.cancels.clone() } else { Vec::new() };
+        let lineage = shared.members.lineage.clone();
+        let welcome =
+            |members| Ok(Welcome { node: self.me, members, cancels, dedicated, era, lineage, lives });
         match hello {
             Hello::Node(node) => {
                 self.mesh.on_accepted(shared.links.accept(socket, &welcome(Vec::new()))?, node)
@@ -324,6 +329,13 @@ impl Node {
         shared.members.dedicated = nodes.into();
         self.tell_guests(&Frame::Dedicated(nodes.into()), &mut shared.links);
         self.mesh.plan_rebuild(shared.links.now);
+    }
+
+    pub fn add_cancels(&mut self, orders: Vec<CancelOrder>, shared: &mut Shared) {
+        let kept = &mut shared.members.cancels;
+        kept.extend_from_slice(&orders);
+        kept.drain(..kept.len().saturating_sub(CancelOrder::MOST_KEPT));
+        self.tell_guests(&Frame::Cancels(orders), &mut shared.links);
     }
 
     fn tell_guests(&self, frame: &Frame, links: &mut Links) {

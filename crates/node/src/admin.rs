@@ -29,6 +29,8 @@ enum Request {
 pub struct GroupStatus {
     pub leader: Option<String>,
     pub voters: Vec<String>,
+    /// The replicas that are up, and whose stores have not caught up.
+    pub behind: Vec<String>,
     /// As many voters as the live nodes call for are up and have caught up.
     pub complete: bool,
     /// False if the node has not lately heard from a majority, so its list of members may be stale.
@@ -86,10 +88,11 @@ pub(crate) fn answer(
     let refusal = |why: &str| encode(&Err::<(), _>(why));
     let reply = match wire::decode_one(body) {
         Ok(Request::GroupStatus) => {
-            let Group { leader, voters, complete, wait } = control.group();
+            let Group { leader, voters, behind, complete, wait } = control.group();
             encode(&Ok::<_, String>(GroupStatus {
                 leader,
                 voters,
+                behind,
                 complete,
                 wait,
                 has_lease: control.has_lease(),

@@ -197,9 +197,11 @@ impl Driver {
             control::Event::Briefing(message) => self.runtime.on_message(self.runtime.me, *message),
             control::Event::JobAssigned(assigned) => self.runtime.on_job_assigned(assigned),
             control::Event::JobStatus(job, status) => self.runtime.on_job_status(job, status),
+            control::Event::JobGivenUp(job) => self.runtime.on_job_given_up(job),
             control::Event::Lapse(lapse) => self.runtime.on_lapse(lapse),
             control::Event::Revoked(names) => self.on_revoked(names),
-            control::Event::Era(era) => self.runtime.host.net.set_era(era),
+            control::Event::Era(era, lineage) => self.runtime.host.net.set_era(era, lineage),
+            control::Event::Cancels(orders) => self.runtime.host.net.add_cancels(orders),
             control::Event::SavingWaits(notice) => self.runtime.on_saving_waits(notice),
             control::Event::Joined | control::Event::Evicted | control::Event::Failed(_) => {}
         }

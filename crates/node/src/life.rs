@@ -49,6 +49,9 @@ pub struct Config {
     pub accept_data_loss: Option<u32>,
     /// An absolute path. The folder must exist.
     pub data_dir: PathBuf,
+    /// The folder of its credential.
+    pub config_dir: Option<PathBuf>,
+    pub cluster_file: Option<PathBuf>,
     pub slots: u32,
     /// The bytes that workers may use, if not most of the machine.
     pub memory: Option<u64>,
@@ -242,6 +245,8 @@ fn control_config(config: &Config, me: &Member) -> control::Config {
         data_dir: config.data_dir.clone(),
         found: config.found,
         is_first_start: config.is_first_start,
+        config_dir: config.config_dir.clone(),
+        cluster_file: config.cluster_file.clone(),
         lists_all: config.lists_all,
         accept_data_loss: config.accept_data_loss,
         retention: config.retention,

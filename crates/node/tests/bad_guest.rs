@@ -37,6 +37,8 @@ async fn a_malformed_batch_or_request_harms_only_its_sender() {
         join: Vec::new(),
         found: true,
         is_first_start: true,
+        config_dir: None,
+        cluster_file: None,
         lists_all: true,
         accept_data_loss: None,
         output: None,
@@ -53,7 +55,7 @@ async fn a_malformed_batch_or_request_harms_only_its_sender() {
     let cluster = Cluster {
         nodes: vec![NodeAddress { name: "n0".into(), address }],
         credential: "".into(),
-        embedded: false,
+        ..Cluster::default()
     };
     let engineer = credential(Role::Engineer);
     let guest = async || Net::guest(&cluster, &engineer, GuestKind::Client, None).await.unwrap();

@@ -11,6 +11,8 @@ pub struct Raised {
     pub traceback: String,
     /// It began in another task, whose result this one read.
     pub is_passed_on: bool,
+    /// The name of the cluster's own error that it is or was raised from, or empty.
+    pub condition: String,
 }
 
 /// `None` for any other pickle.
@@ -23,6 +25,7 @@ pub fn raised(pickle: &[u8]) -> Option<Raised> {
         kind: text(0)?,
         message: text(1)?,
         traceback: text(3)?,
+        condition: text(8).unwrap_or_default(),
         is_passed_on: arguments.get(5).is_some_and(|flag| matches!(graph[*flag], Value::Bool(true))),
     })
 }

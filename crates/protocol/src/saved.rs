@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::survey::CancelOrder;
 use crate::{Blob, Call, JobId, ObjectId, Outcome, PeerId};
 
 /// All that is needed to run a job once its client has gone. Its id is `JobId(call.task)`.
@@ -47,13 +48,19 @@ pub enum JobRequest {
     Mark(JobId, Option<Bytes>),
     /// Finds owners for the jobs that have none. The answer, under this made-up id, follows all that the asker inherits.
     Inherit(JobId),
+    /// Stores the order. The answer comes under this made-up id.
+    Cancel(JobId, Box<CancelOrder>),
 }
 
 impl JobRequest {
     pub fn job(&self) -> JobId {
         match self {
             Self::Save(job) => JobId(job.call.task),
-            Self::Find(job) | Self::Finish(job, _) | Self::Mark(job, _) | Self::Inherit(job) => *job,
+            Self::Find(job)
+            | Self::Finish(job, _)
+            | Self::Mark(job, _)
+            | Self::Inherit(job)
+            | Self::Cancel(job, _) => *job,
         }
     }
 }

@@ -16,7 +16,7 @@ use smol_str::SmolStr;
 
 pub use self::member::{Member, PlainMember};
 pub use self::options::Options;
-use crate::{self as live, BlobId, JobId, ObjectId, PeerId, TaskId, Ticket, saved};
+use crate::{self as live, BlobId, JobId, ObjectId, PeerId, TaskId, Ticket, saved, survey};
 
 pub trait Stored {
     type Form: Serialize + DeserializeOwned;
@@ -79,6 +79,12 @@ macro_rules! form {
     };
 }
 use form;
+
+form!(struct CancelOrder of survey::CancelOrder { id: u64, target: Target, asker: Identity, given_ms: u64 });
+form!(enum Target of survey::Target { Job(job: JobId), AllOf(whose: Whose) });
+form!(enum Whose of survey::Whose { Client(client: PeerId), User(user: SmolStr) });
+form!(struct Identity of live::Identity { user: String, role: Role });
+form!(enum Role of live::Role { Engineer, Oncall, Operator, Node });
 
 form!(struct Payload of live::Payload { bytes: Bytes, refs: Vec<ObjectId> });
 

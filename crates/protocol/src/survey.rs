@@ -7,7 +7,7 @@ use smol_str::SmolStr;
 
 use crate::stacks::Stacks;
 use crate::usage::Usage;
-use crate::{Blob, Call, JobId, ObjectId, Outcome, PeerId, TaskId};
+use crate::{Blob, Call, Identity, JobId, ObjectId, Outcome, PeerId, TaskId};
 
 /// What a process asks its runtime to find out.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,8 +49,17 @@ pub enum Question {
     /// Their clients that are connected to the node, or own a task there. A saved job's submitter may be long gone.
     ClientsOf(Whose),
     /// As `CancelResult` and `CancelTasks`, for every job of theirs. With the clients of theirs that are known.
-    CancelResultsOf(Whose, Vec<PeerId>),
+    /// The first also has the id that the order will be stored under.
+    CancelResultsOf(Whose, Vec<PeerId>, u64),
     CancelTasksOf(Whose, Vec<PeerId>),
+    /// To the asker's gateway alone, which answers once the voters have stored it as a `CancelOrder`.
+    StoreCancel {
+        id: u64,
+        target: Target,
+        given_ms: u64,
+    },
+    /// To the asker's gateway alone: 1 if the store has this job, and it is not known to be another's.
+    IsSaved(JobId),
     /// To the asker's own runtime alone: 1 if this open job's stored result is a cancellation.
     WasCancelled(JobId),
     /// To a task's own node alone, which holds one answer for all its tasks: `Forbidden` if this open job is another's.
@@ -59,15 +68,33 @@ pub enum Question {
     Stacks(TaskId),
 }
 
+/// A cancel that a client may have missed. The voters keep the latest, and each gateway shows them to its guests.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CancelOrder {
+    pub id: u64,
+    pub target: Target,
+    pub asker: Identity,
+    /// By the asker's `wall_clock_ms`.
+    pub given_ms: u64,
+}
+
+impl CancelOrder {
+    pub const MOST_KEPT: usize = 1024;
+}
+
+pub fn wall_clock_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
 /// What a cancel is for.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Target {
     Job(JobId),
     AllOf(Whose),
 }
 
 /// Who began some work. A saved job is its submitter's.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Whose {
     Client(PeerId),
     User(SmolStr),
@@ -88,6 +115,8 @@ pub enum Answer {
     Failures(Failures),
     FailedCall(Box<FailedCall>),
     Count(u64),
+    /// A cancel has found something of the job. Tasks of it were at these peers.
+    Ended(Vec<PeerId>),
     Jobs(Vec<JobId>),
     Clients(Vec<PeerId>),
     Refs(Vec<ObjectId>),

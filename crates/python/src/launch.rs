@@ -339,8 +339,21 @@ pub fn submit<'py>(
         Reply::Saved(Ok(())) => Ok(Job::new(id)),
         Reply::SavedAsShared => Ok(Job::new(shared_id)),
         Reply::Saved(Err(why)) => Err(errors::RefusedError::new_err(why)),
-        Reply::Got(ref argument) if let [Outcome::Failed(failure, why)] = &argument[..] => {
-            Err(errors::of_failure(*failure, why.clone()))
+        Reply::Got(argument) => {
+            let error = match &argument[..] {
+                [Outcome::Failed(failure, why)] => errors::of_failure(*failure, why.clone()),
+                [Outcome::Raised(error)] => PyErr::from_value(
+                    crate::pickling::Received::new(py, &caller.link, error.clone())?.load(py)?,
+                ),
+                _ => return Err(errors::unexpected(&Reply::Got(argument))),
+            };
+            // A key's job stands whatever the arguments of a later call are.
+            for job in [id, shared_id].into_iter().filter(|_| key.is_some()) {
+                if surveys::is_saved(py, job)? {
+                    return Ok(Job::new(job));
+                }
+            }
+            Err(error)
         }
         other => Err(errors::unexpected(&other)),
     }

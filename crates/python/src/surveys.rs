@@ -16,6 +16,8 @@ use crate::link::{Caller, Slot};
 use crate::refs::ObjectRef;
 use crate::{errors, imported};
 
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
 pub struct Asker<'py>(pub Python<'py>, pub Caller);
 
 impl Surveyor for Asker<'_> {
@@ -51,10 +53,21 @@ impl Surveyor for Asker<'_> {
 pub fn cancel_job(py: Python<'_>, job: JobId) -> PyResult<bool> {
     match Asker(py, Caller::here(py)?).cancel_job(job)? {
         Cancellation::Forbidden(why) => Err(PyPermissionError::new_err(why)),
-        Cancellation::ClientIsSilent { had_tasks } => Ok(had_tasks),
+        Cancellation::ClientIsSilent { had_tasks, .. } => Ok(had_tasks),
         Cancellation::InDoubt { had_tasks: true, .. } => Ok(true),
         Cancellation::InDoubt { why, .. } => Err(PyConnectionError::new_err(why)),
         outcome => Ok(outcome == Cancellation::Cancelled),
+    }
+}
+
+/// It waits while the voters have no leader, as `submit` does.
+pub fn is_saved(py: Python<'_>, job: JobId) -> PyResult<bool> {
+    loop {
+        if let Some(answer) = Asker(py, Caller::here(py)?).ask_gateway(Question::IsSaved(job))? {
+            return Ok(matches!(answer, Answer::Count(1)));
+        }
+        py.detach(|| std::thread::sleep(ASK_AGAIN_AFTER));
+        py.check_signals()?;
     }
 }
 
@@ -78,6 +91,7 @@ pub fn publish_user(py: Python<'_>, user: &str) -> PyResult<()> {
         imported!(py, "posix", "putenv")?.call1((TASK_USER_VARIABLE, user))?;
         let known = imported!(py, "os", "environb")?.getattr("_data")?;
         known.set_item(TASK_USER_VARIABLE.as_bytes(), user.as_bytes())?;
+        hopstep_client::mark_as_task_of(user)?;
         IS_DONE.store(true, Relaxed);
     }
     Ok(())

@@ -222,7 +222,11 @@ impl World {
             JobRequest::Mark(_, marker) => {
                 control.running.entry(id).and_modify(|(_, assigned)| assigned.job.marker = marker);
             }
-            JobRequest::Save(_) | JobRequest::Finish(..) | JobRequest::Find(_) | JobRequest::Inherit(_) => {}
+            JobRequest::Save(_)
+            | JobRequest::Finish(..)
+            | JobRequest::Find(_)
+            | JobRequest::Inherit(_)
+            | JobRequest::Cancel(..) => {}
         }
         let status = match (self.control.running.get(&id), self.control.done.get(&id)) {
             (Some((owner, _)), _) => JobStatus::Running { owner: *owner },

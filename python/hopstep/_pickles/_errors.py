@@ -15,6 +15,8 @@ from hopstep._pickles import _pickler
 from hopstep._pickles._exception_parts import assemble, builtin_base, fill, has_own_pickle, parts
 from hopstep.exceptions import (
     DeadlineExceededError,
+    HopstepError,
+    StateError,
     TaskCancelledError,
     TaskError,
     TaskTimeoutError,
@@ -58,6 +60,7 @@ class Packed:
         self._is_passed_on = isinstance(error, _FROM_ANOTHER_TASK) or earlier is error
         self._text = f"Raised by {function} on {node}. {text.rstrip()}"
         self._function = function
+        self._condition = _condition_behind(error)
         self._cause = cause = _original_of(error)
         self._causes = [_original_of(it) for it in itertools.islice(_causes_of(error), _MAX_CAUSES)]
         self._type_name = type(cause).__name__
@@ -70,7 +73,21 @@ class Packed:
         facts = (self._type_name, self._message, self._function, self._text)
         causes = [_pickles_of(it) for it in self._causes]
         pickles = _pickles_of(self._cause)
-        return _unpack, (*facts, pickles, self._is_passed_on, causes, self._shown_to)
+        rest = (self._is_passed_on, causes, self._shown_to, self._condition)
+        return _unpack, (*facts, pickles, *rest)
+
+
+def _condition_behind(error: BaseException | None) -> str:
+    """The name of the cluster's own error that this one is or was raised from, if any."""
+    for _ in range(_MAX_CAUSES):
+        if error is None:
+            break
+        if (original := vars(error).get("_original")) is not None:
+            error = original
+        if isinstance(error, HopstepError) and not isinstance(error, TaskError | StateError):
+            return type(error).__name__
+        error = error.__context__ if error.__cause__ is None else error.__cause__
+    return ""
 
 
 def _causes_of(error: BaseException) -> Iterator[BaseException]:
@@ -220,6 +237,7 @@ def _unpack(
     is_passed_on: bool = False,
     causes: Sequence[list[bytes]] = (),
     shown_to: int | None = None,
+    _condition: str = "",
 ) -> BaseException:
     original = _restore(pickles)
     chain = [original, *map(_restore, causes)]

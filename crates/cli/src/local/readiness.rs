@@ -49,7 +49,8 @@ pub async fn wait(
     let credential = Credential::load(&dir.join(NODE_CREDENTIAL))?;
     let pids: HashSet<_> = nodes.iter().map(|(process, _)| process.pid.as_raw_pid() as u32).collect();
     let settled = async |node: &NodeAddress| {
-        let only = Cluster { nodes: vec![node.clone()], credential: NODE_CREDENTIAL.into(), embedded: false };
+        let only =
+            Cluster { nodes: vec![node.clone()], credential: NODE_CREDENTIAL.into(), ..Cluster::default() };
         loop {
             match visit(&only, &credential, async |net| sees_all(net, nodes, &pids, token).await).await {
                 Ok(notice) => return notice,

@@ -159,10 +159,9 @@ async fn keep_asking(
             Ok(Welcome::LeftBehind) => {
                 Some(Error::LeftBehind { address: address.clone(), path: life.path("") })
             }
-            Ok(Welcome::Unreachable(why)) => {
+            Ok(Welcome::NotYet(why)) => {
                 if !std::mem::replace(&mut has_explained, true) {
-                    let address = &life.config.me.address;
-                    tracing::warn!("this node joins once the leader can connect to it at {address}: {why}");
+                    tracing::warn!("{why}");
                 }
                 None
             }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use openraft::LogIdOptionExt;
 
+use super::growth::growth_note;
 use crate::life::Life;
 use crate::store::{ClusterId, blocking, write_whole};
 
@@ -43,10 +44,13 @@ pub async fn remember_voters(life: Arc<Life>) {
         if text != written && life.group().is_none() {
             written = text.clone();
             let (folder, path) = (life.path(""), life.path(VOTERS_FILE));
+            let note =
+                growth_note(&life).filter(|_| life.roster.borrow().raft_membership.nodes().count() > 1);
             let writing = blocking(move || {
                 // Never the data folder itself, which may be away. Any real failure shows in the write.
                 drop(std::fs::create_dir(&folder));
-                Ok(write_whole(&path, &text)?)
+                let noted = note.map_or(Ok(()), |note| write_whole(&note, &text));
+                Ok(write_whole(&path, &text).and(noted)?)
             });
             if let Err(why) = writing.await {
                 tracing::warn!("cannot record the voters' addresses: {why}");

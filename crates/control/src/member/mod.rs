@@ -1,5 +1,6 @@
 //! What every node does: it joins, keeps a lease, follows the roster and sends its orders to the leader.
 
+mod growth;
 mod heartbeat;
 mod join;
 mod known;
@@ -11,6 +12,7 @@ mod schedule;
 
 use std::sync::Arc;
 
+pub use growth::{check_growth_can_be_noted, grew_at};
 use hopstep_protocol::saved::JobRequest;
 pub use known::{Known, VOTERS_FILE};
 pub use lease::{Lease, boot_time};

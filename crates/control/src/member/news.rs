@@ -37,6 +37,9 @@ pub async fn seek_news(life: Arc<Life>) {
             let records = roster.live().choose(random).into_iter().chain(voter);
             asked.extend(records.map(|record| record.member.address.clone()));
         }
+        if life.interim.borrow().as_ref().is_some_and(|founded| founded.group != life.group()) {
+            asked.push(life.config.me.address.clone());
+        }
         join_all(asked.iter().map(|address| ask(&life, address))).await;
     }
 }

@@ -160,15 +160,16 @@ impl Outbox {
                     JobStatus::Running { owner: life.config.me.peer }
                 }
                 (JobRequest::Finish(_, result), Answer::Stored) => self.done(id, result, receipt.retention),
-                // Only its owner ends a job. So an earlier try was stored, and its retention is over.
+                // Only its owner ends a job. So an earlier try was stored, and its retention is over. Or a
+                // token gave the job up.
                 (
                     JobRequest::Finish(_, result),
                     Answer::Status(JobStatus::Unknown | JobStatus::Running { .. }),
                 ) if let Some((_, cluster)) = self.running.get(&id) => {
                     if *cluster != life.cluster() {
-                        // Or a token gave the job up. Whoever waits for it must ask the store again.
-                        life.end();
-                        return true;
+                        ended.push(id);
+                        life.tell(Event::JobGivenUp(id));
+                        continue;
                     }
                     self.done(id, result, Duration::ZERO)
                 }

@@ -8,6 +8,7 @@ use hopstep_protocol::PeerId;
 
 use super::Replica;
 use crate::command::{Command, LogId, StoreId, Vote};
+use crate::member::check_growth_can_be_noted;
 use crate::roster::Roster;
 use crate::store::ClusterId;
 use crate::wire::{Connection, Floor, Joiner, Welcome, within};
@@ -40,7 +41,15 @@ impl Replica {
         if member.address != self.life.config.me.address
             && let Err(why) = within(KNOCK_WITHIN, connect_tcp(&member.address)).await
         {
-            return Ok(Welcome::Unreachable(why.to_string()));
+            let address = &member.address;
+            return Ok(Welcome::NotYet(format!(
+                "this node joins once the leader can connect to it at {address}: {why}"
+            )));
+        }
+        if member.name != self.life.config.me.name
+            && let Err(why) = check_growth_can_be_noted(&self.life).await
+        {
+            return Ok(Welcome::NotYet(format!("this node cannot join yet: {why}")));
         }
         if self.names_another_store(&member, store) {
             // With no majority, the change would stay in the log and shut out the old store, which may be needed for one.

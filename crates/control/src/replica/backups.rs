@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::Replica;
-use crate::store::{Frozen, Predecessor, blocking};
+use crate::store::{Frozen, blocking};
 use crate::wire::Receipt;
 use crate::{BackupPiece, BackupPlace, MAX_BACKUP_PIECE_BYTES};
 
@@ -63,8 +63,7 @@ impl Replica {
         // A leader that has been deposed unawares lacks what its successor has confirmed.
         self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(io::Error::other)?;
         let (machine, backup) = (self.store.machine.clone(), rand::random());
-        let addresses = self.raft_membership().nodes().map(|(_, it)| self.address_of(it)).collect();
-        let source = Predecessor { cluster: self.store.cluster.id, addresses };
+        let source = self.as_predecessor();
         let frozen = blocking(move || machine.freeze(&source)).await?;
         self.backups.0.lock().insert(backup, (frozen.into(), Instant::now()));
         Ok(BackupPlace { backup, cursor: Default::default() })

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
+use hopstep_net::Cluster;
 use tokio::time::Instant;
 
 use super::Source;
@@ -14,7 +15,7 @@ use crate::Error;
 use crate::command::Vote;
 use crate::life::Life;
 use crate::store::{Store, blocking};
-use crate::wire::{Backoff, Floor};
+use crate::wire::{Backoff, Floor, ReplicaStatus};
 
 /// How long it waits for silent nodes on the first start, as its operator may start them only once it serves.
 const FIRST_START_WAITS: Duration = Duration::from_secs(10);
@@ -28,9 +29,11 @@ pub async fn found_restored(life: &Arc<Life>, store: &Store) -> Result<(), Error
         .await
         .map_err(|why| Error::Store { path: store.folder.clone(), why })?;
     // It would stop that cluster, and this may be only a trial of its backup.
-    if let Some(old) = old {
+    if let Some(old) = &old {
         let answers = join_all(old.addresses.iter().map(|address| ask(life, address, false))).await;
-        if answers.iter().flatten().any(|(it, _)| it.cluster == Some(old.cluster)) {
+        let is_old =
+            |it: &ReplicaStatus| it.cluster == Some(old.cluster) || it.origins.contains(&old.cluster);
+        if answers.iter().flatten().any(|(it, _)| is_old(it)) {
             return Err(Error::RestoredBesideCluster);
         }
     }
@@ -38,6 +41,14 @@ pub async fn found_restored(life: &Arc<Life>, store: &Store) -> Result<(), Error
     let Some(last) = store.machine.applied().filter(|_| may_found) else {
         return Err(Error::RestoredBesideCluster);
     };
+    if let Some((old, file)) = old.zip(life.config.cluster_file.clone()) {
+        let id = old.cluster;
+        if let Err(why) = blocking(move || Ok(Cluster::note_replaced(&file, id)?)).await {
+            tracing::warn!(
+                "{why}. Add \"replaces\": [\"{id:016x}\"] to it, so that its clients refuse the old nodes"
+            );
+        }
+    }
     let vote = Vote::new(last.leader_id.term + 1, life.raft_node);
     let floor = Floor { cluster: store.cluster.restarted_at(last), vote, log: Some(last) };
     life.supervisor.set_floor(life, life.supervisor.opening(), floor, Source::Alone);

@@ -43,6 +43,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::raft::ClientWriteResponse;
 use openraft::{Raft, RaftMetrics};
 use parking_lot::Mutex;
+pub use predecessor::hear_of_restore;
 pub use recovery::{answer_recovery, keep_floor};
 pub use spread::is_spread;
 pub use supervisor::{Source, Supervisor, hold_post};

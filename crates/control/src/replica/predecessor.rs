@@ -1,18 +1,44 @@
-//! A restored cluster calls the voters of the one that was backed up, as they may boot again and know nothing of it.
+//! A restored cluster calls the nodes of the one that was backed up, as they may boot again and know nothing of it.
 
+use std::collections::BTreeSet;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 
 use super::Replica;
-use crate::store::{ClusterId, blocking};
+use crate::life::Life;
+use crate::store::{ClusterId, Predecessor, blocking};
 use crate::wire::{Purpose, within};
 
 pub(super) const CALL_EVERY: Duration = Duration::from_millis(500);
 const CALL_WITHIN: Duration = Duration::from_secs(1);
+/// The votes may move after a backup, so it names other nodes too. Each of those is called for ever.
+const MOST_CALLED: usize = 32;
+
+pub async fn hear_of_restore(life: &Arc<Life>, cluster: ClusterId, by: String, is_relayed: bool) {
+    let Some(own) = life.cluster().filter(|_| life.lineage().contains(&cluster)) else { return };
+    life.superseded.send_replace(Some((own, by.clone())));
+    let voters = BTreeSet::from_iter(life.known_addresses().into_iter().filter(|_| !is_relayed));
+    let purpose = || Purpose::Supersede { cluster, by: by.clone(), is_relayed: true };
+    join_all(voters.iter().map(|address| within(CALL_WITHIN, life.dial(address, purpose())))).await;
+}
 
 impl Replica {
+    /// What a backup of this cluster says of it.
+    pub(super) fn as_predecessor(&self) -> Predecessor {
+        let mut addresses =
+            BTreeSet::from_iter(self.raft_membership().nodes().map(|(_, it)| self.address_of(it)));
+        let roster = self.store.machine.roster();
+        for record in roster.live().chain(roster.records.values().map(Arc::as_ref)) {
+            if addresses.len() < MOST_CALLED && !record.member.address.is_empty() {
+                addresses.insert(record.member.address.clone());
+            }
+        }
+        Predecessor { cluster: self.store.cluster.id, addresses: Vec::from_iter(addresses) }
+    }
+
     pub(super) async fn stop_predecessor(&self) {
         let machine = self.store.machine.clone();
         // A store that cannot be read stops its replica.
@@ -24,7 +50,11 @@ impl Replica {
     async fn keep_calling(&self, address: &str, cluster: ClusterId) {
         loop {
             if !self.store.machine.roster().live().any(|it| it.member.address == address) {
-                let purpose = Purpose::Supersede { cluster, by: self.life.config.me.address.clone() };
+                let purpose = Purpose::Supersede {
+                    cluster,
+                    by: self.life.config.me.address.clone(),
+                    is_relayed: false,
+                };
                 let called = within(CALL_WITHIN, self.life.dial(address, purpose)).await;
                 // With other credentials, the two share no client.
                 if called.is_err_and(|why| why.kind() == io::ErrorKind::PermissionDenied) {

@@ -79,8 +79,9 @@ async fn recover(life: &Arc<Life>) {
         && !(me.has_lease && life.supervisor.has_leaders_floor())
     {
         let disks = answers.values().filter_map(|status| status.disk.as_ref()).chain([disk]);
-        let replicas = disks.flat_map(|disk| disk.raft_membership.nodes());
+        let replicas = disks.clone().flat_map(|disk| disk.raft_membership.nodes());
         let mut addresses: BTreeSet<_> = replicas.map(|(_, raft_node)| raft_node.address.clone()).collect();
+        addresses.extend(disks.flat_map(|disk| disk.former_voters.values().cloned()));
         addresses.extend(me.addresses.iter().chain(&hints).cloned());
         addresses.extend(answers.iter().filter(|(_, it)| it.disk.is_some()).map(|(at, _)| at.clone()));
         addresses.insert(life.config.me.address.clone());
@@ -112,6 +113,12 @@ async fn recover(life: &Arc<Life>) {
 
         let (listed, lists_all) = (&life.config.join, life.config.lists_all);
         let mut verdict = Answers { me: &me, disk, all: &answers, listed, lists_all }.verdict();
+        // A copy has no seal to lose, so the call is heeded here.
+        if let (Verdict::Restart { .. }, Some((_, by))) = (&verdict, &*life.superseded.borrow())
+            && me.accepted.is_empty()
+        {
+            verdict = Verdict::Superseded(by.clone());
+        }
         let is_served =
             answers.values().any(|it| it.interim == Some(InterimState::Serving) && it.cluster == me.cluster);
         let needs_interim =
@@ -245,14 +252,12 @@ pub(super) async fn ask(
 
 fn status(life: &Life) -> io::Result<ReplicaStatus> {
     let disk = life.supervisor.disk()?;
-    let lineage =
-        life.supervisor.floor().map(|floor| floor.cluster).or(disk.as_ref().map(|disk| disk.cluster));
     let interim = life.roster.borrow().interim.clone();
     Ok(ReplicaStatus {
         name: life.config.me.name.clone(),
         peer: life.config.me.peer,
         cluster: life.cluster(),
-        origins: lineage.iter().flat_map(|lineage| lineage.origins()).map(|(cluster, _)| cluster).collect(),
+        origins: life.lineage().into_iter().filter(|id| Some(*id) != life.cluster()).collect(),
         salt: if disk.is_some() && !life.has_real_lease() { life.notes.salt() } else { 0 },
         disk,
         has_been_member: life.known.is_some(),

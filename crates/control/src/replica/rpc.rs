@@ -112,7 +112,7 @@ impl Replica {
             },
         )
         .await?;
-        blocking(move || spool.finish()).await
+        Ok(spool.finish())
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::storage::RaftLogStorage;
-use openraft::{Raft, SnapshotPolicy, StorageHelper};
+use openraft::{LogIdOptionExt, Raft, SnapshotPolicy, StorageHelper};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -20,6 +20,7 @@ use super::successor::find_successor;
 use crate::command::{Command, LogId, RaftNode, StoreId, Vote};
 use crate::interim::GroupId;
 use crate::life::Life;
+use crate::member::grew_at;
 use crate::store::{Lineage, Seal, Store, blocking};
 use crate::wire::{Disk, Floor, Service};
 use crate::{Error, Event, INTERIM, STORE, boot_time};
@@ -108,7 +109,7 @@ impl Supervisor {
         self.group.map_or_else(|| life.path(STORE), |id| life.path(INTERIM).join(format!("{id:016x}")))
     }
 
-    pub(super) fn store(&self) -> Option<Store> {
+    pub fn store(&self) -> Option<Store> {
         match &*self.state.borrow() {
             State::Waiting(waiting) => Some(waiting.1.clone()),
             State::Running(replica) => Some(replica.store.clone()),
@@ -173,6 +174,8 @@ impl Supervisor {
                 may_be_restored: true,
                 is_intact: replica.last_log() >= replica.owed,
                 is_behind: false,
+                noted: None,
+                former_voters: BTreeMap::new(),
                 is_running: self.has_leaders_floor() && !replica.has_slept(),
             })),
         }
@@ -417,7 +420,7 @@ async fn until_floor(
 
 async fn read_disk(life: &Life, store: Store) -> io::Result<Disk> {
     let (id, seal, may_be_restored) = (store.id(), store.seal_state(), store.may_be_restored().await?);
-    let Store { cluster, mut log, mut machine, .. } = store;
+    let Store { cluster, mut log, mut machine, .. } = store.clone();
     let state = log.get_log_state().await?;
     if state.last_purged_log_id > machine.applied() {
         return Err(io::Error::other(
@@ -439,7 +442,9 @@ async fn read_disk(life: &Life, store: Store) -> io::Result<Disk> {
         may_be_restored,
         is_running: false,
         is_intact: seal == Seal::Whole && life.notes.vouch_for(cluster.id, last),
-        is_behind: last < noted,
+        is_behind: last < noted || last.index() < grew_at(life, cluster.id).await?,
+        noted,
+        former_voters: store.latest_roster().await?.former_voters.clone(),
     })
 }
 

@@ -159,7 +159,7 @@ impl Answers<'_> {
 
     fn carry_on(&self, newest: &Disk) -> Option<Verdict> {
         let voters = &newest.raft_membership;
-        if !self.awaited_by_only_voter(newest).is_empty() {
+        if !self.awaited_besides_voters(newest).is_empty() || self.is_rolled_back(newest) {
             return None;
         }
         let have_all_answered = self.missing_voters(newest).is_empty() && self.ahead_of(newest).is_none();
@@ -189,6 +189,21 @@ impl Answers<'_> {
         };
         let (holder, _) = self.disks().filter(is_ahead).max_by_key(|(_, disk)| disk.log)?;
         (!self.has_intact_majority(newest)).then_some(&holder.name)
+    }
+
+    /// The machines of a majority remember an entry that no store has any more.
+    fn is_rolled_back(&self, newest: &Disk) -> bool {
+        let voters = &newest.raft_membership;
+        voters.voter_ids().count() > 1
+            && is_majority(voters, |voter| self.sealed_of(voter).any(|disk| disk.noted > newest.log))
+    }
+
+    /// After a full stop, a voter that does not know that it has lost its vote may have been given a token.
+    fn awaited_besides_voters(&self, disk: &Disk) -> Vec<String> {
+        let has_stopped = !self.disks().any(|(_, disk)| disk.is_running);
+        let former =
+            disk.former_voters.keys().filter(|name| has_stopped && !self.shows_store(raft_id_of(name)));
+        former.cloned().chain(self.awaited_by_only_voter(disk)).collect()
     }
 
     /// An only voter's disk may be from before the cluster grew, and then only its join list says whom to ask.
@@ -237,12 +252,10 @@ impl Answers<'_> {
 
     fn wait(&self, holder: &ReplicaStatus, newest: &Disk, majority: Option<&Disk>) -> Verdict {
         let disk = majority.unwrap_or(newest);
-        let awaited = majority.map(|disk| self.awaited_by_only_voter(disk)).unwrap_or_default();
+        let awaited = majority.map(|disk| self.awaited_besides_voters(disk)).unwrap_or_default();
         let voters = names_of_voters(disk, |_| true);
-        let (missing, silent) = match awaited.is_empty() {
-            true => (self.missing_voters(disk), self.silent_voters(disk)),
-            false => (awaited.clone(), awaited),
-        };
+        let missing = [self.missing_voters(disk), awaited].concat();
+        let silent = Vec::from_iter(missing.iter().filter(|it| !self.has_answered(raft_id_of(it))).cloned());
         let token = token_of(holder, newest, majority.map(|_| self.missing_voters(newest)).as_deref());
         let command = format!("hopstep recover --accept-data-loss={token:08x}");
         let notice = match majority {
@@ -256,6 +269,10 @@ impl Answers<'_> {
                  or has not caught up. Start every node that has a store. Then go on from the newest log: {command}"
                 )
             }
+            Some(disk) if missing.is_empty() && self.is_rolled_back(disk) => format!(
+                "saving waits for an operator, as most voters' disks have been rolled back, and no store has their \
+                 later entries. Put a later disk back. Or go on without, and give up the results since: {command}"
+            ),
             Some(disk) => {
                 let how = match missing.iter().find(|it| !silent.contains(it)) {
                     Some(name) => format!(
@@ -269,6 +286,9 @@ impl Answers<'_> {
                 let why = match (voters.len(), self.lacks_copies(disk)) {
                     (1, true) => "the only voter's disk would be the only copy of each new result",
                     (1, false) => "the only voter's disk may be from before others had votes",
+                    _ if self.missing_voters(disk).is_empty() => {
+                        "every voter had stopped, and the cluster may have gone on from a former voter's store"
+                    }
                     _ => "most voters had stopped and the others' disks may be old",
                 };
                 format!(

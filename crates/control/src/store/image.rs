@@ -1,16 +1,21 @@
 //! Snapshots, which travel in chunks so that no side holds one in memory.
 
+use std::collections::VecDeque;
+use std::fs::File;
+use std::io::{Seek, Write};
 use std::ops::Bound;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::Bytes;
-use redb::{Database, Durability, ReadableDatabase, ReadableTable, Table};
+use redb::{ReadableTable, Table};
+use rustix::fs::FallocateFlags;
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::rows::{Reading, STATE};
-use super::{Fallible, checked};
+use super::rows::Reading;
+use super::{Fallible, decode, encode};
 
 const CHUNK_BYTES: usize = 1 << 20;
-const SPOOL_CACHE_BYTES: usize = 8 << 20;
 /// In a spool, it stands for the value that its base has. No real value is empty.
 const UNCHANGED: &[u8] = &[];
 
@@ -18,23 +23,25 @@ const UNCHANGED: &[u8] = &[];
 pub type Chunk = Vec<(Bytes, Bytes)>;
 
 /// The whole state at one moment.
-pub struct Image {
-    rows: Reading,
-    /// The last key that was handed out.
-    cursor: Bytes,
-    /// A received image's rows live in this.
-    spool: Option<Spool>,
+pub enum Image {
+    /// With the last key that was handed out.
+    Own(Reading, Bytes),
+    Received(Spool),
 }
 
 impl Image {
     pub(super) fn of(rows: Reading) -> Self {
-        Self { rows, cursor: Bytes::new(), spool: None }
+        Self::Own(rows, Bytes::new())
     }
 
     /// Empty at the end.
     pub fn next_chunk(&mut self) -> Fallible<Chunk> {
+        let (rows, cursor) = match self {
+            Self::Own(rows, cursor) => (rows, cursor),
+            Self::Received(spool) => return spool.pop(),
+        };
         let (mut chunk, mut bytes) = (Chunk::new(), 0);
-        let mut rows = self.rows.range((Bound::Excluded(&self.cursor[..]), Bound::Unbounded))?;
+        let mut rows = rows.range((Bound::Excluded(&cursor[..]), Bound::Unbounded))?;
         while bytes < CHUNK_BYTES
             && let Some((key, value)) = rows.next().transpose()?
         {
@@ -42,58 +49,80 @@ impl Image {
             chunk.push((Bytes::copy_from_slice(key.value()), Bytes::copy_from_slice(value.value())));
         }
         if let Some((key, _)) = chunk.last() {
-            self.cursor = key.clone();
+            *cursor = key.clone();
         }
         Ok(chunk)
     }
 
     /// Makes `rows` equal to it, and writes only those that differ.
-    pub(super) fn copy_to(&self, rows: &mut Table<&[u8], &[u8]>) -> Fallible<()> {
-        let mut failure = Ok(());
-        rows.retain(|key, _| {
-            self.rows.get(key).map_err(|why| failure = Err(why)).is_ok_and(|it| it.is_some())
-        })?;
-        failure?;
-        for row in self.rows.iter()? {
-            let (key, mut value) = row?;
-            if let Some(spool) = self.spool.as_ref().filter(|_| value.value() == UNCHANGED) {
-                value = spool.base.get(key.value())?.ok_or("a snapshot has an empty row")?;
+    pub(super) fn move_to(mut self, rows: &mut Table<&[u8], &[u8]>) -> Fallible<()> {
+        let mut done = Bytes::new();
+        loop {
+            let chunk = self.next_chunk()?;
+            let end = chunk.last().map_or(Bound::Unbounded, |(key, _)| Bound::Included(&key[..]));
+            let has = |key: &[u8]| chunk.binary_search_by(|(other, _)| other[..].cmp(key)).is_ok();
+            rows.retain_in((Bound::Excluded(&done[..]), end), |key, _| has(key))?;
+            if chunk.is_empty() {
+                return Ok(());
             }
-            if rows.get(key.value())?.is_none_or(|old| old.value() != value.value()) {
-                rows.insert(key.value(), value.value())?;
+            for (key, value) in chunk {
+                if rows.get(&key[..])?.is_none_or(|old| old.value() != value) {
+                    rows.insert(&key[..], &value[..])?;
+                }
+                done = key;
             }
         }
-        Ok(())
     }
 }
 
 /// An image on its way in. Its file has no name, so nothing is left after a crash.
+///
+/// The disk may not hold a row twice. So those that the state has are not spooled, and each chunk that is read gives its room back.
 pub struct Spool {
-    file: Database,
-    /// The state as the image began to arrive. Rows that it has are not spooled, as the disk may not hold them twice.
+    file: File,
+    /// The offset, length and hash of each unread chunk.
+    chunks: VecDeque<(u64, usize, u64)>,
+    /// The state as the image began to arrive.
     base: Reading,
 }
 
 impl Spool {
     pub(super) fn new(folder: &Path, base: Reading) -> Fallible<Self> {
-        let file = checked::create(tempfile::tempfile_in(folder)?, SPOOL_CACHE_BYTES, &Default::default())?;
-        Ok(Self { file, base })
+        Ok(Self { file: tempfile::tempfile_in(folder)?, chunks: VecDeque::new(), base })
     }
 
-    pub fn push(&self, chunk: &Chunk) -> Fallible<()> {
-        let mut writing = self.file.begin_write()?;
-        writing.set_durability(Durability::None)?;
-        let mut rows = writing.open_table(STATE)?;
-        for (key, value) in chunk {
-            let is_known = self.base.get(&key[..])?.is_some_and(|old| old.value() == value);
-            rows.insert(&key[..], if is_known { UNCHANGED } else { value })?;
+    pub fn push(&mut self, chunk: &Chunk) -> Fallible<()> {
+        let mut chunk = chunk.clone();
+        for (key, value) in &mut chunk {
+            if self.base.get(&key[..])?.is_some_and(|old| old.value() == *value) {
+                *value = Bytes::from_static(UNCHANGED);
+            }
         }
-        drop(rows);
-        Ok(writing.commit()?)
+        let bytes = encode(&chunk)?;
+        self.chunks.push_back((self.file.stream_position()?, bytes.len(), xxh3_64(&bytes)));
+        Ok(self.file.write_all(&bytes)?)
     }
 
-    pub fn finish(self) -> Fallible<Image> {
-        let rows = self.file.begin_read()?.open_table(STATE)?;
-        Ok(Image { spool: Some(self), ..Image::of(rows) })
+    fn pop(&mut self) -> Fallible<Chunk> {
+        let Some((offset, length, hash)) = self.chunks.pop_front() else { return Ok(Chunk::new()) };
+        let mut bytes = vec![0; length];
+        self.file.read_exact_at(&mut bytes, offset)?;
+        if xxh3_64(&bytes) != hash {
+            return Err("a snapshot's bytes are not those that were written".into());
+        }
+        // Where that is not supported, the room comes back only at the end.
+        let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let _ = rustix::fs::fallocate(&self.file, hole, offset, length as u64);
+        let mut chunk: Chunk = decode(&bytes)?;
+        for (key, value) in chunk.iter_mut().filter(|(_, value)| *value == UNCHANGED) {
+            *value = Bytes::copy_from_slice(
+                self.base.get(&key[..])?.ok_or("a snapshot has an empty row")?.value(),
+            );
+        }
+        Ok(chunk)
+    }
+
+    pub fn finish(self) -> Image {
+        Image::Received(self)
     }
 }

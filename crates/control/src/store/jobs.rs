@@ -220,7 +220,7 @@ impl Jobs<'_> {
                 Ok(Effect::Nothing)
             }
             Request::Save(packed) => self.save(work.asker, *packed, &mut uses),
-            Request::Find(_) | Request::Claim(_) => Ok(Effect::Nothing),
+            Request::Find(_) | Request::Claim(_) | Request::Cancel(..) => Ok(Effect::Nothing),
             Request::Finish(job, _) | Request::Mark(job, _)
                 if checked && owner_of(self.rows, job)? != Some(work.asker) =>
             {

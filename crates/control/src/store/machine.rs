@@ -21,7 +21,7 @@ use super::jobs::{self, Jobs, Lookup, Tally};
 use super::rows::{Rows, STATE};
 use super::subtable::Subtable;
 use super::{BackupReader, ClusterId, Fallible, Frozen, Image, blocking, encode, members};
-use crate::command::{Command, Effect, Entry, LogId, RaftMembership, Types, size_of};
+use crate::command::{Command, Effect, Entry, LogId, RaftMembership, Request, Types, size_of};
 use crate::interim::{Handover, Interim, TookOver};
 use crate::roster::{Record, Roster};
 
@@ -42,7 +42,7 @@ struct Head {
     departed: Vec<PeerId>,
 }
 
-/// The cluster that a backup was made of, and where its replicas were.
+/// The cluster that a backup was made of, and where its replicas and some other nodes were.
 #[derive(Serialize, Deserialize)]
 pub struct Predecessor {
     pub cluster: ClusterId,
@@ -242,7 +242,7 @@ impl Step<'_> {
             _ if self.roster.is_closed() => {}
             EntryPayload::Blank => {}
             EntryPayload::Membership(raft_nodes) => {
-                self.edit().raft_membership = RaftMembership::new(Some(entry.log_id), raft_nodes)
+                self.edit().set_replicas(RaftMembership::new(Some(entry.log_id), raft_nodes))
             }
             EntryPayload::Normal(command) => return self.obey(command),
         }
@@ -296,6 +296,12 @@ impl Step<'_> {
             // A batch can wait in a connection for longer than the retention, and a key then names another job.
             Command::Work { now_ms, batch, work } => {
                 if self.roster.is_member(work.asker) && self.jobs.note_batch(work.asker, batch)? {
+                    for request in &work.requests {
+                        if let Request::Cancel(_, order) = request {
+                            let index = self.id.index;
+                            self.edit().add_cancels([(index, order.clone())]);
+                        }
+                    }
                     return self.jobs.apply(work, now_ms, true);
                 }
             }
@@ -443,7 +449,7 @@ impl RaftStateMachine<Types> for Machine {
             let (_writer, mut rows) = (machine.writer.lock(), machine.rows.write());
             let file = machine.file.read();
             let writing = file.begin_write()?;
-            image.copy_to(&mut writing.open_table(STATE)?)?;
+            image.move_to(&mut writing.open_table(STATE)?)?;
             commit_twice(&file, writing)?;
             *rows = Rows::open(&file)?;
             let (head, roster) = summary(&rows)?;

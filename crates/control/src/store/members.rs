@@ -21,6 +21,9 @@ const GROUP: Subtable<(Option<TookOver>, Option<Interim>)> = Subtable::tagged(b'
 /// `lives` and `forgotten_to`.
 const COUNTS: Subtable<(u64, u64)> = Subtable::tagged(b'C');
 const RECORDS: Subtable<Record> = Subtable::tagged(b'n');
+/// From format 6, as is the next.
+const CANCELS: Subtable<Vec<(u64, stored::CancelOrder)>> = Subtable::tagged(b'X');
+const FORMER_VOTERS: Subtable<BTreeMap<String, String>> = Subtable::tagged(b'V');
 
 #[derive(Default, Serialize, Deserialize)]
 struct RosterRow {
@@ -63,6 +66,8 @@ pub fn read(rows: &Rows) -> Fallible<Roster> {
     roster.lapses = Stored::load(LAPSES.get(rows, 0)?.unwrap_or_default());
     (roster.took_over, roster.interim) = GROUP.get(rows, 0)?.unwrap_or_default();
     (roster.lives, roster.forgotten_to) = COUNTS.get(rows, 0)?.unwrap_or_default();
+    roster.former_voters = FORMER_VOTERS.get(rows, 0)?.unwrap_or_default();
+    roster.cancels = Stored::load(CANCELS.get(rows, 0)?.unwrap_or_default());
     let mut next = Some(0);
     while let Some(from) = next
         && let Some((key, record)) = RECORDS.first_in(rows, from, u128::MAX)?
@@ -90,6 +95,12 @@ pub fn write(rows: &mut Rows, old: &Roster, new: &Roster) -> Fallible<()> {
     }
     ROSTER.put(rows, 0, &RosterRow { version, records: BTreeMap::new(), raft_membership, ready, revoked })?;
     LAPSES.put(rows, 0, &new.lapses.store())?;
+    if new.former_voters != old.former_voters {
+        FORMER_VOTERS.put(rows, 0, &new.former_voters)?;
+    }
+    if new.cancels.last() != old.cancels.last() {
+        CANCELS.put(rows, 0, &new.cancels.store())?;
+    }
     GROUP.put(rows, 0, &(new.took_over, new.interim.clone()))?;
     COUNTS.put(rows, 0, &(new.lives, new.forgotten_to)).map(drop)
 }

@@ -61,7 +61,7 @@ impl Node {
                 Event::Forgotten { names, .. } => {
                     self.members.retain(|it| !names.contains(&it.name.as_str().into()))
                 }
-                Event::SavingWaits(_) | Event::Era(_) => {}
+                Event::SavingWaits(_) | Event::Era(..) | Event::Cancels(_) | Event::JobGivenUp(_) => {}
             }
         }
     }
@@ -150,6 +150,8 @@ impl Rig {
             data_dir: self.data_dir(index),
             found,
             is_first_start: true,
+            config_dir: None,
+            cluster_file: None,
             lists_all: false,
             accept_data_loss: None,
             retention: self.retention,

@@ -141,7 +141,7 @@ pub struct World {
 impl World {
     /// Each of the `proxied` pairs of nodes is joined through proxies.
     pub async fn start<const N: usize>(proxied: &[(usize, usize)]) -> (Self, [Peer; N]) {
-        let cluster = Cluster { nodes: Vec::new(), credential: "unused".into(), embedded: false };
+        let cluster = Cluster { nodes: Vec::new(), credential: "unused".into(), ..Cluster::default() };
         let authority = Authority::create().unwrap();
         let mut world = Self { authority, members: Vec::new(), cluster, proxies: HashMap::new() };
         let nodes = std::array::from_fn(|_| world.add_node());

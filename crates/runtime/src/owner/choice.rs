@@ -216,6 +216,7 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
         Some((peer, _)) if avoided.declined.contains(peer) && away.any(may_take_it) => Choice::Later,
         Some((peer, _)) => Choice::Node(*peer),
         None if away.next().is_some() => Choice::Later,
+        None if is_saved && rt.peers.lately_lost(Duration::ZERO).any(|it| fits(it.slots)) => Choice::Later,
         None if rt.peers.live.values().any(|it| may_fit(it.slots) && it.name != Member::DEBUGGERS) => {
             Choice::Later
         }

@@ -5,7 +5,7 @@ use hopstep_protocol::{Failure, Outcome, PeerId, TaskId};
 use rand::RngExt;
 
 use super::choice::{Choice, JOIN_PATIENCE};
-use super::{Owned, OwnedState, backups, choice, deadlines, large_arguments, slow_start, tasks};
+use super::{Owned, OwnedState, backups, choice, deadlines, large_arguments, slow_start, tasks, unfit};
 use crate::agent::DebugTask;
 use crate::cluster::balance::{FULL, IDLE_BUT_SLOW};
 use crate::cluster::{balance, outbox, vacancies};
@@ -127,6 +127,9 @@ fn place_unblocked(rt: &mut Runtime<impl Host>, task: TaskId) {
 }
 
 pub fn place_for_the_last_time(rt: &mut Runtime<impl Host>, task: TaskId) {
+    if unfit::stays_parked(rt, task) {
+        return;
+    }
     let Some(owned) = rt.owner.tasks.get(&task).filter(|owned| owned.state == OwnedState::Ready) else {
         return;
     };

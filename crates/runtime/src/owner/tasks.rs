@@ -435,6 +435,9 @@ fn complete(rt: &mut Runtime<impl Host>, task: TaskId, outcomes: impl IntoIterat
 }
 
 pub fn fail(rt: &mut Runtime<impl Host>, task: TaskId, error: Outcome) {
+    if unfit::parks(rt, task, &error) {
+        return;
+    }
     if agent::task_failing(rt, task, &error) {
         return;
     }

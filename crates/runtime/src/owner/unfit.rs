@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::{BlobId, Call, Function, JobId, PeerId, TaskId};
+use hopstep_protocol::{BlobId, Call, Function, JobId, Outcome, PeerId, TaskId};
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::OwnedState;
+use super::{OwnedState, deadlines};
+use crate::agent::DebugTask;
 use crate::timers::Alarm;
-use crate::{Host, Runtime, objects};
+use crate::{Host, Runtime, objects, saved};
 
 /// After this a node is tried again, as its packages may have been changed.
 const KEPT_FOR: Duration = Duration::from_secs(60);
@@ -14,9 +16,13 @@ const KEPT_FOR: Duration = Duration::from_secs(60);
 const TRY_AGAIN: Duration = Duration::from_secs(10);
 const MOST_FUNCTIONS: usize = 64;
 
-/// The oldest first.
 #[derive(Default)]
-pub struct Unfit(Vec<Entry>);
+pub struct Unfit {
+    /// The oldest first.
+    entries: Vec<Entry>,
+    /// The saved jobs that are to begin again once there is another node than these.
+    parked: FxHashMap<TaskId, FxHashSet<PeerId>>,
+}
 
 struct Entry {
     of: (BlobId, Function),
@@ -27,24 +33,24 @@ struct Entry {
 impl Unfit {
     #[inline]
     pub fn nodes(&self, call: &Call) -> &[PeerId] {
-        self.0.iter().find(|it| it.of == (call.code, call.function)).map_or(&[], |it| &it.nodes)
+        self.entries.iter().find(|it| it.of == (call.code, call.function)).map_or(&[], |it| &it.nodes)
     }
 
     #[inline]
     pub fn expire(&mut self, now: Duration) {
-        self.0.retain(|it| now < it.until);
+        self.entries.retain(|it| now < it.until);
     }
 
     fn add(&mut self, call: &Call, node: PeerId, now: Duration) {
         let of = (call.code, call.function);
-        match self.0.iter_mut().find(|it| it.of == of) {
+        match self.entries.iter_mut().find(|it| it.of == of) {
             Some(entry) if entry.nodes.contains(&node) => {}
             Some(entry) => entry.nodes.push(node),
             None => {
-                if self.0.len() == MOST_FUNCTIONS {
-                    self.0.remove(0);
+                if self.entries.len() == MOST_FUNCTIONS {
+                    self.entries.remove(0);
                 }
-                self.0.push(Entry { of, nodes: vec![node], until: now + KEPT_FOR });
+                self.entries.push(Entry { of, nodes: vec![node], until: now + KEPT_FOR });
             }
         }
     }
@@ -67,4 +73,30 @@ pub(super) fn wait_for_fit(rt: &mut Runtime<impl Host>, task: TaskId) {
     let text =
         format!("hopstep: job {task} waits for a node that can run it. `hopstep failures` says why.\n");
     objects::tell_client(rt, JobId(task), task, text);
+}
+
+/// Keeps a saved job from failing for an upgrade under it, if that shows only once it has begun. False for any other error.
+pub(super) fn parks(rt: &mut Runtime<impl Host>, task: TaskId, error: &Outcome) -> bool {
+    let may_wait = rt.saved.running(JobId(task)).is_some_and(|job| job.has_changed_owner)
+        && saved::condition_behind(error).is_some_and(|it| it == "VersionMismatchError");
+    let owned =
+        rt.owner.tasks.get_mut(&task).filter(|it| may_wait && matches!(it.state, OwnedState::Sent(_)));
+    let Some(owned) = owned.filter(|it| !it.cancelled && !it.debug.is_touched()) else { return false };
+    owned.attempt = rt.owner.backups.last_attempt(task, owned.attempt).saturating_add(1);
+    owned.has_strays |= !owned.trails.is_empty();
+    rt.owner.unfit.parked.insert(task, rt.peers.live.keys().copied().collect());
+    wait_for_fit(rt, task);
+    deadlines::watch_deadline(rt, task);
+    true
+}
+
+/// The same nodes would run its first lines again to no end.
+pub(super) fn stays_parked(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
+    let Some(tried) = rt.owner.unfit.parked.remove(&task) else { return false };
+    let stays = rt.owner.tasks.contains_key(&task) && rt.peers.live.keys().all(|node| tried.contains(node));
+    if stays {
+        rt.owner.unfit.parked.insert(task, tried);
+        rt.timers.set(Alarm::Unplaceable(task), rt.now + TRY_AGAIN);
+    }
+    stays
 }

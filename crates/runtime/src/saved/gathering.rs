@@ -102,6 +102,7 @@ pub fn advance_gathering(rt: &mut Runtime<impl Host>, key: u64, mut unvisited: V
             }
             if let Some(error) = passing_error(rt, by, &job, &gathering.gathered) {
                 executor::retire_late_reader(rt, by, &error);
+                error.refs().iter().for_each(|id| objects::grant(rt, worker, *id));
                 return requests::answer(rt, worker, request, Reply::Got(vec![error]));
             }
             agent::submitting(rt, by, JobId(job.call.task), &gathering.gathered);
@@ -112,6 +113,17 @@ pub fn advance_gathering(rt: &mut Runtime<impl Host>, key: u64, mut unvisited: V
             agent::gathered(rt, job);
             jobs::save_result(rt, job, outcome, gathering.gathered)
         }
+    }
+}
+
+/// The name of the cluster's own error, if the outcome is one, or tasks have passed one on.
+pub fn condition_behind(outcome: &Outcome) -> Option<String> {
+    match outcome {
+        Outcome::Value(_) => None,
+        Outcome::Raised(error) => {
+            Some(hopstep_pickled::raised(&error.bytes)?.condition).filter(|it| !it.is_empty())
+        }
+        Outcome::Failed(failure, _) => Some(failure.exception_name().into()),
     }
 }
 
@@ -129,7 +141,7 @@ fn passing_error(
             .map(|_| Outcome::Failed(Failure::Late, owner::late(rt, &rt.executor[&by].spec.call)));
     }
     // The job itself may expect an error in a ref that it is given as a ref.
-    let is_fatal = |(id, error): &&(_, _)| matches!(error, Outcome::Failed(..)) && job.call.deps.contains(id);
+    let is_fatal = |(id, error): &&(_, _)| job.call.deps.contains(id) && condition_behind(error).is_some();
     errors.find(is_fatal).map(|(_, error)| error.clone())
 }
 

@@ -8,6 +8,7 @@ use hopstep_protocol::saved::{
     Assigned, JobRequest, JobStatus, Keeping, SavedJob, SavedResult, Submitted, UNKNOWN_USER,
     forbidden_result,
 };
+use hopstep_protocol::survey::{Answer, SurveyMessage};
 use hopstep_protocol::worker::{Launch, Reply, RequestId};
 use hopstep_protocol::{
     Blob, BlobId, Failure, JobId, ObjectId, Outcome, PeerId, Printed, Spec, Stream, Ticket, WorkerId,
@@ -83,10 +84,12 @@ struct Submitting {
     awaits_result: bool,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, PartialEq)]
 struct Asker {
     peer: PeerId,
     saving: bool,
+    /// It asks only whether this user has such a job, in this survey.
+    probe: Option<(String, u64)>,
     since: Duration,
 }
 
@@ -140,7 +143,12 @@ impl<A: Records> Saved<A> {
 
     /// Those who wait to hear from the control group how the job stands.
     pub fn finders(&self, job: JobId) -> impl Iterator<Item = PeerId> + '_ {
-        self.askers.get(&job).into_iter().flatten().filter(|asker| !asker.saving).map(|asker| asker.peer)
+        self.askers
+            .get(&job)
+            .into_iter()
+            .flatten()
+            .filter(|asker| !asker.saving && asker.probe.is_none())
+            .map(|asker| asker.peer)
     }
 
     /// If the job's result is awaited here, the node that has been asked for it.
@@ -497,10 +505,21 @@ pub fn relay_job_request(rt: &mut Runtime<impl Host>, peer: PeerId, mut request:
             true
         }
         JobRequest::Find(_) => false,
-        JobRequest::Finish(..) | JobRequest::Mark(..) | JobRequest::Inherit(_) => return,
+        JobRequest::Finish(..) | JobRequest::Mark(..) | JobRequest::Inherit(_) | JobRequest::Cancel(..) => {
+            return;
+        }
     };
-    rt.saved.askers.entry(request.job()).or_default().push(Asker { peer, saving, since: rt.now });
-    explain_wait(rt, peer, request.job());
+    ask_control_for(rt, Asker { peer, saving, probe: None, since: rt.now }, request);
+}
+
+pub fn ask_if_saved(rt: &mut Runtime<impl Host>, job: JobId, user: &str, (peer, survey): (PeerId, u64)) {
+    let asker = Asker { peer, saving: false, probe: Some((user.into(), survey)), since: rt.now };
+    ask_control_for(rt, asker, JobRequest::Find(job));
+}
+
+fn ask_control_for(rt: &mut Runtime<impl Host>, asker: Asker, request: JobRequest) {
+    explain_wait(rt, asker.peer, request.job());
+    rt.saved.askers.entry(request.job()).or_default().push(asker);
     rt.host.ask_control(request);
 }
 
@@ -581,8 +600,8 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, t
     }
     let is_cancelled = rt.cancelled_jobs.covers(job, &saved.user);
     let running = rt.saved.running.entry(job).or_default();
-    let submitter = rt.saved.askers.get(&job).and_then(|askers| askers.iter().find(|it| it.saving).copied());
-    running.submitter = submitter.map(|it| it.peer);
+    let submitter = rt.saved.askers.get(&job).and_then(|askers| askers.iter().find(|it| it.saving).cloned());
+    running.submitter = submitter.as_ref().map(|it| it.peer);
     running.has_changed_owner = takeovers > 0;
     running.succession.is_open = takeovers > 0 && !is_cancelled;
     (running.user, running.is_user_known) = (saved.user, is_user_known);
@@ -635,13 +654,28 @@ pub fn save_result(
     offer_result(rt, job);
 }
 
+impl<H: Host> Runtime<H> {
+    /// Its result is dropped, and whoever waits for it must ask the store again.
+    pub fn on_job_given_up(&mut self, job: JobId) {
+        end_job(self, job, &JobStatus::Running { owner: self.me });
+    }
+}
+
+fn end_job(rt: &mut Runtime<impl Host>, job: JobId, status: &JobStatus) {
+    let Some(Running { watchers, succession, .. }) = rt.saved.running.remove(&job) else { return };
+    for watcher in watchers {
+        rt.send(watcher, Message::JobStatus(job, status.clone()));
+    }
+    succession.end(rt);
+}
+
 pub fn on_job_status(rt: &mut Runtime<impl Host>, job: JobId, status: JobStatus) {
     agent::job_status(rt, job, &status);
     // Answers do not say which request they are for, so each asker takes the first that can be its own.
     let mut askers = rt.saved.askers.remove(&job).unwrap_or_default();
     // The job may have been saved through another node before a later asker came, so each waits for an `Unknown` of its own.
     let mut is_taken = false;
-    askers.retain(|&Asker { peer, saving, .. }| {
+    askers.retain(|&Asker { peer, saving, ref probe, .. }| {
         let answer = match &status {
             JobStatus::Unknown if saving || std::mem::replace(&mut is_taken, true) => return true,
             JobStatus::Refused(why) if saving => Message::JobSaved(job, Err(why.clone())),
@@ -649,6 +683,15 @@ pub fn on_job_status(rt: &mut Runtime<impl Host>, job: JobId, status: JobStatus)
             JobStatus::Done(..) if saving => Message::JobSaved(job, Ok(Submitted::Ended)),
             JobStatus::Shared if saving => Message::JobSaved(job, Ok(Submitted::Shared)),
             JobStatus::Refused(_) | JobStatus::Shared => return true,
+            _ if let Some((user, id)) = probe => {
+                let is_saved = match &status {
+                    JobStatus::Done(_, keeping) => keeping.user.as_ref().is_none_or(|theirs| theirs == user),
+                    status => *status != JobStatus::Unknown,
+                };
+                Message::Survey(
+                    SurveyMessage::Answer { id: *id, answer: Answer::Count(is_saved.into()) }.into(),
+                )
+            }
             JobStatus::Done(_, Keeping { user, .. }) => {
                 let user = user.as_deref().unwrap_or(UNKNOWN_USER);
                 refusal(rt, peer, job, user).unwrap_or_else(|| Message::JobStatus(job, status.clone()))
@@ -662,13 +705,7 @@ pub fn on_job_status(rt: &mut Runtime<impl Host>, job: JobId, status: JobStatus)
         rt.saved.askers.insert(job, askers);
     }
     match (&status, rt.saved.running.get_mut(&job)) {
-        (JobStatus::Done(..), Some(_)) => {
-            let Some(Running { watchers, succession, .. }) = rt.saved.running.remove(&job) else { return };
-            for watcher in watchers {
-                rt.send(watcher, Message::JobStatus(job, status.clone()));
-            }
-            succession.end(rt);
-        }
+        (JobStatus::Done(..), Some(_)) => end_job(rt, job, &status),
         (JobStatus::Refused(_), Some(Running { result: Some((_, refused)), .. })) => {
             *refused = true;
             rt.timers.set(Alarm::Jobs, rt.now + STORE_AGAIN);

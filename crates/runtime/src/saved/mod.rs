@@ -5,11 +5,11 @@ mod heirs;
 mod jobs;
 
 pub use self::gathering::{
-    Gatherings, Purpose, advance_gathering, advance_gatherings_with, withdraw_submits,
+    Gatherings, Purpose, advance_gathering, advance_gatherings_with, condition_behind, withdraw_submits,
 };
 pub use self::heirs::on_survivor_message;
 pub use self::jobs::{
-    Running, Saved, ask_again_for_jobs, doubt_answer, free_submitters_slots, gather_result, jobs_lost_peer,
-    on_job_assigned, on_job_status, on_saving_waits, open_job, relay_job_request, save_result, submit_job,
-    take_job_status, take_save_answer, watch_job,
+    Running, Saved, ask_again_for_jobs, ask_if_saved, doubt_answer, free_submitters_slots, gather_result,
+    jobs_lost_peer, on_job_assigned, on_job_status, on_saving_waits, open_job, relay_job_request,
+    save_result, submit_job, take_job_status, take_save_answer, watch_job,
 };

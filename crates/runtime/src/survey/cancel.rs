@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hopstep_protocol::peer::Abort;
-use hopstep_protocol::survey::{Answer, Target, Whose};
+use hopstep_protocol::survey::{Answer, CancelOrder, Target, Whose};
 use hopstep_protocol::{Failure, GuestKind, Identity, JobId, Outcome, PeerId, Spec, TaskId, Tenant, Ticket};
 use rustc_hash::FxHashMap;
 
@@ -28,6 +28,8 @@ pub struct CancelledJobs {
     tenants: Vec<Bar>,
     /// Saved jobs that were taken over under a bar, and when. It may end them before the order comes again.
     uncounted: Vec<(JobId, Tenant, Duration)>,
+    /// In a client: the orders that it has obeyed, and has yet to be shown as stored.
+    obeyed: BTreeSet<u64>,
 }
 
 /// Those whose jobs were all cancelled. A program that they start afterwards is not barred.
@@ -71,6 +73,20 @@ impl CancelledJobs {
     }
 }
 
+impl<H: Host> Runtime<H> {
+    /// For a client, which may have been away when it was given.
+    pub fn on_cancel_order(&mut self, CancelOrder { id, target, asker, .. }: CancelOrder) {
+        let is_news = !self.cancelled_jobs.obeyed.remove(&id);
+        match target {
+            Target::Job(job) if job.client() == Some(self.me) => drop(cancel_result(self, &asker, job)),
+            Target::AllOf(whose) if is_news && whose.includes(self.me.0, &self.user) => {
+                cancel_results_of(self, &asker, whose, vec![self.me], None);
+            }
+            _ => {}
+        }
+    }
+}
+
 fn cancelled_by(asker: &Identity, job: JobId) -> Outcome {
     Outcome::Failed(Failure::Cancelled, format!("job {job} was cancelled by {}", asker.user))
 }
@@ -103,12 +119,13 @@ pub(super) fn cancel_result(rt: &mut Runtime<impl Host>, asker: &Identity, job: 
         if let Some(refusal) = tasks.first().and_then(|task| forbids(asker, &rt.owner[task].spec)) {
             return refusal;
         }
+        let answer = ended(rt, &tasks, false);
         for &task in &tasks {
             // An executor would answer with the value of a task that has just finished, and not at all for a paused one.
             owner::abort_task(rt, task, Abort::Cancelled);
             owner::fail(rt, task, cancelled_by(asker, job));
         }
-        return Answer::Count(tasks.len() as u64);
+        return answer;
     }
     let Some(running) = rt.saved.running(job) else { return Answer::Unknown };
     if !permits(asker, &running.user) {
@@ -116,9 +133,10 @@ pub(super) fn cancel_result(rt: &mut Runtime<impl Host>, asker: &Identity, job: 
     }
     let was_running = !running.has_result();
     tracing::info!(target: hopstep_protocol::AUDIT, "{:?} cancels job {job}", asker.user);
+    let answer = if was_running { ended(rt, &[job.0], true) } else { Answer::Unknown };
     saved::save_result(rt, job, cancelled_by(asker, job), Vec::new());
     owner::abort_task(rt, job.0, Abort::Cancelled);
-    Answer::Count(was_running.into())
+    answer
 }
 
 pub(super) fn cancel_tasks(
@@ -128,8 +146,8 @@ pub(super) fn cancel_tasks(
     lasts: Duration,
 ) -> Answer {
     let answer = abort_where(rt, asker, |spec| spec.job == job);
-    if let Answer::Count(count) = answer {
-        if count > 0 {
+    if !matches!(answer, Answer::Forbidden(_)) {
+        if let Answer::Ended(_) = answer {
             tracing::info!(target: hopstep_protocol::AUDIT, "{:?} cancels the tasks of job {job}", asker.user);
         }
         rt.cancelled_jobs.jobs.entry(job).or_default().push(asker.clone());
@@ -153,7 +171,9 @@ pub(super) fn cancel_results_of(
     asker: &Identity,
     whose: Whose,
     clients: Vec<PeerId>,
+    order: Option<u64>,
 ) -> Answer {
+    rt.cancelled_jobs.obeyed.extend(order.filter(|_| rt.me.is_guest()));
     let tasks = owned_where(rt, |spec| is_theirs(&whose, spec));
     if let Some(refusal) = tasks.first().and_then(|task| forbids(asker, &rt.owner[task].spec)) {
         return refusal;
@@ -184,8 +204,8 @@ pub(super) fn cancel_tasks_of(
     // Before the tasks go, which name their clients. It binds only those whom the asker may cancel.
     bar(rt, asker, whose.clone(), clients);
     let answer = abort_where(rt, asker, |spec| is_theirs(&whose, spec));
-    if let Answer::Count(count @ 1..) = answer {
-        tracing::info!(target: hopstep_protocol::AUDIT, "{:?} cancels all work of {whose:?}: {count} tasks here", asker.user);
+    if let Answer::Ended(_) = answer {
+        tracing::info!(target: hopstep_protocol::AUDIT, "{:?} cancels all work of {whose:?} that is here", asker.user);
     }
     answer
 }
@@ -216,12 +236,17 @@ fn abort_where(rt: &mut Runtime<impl Host>, asker: &Identity, test: impl Fn(&Spe
     if let Some(refusal) = any.and_then(|spec| forbids(asker, spec)) {
         return refusal;
     }
-    let count = tasks.len() + attempts.len();
+    let answer = ended(rt, &tasks, !attempts.is_empty());
     attempts
         .into_iter()
         .for_each(|(_, (owner, task))| executor::abort_attempt(rt, owner, task, Abort::Cancelled));
     tasks.into_iter().for_each(|task| owner::abort_task(rt, task, Abort::Cancelled));
-    Answer::Count(count as u64)
+    answer
+}
+
+fn ended(rt: &Runtime<impl Host>, tasks: &[TaskId], has_more: bool) -> Answer {
+    let peers = BTreeSet::from_iter(tasks.iter().filter_map(|task| rt.owner.get(task)?.peer()));
+    if tasks.is_empty() && !has_more { Answer::Unknown } else { Answer::Ended(Vec::from_iter(peers)) }
 }
 
 fn owned_where(rt: &Runtime<impl Host>, test: impl Fn(&Spec) -> bool) -> Vec<TaskId> {

@@ -4,19 +4,24 @@ use std::collections::BTreeSet;
 
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::JobRequest;
-use hopstep_protocol::survey::{Answer, Question, Response, Survey, SurveyMessage};
+use hopstep_protocol::survey::{
+    Answer, CancelOrder, Question, Response, Survey, SurveyMessage, Target, Whose,
+};
 use hopstep_protocol::worker::{Reply, RequestId};
 use hopstep_protocol::{Identity, JobId, PeerId, Role, TaskId, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
 
 use super::{StackOrder, cancel, stacks, usage};
 use crate::timers::Alarm;
-use crate::{Host, Runtime, requests};
+use crate::{Host, Runtime, requests, saved};
+
+/// No credential has a longer name.
+const MAX_USER_BYTES: usize = 64;
 
 #[derive(Default)]
 pub struct Surveys {
     open: FxHashMap<u64, Open>,
-    /// The asker and the survey of each `Question::Inherit` that waits for the control group.
+    /// The asker and the survey of each question that waits for the control group.
     inheriting: FxHashMap<JobId, (PeerId, u64)>,
 }
 
@@ -46,7 +51,9 @@ pub fn begin_survey(
     let nodes = rt.peers.live.keys().filter(|_| survey.asks_nodes);
     let own = match survey.question {
         Question::WasCancelled(_) | Question::MayRead(_) => Some(rt.me),
-        Question::NoteCancel { .. } => Some(rt.host.gateway()),
+        Question::NoteCancel { .. } | Question::StoreCancel { .. } | Question::IsSaved(_) => {
+            Some(rt.host.gateway())
+        }
         _ => None,
     };
     let silent: BTreeSet<_> = nodes.chain(&survey.clients).chain(&own).copied().collect();
@@ -78,9 +85,7 @@ pub fn on_survey(rt: &mut Runtime<impl Host>, from: PeerId, message: SurveyMessa
     match message {
         SurveyMessage::Answer { id, answer } => take_survey_answer(rt, id, from, Some(answer)),
         SurveyMessage::Ask { id, question: Question::Inherit, .. } if !rt.me.is_guest() => {
-            let name = JobId(TaskId { origin: rt.me.0, serial: u64::MAX - rt.next_serial() });
-            rt.surveys.inheriting.insert(name, (from, id));
-            rt.host.ask_control(JobRequest::Inherit(name));
+            answer_after(rt, (from, id), JobRequest::Inherit)
         }
         SurveyMessage::Ask { id, question, user } => {
             let engineer = |user: &str| Identity { user: user.into(), role: Role::Engineer };
@@ -97,7 +102,17 @@ pub fn on_survey(rt: &mut Runtime<impl Host>, from: PeerId, message: SurveyMessa
     }
 }
 
-/// False unless the control group's word on this id answers a `Question::Inherit`.
+fn answer_after(
+    rt: &mut Runtime<impl Host>,
+    reply_to: (PeerId, u64),
+    request: impl FnOnce(JobId) -> JobRequest,
+) {
+    let name = JobId(TaskId { origin: rt.me.0, serial: u64::MAX - rt.next_serial() });
+    rt.surveys.inheriting.insert(name, reply_to);
+    rt.host.ask_control(request(name));
+}
+
+/// False unless the control group's word on this id answers a question.
 pub fn has_inherited(rt: &mut Runtime<impl Host>, name: JobId) -> bool {
     let Some((asker, id)) = rt.surveys.inheriting.remove(&name) else { return false };
     send_survey(rt, asker, SurveyMessage::Answer { id, answer: Answer::Unknown });
@@ -132,6 +147,12 @@ fn answer_question(
             Answer::Count(jobs.collect::<BTreeSet<_>>().len() as u64)
         }
         Question::Inherit => Answer::Unknown,
+        Question::StoreCancel { .. } | Question::IsSaved(_) if rt.me.is_guest() => Answer::Unknown,
+        Question::StoreCancel { target: Target::AllOf(Whose::User(user)), .. }
+            if user.len() > MAX_USER_BYTES || !permits(asker, &user) =>
+        {
+            Answer::Unknown
+        }
         Question::CancelResult(job) => cancel::cancel_result(rt, asker, job),
         Question::CancelTasks(job) => cancel::cancel_tasks(rt, asker, job, cancel::REFUSES_LAUNCHES_FOR),
         Question::CancelTasksOfAbsentClient(job) => {
@@ -139,7 +160,18 @@ fn answer_question(
         }
         Question::NoteCancel { target, is_refused } => cancel::audit(asker, target, is_refused),
         Question::ClientsOf(whose) => cancel::clients_of(rt, &whose),
-        Question::CancelResultsOf(whose, clients) => cancel::cancel_results_of(rt, asker, whose, clients),
+        Question::CancelResultsOf(whose, clients, id) => {
+            cancel::cancel_results_of(rt, asker, whose, clients, Some(id))
+        }
+        Question::StoreCancel { id, target, given_ms } => {
+            let order = CancelOrder { id, target, asker: asker.clone(), given_ms };
+            answer_after(rt, reply_to, |name| JobRequest::Cancel(name, order.into()));
+            return None;
+        }
+        Question::IsSaved(job) => {
+            saved::ask_if_saved(rt, job, &asker.user, reply_to);
+            return None;
+        }
         Question::CancelTasksOf(whose, clients) => cancel::cancel_tasks_of(rt, asker, whose, clients),
         Question::MayRead(job) => match rt.saved.user_of(job).filter(|user| !permits(asker, user)) {
             Some(user) => Answer::Forbidden(user.into()),

@@ -95,6 +95,23 @@ fn ends_as_late(ending: Ending) {
 }
 
 #[test]
+fn a_saved_jobs_task_is_not_refused_for_want_of_a_large_node_that_is_long_lost() {
+    for (lost_slots, is_refused) in [(4, false), (2, true)] {
+        let (mut node, job) = (node(), JobId::saved(b"wide"));
+        let lost = Member { name: "large".into(), peer: PeerId::node(3), up: false, ..the_node() };
+        node.on_member(&Member { slots: lost_slots, ..lost });
+        let (mut call, (user, blobs, objects, marker)) = (call(job.0), Default::default());
+        call.options.milli_cpus = 4000;
+        node.on_job_assigned(Assigned { job: SavedJob { call, user, blobs, objects, marker }, takeovers: 0 });
+        let has_result = (1..1000).any(|seconds| {
+            node.set_time(SECOND * seconds);
+            result_to_save(&mut node).is_some()
+        });
+        assert_eq!(has_result, is_refused);
+    }
+}
+
+#[test]
 fn an_inherited_job_waits_for_its_large_node_however_long_and_holds_up_no_drain() {
     let (mut node, job) = (node(), JobId::saved(b"wide"));
     let large = |peer, up| Member { name: "large".into(), peer, slots: 4, up, ..the_node() };

@@ -60,6 +60,8 @@ impl Voter {
             seal,
             may_be_restored: true,
             is_behind: false,
+            noted: None,
+            former_voters: BTreeMap::new(),
             is_running: matches!(self, RanOn(_)),
             is_intact: matches!(self, RanOn(_) | Noted(_)),
         });

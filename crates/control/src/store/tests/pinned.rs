@@ -151,3 +151,15 @@ fn a_stores_id_follows_its_address() {
     assert_eq!(encode(&voter).unwrap(), bytes);
     assert_eq!(decode::<RaftNode>(bytes).unwrap(), voter);
 }
+
+#[test]
+fn a_stored_cancel_has_the_bytes_that_are_on_users_disks() {
+    use hopstep_protocol::survey::{CancelOrder, Target, Whose};
+    use hopstep_protocol::{Identity, Role};
+
+    let (target, asker) =
+        (Target::AllOf(Whose::User("ada".into())), Identity { user: "bo".into(), role: Role::Oncall });
+    let order = CancelOrder { id: 7, target, asker, given_ms: 9 };
+    assert_eq!(encode(&order.store()).unwrap(), b"\x07\x01\x01\x03ada\x02bo\x01\x09");
+    assert_eq!(encode(&Request::Cancel(JobId(id(1)), order)).unwrap()[0], 5);
+}

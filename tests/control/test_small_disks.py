@@ -1,22 +1,22 @@
-"""Open bugs of a voter whose disk is short of room."""
+"""A voter whose disk is short of room."""
 
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
-from open_bugs import expect, known
 
 from support import environment
 
 EMPTY_VOTER = """
     import contextlib, os, pathlib, sys, hopstep
-    from support import PATIENCE, eventually
+    from support import PATIENCE, eventually, run_hopstep
     from support.machines import Machines, connected
 
     def outcome():
         if "No space left" in machines.said("n2"):
-            return "full"
+            said = run_hopstep("status", cluster=machines.through("n0")).stdout
+            return "The store on n2 has not caught up" in said and "full"
         return any(machines.store("n2").glob("mark-*")) and "caught up"
 
     with contextlib.closing(Machines(pathlib.Path(sys.argv[1]), 3)) as machines:
@@ -30,9 +30,11 @@ EMPTY_VOTER = """
 """
 
 
-@known("it spools the whole state, and then copies it", always=False)
-def test_an_empty_voter_catches_up_on_a_disk_that_holds_the_state_once(write_script, tmp_path):
-    mount = 'mkdir -p "$0" && mount -t tmpfs -o size=160m none "$0" && exec "$@"'
+@pytest.mark.parametrize(("size", "expected"), [("160m", "caught up"), ("60m", "full")])
+def test_an_empty_voter_needs_room_for_the_state_once_or_shows_as_behind(
+    write_script, tmp_path, size, expected
+):
+    mount = f'mkdir -p "$0" && mount -t tmpfs -o size={size} none "$0" && exec "$@"'
     words = ["unshare", "-rm", "sh", "-c", mount, tmp_path / "n2"]
     if subprocess.run([*words, "true"], check=False).returncode:
         pytest.skip("this machine allows no user namespace")
@@ -41,4 +43,4 @@ def test_an_empty_voter_catches_up_on_a_disk_that_holds_the_state_once(write_scr
     outcome = subprocess.check_output(words, env=env, text=True).strip()
     for store in tmp_path.rglob("*.redb"):
         store.unlink()
-    expect(outcome, "caught up")
+    assert outcome == expected

@@ -1,6 +1,6 @@
-"""An open bug in saved jobs that an upgrade of the nodes' packages overtakes."""
+"""Saved jobs that an upgrade of the nodes' packages overtakes."""
 
-from open_bugs import expect, known
+import pytest
 
 from support import PATIENCE, eventually, run_hopstep, run_script
 
@@ -14,7 +14,7 @@ def version():
 def quote(go):
     while not os.path.exists(go):
         time.sleep(0.02)
-    return version()
+    return CALL
 
 job = hopstep.submit(hopstep.remote(quote), os.environ["GO"], key="quote")
 if os.path.exists(os.environ["GO"]):
@@ -25,9 +25,9 @@ if os.path.exists(os.environ["GO"]):
 """
 
 
-@known("the job has begun by then, and would run its first lines again at each try", always=False)
+@pytest.mark.parametrize("call", ["version()", "hopstep.get(hopstep.remote(version).remote())"])
 def test_a_saved_job_waits_for_a_package_that_only_a_helper_imports(
-    make_cluster, write_script, tmp_path, monkeypatch
+    make_cluster, write_script, tmp_path, monkeypatch, call
 ):
     def install(version):
         write_script(f"VERSION = {version}", f"{version}/site-packages/tariffs.py")
@@ -41,12 +41,18 @@ def test_a_saved_job_waits_for_a_package_that_only_a_helper_imports(
             patch.setenv("PYTHONPATH", site, prepend=":")
             cluster.up()
 
-    old, new, script = install("1.0"), install("2.0"), write_script(SCRIPT, "app/main.py")
+    old, new, script = (
+        install("1.0"),
+        install("2.0"),
+        write_script(SCRIPT.replace("CALL", call), "app/main.py"),
+    )
     cluster = make_cluster(1, 1, connect=False)
     env = {"PYTHONPATH": old, "GO": str(tmp_path / "go")}
     run_script(script, cluster=cluster, env=env)
     restart(new)
     (tmp_path / "go").touch()
     eventually(lambda: "tariffs" in run_hopstep("failures", cluster=cluster).stdout, PATIENCE)
+    # On the one slot, this ends after that attempt, and so is saved after any result of it.
+    run_script(write_script("import hopstep; hopstep.submit(abs, 1).result()"), cluster=cluster)
     restart(old)
-    expect(run_script(script, cluster=cluster, env=env).stdout, "1.0\n")
+    assert run_script(script, cluster=cluster, env=env).stdout == "1.0\n"
