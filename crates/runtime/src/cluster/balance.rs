@@ -11,7 +11,7 @@ use hopstep_protocol::usage::Lag;
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
-use super::load::own_load;
+use super::load::{abridged, own_load};
 use super::round_trip::{RoundTrip, UsualRoundTrip};
 use super::waiting;
 use crate::timers::Alarm;
@@ -68,6 +68,8 @@ struct Link {
     told: Load,
     next_stamp: Duration,
     received: u32,
+    /// The clients whose tasks it has sent us, for as long as each has a long queue here.
+    clients: Vec<u64>,
     /// A batch is going there this turn.
     has_traffic: bool,
     /// Whether it has work for us, and whether we have told it that we have work for it.
@@ -152,9 +154,13 @@ impl Balance {
         self.links.entry(from).or_default().seeks_until = until;
     }
 
-    pub fn note_received(&mut self, from: PeerId) {
+    /// A node's own tasks name no client, as it knows its whole load.
+    pub fn note_received(&mut self, from: PeerId, client: Option<u64>) {
         let link = self.links.entry(from).or_default();
         link.received = link.received.wrapping_add(1);
+        if let Some(client) = client.filter(|it| !link.clients.contains(it)) {
+            link.clients.push(client);
+        }
     }
 
     pub fn note_has_work(&mut self, from: PeerId) {
@@ -395,7 +401,8 @@ pub fn report_load(rt: &mut Runtime<impl Host>) {
     for peer in rt.balance.with_traffic.drain(..) {
         let Some(link) = rt.balance.links.get_mut(&peer) else { continue };
         link.has_traffic = false;
-        let load = Load { received: link.received, ..own.clone() };
+        link.clients.retain(|client| own.backlogs.iter().any(|it| it.client == *client));
+        let load = Load { received: link.received, ..abridged(&own, &link.clients) };
         let answers_offer = link.has_work && load.free(rt.slots) > 0;
         link.has_work &= !answers_offer;
         if load != link.told || answers_offer || rt.now >= link.next_stamp {

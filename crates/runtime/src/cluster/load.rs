@@ -12,9 +12,11 @@ use super::balance::QUEUE_PER_SLOT;
 use crate::workers::Worker;
 use crate::{Host, Runtime, executor};
 
-/// A client's queue is listed from this length for each slot, and so many at most.
+/// A client's queue is listed from this length for each slot.
 const LONG_QUEUE_PER_SLOT: u32 = 8;
+/// A report lists so many, and those that its receiver adds to. The rest are summed under a client that nobody is.
 const MOST_LONG_QUEUES: usize = 8;
+const OTHER_CLIENTS: u64 = u64::MAX;
 /// A turn of this length makes a jam of level 1.
 const JAM_TURN: Duration = Duration::from_millis(125);
 
@@ -51,9 +53,26 @@ pub(super) fn own_load(rt: &Runtime<impl Host>) -> Load {
     all.retain(|it| it.is_low || it.runnable >= LONG_QUEUE_PER_SLOT * rt.slots);
     if all.len() > MOST_LONG_QUEUES {
         all.sort_by_key(|backlog| std::cmp::Reverse(backlog.runnable));
-        all.truncate(MOST_LONG_QUEUES);
     }
     load.backlogs.extend(all);
+    load
+}
+
+/// The load as it is told to a peer that has sent tasks of these clients.
+pub(super) fn abridged(load: &Load, clients: &[u64]) -> Load {
+    let mut load = load.clone();
+    let mut rest = Backlog { client: OTHER_CLIENTS, is_low: true, ..Backlog::default() };
+    let mut rank = 0;
+    load.backlogs.retain(|it| {
+        rank += 1;
+        let is_listed = rank <= MOST_LONG_QUEUES || clients.contains(&it.client);
+        if !is_listed {
+            (rest.runnable, rest.nested) = (rest.runnable + it.runnable, rest.nested + it.nested);
+            (rest.deferred, rest.is_low) = (rest.deferred + it.deferred, rest.is_low && it.is_low);
+        }
+        is_listed
+    });
+    load.backlogs.extend((rest.runnable > 0).then_some(rest));
     load
 }
 

@@ -181,7 +181,7 @@ impl<A: Records> Attempt<A> {
 }
 
 pub fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run, has_arguments: bool) {
-    rt.balance.note_received(owner);
+    rt.balance.note_received(owner, (owner != rt.me).then_some(run.spec.call.options.tenant.client));
     rt.arrival_rate.note_arrival(run.spec.job, !rt.executor.attempts.is_empty());
     let mut borrowed = Vec::with_capacity(run.loans.len());
     for &loan in &run.loans {
