@@ -8,8 +8,6 @@ from open_bugs import expect, first_line, known, outcome, result
 
 import hopstep
 from hopstep.exceptions import TaskCancelledError
-from support.by_hand import NodesByHand
-from support.machines import connected
 from traces import lines, note, until
 
 
@@ -70,26 +68,6 @@ def test_a_deep_tasks_cancel_is_not_lost_with_its_node(make_cluster, tmp_path):
     note(tmp_path / "frozen")
     assert result(ref) == "TaskCancelledError"
     expect(until((tmp_path / "ended").exists, 3), True)
-
-
-@known("its earlier owner has the value, so an error would be the ref's second outcome")
-def test_a_returned_refs_value_with_no_room_gives_its_reader_an_error(tmp_path):
-    @hopstep.remote(node="n1")
-    def table():
-        until((tmp_path / "returned").exists)
-        return bytes(300 << 20)
-
-    @hopstep.remote(node="n0", max_retries=0)
-    def parent():
-        ref = hopstep.get(hopstep.remote(node="n1")(lambda: table.remote()).remote())
-        note(tmp_path / "returned")
-        return len(hopstep.wait([ref], timeout=10)[0])
-
-    with NodesByHand(tmp_path, "n0", "n1") as nodes:
-        nodes.start("n0", "--workers", 1, "--memory", "256MiB", disk="16m")
-        nodes.start("n1", "--workers", 3)
-        with connected(nodes.file):
-            expect(result(parent.remote()), 1)
 
 
 @known("a worker's output is a pipe, and only its own Python passes over the error")

@@ -131,13 +131,18 @@ def fill(mib, gate):
     return len(data) // MIB
 
 
-def test_a_nodes_values_count_against_its_memory(make_cluster, tmp_path):
-    make_cluster(1, 1, memory="512MiB")
-    tables = [hopstep.put(bytes(20 * MIB)) for _ in range(9)]
-    for table in tables:
-        assert hopstep.get(hopstep.remote(len).remote(table), timeout=PATIENCE) == 20 * MIB
-    with pytest.raises(OutOfMemoryError):
-        hopstep.get(fill.remote(380, tmp_path / "never"), timeout=PATIENCE)
+def test_values_that_the_disk_has_no_room_for_count_against_a_nodes_memory(tmp_path):
+    @hopstep.remote(max_retries=0, memory=64 * MIB)
+    def keep():
+        tables = [hopstep.put(bytes(20 * MIB)) for _ in range(9)]
+        with pytest.raises(OutOfMemoryError):
+            hopstep.get(fill.remote(380, tmp_path / "never"), timeout=PATIENCE)
+        return [len(hopstep.get(table)) for table in tables]
+
+    with NodesByHand(tmp_path, "a") as nodes:
+        nodes.start("a", "--workers", 1, "--memory", "512MiB", disk="16m")
+        with hopstep.init(nodes.file):
+            assert hopstep.get(keep.remote(), timeout=2 * PATIENCE) == [20 * MIB] * 9
 
 
 # In a mount namespace, plain files stand in for the groups. Only the node's own has a limit.

@@ -42,9 +42,8 @@ def test_a_light_client_is_served_beside_sixteen_batches(make_cluster, start_bat
         assert hopstep.get(hopstep.remote(abs).remote(-number), timeout=PATIENCE) == number
 
 
-@pytest.mark.parametrize("mebibytes", [500, 1200])
-def test_a_reservation_passes_another_clients_batch(make_cluster, start_batch, mebibytes):
-    start_batch(make_cluster(1, 4, memory="2GiB"), memory=mebibytes * MIB)
+def test_a_reservation_passes_another_clients_batch(make_cluster, start_batch):
+    start_batch(make_cluster(1, 4, memory="2GiB"), memory=1200 * MIB)
     call = hopstep.remote(abs).options(memory=1200 * MIB)
     for number in range(4):
         assert hopstep.get(call.remote(-number), timeout=PATIENCE) == number

@@ -22,7 +22,7 @@ use tracing::{Level, debug, enabled, warn};
 use crate::drain::{self, Cause, Drain};
 use crate::host::NodeHost;
 use crate::idle_watch::IdleWatch;
-use crate::memory::Measurements;
+use crate::memory::{Look, Measurements};
 use crate::metrics::{self, Scrape};
 use crate::pulse::Pulse;
 use crate::{Ending, RevokedList, admin};
@@ -269,7 +269,8 @@ impl Driver {
     }
 
     fn drain_workers(&mut self, context: &mut Context) {
-        while let Ready(Some(memory)) = self.memory.poll_recv(context) {
+        while let Ready(Some(Look { memory, is_machine_full })) = self.memory.poll_recv(context) {
+            self.runtime.host.is_machine_full = is_machine_full;
             // Values get up to half of the memory, and never the last of it.
             let files = &mut self.runtime.host.files;
             files.budget = (memory.limit / 2).min(files.in_memory() + memory.left / 2);
@@ -279,6 +280,13 @@ impl Driver {
         }
         for moved in self.runtime.host.files.written(context.waker()) {
             self.runtime.on_value_moved(moved.id, &moved.from, moved.to);
+        }
+        if let Some(spilled) = self.runtime.host.files.spilled() {
+            let has_freed_heap = !spilled.moved.is_empty();
+            self.runtime.on_spilled(spilled.moved, spilled.bytes);
+            if has_freed_heap {
+                hopstep_ring::trim_heap();
+            }
         }
         // The rest of a long burst waits as if it were still in its ring, and so do the exits behind it.
         if self.from_workers.is_empty() {

@@ -26,6 +26,7 @@ pub struct NodeHost {
     /// First, so that workers die before anyone is told that this life is over.
     pub workers: Workers,
     pub files: Files,
+    pub is_machine_full: bool,
     pub stacks: StackReaders,
     pub net: Net,
     pub control: Control,
@@ -68,6 +69,18 @@ impl Host for NodeHost {
 
     fn has_room_for(&self, bytes: u64) -> bool {
         self.files.has_room_for(bytes)
+    }
+
+    fn has_disk_for(&self, bytes: u64) -> bool {
+        self.files.has_disk_for(bytes)
+    }
+
+    fn spill(&mut self, held: Vec<Bytes>, wanted: u64) -> bool {
+        self.files.spill(held, wanted)
+    }
+
+    fn is_machine_full(&self) -> bool {
+        self.is_machine_full
     }
 
     fn backlog(&self, to: PeerId) -> usize {

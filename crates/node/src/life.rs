@@ -178,7 +178,15 @@ impl Node {
         let settings =
             Settings { me: me.peer, name: me.name.clone(), slots: me.slots, user, seed: rand::random() };
         let net = Net::node(me.peer, listener);
-        let host = NodeHost { stacks, workers, files, net, control, print_gates: Default::default() };
+        let host = NodeHost {
+            stacks,
+            workers,
+            files,
+            net,
+            control,
+            print_gates: Default::default(),
+            is_machine_full: false,
+        };
         let mut driver = Driver::new(Runtime::new(settings, host), me.name.clone(), events, scrapes, memory);
         (driver.on_member, driver.revoked) = (on_member, revoked);
         if !known.iter().any(|event| matches!(event, control::Event::Revoked(_))) {

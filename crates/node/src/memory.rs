@@ -15,7 +15,7 @@ use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::sync::mpsc;
 
-use crate::process_sizes::{Residents, Sizes, is_copy, own_resident, with_descendants};
+use crate::process_sizes::{Resident, Residents, Sizes, is_copy, own_resident, with_descendants};
 
 /// About as fast as tasks can fill memory. The next look comes before that could use up what is left.
 const FILL_BYTES_PER_SECOND: f64 = 8e9;
@@ -30,7 +30,13 @@ const COPY_ENDS_WITHIN: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 pub type Pids = Arc<Mutex<FxHashMap<WorkerId, i32>>>;
 
-pub type Measurements = mpsc::Receiver<MemoryUse>;
+pub type Measurements = mpsc::Receiver<Look>;
+
+pub struct Look {
+    pub memory: MemoryUse,
+    /// Half of what is left to everything else has gone too.
+    pub is_machine_full: bool,
+}
 
 /// The thread ends when the receiver is dropped.
 pub fn watch(pids: Pids, in_files: Arc<AtomicU64>, limit: Option<u64>) -> io::Result<Measurements> {
@@ -50,11 +56,12 @@ pub fn watch(pids: Pids, in_files: Arc<AtomicU64>, limit: Option<u64>) -> io::Re
             let (began, workers) = (Instant::now(), Vec::from_iter(pids.lock().clone()));
             let mut found = gauge.measure(&workers);
             // Processes that start or end during a look can be counted twice, and this one may end a task.
-            if found.left == 0 {
+            if found.memory.left == 0 {
+                hopstep_ring::trim_heap();
                 end_copies(&workers);
                 found = gauge.measure(&workers);
             }
-            let gap = Duration::from_secs_f64(found.left as f64 / FILL_BYTES_PER_SECOND);
+            let gap = Duration::from_secs_f64(found.memory.left as f64 / FILL_BYTES_PER_SECOND);
             let gap = gap.max(began.elapsed() * IDLE_TO_BUSY).clamp(SHORTEST_GAP, LONGEST_GAP);
             if sender.blocking_send(found).is_err() {
                 return;
@@ -85,7 +92,7 @@ struct Gauge {
 }
 
 impl Gauge {
-    fn measure(&mut self, pids: &[(WorkerId, i32)]) -> MemoryUse {
+    fn measure(&mut self, pids: &[(WorkerId, i32)]) -> Look {
         let Self { system, sizes, .. } = self;
         system.refresh_memory();
         let (mut total, mut available) = (system.total_memory(), system.available_memory());
@@ -98,16 +105,17 @@ impl Gauge {
         }
         let (limit, own) = (self.limit.unwrap_or(total - total / KEPT_FREE), own_resident() + in_files);
         let trees: Vec<_> = pids.iter().map(|&(id, pid)| (id, with_descendants(pid))).collect();
-        let with = |size: &dyn Fn(i32, u64) -> u64| {
+        let with = |size: &dyn Fn(i32, Resident) -> u64| {
             let sum = |tree: &Residents| tree.iter().map(|&(pid, resident)| size(pid, resident)).sum::<u64>();
             let workers: Vec<_> = trees.iter().map(|(id, tree)| (*id, sum(tree))).collect();
             let used = workers.iter().map(|(_, bytes)| bytes).sum();
             let left = limit.saturating_sub(used + own).min(available.saturating_sub(total / KEPT_FREE));
-            MemoryUse { limit, used, left, workers }
+            let is_machine_full = available < total / KEPT_FREE / 2;
+            Look { memory: MemoryUse { limit, used, left, workers }, is_machine_full }
         };
-        let rough = with(&|_, resident| resident);
-        if rough.used < rough.left {
-            return rough;
+        let most = with(&|_, resident| resident.private + resident.shared).memory;
+        if most.used < most.left {
+            return with(&|_, resident| resident.private);
         }
         sizes.refine(trees.iter().map(|(_, tree)| tree).collect());
         with(&|pid, resident| sizes.estimate(pid, resident))

@@ -8,11 +8,24 @@ use rustc_hash::FxHashMap;
 /// An exact size takes a walk of the page tables, so one look spends only this long on them.
 const EXACT_FOR: Duration = Duration::from_millis(20);
 
+/// Shared memory under this size is not looked into. A worker's rings are such.
+const LEAST_SHARED_BYTES: u64 = 4 << 20;
+/// What `smaps` calls the memory that a program can share.
+const SHARED_NAMES: [&str; 5] = [" /dev/zero", " /dev/shm/", " /SYSV", " /memfd:", " [anon_shmem:"];
+
+/// What is quick to learn of a process. It counts in full the pages that others have too.
+#[derive(Clone, Copy, Default)]
+pub struct Resident {
+    pub private: u64,
+    /// With the node's values that it has read.
+    pub shared: u64,
+}
+
 /// A process's last exact size, and what `resident` said then.
 #[derive(Clone, Copy)]
 struct Exact {
     bytes: u64,
-    resident: u64,
+    resident: Resident,
     at: Instant,
 }
 
@@ -21,8 +34,7 @@ pub struct Sizes {
     exact: FxHashMap<i32, Exact>,
 }
 
-/// Each process with its resident size, which counts in full the pages that it shares with its parent.
-pub type Residents = Vec<(i32, u64)>;
+pub type Residents = Vec<(i32, Resident)>;
 
 impl Sizes {
     /// Measures again the trees that have changed most, and then those that were measured longest ago.
@@ -33,7 +45,10 @@ impl Sizes {
         let all = trees.iter().copied().flatten();
         self.exact = all.filter_map(|(pid, _)| Some((*pid, *old.get(pid)?))).collect();
         trees.sort_by_cached_key(|tree| {
-            let change = |(pid, now): &(i32, u64)| old.get(pid).map_or(*now, |it| now.abs_diff(it.resident));
+            let change = |(pid, now): &(i32, Resident)| {
+                let then = old.get(pid).map(|it| it.resident).unwrap_or_default();
+                now.private.abs_diff(then.private) + now.shared.abs_diff(then.shared)
+            };
             let at = tree.first().and_then(|(pid, _)| Some(old.get(pid)?.at));
             (std::cmp::Reverse(tree.iter().map(change).sum::<u64>() >> 20), at)
         });
@@ -47,9 +62,9 @@ impl Sizes {
         }
     }
 
-    /// What it has gained or lost since it was measured is taken to be its own.
-    pub fn estimate(&self, pid: i32, resident: u64) -> u64 {
-        self.exact.get(&pid).map_or(0, |exact| (exact.bytes + resident).saturating_sub(exact.resident))
+    /// The private pages that it has gained or lost since it was measured are taken to be its own.
+    pub fn estimate(&self, pid: i32, now: Resident) -> u64 {
+        self.exact.get(&pid).map_or(0, |it| (it.bytes + now.private).saturating_sub(it.resident.private))
     }
 }
 
@@ -58,8 +73,8 @@ pub fn with_descendants(pid: i32) -> Residents {
     let (mut unvisited, mut found) = (vec![(pid, None)], Vec::new());
     while let Some((pid, parent)) = unvisited.pop() {
         // Between `vfork` and `exec` a child is in its parent's memory, and shows that as its own.
-        let own = statm(pid).filter(|own| parent.and_then(statm).as_ref() != Some(own));
-        found.extend(own.and_then(|own| resident(&own)).map(|bytes| (pid, bytes)));
+        let is_apart = parent.and_then(statm).is_none_or(|its| statm(pid) != Some(its));
+        found.extend(resident(pid).filter(|_| is_apart).map(|resident| (pid, resident)));
         for thread in fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten() {
             let children = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
             unvisited
@@ -71,7 +86,7 @@ pub fn with_descendants(pid: i32) -> Residents {
 
 /// This process's heap and stacks.
 pub fn own_resident() -> u64 {
-    fs::read_to_string("/proc/self/statm").ok().and_then(|statm| resident(&statm)).unwrap_or(0)
+    resident(std::process::id().cast_signed()).map_or(0, |it| it.private)
 }
 
 /// Unlike any forked or spawned process, a debugger's copy of a worker sends no signal when it ends.
@@ -81,13 +96,36 @@ pub fn is_copy(pid: i32) -> bool {
     stat.rsplit_once(") ").and_then(|(_, rest)| rest.split(' ').nth(EXIT_SIGNAL_AFTER_NAME)) == Some("0")
 }
 
-fn resident(statm: &str) -> Option<u64> {
-    let mut pages = statm.split(' ').skip(1).filter_map(|count| count.parse::<u64>().ok());
-    Some(pages.next()?.saturating_sub(pages.next()?) * rustix::param::page_size() as u64)
+fn read(pid: i32, file: &str) -> Option<String> {
+    Some(String::from_utf8_lossy(&fs::read(format!("/proc/{pid}/{file}")).ok()?).into_owned())
+}
+
+/// The first figure of this name, in bytes.
+fn figure(text: &str, name: &str) -> Option<u64> {
+    let kibibytes = text.lines().find_map(|line| line.strip_prefix(name)?.strip_suffix("kB"))?;
+    Some(kibibytes.trim().parse::<u64>().ok()? << 10)
+}
+
+fn resident(pid: i32) -> Option<Resident> {
+    let status = read(pid, "status")?;
+    Some(Resident { private: figure(&status, "RssAnon:")?, shared: figure(&status, "RssShmem:")? })
 }
 
 fn proportional(pid: i32) -> Option<u64> {
-    let rollup = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?;
-    let kibibytes = rollup.lines().find_map(|line| line.strip_prefix("Pss_Anon:")?.strip_suffix("kB"))?;
-    Some(kibibytes.trim().parse::<u64>().ok()? << 10)
+    let rollup = read(pid, "smaps_rollup")?;
+    let shares_much = figure(&rollup, "Pss_Shmem:")? >= LEAST_SHARED_BYTES;
+    Some(figure(&rollup, "Pss_Anon:")? + if shares_much { own_shared(&read(pid, "smaps")?) } else { 0 })
+}
+
+/// The node's values are left out, as the node counts those. Workers map them privately.
+fn own_shared(smaps: &str) -> u64 {
+    let mut counts = false;
+    let of_line = |line: &str| {
+        let mut words = line.split(' ');
+        if !words.next()?.ends_with(':') {
+            counts = words.next()?.ends_with('s') && SHARED_NAMES.iter().any(|name| line.contains(name));
+        }
+        figure(line, "Pss:").filter(|_| counts)
+    };
+    smaps.lines().filter_map(of_line).sum()
 }

@@ -3,14 +3,15 @@
 //! A message names the file in place of the value. The node keeps the file open for as long as it has the value,
 //! which is as long as any task may read it.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Weak, mpsc};
 use std::task::Waker;
 use std::thread;
 use std::time::Duration;
@@ -25,6 +26,7 @@ use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
 use crate::packs::Packs;
+use crate::spill::{Spilled, spill};
 
 /// No pickle begins with this.
 const NAMES_FILE: u8 = 0xfe;
@@ -60,12 +62,15 @@ impl FileName {
     /// The pages are writable, and a write is seen by this mapping alone. It waits until the file is complete.
     pub fn map(&self) -> io::Result<MmapMut> {
         let file = File::open(format!("/proc/{}/fd/{}", self.pid, self.descriptor))?;
+        // The lock lasts as long as the mapping, and tells the node that the value is in use.
+        let _ = file.try_lock_shared();
         loop {
             let found = file.metadata()?;
-            if found.ino() != self.inode || found.len() > self.length {
+            let is_original = found.ino() == self.inode && found.len() <= self.length;
+            if !is_original && !self.was_moved_to(&file, found.len()) {
                 return Err(io::Error::other("the node could not keep this value: its disk may be full"));
             }
-            if found.len() == self.length {
+            if found.len() >= self.length {
                 // SAFETY: nothing writes to the file once it is complete.
                 return unsafe {
                     MmapOptions::new().len(self.length as usize).no_reserve_swap().map_copy(&file)
@@ -73,6 +78,18 @@ impl FileName {
             }
             thread::sleep(WRITE_POLL);
         }
+    }
+
+    /// What follows the value in a file that has taken the place of its first.
+    fn trailer(&self) -> Vec<u8> {
+        wire::encode_one(self)
+    }
+
+    fn was_moved_to(&self, file: &File, size: u64) -> bool {
+        let trailer = self.trailer();
+        let mut found = vec![0; trailer.len()];
+        size == self.length + trailer.len() as u64
+            && file.read_exact_at(&mut found, self.length).is_ok_and(|()| found == trailer)
     }
 }
 
@@ -84,7 +101,7 @@ pub struct Moved {
 }
 
 #[derive(Default)]
-struct Shared {
+pub(crate) struct Shared {
     /// By the address of each live copy of a value.
     names: Mutex<FxHashMap<usize, FileName>>,
     in_memory: AtomicU64,
@@ -92,35 +109,103 @@ struct Shared {
     in_files: Arc<AtomicU64>,
     files: AtomicU64,
     written: Mutex<(Vec<Moved>, Option<Waker>)>,
+    /// The values that are mapped from their files, by serial.
+    mapped: Mutex<BTreeMap<u64, Weak<Copy>>>,
+    /// All the bytes that have ever been given to a writer, and those that it has done with.
+    to_write: AtomicU64,
+    done: AtomicU64,
+    spilled: Mutex<Option<Spilled>>,
+}
+
+impl Shared {
+    fn name_of(&self, value: &[u8]) -> Option<FileName> {
+        let name = self.names.lock().get(&value.as_ptr().addr()).copied();
+        name.filter(|name| name.length == value.len() as u64)
+    }
+
+    /// `None` for bytes that have no file, and `Some(None)` if that is not mapped.
+    pub fn as_mapped(&self, value: &[u8]) -> Option<Option<Bytes>> {
+        let serial = self.name_of(value)?.serial;
+        let mapped = self.mapped.lock().get(&serial).cloned();
+        Some(mapped.and_then(|it| Some(Bytes::from_owner(Mapped(it.upgrade()?)))))
+    }
+
+    pub fn oldest_first(&self) -> Vec<Weak<Copy>> {
+        self.mapped.lock().values().cloned().collect()
+    }
+
+    /// Gives how much had yet to be written.
+    pub fn await_writes(&self) -> u64 {
+        let (done, to_write) = (self.done.load(Relaxed), self.to_write.load(Relaxed));
+        while self.done.load(Relaxed) < to_write {
+            thread::sleep(10 * WRITE_POLL);
+        }
+        to_write.saturating_sub(done)
+    }
 }
 
 /// What all copies of one value have in common.
 struct Stored {
     name: Option<FileName>,
     /// Kept open for workers, which find it by its descriptor.
-    _file: Option<Arc<File>>,
-    memory: u64,
+    file: Option<Arc<File>>,
+    memory: AtomicU64,
     /// Set once `memory` is in its file.
     written: AtomicU64,
     shared: Arc<Shared>,
 }
 
+impl Stored {
+    /// Gives how much memory it had.
+    fn stop_counting(&self) -> u64 {
+        let memory = self.memory.swap(0, Relaxed);
+        self.shared.in_memory.fetch_sub(memory, Relaxed);
+        self.shared.in_files.fetch_sub(self.written.swap(0, Relaxed), Relaxed);
+        memory
+    }
+}
+
 impl Drop for Stored {
     fn drop(&mut self) {
-        self.shared.in_memory.fetch_sub(self.memory, Relaxed);
-        self.shared.in_files.fetch_sub(*self.written.get_mut(), Relaxed);
-        self.shared.files.fetch_sub(self.name.is_some().into(), Relaxed);
+        self.stop_counting();
+        if let Some(name) = self.name {
+            self.shared.files.fetch_sub(1, Relaxed);
+            self.shared.mapped.lock().remove(&name.serial);
+        }
     }
 }
 
 /// The value as it came, or else as it is mapped.
-struct Copy(Bytes, Option<Arc<Stored>>);
+pub(crate) struct Copy(Bytes, Option<Arc<Stored>>);
 
-fn copy_of(value: Bytes, stored: &Arc<Stored>) -> Bytes {
-    if let Some(name) = stored.name {
-        stored.shared.names.lock().insert(value.as_ptr().addr(), name);
+impl Copy {
+    fn new(value: Bytes, stored: &Arc<Stored>) -> Self {
+        if let Some(name) = stored.name {
+            stored.shared.names.lock().insert(value.as_ptr().addr(), name);
+        }
+        Self(value, Some(stored.clone()))
     }
-    Bytes::from_owner(Copy(value, Some(stored.clone())))
+
+    pub fn memory_file(&self) -> Option<&File> {
+        self.1.as_ref().filter(|stored| stored.written.load(Relaxed) > 0)?.file.as_deref()
+    }
+
+    pub fn trailer(&self) -> Vec<u8> {
+        self.1.iter().flat_map(|stored| stored.name).flat_map(|name| name.trailer()).collect()
+    }
+
+    /// Gives how much memory that has freed.
+    pub fn note_on_disk(&self) -> u64 {
+        self.1.as_ref().map_or(0, |stored| stored.stop_counting())
+    }
+}
+
+struct Mapped(Arc<Copy>);
+
+impl AsRef<[u8]> for Mapped {
+    fn as_ref(&self) -> &[u8] {
+        &self.0.0
+    }
 }
 
 impl AsRef<[u8]> for Copy {
@@ -186,11 +271,28 @@ impl Files {
 
     /// Whether a value of this size would leave room to spare, in memory or on the disk.
     pub fn has_room_for(&self, length: u64) -> bool {
-        let is_roomy = |disk: StatVfs| {
-            disk.f_bavail * disk.f_frsize > length + SPARE_DISK_BYTES.min(disk.f_blocks * disk.f_frsize / 4)
+        self.has_file_for(0) && (self.in_memory() + length <= self.budget || self.has_disk_for(length))
+    }
+
+    pub fn has_disk_for(&self, length: u64) -> bool {
+        has_disk_for(&self.folder, length)
+    }
+
+    /// Has about `wanted` bytes moved to disk: first of `held`, and then of the values in memory files.
+    /// `spilled` gives the result. False if there is no thread to be had.
+    pub fn spill(&self, held: Vec<Bytes>, wanted: u64) -> bool {
+        let (shared, folder) = (self.shared.clone(), self.folder.clone());
+        let work = move || {
+            let spilled = spill(shared.clone(), folder, held, wanted);
+            *shared.spilled.lock() = Some(spilled);
+            shared.written.lock().1.iter().for_each(Waker::wake_by_ref);
         };
-        self.has_file_for(0)
-            && (self.in_memory() + length <= self.budget || statvfs(&self.folder).is_ok_and(is_roomy))
+        thread::Builder::new().name("hopstep-spill".into()).spawn(work).is_ok()
+    }
+
+    /// It wakes the waker of `written`.
+    pub fn spilled(&self) -> Option<Spilled> {
+        self.shared.spilled.lock().take()
     }
 
     /// Workers and links need descriptors too. The last few are for the largest values, which gain the most.
@@ -205,7 +307,7 @@ impl Files {
         if value.len() < wire::SHARED_BYTES {
             return self.keep_unnamed(value);
         }
-        if self.name_of(&value).is_some() {
+        if self.shared.name_of(&value).is_some() {
             return value;
         }
         let length = value.len() as u64;
@@ -216,9 +318,15 @@ impl Files {
         let memory = if fits || file.is_none() { length } else { 0 };
         self.shared.in_memory.fetch_add(memory, Relaxed);
         self.shared.files.fetch_add(file.is_some().into(), Relaxed);
-        let _file = file.clone().filter(|_| self.has_workers);
-        let stored = Arc::new(Stored { name, _file, memory, written: 0.into(), shared: self.shared.clone() });
-        let value = copy_of(value, &stored);
+        self.shared.to_write.fetch_add(if file.is_some() { length } else { 0 }, Relaxed);
+        let stored = Arc::new(Stored {
+            name,
+            file: file.clone().filter(|_| self.has_workers),
+            memory: memory.into(),
+            written: 0.into(),
+            shared: self.shared.clone(),
+        });
+        let value = Bytes::from_owner(Copy::new(value, &stored));
         let has_own_thread =
             |job| value.len() >= SLOW_BYTES && thread::Builder::new().spawn(|| write(job)).is_ok();
         if let Some(job) = file.map(|file| (id, value.clone(), file, stored))
@@ -268,15 +376,10 @@ impl Files {
         Ok((file.into(), FileName { pid, descriptor, inode, length, serial: self.serial }))
     }
 
-    fn name_of(&self, value: &[u8]) -> Option<FileName> {
-        let name = self.shared.names.lock().get(&value.as_ptr().addr()).copied();
-        name.filter(|name| name.length == value.len() as u64)
-    }
-
     /// What to send a worker in place of this value.
     pub fn name_for(&self, value: &[u8]) -> Option<Bytes> {
         let mut message = vec![NAMES_FILE];
-        wire::encode(&self.name_of(value)?, &mut message);
+        wire::encode(&self.shared.name_of(value)?, &mut message);
         Some(message.into())
     }
 
@@ -286,6 +389,14 @@ impl Files {
         waiting.get_or_insert_with(|| waker.clone());
         std::mem::take(values)
     }
+}
+
+/// With room to spare, as a node's store is on the same disk.
+pub(crate) fn has_disk_for(folder: &Path, length: u64) -> bool {
+    let is_roomy = |disk: StatVfs| {
+        disk.f_bavail * disk.f_frsize > length + SPARE_DISK_BYTES.min(disk.f_blocks * disk.f_frsize / 4)
+    };
+    statvfs(folder).is_ok_and(is_roomy)
 }
 
 fn write((id, value, file, stored): Unwritten) {
@@ -298,12 +409,13 @@ fn write((id, value, file, stored): Unwritten) {
     });
     match mapped {
         Ok(pages) => {
-            stored.written.store(stored.memory, Relaxed);
-            stored.shared.in_files.fetch_add(stored.memory, Relaxed);
-            let old = value.clone();
-            let value = copy_of(Bytes::from_owner(pages), &stored);
+            let memory = stored.memory.load(Relaxed);
+            stored.written.store(memory, Relaxed);
+            stored.shared.in_files.fetch_add(memory, Relaxed);
+            let mapped = Arc::new(Copy::new(Bytes::from_owner(pages), &stored));
+            stored.shared.mapped.lock().insert(name.serial, Arc::downgrade(&mapped));
             let (values, waiting) = &mut *stored.shared.written.lock();
-            values.push(Moved { id, from: old, to: value });
+            values.push(Moved { id, from: value, to: Bytes::from_owner(Mapped(mapped)) });
             waiting.iter().for_each(Waker::wake_by_ref);
         }
         Err(_) if file.metadata().is_ok_and(|found| found.len() == name.length) => {}
@@ -313,4 +425,5 @@ fn write((id, value, file, stored): Unwritten) {
             let _ = file.set_len(name.length + 1);
         }
     }
+    stored.shared.done.fetch_add(name.length, Relaxed);
 }

@@ -22,6 +22,7 @@ mod own_output;
 mod packs;
 mod seats;
 mod segment;
+mod spill;
 mod stream;
 mod worker_end;
 
@@ -35,6 +36,7 @@ pub use given::{GIVEN_VARIABLE, decode_given, encode_given};
 pub use heap::trim_heap;
 pub use node_end::NodeEnd;
 pub use seats::{Seat, Seated, Seats, monotonic};
+pub use spill::Spilled;
 pub use worker_end::{Descriptors, Receiver, Sender, Signals, WorkerEnd};
 
 /// Names the folder where a node's workers put their clients' files.

@@ -52,6 +52,14 @@ impl Blobs {
         encoded
     }
 
+    pub fn replace_held(&mut self, held: &mut objects::Replacer) {
+        self.stored.values_mut().for_each(|blob| held.in_bytes(&mut blob.bytes));
+    }
+
+    pub fn sweep_soon(&mut self) {
+        self.bytes_since_sweep = SWEEP_BYTES;
+    }
+
     pub fn bytes_of_tasks(&self) -> usize {
         self.bytes_of_tasks
     }

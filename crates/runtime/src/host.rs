@@ -144,6 +144,21 @@ pub trait Host: Sized {
         true
     }
 
+    /// The same for the disk alone.
+    fn has_disk_for(&self, _bytes: u64) -> bool {
+        true
+    }
+
+    /// Moves about `wanted` bytes to disk: of `held`, and of the values that it keeps. If true, `on_spilled` follows.
+    fn spill(&mut self, _held: Vec<Bytes>, _wanted: u64) -> bool {
+        false
+    }
+
+    /// Whether the kernel is about to end a process for memory, which may be the node's own.
+    fn is_machine_full(&self) -> bool {
+        false
+    }
+
     /// Asks the control group. `on_job_status` follows.
     fn ask_control(&mut self, _request: JobRequest) {}
 

@@ -231,6 +231,11 @@ impl<H: Host> Runtime<H> {
         executor::on_memory(self, memory)
     }
 
+    /// Each of `moved` was given to `Host::spill`, and comes with its equal in a file. `bytes` is all that has moved.
+    pub fn on_spilled(&mut self, moved: Vec<(Bytes, Bytes)>, bytes: u64) {
+        executor::on_spilled(self, moved, bytes)
+    }
+
     /// After the last of its messages.
     pub fn on_worker_exit(&mut self, id: WorkerId, how: &str) {
         executor::on_worker_exit(self, id, how)

@@ -103,7 +103,7 @@ impl<V> Pages<V> {
         self.pages.iter().flat_map(|(first, page)| ids_in(*first, page.present).zip(&page.values))
     }
 
-    fn iter_mut(&mut self) -> impl Iterator<Item = (ObjectId, &mut V)> {
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (ObjectId, &mut V)> {
         self.pages.iter_mut().flat_map(|(first, page)| ids_in(*first, page.present).zip(&mut page.values))
     }
 

@@ -11,7 +11,7 @@ use crate::objects::PIECE_BYTES;
 use crate::owner::LARGE_BYTES;
 use crate::{Host, Runtime};
 
-/// For a `Done` or a `Value`. False if it is small, or either end is a client: only nodes take pieces, and only from nodes.
+/// For a `Done` or a `Value`. False if it is small, or is for a client, which has no limit on its memory.
 pub fn send_in_pieces(rt: &mut Runtime<impl Host>, to: PeerId, message: &Message) -> bool {
     let (outcomes, transfer) = match message {
         Message::Done { verdict, transfer, .. } => (outcomes_of(verdict), transfer),
@@ -24,7 +24,7 @@ pub fn send_in_pieces(rt: &mut Runtime<impl Host>, to: PeerId, message: &Message
     });
     let code = transfer.blobs.iter().map(|blob| blob.bytes.len());
     let sizes = outcomes.iter().map(Outcome::size).chain(returned).chain(code);
-    if to == rt.me || to.is_guest() || rt.me.is_guest() || sizes.sum::<usize>() <= LARGE_BYTES {
+    if to == rt.me || to.is_guest() || sizes.sum::<usize>() <= LARGE_BYTES {
         return false;
     }
     let mut batch = Batch::default();

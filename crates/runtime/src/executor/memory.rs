@@ -1,12 +1,12 @@
-//! What a node does as its memory runs short: it drops idle workers, then defers tasks, and at last ends one.
+//! What a node does as its memory runs short: it spills, drops idle workers, then defers tasks, and at last ends one.
 
 use std::time::Duration;
 
 use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::usage::Memory;
-use hopstep_protocol::{Failure, WorkerId};
+use hopstep_protocol::{Failure, Ticket, WorkerId};
 
-use super::{admission, attempts, running};
+use super::{admission, attempts, relief, running};
 use crate::agent::DebugAttempt;
 use crate::workers::Life;
 use crate::{Host, Runtime, workers};
@@ -20,6 +20,8 @@ const STALE_AFTER: Duration = Duration::from_secs(30);
 const PRESSED_EXIT_TIME: Duration = Duration::from_secs(1);
 /// Ending a task that has less than this would not help.
 const LEAST_VICTIM_BYTES: u64 = 64 << 20;
+/// The same once workers alone are over the limit. A process that has less has hardly more than Python needs.
+const LEAST_OF_MANY_BYTES: u64 = 16 << 20;
 
 /// One measurement, in bytes.
 pub struct MemoryUse {
@@ -34,6 +36,7 @@ pub struct MemoryUse {
 
 pub fn on_memory(rt: &mut Runtime<impl Host>, memory: MemoryUse) {
     admission::note_memory(rt, &memory);
+    relief::spill_if_short(rt, &memory);
     rt.tally.memory = Some(Memory { used: memory.used, total: memory.used + memory.left });
     if memory.used <= BUDGET * memory.left {
         return;
@@ -65,7 +68,12 @@ pub fn on_memory(rt: &mut Runtime<impl Host>, memory: MemoryUse) {
         }
     }
     if memory.left == 0 && freed < LEAST_VICTIM_BYTES {
-        end_greediest(rt, &sizes, memory.used);
+        let is_over = memory.used > memory.limit;
+        if let Some(victim) = greediest(rt, &sizes, memory.used, is_over)
+            && (is_over || !relief::may_yet_help(rt) || rt.host.is_machine_full())
+        {
+            end_for_memory(rt, victim);
+        }
     } else if memory.left == 0 {
         end_lingering(rt, &sizes, memory.used.saturating_sub(memory.limit));
     }
@@ -88,9 +96,20 @@ fn end_lingering(rt: &mut Runtime<impl Host>, sizes: &[(WorkerId, u64)], excess:
     }
 }
 
+/// The greatest is the first to be ended.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Victim {
+    /// It has no `memory=`, or is over that.
+    is_unreserved: bool,
+    excess: i64,
+    bytes: u64,
+    ticket: Ticket,
+    worker: WorkerId,
+}
+
 /// A task's share is its `memory=`, or else its part of the slots. Paused tasks and their waiters are spared.
-fn end_greediest(rt: &mut Runtime<impl Host>, sizes: &[(WorkerId, u64)], used: u64) {
-    let excesses = sizes.iter().filter_map(|&(id, bytes)| {
+fn greediest(rt: &Runtime<impl Host>, sizes: &[(WorkerId, u64)], used: u64, is_over: bool) -> Option<Victim> {
+    let all = sizes.iter().filter_map(|&(id, bytes)| {
         let ticket = rt.host.running(id).filter(|ticket| rt.executor.attempts.contains_key(ticket))?;
         if running::attempts_on(rt, id).iter().any(|it| rt.executor.attempts[it].debug.is_protected()) {
             return None;
@@ -100,18 +119,27 @@ fn end_greediest(rt: &mut Runtime<impl Host>, sizes: &[(WorkerId, u64)], used: u
             0 => used / u64::from(rt.slots.max(1)) / 1000 * u64::from(options.milli_cpus.min(1000)),
             reserved => reserved,
         };
-        Some((bytes as i64 - share as i64, bytes, ticket, id))
+        let (excess, is_unreserved) = (bytes as i64 - share as i64, bytes > options.process().memory);
+        Some(Victim { is_unreserved, excess, bytes, ticket, worker: id })
     });
-    let Some(large) = excesses.clone().filter(|(_, bytes, ..)| *bytes >= LEAST_VICTIM_BYTES).max() else {
-        return;
-    };
+    // A job whose waiting tasks fill the node is refused, which says more.
+    let runs = |it: &Victim| rt.executor.attempts[&it.ticket].is_runnable();
+    let are_many = is_over && all.clone().filter(runs).map(|it| it.bytes).sum::<u64>() > used / 2;
+    let least = |it: &Victim| if are_many && runs(it) { LEAST_OF_MANY_BYTES } else { LEAST_VICTIM_BYTES };
+    let large = all.clone().filter(|it| it.bytes >= least(it)).max()?;
     // A task within its share is spared while another is over, however small.
-    let (_, bytes, ticket, id) =
-        excesses.filter(|(excess, ..)| *excess > 0 && large.0 <= 0).max().unwrap_or(large);
+    let goes_first = |it: &Victim| {
+        it.excess > 0 && large.excess <= 0
+            || it.is_unreserved && !large.is_unreserved && it.bytes >= LEAST_OF_MANY_BYTES
+    };
+    Some(all.filter(goes_first).max().unwrap_or(large))
+}
+
+fn end_for_memory(rt: &mut Runtime<impl Host>, Victim { bytes, ticket, worker, .. }: Victim) {
     let call = &rt.executor.attempts[&ticket].spec.call;
     let (function, task, node, size) = (rt.blobs.function_name(call), call.task, &rt.name, bytes >> 20);
     let why = format!("{node} ran short of memory, and ended {function} (task {task}), which had {size} MiB");
     let why = attempts::say_where(rt, ticket, why);
     attempts::give_up(rt, ticket, Some(Verdict::Failed(Failure::OutOfMemory, why)));
-    workers::kill(rt, id);
+    workers::kill(rt, worker);
 }

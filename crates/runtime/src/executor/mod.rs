@@ -13,6 +13,7 @@ mod large_arguments;
 mod large_results;
 mod memory;
 mod paused_memory;
+mod relief;
 mod reservations;
 mod running;
 mod shares;
@@ -42,6 +43,7 @@ pub use self::large_arguments::take_arguments;
 pub use self::large_results::send_in_pieces;
 pub use self::memory::{MemoryUse, on_memory};
 pub use self::paused_memory::is_over_pause_budget;
+pub use self::relief::on_spilled;
 pub use self::running::{attempts_on, begin_wait, end_wait, leave_worker, note_started, on_worker_exit};
 pub use self::slots::{
     busy_in_production, enqueue, fill_slots, has_light_client, is_stocked, is_ticking, take_offers_back,
@@ -64,6 +66,7 @@ pub struct Executor<A: Records> {
     tickets: FxHashMap<(PeerId, TaskId), Ticket>,
     blocking_history: blocking_history::BlockingHistories,
     admission: admission::Admission,
+    relief: relief::Relief,
     intake: intake::Intake,
     fence: fence::Fence,
     trails: trails::Trails,

@@ -7,6 +7,8 @@ use hopstep_protocol::survey::FailedCall;
 use hopstep_protocol::{Blob, BlobId, ObjectId, Outcome};
 use rustc_hash::FxHashMap;
 
+use crate::objects::Replacer;
+
 /// What a call's mention of a value is taken to cost.
 const ENTRY_BYTES: usize = 128;
 
@@ -60,6 +62,11 @@ impl Inputs {
         for (id, value) in &mut call.objects {
             self.bytes += if share(&mut self.values, *id, value) { value.size() } else { 0 };
         }
+    }
+
+    pub fn replace_held(&mut self, held: &mut Replacer) {
+        self.blobs.values_mut().for_each(|(blob, _)| held.in_bytes(&mut blob.bytes));
+        self.values.values_mut().for_each(|(value, _)| held.in_outcome(value));
     }
 
     pub fn remove(&mut self, call: &FailedCall) {

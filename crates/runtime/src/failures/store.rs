@@ -8,12 +8,15 @@ use hopstep_protocol::{Identity, ObjectId, Outcome, TaskId, survey};
 use smol_str::SmolStr;
 
 use super::inputs::{Inputs, size_of};
+use crate::objects::Replacer;
 use crate::survey::permits;
 
 const KEPT_FOR: Duration = Duration::from_secs(24 * 60 * 60);
 const MAX_FAILURES: usize = 1000;
 /// Of code, arguments and values. One call may take half.
 const MAX_INPUT_BYTES: usize = 256 << 20;
+/// What a node keeps of that when it has neither memory nor disk.
+const LAST_INPUT_BYTES: usize = 1 << 20;
 /// What a row takes in an answer besides its text.
 const ROW_BYTES: usize = 128;
 
@@ -79,7 +82,28 @@ impl Failures {
             self.count -= 1;
             self.groups.retain(|_, group| !group.kept.is_empty());
         }
-        while self.inputs.bytes > MAX_INPUT_BYTES {
+        self.shrink_to(MAX_INPUT_BYTES);
+    }
+
+    pub fn replace_held(&mut self, held: &mut Replacer) {
+        self.inputs.replace_held(held);
+        for call in self.groups.values_mut().flat_map(|group| &mut group.kept).flat_map(|kept| &mut kept.call)
+        {
+            held.in_bytes(&mut call.call.args.bytes);
+            call.blobs.iter_mut().for_each(|blob| held.in_bytes(&mut blob.bytes));
+            call.objects.iter_mut().for_each(|(_, value)| held.in_outcome(value));
+        }
+    }
+
+    /// The failures stay listed. False if there was little to drop.
+    pub fn drop_inputs(&mut self) -> bool {
+        let before = self.inputs.bytes;
+        self.shrink_to(LAST_INPUT_BYTES);
+        self.inputs.bytes < before
+    }
+
+    fn shrink_to(&mut self, bytes: usize) {
+        while self.inputs.bytes > bytes {
             let group = self.groups.values_mut().max_by_key(|group| group.bytes).expect("there are failures");
             let oldest = group.kept.iter().position(|kept| kept.call.is_some());
             group.drop_call(oldest.expect("only calls take bytes"), &mut self.inputs);

@@ -22,7 +22,7 @@ use crate::timers::Alarm;
 use crate::{Host, Runtime, blobs, executor, owner};
 
 /// A smaller value takes little more memory than its record does.
-const COUNTED_BYTES: usize = 512;
+pub(super) const COUNTED_BYTES: usize = 512;
 pub const PIECE_BYTES: usize = 512 << 10;
 /// For each piece that comes, a child that began late is sent at most this much.
 const CATCH_UP_BYTES: usize = 4 * PIECE_BYTES;
@@ -82,6 +82,11 @@ pub struct Copies {
 }
 
 impl<A: crate::Records> super::Objects<A> {
+    pub fn replace_held(&mut self, held: &mut super::Replacer) {
+        self.copies.whole.values_mut().for_each(|copy| held.in_bytes(&mut copy.value));
+        self.table.replace_held(held);
+    }
+
     pub fn is_being_copied(&self, id: ObjectId) -> bool {
         self.copies
             .whole
@@ -450,11 +455,12 @@ fn drop_copies(rt: &mut Runtime<impl Host>, is_unwanted: impl Fn(&Copy) -> bool)
     unwanted.map(|(id, _)| *id).collect::<Vec<_>>().into_iter().for_each(|id| drop_copy(rt, id));
 }
 
-/// Those that nothing here holds can be fetched again.
-fn drop_unused_values(rt: &mut Runtime<impl Host>) {
+/// Those that nothing here holds can be fetched again. False if there are none.
+pub fn drop_unused_values(rt: &mut Runtime<impl Host>) -> bool {
     let is_unused = |id: &CopyId| matches!(id, CopyId::Value(id) if !rt.objects.table.contains_key(id));
     let unused: Vec<_> = rt.objects.copies.whole.keys().copied().filter(is_unused).collect();
-    unused.into_iter().for_each(|id| drop_copy(rt, id));
+    unused.iter().for_each(|id| drop_copy(rt, *id));
+    !unused.is_empty()
 }
 
 pub fn copies_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {

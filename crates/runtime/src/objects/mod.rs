@@ -2,6 +2,7 @@
 
 mod contents;
 mod copies;
+mod held;
 mod invariants;
 mod loans;
 mod owner_chain;
@@ -17,8 +18,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 pub use self::contents::{offer_loans, take_offer};
 pub use self::copies::{
     BACKLOG_BYTES, PIECE_BYTES, SEND_EVERY, check_copies, copies_lost_peer, drop_copy_of_code,
-    on_copy_message, on_value_moved, send_pieces, serve_code,
+    drop_unused_values, on_copy_message, on_value_moved, send_pieces, serve_code,
 };
+pub use self::held::Replacer;
 pub use self::invariants::assert_invariants;
 pub use self::loans::{
     become_owner, borrow, lend, lend_directly, prefer_to_draining, repay_lender, settle_loans_with,
@@ -57,6 +59,8 @@ pub struct Objects<A: Records> {
     unclaimed: FxHashMap<PeerId, Vec<ObjectId>>,
     /// The returned refs that have failed here without each earlier owner's word. Any value of its must go unread.
     overruled: FxHashMap<PeerId, FxHashSet<ObjectId>>,
+    /// How often each returned ref's value has come and found no room.
+    tries_for_room: FxHashMap<ObjectId, u32>,
     /// How often an object has been given a lost outcome.
     losses: u64,
     copies: copies::Copies,

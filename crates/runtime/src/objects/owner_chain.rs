@@ -6,16 +6,18 @@
 use std::time::Duration;
 
 use hopstep_protocol::peer::Message;
-use hopstep_protocol::{ObjectId, PeerId, TaskId};
+use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, TaskId};
 
 use super::{copies, is_lost, loans, receipts, values};
 use crate::timers::Alarm;
-use crate::{Host, Runtime, agent};
+use crate::{Host, Runtime, agent, owner};
 
 /// How long a returned ref is kept after the channel to its later owner is lost, so that it can be asked for again.
 const LATER_OWNER_PATIENCE: Duration = Duration::from_secs(60);
 /// How often a later owner asks for a value that it had no room for.
 const ASK_AGAIN_EVERY: Duration = Duration::from_secs(5);
+/// After so many tries the ref fails.
+const MOST_TRIES: u32 = 5;
 
 /// If nothing here has kept the object, it reads as lost, and the later owner goes on without this peer.
 pub fn serve_later_owner(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: ObjectId) {
@@ -87,11 +89,17 @@ pub fn ask_earlier_owner_for(rt: &mut Runtime<impl Host>, id: ObjectId, task: Ta
     agent::asked_new_source(rt, source, id);
 }
 
-/// A borrower's readers are tried on another node. A later owner can only wait for room: the earlier one has a value,
-/// so to fail the ref or run its call again would give it two.
+/// A borrower's readers are tried on another node. A later owner waits a while for room, and then fails the ref.
+/// The earlier one has withheld its value, and learns from the receipt that nobody may read it.
 pub fn lack_room_for(rt: &mut Runtime<impl Host>, id: ObjectId, source: PeerId, why: String) {
     match rt.objects.table.get(&id).filter(|it| it.outcome.is_none() && it.asked == Some(source)) {
         Some(object) if object.owner == rt.me => {
+            let task = object.task;
+            rt.objects.tries_for_room.retain(|id, _| rt.objects.table.is_pending(*id));
+            let tries = *rt.objects.tries_for_room.entry(id).and_modify(|tries| *tries += 1).or_insert(1);
+            if let Some(task) = task.filter(|_| tries >= MOST_TRIES) {
+                return owner::overrule(rt, task, Outcome::Failed(Failure::OutOfMemory, why));
+            }
             tracing::warn!("{why}. It is a returned ref's, so its readers wait");
             rt.timers.set(Alarm::NoRoom(id), rt.now + ASK_AGAIN_EVERY);
         }

@@ -157,6 +157,15 @@ impl<A: Records> Table<A> {
         self.whole.iter_mut()
     }
 
+    pub(super) fn replace_held(&mut self, held: &mut super::Replacer) {
+        self.whole.iter_mut().flat_map(|(_, it)| &mut it.outcome).for_each(|it| held.in_outcome(it));
+        for (_, shelved) in self.shelf.iter_mut() {
+            if let Value::Shared(bytes) = &mut shelved.value {
+                held.in_bytes(bytes);
+            }
+        }
+    }
+
     #[inline]
     fn take_down(&mut self, id: ObjectId) {
         if !self.shelf.is_empty()

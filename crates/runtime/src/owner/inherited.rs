@@ -137,7 +137,7 @@ fn take_early_results(rt: &mut Runtime<impl Host>, task: TaskId) {
 }
 
 /// Fails an inherited task without its earlier owner's word.
-pub(super) fn overrule(rt: &mut Runtime<impl Host>, task: TaskId, error: Outcome) {
+pub fn overrule(rt: &mut Runtime<impl Host>, task: TaskId, error: Outcome) {
     aborts::retire_keepers(rt, task);
     let Some(owned) = tasks::disown(rt, task) else { return };
     for id in owned.spec.call.results() {

@@ -28,7 +28,7 @@ pub fn expect_pieces(
     total: u64,
     lent: Vec<ObjectId>,
 ) {
-    if !from.is_guest() && total <= MAX_MESSAGE_BYTES as u64 {
+    if total <= MAX_MESSAGE_BYTES as u64 {
         let (total, bytes) = (total as usize, Spool::default());
         rt.owner.downloads.insert(from, Download { cargo, total, lent, bytes });
     }

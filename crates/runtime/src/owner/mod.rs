@@ -31,7 +31,8 @@ pub use self::deadlines::{
     Deadline, check_deadline, expire_deadline, late, shorten_deadline, time_left, watch_deadline,
 };
 pub use self::inherited::{
-    extend_owners, inherit_task, prune_inherited, reclaim_returned_refs_from, takes_over_lost, unless_early,
+    extend_owners, inherit_task, overrule, prune_inherited, reclaim_returned_refs_from, takes_over_lost,
+    unless_early,
 };
 pub use self::invariants::assert_invariants;
 pub use self::large_arguments::{LARGE_BYTES, send_arguments};
@@ -74,6 +75,10 @@ read_only!(Owner<A>.tasks: FxHashMap<TaskId, Box<Owned<A>>>);
 impl<A: Records> Owner<A> {
     pub fn argument_bytes(&self) -> usize {
         self.argument_bytes
+    }
+
+    pub fn replace_held(&mut self, held: &mut crate::objects::Replacer) {
+        self.tasks.values_mut().for_each(|owned| held.in_spec(&mut owned.spec));
     }
 
     /// How many tasks wait for a node with room.
