@@ -9,7 +9,7 @@ from support import PATIENCE, eventually
 from traces import lines, note
 
 
-@known("a task that waits may be waiting for the one that lacks memory", always=False)
+@known("two jobs may each have reserved what the other's child needs", always=False)
 def test_another_jobs_child_stays_out_of_a_waiting_tasks_memory(make_cluster, tmp_path):
     @hopstep.remote(memory=700 << 20, node="n0")
     def holder():
@@ -22,7 +22,7 @@ def test_another_jobs_child_stays_out_of_a_waiting_tasks_memory(make_cluster, tm
     def child():
         return (tmp_path / "ended").exists()
 
-    @hopstep.remote(node="n1")
+    @hopstep.remote(memory=100 << 20, node="n1")
     def parent():
         return hopstep.get(child.remote())
 

@@ -34,6 +34,8 @@ pub enum Message {
     },
     /// Owner to executor: a live task that is not its parent waits for it, so it must not be deferred.
     Needed(TaskId),
+    /// Sets the task's `Sharing::may_hold_up_reservation`.
+    HoldsUp(TaskId),
     /// Executor to owner, for a `Run` that `asks_to_start`. Answered by `Start`.
     Arrived(TaskId, u32),
     Start(TaskId, u32),
@@ -149,8 +151,7 @@ pub struct Run {
     #[serde(deserialize_with = "crate::wire::shared")]
     pub spec: Arc<Spec>,
     pub attempt: u32,
-    /// It should not share its process, though it may: a neighbour has crashed it before, or it may run only once.
-    pub solo: bool,
+    pub sharing: Sharing,
     pub leeway: Leeway,
     pub haste: Haste,
     /// One for each of `spec.call.deps`.
@@ -170,6 +171,25 @@ impl Run {
         }
         self.attempt > 1 || self.spec.call.options.max_retries == 0
     }
+}
+
+/// What a task may share with others on its node.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Sharing {
+    pub process: Company,
+    /// A task that has reserved memory may be waiting for it, so it may have to start in that memory.
+    pub may_hold_up_reservation: bool,
+}
+
+/// With whom a task that has `shares_process` shares it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Company {
+    #[default]
+    Any,
+    /// And only when processes are scarce. A neighbour has crashed it before, or it may run only once.
+    OwnJob,
+    /// It has crashed a process itself.
+    Nobody,
 }
 
 /// How soon a task is wanted.

@@ -256,6 +256,8 @@ pub enum FromWorker {
     Imports(Vec<crate::Import>, Duration),
     /// It starts no more tasks, as one has left a thread running.
     Leaving,
+    /// It is exiting, and its threads have ended. What is left is to run exit handlers and to flush files.
+    CleaningUp,
     /// Answers `Interrupt`, and so shows that nothing is stuck holding Python's lock.
     Interrupted(Ticket),
     Output {

@@ -45,6 +45,7 @@ impl<H: Host> Runtime<H> {
             Message::AskInTouch => self.send(from, Message::InTouch),
             Message::InTouch => executor::take_in_touch(self, from),
             Message::Needed(task) => executor::take_needed(self, from, task),
+            Message::HoldsUp(task) => executor::take_holds_up(self, from, task),
             Message::Unfit { task, was_called } => owner::note_unfit(self, from, task, was_called),
             Message::Absent(life, patience) => self.peers.note_witnessed(life, patience, self.now),
             Message::Load(load, stamp) => balance::note_load(self, from, load, stamp),
@@ -155,6 +156,7 @@ impl<H: Host> Runtime<H> {
             FromWorker::Imports(..) | FromWorker::LongImport(_) | FromWorker::Pulse => {}
             FromWorker::GivesWay(_) => executor::start_elsewhere(self, worker),
             FromWorker::Leaving => workers::drain(self, worker),
+            FromWorker::CleaningUp => self.workers.note_cleaning_up(worker),
             FromWorker::Interrupted(_) => self.workers.note_responsive(worker),
             FromWorker::Output { by, stream, text } => output::print(self, by, stream, text),
             #[cfg(feature = "debugger")]

@@ -19,8 +19,11 @@ from hopstep._workers import _importer
 _finalised: list[object] = []
 
 
-def clean_up() -> None:
+def await_threads() -> None:
     threading._shutdown()  # type: ignore[attr-defined]
+
+
+def clean_up() -> None:
     with leaving.exiting():
         _removals.pass_over_spared_files()
         tables.trace_all()

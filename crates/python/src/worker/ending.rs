@@ -124,11 +124,15 @@ pub fn spawn_without_signals(run: impl FnOnce() + Send + 'static) -> io::Result<
 /// Does what a script's end does for its files and `atexit`, without touching the pages shared with the fork server.
 pub fn exit(py: Python<'_>, worker: &Worker) -> ! {
     worker.announce();
-    if let Err(error) =
-        imported!(py, "hopstep._workers._exit", "clean_up").and_then(|clean_up| clean_up.call0())
-    {
-        error.write_unraisable(py, None);
-    }
+    let call = |step: PyResult<&Bound<'_, PyAny>>| {
+        if let Err(error) = step.and_then(|step| step.call0()) {
+            error.write_unraisable(py, None);
+        }
+    };
+    call(imported!(py, "hopstep._workers._exit", "await_threads"));
+    worker.post(&FromWorker::CleaningUp);
+    worker.announce();
+    call(imported!(py, "hopstep._workers._exit", "clean_up"));
     // SAFETY: a null stream means every one, and the other call takes no pointer.
     unsafe {
         libc::fflush(null_mut());

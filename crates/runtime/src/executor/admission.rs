@@ -94,6 +94,8 @@ pub struct Admission {
     pub(super) stalls: Stalls,
     next_paced_fork: Duration,
     pub(super) reservations: Reservations,
+    /// The clients whose exit handlers keep memory that the node lacks. They start no task meanwhile.
+    pub(super) cleaning_up: Vec<u64>,
     /// How many sixteenths of the memory that workers may use they do use.
     sixteenths: u64,
     uses: FxHashMap<WorkerId, ProcessUse>,
@@ -134,6 +136,11 @@ impl Admission {
 
     pub fn is_crowded(&self) -> bool {
         self.waiting >= self.allowance() || self.sixteenths >= 12
+    }
+
+    /// Whether the node is crowded, and many of the tasks that wait are the job's: `least` of them, or more.
+    pub(super) fn is_crowded_by(&self, job: JobId, least: usize) -> bool {
+        self.is_crowded() && self.waiting_of(job) >= MANY_WAITING.max(least)
     }
 
     fn has_turn(&self, class: &TaskClass) -> bool {
@@ -252,11 +259,6 @@ pub(super) fn note_fork(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     }
 }
 
-/// Whether the job's waiting tasks have a large part of the processes.
-pub(super) fn crowds_node(rt: &Runtime<impl Host>, job: JobId) -> bool {
-    rt.executor.admission.waiting_of(job) >= MANY_WAITING.max(rt.workers.len() / 8)
-}
-
 pub(super) fn note_memory(rt: &mut Runtime<impl Host>, memory: &MemoryUse) {
     let earlier = std::mem::take(&mut rt.executor.admission.uses);
     let use_of = |&(id, bytes): &(WorkerId, u64)| {
@@ -302,7 +304,9 @@ fn refusal(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<String> {
 }
 
 fn has_memory(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
-    rt.executor.admission.reservations.has_room(ticket, &rt.executor.attempts[&ticket].spec)
+    let (admission, spec) = (&rt.executor.admission, &rt.executor.attempts[&ticket].spec);
+    admission.reservations.has_room(ticket, spec)
+        && !admission.cleaning_up.contains(&spec.call.options.tenant.client)
 }
 
 /// Queues the deferred attempts whose turn has come.
@@ -352,6 +356,7 @@ pub fn admit_if_stalled(rt: &mut Runtime<impl Host>) {
 }
 
 pub fn take_needed(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId) {
+    stalls::take_holds_up(rt, owner, task);
     let Some(&ticket) = rt.executor.tickets.get(&(owner, task)) else { return };
     let Some(attempt) = rt.executor.attempts.get_mut(&ticket) else { return };
     attempt.need = attempt.need.max(Need::Awaited);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::peer::{
-    Abort, CancelMode, Dep, Leeway, Loan, Message, Resolved, Run, Transfer, Verdict,
+    Abort, CancelMode, Company, Dep, Leeway, Loan, Message, Resolved, Run, Sharing, Transfer, Verdict,
 };
 use hopstep_protocol::spool::Spool;
 use hopstep_protocol::stacks::with_stack;
@@ -31,7 +31,7 @@ pub struct Attempt<A: Records> {
     pub owner: PeerId,
     /// The task and attempt that the owner knows it as. They differ from its own once it is adopted.
     pub known_as: (TaskId, u32),
-    pub solo: bool,
+    pub sharing: Sharing,
     pub leeway: Leeway,
     /// Its deadline, before the debugger's time is given back. It is zero once its owner has said that it is late.
     pub(super) due: Option<Duration>,
@@ -114,7 +114,7 @@ impl<A: Records> Attempt<A> {
             spec,
             number,
             owner,
-            solo: false,
+            sharing: Sharing::default(),
             leeway: Leeway::None,
             due: None,
             is_job_over: false,
@@ -175,6 +175,14 @@ impl<A: Records> Attempt<A> {
         self.spec.call.args.refs.iter().chain(in_values).copied()
     }
 
+    pub(super) fn only_job(&self) -> Option<JobId> {
+        (self.sharing.process != Company::Any).then_some(self.spec.job)
+    }
+
+    pub fn may_hold_up_reservation(&self) -> bool {
+        self.sharing.may_hold_up_reservation || self.need >= Need::Awaited
+    }
+
     pub fn is_runnable(&self) -> bool {
         self.waits == 0 && !self.given_up
     }
@@ -213,7 +221,7 @@ pub fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run, has_argu
     }
     rt.executor.tickets.insert((owner, call.task), ticket);
     let mut attempt = Attempt::new(run.spec, run.attempt, owner, rt.now);
-    (attempt.solo, attempt.deps, attempt.borrowed) = (run.solo, deps, borrowed);
+    (attempt.sharing, attempt.deps, attempt.borrowed) = (run.sharing, deps, borrowed);
     (attempt.state, attempt.leeway, attempt.loans) =
         (AttemptState::Preparing(missing), run.leeway, run.loans);
     (attempt.awaits_start, attempt.coming_arguments) = (awaits_start, (!has_arguments).then(Box::default));

@@ -8,7 +8,7 @@ use hopstep_protocol::{Failure, Ticket, WorkerId};
 
 use super::{admission, attempts, relief, running};
 use crate::agent::DebugAttempt;
-use crate::workers::Life;
+use crate::workers::{Life, Worker};
 use crate::{Host, Runtime, workers};
 
 /// Idle workers are kept while all workers use at most so many times the memory that is left.
@@ -16,7 +16,7 @@ const BUDGET: u64 = 2;
 /// A worker that has been idle for less is in use, and one that has been for more is not likely to be again.
 const IN_USE_FOR: Duration = Duration::from_secs(2);
 const STALE_AFTER: Duration = Duration::from_secs(30);
-/// How long a process has to end by itself, once no memory is left.
+/// How long a process may wait for its threads, once no memory is left.
 const PRESSED_EXIT_TIME: Duration = Duration::from_secs(1);
 /// Ending a task that has less than this would not help.
 const LEAST_VICTIM_BYTES: u64 = 64 << 20;
@@ -37,6 +37,7 @@ pub struct MemoryUse {
 pub fn on_memory(rt: &mut Runtime<impl Host>, memory: MemoryUse) {
     admission::note_memory(rt, &memory);
     relief::spill_if_short(rt, &memory);
+    rt.executor.admission.cleaning_up.clear();
     rt.tally.memory = Some(Memory { used: memory.used, total: memory.used + memory.left });
     if memory.used <= BUDGET * memory.left {
         return;
@@ -67,16 +68,33 @@ pub fn on_memory(rt: &mut Runtime<impl Host>, memory: MemoryUse) {
             workers::drain(rt, id);
         }
     }
-    if memory.left == 0 && freed < LEAST_VICTIM_BYTES {
-        let is_over = memory.used > memory.limit;
-        if let Some(victim) = greediest(rt, &sizes, memory.used, is_over)
-            && (is_over || !relief::may_yet_help(rt) || rt.host.is_machine_full())
-        {
-            end_for_memory(rt, victim);
-        }
-    } else if memory.left == 0 {
+    if memory.left > 0 {
+        return;
+    }
+    let cleaning_up = sizes.iter().filter(|(id, _)| rt.workers.get(id).is_some_and(|it| it.is_cleaning_up));
+    let kept: u64 = cleaning_up.clone().map(|(_, bytes)| bytes).sum();
+    if kept >= LEAST_VICTIM_BYTES {
+        let large = cleaning_up.filter(|(_, bytes)| *bytes >= LEAST_OF_MANY_BYTES);
+        rt.executor.admission.cleaning_up = large.map(|(id, _)| rt.workers[id].profile.client).collect();
+    }
+    if freed >= LEAST_VICTIM_BYTES {
         end_lingering(rt, &sizes, memory.used.saturating_sub(memory.limit));
     }
+    // Exit handlers may take a minute. The node passes its limit by what they keep, unless the machine is full.
+    let is_over = memory.used.saturating_sub(freed) > memory.limit;
+    let is_slow = |id| rt.workers.get(id).is_some_and(|it| it.is_cleaning_up && is_lingering(rt, it));
+    let slow: u64 = sizes.iter().filter(|(id, _)| is_slow(id)).map(|(_, bytes)| bytes).sum();
+    let coming = if is_over || rt.host.is_machine_full() { freed.saturating_sub(slow) } else { freed };
+    if coming < LEAST_VICTIM_BYTES
+        && let Some(victim) = greediest(rt, &sizes, memory.used, is_over)
+        && (is_over || !relief::may_yet_help(rt) || rt.host.is_machine_full())
+    {
+        end_for_memory(rt, victim);
+    }
+}
+
+fn is_lingering(rt: &Runtime<impl Host>, worker: &Worker) -> bool {
+    worker.life == Life::Exiting && rt.now >= worker.idle_since + PRESSED_EXIT_TIME
 }
 
 /// A process that waits for its last task's threads frees nothing meanwhile. The oldest go, until `excess` is freed.
@@ -84,8 +102,7 @@ fn end_lingering(rt: &mut Runtime<impl Host>, sizes: &[(WorkerId, u64)], excess:
     let mut freed = 0;
     for &(id, bytes) in sizes {
         let Some(worker) = rt.workers.get(&id) else { continue };
-        if worker.life == Life::Exiting && rt.now >= worker.idle_since + PRESSED_EXIT_TIME && freed <= excess
-        {
+        if is_lingering(rt, worker) && !worker.is_cleaning_up && freed <= excess {
             tracing::warn!(
                 "memory is short, so a process with {} MiB whose tasks have ended is killed",
                 bytes >> 20
@@ -101,6 +118,8 @@ fn end_lingering(rt: &mut Runtime<impl Host>, sizes: &[(WorkerId, u64)], excess:
 struct Victim {
     /// It has no `memory=`, or is over that.
     is_unreserved: bool,
+    /// It is within its `memory=`, but started in memory that others had reserved.
+    has_intruded: bool,
     excess: i64,
     bytes: u64,
     ticket: Ticket,
@@ -120,7 +139,8 @@ fn greediest(rt: &Runtime<impl Host>, sizes: &[(WorkerId, u64)], used: u64, is_o
             reserved => reserved,
         };
         let (excess, is_unreserved) = (bytes as i64 - share as i64, bytes > options.process().memory);
-        Some(Victim { is_unreserved, excess, bytes, ticket, worker: id })
+        let has_intruded = !is_unreserved && rt.executor.attempts[&ticket].need == admission::Need::Overdue;
+        Some(Victim { is_unreserved, has_intruded, excess, bytes, ticket, worker: id })
     });
     // A job whose waiting tasks fill the node is refused, which says more.
     let runs = |it: &Victim| rt.executor.attempts[&it.ticket].is_runnable();

@@ -49,7 +49,7 @@ pub use self::slots::{
     busy_in_production, enqueue, fill_slots, has_light_client, is_stocked, is_ticking, take_offers_back,
     tick, unschedule,
 };
-pub use self::stalls::note_poll;
+pub use self::stalls::{note_poll, take_holds_up};
 pub use self::starting::start_elsewhere;
 pub use self::strays::{cancel_below, cancel_everywhere, send_cancels};
 pub use self::survivors::{

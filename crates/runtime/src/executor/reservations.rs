@@ -100,6 +100,7 @@ impl Reservations {
     /// Work of low priority holds nobody back.
     pub fn note_wanted(&mut self, ticket: Ticket, spec: &Spec) {
         let Tenant { client, ref user, is_low: false, .. } = spec.call.options.tenant else { return };
+        let bytes @ 1.. = bytes_of(spec) else { return };
         let lines = match self.lines.iter().position(|(other, _)| other == user) {
             Some(index) => &mut self.lines[index].1,
             None => &mut self.lines.push_back_mut((user.clone(), VecDeque::new())).1,
@@ -108,7 +109,7 @@ impl Reservations {
             Some(index) => &mut lines[index],
             None => lines.push_back_mut(Line { client, wanted: BTreeMap::new(), since: self.made }),
         };
-        line.wanted.insert(ticket, bytes_of(spec));
+        line.wanted.insert(ticket, bytes);
     }
 
     pub fn reserve(&mut self, ticket: Ticket, spec: &Spec) {

@@ -1,7 +1,7 @@
 //! An attempt on its worker: it starts, blocks, resumes and ends, or is interrupted, or its worker dies.
 
 use hopstep_protocol::limits::MAX_OFFERS;
-use hopstep_protocol::peer::Verdict;
+use hopstep_protocol::peer::{Company, Verdict};
 use hopstep_protocol::stacks::with_stack;
 use hopstep_protocol::worker::{CLEAN_UP_TIME, Profile, Readiness, ToWorker};
 use hopstep_protocol::{Failure, Ticket, WorkerId};
@@ -12,12 +12,17 @@ use crate::timers::Alarm;
 use crate::workers::{Leaving, Life, Waking, Worker};
 use crate::{Host, Runtime, agent, requests, workers};
 
-/// A task that a neighbour may have crashed shares only when processes are scarce. One that may run only once would
-/// fail with a neighbour, so it shares only if its own job is what makes them scarce.
+/// A task that a neighbour may have crashed shares only if its own job helps to make processes scarce. One that may
+/// run only once would fail with a neighbour, so its job must have a large part in that.
 pub(super) fn is_shared<H: Host>(rt: &Runtime<H>, attempt: &Attempt<H::Agent>) -> bool {
-    let options = &attempt.spec.call.options;
-    let must_share = || options.max_retries > 0 || admission::crowds_node(rt, attempt.spec.job);
-    options.process().shared && (!attempt.solo || rt.executor.admission.is_crowded() && must_share())
+    let (options, job) = (&attempt.spec.call.options, attempt.spec.job);
+    let least = if options.max_retries > 0 { 0 } else { rt.workers.len() / 8 };
+    options.process().shared
+        && match attempt.sharing.process {
+            Company::Any => true,
+            Company::OwnJob => rt.executor.admission.is_crowded_by(job, least),
+            Company::Nobody => false,
+        }
 }
 
 /// One more worker in this lane, for this attempt.

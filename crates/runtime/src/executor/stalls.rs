@@ -4,15 +4,19 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::{JobId, ObjectId, Ticket};
+use hopstep_protocol::peer::Message;
+use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::admission::Need;
 use super::{AttemptState, paused_memory};
 use crate::agent::DebugAttempt;
+use crate::owner::OwnedState;
 use crate::{Host, Runtime};
 
 const PATIENCE: Duration = Duration::from_secs(1);
+/// For an attempt that no task with a reservation is known to wait for. One may wait in a way that is not seen.
+const PATIENCE_WITH_OTHER_JOBS: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Stalls {
@@ -39,6 +43,18 @@ pub fn note_poll(rt: &mut Runtime<impl Host>, by: Ticket, objects: &[ObjectId]) 
     let is_child = |id| rt.objects.get(id).is_some_and(|it| it.outcome.is_none() && it.maker == Some(by));
     if rt.executor.deferred() > 0 && objects.iter().any(is_child) {
         rt.executor.admission.stalls.pollers.insert(by);
+    }
+}
+
+/// A task that may have a reservation has begun to wait for this one, and so for all that is below it.
+pub fn take_holds_up(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId) {
+    let attempt = rt.executor.ticket_of(owner, task).and_then(|it| rt.executor.attempts.get_mut(&it));
+    let Some(attempt) = attempt.filter(|it| !it.sharing.may_hold_up_reservation) else { return };
+    attempt.sharing.may_hold_up_reservation = true;
+    for child in attempt.children.clone() {
+        if let Some(OwnedState::Sent(node)) = rt.owner.get(&child).map(|owned| owned.state) {
+            rt.send(node, Message::HoldsUp(child));
+        }
     }
 }
 
@@ -97,7 +113,10 @@ fn fits(rt: &Runtime<impl Host>, ticket: Ticket, counts: impl Fn(Ticket) -> bool
         None => rt.executor.attempts[&other].debug.is_protected(),
         Some(_) => paused_memory::keeps_out(rt, other, ticket),
     };
-    let counts = |other| counts(other) || keeps_out(other);
+    let may_intrude =
+        attempt.may_hold_up_reservation() || rt.now >= attempt.arrived + PATIENCE_WITH_OTHER_JOBS;
+    let is_closed = |other| !may_intrude && rt.executor.attempts[&other].spec.job != attempt.spec.job;
+    let counts = |other| counts(other) || keeps_out(other) || is_closed(other);
     let reservations = &rt.executor.admission.reservations;
     reservations.has_room_beside(&attempt.spec, reservations.held_by(counts))
 }

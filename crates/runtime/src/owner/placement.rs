@@ -252,7 +252,7 @@ fn dispatch(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
     let mut run = Run {
         spec: owned.spec.clone(),
         attempt: owned.attempt,
-        solo: owned.solo || owned.spec.call.options.max_retries == 0,
+        sharing: tasks::sharing(&rt.executor, owned),
         leeway,
         haste: Haste { left, is_rushed: owned.is_rushed },
         deps: Vec::with_capacity(owned.spec.call.deps.len()),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::limits::MAX_DEPTH;
-use hopstep_protocol::peer::{Abort, CancelMode, Message, Resolved, Transfer, Verdict};
+use hopstep_protocol::peer::{Abort, CancelMode, Company, Message, Resolved, Sharing, Transfer, Verdict};
 use hopstep_protocol::worker::Launch;
 use hopstep_protocol::{Call, Failure, JobId, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId};
 use rustc_hash::FxBuildHasher;
@@ -13,12 +13,15 @@ use rustc_hash::FxBuildHasher;
 use super::choice::Avoided;
 use super::{Deadline, aborts, backups, deadlines, inherited, placement, rushes, unfit};
 use crate::agent::{DebugTask, Records};
+use crate::executor::{Attempt, Executor};
 use crate::objects::Waiter;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, agent, executor, objects};
 
 /// Arguments up to this size fit any node's memory.
 const HARMLESS_BYTES: usize = 64 << 20;
+/// A task that has lost this many shared processes runs alone, which shows whether it is to blame.
+const MOST_SHARED_LOSSES: u8 = 4;
 
 pub struct Owned<A: Records> {
     pub spec: Arc<Spec>,
@@ -44,8 +47,10 @@ pub struct Owned<A: Records> {
     pub(super) avoided: Option<Box<Avoided>>,
     /// The last of this client's outages that has cost it a retry.
     pub(super) paid_outage: u32,
-    /// A process has been lost under it, so from now on it runs in one of its own.
-    pub solo: bool,
+    /// It is `Any` until a process has been lost under it.
+    pub(super) company: Company,
+    /// How many of its attempts have ended through no known fault of their own.
+    pub(super) losses: u8,
     /// When it came to this owner.
     pub launched_at: Duration,
     /// `None` too once it has passed.
@@ -137,7 +142,8 @@ impl<A: Records> Owned<A> {
             unstarted: None,
             avoided: None,
             paid_outage: 0,
-            solo: false,
+            company: Company::Any,
+            losses: 0,
             launched_at: Duration::ZERO,
             deadline: None,
             is_rushed: false,
@@ -175,6 +181,17 @@ impl<A: Records> Owned<A> {
 
     pub fn peer(&self) -> Option<PeerId> {
         self.state.peer()
+    }
+}
+
+pub(super) fn sharing<A: Records>(executor: &Executor<A>, owned: &Owned<A>) -> Sharing {
+    let least = if owned.spec.call.options.max_retries == 0 { Company::OwnJob } else { Company::Any };
+    let parent = owned.launcher.and_then(|ticket| executor.get(&ticket));
+    let holds_up =
+        |it: &Attempt<_>| it.spec.call.options.process().memory > 0 || it.may_hold_up_reservation();
+    Sharing {
+        process: owned.company.max(least),
+        may_hold_up_reservation: owned.spec.depth > 0 && parent.is_none_or(|it| holds_up(it)),
     }
 }
 
@@ -414,11 +431,14 @@ fn retry_bystander(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId) {
 
 /// Whether a task's ref arguments are to be taken for lost, though they work here.
 fn has_doubtful_refs(rt: &Runtime<impl Host>, task: TaskId) -> bool {
-    let Some(Owned { spec, solo, .. }) = rt.owner.tasks.get(&task).map(Box::as_ref) else { return false };
+    let Some(Owned { spec, company, .. }) = rt.owner.tasks.get(&task).map(Box::as_ref) else { return false };
     // A saved job's next owner lends its arguments again, but not to the tasks below that are running already.
     let would_fail_job = spec.call.options.max_retries == 0 && spec.job.client().is_none();
     // A node that lends a client's ref cannot report losing it, so that shows only by a second loss.
-    (*solo || would_fail_job) && spec.depth > 0 && !rt.me.is_guest() && spec.call.refs().next().is_some()
+    (*company != Company::Any || would_fail_job)
+        && spec.depth > 0
+        && !rt.me.is_guest()
+        && spec.call.refs().next().is_some()
 }
 
 pub(super) fn was_given_lost_ref(rt: &Runtime<impl Host>, task: TaskId) -> bool {
@@ -458,10 +478,12 @@ pub(super) fn retry_or_fail(rt: &mut Runtime<impl Host>, task: TaskId, end: Atte
         return fail(rt, task, Outcome::Failed(Failure::Cancelled, cancelled(task)));
     }
     let max_retries = owned.spec.call.options.max_retries;
-    // A task that was not to blame is retried free, but only once: a child that always crashes must not loop for
-    // ever.
+    // A task that was not to blame is retried free, but only until it has run alone: a child that always crashes must
+    // not loop for ever.
+    let is_shared = owned.spec.call.options.process().shared;
+    let had_company = owned.company < if is_shared { Company::Nobody } else { Company::OwnJob };
     let is_taken_over = std::mem::take(&mut owned.is_taken_over);
-    let free = end == AttemptEnd::Bystander && (!owned.solo && max_retries > 0 || is_taken_over)
+    let free = end == AttemptEnd::Bystander && (had_company && max_retries > 0 || is_taken_over)
         || end == AttemptEnd::Raised
             && max_retries > 0
             && owned.avoided.as_mut().is_some_and(|it| it.take_free_retry())
@@ -480,7 +502,13 @@ pub(super) fn retry_or_fail(rt: &mut Runtime<impl Host>, task: TaskId, end: Atte
     };
     owned.retries_used += u32::from(!free && max_retries != u32::MAX);
     owned.attempt = rt.owner.backups.last_attempt(task, owned.attempt).saturating_add(1);
-    owned.solo |= matches!(end, AttemptEnd::Crashed | AttemptEnd::Bystander);
+    owned.losses = owned.losses.saturating_add((end == AttemptEnd::Bystander).into());
+    owned.company = owned.company.max(match end {
+        AttemptEnd::Crashed => Company::Nobody,
+        AttemptEnd::Bystander if owned.losses >= MOST_SHARED_LOSSES => Company::Nobody,
+        AttemptEnd::Bystander => Company::OwnJob,
+        _ => Company::Any,
+    });
     if owned.is_inherited() {
         owned.owners.clear();
         let early = std::mem::take(&mut owned.early);

@@ -62,6 +62,10 @@ impl Workers {
     }
 
     /// It has answered an interrupt.
+    pub fn note_cleaning_up(&mut self, id: WorkerId) {
+        self.table.entry(id).and_modify(|worker| worker.is_cleaning_up = true);
+    }
+
     pub fn note_responsive(&mut self, id: WorkerId) {
         self.table.entry(id).and_modify(|worker| worker.is_unresponsive = false);
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::worker::OfferCell;
-use hopstep_protocol::{Call, Ticket, WorkerId};
+use hopstep_protocol::{Call, JobId, Ticket, WorkerId};
 
 use super::{Worker, Workers};
 use crate::lanes::Lanes;
@@ -14,6 +14,7 @@ pub struct Turn {
     pub may_block: bool,
     /// It takes no slot.
     pub is_aside: bool,
+    pub only_job: Option<JobId>,
     pub now: Duration,
 }
 
@@ -51,6 +52,7 @@ impl Workers {
     ) -> (OfferCell, &Worker) {
         let worker = self.with_attempt(id);
         let cell = worker.cell(ticket, call, turn.now);
+        worker.only_job = turn.only_job;
         (worker.may_block, worker.is_aside) = (turn.may_block && !worker.profile.is_shared, turn.is_aside);
         worker.relist(id, lanes);
         (cell, worker)

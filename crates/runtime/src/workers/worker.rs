@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hopstep_protocol::limits::MAX_OFFERS;
 use hopstep_protocol::worker::{BRIEF_TURN, OfferCell, Profile, Readiness};
-use hopstep_protocol::{BlobId, Call, Function, Ticket, WorkerId};
+use hopstep_protocol::{BlobId, Call, Function, JobId, Ticket, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::loaded::LoadedGroups;
@@ -71,6 +71,10 @@ pub struct Worker {
     /// It has yet to answer an interrupt, so something may be stuck holding Python's lock.
     pub(super) is_unresponsive: bool,
     pub idle_since: Duration,
+    /// It is running its exit handlers, so a kill could lose what its tasks wrote.
+    pub is_cleaning_up: bool,
+    /// Its attempts share it only with others of this job that are as wary.
+    pub only_job: Option<JobId>,
 }
 
 impl Worker {
@@ -107,6 +111,8 @@ impl Worker {
             has_woken_tasks: false,
             is_unresponsive: false,
             idle_since: now,
+            is_cleaning_up: false,
+            only_job: None,
         }
     }
 

@@ -35,7 +35,7 @@ fn start() -> (Scene, WorkerId, Ticket, ObjectId) {
         Message::Run(Run {
             spec: Spec { call, job: JobId(task), depth: 0, callers: 0, lineage: Default::default() }.into(),
             attempt: 2,
-            solo: false,
+            sharing: Default::default(),
             leeway: Leeway::PassOn,
             haste: Default::default(),
             deps: Vec::new(),

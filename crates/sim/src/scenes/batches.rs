@@ -27,7 +27,7 @@ impl Scene {
             let run = Run {
                 spec,
                 attempt: 1,
-                solo: false,
+                sharing: Default::default(),
                 leeway: Leeway::PassOn,
                 haste: Default::default(),
                 deps: Vec::new(),
@@ -87,7 +87,7 @@ fn a_clients_deferred_tasks_take_no_room_from_another() {
         let run = Run {
             spec,
             attempt: 1,
-            solo: false,
+            sharing: Default::default(),
             leeway: Leeway::PassOn,
             haste: Default::default(),
             deps: Vec::new(),

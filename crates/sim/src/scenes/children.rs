@@ -57,7 +57,7 @@ impl Scene {
         self.hear(Message::Run(Run {
             spec,
             attempt: 1,
-            solo: false,
+            sharing: Default::default(),
             leeway: Leeway::PassOn,
             haste: Default::default(),
             deps: Vec::new(),
@@ -386,7 +386,7 @@ fn a_sweep_for_a_job_that_has_ended_marks_nothing_beside_another_sessions_tasks(
         scene.hear(Message::Run(Run {
             spec,
             attempt: 1,
-            solo: false,
+            sharing: Default::default(),
             leeway: Leeway::PassOn,
             haste: Default::default(),
             deps,

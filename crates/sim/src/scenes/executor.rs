@@ -66,7 +66,7 @@ impl Scene {
         let run = Run {
             spec,
             attempt: 1,
-            solo: false,
+            sharing: Default::default(),
             leeway: Leeway::PassOn,
             haste: Default::default(),
             deps: Vec::new(),
@@ -452,7 +452,7 @@ fn a_step_into_the_read_of_a_lost_ref_waits_a_minute_for_an_adoption_and_no_long
         Message::Run(Run {
             spec: spec.into(),
             attempt: 1,
-            solo: false,
+            sharing: Default::default(),
             leeway: Leeway::PassOn,
             haste: Default::default(),
             deps: Vec::new(),
@@ -523,7 +523,7 @@ fn a_maker_that_now_only_borrows_a_ref_does_not_keep_its_later_owner_waiting() {
     let run = Run {
         spec: spec.into(),
         attempt: 1,
-        solo: false,
+        sharing: Default::default(),
         leeway: Leeway::PassOn,
         haste: Default::default(),
         deps: Vec::new(),

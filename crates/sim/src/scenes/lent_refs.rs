@@ -36,7 +36,7 @@ fn hear_the_verdict() -> (Scene, TaskId) {
         }
         .into(),
         attempt: 1,
-        solo: false,
+        sharing: Default::default(),
         haste: Default::default(),
         leeway: Leeway::PassOn,
         deps: Vec::new(),

@@ -24,7 +24,7 @@ fn run(mint: &mut Mint, loan: Loan) -> Message {
     Message::Run(Run {
         spec,
         attempt: 1,
-        solo: false,
+        sharing: Default::default(),
         leeway: Leeway::PassOn,
         haste: Default::default(),
         deps: Vec::new(),

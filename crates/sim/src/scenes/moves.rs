@@ -127,7 +127,7 @@ impl Scene {
                 spec: Spec { call, job: JobId(task), depth: 0, callers: 0, lineage: Default::default() }
                     .into(),
                 attempt: 1,
-                solo: false,
+                sharing: Default::default(),
                 leeway: Leeway::PassOn,
                 haste: Default::default(),
                 deps: Vec::new(),

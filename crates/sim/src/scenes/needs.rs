@@ -122,7 +122,7 @@ fn a_step_needs_a_silent_arbiter_of_its_targets_other_argument() {
         let run = Run {
             spec: spec.into(),
             attempt: 1,
-            solo: false,
+            sharing: Default::default(),
             leeway: Leeway::PassOn,
             haste: Default::default(),
             deps: deps.into(),

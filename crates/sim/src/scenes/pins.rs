@@ -15,7 +15,16 @@ fn cut_off(job: JobId) -> Scene {
     scene.node.on_member(&Member { name: "other".into(), peer: OTHER, ..the_node() });
     let spec = Spec { call: call(job.0), job, depth: 0, callers: 0, lineage: Default::default() }.into();
     let (haste, deps, loans, marker) = Default::default();
-    let run = Run { spec, attempt: 1, solo: false, leeway: Leeway::None, haste, deps, loans, marker };
+    let run = Run {
+        spec,
+        attempt: 1,
+        sharing: Default::default(),
+        leeway: Leeway::None,
+        haste,
+        deps,
+        loans,
+        marker,
+    };
     scene.node.on_message(CLIENT, Message::Run(run));
     scene.node.settle();
     let (worker, by) = scene.offered();
@@ -75,7 +84,16 @@ fn nodes_that_are_cut_off_together_do_not_let_each_others_pins_lapse() {
     call.options.node = Some("other".into());
     let spec = Spec { call, job: JobId(top), depth: 1, callers: 0, lineage: Default::default() }.into();
     let (haste, deps, loans, marker) = Default::default();
-    let run = Run { spec, attempt: 1, solo: false, leeway: Leeway::None, haste, deps, loans, marker };
+    let run = Run {
+        spec,
+        attempt: 1,
+        sharing: Default::default(),
+        leeway: Leeway::None,
+        haste,
+        deps,
+        loans,
+        marker,
+    };
     scene.node.on_message(mate, Message::Run(run));
     scene.node.settle();
     for witness in [mate, CLIENT] {

@@ -37,7 +37,7 @@ fn a_sweep_hears_that_the_top_of_a_dead_clients_job_runs_on() {
         let run = Run {
             spec,
             attempt: 1,
-            solo: false,
+            sharing: Default::default(),
             leeway: Leeway::PassOn,
             haste: Default::default(),
             deps,

@@ -78,7 +78,16 @@ fn ends_as_late(ending: Ending) {
     let haste = Haste { left: Some(SECOND), is_rushed: false };
     node.on_message(
         OTHER,
-        Message::Run(Run { spec, attempt: 1, solo: false, leeway, haste, deps, loans, marker }),
+        Message::Run(Run {
+            spec,
+            attempt: 1,
+            sharing: Default::default(),
+            leeway,
+            haste,
+            deps,
+            loans,
+            marker,
+        }),
     );
     node.on_message(
         OTHER,

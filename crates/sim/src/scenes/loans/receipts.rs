@@ -60,7 +60,7 @@ impl Scene {
             Message::Run(Run {
                 spec,
                 attempt: 1,
-                solo: false,
+                sharing: Default::default(),
                 leeway: Leeway::PassOn,
                 haste: Default::default(),
                 deps,
@@ -293,7 +293,7 @@ fn a_maker_whose_copy_holds_a_lost_ref_reads_its_later_owners() {
         Message::Run(Run {
             spec,
             attempt: 1,
-            solo: false,
+            sharing: Default::default(),
             leeway: Leeway::PassOn,
             haste: Default::default(),
             deps,
