@@ -125,3 +125,23 @@ def test_the_result_of_statements_expands_to_what_it_showed(editor, write_script
     )
     assert expanded("mine.pop(0)") == ("[7]", ["7"])
     assert expanded("legs.append(2); legs") == ("[1, 2]", ["1", "2"])
+
+
+def test_step_into_enters_this_lines_child_beside_a_ref_of_its_name(editor, write_script):
+    tasks = """
+        import hopstep
+        fee = hopstep.remote(lambda km: km)
+        @hopstep.remote
+        def leg(km):
+            return km
+    """
+    tasks = write_script(tasks, "tasks.py")
+    script = write_script("""
+        import hopstep, tasks
+        for km in 10, 20:
+            leg, fee = tasks.leg.remote(km), tasks.fee.remote(km)  # @both
+        hopstep.get(leg)
+    """)
+    editor.launch(script, (script, "both", {"condition": "km == 20"}))
+    editor.ask("stepIn", threadId=editor.stopped("breakpoint", script, "both")["threadId"])
+    assert editor.evaluate(editor.stopped("step", tasks), "km") == "20"

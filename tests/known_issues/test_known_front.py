@@ -40,3 +40,18 @@ def test_the_frames_of_a_wrapped_error_are_in_reach(shared_cluster, write_script
     done = run_hopstep("debug", script, cluster=shared_cluster, input=commands, check=False)
     assert "in price" in done.stdout
     expect("{'north': 3}" in done.stdout, True)
+
+
+@known("a file's text is kept for the whole of a job")
+def test_a_stop_after_a_reload_shows_the_new_line(shared_cluster, write_script):
+    write_script("def rate():\n    return 1\n", "m.py")
+    script = """
+        import importlib, pathlib, m
+        m.rate()
+        pathlib.Path(m.__file__).write_text("def rate():\\n    return 200")
+        importlib.reload(m).rate()
+    """
+    typed = "break rate\ncontinue\ncontinue\ncontinue\n"
+    shown = run_hopstep("debug", write_script(script), cluster=shared_cluster, input=typed).stdout
+    assert shown.count("in rate") == 2
+    expect("return 200" in shown, True)

@@ -31,8 +31,9 @@ impl Inspector {
         let any = |label: String| (label, Motion::Into(Target::Only));
         // A launch's place in the text is not its index, as any may run many times or never.
         let is_first = |(index, name): &(usize, &String)| !launches[..*index].contains(name);
-        let named =
-            |(_, name): (_, &String)| (format!("{name} (remote)"), Motion::Into(Target::Name(name.clone())));
+        let named = |(_, name): (_, &String)| {
+            (format!("{name} (remote)"), Motion::Into(Target::Name(format!("{name}.remote"))))
+        };
         match &launches[..] {
             [] => vec![
                 ("the first call or launch".into(), Motion::StepOrInto),

@@ -126,6 +126,12 @@ impl Departure {
 
     /// A dotted name means the function that it gives in this frame, whatever that was imported as.
     fn in_full(&self, py: Python<'_>, target: Target) -> PyResult<Target> {
+        // An editor says `f.remote`, which no variable with an earlier child's ref can be taken for.
+        if let Target::Name(name) = &target
+            && let Some(function) = name.strip_suffix(".remote")
+        {
+            return self.in_full(py, Target::Name(function.to_owned()));
+        }
         let name = match &target {
             Target::Name(name) if name.contains('.') => name,
             _ => return Ok(target),
