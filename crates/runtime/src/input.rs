@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use hopstep_protocol::peer::{Abort, Message, MoveMessage};
+use hopstep_protocol::peer::{Message, MoveMessage};
 use hopstep_protocol::saved::{Assigned, JobStatus};
 use hopstep_protocol::usage::Lag;
 use hopstep_protocol::worker::{FromWorker, Reply};
@@ -121,10 +121,8 @@ impl<H: Host> Runtime<H> {
                 requests::begin_request(self, worker, waiting, Goal::Ready { count, ready: 0 })
             }
             FromWorker::Withdraw(request) => requests::withdraw(self, worker, request),
-            FromWorker::Cancel(object) => {
-                owner::abort_producer(self, object, Abort::Cancelled, Default::default())
-            }
-            FromWorker::CancelAs(object, mode) => owner::abort_producer(self, object, Abort::Cancelled, mode),
+            FromWorker::Cancel(object) => owner::cancel_producer(self, object, Default::default()),
+            FromWorker::CancelAs(object, mode) => owner::cancel_producer(self, object, mode),
             FromWorker::Keep(object) => objects::grant(self, worker, object),
             FromWorker::Release(object) => objects::take_grant_back(self, worker, object),
             FromWorker::Nodes(request) => {

@@ -182,13 +182,21 @@ fn reply_ready(rt: &mut Runtime<impl Host>, key: u64) {
     reply(rt, key, Reply::Ready(ready.collect()));
 }
 
+fn is_ownerless(rt: &Runtime<impl Host>, id: ObjectId) -> bool {
+    rt.objects.outcome(id).is_none_or(is_lost)
+}
+
+/// Whoever retries the task gives it refs that work. It must not take the loss for an answer, or for a task's end.
+fn ends_for_lost_ref(rt: &mut Runtime<impl Host>, by: Ticket) -> bool {
+    let ends = by != Ticket::CLIENT && rt.executor.is_working(by);
+    executor::give_up(rt, by, Some(Verdict::LostRef));
+    ends
+}
+
 /// Hands values, or one error, to user code. False if that has to wait.
 fn deliver(rt: &mut Runtime<impl Host>, key: u64, objects: Vec<ObjectId>) -> bool {
     let by = rt.requests.open[&key].by;
-    let ownerless = |id: &ObjectId| rt.objects.outcome(*id).is_none_or(is_lost);
-    if by != Ticket::CLIENT && rt.executor.is_working(by) && objects.iter().any(ownerless) {
-        // Whoever retries the task gives it refs that work. It must not see this error as an answer.
-        executor::give_up(rt, by, Some(Verdict::LostRef));
+    if objects.iter().any(|id| is_ownerless(rt, *id)) && ends_for_lost_ref(rt, by) {
         return true;
     }
     agent::reading(rt, by, &objects);
@@ -232,7 +240,17 @@ pub fn reply_timed_out(rt: &mut Runtime<impl Host>, key: u64) {
 }
 
 pub fn reply(rt: &mut Runtime<impl Host>, key: u64, mut reply: Reply) {
-    let Some(&Request { worker, id: request, aside, .. }) = rt.requests.open.get(&key) else { return };
+    let Some(&Request { worker, id: request, aside, by, ref objects, .. }) = rt.requests.open.get(&key)
+    else {
+        return;
+    };
+    if let Reply::Ready(ready) = &reply
+        && rt.objects.losses() > 0
+        && ready.iter().any(|index| is_ownerless(rt, objects[*index as usize]))
+        && ends_for_lost_ref(rt, by)
+    {
+        return;
+    }
     if let Some(outcomes) = reply.outcomes_mut() {
         let bytes = outcomes.iter().map(Outcome::size).sum();
         if bytes > MAX_CARGO_BYTES && worker != WorkerId::CLIENT {

@@ -1,5 +1,7 @@
 //! Ending an owned task: it is cancelled at a user's wish, or abandoned once nobody waits for it.
 
+use std::collections::BTreeSet;
+
 use hopstep_protocol::peer::{Abort, CancelMode, Message};
 use hopstep_protocol::{Call, Failure, ObjectId, Outcome, TaskId, WorkerId};
 
@@ -7,6 +9,21 @@ use super::{OwnedState, cancelled, fail, rushes};
 use crate::objects::lost;
 use crate::workers::Life;
 use crate::{Host, Runtime, executor, workers};
+
+/// For a task's or a client's `cancel`. The ref's owner here is whoever first brought it, perhaps for another job.
+/// So the cancel also goes the way that each attempt's own loan came, whose loss would retry that attempt.
+pub fn cancel_producer(rt: &mut Runtime<impl Host>, id: ObjectId, mode: CancelMode) {
+    let borrowed = rt.objects.get(&id).filter(|it| it.task.is_none() && it.owner != rt.me);
+    if let Some(first) = borrowed.map(|it| it.owner) {
+        let loans = rt.executor.values().flat_map(|it| it.loans.iter()).filter(|it| it.object == id);
+        for owner in BTreeSet::from_iter(loans.map(|it| it.owner)) {
+            if ![first, rt.me].contains(&owner) && !rt.peers.is_gone(owner) {
+                rt.send(owner, Message::Cancel { object: id, why: Abort::Cancelled, mode });
+            }
+        }
+    }
+    abort_producer(rt, id, Abort::Cancelled, mode);
+}
 
 pub fn abort_producer(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort, mode: CancelMode) {
     let Some(object) = rt.objects.get(&id) else { return };

@@ -22,6 +22,7 @@ use rustc_hash::FxHashMap;
 
 pub use self::aborts::{
     abandon_namesake, abandon_owned, abandon_unless_kept, abort_producer, abort_task, cancel_descendant,
+    cancel_producer,
 };
 pub use self::backups::{
     backups_lost_peer, keep_only_attempt, look_at_executors, start_backups, take_over_attempt,

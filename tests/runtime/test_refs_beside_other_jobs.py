@@ -1,0 +1,52 @@
+"""A ref works for a task, whatever befalls a node through which only another job has passed it."""
+
+import pytest
+
+import hopstep
+from hopstep.exceptions import TaskCancelledError
+from support import PATIENCE
+from traces import lines, note, until
+
+
+@hopstep.remote(node="n0", num_cpus=0)
+def write(folder):
+    until((folder / "go").exists)
+    note(folder / "rows")
+
+
+@hopstep.remote
+def count(folder, writers):
+    note(folder / f"waits on {hopstep.current().node}")
+    hopstep.wait(writers)
+    return len(lines(folder / "rows"))
+
+
+@hopstep.remote
+def report(folder, writers, node):
+    return hopstep.get(count.options(node=node).remote(folder, writers))
+
+
+def test_a_wait_gives_no_running_tasks_ref_as_ready(make_cluster, tmp_path):
+    cluster = make_cluster(3, 2, node="n0")
+    writer = write.remote(tmp_path)
+    _other = report.options(node="n1").remote(tmp_path, [writer], "n2")
+    assert until((tmp_path / "waits on n2").exists)
+    ref = report.options(node="n2").remote(tmp_path, [writer], "n0")
+    assert until((tmp_path / "waits on n0").exists)
+    cluster.kill("n1")
+    cluster.wait_for_state("n1", "lost")
+    has_ended = ref.future().done
+    assert until(lambda: has_ended() or len(lines(tmp_path / "waits on n0")) > 1)
+    note(tmp_path / "go")
+    assert hopstep.get(ref, timeout=PATIENCE) == 1
+
+
+def test_a_tasks_cancel_arrives(make_cluster, tmp_path):
+    cluster = make_cluster(3, 2, node="n0")
+    writer = write.remote(tmp_path)
+    _other = report.options(node="n1").remote(tmp_path, [writer], "n2")
+    assert until((tmp_path / "waits on n2").exists)
+    cluster.freeze("n1")
+    _cancel = hopstep.remote(node="n2")(lambda refs: hopstep.cancel(refs[0])).remote([writer])
+    with pytest.raises(TaskCancelledError):
+        hopstep.get(writer, timeout=PATIENCE)
