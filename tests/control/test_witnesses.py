@@ -39,8 +39,12 @@ def test_a_copy_with_the_newest_log_is_not_written_over(make_machines):
     subprocess.run(["chown", "-R", str(os.getuid()), machines.dir / "n1"], check=True)
     machines.start(*machines.names)
     # With no birth times, a file system cannot tell a `chown` from a copy.
-    said = machines.hear("n1", "n1 has later entries|(n1) answers without its store")
-    go_on(machines, *filter(None, said.groups()))
+    if int(subprocess.check_output(["stat", "--format=%W", machines.dir])):
+        machines.hear("n1", "n1 has later entries")
+        go_on(machines)
+    else:
+        machines.hear("n1", "n1 answers without its store")
+        go_on(machines, "n1")
     assert machines.order("paid") == first
 
 

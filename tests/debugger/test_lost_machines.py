@@ -7,7 +7,7 @@ import time
 
 import pytest
 from debuggees import double, gated, noted, notes, parent, relay
-from debugging import assert_no_stop, at, event, kinds, result, within
+from debugging import assert_no_stop, at, event, kinds, line, result, within
 
 import hopstep
 from hopstep.debug import MachineLost, StillWaiting
@@ -119,6 +119,22 @@ def test_the_readers_machine_is_lost_during_follow(s, cluster, harm, reader, arg
     with within(5), pytest.raises(MachineLost, match="n1"):
         getattr(cluster, harm)("n1")
         stop.follow()
+
+
+def test_a_follow_that_races_an_adoption_fails_or_lands_in_the_retry(s, cluster):
+    ref, stop = stop_in(s, "double", parent.options(node="n1"), 21, "n2")
+    parent_id = stop.parent_id
+    with within(5):
+        cluster.kill("n1")
+        try:
+            reader = stop.follow()
+        except MachineLost as error:
+            assert "n1" in str(error)
+        else:
+            assert (reader.task_id, reader.attempt) == (parent_id, 2)
+            assert reader.line == line("parent_get")
+    s.detach()
+    assert result(ref) == 43
 
 
 @both_ways

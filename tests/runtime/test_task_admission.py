@@ -6,7 +6,9 @@ import json
 import os
 import subprocess
 import sys
+import threading
 import time
+from pathlib import Path
 
 import psutil
 import pytest
@@ -124,10 +126,17 @@ def test_small_shares_of_a_cpu_shut_out_no_other_client(make_cluster, other_clie
 
 @hopstep.remote(max_retries=0)
 async def give_up_awaits(gate, count, node_pid):
-    """The CPU time that this takes of the worker and its node together."""
+    """The CPU time of the worker and its node, and the real time less their waits for a core."""
 
     def used():
-        return time.process_time() + sum(psutil.Process(node_pid).cpu_times()[:2])
+        stats = [Path(f"/proc/self/task/{threading.get_native_id()}/schedstat")]
+        stats += Path(f"/proc/{node_pid}/task").glob("*/schedstat")
+        queued = 0
+        for file in stats:
+            with contextlib.suppress(OSError):
+                queued += int(file.read_text().split()[1]) / 1e9
+        cpu = time.process_time() + sum(psutil.Process(node_pid).cpu_times()[:2])
+        return cpu, time.monotonic() - queued
 
     model = gated.remote(gate, 0)
     awaits = [asyncio.ensure_future(add.remote(model, n)) for n in range(count)]
@@ -138,12 +147,12 @@ async def give_up_awaits(gate, count, node_pid):
         each.cancel()
     await asyncio.wait(awaits)
     hopstep.nodes()
-    return used() - before
+    return [now - then for now, then in zip(used(), before, strict=True)]
 
 
 def test_giving_up_many_awaits_takes_no_quadratic_time(make_cluster, tmp_path):
     node_pid = make_cluster(1, 2).pid("n0")
-    assert hopstep.get(give_up_awaits.remote(tmp_path / "never", 150_000, node_pid)) < 10
+    assert max(hopstep.get(give_up_awaits.remote(tmp_path / "never", 150_000, node_pid))) < 10
 
 
 @hopstep.remote(node="n0", shares_process=True, max_retries=1, retry_exceptions=True)

@@ -1,6 +1,7 @@
 """What a release left on disk opens whole. `record.py` made each archive, and has its jobs."""
 
 import contextlib
+import functools
 import json
 import re
 import shutil
@@ -13,6 +14,7 @@ from pathlib import Path
 import pytest
 
 import hopstep
+from hopstep.exceptions import GetTimeoutError
 from support import HOPSTEP, PATIENCE, Cluster, environment, eventually, run_hopstep
 from support.machines import connected
 
@@ -95,7 +97,15 @@ def check_jobs(record, file):
             check_data(batch, jobs)
         else:
             # They wait for a node with their own Python.
-            eventually(lambda: "they must match" in run_hopstep("failures", cluster=file).stdout)
+            for job_id in jobs.values():
+                eventually(functools.partial(was_declined, job_id, file))
+                with pytest.raises(GetTimeoutError):
+                    hopstep.job(job_id).result(timeout=0.1)
+            assert hopstep.submit(lambda: "another job", key=f"order {batch}").id == jobs["keyed"]
+
+
+def was_declined(job_id, file):
+    return "they must match" in run_hopstep("failures", job_id, cluster=file, check=False).stdout
 
 
 def unpack(archive, folder):

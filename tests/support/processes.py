@@ -83,18 +83,32 @@ def in_session(leader: int) -> set[int]:
     return found
 
 
+def _on_machine(node: int) -> set[int]:
+    """Its session, and whatever below that has begun one of its own."""
+    found = in_session(node)
+    unvisited = list(found)
+    while unvisited:
+        with contextlib.suppress(OSError):
+            for file in Path(f"/proc/{unvisited.pop()}/task").iterdir():
+                with contextlib.suppress(OSError):
+                    new = set(map(int, (file / "children").read_text().split())) - found
+                    found |= new
+                    unvisited += new
+    return found
+
+
 def signal_machine(pid: int, number: signal.Signals) -> None:
-    """Signals the whole session that a node leads, as each worker has a group of its own."""
+    """Signals a node and all below it, as each worker has a group of its own."""
     with contextlib.suppress(ProcessLookupError):
         assert os.getsid(pid) == pid
         # Listed before, so that all get it together, and after, for what was forked meanwhile.
-        before = in_session(pid) - {pid}
+        before = _on_machine(pid) - {pid}
         # Workers thaw first, or an evicted node would have a head start in killing them.
         is_thaw = number == signal.SIGCONT
         _signal_each(before if is_thaw else [], number)
         os.killpg(pid, number)
         _signal_each([] if is_thaw else before, number)
-        _signal_each(in_session(pid) - before - {pid}, number)
+        _signal_each(_on_machine(pid) - before - {pid}, number)
 
 
 def _signal_each(pids: Iterable[int], number: signal.Signals) -> None:
