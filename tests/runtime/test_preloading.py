@@ -328,3 +328,10 @@ def test_a_debug_worker_gives_way_too(site, write_script):
     """
     done = run_script(write_script(script, "debugged/script.py"), cluster=site.cluster)
     assert (done.stdout, site.imports) == ("1 [1]\n", ["rates"])
+
+
+def test_what_no_import_went_by_leaves_a_library_preloaded(site, tmp_path):
+    site.install()
+    top = f"import numpy, rates\nrates.MODE = numpy.RATES_KEY = 1\nos.chdir({str(tmp_path)!r})\n"
+    top += "sys.path.insert(0, os.getcwd())"
+    assert site.run(top, "rates.IS_PRELOADED", options="preload=['numpy', 'rates']") == [True] * 3

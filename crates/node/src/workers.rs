@@ -151,9 +151,9 @@ impl Workers {
                     match message {
                         FromWorker::Imports(imports, cpu) => self.servers.note_imports(id, &imports, cpu),
                         FromWorker::LongImport(imports) => self.servers.note_long_import(id, &imports),
-                        FromWorker::GivesWay(variables) => {
-                            self.servers.note_variables(id, &variables);
-                            messages.push_back((id, FromWorker::GivesWay(variables)));
+                        FromWorker::GivesWay(why) => {
+                            self.servers.note_misfit(id, &why);
+                            messages.push_back((id, FromWorker::GivesWay(why)));
                         }
                         message => messages.push_back((id, message)),
                     }

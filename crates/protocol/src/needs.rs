@@ -14,7 +14,7 @@ const MARK: &[u8] = b"\0needs\0";
 pub struct Needs {
     /// From `init(runtime_env=)`.
     pub env: BTreeMap<String, String>,
-    /// The top-level names of the installed libraries that the code imports anywhere. `None` if nothing may be
+    /// The modules of the installed libraries that the code imports anywhere. `None` if nothing may be
     /// imported ahead of the code.
     pub libraries: Option<BTreeSet<String>>,
     /// The only modules of theirs that may be, if a task may prepare its process for the others.

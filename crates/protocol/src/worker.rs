@@ -267,9 +267,8 @@ pub enum FromWorker {
     },
     /// For the fork servers too: its imports have cost much, and these are still to come.
     LongImport(Vec<crate::Import>),
-    /// It waits to be killed, having called no task, and another worker is to have them. That one's libraries must be
-    /// imported under these variables.
-    GivesWay(crate::Variables),
+    /// It waits to be killed, having called no task, and another worker is to have them.
+    GivesWay(Misfit),
     Pulse,
     #[cfg(feature = "debugger")]
     Debug(Box<debug::FromTracer>),
@@ -363,6 +362,19 @@ impl Reply {
             _ => None,
         }
     }
+}
+
+/// Why a worker's fork server was the wrong one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Misfit {
+    /// Another is making the imports that it lacks.
+    Cold,
+    /// The libraries must be imported under these.
+    Variables(crate::Variables),
+    /// They have changed on disk.
+    Outdated,
+    /// This code's own import of them would find other modules, files or settings.
+    Circumstances,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -31,7 +31,7 @@ use crate::bundle::{self, stray_writes};
 use crate::errors::StateError;
 use crate::imported;
 use crate::link::{Link, Port};
-use crate::worker::{Worker, attempts, imports};
+use crate::worker::{Worker, attempts, imports, preloaded};
 
 /// Not `imported!`, as a task may have replaced `__import__` by its first `open`.
 macro_rules! of_worker {
@@ -201,6 +201,7 @@ pub fn open<'py>(
     kwargs: Option<&Bound<'py, PyDict>>,
 ) -> PyResult<Bound<'py, PyAny>> {
     let py = args.py();
+    args.iter().take(1).for_each(|it| preloaded::note_path(&it));
     let mode = args.iter().nth(1).or_else(|| kwargs?.get_item(intern!(py, "mode")).ok()?);
     if mode.is_some_and(|mode| mode.extract::<&str>().is_ok_and(|mode| mode.contains(['w', 'a', '+']))) {
         let open = || {

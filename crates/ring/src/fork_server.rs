@@ -46,8 +46,6 @@ pub enum Report {
     },
     /// One for each `import`. An error says why the server is no longer safe to fork.
     Imported(Result<(), String>),
-    /// Packages have been installed or removed since its imports.
-    Outdated,
 }
 
 /// Only `stop` blocks. Dropping it ends the fork server, its workers and their subprocesses.

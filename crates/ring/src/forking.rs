@@ -71,8 +71,6 @@ pub trait Interpreter {
     fn fork(&mut self) -> io::Result<i32>;
     /// An error says why it is no longer safe to fork.
     fn import(&mut self, module: &str) -> Result<(), String>;
-    /// Whether packages have been installed or removed since its first import.
-    fn is_outdated(&mut self) -> bool;
 }
 
 /// Serves the node on standard input, and returns `Ok` only in a forked worker, whose input is `/dev/null`.
@@ -140,9 +138,6 @@ pub fn serve(mut interpreter: impl Interpreter) -> io::Result<WorkerEnd> {
                 };
                 children.extend(started);
                 report(&socket, &news);
-                if interpreter.is_outdated() {
-                    report(&socket, &Report::Outdated);
-                }
             }
         }
     }

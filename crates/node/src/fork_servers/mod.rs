@@ -18,7 +18,7 @@ use std::task::Poll::Ready;
 use std::time::{Duration, Instant};
 
 use hopstep_net::Credential;
-use hopstep_protocol::worker::Profile;
+use hopstep_protocol::worker::{Misfit, Profile};
 use hopstep_protocol::{BlobId, Import, Needs, PeerId, Variables, WorkerId};
 use hopstep_ring::{Descriptors, FILES_VARIABLE, ForkServer, GIVEN_VARIABLE, Report, encode_given};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -274,12 +274,15 @@ impl ForkServers {
         }
     }
 
-    /// A worker has given way, as its server's libraries should have been imported under these.
-    pub fn note_variables(&mut self, worker: WorkerId, variables: &Variables) {
-        let parent =
-            self.all.iter().find_map(|it| Some((it.workers.get(&worker)?.code, &it.environment.given)));
-        if let Some((code, given)) = parent.filter(|_| !variables.is_empty()) {
-            self.lessons.note_variables(code, given, variables);
+    /// A worker has given way.
+    pub fn note_misfit(&mut self, worker: WorkerId, why: &Misfit) {
+        let Some(server) = self.all.iter_mut().find(|it| it.workers.contains_key(&worker)) else { return };
+        let code = server.workers[&worker].code;
+        match why {
+            Misfit::Cold => {}
+            Misfit::Variables(set) => self.lessons.note_variables(code, &server.environment.given, set),
+            Misfit::Outdated => server.is_outdated = true,
+            Misfit::Circumstances => self.lessons.note_own_imports(code),
         }
     }
 
@@ -415,7 +418,6 @@ impl ForkServers {
                         self.next_look = Instant::now();
                     }
                 }
-                Report::Outdated => server.is_outdated = true,
                 Report::Exited { worker, how } => {
                     server.workers.remove(&worker);
                     self.news.push(News::Exited(worker, how));

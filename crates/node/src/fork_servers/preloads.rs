@@ -18,7 +18,7 @@ const MAX_VARIABLE_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Default)]
 pub struct Preload {
-    /// The top-level names that clients' code asked for.
+    /// The modules that clients' code asked for. A package's part counts by itself, as its import may change the rest.
     pub libraries: BTreeSet<String>,
     /// In the order of their import, with those that the libraries asked for later, and the standard library's.
     pub imports: Vec<Import>,
@@ -29,7 +29,7 @@ impl Preload {
         let is_known = self.has(import);
         let is_new = !is_known && self.imports.len() < MAX_MODULES;
         if import.is_chosen && (is_new || is_known) {
-            self.libraries.insert(top_level(&import.module).to_owned());
+            self.libraries.insert(import.module.clone());
         }
         self.imports.extend(is_new.then(|| import.clone()));
         is_new
@@ -81,12 +81,21 @@ impl Lessons {
             || self.forked_without.get(&code).is_none_or(|all| !all.contains(library))
     }
 
-    /// A worker has set these, and its server imported under `given`.
-    pub fn note_variables(&mut self, code: BlobId, given: &Variables, set: &Variables) {
+    fn variables_of(&mut self, code: BlobId) -> &mut Option<Variables> {
         if self.variables.len() >= MAX_REMEMBERED {
             self.variables.clear();
         }
-        let known = self.variables.entry(code).or_insert_with(|| Some(Variables::new()));
+        self.variables.entry(code).or_insert_with(|| Some(Variables::new()))
+    }
+
+    /// No server's import is what this version's own would be.
+    pub fn note_own_imports(&mut self, code: BlobId) {
+        *self.variables_of(code) = None;
+    }
+
+    /// A worker has set these, and its server imported under `given`.
+    pub fn note_variables(&mut self, code: BlobId, given: &Variables, set: &Variables) {
+        let known = self.variables_of(code);
         known.iter_mut().for_each(|known| known.extend(set.clone()));
         let bytes = |all: &Variables| {
             all.iter().map(|(k, it)| k.len() + it.as_ref().map_or(0, Vec::len)).sum::<usize>()
@@ -128,8 +137,4 @@ impl Lessons {
         }
         safe
     }
-}
-
-fn top_level(module: &str) -> &str {
-    module.split('.').next().unwrap_or_default()
 }

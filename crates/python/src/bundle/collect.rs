@@ -167,7 +167,7 @@ pub fn imported_text(name: &str) -> String {
 pub fn name_imports(names: &[String]) {
     let mut collector = COLLECTOR.lock();
     for name in names {
-        if collector.named.add_name(top_level(name)) {
+        if collector.named.add_name(name) {
             collector.blob = None;
         }
     }
@@ -380,11 +380,11 @@ impl Collector {
             if is_own_way { Some(BTreeSet::new()) } else { ahead_of_variables(&named.lines, &self.imported) };
         let preload: Vec<_> =
             env.preload.iter().flat_map(|it| with_packages(it)).map(str::to_owned).collect();
-        let asked_for = preload.iter().filter(|it| !it.contains('.'));
+        let parts = named.full_names(&self.imported).filter(|it| names.contains(top_level(it)));
         let needs = Needs {
             env: extras.env_vars.clone(),
             libraries: (!is_own_way || !preload.is_empty())
-                .then(|| names.iter().chain(asked_for).cloned().collect()),
+                .then(|| names.iter().chain(parts).chain(&preload).cloned().collect()),
             only: only.map(|only| only.into_iter().chain(preload.clone()).collect()),
             preload,
         };

@@ -10,7 +10,7 @@ pub struct ImportLines {
     /// Those that every import of the module runs, in order.
     pub at_top: Vec<String>,
     /// Those that may run later, or never.
-    inner: Vec<String>,
+    pub inner: Vec<String>,
     /// It sets environment variables as it is imported.
     sets_at_top: bool,
     sets_later: bool,

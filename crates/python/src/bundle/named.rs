@@ -11,7 +11,7 @@ use pyo3::PyResult;
 use rustc_hash::FxHashSet;
 use rustix::time::{ClockId, clock_gettime};
 
-use super::import_lines::{ImportLines, constants};
+use super::import_lines::{ImportLines, constants, with_packages};
 use super::{Files, MAIN, Modules, Source, is_word, too_large, top_level};
 
 /// The most entries that are read from a folder with no `__init__.py`, which may well hold only data.
@@ -37,6 +37,8 @@ pub struct Named {
     pub files: Files,
     bytes: usize,
     pub names: BTreeSet<String>,
+    /// The dotted names that code with no file imports.
+    parts: BTreeSet<String>,
     pub lines: BTreeMap<String, ImportLines>,
     /// The quoted words of the modules that read a package's resources.
     resources: FxHashSet<String>,
@@ -50,7 +52,17 @@ pub struct Named {
 impl Named {
     /// For an import in code that has no file.
     pub fn add_name(&mut self, name: &str) -> bool {
-        !self.names.contains(name) && self.names.insert(name.to_owned())
+        self.parts.extend(with_packages(name).skip(1).map(str::to_owned));
+        !self.names.contains(top_level(name)) && self.names.insert(top_level(name).to_owned())
+    }
+
+    /// The full names in the imports of the modules that are in use, or are themselves named in one.
+    pub fn full_names<'a>(&'a self, imported: &'a Modules) -> impl Iterator<Item = &'a String> {
+        let all = |it: &'a ImportLines| it.at_top.iter().chain(&it.inner);
+        let named: FxHashSet<_> = self.lines.values().flat_map(all).collect();
+        let used =
+            self.lines.iter().filter(move |(name, _)| imported.contains_key(*name) || named.contains(name));
+        used.flat_map(move |(_, it)| all(it)).chain(&self.parts)
     }
 
     /// For a module that has been read afresh.

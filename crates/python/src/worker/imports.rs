@@ -8,14 +8,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
-use hopstep_protocol::worker::{FromWorker, Readiness};
+use hopstep_protocol::worker::{FromWorker, Misfit, Readiness};
 use hopstep_protocol::{Import, Variables};
 use parking_lot::Mutex;
 use pyo3::intern;
 use pyo3::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 
-use super::{Worker, loading, midway};
+use super::{Worker, loading, midway, preloaded};
 use crate::{bundle, imported};
 
 /// Imports that take less than this together are worth no message.
@@ -120,7 +120,7 @@ impl Worker {
             // Another thread may have run meanwhile.
             && self.can_give_way()
         {
-            self.give_way(Variables::new());
+            self.give_way(Misfit::Cold);
         }
         Ok(())
     }
@@ -134,17 +134,30 @@ impl Worker {
         let is_midway = HAS_ACTED.load(Relaxed) || midway::is_in_set_up_hook(py)?;
         match self.can_give_way() {
             true if is_midway => MISSED.lock().extend(missed),
-            true => self.give_way(missed),
+            true => self.give_way(Misfit::Variables(missed)),
             false => {}
         }
         Ok(())
     }
 
-    /// The next worker will trust the files that this one's set-ups have left open.
+    /// Before and after a task is loaded. It may end the process.
+    #[inline]
+    pub(super) fn check_preloads(&self, py: Python<'_>) {
+        if self.can_give_way()
+            && let Ok(Some(why)) = preloaded::misfit(py)
+        {
+            flush_files(py);
+            if self.can_give_way() {
+                self.give_way(why);
+            }
+        }
+    }
+
     #[inline]
     pub(super) fn end_loading(&self, py: Python<'_>) {
+        self.check_preloads(py);
         if !self.is_committed.load(Relaxed) && !MISSED.lock().is_empty() {
-            _ = imported!(py, "hopstep._files.appending", "flush_all").and_then(|it| it.call0());
+            flush_files(py);
         }
         self.commit();
     }
@@ -155,7 +168,7 @@ impl Worker {
         if !self.is_committed.load(Relaxed) {
             let missed = MISSED.lock();
             if !missed.is_empty() {
-                self.give_way(missed.clone());
+                self.give_way(Misfit::Variables(missed.clone()));
             }
             self.is_committed.store(true, Relaxed);
         }
@@ -168,8 +181,8 @@ impl Worker {
     }
 
     /// With Python's lock or that of `MISSED`, so that no other thread commits the worker meanwhile.
-    fn give_way(&self, variables: Variables) -> ! {
-        self.post(&FromWorker::GivesWay(variables));
+    fn give_way(&self, why: Misfit) -> ! {
+        self.post(&FromWorker::GivesWay(why));
         self.announce();
         // The node kills it. It would forget a worker that had ended before it read this.
         loop {
@@ -197,6 +210,11 @@ impl Worker {
             }
         });
     }
+}
+
+/// The next worker will trust the files that this one's set-ups have left open.
+fn flush_files(py: Python<'_>) {
+    _ = imported!(py, "hopstep._files.appending", "flush_all").and_then(|it| it.call0());
 }
 
 /// As code changes a file, connects to a server or starts a process. What a library's import does is its own.

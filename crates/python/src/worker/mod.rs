@@ -17,6 +17,7 @@ pub mod output;
 mod pace;
 #[cfg(feature = "debugger")]
 mod prefork;
+pub mod preloaded;
 mod slot;
 mod stats;
 mod stopwatch;
@@ -118,6 +119,7 @@ pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
     let id = unsafe { libc::pthread_self() };
     let main = (!profile.is_shared).then(|| MainThread { sleeper: Inbox::new(), id });
     let (files, state) = bundle::split(&code.bytes);
+    preloaded::inherit(hopstep_protocol::Needs::of(&files).libraries.unwrap_or_default());
     let has_other_versions = bundle::compare_versions(py, &files, &node)?;
     let worker = WORKER.get_or_init(|| Worker {
         has_other_versions,

@@ -95,6 +95,7 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
     seat.begin(attempt.ticket, began);
     let _working = Working::on(&attempt, false);
     let mut task = Task { py, worker, started, inputs: SmallVec::new(), is_watched: false };
+    worker.check_preloads(py);
     // In a shared worker, an import that is cut short would spoil the other tasks' modules.
     let loaded = task.take_inputs().and_then(|()| {
         if worker.is_on_main_thread() { attempt.interruptibly(py, || task.load()) } else { task.load() }

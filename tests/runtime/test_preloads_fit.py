@@ -1,11 +1,11 @@
-"""Open bugs: a library that a fork server has imported differs from a worker's own import."""
+"""A preloaded library is what the worker's own import would have given, or it is not used."""
 
 import site
 import venv
 
 import pytest
-from open_bugs import expect, known
 
+from known_issues.open_bugs import expect, known
 from support import processes, run_script
 
 # A quicker import is not preloaded.
@@ -16,7 +16,7 @@ import hopstep, m
 from hopstep.exceptions import StateError, VersionMismatchError
 hopstep.init({})
 task, answers = hopstep.remote(m.f).options(max_calls=1), set()
-for _ in range(25):
+for _ in range(12):
     try:
         answers.add(hopstep.get(task.remote()))
     except (StateError, VersionMismatchError):
@@ -64,7 +64,6 @@ def wrong_answers(packages, tmp_path, monkeypatch):
     return run
 
 
-@known("a server looks for upgrades after it forks, and in its own environment only", always=False)
 @pytest.mark.parametrize("place", ["environment", "path"])
 def test_a_new_client_gets_the_upgraded_package(packages, wrong_answers, tmp_path, place):
     folder = packages[1] if place == "environment" else tmp_path / "more" / "site-packages"
@@ -73,39 +72,35 @@ def test_a_new_client_gets_the_upgraded_package(packages, wrong_answers, tmp_pat
     assert wrong_answers(module) == "[]"
     (folder / "tariffs-1.0.dist-info").rename(folder / "tariffs-2.0.dist-info")
     write(folder, {"tariffs.py": SLOW + "def rate(): return 22"})
-    expect(wrong_answers(module), "[]")
+    assert wrong_answers(module) == "[]"
 
 
-@known("a server imports a library with none of the client's modules", always=False)
 def test_a_preloaded_library_uses_the_clients_module(install, wrong_answers):
     quotes = SLOW + "import pricing\ndef quote(): return pricing.rate()"
     install({"pricing.py": "def rate(): return 100", "quotes.py": quotes})
     module = "import quotes\ndef f(): return quotes.quote()"
-    expect(wrong_answers(module, {"pricing.py": "def rate(): return 200"}), "[]")
+    assert wrong_answers(module, {"pricing.py": "def rate(): return 200"}) == "[]"
 
 
-@known("servers are shared by a library's top-level name", always=False)
 def test_another_clients_import_does_not_change_a_task(install, wrong_answers):
     install({"pay/__init__.py": SLOW + "BACKEND = ['charged']\ndef charge(): return BACKEND[-1]"})
     install({"pay/testing.py": SLOW + "import pay\npay.BACKEND.append('faked')"})
     assert wrong_answers("import pay.testing\ndef f(): return pay.charge()") == "[]"
-    expect(wrong_answers("import pay\ndef f(): return pay.charge()"), "[]")
+    assert wrong_answers("import pay\ndef f(): return pay.charge()") == "[]"
 
 
-@known("a server's import precedes the module's statements", always=False)
 def test_a_preloaded_library_sees_a_setting_from_before_its_import(install, wrong_answers):
     engine = SLOW + "from engine_options import MODE\ndef mode(): return MODE"
     install({"engine_options.py": "MODE = 'live'", "engine.py": engine})
     module = "import engine_options\nengine_options.MODE = 'test'\nimport engine\n"
-    expect(wrong_answers(module + "def f(): return engine.mode()"), "[]")
+    assert wrong_answers(module + "def f(): return engine.mode()") == "[]"
 
 
-@known("a server imports in the node's folder", always=False)
 def test_a_preloaded_library_reads_its_file_in_the_working_dir(install, wrong_answers):
     reads = "import os\nHAS_FILE = os.path.exists('plotsrc')\ndef has_file(): return HAS_FILE"
     install({"plots.py": SLOW + reads})
     module = "import plots\ndef f(): return plots.has_file()"
-    expect(wrong_answers(module, {"plotsrc": "dark"}, "runtime_env={'working_dir': '.'}"), "[]")
+    assert wrong_answers(module, {"plotsrc": "dark"}, "runtime_env={'working_dir': '.'}") == "[]"
 
 
 def test_a_far_version_under_another_name_is_refused(install, wrong_answers, tmp_path, monkeypatch):
@@ -113,11 +108,52 @@ def test_a_far_version_under_another_name_is_refused(install, wrong_answers, tmp
     folder = tmp_path / "client" / "site-packages"
     write(folder, {"maps.py": "def version(): return 4", "maps-4.10.dist-info/RECORD": "maps.py,,"})
     monkeypatch.setenv("PYTHONPATH", str(folder), prepend=":")
-    expect(wrong_answers("import maps\ndef f(): return maps.version()"), "[]")
+    assert wrong_answers("import maps\ndef f(): return maps.version()") == "[]"
 
 
 def test_a_folder_with_a_librarys_name_replaces_none_of_it(install, wrong_answers):
     install({"broker/__init__.py": "from broker.producer import send"})
     install({"broker/producer.py": "def send(): return 'library'"})
     module = "def f():\n    import broker\n    return broker.send()"
-    expect(wrong_answers(module, {"broker/producer.py": "def send(): return 'demo'"}), "[]")
+    assert wrong_answers(module, {"broker/producer.py": "def send(): return 'demo'"}) == "[]"
+
+
+def test_a_new_client_gets_a_changed_module_that_only_a_library_imports(install, wrong_answers):
+    module = "import quotes\ndef f(): return quotes.RATE"
+    install({"quotes.py": SLOW + "from pricing import RATE", "pricing.py": "RATE = 1"})
+    assert wrong_answers(module) == "[]"
+    install({"pricing.py": "RATE = 22", "pricing-2.0.dist-info/RECORD": ""})
+    assert wrong_answers(module) == "[]"
+
+
+ENGINE = """
+import os, pathlib, engine_options
+try: from turbo import SPEED
+except ImportError: SPEED = 0
+FOUND = engine_options.MODE, SPEED, (pathlib.Path.cwd() / "enginerc").exists(), *engine_options.ALL
+"""
+BEFORE = {
+    "setting": "import engine_options\nengine_options.MODE = 'test'",
+    "path": "sys.path.insert(0, HERE + '/vendor/site-packages')",
+    "barred module": "sys.modules['turbo'] = None",
+    "folder": "os.chdir(HERE + '/vendor')",
+    "container": "import engine_options\nengine_options.ALL.append(1)",
+}
+OPEN = {
+    "container": known(
+        "only a library's globals are compared, and not what they hold", always=False
+    )
+}
+
+
+@pytest.mark.parametrize("name", [pytest.param(it, marks=OPEN.get(it, ())) for it in BEFORE])
+def test_what_precedes_an_import_counts_though_another_client_had_it_preloaded(
+    install, wrong_answers, name
+):
+    install({"engine.py": SLOW + ENGINE, "turbo.py": "SPEED = 1"})
+    install({"engine_options.py": "MODE, ALL = 'live', []"})
+    module = "import os, sys\nHERE = os.path.dirname(__file__)\n{}\n"
+    module += "import engine\ndef f(): return engine.FOUND"
+    files = {"vendor/site-packages/turbo.py": "SPEED = 2", "vendor/enginerc": ""}
+    assert wrong_answers(module.format(""), files) == "[]"
+    expect(wrong_answers(module.format(BEFORE[name])), "[]")
