@@ -49,21 +49,6 @@ def test_a_set_up_that_the_client_has_run_appends_only_once(run):
     expect(run(module, script).stdout, "head\n")
 
 
-@known("a record whose filter cannot run in the worker is printed")
-def test_a_record_is_not_printed_past_a_filter_that_has_no_pickle(run):
-    script = "m.logging.basicConfig(filename=m.PATH)\n"
-    script += "m.logging.root.addFilter(lambda it, lock=m.threading.Lock(): False)\n"
-    expect("4111" in run("", script + "call(lambda: m.logging.error('4111'))").stderr, False)
-
-
-@known("with no verdict from its filter, a record is kept out of files")
-def test_a_log_file_gets_a_record_that_a_filter_with_no_pickle_would_pass(run):
-    script = "m.logging.basicConfig(filename=m.PATH)\n"
-    script += "m.logging.root.addFilter(lambda it, lock=m.threading.Lock(): True)\n"
-    script += "call(lambda: m.logging.error('a'))\nprint(*open(m.PATH), end='')"
-    expect(run("", script).stdout, "ERROR:root:a\n")
-
-
 @known("a copy that a task has changed is finalised, and only files are spared")
 def test_a_changed_copys_finaliser_leaves_the_clients_lease(run):
     script = """

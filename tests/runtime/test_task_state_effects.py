@@ -80,7 +80,7 @@ print(open(__file__ + '.out').read())
     check(script, CLEAN, {}, None)
 
 
-def test_on_another_machine_a_log_files_records_come_back_as_printing(run):
+def test_a_log_file_has_the_records_of_another_machine(run):
     script = """
 import logging, types
 os.uname = lambda: types.SimpleNamespace(nodename='laptop')
@@ -90,7 +90,7 @@ call(lambda: logging.info('task'))
 hopstep.shutdown()
 print(repr(open(__file__ + '.out').read()))
 """
-    assert run(script, "", {}) == "INFO:root:task\n''\n"
+    assert run(script, "", {}) == "INFO:root:task\n'INFO:root:task\\n'\n"
 
 
 @pytest.mark.parametrize(

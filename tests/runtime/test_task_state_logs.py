@@ -4,6 +4,8 @@ import pytest
 from state_scripts import checker
 from test_task_state_effects import CLEAN, HEAD
 
+from support import eventually, run_script
+
 check = pytest.fixture(checker)
 
 KEPT = """
@@ -165,3 +167,80 @@ UNDISTURBED = {
 @pytest.mark.parametrize("name", UNDISTURBED)
 def test_the_clients_logging_leaves_a_modules_own_alone(check, name):
     check("import m\nm.add()" + SHOW, CLEAN, {"m": HEAD + KEPT + UNDISTURBED[name]}, None)
+
+
+HIDES = """
+import contextvars, threading
+LOCK, REQUEST, CLIENT = threading.Lock(), contextvars.ContextVar('request'), os.getpid()
+def hide(record):
+    record.msg = record.getMessage().replace('4111', '****') + str({})
+    record.args = ()
+    return True
+"""
+NEEDS = {
+    "no pickle": "bool(LOCK)",
+    "context": "REQUEST.get()",
+    "raises": "1 / (os.getpid() == CLIENT)",
+}
+TO_STREAM = "import logging, m\nlogging.basicConfig(stream=sys.stdout, level='INFO')\n"
+IMPORTS = "import logging, m\n"
+HOLDERS = {
+    "logger": (TO_FILE, "m.log", ""),
+    "file": (TO_FILE, "logging.root.handlers[0]", ""),
+    "terminal": (TO_STREAM, "logging.root.handlers[0]", ""),
+    "logger with no level": (
+        IMPORTS + "m.log.addHandler(logging.FileHandler(m.PATH))",
+        "m.log.handlers[0]",
+        "",
+    ),
+    "import's file": (IMPORTS, "m.handler", OWN),
+    "import's terminal": (
+        IMPORTS,
+        "m.handler",
+        "log.addHandler(handler := logging.StreamHandler(sys.stdout))",
+    ),
+}
+CHARGES = """
+import sys
+log = logging.getLogger('app')
+def add(): log.error('card %s', '4111', extra={'out': sys.stdout})
+"""
+
+
+@pytest.mark.parametrize("need", NEEDS)
+@pytest.mark.parametrize("holder", HOLDERS)
+def test_a_filter_that_only_the_client_can_run_gets_each_record(check, need, holder):
+    start, holder, module = HOLDERS[holder]
+    script = (
+        f"sys.stderr = sys.stdout\n{start}{HIDES.format(NEEDS[need])}{holder}.addFilter(hide)\n"
+    )
+    script += "for it in 'ab': REQUEST.set(it), call(m.add)\n"
+    script += "print(os.path.exists(m.PATH) and open(m.PATH).read())"
+    check(script, CLEAN, {"m": HEAD + CHARGES + module}, None)
+
+
+def test_a_record_whose_filter_raises_in_the_client_too_is_only_named(shared_cluster, write_script):
+    script = (
+        "import hopstep, logging\nlogging.basicConfig()\nlogging.root.addFilter(lambda _: 1 / 0)\n"
+    )
+    script += "hopstep.get(hopstep.remote(lambda: logging.error('secret')).remote())"
+    said = run_script(write_script(script), cluster=shared_cluster).stderr
+    assert said.endswith(".py:4 is left out, as a filter raised ZeroDivisionError\n")
+    assert "secret" not in said
+
+
+def test_a_nodes_log_gets_no_unfiltered_record_of_a_job_with_no_client(make_cluster, write_script):
+    script = write_script("""
+        import hopstep, logging, os, threading, time
+        logging.basicConfig()
+        logging.root.addFilter(lambda _, lock=threading.Lock(): False)
+        def job(go=__file__ + ".go"):
+            while not os.path.exists(go): time.sleep(0.01)
+            logging.error("secret"), print("the end")
+        hopstep.submit(job)
+    """)
+    run_script(script, cluster=(cluster := make_cluster(1, 1, connect=False)))
+    script.with_suffix(".py.go").touch()
+    log = cluster.dir / "n0" / "node.log"
+    eventually(lambda: "the end" in log.read_text(), what="the job's printing")
+    assert "secret" not in log.read_text() and b"secret".hex() not in log.read_text()

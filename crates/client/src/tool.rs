@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hopstep_protocol::survey::{Response, Survey};
 use hopstep_protocol::worker::{FromWorker, Reply, RequestId, ToWorker, Waiting};
-use hopstep_protocol::{GuestKind, JobId, Printed, Ticket};
+use hopstep_protocol::{GuestKind, JobId, Printed, Stream, Ticket};
 
 use crate::{Client, Delivery, Error, Surveyor};
 
@@ -51,7 +51,7 @@ impl Tool {
                     ToWorker::Reply { request, reply, .. } if request == self.last_request => {
                         return Ok(reply);
                     }
-                    ToWorker::Print(printed) => (self.show)(printed),
+                    ToWorker::Print(printed) if printed.stream != Stream::Record => (self.show)(printed),
                     _ => {}
                 }
             }

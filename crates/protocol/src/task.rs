@@ -183,6 +183,8 @@ pub enum Stream {
     Stderr,
     /// A line of hopstep's own, which a client shows once.
     Notice,
+    /// An encoded log record that has yet to pass the client's filters, so nothing else may show it.
+    Record,
 }
 
 /// Text that a task printed.

@@ -130,6 +130,7 @@ impl Invocation<'_, '_> {
             Port::Client(client) => {
                 let has_refs = has_refs || !shipped.captured_refs().is_empty();
                 let (code, counters) = state::code(self.function, shipped.scope(), has_refs)?;
+                crate::log_records::note_launch(py, task)?;
                 args.refs.extend(pickling::ids(&code.captured));
                 (code.blob.id, counters, Some((client.code(&caller.link, &code.blob), code)))
             }

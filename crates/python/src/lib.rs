@@ -18,6 +18,7 @@ mod group;
 mod inbox;
 mod launch;
 mod link;
+mod log_records;
 mod memory;
 mod options;
 mod pickle_files;
@@ -113,6 +114,7 @@ mod _core {
         },
         function::{_function, _with_options, RemoteFunction, WithOptions, remote},
         launch::{Job, job, submit},
+        log_records::{note_log_filters, send_record},
         main,
         pickling::{_dump_plain, _load_plain},
         refs::{_ref, ObjectRef},

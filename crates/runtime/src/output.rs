@@ -8,9 +8,14 @@ use crate::{Host, Runtime};
 
 pub(crate) fn print(rt: &mut Runtime<impl Host>, by: Ticket, stream: Stream, text: String) {
     let Some(attempt) = rt.executor.get(&by) else {
-        return tracing::info!("a worker printed {text:?}");
+        if stream != Stream::Record {
+            tracing::info!("a worker printed {text:?}");
+        }
+        return;
     };
-    let printed = Printed { task: attempt.spec.call.task, node: rt.name.clone(), stream, text };
+    // The client knows only its own launch.
+    let task = if stream == Stream::Record { attempt.spec.job.0 } else { attempt.spec.call.task };
+    let printed = Printed { task, node: rt.name.clone(), stream, text };
     rt.send(attempt.owner, Message::Output { job: attempt.spec.job, below: attempt.known_as.0, printed });
 }
 
@@ -26,7 +31,7 @@ pub(crate) fn pass_output_up(rt: &mut Runtime<impl Host>, job: JobId, below: Tas
         .client()
         .filter(|it| it.is_guest())
         .map_or_else(|| rt.saved.listeners(job), |client| vec![client]);
-    if listeners.is_empty() {
+    if listeners.is_empty() && printed.stream != Stream::Record {
         tracing::info!("task {} printed {:?}", printed.task, printed.text);
     }
     for client in listeners {

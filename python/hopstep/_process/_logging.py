@@ -1,6 +1,6 @@
 """A client's logging, for its tasks. On its machine they append to its log files.
 
-What else they log comes back as they print it.
+A record that a worker cannot filter or write goes to the client. What else they log is printed.
 """
 
 import contextlib
@@ -25,6 +25,8 @@ from hopstep._process import _variables
 Handler = tuple[Any, ...]
 # What `logging.disable` was given, and each logger's level, `propagate` and handlers.
 Settings = tuple[int, dict[str, tuple[int, bool, list[Handler]]]]
+# A logger, and unless it is that itself, a handler's path or "" for the one that is printed.
+Place = tuple[str, str | None]
 
 _FIELDS = {"asctime", "message", *vars(logging.LogRecord("", 0, "", 0, "", None, None))}
 _STYLES = {logging.StrFormatStyle: "{", logging.StringTemplateStyle: "$"}
@@ -33,13 +35,14 @@ _STYLES = {logging.StrFormatStyle: "{", logging.StringTemplateStyle: "$"}
 class File(NamedTuple):
     """It stands among a logger's handlers."""
 
+    # Empty if only the client can filter its records.
     host: str
     path: str
     encoding: str | None
     level: int
     # Of its filters and its formatter.
     pickled: bytes
-    # On another machine, its records come back as printing.
+    # On another machine, its records are printed too.
     is_printed: bool
 
 
@@ -107,7 +110,7 @@ def describe() -> Settings | None:
         name: (logger.level, logger.propagate, _handlers(logger) + marks.get(logger, []))
         for name, logger in sorted(_loggers().items())
         if logger.level != (logging.NOTSET if name else logging.WARNING)
-        or (not name and _handlers(logger))
+        or ((not name or logger.propagate) and _handlers(logger))
         or marks.get(logger)
     }
     disabled = logging.root.manager.disable
@@ -125,7 +128,19 @@ def _is_file(handler: logging.Handler) -> bool:
 
 
 def _path_of(handler: logging.Handler) -> str:
+    if type(handler) is logging.StreamHandler and handler.stream in (sys.stdout, sys.stderr):
+        return "<stdout>" if handler.stream is sys.stdout else "<stderr>"
     return getattr(handler, "baseFilename", "")
+
+
+def take(place: Place, record: logging.LogRecord) -> None:
+    """In a client. One that only awaits another's saved job may lack its filters."""
+    logger, path = logging.getLogger(place[0]), place[1]
+    handlers = [it for it in logger.handlers if _path_of(it) == path]
+    takers = handlers if path else [it for it in _printed(logger) if not _file(it, True)]
+    for it in [logger] if path is None else takers[:1]:
+        if it.filters or path:
+            it.handle(record)
 
 
 def _marks(logger: logging.Logger) -> list[Handler]:
@@ -136,7 +151,8 @@ def _marks(logger: logging.Logger) -> list[Handler]:
         paths = {
             (name, _path_of(handler)): _described(handler.filters)
             for name, each in sorted(_loggers().items())
-            for handler in filter(_is_file, each.handlers)
+            for handler in each.handlers
+            if _is_file(handler) or (handler.filters and _path_of(handler))
         }
         marks += [Files(os.uname().nodename, paths)] if logger.handlers or paths else []
         if (factory := logging.getLogRecordFactory()) is not logging.LogRecord:
@@ -145,6 +161,8 @@ def _marks(logger: logging.Logger) -> list[Handler]:
 
 
 def _described(filters: list[Any]) -> list[tuple[str, bytes]]:
+    if filters:
+        _core.note_log_filters()
     return [(_kind(it), _pickled(it)) for it in filters]
 
 
@@ -159,16 +177,20 @@ def _pickled(thing: object) -> bytes:
     return b""
 
 
-def _handlers(logger: logging.Logger) -> list[Handler]:
-    """Its files, and the one that writes to the terminal, or else the first."""
-    if logger is not logging.root and logger.propagate and not logger.level:
-        return []
+def _printed(logger: logging.Logger) -> list[logging.Handler]:
+    """The one that writes to the terminal, or else the first."""
     handlers = [it for it in logger.handlers if not isinstance(it, logging.NullHandler)]
     if logger is logging.root and logger.level == logging.WARNING:
-        handlers = [it for it in handlers if type(it) is logging.StreamHandler]
-    printed = sorted(handlers, key=lambda it: type(it) is not logging.StreamHandler)[:1]
-    files = [_file(it, it in printed) for it in logger.handlers]
-    return [*filter(None, files), *map(_handler, printed)]
+        handlers = [it for it in handlers if type(it) is logging.StreamHandler or it.filters]
+    return sorted(handlers, key=lambda it: type(it) is not logging.StreamHandler)[:1]
+
+
+def _handlers(logger: logging.Logger) -> list[Handler]:
+    has_filters = any(it.filters for it in logger.handlers)
+    if logger is not logging.root and logger.propagate and not (logger.level or has_filters):
+        return []
+    files = [_file(it, it in _printed(logger)) for it in logger.handlers]
+    return [*filter(None, files), *map(_handler, _printed(logger))]
 
 
 def _file(handler: Any, is_printed: bool) -> File | None:
@@ -181,8 +203,8 @@ def _file(handler: Any, is_printed: bool) -> File | None:
             appends = flags & os.O_APPEND or (not stream and "a" in handler.mode)
             is_plain = os.path.isfile(path) or not (stream or os.path.exists(path))
             if appends and is_plain and not re.match("/proc/|/dev/(std|fd)", path):
-                pickled = cloudpickle.dumps((handler.filters, handler.formatter))
-                host = os.uname().nodename
+                pickled = _pickled((handler.filters, handler.formatter))
+                host = os.uname().nodename if pickled else ""
                 return File(host, path, handler.encoding, handler.level, pickled, is_printed)
     return None
 
@@ -195,9 +217,8 @@ def _handler(handler: logging.Handler) -> Handler:
     style = _STYLES.get(type(formatter._style), "%")
     described = handler.level, to_stdout, formatter._fmt, formatter.datefmt, style
     if _own_fields(formatter._fmt) or handler.filters:
-        with contextlib.suppress(Exception):
-            defaults = getattr(formatter._style, "_defaults", None) or {}
-            return *described, cloudpickle.dumps((handler.filters, defaults))
+        defaults = getattr(formatter._style, "_defaults", None) or {}
+        return *described, _pickled((handler.filters, defaults))
     return described
 
 
@@ -212,24 +233,27 @@ class _StandIn(logging.StreamHandler[Any]):
         level, to_stdout, text, date_format, style, *pickles = described
         super().__init__(sys.stdout if to_stdout else sys.stderr)
         self.setLevel(level)
-        self._theirs = logging.Filterer()
+        self._logger, self._theirs = logger, logging.Filterer()
         self._pickles, self._defaults = pickles, dict.fromkeys(_own_fields(text), "-")
         self.setFormatter(
             logging.Formatter(text, date_format, style, validate=False, defaults=self._defaults)
         )
-        self.addFilter(
-            lambda _: not any(type(it) is logging.StreamHandler for it in logger.handlers)
-        )
 
     def handle(self, record: logging.LogRecord) -> Any:
+        if any(type(it) is logging.StreamHandler for it in self._logger.handlers):
+            return False
+        fields = vars(record).copy()
         # Loading imports the program's modules. A filter may need the client's web request.
-        with contextlib.suppress(Exception):
+        try:
             if self._pickles:
-                self._theirs.filters, defaults = pickle.loads(self._pickles.pop())
+                self._theirs.filters, defaults = pickle.loads(self._pickles[0])
                 self._defaults |= defaults
-            if not self._theirs.filter(record):
+                self._pickles = []
+            if not (passed := self._theirs.filter(record)):
                 return False
-        return super().handle(record)
+        except Exception:
+            return _core.send_record((self._logger.name, ""), fields)
+        return super().handle(passed if isinstance(passed, logging.LogRecord) else record)
 
 
 class _Appender(logging.FileHandler):
@@ -238,7 +262,7 @@ class _Appender(logging.FileHandler):
     def __init__(self, logger: logging.Logger, file: File) -> None:
         super().__init__(file.path, "a", file.encoding, delay=True)
         self.setLevel(file.level)
-        self._level = file.level
+        self._level, self._is_near = file.level, _is_near(file)
         self._logger, self._pickled = logger, file.pickled
         self._has_passed_on = False
 
@@ -247,12 +271,13 @@ class _Appender(logging.FileHandler):
             with contextlib.suppress(Exception):
                 self._pass_on_filters(own)
             return False
-        try:
-            self._load()
-            return super().handle(record)
+        fields = vars(record).copy()
         # A filter may need the client's web request.
-        except Exception:
-            return logging.StreamHandler().handle(record)
+        with contextlib.suppress(Exception):
+            if self._is_near:
+                self._load()
+                return super().handle(record)
+        return _core.send_record((self._logger.name, self.baseFilename), fields)
 
     def _load(self) -> None:
         if self._pickled:
@@ -271,7 +296,7 @@ class _Appender(logging.FileHandler):
             self._has_passed_on = True
             self._load()
             if self.filters and _Filters not in map(type, own.filters):
-                own.addFilter(_Filters(own, _described(self.filters)))
+                own.addFilter(_Filters(self._logger, own, _described(self.filters)))
 
     def pass_on_settings(self, new: list[logging.Handler]) -> None:
         """After an import, so that a task's own changes come last."""
@@ -293,20 +318,22 @@ class _Appender(logging.FileHandler):
 class _Filters:
     """The client's filters of a logger or a handler, less those that it has here too."""
 
-    def __init__(self, holder: logging.Filterer, described: list[tuple[str, bytes]]) -> None:
-        self._holder, self._described = holder, described
+    def __init__(
+        self, logger: logging.Logger, handler: Any, described: list[tuple[str, bytes]]
+    ) -> None:
+        self._holder, self._described = handler or logger, described
+        self._place = logger.name, handler and _path_of(handler)
         self._own: list[Any] = []
         self._theirs = logging.Filterer()
 
     def filter(self, record: logging.LogRecord) -> Any:
+        fields = vars(record).copy()
         try:
             if self._own != self._holder.filters:
                 self._load()
             return self._theirs.filter(record)
-        # With no verdict, no file may have it.
         except Exception:
-            logging.StreamHandler().handle(record)
-            return False
+            return _core.send_record(self._place, fields)
 
     def _load(self) -> None:
         # Loading may import the module that adds one here.
@@ -336,16 +363,15 @@ class _Factory:
         return logging.LogRecord(*args, **keywords)
 
 
-def _may_write(path: str) -> bool:
-    return os.access(path if os.path.exists(path) else os.path.dirname(path), os.W_OK)
+def _is_near(file: File) -> bool:
+    path = file.path if os.path.exists(file.path) else os.path.dirname(file.path)
+    return file.host == os.uname().nodename and os.access(path, os.W_OK)
 
 
 def _stand_ins(logger: logging.Logger, handlers: list[Handler]) -> list[logging.Handler]:
-    files = [it for it in handlers if type(it) is File and it.host == os.uname().nodename]
-    files = [it for it in files if _may_write(it.path)]
-    rest = (
-        [] if any(it.is_printed for it in files) else [it for it in handlers if type(it) is tuple]
-    )
+    files = [it for it in handlers if type(it) is File]
+    is_served = any(it.is_printed and _is_near(it) for it in files)
+    rest = [it for it in handlers if type(it) is tuple and not is_served]
     return [*(_Appender(logger, it) for it in files), *(_StandIn(logger, it) for it in rest)]
 
 
@@ -364,7 +390,7 @@ def apply(settings: Settings, undo: contextlib.ExitStack) -> None:
                 logging.setLogRecordFactory(_Factory(it.pickled))
             elif type(it) is Gate:
                 logger.disabled = it.is_disabled
-                logger.filters += [_Filters(logger, it.filters)] if it.filters else []
+                logger.filters += [_Filters(logger, None, it.filters)] if it.filters else []
         for handler in _stand_ins(logger, handlers):
             undo.callback(logger.removeHandler, handler)
             logger.addHandler(handler)
@@ -403,9 +429,9 @@ def _mend_handlers(name: str, logger: logging.Logger, found: Found, files: Files
     kinds = (_Appender, _StandIn) if extra or not found.level else (_Appender,) if files else ()
     lost = [it for it in found.handlers if type(it) in kinds and it not in logger.handlers]
     logger.handlers = lost + [it for it in logger.handlers if it not in extra]
-    for it in new:
+    for it in [it for it in logger.handlers if it not in found.handlers]:
         if filters := paths.get((name, _path_of(it))):
-            it.addFilter(_Filters(it, filters))
+            it.addFilter(_Filters(logger, it, filters))
     for it in logger.handlers:
         if type(it) is _Appender:
             with contextlib.suppress(Exception):

@@ -127,6 +127,7 @@ impl Replies {
             let ToWorker::Print(printed) = message else { return true };
             let is_wanted = match printed.stream {
                 Stream::Notice => self.notices.lock().insert(printed.text.clone()),
+                Stream::Record => true,
                 Stream::Stdout | Stream::Stderr => !self.drops_printing.load(SeqCst),
             };
             is_wanted && self.printer.admit(printed)

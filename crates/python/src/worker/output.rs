@@ -1,5 +1,7 @@
 //! A task's printing, which goes to its client a line at a time.
 
+use std::sync::Arc;
+
 use hopstep_protocol::Stream;
 use hopstep_protocol::worker::FromWorker;
 use pyo3::intern;
@@ -19,14 +21,21 @@ pub struct Unsent([String; 2]);
 /// Takes text that this thread prints. False if the thread works for no live task, so nobody would get it.
 #[pyfunction]
 pub fn print_for_task(is_stderr: bool, text: &Bound<'_, PyString>, flush: bool) -> bool {
-    let worker = Worker::get().filter(|worker| worker.link().is_open());
-    let (Some(worker), Some(attempt)) = (worker, attempts::of_this_thread().filter(|it| !it.has_ended()))
-    else {
-        return false;
-    };
+    let Some((worker, attempt)) = live_attempt() else { return false };
     let stream = if is_stderr { Stream::Stderr } else { Stream::Stdout };
     write(worker, &attempt, stream, &text.to_string_lossy(), flush);
     true
+}
+
+fn live_attempt() -> Option<(&'static Worker, Arc<Attempt>)> {
+    let worker = Worker::get().filter(|worker| worker.link().is_open())?;
+    Some((worker, attempts::of_this_thread().filter(|it| !it.has_ended())?))
+}
+
+pub fn send_record(text: String) {
+    if let Some((worker, attempt)) = live_attempt() {
+        worker.send(&FromWorker::Output { by: attempt.ticket, stream: Stream::Record, text });
+    }
 }
 
 /// Flushes what a task has put in place of `sys.stdout` and `sys.stderr`, as a script's end would.

@@ -177,8 +177,12 @@ pub fn misfit(py: Python<'_>) -> PyResult<Option<Misfit>> {
 impl Basis {
     fn finds_other_modules(&self, py: Python<'_>) -> PyResult<bool> {
         let is_replaced = |(name, then): (&String, &Option<usize>)| {
+            // A library may only have asked whether it is installed.
+            let counts = |it: &Bound<'_, PyAny>| {
+                then.is_some() || !it.getattr("__spec__").is_ok_and(|it| !it.is_none())
+            };
             bundle::bundled_text(name).is_some()
-                || module(py, name).is_some_and(|it| Some(it.as_ptr().addr()) != *then)
+                || module(py, name).is_some_and(|it| Some(it.as_ptr().addr()) != *then && counts(&it))
         };
         let is_sought = |path: PathBuf| {
             path.file_stem().and_then(|it| self.sought.get(it.to_str()?)).is_some()

@@ -8,7 +8,7 @@ use parking_lot::{Condvar, Mutex};
 use pyo3::prelude::*;
 
 use crate::callback_thread::CallbackThread;
-use crate::imported;
+use crate::{imported, log_records};
 
 /// Replies wait this long for a stream that takes no text. Their reader may hold a lock that it needs.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -62,7 +62,7 @@ impl Printer {
         self.thread.run(move |py| {
             let bytes: usize = lines.iter().map(Printed::size).sum();
             // A closed or broken stream loses the text, and nothing else.
-            drop(write(py, stream, lines.into_iter().map(|line| line.text).collect()));
+            drop(write(py, stream, lines));
             let mut backlog = this.backlog.lock();
             (backlog.bytes, backlog.writes) = (backlog.bytes - bytes, backlog.writes - 1);
             backlog.last_progress = (backlog.writes > 0).then(Instant::now);
@@ -102,10 +102,11 @@ impl Printer {
     }
 }
 
-fn write(py: Python<'_>, stream: Stream, text: String) -> PyResult<()> {
-    let name = match stream {
-        Stream::Stdout => "stdout",
-        Stream::Stderr | Stream::Notice => "stderr",
+fn write(py: Python<'_>, stream: Stream, lines: Vec<Printed>) -> PyResult<()> {
+    let name = if stream == Stream::Stdout { "stdout" } else { "stderr" };
+    let text: String = match stream {
+        Stream::Record => lines.iter().filter_map(|it| log_records::take(py, it).ok()?).collect(),
+        _ => lines.into_iter().map(|line| line.text).collect(),
     };
     imported!(py, "hopstep._workers._output", "show")?.call1((name, text)).map(drop)
 }
