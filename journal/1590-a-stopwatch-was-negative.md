@@ -21,6 +21,8 @@
 
 **A wrong turn.** A plain number between a reading and the present looked like a sure stamp. But a pause between `now = monotonic()` and `deadline - now`, as by stepping, puts a deadline there.
 
+**Looping the test** showed a stopwatch that was 2 ms longer than the real time, in 4 of 60 runs on 3.14. The runtime had sent a small correction late. A clock that is running now ignores those under 20 ms.
+
 **Still open,** only in a task that reads on both sides of a pause: `marshal` refuses the later readings, and a plain number from after the pause compares as later (`test_known_task_clocks.py`).
 
 **Tests.** `test_readings.py`. The first two fail without the fix. The third guards what rule 1 could break.

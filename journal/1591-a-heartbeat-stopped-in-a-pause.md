@@ -11,4 +11,6 @@ A reading carries both the task's lag and the thread's, so the task can still co
 
 **What it cost.** A loop on another thread that polls for something other than a ref now gives up in a pause, as in 0.5.0. It makes the same calls as a heartbeat that can fail.
 
+**Still open:** a heartbeat that waits for a task's future, as futures are answered by the task's one clock.
+
 **Tests.** `test_a_heartbeat_of_any_shape_goes_on_through_a_pause` fails without the fix. `test_a_threads_timeout_on_what_the_task_will_do_outlasts_a_pause` guards what was kept.

@@ -27,6 +27,7 @@ use crate::worker::{Attempt, Worker, attempts};
 
 /// The runtime's own deadlines allow for as much.
 const UNNOTICED: f64 = 0.1;
+const NEGLIGIBLE: f64 = 0.02;
 
 /// Times are seconds of the real monotonic clock.
 #[derive(Clone, Copy)]
@@ -143,6 +144,9 @@ pub fn set(py: Python<'_>, ticket: Ticket, pace: Pace, lag_nanos: i64, is_near_p
         return;
     }
     let (rate, lag, now, lost) = (pace.rate(), lag_nanos as f64 / 1e9, real_time(), lost_by(ticket));
+    let is_close = |old: &Clock| old.rate == 1.0 && rate == 1.0 && (lag - old.lag).abs() < NEGLIGIBLE;
+    // So small a correction would only make a stopwatch jump.
+    let lag = clock_of(ticket).filter(is_close).map_or(lag, |old| old.lag);
     let mut shown = clock_of(ticket).map(|old| old.shown).unwrap_or_default();
     // A leap comes from a result that an earlier pause has made late.
     shown.is_shown |= pace == Pace::Paused || is_near_pause || lag - lost > UNNOTICED;

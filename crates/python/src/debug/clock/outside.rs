@@ -10,10 +10,7 @@ use hopstep_protocol::debug::FromTracer;
 use parking_lot::Mutex;
 use rustix::process::{WaitId, WaitIdOptions, waitid};
 
-use super::{is_own_thread, lost_by, tell, ticket};
-
-/// In seconds. The runtime's deadlines allow for more than this.
-const NEGLIGIBLE: f64 = 0.02;
+use super::{NEGLIGIBLE, is_own_thread, lost_by, tell, ticket};
 
 thread_local! {
     /// What the clock had lost as this thread's work was last looked at, and how much is still to be told.
