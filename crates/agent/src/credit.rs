@@ -15,8 +15,8 @@ use hopstep_runtime::view::objects::{Waiter, is_lost};
 use hopstep_runtime::view::owner::OwnedState;
 
 pub(crate) use self::owner::{
-    credit_delay, hear_executors_lag, inherit_lag, leave_out_redone_work, on_dispatched, on_verdict,
-    take_head_start, time_arguments, time_failure, time_returned_refs,
+    bound_lag, credit_delay, hear_executors_lag, inherit_lag, lag_by_arguments, leave_out_redone_work,
+    on_dispatched, on_verdict, take_head_start, time_arguments, time_failure, time_returned_refs,
 };
 use crate::holds::Timed;
 use crate::holds::pace::{Clock, LONG_AGO, NEGLIGIBLE, Time, ZERO, time};

@@ -63,6 +63,7 @@ fn settle_paces(rt: &mut Runtime<impl Host>) {
 }
 
 fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let is_put_off = deadlines::is_put_off(rt, ticket);
     let Some(attempt) = rt.executor.debug_mut(ticket).filter(|attempt| !attempt.given_up) else {
         return;
     };
@@ -86,7 +87,7 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let result = awaited.max(if is_sleeping { Pace::Sleeping } else { own }.max(twin).into());
     // A retry on its way back to a pause stops every timer, but its own clock runs.
     let replay = pace_if(state.replaying, Pace::Stopped);
-    let Paced { pace, trail } = result.max(replay.into());
+    let Paced { pace, trail } = result.max(replay.max(pace_if(is_put_off, state.children.slowest().pace)).into());
     let below =
         own.max(replay).max(state.children.slowest().pace).max(pace_if(state.is_above_a_stop, Pace::Stopped));
     let hold = Hold::new(below, Paced::new(pace, trail.through(at)));
@@ -313,7 +314,11 @@ pub(crate) fn on_new_waiter(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: W
         Waiter::Request(key) if rt.requests.get(&key).is_some_and(|it| !it.blocks) => {
             race::note_poll(rt, rt.requests[&key].by, id)
         }
-        Waiter::Request(key) if credit::is_late(rt, id) => rt.agent.unsettled.push_back(Timed::Request(key)),
+        Waiter::Request(key) if credit::is_late(rt, id) => {
+            race::hold_late_await(rt, key, id);
+            rt.agent.unsettled.push_back(Timed::Request(key))
+        }
+        Waiter::Task(task) if credit::is_late(rt, id) => shift_argument(rt, task, Paced::default(), Paced::default()),
         Waiter::Gathering(key) => race::gather_from_behind(rt, key, id),
         _ => {}
     }

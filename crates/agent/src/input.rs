@@ -206,6 +206,8 @@ pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
             showing::show(rt, id)
         }
         Alarm::Unheard(job) => _ = rt.agent.unheard.remove(&job),
+        Alarm::PutOff(ticket) => rt.agent.unsettled.push_back(holds::Timed::Attempt(ticket)),
+        Alarm::LateAwait(key) => race::end_late_await(rt, key),
         Alarm::Linger(ticket) => reports::end_lingering(rt, ticket),
         Alarm::Order(request) => _ = requests::try_finish(rt, request),
         Alarm::Beat => race::beat_if_due(rt),

@@ -94,6 +94,10 @@ pub enum Alarm {
     Show(u64),
     Unheard(JobId),
     Linger(Ticket),
+    /// With no pause below it, the attempt would have missed its deadline.
+    PutOff(Ticket),
+    /// A client's `await` has been held for as long as its result was late.
+    LateAwait(u64),
     Cancel(Ticket),
     Orphan(Ticket),
     Kept(Ticket),

@@ -46,7 +46,7 @@ pub(crate) use self::replay::bound_replay;
 pub(crate) use self::stalls::{beat_if_due, is_undisturbed, note_sleep, note_work_on, stall_just_ended};
 pub(crate) use self::timelines::{arrival_for, reader, renew, renew_work_of, take_renewed};
 use self::turns::{begin_turn, finish_turn, take_turn};
-pub(crate) use self::turns::{end_turns, expect_turn, tell_client_of_hold};
+pub(crate) use self::turns::{end_late_await, end_turns, expect_turn, hold_late_await, tell_client_of_hold};
 use self::uncharged::charge_wait;
 use crate::holds::pace::{LONG_AGO, NEGLIGIBLE, TOLERANCE, Time, ZERO, duration, stands_still, time};
 use crate::runtime::{Host, Request};
@@ -99,7 +99,9 @@ pub(crate) fn on_new_request(rt: &mut Runtime<impl Host>, key: u64, timeout: Opt
     }
     let Some(state) = attempt_state(rt, request.by) else { return };
     let lag = if state.ordered {
-        state.time.clock.lag(rt.now)
+        // A future may have set the clock back. A timeout counts from where the task itself has got.
+        let floor = state.time.latest.filter(|_| request.timed);
+        time(rt.now) - floor.into_iter().fold(state.time.clock.read(rt.now), Ord::max)
     } else {
         let results = request.objects.iter().filter_map(|id| credit::result_time(rt, *id));
         match results.map(|it| it.waiters_lag).max() {

@@ -375,6 +375,8 @@ pub struct RequestRecord {
     pub timer: PacedTimer,
     pub order: Option<Order>,
     pub has_timed_out: bool,
+    /// How late its result was as a client began to await it, until that has been made up for.
+    pub earlier_lag: hopstep_protocol::debug::Time,
     pub claiming: bool,
     /// It has come to a lost ref, and waits for its task's resume or an adoption.
     pub put_off: bool,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use hopstep_protocol::debug::{CallKey, Leaves, Look, RefValue};
 use hopstep_protocol::{JobId, ObjectId, Options, Outcome, Payload, PeerId, Spec, TaskId, Ticket, wire};
 use hopstep_runtime::Runtime;
-use hopstep_runtime::view::objects;
+use hopstep_runtime::view::{executor, objects};
 use hopstep_runtime::view::objects::{Waiter, is_lost};
 
 use crate::adoption::lent;
@@ -41,6 +41,8 @@ pub struct Inputs {
     pending: Vec<ObjectId>,
     /// Those that the attempt or its children may have read.
     pub used: Vec<ObjectId>,
+    /// The attempt has missed its deadline, so what it launches fails, where a new launch's would not.
+    is_late: bool,
 }
 
 /// A ref counts by its index among `refs`.
@@ -147,7 +149,7 @@ impl Inputs {
     /// Whether two takes of one call give the same key.
     pub fn is_same(&self, other: &Self) -> bool {
         let known = |(id, value): (&ObjectId, &Option<Outcome>)| (*id, value.is_some());
-        (&self.refs, &self.texts) == (&other.refs, &other.texts)
+        (&self.refs, &self.texts, self.is_late) == (&other.refs, &other.texts, other.is_late)
             && self.values.iter().map(known).eq(other.values.iter().map(known))
     }
 
@@ -163,6 +165,7 @@ impl Inputs {
         let mut hasher = blake3::Hasher::new();
         let options = Options { origin: None, ..call.options.clone() };
         hasher.update(&wire::encode_one(&(call.code, self.function_digest(), call.function.index, options)));
+        hasher.update(&[self.is_late.into()]);
         hasher.update(&digests.of(Pickle::ArgumentsOf(call.task), &call.args));
         for (id, dep) in call.deps.iter().zip(&self.deps) {
             hasher.update(&digests.of(Pickle::ValueOf(*id), dep));
@@ -209,6 +212,7 @@ pub(crate) fn inputs_of_attempt(rt: &Runtime<impl Host>, ticket: Ticket) -> Opti
         Some(&attempt_state(rt, ticket)?.refs),
         &lent::out_of_reach(rt, ticket),
     )
+    .map(|inputs| Inputs { is_late: executor::is_late(rt, ticket), ..inputs })
 }
 
 /// `given` is `None` for a task that has not started.
@@ -249,7 +253,7 @@ fn inputs(
     }
     let texts = seen.keys().copied().filter(|id| look(*id).is_some()).collect();
     let used = seen.into_iter().filter_map(|(id, used)| used.map(|_| id)).collect();
-    Some(Inputs { spec: spec.clone(), function, deps, refs, values, texts, pending, used })
+    Some(Inputs { spec: spec.clone(), function, deps, refs, values, texts, pending, used, is_late: false })
 }
 
 /// Has `Alarm::Keys` ring when one of the missing values comes.

@@ -14,7 +14,7 @@ use super::{ResultTime, earliest_pending, result_time, saved_job_of, set_result,
 use crate::holds::pace::{LONG_AGO, NEGLIGIBLE, TOLERANCE, Time, ZERO, stands_still, time};
 use crate::race;
 use crate::race::Reader;
-use crate::runtime::Host;
+use crate::runtime::{Host, Owned};
 use crate::send::tell_agent;
 use crate::state::{attempt_state, change_task, existing_watch};
 
@@ -89,6 +89,24 @@ pub(crate) fn time_arguments(rt: &mut Runtime<impl Host>, task: TaskId) {
     }
 }
 
+/// How much sooner the last of a task's arguments would have come with no debugger, beyond its launcher's lag.
+pub(crate) fn lag_by_arguments(rt: &Runtime<impl Host>, task: TaskId) -> Option<Time> {
+    let (owned, result) = (&rt.owner[&task], time_of_task(rt, task)?);
+    let came = owned.spec.call.deps.iter().map(|id| race::arrival_for(rt, reader_of(owned, result), *id));
+    let launched = time(owned.launched_at) - result.inherited;
+    let lag = result.clock.lag(rt.now);
+    Some(time(rt.now) - came.map(|it| it.earliest(lag)).fold(launched, Ord::max) - result.inherited)
+}
+
+pub(crate) fn bound_lag(rt: &mut Runtime<impl Host>, task: TaskId, most: Time) {
+    let now = rt.now;
+    set_results(rt, task, |result| result.clock.read(now).max(time(now) - result.inherited - most));
+}
+
+fn reader_of(owned: &Owned, result: &ResultTime) -> Reader {
+    Reader { ticket: result.launcher, timeline: result.timeline, saved_job: saved_job_of(&owned.spec) }
+}
+
 /// With no debugger the task would have set out when its last argument came. Its executor counts on from there.
 #[cold]
 pub(crate) fn on_dispatched(rt: &mut Runtime<impl Host>, task: TaskId, executor: PeerId) {
@@ -102,8 +120,7 @@ pub(crate) fn on_dispatched(rt: &mut Runtime<impl Host>, task: TaskId, executor:
 fn time_dispatch(rt: &mut Runtime<impl Host>, task: TaskId, executor: PeerId) {
     let (now, Some(owned)) = (rt.now, rt.owner.get(&task)) else { return };
     let Some(result) = time_of_task(rt, task) else { return };
-    let reader =
-        Reader { ticket: result.launcher, timeline: result.timeline, saved_job: saved_job_of(&owned.spec) };
+    let reader = reader_of(owned, result);
     let launched = time(owned.launched_at) - result.inherited;
     // A later owner's retry was launched long before it came here.
     let mut start = result.clock.read(now).max(if owned.attempt == 1 { launched } else { LONG_AGO });

@@ -1,17 +1,20 @@
 //! The time that the debugger gives back to a `deadline=`.
 //!
-//! That is the time for which holds have stopped it, or the lag of the task's result if that is more: a task can wait
-//! for one whose pause was over before its own launch.
+//! A hold keeps a deadline from passing, as it does a timeout. The waits that ended meanwhile are charged afterwards.
+//! A task gets at least the lag of its result, as it can wait for one whose pause was over before its own launch.
 
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Hold, Pace};
 use hopstep_protocol::{Failure, ObjectId, Outcome, TaskId, Ticket};
 use hopstep_runtime::Runtime;
+use hopstep_runtime::view::{executor, owner};
 
-use super::pace::{Clock, ZERO, duration, stands_still, time};
-use crate::credit::result_time;
+use super::pace::{Clock, TOLERANCE, Time, ZERO, duration, stands_still, time};
+use crate::Alarm;
+use crate::credit::{self, result_time};
 use crate::runtime::Host;
+use crate::send::{cancel_alarm, set_alarm};
 use crate::state::{attempt_state, existing_watch};
 
 /// Says whether the pace has changed.
@@ -39,7 +42,45 @@ pub(super) fn date_if_missed(rt: &mut Runtime<impl Host>, id: ObjectId) {
     }
 }
 
+/// For a task that is about to be sent. One of its arguments may have come too late while another was paused.
+pub(crate) fn is_late_by_arguments(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
+    let is_timed = |it: &crate::runtime::Owned| {
+        it.attempt <= 1 && it.debug.record.as_ref().is_some_and(|it| it.times_arguments)
+    };
+    let left = owner::time_left(rt, task).filter(|_| is_timed(&rt.owner[&task]));
+    let Some((left, lag)) = left.and_then(|left| Some((left, credit::lag_by_arguments(rt, task)?))) else {
+        return false;
+    };
+    let owed = time(time_taken_from_task(rt, task)) - lag - TOLERANCE;
+    let Some(state) =
+        rt.owner.debug_mut(task).and_then(|it| it.debug.record.as_mut()).filter(|_| owed > ZERO)
+    else {
+        return left.is_zero();
+    };
+    state.deadline.set(time(rt.now) - lag - TOLERANCE, rt.now);
+    credit::bound_lag(rt, task, lag);
+    rt.timers.cancel(crate::runtime::Alarm::Deadline(task));
+    owner::watch_deadline(rt, task);
+    owed >= time(left)
+}
+
+/// The executor does not see all that slows marked work, so its count allows for more than the owner's.
 pub(crate) fn time_taken_from_attempt(rt: &Runtime<impl Host>, ticket: Ticket) -> Duration {
-    let state = attempt_state(rt, ticket);
-    duration(state.map_or(ZERO, |state| state.deadline.lag(rt.now).max(state.time.own_lag(rt.now))))
+    let taken = attempt_state(rt, ticket).map(|it| it.deadline.lag(rt.now).max(it.time.own_lag(rt.now)));
+    taken.map_or(Duration::ZERO, |taken| duration(taken.max(ZERO) + TOLERANCE))
+}
+
+/// Whether only a pause below the attempt keeps its deadline from passing. Its readers then wait for that pause.
+pub(super) fn is_put_off(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
+    let Some((left, state)) = executor::time_left(rt, ticket).zip(attempt_state(rt, ticket)) else {
+        return false;
+    };
+    let is_held = stands_still(state.children.slowest().pace) && !left.is_zero();
+    let excused: Time = (state.deadline.lag(rt.now) - state.time.own_lag(rt.now)).max(ZERO);
+    let left = duration(time(left) - excused);
+    cancel_alarm(rt, Alarm::PutOff(ticket));
+    if is_held && !left.is_zero() {
+        set_alarm(rt, Alarm::PutOff(ticket), left.max(duration(TOLERANCE)));
+    }
+    is_held && left.is_zero()
 }

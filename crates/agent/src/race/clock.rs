@@ -182,7 +182,7 @@ pub(crate) fn on_prepared(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     }
 }
 
-/// Its timeout goes by its clock, so what the clock skips is spent.
+/// Its timeout and its deadline go by its clock, so what the clock skips is spent.
 pub(super) fn set_clock(rt: &mut Runtime<impl Host>, ticket: Ticket, to: Time) {
     let (now, Some(state)) = (rt.now, rt.executor.debug_mut(ticket).and_then(|it| it.debug.record.as_mut()))
     else {
@@ -212,6 +212,7 @@ pub(super) fn spend_timeout(rt: &mut Runtime<impl Host>, ticket: Ticket, spent: 
     let state = rt.executor.debug_mut(ticket).and_then(|it| it.debug.record.as_mut());
     if let Some(state) = state.filter(|_| spent != ZERO) {
         let alarm = Alarm::Attempt(ticket);
+        state.deadline.set(state.deadline.read(rt.now) + spent, rt.now);
         state.time.is_overdue = state.timer.spend(spent, alarm, &mut rt.timers, rt.now);
         rt.agent.unsettled.push_back(Timed::Attempt(ticket));
     }

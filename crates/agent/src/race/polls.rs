@@ -9,7 +9,7 @@ use hopstep_protocol::{ObjectId, Ticket};
 use hopstep_runtime::Runtime;
 
 use super::{AttemptTime, begin_keeping_order, clock_of, reader, set_clock, spend_timeout};
-use crate::holds::pace::{NEGLIGIBLE, Time, ZERO};
+use crate::holds::pace::{NEGLIGIBLE, TOLERANCE, Time, ZERO};
 use crate::runtime::{Host, Owned};
 use crate::state::{attempt_state, change_attempt};
 use crate::{credit, holds};
@@ -52,10 +52,14 @@ fn is_behind_a_pause(rt: &Runtime<impl Host>, id: ObjectId) -> bool {
     rt.objects.is_pending(id) && holds::object_pace(rt, id).max(below.unwrap_or_default()) == Pace::Paused
 }
 
-/// A task that polls a paused result gets a clock, and its worker then tells of its loops.
+/// A task that polls a paused or late result gets a clock, and its worker then tells of its loops.
 pub(crate) fn note_poll(rt: &mut Runtime<impl Host>, by: Ticket, id: ObjectId) {
     let can_have_clock = by != Ticket::CLIENT || clock_of(rt, by).is_some();
-    if can_have_clock && is_behind_a_pause(rt, id) {
+    let reading = clock_of(rt, by).unwrap_or_default().read(rt.now);
+    let is_late = || {
+        credit::earliest_pending(rt, reader(rt, by), &[id]).is_some_and(|(at, _)| at < reading - TOLERANCE)
+    };
+    if can_have_clock && (is_behind_a_pause(rt, id) || is_late()) {
         change_attempt(rt, by, |state| state.time.come_near_pause().held = Some(id));
         begin_keeping_order(rt, by);
     }

@@ -3,15 +3,16 @@
 //! A client has no clock, as its threads may serve unrelated callers. But while one thread makes one wait after
 //! another, and the client does nothing else, each begins when the last would have ended.
 
-use hopstep_protocol::Ticket;
-use hopstep_protocol::debug::ToTracer;
+use hopstep_protocol::debug::{Pace, ToTracer};
 use hopstep_protocol::worker::RequestId;
+use hopstep_protocol::{ObjectId, Ticket};
 use hopstep_runtime::Runtime;
 
-use super::{arrival_for, clock_of, reader};
-use crate::holds::pace::{Time, ZERO};
+use super::{arrival_for, clock_of, is_future, reader};
+use crate::holds::pace::{TOLERANCE, Time, ZERO, duration, time};
 use crate::runtime::Host;
-use crate::send::tell_tracer;
+use crate::send::{cancel_alarm, set_alarm, tell_tracer};
+use crate::{Alarm, credit, holds};
 
 #[derive(Default)]
 pub(super) struct Turns {
@@ -55,10 +56,39 @@ pub(super) fn finish_turn(rt: &mut Runtime<impl Host>, by: Ticket, key: u64, lag
     turns(rt, by).filter(|it| it.sole == Some(key)).into_iter().for_each(|it| it.lag = lag);
 }
 
+fn is_clockless(rt: &Runtime<impl Host>, by: Ticket) -> bool {
+    by == Ticket::CLIENT && clock_of(rt, by).is_none()
+}
+
 /// It stops the timeouts of its event loop that are round this request, and no others.
 pub(crate) fn tell_client_of_hold(rt: &mut Runtime<impl Host>, key: u64, is_held: bool) {
+    if !is_clockless(rt, rt.requests[&key].by) {
+        return;
+    }
+    cancel_alarm(rt, Alarm::LateAwait(key));
+    let state = rt.requests.debug_mut(key).and_then(|it| it.debug.record.as_mut()).filter(|_| !is_held);
+    let owed = state.map(|state| std::mem::take(&mut state.earlier_lag)).filter(|owed| *owed > ZERO);
+    owed.into_iter().for_each(|owed| set_alarm(rt, Alarm::LateAwait(key), duration(owed)));
     let it = &rt.requests[&key];
-    if it.by == Ticket::CLIENT && clock_of(rt, it.by).is_none() {
-        tell_tracer(rt, it.worker, ToTracer::Held { request: it.id, is_held });
+    tell_tracer(rt, it.worker, ToTracer::Held { request: it.id, is_held: is_held || owed.is_some() });
+}
+
+/// A client's new `await` is held for as long as earlier pauses have made its result late.
+pub(crate) fn hold_late_await(rt: &mut Runtime<impl Host>, key: u64, id: ObjectId) {
+    let (request, lag) = (&rt.requests[&key], time(rt.now) - credit::arrival(rt, id).at);
+    if is_clockless(rt, request.by) && is_future(request) && lag > TOLERANCE {
+        rt.requests
+            .debug_mut(key)
+            .into_iter()
+            .for_each(|it| it.debug.record.get_or_insert_default().earlier_lag = lag);
+        if holds::object_pace(rt, id) != Pace::Paused {
+            tell_client_of_hold(rt, key, false);
+        }
+    }
+}
+
+pub(crate) fn end_late_await(rt: &mut Runtime<impl Host>, key: u64) {
+    if rt.requests.contains_key(&key) {
+        tell_client_of_hold(rt, key, false);
     }
 }

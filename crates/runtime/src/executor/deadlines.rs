@@ -33,9 +33,14 @@ pub fn retire_late_reader(rt: &mut Runtime<impl Host>, ticket: Ticket, error: &O
 
 /// A deadline ends an attempt's waits, and so often the attempt. That verdict must not race with its owner's timer.
 pub(super) fn unless_late(rt: &Runtime<impl Host>, ticket: Ticket, verdict: Verdict) -> Verdict {
+    // A pause above a debugged attempt stops the deadline that it has inherited, unknown to it. And once its owner has
+    // given the error, a step may still want the result.
+    let is_judged = || {
+        let it = &rt.executor[&ticket];
+        !it.debug.is_touched() || it.spec.call.options.deadline.is_some() && it.due != Some(Duration::ZERO)
+    };
     match verdict {
-        Verdict::Returned(_) | Verdict::Raised { .. }
-            if is_late(rt, ticket) && !rt.executor[&ticket].debug.is_touched() =>
+        Verdict::Returned(_) | Verdict::Raised { .. } if is_late(rt, ticket) && is_judged() =>
         {
             Verdict::Failed(Failure::Late, owner::late(rt, &rt.executor[&ticket].spec.call))
         }

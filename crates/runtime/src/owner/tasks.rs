@@ -214,7 +214,7 @@ pub fn inherit_options(rt: &mut Runtime<impl Host>, launch: &mut Launch) {
         options
             .change_process(|process| _ = process.env.entry(name.clone()).or_insert_with(|| value.clone()));
     }
-    if launcher.number > 1 || inherited.timeout.is_some() {
+    if launcher.number > 1 || inherited.timeout.or(inherited.deadline).is_some() {
         agent::extend_origin(rt, launch);
     }
 }
