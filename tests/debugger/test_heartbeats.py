@@ -82,11 +82,32 @@ def test_a_heartbeat_of_any_shape_goes_on_through_a_pause(s, tmp_path):
             hopstep.get(child.remote())
             done.set()
 
-    ref, stop = stop_in(s, "child", holds_leases)
-    for path, before in [(path, len(lines(path))) for path in paths.values()]:
+    assert_they_grow_in_a_pause(s, holds_leases, paths.values())
+
+
+def assert_they_grow_in_a_pause(s, task, paths):
+    ref, stop = stop_in(s, "child", task)
+    for path, before in [(path, len(lines(path))) for path in paths]:
         assert until(lambda path=path, before=before: len(lines(path)) > before + 10, 20), path.name
     stop.resume()
     result(ref)
+
+
+def test_a_heartbeat_in_the_awaiting_loop_goes_on_through_a_pause(s, tmp_path):
+    paths = [tmp_path / "until done", tmp_path / "for ever"]
+
+    async def beats_for_ever():
+        while True:
+            await asyncio.sleep(0.05)
+            note(paths[1])
+
+    @hopstep.remote
+    async def holds_leases():
+        beating = asyncio.gather(beats(lambda: note(paths[0]), asyncio.Event()), beats_for_ever())
+        await child.remote()
+        beating.cancel()
+
+    assert_they_grow_in_a_pause(s, holds_leases, paths)
 
 
 def test_a_threads_timeout_on_what_the_task_will_do_outlasts_a_pause(s, gate, log):

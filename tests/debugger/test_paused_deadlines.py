@@ -159,6 +159,29 @@ def test_a_caught_task_whose_parent_has_ended_stops_a_deadline_above(make_cluste
         assert verdict(ref) is True
 
 
+def test_a_timeout_is_charged_for_a_sleep_beside_a_paused_child_but_not_for_a_poll(s, tmp_path):
+    @light
+    def child(path):
+        breakpoint()
+        note(path)
+
+    def polls(path):
+        return path.exists() or time.sleep(0.1) or polls(path)
+
+    @hopstep.remote(num_cpus=0, max_retries=0, timeout=2)
+    def parent(work, path):
+        ref = child.remote(path)
+        work(path)
+        return hopstep.get(ref) or "in time"
+
+    refs = [launch(s, parent, it, tmp_path / it.__name__) for it in (polls, lambda _: time.sleep(2.5))]
+    for _ in refs:
+        s.wait(PATIENCE)
+    time.sleep(3)
+    s.resume_all()
+    assert [*map(verdict, refs)] == ["in time", "late"]
+
+
 def resumed_late(s, read):
     """Gives `read` a ref that takes 2 s undebugged, and 4 s with its pause, which is now over."""
 

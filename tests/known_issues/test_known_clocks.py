@@ -1,6 +1,7 @@
 """Open bugs: debugging changes which timeout fires, or which task wins a race."""
 
 import concurrent.futures
+import select
 import sys
 import time
 
@@ -85,7 +86,7 @@ def test_a_parent_that_works_beside_a_paused_child_times_out(cluster, pause):
     @hopstep.remote(timeout=3, max_retries=0)
     def parent():
         ref = child.remote()
-        time.sleep(4)
+        select.select([], [], [], 4)
         return hopstep.get(ref)
 
     with pausing("child", pause) as s:

@@ -41,23 +41,6 @@ def a_serialised_reading(up):
     return outcome(lambda: bool(marshal.dumps([began, time.monotonic()])), ValueError)
 
 
-def a_heartbeat_in_the_awaiting_loop(up):
-    beats = [time.time()]
-
-    async def heartbeat():
-        while True:
-            await asyncio.sleep(0.1)
-            beats.append(time.time())
-
-    async def work():
-        beating = asyncio.create_task(heartbeat())
-        await child.remote(up)
-        beating.cancel()
-
-    asyncio.run(work())
-    return all(b - a < TIMEOUT for a, b in itertools.pairwise([*beats, time.time()]))
-
-
 def a_heartbeat_through_a_future(up):
     beats, done = [time.time()], threading.Event()
     renew = hopstep.remote(num_cpus=0)(lambda: time.sleep(0.2))
@@ -166,11 +149,6 @@ def test_a_plain_time_from_after_a_pause_is_not_in_the_future(cluster, tmp_path,
 @known("a reading is of a subclass of float once a pause has come between two of them")
 def test_a_reading_can_be_serialised_after_a_pause(cluster, tmp_path):
     expect_true_after_a_pause(tmp_path, a_serialised_reading)
-
-
-@known("all the timers of a loop that awaits a ref go by the task's clock")
-def test_a_heartbeat_in_the_awaiting_loop_goes_on_through_a_pause(cluster, tmp_path):
-    expect_true_after_a_pause(tmp_path, a_heartbeat_in_the_awaiting_loop)
 
 
 @known("a task's futures are answered by its clock, whichever thread has made them")

@@ -159,6 +159,7 @@ pub(crate) fn on_tracer(rt: &mut Runtime<impl Host>, worker: WorkerId, message: 
         FromTracer::WaitsAgain(request) => race::expect_turn(rt, request),
         FromTracer::Blocks(ticket) => race::note_blocks(rt, ticket),
         FromTracer::Wakes { ticket, has_timed_out } => race::note_wakes(rt, ticket, has_timed_out),
+        FromTracer::Works { ticket, has_ended } => race::charge_work(rt, ticket, has_ended),
         FromTracer::Slept { ticket, length, took } => race::note_sleep(rt, ticket, length, took),
         FromTracer::Doubts { ticket, lag_nanos } => race::doubt(rt, ticket, std::num::Saturating(lag_nanos)),
         FromTracer::Polls { ticket, polled, turn } => race::note_turn(rt, ticket, polled, turn),

@@ -48,6 +48,7 @@ pub(crate) use self::timelines::{arrival_for, reader, renew, renew_work_of, take
 use self::turns::{begin_turn, finish_turn, take_turn};
 pub(crate) use self::turns::{end_late_await, end_turns, expect_turn, hold_late_await, tell_client_of_hold};
 use self::uncharged::charge_wait;
+pub(crate) use self::uncharged::charge_work;
 use crate::holds::pace::{LONG_AGO, NEGLIGIBLE, TOLERANCE, Time, ZERO, duration, stands_still, time};
 use crate::runtime::{Host, Request};
 use crate::send::{cancel_alarm, set_alarm};

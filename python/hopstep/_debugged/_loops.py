@@ -7,8 +7,10 @@ import bisect
 import dis
 import enum
 import functools
+import heapq
 import sys
 import threading
+import time
 import traceback
 from collections import ChainMap
 from collections.abc import Iterable, Mapping
@@ -50,6 +52,36 @@ def can_give_up() -> bool:
     return around_caller()[0] != Loop.PATIENT
 
 
+def is_recursing() -> bool:
+    calls = [frame.f_code for frame, _ in traceback.walk_stack(sys._getframe())]
+    return len({*map(id, calls)}) < len(calls)
+
+
+def wakes_heartbeats() -> bool:
+    """For an event loop whose clock stands still: ends the sleeps between beats in real time."""
+    asyncio, now = sys.modules["asyncio"], time.clock_gettime(time.CLOCK_MONOTONIC)
+    timers = asyncio.get_running_loop()._scheduled
+    due = [it for it in timers if float(it._when) <= now and _ends_a_rest(asyncio, it)]
+    for timer in due:
+        timer._when = 0.0
+    heapq.heapify(timers)
+    return bool(due)
+
+
+def _ends_a_rest(asyncio: Any, timer: Any) -> bool:
+    """Whether it is an `asyncio.sleep` in a loop that runs until something else stops it."""
+    if timer._callback is not asyncio.futures._set_result_unless_cancelled:
+        return False
+    is_rest = False
+    for wake, _ in timer._args[0]._callbacks or ():
+        coroutine = wake.__self__.get_coro()
+        while frame := getattr(coroutine, "cr_frame", None):
+            kind, looks, _, is_endless = _around(frame.f_code, frame.f_lasti)
+            is_rest = is_rest if kind == Loop.NONE else kind == Loop.PATIENT and (looks or is_endless)
+            coroutine = coroutine.cr_await
+    return is_rest
+
+
 def is_helper() -> bool:
     """Whether the calling thread is neither a daemon nor a `Timer` that may start the next one."""
     # `current_thread` would make an object for a native thread.
@@ -79,7 +111,7 @@ def around_caller() -> tuple[Loop, bool, int]:
         if found > Loop.FIXED:
             path.append((id(frame.f_code), frame.f_lineno))
         elif str(frame.f_globals.get("__name__")).partition(".")[0] not in _NOT_THE_PROGRAMS:
-            kind, looks, top = _around(frame.f_code, frame.f_lasti)
+            kind, looks, top, _ = _around(frame.f_code, frame.f_lasti)
             found, looks_outside = max(found, kind), looks and found == Loop.NONE
             path = [(id(frame.f_code), top)]
         frame = frame.f_back
@@ -87,7 +119,8 @@ def around_caller() -> tuple[Loop, bool, int]:
 
 
 @functools.lru_cache(1024)
-def _around(code: CodeType, offset: int) -> tuple[Loop, bool, int]:
+def _around(code: CodeType, offset: int) -> tuple[Loop, bool, int, bool]:
+    """The loop, whether it looks outside, where it begins, and whether no test can leave it."""
     bytecode = dis.Bytecode(code)
     steps = {it.offset: it for it in bytecode}
     offsets = list(steps)
@@ -125,8 +158,8 @@ def _around(code: CodeType, offset: int) -> tuple[Loop, bool, int]:
             is_innermost &= not body
             continue
         inside = [steps[at] for at in sorted(body)]
-        return kind, is_innermost and any(_looks_outside(inside, at) for at in ways), top
-    return Loop.FIXED if _cycle(call, edges) else Loop.NONE, False, 0
+        return kind, is_innermost and any(_looks_outside(inside, at) for at in ways), top, not ways
+    return Loop.FIXED if _cycle(call, edges) else Loop.NONE, False, 0, False
 
 
 def _looks_outside(body: list[dis.Instruction], way_out: int) -> bool:

@@ -1,7 +1,7 @@
 //! A paused child stops its parent's timeout even while the parent waits for another, which the pause does not delay.
 //!
 //! That time is charged when the wait ends, and the timeout fires after the resume or as the parent ends. Time in the parent's own code is
-//! never charged, as that may be polling the paused child.
+//! not charged, as that may be polling the paused child, unless its worker knows better.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use hopstep_protocol::debug::Pace;
 use hopstep_runtime::Runtime;
 
 use super::spend_timeout;
-use crate::holds::pace::{Clock, Time, ZERO, stands_still};
+use crate::holds::pace::{Clock, LONG_AGO, Time, ZERO, stands_still};
 use crate::runtime::Host;
 
 /// How much further an attempt's clock has run than its timeout.
@@ -43,6 +43,10 @@ impl Uncharged {
     pub fn read(&self, now: Duration) -> Time {
         self.clock.read(now) - self.timeout.read(now)
     }
+}
+
+pub(crate) fn charge_work(rt: &mut Runtime<impl Host>, ticket: Ticket, has_ended: bool) {
+    charge_wait(rt, ticket, LONG_AGO, (!has_ended).then_some(ZERO));
 }
 
 /// For a wait that began at this reading, and would have taken no longer than `most`.

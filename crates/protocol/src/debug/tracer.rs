@@ -153,6 +153,11 @@ pub enum FromTracer {
         length: std::time::Duration,
         took: std::time::Duration,
     },
+    /// Its own thread begins or ends a sleep that is in no loop, and so is no poll of a paused child.
+    Works {
+        ticket: Ticket,
+        has_ended: bool,
+    },
     /// Another thread or a subprocess has worked for this long while its clock stood still.
     Doubts {
         ticket: Ticket,

@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use hopstep_protocol::Ticket;
+use hopstep_protocol::debug::FromTracer;
 use hopstep_tracer::import;
 use pyo3::exceptions::PyLookupError;
 use pyo3::ffi::{self, PyObject};
@@ -14,7 +15,7 @@ use pyo3::types::{PyFloat, PyInt};
 use super::polls::{self, Loop};
 use super::readings::{lost_by_caller, tag, tag_at};
 use super::waits::Wait;
-use super::{imports, is_armed, is_own_thread, is_timed, threads, ticket};
+use super::{imports, is_armed, is_own_thread, is_timed, tell, threads, ticket};
 
 /// At exit Python unwinds a daemon thread as it wakes, so nothing may be left to drop across such a call.
 type Function = unsafe extern "C-unwind" fn(*mut PyObject, *mut PyObject) -> *mut PyObject;
@@ -134,10 +135,14 @@ fn sleep_in_parts<T>(
     let is_timeout = kind == Loop::None || rest.as_ref().is_some_and(|rest| rest.is_timeout);
     // A step over a sleep must end, and a paused thread's siblings run on.
     let is_put_off = || is_timeout && !hopstep_tracer::is_stopped_or_stepping(ticket);
+    let is_work = kind == Loop::None && length > polls::TICK && is_own_thread() && !threads::try_ask(py, "is_recursing")?;
+    let report = |has_ended| is_work.then(|| tell(FromTracer::Works { ticket, has_ended }));
+    report(false);
     let mut wait = Wait::begin(ticket, length, rest);
     loop {
         let outcome = nap(wait.next_part())?;
         if !wait.goes_on(is_put_off) {
+            report(true);
             return Ok(outcome);
         }
     }

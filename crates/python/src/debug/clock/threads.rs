@@ -95,11 +95,13 @@ pub(super) fn note_request(py: Python<'_>, is_poll: bool) -> bool {
     polls
 }
 
-fn ask(py: Python<'_>, question: &str) -> bool {
+pub(super) fn try_ask(py: Python<'_>, question: &str) -> PyResult<bool> {
     let _unseen = hopstep_tracer::unseen();
-    module(py, "hopstep._debugged._loops")
-        .and_then(|it| it.call_method0(question)?.is_truthy())
-        .unwrap_or_default()
+    module(py, "hopstep._debugged._loops")?.call_method0(question)?.is_truthy()
+}
+
+fn ask(py: Python<'_>, question: &str) -> bool {
+    try_ask(py, question).unwrap_or_default()
 }
 
 /// Whether its sleep or timed wait is a timeout, and no rest between two beats.
@@ -109,7 +111,10 @@ pub(super) fn waits_once(py: Python<'_>) -> bool {
 
 /// The same, for a timed wait for a lock that is under way.
 pub(super) fn is_in_timeout() -> bool {
-    let question = if with_thread(|it| it.futures.is_empty()) { "waits_once" } else { "can_give_up" };
+    ask_in_wait(if with_thread(|it| it.futures.is_empty()) { "waits_once" } else { "can_give_up" })
+}
+
+pub(super) fn ask_in_wait(question: &str) -> bool {
     // SAFETY: a task is running, so the interpreter is. It has let go of its lock for this wait, unknown to PyO3.
     unsafe {
         let state = pyo3::ffi::PyGILState_Ensure();

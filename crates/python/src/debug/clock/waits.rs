@@ -11,7 +11,7 @@ use libc::{clockid_t, epoll_event, sem_t, timespec, timeval};
 use parking_lot::Mutex;
 
 use super::polls::{self, Rest};
-use super::{CLOCKS, UNNOTICED, is_own_thread, is_timed, lost_by, outside, tell, threads, ticket};
+use super::{CLOCKS, UNNOTICED, clock_of, is_own_thread, is_timed, lost_by, outside, tell, threads, ticket};
 
 /// A clock that stands still would otherwise have a short wait spin.
 const LEAST: Duration = Duration::from_millis(2);
@@ -110,6 +110,9 @@ fn wait(on: On, length: Option<Duration>, mut call: impl FnMut(Option<Duration>)
             break (outcome, error, has_timed_out);
         }
     };
+    if on == On::EventLoop && has_timed_out && clock_of(ticket).is_some_and(|clock| clock.is_paused) {
+        threads::ask_in_wait("wakes_heartbeats");
+    }
     // Its caller may go on to work out how much of its timeout is left.
     let has_lost_time = timed.is_some_and(|it| lost_by(ticket) - it.lost_before > UNNOTICED);
     if has_lost_time {
