@@ -100,7 +100,10 @@ def test_a_deadline_is_charged_for_a_slow_task_beside_a_paused_one(s, log):
     paused = launch(s, light(lambda: breakpoint()))
     stop = s.wait(PATIENCE)
     slow = launch(s, light(lambda: until(log.exists) and time.sleep(2)))
-    by_arguments, by_get = light(lambda *_: "in time"), light(lambda refs: hopstep.get(refs) and "in time")
+    by_arguments, by_get = (
+        light(lambda *_: "in time"),
+        light(lambda refs: hopstep.get(refs) and "in time"),
+    )
     refs = [
         launch(s, task.options(deadline=deadline), *args)
         for deadline in (1, PATIENCE)
@@ -130,6 +133,25 @@ def test_a_wait_for_a_deadline_that_a_pause_puts_off_does_not_time_out(s, gate):
     time.sleep(3.5)
     stop.resume()
     assert issubclass(result(ref), DeadlineExceededError)
+
+
+@pytest.mark.parametrize("limit", ["deadline", "timeout"])
+def test_a_child_that_polls_for_its_paused_parent_uses_up_no_limit(cluster, tmp_path, limit):
+    rows = tmp_path / "rows"
+
+    @hopstep.remote(num_cpus=0, max_retries=0, **{limit: 2})
+    def producer():
+        consumer = light(lambda: until(rows.exists)).remote()
+        breakpoint()
+        note(rows)
+        return hopstep.get(consumer)
+
+    with Session() as s:
+        ref = launch(s, producer)
+        (stop,) = unless_late(s.stops, ref)
+        time.sleep(3)
+        stop.resume()
+        assert verdict(ref) is True
 
 
 def test_a_caught_task_whose_parent_has_ended_stops_a_deadline_above(make_cluster, tmp_path):
@@ -174,7 +196,9 @@ def test_a_timeout_is_charged_for_a_sleep_beside_a_paused_child_but_not_for_a_po
         work(path)
         return hopstep.get(ref) or "in time"
 
-    refs = [launch(s, parent, it, tmp_path / it.__name__) for it in (polls, lambda _: time.sleep(2.5))]
+    refs = [
+        launch(s, parent, it, tmp_path / it.__name__) for it in (polls, lambda _: time.sleep(2.5))
+    ]
     for _ in refs:
         s.wait(PATIENCE)
     time.sleep(3)

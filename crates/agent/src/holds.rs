@@ -63,7 +63,7 @@ fn settle_paces(rt: &mut Runtime<impl Host>) {
 }
 
 fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    let is_put_off = deadlines::is_put_off(rt, ticket);
+    let is_put_off = deadlines::watch_if_put_off(rt, ticket);
     let Some(attempt) = rt.executor.debug_mut(ticket).filter(|attempt| !attempt.given_up) else {
         return;
     };
@@ -87,7 +87,8 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let result = awaited.max(if is_sleeping { Pace::Sleeping } else { own }.max(twin).into());
     // A retry on its way back to a pause stops every timer, but its own clock runs.
     let replay = pace_if(state.replaying, Pace::Stopped);
-    let Paced { pace, trail } = result.max(replay.max(pace_if(is_put_off, state.children.slowest().pace)).into());
+    let Paced { pace, trail } =
+        result.max(replay.max(pace_if(is_put_off, state.children.slowest().pace)).into());
     let below =
         own.max(replay).max(state.children.slowest().pace).max(pace_if(state.is_above_a_stop, Pace::Stopped));
     let hold = Hold::new(below, Paced::new(pace, trail.through(at)));
@@ -318,7 +319,9 @@ pub(crate) fn on_new_waiter(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: W
             race::hold_late_await(rt, key, id);
             rt.agent.unsettled.push_back(Timed::Request(key))
         }
-        Waiter::Task(task) if credit::is_late(rt, id) => shift_argument(rt, task, Paced::default(), Paced::default()),
+        Waiter::Task(task) if credit::is_late(rt, id) => {
+            shift_argument(rt, task, Paced::default(), Paced::default())
+        }
         Waiter::Gathering(key) => race::gather_from_behind(rt, key, id),
         _ => {}
     }

@@ -126,7 +126,9 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
 
     #[inline]
     fn withholds(rt: &mut Runtime<H>, task: TaskId) -> bool {
-        !rt.agent.is_dormant() && (holds::deadlines::is_late_by_arguments(rt, task) || !retries::is_cleared_for_dispatch(rt, task))
+        !rt.agent.is_dormant()
+            && (holds::deadlines::is_late_by_arguments(rt, task)
+                || !retries::is_cleared_for_dispatch(rt, task))
     }
 
     #[inline]

@@ -99,6 +99,7 @@ fn on_agent_message(rt: &mut Runtime<impl Host>, from: PeerId, message: AgentMes
             leases::relay_silence(rt, from, session, wants_release)
         }
         AgentMessage::KeepTime { task, attempt, start } => race::keep_time(rt, from, (task, attempt), start),
+        AgentMessage::PausedAbove { task, is_paused } => race::hear_of_pause_above(rt, from, task, is_paused),
         AgentMessage::Renewed { task, by } => race::take_renewed(rt, from, task, by),
         AgentMessage::RenewedBelow { ticket, by } => race::renew_work_of(rt, ticket, by),
         AgentMessage::LateJob { job, lag, lasts } => {
@@ -207,7 +208,11 @@ pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
             showing::show(rt, id)
         }
         Alarm::Unheard(job) => _ = rt.agent.unheard.remove(&job),
-        Alarm::PutOff(ticket) => rt.agent.unsettled.push_back(holds::Timed::Attempt(ticket)),
+        Alarm::PutOff(ticket) => holds::deadlines::report_put_off(rt, ticket),
+        Alarm::PausedAbove(ticket) => {
+            let is_paused = race::watch_polls_below(rt, ticket);
+            race::tell_children_of_pause(rt, ticket, is_paused)
+        }
         Alarm::LateAwait(key) => race::end_late_await(rt, key),
         Alarm::Linger(ticket) => reports::end_lingering(rt, ticket),
         Alarm::Order(request) => _ = requests::try_finish(rt, request),

@@ -96,6 +96,8 @@ pub enum Alarm {
     Linger(Ticket),
     /// With no pause below it, the attempt would have missed its deadline.
     PutOff(Ticket),
+    /// Its children are to hear whether it is still paused.
+    PausedAbove(Ticket),
     /// A client's `await` has been held for as long as its result was late.
     LateAwait(u64),
     Cancel(Ticket),

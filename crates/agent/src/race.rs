@@ -41,7 +41,9 @@ use self::jobs::arrival_of_own_job;
 pub(crate) use self::jobs::{
     gather_from_behind, hear_job_took, note_end_of_own_job, on_begins_submit, on_submitting, tell_submitter,
 };
-pub(crate) use self::polls::{note_poll, note_turn};
+pub(crate) use self::polls::{
+    hear_of_pause_above, note_poll, note_turn, tell_children_of_pause, watch_polls_below,
+};
 pub(crate) use self::replay::bound_replay;
 pub(crate) use self::stalls::{beat_if_due, is_undisturbed, note_sleep, note_work_on, stall_just_ended};
 pub(crate) use self::timelines::{arrival_for, reader, renew, renew_work_of, take_renewed};

@@ -13,7 +13,7 @@ use crate::{JobId, PeerId, TaskId, Ticket};
 /// Only the nearest of each kind are kept, as each job can submit the next for ever.
 const MAX_ANCESTORS: usize = 8;
 
-/// The attempts above a call that were retries, submitted a job, or are in its job and have a timeout, outermost first.
+/// The attempts above a call that were retries, submitted a job, or are in its job and have a timeout or a deadline, outermost first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin(pub(crate) Vec<Ancestor>);
 

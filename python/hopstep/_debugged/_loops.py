@@ -77,7 +77,9 @@ def _ends_a_rest(asyncio: Any, timer: Any) -> bool:
         coroutine = wake.__self__.get_coro()
         while frame := getattr(coroutine, "cr_frame", None):
             kind, looks, _, is_endless = _around(frame.f_code, frame.f_lasti)
-            is_rest = is_rest if kind == Loop.NONE else kind == Loop.PATIENT and (looks or is_endless)
+            is_rest = (
+                is_rest if kind == Loop.NONE else kind == Loop.PATIENT and (looks or is_endless)
+            )
             coroutine = coroutine.cr_await
     return is_rest
 
@@ -124,7 +126,9 @@ def _around(code: CodeType, offset: int) -> tuple[Loop, bool, int, bool]:
     bytecode = dis.Bytecode(code)
     steps = {it.offset: it for it in bytecode}
     offsets = list(steps)
-    call = offsets[bisect.bisect(offsets, offset) - 1]
+    # A coroutine that is suspended is just past its `SEND`.
+    passed = reversed(offsets[: bisect.bisect(offsets, offset)])
+    call = next((at for at in passed if steps[at].opname not in ("YIELD_VALUE", "RESUME")), 0)
     # Before Python 3.14 a `while` has its test twice, and only the second is in the loop.
     same = steps[call].opname, steps[call].positions
     call = max(at for at, it in steps.items() if (it.opname, it.positions) == same)

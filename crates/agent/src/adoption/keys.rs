@@ -7,8 +7,8 @@ use bytes::Bytes;
 use hopstep_protocol::debug::{CallKey, Leaves, Look, RefValue};
 use hopstep_protocol::{JobId, ObjectId, Options, Outcome, Payload, PeerId, Spec, TaskId, Ticket, wire};
 use hopstep_runtime::Runtime;
-use hopstep_runtime::view::{executor, objects};
 use hopstep_runtime::view::objects::{Waiter, is_lost};
+use hopstep_runtime::view::{executor, objects};
 
 use crate::adoption::lent;
 use crate::adoption::renaming::{GivenRefs, Use, search_for};

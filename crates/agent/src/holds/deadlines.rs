@@ -15,7 +15,7 @@ use crate::Alarm;
 use crate::credit::{self, result_time};
 use crate::runtime::Host;
 use crate::send::{cancel_alarm, set_alarm};
-use crate::state::{attempt_state, existing_watch};
+use crate::state::{attempt_state, change_attempt, existing_watch};
 
 /// Says whether the pace has changed.
 pub(super) fn set_pace(clock: &mut Clock, hold: Hold, now: Duration) -> bool {
@@ -70,17 +70,32 @@ pub(crate) fn time_taken_from_attempt(rt: &Runtime<impl Host>, ticket: Ticket) -
     taken.map_or(Duration::ZERO, |taken| duration(taken.max(ZERO) + TOLERANCE))
 }
 
-/// Whether only a pause below the attempt keeps its deadline from passing. Its readers then wait for that pause.
-pub(super) fn is_put_off(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
-    let Some((left, state)) = executor::time_left(rt, ticket).zip(attempt_state(rt, ticket)) else {
-        return false;
-    };
-    let is_held = stands_still(state.children.slowest().pace) && !left.is_zero();
-    let excused: Time = (state.deadline.lag(rt.now) - state.time.own_lag(rt.now)).max(ZERO);
-    let left = duration(time(left) - excused);
-    cancel_alarm(rt, Alarm::PutOff(ticket));
-    if is_held && !left.is_zero() {
-        set_alarm(rt, Alarm::PutOff(ticket), left.max(duration(TOLERANCE)));
+/// Until its deadline would pass with no debugger, and how much longer it has because its own code ran above a pause.
+fn excuse(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<(Time, Time)> {
+    let (left, state) =
+        (executor::time_left(rt, ticket).filter(|left| !left.is_zero())?, attempt_state(rt, ticket)?);
+    let excused = (state.deadline.lag(rt.now) - state.time.own_lag(rt.now)).max(ZERO);
+    let grows = stands_still(state.children.slowest().pace);
+    (grows || excused > TOLERANCE).then(|| (time(left) - excused, excused))
+}
+
+/// How late its error will be, once only a pause below it has kept its deadline from passing. Its readers wait for that.
+pub(super) fn put_off_by(rt: &Runtime<impl Host>, ticket: Ticket) -> Time {
+    excuse(rt, ticket).filter(|(left, _)| *left <= ZERO).map_or(ZERO, |(_, excused)| excused)
+}
+
+/// Has the owner told when that comes about, and says whether it has.
+pub(super) fn watch_if_put_off(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
+    let Some((left, _)) = excuse(rt, ticket) else { return false };
+    if left > ZERO {
+        cancel_alarm(rt, Alarm::PutOff(ticket));
+        set_alarm(rt, Alarm::PutOff(ticket), duration(left.max(TOLERANCE)));
     }
-    is_held && left.is_zero()
+    left <= ZERO
+}
+
+pub(crate) fn report_put_off(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    if watch_if_put_off(rt, ticket) {
+        change_attempt(rt, ticket, |state| state.unreported = true);
+    }
 }

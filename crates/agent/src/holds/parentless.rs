@@ -283,7 +283,11 @@ pub(crate) fn take_below(
     pace: Pace,
 ) {
     if let Some((job, depth)) = others {
-        let may_be = |it: &Spec| it.job == job && it.depth < depth && it.call.options.timeout.is_some();
+        let may_be = |it: &Spec| {
+            it.job == job
+                && it.depth < depth
+                && it.call.options.timeout.or(it.call.options.deadline).is_some()
+        };
         ancestors.extend(rt.executor.iter().filter(|(_, it)| may_be(&it.spec)).map(|(ticket, _)| *ticket));
         ancestors.sort_unstable();
     }

@@ -10,9 +10,9 @@ use hopstep_protocol::debug::{AgentMessage, AttemptAt, Elapsed, Hold, Pace, Pace
 use hopstep_protocol::{PeerId, TaskId, Ticket};
 use hopstep_runtime::Runtime;
 
-use crate::holds::pace::stands_still;
-use crate::holds::showing;
+use crate::holds::pace::{ZERO, stands_still};
 use crate::holds::showing::PROBE_PATIENCE;
+use crate::holds::{deadlines, showing};
 use crate::race::Reading;
 use crate::runtime::Host;
 use crate::send::{cancel_alarm, set_alarm, tell_agent};
@@ -130,6 +130,7 @@ pub(crate) fn report_if_news(rt: &mut Runtime<impl Host>, ticket: Ticket, is_owe
 
 pub(crate) fn report_hold(rt: &mut Runtime<impl Host>, ticket: Ticket, reading: Reading) {
     let is_undisturbed = reading == Reading::Last && race::is_undisturbed(rt, ticket);
+    let put_off = if reading == Reading::SoFar { deadlines::put_off_by(rt, ticket) } else { ZERO };
     let Some(attempt) = rt.executor.debug_mut(ticket).filter(|_| ticket != Ticket::CLIENT) else {
         return;
     };
@@ -138,6 +139,7 @@ pub(crate) fn report_hold(rt: &mut Runtime<impl Host>, ticket: Ticket, reading: 
         state.hold_to_report(AttemptAt { peer: rt.me, ticket }),
         Elapsed { is_undisturbed, ..state.time.elapsed(reading, attempt.arrived, rt.now) },
     );
+    let lag = Elapsed { lag: lag.lag + put_off, age: lag.age - put_off, ..lag };
     let owner = (!state.orphan).then_some((attempt.owner, attempt.known_as));
     state.report.note(hold, owner, rt.now);
     if let Some((owner, (task, attempt))) = owner {

@@ -260,6 +260,7 @@ pub(super) fn end_request_at(
 /// The attempt's pace has been worked out.
 pub(crate) fn clock_settled(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     follow_replay(rt, ticket);
+    super::watch_polls_below(rt, ticket);
     let Some(attempt) = rt.executor.debug_mut(ticket) else { return };
     let Some(state) = attempt.debug.record.as_mut() else { return };
     if !state.ordered {

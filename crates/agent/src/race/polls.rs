@@ -4,18 +4,24 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Pace, Turn};
-use hopstep_protocol::{ObjectId, Ticket};
+use hopstep_protocol::debug::{AgentMessage, Pace, Turn};
+use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
 use hopstep_runtime::Runtime;
+use hopstep_runtime::view::executor;
+use hopstep_runtime::view::owner::OwnedState;
 
 use super::{AttemptTime, begin_keeping_order, clock_of, reader, set_clock, spend_timeout};
 use crate::holds::pace::{NEGLIGIBLE, TOLERANCE, Time, ZERO};
 use crate::runtime::{Host, Owned};
+use crate::send::{set_alarm, tell_agent};
 use crate::state::{attempt_state, change_attempt};
-use crate::{credit, holds};
+use crate::{Alarm, credit, holds};
 
 /// After a resume, only this many children are looked at in each turn.
 const MOST_CHILDREN: usize = 64;
+/// Word of an ancestor's pause is repeated, and lapses, so that no fault can leave a loop's clock stopped.
+const REPEAT_ABOVE: Duration = Duration::from_millis(100);
+const ABOVE_LASTS: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Polls {
@@ -23,6 +29,8 @@ pub(super) struct Polls {
     turn: Option<Began>,
     /// The last result that a poll found held.
     held: Option<ObjectId>,
+    /// Until when an ancestor counts as paused.
+    below_until: Duration,
 }
 
 impl AttemptTime {
@@ -65,6 +73,42 @@ pub(crate) fn note_poll(rt: &mut Runtime<impl Host>, by: Ticket, id: ObjectId) {
     }
 }
 
+/// A paused attempt's timeout and deadline stand still. A descendant that polls for what it will do must not use them up.
+pub(crate) fn watch_polls_below(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
+    let is_paused = attempt_state(rt, ticket).is_some_and(|state| !state.pauses.is_empty());
+    let matters = is_paused
+        && !rt.executor[&ticket].children.is_empty()
+        && rt.executor[&ticket].spec.call.options.timeout.or(executor::time_left(rt, ticket)).is_some();
+    if matters {
+        set_alarm(rt, Alarm::PausedAbove(ticket), REPEAT_ABOVE);
+    }
+    matters
+}
+
+pub(crate) fn tell_children_of_pause(rt: &mut Runtime<impl Host>, ticket: Ticket, is_paused: bool) {
+    let sent = |task: &TaskId| match rt.owner.get(task)?.state {
+        OwnedState::Sent(executor) => Some((executor, *task)),
+        _ => None,
+    };
+    let children = rt.executor.get(&ticket).into_iter().flat_map(|it| it.children.iter().take(MOST_CHILDREN));
+    for (executor, task) in children.filter_map(sent).collect::<Vec<_>>() {
+        tell_agent(rt, executor, AgentMessage::PausedAbove { task, is_paused });
+    }
+}
+
+/// A task with a limit of its own keeps to that.
+pub(crate) fn hear_of_pause_above(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId, is_paused: bool) {
+    let Some(ticket) = rt.executor.ticket_of(owner, task).filter(|it| clock_of(rt, *it).is_some()) else {
+        return;
+    };
+    let (options, until) =
+        (&rt.executor[&ticket].spec.call.options, rt.now + ABOVE_LASTS * u32::from(is_paused));
+    if options.timeout.or(options.deadline).is_none() {
+        change_attempt(rt, ticket, |state| state.time.come_near_pause().below_until = until);
+        tell_children_of_pause(rt, ticket, is_paused);
+    }
+}
+
 /// A task from before the turn is the loop's work, and not its way of looking. So the wait for it counts.
 pub(super) fn note_wait(rt: &mut Runtime<impl Host>, key: u64) {
     let request = &rt.requests[&key];
@@ -77,15 +121,16 @@ pub(super) fn note_wait(rt: &mut Runtime<impl Host>, key: u64) {
 
 pub(crate) fn note_turn(rt: &mut Runtime<impl Host>, ticket: Ticket, mut polled: Vec<ObjectId>, turn: Turn) {
     let (now, Some(state)) = (rt.now, attempt_state(rt, ticket)) else { return };
-    let Some(Polls { turn: last, held }) = state.time.polls else { return };
+    let Some(Polls { turn: last, held, below_until }) = state.time.polls else { return };
     let has_polled = !polled.is_empty();
     let mut is_in_pause = polled.iter().any(|id| is_behind_a_pause(rt, *id));
-    let is_near_pause =
-        state.children.slowest().pace == Pace::Paused || held.is_some_and(|id| is_behind_a_pause(rt, id));
+    let is_near_pause = state.children.slowest().pace == Pace::Paused
+        || now < below_until
+        || held.is_some_and(|id| is_behind_a_pause(rt, id));
     if !has_polled {
         is_in_pause = is_near_pause;
         let children = rt.executor[&ticket].children.iter().take(MOST_CHILDREN);
-        polled.extend(children.map(|child| child.result(0)));
+        polled.extend(children.map(|child| child.result(0)).chain(held));
     }
     let (reading, unspent) = (state.time.clock.read(now), state.time.uncharged.unspent(now));
     let mut next = Began { at: now, reading, unspent, is_in_pause, has_polled };
@@ -114,7 +159,7 @@ pub(crate) fn note_turn(rt: &mut Runtime<impl Host>, ticket: Ticket, mut polled:
     }
     let is_over = !is_held && !is_near_pause && reading - late <= NEGLIGIBLE;
     change_attempt(rt, ticket, |state| {
-        state.time.polls = (!is_over).then_some(Polls { turn: Some(next), held });
+        state.time.polls = (!is_over).then_some(Polls { turn: Some(next), held, below_until });
         state.time.has_changed |= is_over;
     });
 }

@@ -8,7 +8,7 @@ use hopstep_protocol::worker::RequestId;
 use hopstep_protocol::{ObjectId, Ticket};
 use hopstep_runtime::Runtime;
 
-use super::{arrival_for, clock_of, is_future, reader};
+use super::{arrival_for, clock_of, reader};
 use crate::holds::pace::{TOLERANCE, Time, ZERO, duration, time};
 use crate::runtime::Host;
 use crate::send::{cancel_alarm, set_alarm, tell_tracer};
@@ -76,7 +76,7 @@ pub(crate) fn tell_client_of_hold(rt: &mut Runtime<impl Host>, key: u64, is_held
 /// A client's new `await` is held for as long as earlier pauses have made its result late.
 pub(crate) fn hold_late_await(rt: &mut Runtime<impl Host>, key: u64, id: ObjectId) {
     let (request, lag) = (&rt.requests[&key], time(rt.now) - credit::arrival(rt, id).at);
-    if is_clockless(rt, request.by) && is_future(request) && lag > TOLERANCE {
+    if is_clockless(rt, request.by) && request.aside && !request.timed && lag > TOLERANCE {
         rt.requests
             .debug_mut(key)
             .into_iter()

@@ -188,6 +188,11 @@ pub enum AgentMessage {
         attempt: u32,
         start: Start,
     },
+    /// From a task's owner: whether an ancestor that has a timeout or a deadline is paused.
+    PausedAbove {
+        task: TaskId,
+        is_paused: bool,
+    },
     /// Owner to executor: an ancestor has been adopted by a launch that comes later `by` this much.
     Renewed {
         task: TaskId,

@@ -151,7 +151,15 @@ pub fn set(py: Python<'_>, ticket: Ticket, pace: Pace, lag_nanos: i64, is_near_p
     let mut shown = clock_of(ticket).map(|old| old.shown).unwrap_or_default();
     // A leap comes from a result that an earlier pause has made late.
     shown.is_shown |= pace == Pace::Paused || is_near_pause || lag - lost > UNNOTICED;
-    let clock = Clock { rate, is_paused: pace == Pace::Paused, told_at: now, lag, last_read: now - lost, shown, is_near_pause };
+    let clock = Clock {
+        rate,
+        is_paused: pace == Pace::Paused,
+        told_at: now,
+        lag,
+        last_read: now - lost,
+        shown,
+        is_near_pause,
+    };
     CLOCKS.lock().insert(ticket, clock);
     if shown.is_shown {
         readings::note_moment(ticket, now, readings::left_out(ticket, now));

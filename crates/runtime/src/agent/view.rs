@@ -8,8 +8,8 @@ pub mod balance {
 pub mod executor {
     pub use crate::executor::{
         Attempt, AttemptMut, AttemptState, abort_attempt, add_refs, attempt_timed_out, begin_wait,
-        change_owner, end_wait, enqueue, give_up, is_over_pause_budget, leave_worker, outcomes_of,
-        prerequisite_ready, refs_in, remove_attempt, send_verdict, unlist, unschedule,
+        change_owner, end_wait, enqueue, give_up, is_late, is_over_pause_budget, leave_worker, outcomes_of,
+        prerequisite_ready, refs_in, remove_attempt, send_verdict, time_left, unlist, unschedule,
     };
 }
 
@@ -28,7 +28,8 @@ pub mod objects {
 pub mod owner {
     pub use crate::owner::{
         AttemptEnd, Owned, OwnedMut, OwnedState, abort_task, await_other_arguments, cancelled, fail,
-        judge_lost_ref, keep_only_attempt, replace_call, watch_deadline, withdraw_backup, withdrawn_backups,
+        judge_lost_ref, keep_only_attempt, replace_call, time_left, watch_deadline, withdraw_backup,
+        withdrawn_backups,
     };
 }
 

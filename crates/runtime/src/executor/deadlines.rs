@@ -40,8 +40,7 @@ pub(super) fn unless_late(rt: &Runtime<impl Host>, ticket: Ticket, verdict: Verd
         !it.debug.is_touched() || it.spec.call.options.deadline.is_some() && it.due != Some(Duration::ZERO)
     };
     match verdict {
-        Verdict::Returned(_) | Verdict::Raised { .. } if is_late(rt, ticket) && is_judged() =>
-        {
+        Verdict::Returned(_) | Verdict::Raised { .. } if is_late(rt, ticket) && is_judged() => {
             Verdict::Failed(Failure::Late, owner::late(rt, &rt.executor[&ticket].spec.call))
         }
         verdict => verdict,

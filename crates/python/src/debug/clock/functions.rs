@@ -135,7 +135,10 @@ fn sleep_in_parts<T>(
     let is_timeout = kind == Loop::None || rest.as_ref().is_some_and(|rest| rest.is_timeout);
     // A step over a sleep must end, and a paused thread's siblings run on.
     let is_put_off = || is_timeout && !hopstep_tracer::is_stopped_or_stepping(ticket);
-    let is_work = kind == Loop::None && length > polls::TICK && is_own_thread() && !threads::try_ask(py, "is_recursing")?;
+    let is_work = kind == Loop::None
+        && length > polls::TICK
+        && is_own_thread()
+        && !threads::try_ask(py, "is_recursing")?;
     let report = |has_ended| is_work.then(|| tell(FromTracer::Works { ticket, has_ended }));
     report(false);
     let mut wait = Wait::begin(ticket, length, rest);
