@@ -14,6 +14,6 @@
 **Why a client only refuses.** If its word stopped the old nodes, any engineer could stop a cluster.
 
 **Left, with no fix inside the cluster.** The new cluster is down, the old nodes boot, and a client has the old file. None of them has heard anything since the backup, which is the proof of [1001](1001-nodes-that-are-given-up-cannot-be-told.md).
-That is `test_old_nodes_that_boot_after_a_restore_save_nothing`. Two restores of one backup also know nothing of each other.
+That is `test_old_nodes_that_boot_after_a_restore_save_nothing`.
 
-**Tests.** `test_a_restored_cluster_stops_old_nodes_that_moved_after_the_backup`, `test_a_client_with_the_restored_clusters_file_refuses_the_old_nodes`.
+**Tests.** `test_a_node_that_is_called_tells_voters_that_joined_after_the_backup`, `test_a_restored_cluster_stops_old_nodes_that_moved_after_the_backup`, `test_a_client_with_the_restored_clusters_file_refuses_the_old_nodes`.

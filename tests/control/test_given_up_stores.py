@@ -87,6 +87,47 @@ def test_a_restored_cluster_stops_old_nodes_that_moved_after_the_backup(
     machines.hear("n1" if moved == "the vote" else "n0", "it was given up")
 
 
+def restore_on(machines, name):
+    run_hopstep("restore", machines.dir / "backup", "--data-dir", machines.dir / name)
+    machines.start(name, options=(f"--join={machines.addresses[name]}",))
+    return machines.order("paid", name)
+
+
+def test_a_node_that_is_called_tells_voters_that_joined_after_the_backup(make_machines, tmp_path):
+    machines = make_machines(3, listed=1)
+    machines.found(1)
+    run_hopstep("backup", tmp_path / "backup", cluster=machines.file)
+    machines.start("n1")
+    machines.settle()
+    machines.stop("n0")
+    machines.start("n0", options=(f"--join={machines.addresses['n1']}",))
+    machines.settle()
+    eventually(lambda: not machines.store("n0").exists(), PATIENCE)
+    machines.kill()
+    restore_on(machines, "n2")
+    machines.start("n0", "n1")
+    machines.hear("n1", "it was given up")
+
+
+def test_a_second_restore_of_a_backup_stops_the_first(make_machines, tmp_path):
+    machines = make_machines(2, listed=1)
+    machines.found(1)
+    run_hopstep("backup", tmp_path / "backup", cluster=machines.file)
+    machines.kill()
+    machines.wipe("n0")
+    restore_on(machines, "n0")
+    run_hopstep("restore", tmp_path / "backup", "--data-dir", tmp_path / "n1")
+    alone = (f"--join={machines.addresses['n1']}",)
+    machines.start("n1", options=alone)
+    assert "serving" not in machines.hear("n1", "is serving|another node is in one")[0]
+    machines.kill()
+    machines.start("n1", options=alone)
+    newest = machines.order("paid")
+    machines.start("n0")
+    machines.hear("n0", "it was given up")
+    assert machines.order("paid", "n1") == newest
+
+
 def test_a_client_with_the_restored_clusters_file_refuses_the_old_nodes(make_machines, tmp_path):
     machines = make_machines(1)
     machines.found()

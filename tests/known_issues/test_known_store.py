@@ -93,3 +93,20 @@ def test_a_founder_whose_whole_machine_is_rolled_back_to_when_it_was_alone_saves
         machines.file.with_name("voters-of-n0.txt").unlink()
         machines.start("n0")
         expect_no_second_value(machines, "n0", first)
+
+
+@known("the voters know that store to be replaced, and every disk that is in use is back")
+def test_voters_that_a_replaced_stores_token_gave_up_save_nothing(machines, tmp_path):
+    machines.found(3)
+    machines.kill("n0")
+    (tmp_path / "n0").rename(tmp_path / "n3")
+    machines.start("n0")
+    eventually(lambda: any(machines.store("n0").glob("mark-*")), PATIENCE)
+    machines.kill()
+    machines.start("n3", called="n0")
+    token = machines.hear("n3", TOKEN)[0].partition("=")[2]
+    (tmp_path / "n3/accept-data-loss").write_text(token)
+    first = machines.order("paid")
+    machines.kill()
+    machines.start("n0", "n1", "n2")
+    expect_no_second_value(machines, "n1", first)

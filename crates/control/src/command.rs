@@ -10,6 +10,7 @@ use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
 use crate::interim::{Handover, Interim, InterimChange};
+use crate::store::ClusterId;
 
 openraft::declare_raft_types!(pub Types: D = Command, R = Vec<Effect>, Node = RaftNode);
 
@@ -127,6 +128,15 @@ impl fmt::Display for Command {
             other => fmt::Debug::fmt(other, f),
         }
     }
+}
+
+/// The restores that a store's state has been through.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Restores {
+    /// The clusters that were backed up.
+    pub of: Vec<ClusterId>,
+    /// By the wall clock, as two restores of one backup share no other.
+    pub last_ms: u64,
 }
 
 /// One node's batch of requests.

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use crate::command::{LogId, RaftMembership, RaftNode, RaftNodeId, StoreId, Vote, Work, size_of};
+use crate::command::{LogId, RaftMembership, RaftNode, RaftNodeId, Restores, StoreId, Vote, Work, size_of};
 use crate::interim::{GroupId, InterimChange};
 use crate::roster::Roster;
 use crate::store::{ClusterId, Lineage, Pending, Seal, blocking};
@@ -42,9 +42,9 @@ pub enum Purpose {
     News(GroupId, u64),
     /// To a member of an interim group, which answers with that group's last `Roster`.
     CloseInterim,
-    /// A backup of this cluster has been restored, and that one's leader is at this address. It has no answer.
+    /// From the leader of a restored cluster, which is at this address. It has no answer.
     /// A node passes it on to the voters that it knows, unless it `is_relayed`.
-    Supersede { cluster: ClusterId, by: String, is_relayed: bool },
+    Supersede { restores: Restores, by: String, is_relayed: bool },
     /// For the replica with this id in this group, and no other.
     Replica(GroupId, RaftNodeId, Service),
 }

@@ -15,7 +15,7 @@ use crate::Error;
 use crate::command::Vote;
 use crate::life::Life;
 use crate::store::{Store, blocking};
-use crate::wire::{Backoff, Floor, ReplicaStatus};
+use crate::wire::{Backoff, Floor};
 
 /// How long it waits for silent nodes on the first start, as its operator may start them only once it serves.
 const FIRST_START_WAITS: Duration = Duration::from_secs(10);
@@ -28,12 +28,10 @@ pub async fn found_restored(life: &Arc<Life>, store: &Store) -> Result<(), Error
     let old = blocking(move || machine.predecessor())
         .await
         .map_err(|why| Error::Store { path: store.folder.clone(), why })?;
-    // It would stop that cluster, and this may be only a trial of its backup.
+    // It would stop that cluster or an earlier restore of it, and this may be only a trial of its backup.
     if let Some(old) = &old {
         let answers = join_all(old.addresses.iter().map(|address| ask(life, address, false))).await;
-        let is_old =
-            |it: &ReplicaStatus| it.cluster == Some(old.cluster) || it.origins.contains(&old.cluster);
-        if answers.iter().flatten().any(|(it, _)| is_old(it)) {
+        if answers.iter().flatten().any(|(it, _)| it.cluster.is_some()) {
             return Err(Error::RestoredBesideCluster);
         }
     }

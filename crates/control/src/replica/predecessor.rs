@@ -8,8 +8,9 @@ use std::time::Duration;
 use futures_util::future::join_all;
 
 use super::Replica;
+use crate::command::Restores;
 use crate::life::Life;
-use crate::store::{ClusterId, Predecessor, blocking};
+use crate::store::{Predecessor, blocking};
 use crate::wire::{Purpose, within};
 
 pub(super) const CALL_EVERY: Duration = Duration::from_millis(500);
@@ -17,12 +18,24 @@ const CALL_WITHIN: Duration = Duration::from_secs(1);
 /// The votes may move after a backup, so it names other nodes too. Each of those is called for ever.
 const MOST_CALLED: usize = 32;
 
-pub async fn hear_of_restore(life: &Arc<Life>, cluster: ClusterId, by: String, is_relayed: bool) {
-    let Some(own) = life.cluster().filter(|_| life.lineage().contains(&cluster)) else { return };
-    life.superseded.send_replace(Some((own, by.clone())));
+pub async fn hear_of_restore(
+    life: &Arc<Life>,
+    restores: Restores,
+    by: String,
+    is_relayed: bool,
+) -> io::Result<()> {
+    let Some(cluster) = life.cluster() else { return Ok(()) };
+    let store = life.supervisor.store();
+    let own = blocking(move || store.map(|it| it.machine.restores()).transpose()).await?;
+    let earlier_restores =
+        own.into_iter().filter(|own| own.last_ms < restores.last_ms).flat_map(|own| own.of);
+    if earlier_restores.chain(life.lineage()).any(|id| restores.of.contains(&id)) {
+        life.superseded.send_replace(Some((cluster, by.clone())));
+    }
     let voters = BTreeSet::from_iter(life.known_addresses().into_iter().filter(|_| !is_relayed));
-    let purpose = || Purpose::Supersede { cluster, by: by.clone(), is_relayed: true };
+    let purpose = || Purpose::Supersede { restores: restores.clone(), by: by.clone(), is_relayed: true };
     join_all(voters.iter().map(|address| within(CALL_WITHIN, life.dial(address, purpose())))).await;
+    Ok(())
 }
 
 impl Replica {
@@ -42,16 +55,20 @@ impl Replica {
     pub(super) async fn stop_predecessor(&self) {
         let machine = self.store.machine.clone();
         // A store that cannot be read stops its replica.
-        if let Ok(Some(old)) = blocking(move || machine.predecessor()).await {
-            join_all(old.addresses.iter().map(|address| self.keep_calling(address, old.cluster))).await;
+        if let Ok((Some(old), restores)) =
+            blocking(move || Ok((machine.predecessor()?, machine.restores()?))).await
+        {
+            let addresses =
+                BTreeSet::from_iter(self.life.config.join.iter().take(MOST_CALLED).chain(&old.addresses));
+            join_all(addresses.iter().map(|address| self.keep_calling(address, &restores))).await;
         }
     }
 
-    async fn keep_calling(&self, address: &str, cluster: ClusterId) {
+    async fn keep_calling(&self, address: &str, restores: &Restores) {
         loop {
             if !self.store.machine.roster().live().any(|it| it.member.address == address) {
                 let purpose = Purpose::Supersede {
-                    cluster,
+                    restores: restores.clone(),
                     by: self.life.config.me.address.clone(),
                     is_relayed: false,
                 };

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use futures_util::{Stream, TryStreamExt};
+use hopstep_protocol::survey::wall_clock_ms;
 use hopstep_protocol::{Member, PeerId, Zone};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
@@ -21,13 +22,15 @@ use super::jobs::{self, Jobs, Lookup, Tally};
 use super::rows::{Rows, STATE};
 use super::subtable::Subtable;
 use super::{BackupReader, ClusterId, Fallible, Frozen, Image, blocking, encode, members};
-use crate::command::{Command, Effect, Entry, LogId, RaftMembership, Request, Types, size_of};
+use crate::command::{Command, Effect, Entry, LogId, RaftMembership, Request, Restores, Types, size_of};
 use crate::interim::{Handover, Interim, TookOver};
 use crate::roster::{Record, Roster};
 
 const HEAD: Subtable<Head> = Subtable::tagged(b'H');
 /// Only a backup has it, from format 5, and a cluster that was restored from one.
 const PREDECESSOR: Subtable<Predecessor> = Subtable::tagged(b'P');
+/// From format 6.
+const RESTORES: Subtable<Restores> = Subtable::tagged(b'Y');
 
 /// A lost node's jobs go to at most this many others. Every node is told of each successor.
 const MAX_SUCCESSORS: usize = 32;
@@ -177,6 +180,11 @@ impl Machine {
         PREDECESSOR.get(&self.rows.read(), 0)
     }
 
+    /// Call it off the control thread.
+    pub fn restores(&self) -> Fallible<Restores> {
+        restores(&self.rows.read())
+    }
+
     /// For a snapshot that is to replace this state. Call it off the control thread.
     pub fn spool(&self, folder: &Path) -> Fallible<Spool> {
         Spool::new(folder, self.file.read().begin_read()?.open_table(STATE)?)
@@ -199,6 +207,8 @@ impl Machine {
         let (Head { mut tally, .. }, old) = summary(&rows)?;
         let departed = Jobs { rows: &mut rows, tally: &mut tally }.leave_cluster()?;
         HEAD.put(&mut rows, 0, &Head { applied: Some(applied), tally, departed })?;
+        let restores = Restores { last_ms: wall_clock_ms(), ..restores(&rows)? };
+        RESTORES.put(&mut rows, 0, &restores)?;
         let mut roster = Roster::default();
         roster.revoked = old.revoked.clone();
         // The jobs start with the first node, and must know that larger ones may follow.
@@ -222,6 +232,13 @@ impl Machine {
         let meta = SnapshotMeta { last_log_id: head.applied, last_membership };
         Ok(Snapshot { meta, snapshot: Image::of(self.file.read().begin_read()?.open_table(STATE)?) })
     }
+}
+
+fn restores(rows: &Rows) -> Fallible<Restores> {
+    let mut restores = RESTORES.get(rows, 0)?.unwrap_or_default();
+    let latest = PREDECESSOR.get(rows, 0)?.map(|it| it.cluster).filter(|id| !restores.of.contains(id));
+    restores.of.extend(latest);
+    Ok(restores)
 }
 
 fn summary(rows: &Rows) -> Fallible<(Head, Roster)> {
