@@ -92,6 +92,9 @@ impl Engine {
         if member.is_draining() && self.peers.draining.insert(member.peer) {
             self.stops().iter().for_each(|stop| self.report_drains(stop, Some(member.peer)));
         }
+        if member.has_drained {
+            self.steps.values_mut().for_each(|step| step.do_without(member.peer));
+        }
         if member.up && is_new {
             self.send_catches_to_newcomer(member.peer);
             self.send_guards_to_newcomer(member.peer);

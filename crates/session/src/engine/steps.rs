@@ -40,6 +40,8 @@ pub(crate) struct Step {
     /// Channels that were lost while it was armed. Word that it depended on one may come later.
     pub severed: Vec<[PeerId; 2]>,
     followed: Vec<ObjectId>,
+    /// The peers at which those have been armed.
+    arbiters: BTreeSet<PeerId>,
     dropped: usize,
     /// The `MachineLost` that it ends in once its permit has run out, at `poll_at`, unless it lands first.
     pub doom: Option<Error>,
@@ -76,6 +78,7 @@ impl Step {
             involved,
             severed: Vec::new(),
             followed: Vec::new(),
+            arbiters: BTreeSet::new(),
             dropped: 0,
             doom: None,
         }
@@ -95,6 +98,13 @@ impl Step {
     fn producer(&self) -> Option<PeerId> {
         let (stop, motion) = self.from.as_ref()?;
         (!matches!(motion, Motion::Follow(Some(_)))).then(|| stop.at().peer)
+    }
+
+    /// A node that has finished all its tasks has no reader left.
+    pub fn do_without(&mut self, drained: PeerId) {
+        if self.is_following() && !self.arbiters.contains(&drained) {
+            self.depends.remove(&drained);
+        }
     }
 
     pub fn fails_at(&self) -> Option<Duration> {
@@ -173,20 +183,32 @@ impl Engine {
         self.steps.insert(id, Step::new(task, None, format!("task {task} to reach its next line"), self.now));
         self.await_step(call, id, timeout);
         self.locate(JobId(task), move |engine, owner| match owner {
+            // A saved job's top-level task runs on past its deadline, when the store no longer knows its owner.
+            Err(ended @ Error::TaskFinished(_)) if JobId(task).client().is_none() => {
+                engine.find_owner(task, engine.peers.live_nodes().collect(), move |engine, owner| match owner
+                {
+                    Some(owner) => engine.pause_at(owner, task, id),
+                    None => engine.fail_step(id, ended),
+                })
+            }
             Err(error) => engine.fail_step(id, error),
-            Ok(owner) => engine.ask_about(owner, task.result(0), None, move |engine, row| {
-                match row.ok().flatten().and_then(|row| row.pending) {
-                    Some(row) if row.session != Some(engine.me) => {
-                        // An attach outwaits a silent machine, which would take all of the step's time.
-                        engine.depend_on(id, row.at);
-                        engine.attach(row.job, move |engine, attached| match attached {
-                            Ok(()) => engine.send_pause(id, owner),
-                            Err(error) => engine.fail_step(id, error),
-                        });
-                    }
-                    _ => engine.send_pause(id, owner),
+            Ok(owner) => engine.pause_at(owner, task, id),
+        });
+    }
+
+    fn pause_at(&mut self, owner: PeerId, task: TaskId, id: StepId) {
+        self.ask_about(owner, task.result(0), None, move |engine, row| {
+            match row.ok().flatten().and_then(|row| row.pending) {
+                Some(row) if row.session != Some(engine.me) => {
+                    // An attach outwaits a silent machine, which would take all of the step's time.
+                    engine.depend_on(id, row.at);
+                    engine.attach(row.job, move |engine, attached| match attached {
+                        Ok(()) => engine.send_pause(id, owner),
+                        Err(error) => engine.fail_step(id, error),
+                    });
                 }
-            }),
+                _ => engine.send_pause(id, owner),
+            }
         });
     }
 
@@ -278,6 +300,7 @@ impl Engine {
             Progress::Following(mut objects) => {
                 objects.retain(|id| !step.followed.contains(id));
                 step.followed.extend(objects);
+                step.arbiters.insert(from);
             }
             Progress::Produced => {
                 if let Some(producer) = step.producer().filter(|producer| *producer != from) {
@@ -318,6 +341,10 @@ impl Engine {
         let id = stop.step?;
         let step = self.disarm(id, Some(stop))?;
         stop.from = step.origin().map(|from| from.key);
+        // A step that travels with a task's marker leaves its reason behind.
+        if stop.reason == Reason::Into && step.is_following() {
+            stop.reason = Reason::Follow;
+        }
         // A task that an earlier `into` left paused can be the plain landing of a step from elsewhere.
         let is_own = step.origin().is_some_and(|from| from.at() == stop.at());
         let ambiguity = match &stop.reason {

@@ -1,18 +1,16 @@
-"""Open bugs: a step or an attach goes wrong beside a moved task, a drain or a missed deadline."""
+"""Steps and attaches beside a moved task, a drain or a missed deadline."""
 
 import pytest
-from open_bugs import expect, known, new_session, outcome
 
 import hopstep
+from hopstep.debug import Session, StillWaiting
 from hopstep.exceptions import DeadlineExceededError
 from support import PATIENCE, launch, run_hopstep, run_script
 from traces import note, until
 
-pytestmark = pytest.mark.debugger
-
 FOLLOWS = """
     import hopstep, tariffs
-    from hopstep.debug import MachineLost, Session, StillWaiting, TaskFinished
+    from hopstep.debug import Session
 
     @hopstep.remote(node="n0")
     def maker():
@@ -22,38 +20,20 @@ FOLLOWS = """
     def reader(_):
         return tariffs.VERSION
 
-    def ends(step):
-        try:
-            step()
-        except (MachineLost, TaskFinished):
-            pass
-        except StillWaiting:
-            return False
-        return True
-
-    def hangs():
+    # Placement is by chance, and a client remembers which nodes are unfit.
+    for _ in range(4):
+        hopstep.init()
         with Session() as s:
             s.break_at("maker")
             with s.marking():
                 ref = reader.remote(maker.remote())
-            stop = s.wait(30)
-            has_ended = ends(lambda: stop.follow(timeout=0.1))
-            while not has_ended and not hopstep.wait([ref], timeout=0)[0]:
-                has_ended = ends(lambda: s.wait(0.1))
-            return not has_ended and not ends(s.wait)
-
-    # Placement is by chance, and a client remembers which nodes are unfit.
-    for _ in range(10):
-        hopstep.init()
-        if hangs():
-            print("hangs")
-            break
+            stop = s.wait(30).follow(timeout=30)
+        print(stop.reason, stop.function, stop.node, hopstep.get(ref))
         hopstep.shutdown()
 """
 
 
-@known("a step stays with an attempt that its node has declined", always=False)
-def test_a_follow_ends_if_its_reader_moves_for_a_version(make_cluster, write_script, tmp_path):
+def test_a_follow_lands_in_a_reader_that_moves_for_a_version(make_cluster, write_script, tmp_path):
     def install(version):
         about = f"tariffs-{version}.dist-info/RECORD"
         write_script(f"{about},,\ntariffs.py,,\n", f"{version}/site-packages/{about}")
@@ -69,13 +49,10 @@ def test_a_follow_ends_if_its_reader_moves_for_a_version(make_cluster, write_scr
         cluster.up()
         patch.setenv("PYTHONPATH", new, prepend=":")
         done = run_script(write_script(FOLLOWS, "app/script.py"), cluster=cluster)
-    expect(done.stdout, "")
+    assert done.stdout == "follow reader n0 2.0.0\n" * 4
 
 
-@known("a step goes on needing a node that has given the ref back", always=False)
 def test_a_follow_outlasts_the_drain_of_a_node_that_once_had_the_ref(make_cluster, tmp_path):
-    from hopstep.debug import MachineLost, StillWaiting
-
     cluster = make_cluster(node="n0")
     held, followed, drained = tmp_path / "held", tmp_path / "followed", tmp_path / "drained"
 
@@ -94,20 +71,17 @@ def test_a_follow_outlasts_the_drain_of_a_node_that_once_had_the_ref(make_cluste
         until(drained.exists)
         return hopstep.get(ref)
 
-    with new_session() as s:
+    with Session() as s:
         _ref = launch(s, parent)
         with pytest.raises(StillWaiting):
             s.wait(PATIENCE).follow("ref", timeout=0.1)
         assert until(followed.exists)
         run_hopstep("drain", "n1", cluster=cluster)
         note(drained)
-        expect(outcome(lambda: s.wait(PATIENCE).reason, MachineLost), "follow")
+        assert s.wait(PATIENCE).reason == "follow"
 
 
-@known("a saved job counts as ended once its deadline's error is saved", always=False)
 def test_a_saved_job_that_runs_past_its_deadline_can_be_attached(cluster, tmp_path):
-    from hopstep.debug import TaskFinished
-
     began, over = tmp_path / "began", tmp_path / "over"
 
     @hopstep.remote(num_cpus=0, deadline=2)
@@ -121,7 +95,8 @@ def test_a_saved_job_that_runs_past_its_deadline_can_be_attached(cluster, tmp_pa
             job.result(timeout=PATIENCE)
         if not began.exists():
             pytest.skip("the deadline passed before the task started")
-        with new_session() as s:
-            expect(outcome(lambda: s.attach(job.id), TaskFinished), None)
+        with Session() as s:
+            s.attach(job.id)
+            assert s.pause(job.id, timeout=PATIENCE).task_id == job.id
     finally:
         note(over)
