@@ -75,6 +75,11 @@ impl Adoptions {
         self.watched.values().any(|watched| watched.session == session)
     }
 
+    /// How often the ref is in the results that are kept for a retry.
+    pub fn count_kept(&self, id: ObjectId) -> usize {
+        self.kept.values().flat_map(|kept| refs_in(&kept.verdict)).filter(|it| *it == id).count()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.kept.is_empty() && self.watched.is_empty()
     }
@@ -301,11 +306,13 @@ fn change_hands(rt: &mut Runtime<impl Host>, ticket: Ticket, owner: PeerId, know
     if !is_orphan && old_name.0 != known_as.0 {
         executor::send_verdict(rt, old_owner, old_name, ticket, replaced(old_name.0));
     }
-    // A cancellation that waits for the resume was the old owner's wish.
+    // A cancellation that waits for the resume is the task's. Another task's launch has not been cancelled.
     [Alarm::Orphan(ticket), Alarm::Cancel(ticket)].into_iter().for_each(|alarm| cancel_alarm(rt, alarm));
     change_attempt(rt, ticket, |state| {
-        (state.orphan, state.cancelled, state.unwanted, state.unreported) = (false, false, false, true);
+        state.cancelled &= old_name.0 == known_as.0 && !state.unwanted;
+        (state.orphan, state.unwanted, state.unreported) = (false, false, true);
     });
+    orphans::cancel_if_free(rt, ticket);
 }
 
 pub(crate) fn end_adoptions(rt: &mut Runtime<impl Host>, session: PeerId) {

@@ -14,7 +14,7 @@ use hopstep_runtime::Runtime;
 use hopstep_runtime::view::{objects, owner};
 
 use crate::adoption::keys::Inputs;
-use crate::adoption::{copies, keys, orphans, strays};
+use crate::adoption::{copies, keys, orphans, renaming, strays};
 use crate::holds::pace::{Clock, Time, ZERO, stands_still};
 use crate::marking::retry_above;
 use crate::runtime::{Host, Owned};
@@ -93,6 +93,7 @@ pub(crate) fn on_launch_command(rt: &mut Runtime<impl Host>, session: PeerId, co
         }
         LaunchCommand::Watch { ticket, was_lost } => adoption::watch_orphan(rt, session, ticket, was_lost),
         LaunchCommand::Abandon(ticket) => orphans::abandon_orphan(rt, session, ticket),
+        LaunchCommand::Relaunched(ticket) => renaming::note_relaunched(rt, session, ticket),
         LaunchCommand::RunOn(ticket) => copies::let_run_on(rt, session, ticket),
         LaunchCommand::Drop(stray) => strays::drop_stray(rt, session, stray),
     }

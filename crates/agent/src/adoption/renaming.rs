@@ -27,6 +27,8 @@ use crate::{Alarm, holds};
 
 /// How often a read of a lost ref looks whether an adoption can still come.
 pub(crate) const LOOK_AGAIN: Duration = Duration::from_secs(1);
+/// For how long it does so once the retry has made another call. A step's error must come within 5 seconds.
+const RELAUNCHED_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Use {
@@ -48,6 +50,8 @@ pub struct GivenRefs {
     pub boxes: BTreeSet<ObjectId>,
     /// Since when it has waited for a lost ref to be replaced, with no pause or adoption.
     stuck_since: Option<Duration>,
+    /// Its retried caller has made another call in its place.
+    is_relaunched: bool,
     /// It ends with this when it is no longer paused.
     due_verdict: Option<Verdict>,
 }
@@ -66,7 +70,7 @@ impl GivenRefs {
     }
 
     fn rename(&mut self, renames: &Renames) {
-        self.stuck_since = None;
+        (self.stuck_since, self.is_relaunched) = (None, false);
         self.renamed.values_mut().for_each(|id| *id = renames.get(id).copied().unwrap_or(*id));
         for (old, new) in renames.iter().filter(|(old, new)| old != new) {
             self.renamed.entry(*old).or_insert(*new);
@@ -373,7 +377,14 @@ pub(crate) fn is_stuck(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
     let is_paused = attempt.debug.is_paused();
     let Some(refs) = attempt.debug.record.as_mut().map(|state| &mut state.refs) else { return false };
     refs.stuck_since = refs.stuck_since.or(Some(now)).filter(|_| !is_paused);
-    refs.stuck_since.is_some_and(|since| now >= since + ADOPTION_PATIENCE)
+    let patience = if refs.is_relaunched { RELAUNCHED_PATIENCE } else { ADOPTION_PATIENCE };
+    refs.stuck_since.is_some_and(|since| now >= since + patience)
+}
+
+pub(crate) fn note_relaunched(rt: &mut Runtime<impl Host>, session: PeerId, ticket: Ticket) {
+    if attempt_state(rt, ticket).is_some_and(|state| state.is_marked_by(session)) {
+        change_attempt(rt, ticket, |state| state.refs.is_relaunched = true);
+    }
 }
 
 fn set_put_off(rt: &mut Runtime<impl Host>, key: u64, is_put_off: bool) {

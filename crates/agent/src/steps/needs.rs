@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use hopstep_protocol::debug::{Notice, Progress, StepId};
+use hopstep_protocol::debug::{Notice, Progress, StepError, StepId};
 use hopstep_protocol::timing::SUSPECT_AFTER;
 use hopstep_protocol::{ObjectId, PeerId};
 use hopstep_runtime::Runtime;
@@ -20,6 +20,14 @@ pub(crate) fn report_needs(
     step: StepId,
     followed: &[ObjectId],
 ) {
+    if !followed.is_empty() && followed.iter().all(|id| is_only_kept_for_a_retry(rt, *id)) {
+        let why = "the task that returned the ref has lost its caller, and no retry has taken it over";
+        return notify(
+            rt,
+            session,
+            Notice::Progress(step, Progress::Failed(StepError::MachineLost, why.into())),
+        );
+    }
     let unreached = rt.host.unanswering(SUSPECT_AFTER);
     // A claim outlives its arbiter, so one that is evicted in good time need not fail the step.
     let mut needs: BTreeSet<_> =
@@ -43,6 +51,12 @@ pub(crate) fn report_needs(
     if !unreached.is_empty() {
         notify(rt, session, Notice::Progress(step, Progress::CutOff(unreached)));
     }
+}
+
+/// That lasts a minute, and the retry may never make the same call.
+fn is_only_kept_for_a_retry(rt: &Runtime<impl Host>, id: ObjectId) -> bool {
+    let kept = rt.agent.adoptions.count_kept(id);
+    kept > 0 && rt.objects.get(&id).is_some_and(|it| it.owner == rt.me && it.ref_count as usize <= kept)
 }
 
 /// If the object is only kept in case they come back, no other peer can have its reader.

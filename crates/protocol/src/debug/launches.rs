@@ -213,6 +213,8 @@ pub enum LaunchCommand {
     Drop(Stray),
     /// The answer to `Asks` waits for a paused task.
     AwaitsPause(TaskId),
+    /// The retry has made this orphan's call with other arguments, so no adoption is to be counted on.
+    Relaunched(Ticket),
     /// Answers `MayBeCopy`.
     RunOn(Ticket),
 }

@@ -371,6 +371,7 @@ impl Engine {
                 orphan.awaited_by.insert(task);
                 if !std::mem::replace(&mut orphan.is_relaunched, true) {
                     let stop = orphan.stop.clone();
+                    self.tell_launch(at.peer, LaunchCommand::Relaunched(at.ticket));
                     self.report_orphan(&stop, EventKind::Relaunched, &format!("{what} with other arguments"));
                 }
             }
