@@ -109,6 +109,7 @@ fn on_agent_message(rt: &mut Runtime<impl Host>, from: PeerId, message: AgentMes
         AgentMessage::History { object, history } => credit::take_history(rt, from, object, history),
         AgentMessage::HaltTask { object, halt } => halt::halt_task(rt, object, halt),
         AgentMessage::HaltAttempt { task, halt } => halt::halt_attempt(rt, from, task, halt),
+        AgentMessage::HandBack(task, token) => halt::take_back(rt, from, task, token),
         AgentMessage::HaltJob { job, halt } => job_steps::await_job(rt, job, halt),
         AgentMessage::Arm { objects, token, origin, has_value } => {
             follow::take_arm(rt, objects, token, origin, has_value)

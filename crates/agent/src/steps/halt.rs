@@ -152,6 +152,12 @@ pub(crate) fn halt_task(rt: &mut Runtime<impl Host>, id: ObjectId, halt: Halt) {
         report_waiting(rt, token, Some(peer), format!("task {task} to stop on {}", rt.peers.name_of(peer)));
         return tell_agent(rt, peer, message);
     }
+    halt_at_start(rt, task, halt);
+}
+
+/// For an owned task that has yet to be sent where it will run.
+fn halt_at_start(rt: &mut Runtime<impl Host>, task: TaskId, halt: Halt) {
+    let token = halt.token;
     match rt.owner[&task].debug.session() {
         Some(other) if other != token.route.session => {
             return answer_halt(rt, halt, too_late(format!("another session has task {task}")));
@@ -208,8 +214,17 @@ pub(crate) fn hand_back(rt: &mut Runtime<impl Host>, ticket: Ticket, route: Sess
     let attempt = &rt.executor[&ticket];
     // The step passed the role check as it came here.
     let token = Token { route, step, access: Access::of_user(&attempt.spec.call.options.tenant.user) };
-    let (object, halt) = (attempt.known_as.0.result(0), Halt { token, reason: Reason::Into, origin: None });
-    tell_agent(rt, attempt.owner, AgentMessage::HaltTask { object, halt });
+    tell_agent(rt, attempt.owner, AgentMessage::HandBack(attempt.known_as.0, token));
+}
+
+pub(crate) fn take_back(rt: &mut Runtime<impl Host>, executor: PeerId, task: TaskId, token: Token) {
+    let halt = Halt { token, reason: Reason::Into, origin: None };
+    if rt.owner.get(&task).is_some_and(|owned| owned.state == OwnedState::Sent(executor)) {
+        owner::withdraw_backup(rt, task);
+        halt_at_start(rt, task, halt);
+    } else {
+        halt_task(rt, task.result(0), halt);
+    }
 }
 
 /// Its first pause lands every step that has come before it starts. After that, its tracer decides between them.

@@ -241,6 +241,8 @@ pub enum AgentMessage {
         task: TaskId,
         halt: Halt,
     },
+    /// To the owner, just ahead of a verdict that moves the task: this step is to land in it wherever it starts.
+    HandBack(TaskId, Token),
     /// To the node that is about to be sent a saved job.
     HaltJob {
         job: JobId,
