@@ -6,7 +6,7 @@ use std::mem::ManuallyDrop;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
 
@@ -30,14 +30,15 @@ pub fn path(data_dir: &Path) -> PathBuf {
 pub fn start(data_dir: &Path, echo: bool) -> Result<Arc<File>> {
     let (path, only_audit) = (path(data_dir), Targets::new().with_target(AUDIT, LevelFilter::INFO));
     let audit_path = data_dir.join("audit.log");
-    let (file, audit) = (Arc::new(open(&path)?), Arc::new(open(&audit_path)?));
+    let (file, audit) = (Arc::new(open(&path)?), Arc::new(Audit::new(open(&audit_path)?)));
     let (rotating, audited) = (file.clone(), audit.clone());
     let _ = rotate(&rotating, &path);
     thread::Builder::new().name("log".into()).spawn(move || {
         loop {
             thread::sleep(CHECK_SIZE_EVERY);
             let _ = follow(&rotating, &path);
-            let _ = follow(&audited, &audit_path);
+            let _ = follow(&audited.file, &audit_path);
+            let _ = (&*audited).flush();
             let _ = rotate(&rotating, &path);
         }
     })?;
@@ -45,7 +46,7 @@ pub fn start(data_dir: &Path, echo: bool) -> Result<Arc<File>> {
     let more = more.with_context(|| format!("${FILTER_VARIABLE} is not a filter"))?;
     let either: [Targets; 2] = [DEFAULT_FILTER.parse()?, more];
     let filter = filter_fn(move |line| either.iter().any(|it| it.would_enable(line.target(), line.level())));
-    // A full disk must not stop the node, so failed writes are dropped.
+    // A full disk must not stop the node, so failed writes are no error.
     let to_file = fmt::layer().with_writer(file.clone()).log_internal_errors(false);
     let to_audit = fmt::layer().with_writer(audit).with_target(false).log_internal_errors(false);
     let to_terminal = fmt::layer().with_writer(io::stderr).with_target(false).log_internal_errors(false);
@@ -56,6 +57,57 @@ pub fn start(data_dir: &Path, echo: bool) -> Result<Arc<File>> {
         .with(to_audit.with_filter(only_audit))
         .try_init()?;
     Ok(file)
+}
+
+/// `audit.log`. It keeps disk ahead of its end, and lines that do not fit even there wait for room.
+struct Audit {
+    file: File,
+    unwritten: Mutex<Vec<u8>>,
+}
+
+impl Audit {
+    const RESERVE_BYTES: u64 = 64 << 10;
+    const MOST_UNWRITTEN_BYTES: usize = 16 << 20;
+
+    fn new(file: File) -> Self {
+        let audit = Self { file, unwritten: Mutex::default() };
+        let _ = audit.reserve();
+        audit
+    }
+
+    fn reserve(&self) -> io::Result<()> {
+        let end = self.file.metadata()?.len();
+        Ok(rustix::fs::fallocate(
+            &self.file,
+            rustix::fs::FallocateFlags::KEEP_SIZE,
+            end,
+            Self::RESERVE_BYTES,
+        )?)
+    }
+
+    fn unwritten(&self) -> MutexGuard<'_, Vec<u8>> {
+        self.unwritten.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Write for &Audit {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        if self.unwritten().len() < Audit::MOST_UNWRITTEN_BYTES {
+            self.unwritten().extend_from_slice(line);
+        }
+        let _ = self.flush();
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let mut unwritten = self.unwritten();
+        while !unwritten.is_empty() {
+            let count = (&self.file).write(&unwritten)?;
+            unwritten.drain(..count);
+            let _ = self.reserve();
+        }
+        Ok(())
+    }
 }
 
 /// A pipe into the log, for workers. Given the file, a `> /dev/stderr` would open it afresh and empty it.
