@@ -272,3 +272,89 @@ m.dump({'client': 1}), os.mkdir(m.PATH + '.saved'), hopstep.get(ref)
 print(m.load(), *m.unsaved())
 """
     assert run(script, "", {"m": HEAD + module}) == """{'client': 1} {"task": 2}\n"""
+
+
+# Where a task leaves its row, and how the handler gets it.
+PLACES = {
+    "buffer": ("IT = io.StringIO()", "IT.write('b')", "IT.getvalue()"),
+    "temporary": ("IT = tempfile.TemporaryFile('a+')", "IT.write('b')", "IT.seek(0) or IT.read()"),
+    "log": (
+        "(IT := logging.getLogger('m')).addHandler(logging.handlers.BufferingHandler(9))",
+        "IT.error('b')",
+        "''.join(it.msg for at in IT.handlers for it in getattr(at, 'buffer', ()))",
+    ),
+    "equal hash": ("IT = [-1]", "IT[0] = -2", "'b' * (-1 - IT[0])"),
+    "thread": ("IT = threading.local()", "IT.b = 1", "''.join(vars(IT))"),
+    "unseen": ("", "os.environ['ROW'] = 'b'", "os.environ.get('ROW')"),
+}
+LEAVES = """
+import io, logging.handlers, threading
+{}
+def f(): {}
+@atexit.register
+def save():
+    if row := {}: dump({})
+"""
+
+
+@pytest.mark.parametrize("name", PLACES)
+def test_a_handler_merges_rows_wherever_tasks_have_left_them(end, name):
+    sums = "{row: load()['client'] + 1}"
+    module = LEAVES.format(*PLACES[name], "load() | {row: 2}" if name == "unseen" else sums)
+    assert end(module, look="m.load().get('b')") == "2"
+
+
+def test_rows_that_no_module_shows_are_kept_aside(end):
+    assert end(LEAVES.format(*PLACES["unseen"], "[row]")) == """{'client': 1} ["b"]"""
+
+
+MEMO = "ROWS, MEMO = load(), []\ndef f(): MEMO.append(1)\n@atexit.register\ndef save():\n    "
+OLD_COPIES = {
+    "compared": "if load() != ROWS: dump(ROWS)",
+    "moved first": "os.replace(PATH, PATH + '.bak'), dump(ROWS)",
+    "compared in place": "with open(PATH, 'r+') as it:\n"
+    "        if json.load(it) != ROWS: it.seek(0), json.dump(ROWS, it), it.truncate()",
+    "emptied first": "with open(PATH, 'a+') as it: it.truncate(0), json.dump(ROWS, it)",
+}
+
+
+@pytest.mark.parametrize("name", OLD_COPIES)
+def test_an_old_copy_replaces_nothing_whatever_tasks_have_done(end, tmp_path, name):
+    if name != "moved first":
+        (tmp_path / "m.py.out").write_text('{"old": 1}')
+    assert end(MEMO + OLD_COPIES[name]) == "{'client': 1}"
+
+
+def test_a_version_that_a_handler_has_read_and_not_merged_is_kept_aside(end):
+    look = "m.load(), *map(m.json.load, map(open, m.glob.glob(m.PATH[:-8] + '.*.replaced')))"
+    assert (
+        end(MEMO + OLD_COPIES["compared"] + "\n" + ADDS, look=look) == "{'task': 2} {'client': 1}"
+    )
+
+
+@pytest.mark.parametrize(
+    ("change", "rows"),
+    [
+        ("it.seek(11), it.write('2')", "{'client': 2}"),
+        ("rows = json.load(it); it.seek(0), json.dump([*rows], it), it.truncate()", "['client']"),
+    ],
+    ids=["one place", "merged"],
+)
+def test_a_handler_updates_anothers_file_in_place(end, change, rows):
+    assert end(f"{MEMO}with open(PATH, 'r+') as it: {change}") == rows
+
+
+CLEANS = """
+import shutil, uuid
+os.mkdir(MINE := PATH + uuid.uuid4().hex), os.makedirs(PATH + '.all', exist_ok=True)
+def f(): dump({}, f'{PATH}.{os.getpid()}'), vars(f).update(it=tempfile.mkstemp(prefix=PATH)[1])
+@atexit.register
+def clean(mine=MINE):
+    open(PATH + '.lock', 'x').close(), os.remove(PATH + '.lock'), shutil.rmtree(PATH + '.all')
+    if vars(f): shutil.rmtree(mine), os.remove(f.it), os.remove(f'{PATH}.{os.getpid()}')
+"""
+
+
+def test_an_imports_handler_removes_just_what_is_the_workers_alone(end):
+    look = "*[it[len(m.PATH):] for it in m.glob.glob(m.PATH + '*') if it != m.MINE]"
+    assert end(CLEANS, "", look) == ".all"

@@ -98,6 +98,7 @@ def test_an_import_leaves_the_clients_table(run, before, module, outcome):
     "text",
     [
         "SELECT 'delete from t; drop table t' -- update\nFROM t FOR UPDATE",
+        'select merge, [update], `insert`, "delete" from rights',
         "set search_path to app; show server_version",
         "create function f() returns void as $$ delete from t; update t set a = 1; $$",
         "alter table t add column if not exists b int",

@@ -256,6 +256,7 @@ unsafe extern "C" fn audit(event: *const c_char, args: *mut ffi::PyObject, _: *m
                 | b"os.rename"
                 | b"os.remove"
                 | b"os.mkdir"
+                | b"os.rmdir"
                 | b"socket.connect"
                 | b"os.truncate"
                 | b"sqlite3.connect"
@@ -323,7 +324,8 @@ fn hear_in_worker(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
         b"open" if flags & libc::O_TRUNC != 0 => check.call1((file,)),
         b"open" if flags & libc::O_CREAT == 0 => return Ok(()),
         b"open" | b"sqlite3.connect" | b"tempfile.mkdtemp" => of_worker!(py, "note_if_new")?.call1((file,)),
-        b"os.remove" => of_worker!(py, "check_removal")?.call1((file, args.get_item(1)?)),
+        b"os.mkdir" => of_worker!(py, "note_if_private")?.call1((file,)),
+        b"os.remove" | b"os.rmdir" => of_worker!(py, "check_removal")?.call1((file, args.get_item(1)?)),
         b"os.rename" => of_worker!(py, "check_move")?.call1(args.cast::<PyTuple>()?),
         _ => return Ok(()),
     }

@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from hopstep import _core
-from hopstep._files import appending, marks, versions, writers
+from hopstep._files import appending, marks, rollovers, versions, writers
 
 # Each file that is listed makes the next launch of each function pickle it again.
 _MOST_OF_A_FUNCTION = 8
@@ -92,6 +92,7 @@ def describe() -> bytes:
     """Before a launch that follows a `note`, an import or a seek. It is a `Written`, or empty."""
     global _start
     _start = range(_start.start, min(_start.stop, time.time_ns()))
+    rollovers.share()
     to_share = set()
     for entry in list(_new):
         file, functions, is_shared = entry

@@ -1,9 +1,11 @@
 """A worker's exit handlers and finalisers destroy nothing that another process has written.
 
 The plain program runs them once, with all its data. Each worker runs them with its own old copy.
-See journal/1370-a-workers-exit-overwrote-the-clients-file.md.
+Of two versions of a file one gets the place, and the other is kept aside unless it adds nothing.
+See journal/1680-a-guess-never-drops-a-version.md.
 """
 
+import atexit
 import contextlib
 import functools
 import io
@@ -11,14 +13,17 @@ import os
 import re
 import shutil
 import threading
+import zlib
 from collections.abc import Callable, Iterator
 from typing import Any
 
 from hopstep import _core
-from hopstep._files import appending, news, versions
+from hopstep._files import appending, news, versions, writers
 from hopstep.exceptions import StateError
 
 _MOST_REMEMBERED = 1024
+_LARGEST_SEARCHED = 4 << 20
+_WORD = re.compile(rb"[\w.\x80-\xff-]+")
 # The one in `os` may have a wrapper that spares files.
 _remove = os.remove
 # An empty container, in JSON or a pickle.
@@ -31,21 +36,22 @@ class Spared(StateError):
 
 
 is_exiting = False
-# Whether tasks may have left something to save, and whether they have registered a handler.
-has_data = has_handlers = True
+# Whether tasks have changed their modules' data, or registered a handler.
+_has_work = True
 # The files to which this worker's tasks have appended.
 _added_to: set[str] = set()
 _left_open: set[str] = set()
-_read_again: set[str] = set()
-_unsettled: list["_Rewrite"] = []
+# What handlers have read of the files that this run has written.
+_read_again: dict[str, versions.Stamp | None] = {}
+_unsettled: list["_Rewrite | _Update"] = []
 _this_thread = threading.local()
 
 
 @contextlib.contextmanager
 def exiting() -> Iterator[None]:
-    global is_exiting, has_data, has_handlers
+    global is_exiting, _has_work
     with contextlib.suppress(Exception):
-        has_data, has_handlers = news.has_data(), news.has_handlers()
+        _has_work = news.has_data() or news.has_handlers()
         versions.settle()
         _left_open.update(versions.keep_open_files())
     is_exiting = versions.has_begun()
@@ -54,6 +60,16 @@ def exiting() -> Iterator[None]:
     finally:
         for it in _unsettled[:]:
             it.settle()
+
+
+@contextlib.contextmanager
+def repeating_import() -> Iterator[None]:
+    """The client has the handlers that this registers too. They run between these, last first."""
+    atexit.register(setattr, _this_thread, "is_repeated", False)
+    try:
+        yield
+    finally:
+        atexit.register(setattr, _this_thread, "is_repeated", True)
 
 
 @contextlib.contextmanager
@@ -74,9 +90,27 @@ def is_anothers(path: str) -> bool:
     came_ns, found = getattr(_this_thread, "came_ns", None), versions.stamp(path)
     if came_ns:
         return bool(found and found[0] >= came_ns and versions.is_recent(path))
-    is_unseen = is_exiting and versions.is_unseen(path)
+    return is_exiting and versions.is_unseen(path)
+
+
+def _has_read(path: str) -> bool:
     # It may have waited for a lock on it, and read it only then.
-    return is_unseen and not (path in _read_again and path in versions.open_files())
+    return path in _read_again and (
+        _read_again[path] == versions.stamp(path) or path in versions.open_files()
+    )
+
+
+def _has_written(path: str) -> bool:
+    return path in _added_to or versions.has_written(path)
+
+
+def has_news(path: str) -> bool:
+    """Whether a handler is seen to have anything for this file but an old copy."""
+    return _has_work or path in _added_to or bool(_read_again.keys() - {path})
+
+
+def may_empty(path: str) -> bool:
+    return not is_anothers(path) or (_has_read(path) and has_news(path))
 
 
 def note_rows(path: str) -> None:
@@ -85,9 +119,23 @@ def note_rows(path: str) -> None:
 
 
 def check_removal(path: str, is_clients: bool) -> None:
-    """Native code or a subprocess of this worker's may have written one that seems another's."""
-    is_stale = not (has_data or has_handlers or path in _left_open)
-    if versions.is_recent(path) and (is_clients or is_stale or versions.reader(path)):
+    """Or a move. Native code or a subprocess may have written one that seems another's."""
+    if not versions.is_recent(path):
+        return
+    if versions.reader(path):
+        raise Spared(path)
+    # Its rows have gone elsewhere, and would be doubled.
+    if _has_read(path) and has_news(path):
+        return
+    is_left_to_client = getattr(_this_thread, "is_repeated", False) or not has_news(path)
+    if is_clients or (is_left_to_client and not (path in _left_open or versions.is_private(path))):
+        raise Spared(path)
+
+
+def check_clean_up(path: str) -> None:
+    """Beside a client that may yet read what tasks have made, and will clean up itself."""
+    is_shared = os.path.exists(path) and not (versions.is_private(path) or path in _read_again)
+    if is_shared and getattr(_this_thread, "is_repeated", False) and path not in _left_open:
         raise Spared(path)
 
 
@@ -95,7 +143,9 @@ def check_replacement(path: str, source: str) -> None:
     """Under `passing_over` it does the move itself, as another process may get in before that."""
     while is_under_way() and os.path.isfile(source):
         judged = versions.stamp(path)
-        if is_anothers(path) and not _may_replace(path, source):
+        if is_anothers(path) and not _may_replace(
+            path, _contents(source), _contents(path), _has_read(path)
+        ):
             if not versions.is_recent(source):
                 _remove(source)
             raise Spared(path)
@@ -134,33 +184,61 @@ def passing_over(paths: tuple[Any, ...]) -> Iterator[None]:
         _this_thread.is_passing_over = outer
 
 
-def _may_replace(path: str, ours: str) -> bool:
-    """Only if the other process has changed no row. Otherwise ours is kept beside it."""
-    if not (has_data or path in _added_to):
+def _may_replace(path: str, own: bytes, theirs: bytes, has_read: bool) -> bool:
+    """Contents alone show that a version can go. The rest only decides which gets the place."""
+    is_old = bool(_BLANK.fullmatch(own)) or versions.was_loaded(path, own)
+    # The second is a lock's note of its holder.
+    if own == theirs or own.strip() == b"%d" % os.getpid():
         return False
-    if max(map(os.path.getsize, (path, ours))) <= versions.LARGEST_COMPARED:
-        with io.FileIO(path) as old, io.FileIO(ours) as new:
-            theirs, own = old.readall(), new.readall()
-        if own == theirs or _BLANK.fullmatch(own) or versions.was_loaded(path, own):
-            return False
-        # That is a lock's note of its holder.
-        if own.strip() == b"%d" % os.getpid():
-            return False
-        if (
-            versions.was_loaded(path, theirs)
-            if versions.is_loaded(path)
-            else _BLANK.fullmatch(theirs)
-        ):
-            return True
-    folder, name = os.path.split(path)
-    shutil.copyfile(ours, aside := _private(f"{folder}/.{name}.{os.getpid()}.unsaved"))
+    # Only a worker that has put something in may take it out again.
+    if is_old and not (has_read and _has_written(path)):
+        return False
+    if has_read and _holds(own, theirs):
+        return True
+    is_loaded = versions.is_loaded(path)
+    is_unchanged = versions.was_loaded(path, theirs) if is_loaded else _BLANK.fullmatch(theirs)
+    if has_news(path) and is_unchanged:
+        return True
+    if has_read and (has_news(path) or _has_written(path)):
+        aside = _keep(theirs, path, "replaced")
+        report(f"a worker's end has read and replaced {path}. What it held is in {aside}")
+        return True
+    aside = _keep(own, path, "unsaved")
     report(f"{Spared(path)}. What it would have saved is in {aside}")
     return False
 
 
-def _private(path: str) -> str:
-    os.close(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600))
-    return path
+@contextlib.contextmanager
+def _settling() -> Iterator[None]:
+    """Our own reads are not the handler's."""
+    outer, _this_thread.is_settling = getattr(_this_thread, "is_settling", False), True
+    try:
+        yield
+    finally:
+        _this_thread.is_settling = outer
+
+
+def _contents(path: str) -> bytes:
+    with _settling(), io.FileIO(path) as file:
+        return file.readall()
+
+
+def _holds(whole: bytes, part: bytes) -> bool:
+    """Whether it has each of the other's words and numbers, in their order."""
+    if whole.startswith(part) and not part[-1:].isdigit():
+        return True
+    words = (it[0] for it in _WORD.finditer(whole))
+    return len(whole) <= _LARGEST_SEARCHED and all(it[0] in words for it in _WORD.finditer(part))
+
+
+def _keep(contents: bytes, path: str, ending: str) -> str:
+    folder, name = os.path.split(path)
+    # Workers that have only an old copy share one file.
+    owner = f"{os.getpid()}-" if has_news(path) else ""
+    aside = f"{folder}/.{name}.{owner}{zlib.crc32(contents):08x}.{ending}"
+    with os.fdopen(os.open(aside, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+        file.write(contents)
+    return aside
 
 
 def report(text: str) -> None:
@@ -180,6 +258,8 @@ class _Rewrite:
     def __init__(self, path: str) -> None:
         self._path = path
         self._is_new, self._is_whole = not os.path.exists(path), True
+        # The version that the handler has read.
+        self._read = versions.stamp(path) if _has_read(path) else None
         # The real one, which may hold a lock, and the scratch file.
         self._descriptors: list[int] = []
         # Our place in the file, and its stamp, after our last change.
@@ -232,23 +312,105 @@ class _Rewrite:
     def settle(self) -> None:
         _unsettled.remove(self)
         scratch = f"/proc/self/fd/{self._descriptors[1]}"
-        _this_thread.is_settling = True
+        path, has_read = self._path, self._read == versions.stamp(self._path)
         try:
             with contextlib.suppress(OSError):
-                if self._is_whole and _may_replace(self._path, scratch):
-                    versions.note_write(self._path, is_whole=True)
-                    shutil.copyfile(scratch, self._path)
+                if self._is_whole and _may_replace(
+                    path, _contents(scratch), _contents(path), has_read
+                ):
+                    versions.note_write(path, is_whole=True)
+                    shutil.copyfile(scratch, path)
         finally:
-            _this_thread.is_settling = False
             for it in self._descriptors:
                 os.close(it)
 
 
+class _Update:
+    """A file that is opened with `"r+"` or `"a+"`. Only its close shows if it is saved whole.
+
+    It may hold a lock, so it is written in place, and the other's version is put back.
+    """
+
+    def __init__(self, path: str, raw: io.FileIO) -> None:
+        self._path, self._raw = path, raw
+        self._theirs: bytes | None = None
+        self._has_read = False
+        # How far it has been written from its start, and its stamp after our last change.
+        self._reach = 0
+        self._left: versions.Stamp | None = None
+
+    def readinto(self, buffer: Any, /) -> int | None:
+        self._note_read()
+        return io.FileIO.readinto(self._raw, buffer)
+
+    def readall(self) -> bytes:
+        return self.read()
+
+    def read(self, size: int = -1, /) -> bytes:
+        self._note_read()
+        return io.FileIO.read(self._raw, size)
+
+    def _note_read(self) -> None:
+        self._has_read = True
+        note_read(self._path)
+
+    def write(self, data: Any, /) -> int:
+        with self._changing():
+            count = io.FileIO.write(self._raw, data)
+        if (place := self._raw.tell()) - count <= self._reach:
+            self._reach = max(self._reach, place)
+        return count
+
+    def truncate(self, size: int | None = None, /) -> int:
+        with self._changing():
+            return io.FileIO.truncate(self._raw, size)
+
+    @contextlib.contextmanager
+    def _changing(self) -> Iterator[None]:
+        if not self._left and is_anothers(self._path):
+            self._theirs = self._contents()
+            _unsettled.append(self)
+        yield
+        self._left = versions.stamp(self._raw.fileno())
+
+    def _contents(self) -> bytes:
+        return os.pread(number := self._raw.fileno(), os.fstat(number).st_size, 0)
+
+    def close(self) -> None:
+        if self in _unsettled:
+            self.settle()
+        io.FileIO.close(self._raw)
+
+    def settle(self) -> None:
+        _unsettled.remove(self)
+        number, left, theirs = self._raw.fileno(), self._left, self._theirs
+        if not (theirs and left and left == versions.stamp(number) and self._reach >= left[1]):
+            return
+        with contextlib.suppress(OSError):
+            if not _may_replace(self._path, self._contents(), theirs, self._has_read):
+                io.FileIO.truncate(self._raw, 0)
+                os.pwrite(number, theirs, 0)
+
+
 def note_read(file: Any) -> None:
-    """A handler that reads the file again before it saves has the others' rows."""
-    if (has_data or has_handlers) and not getattr(_this_thread, "is_settling", False):
-        versions.note_seen(path := os.path.realpath(os.fsdecode(file)))
-        _read_again.add(path)
+    """To copy a file gives the handler none of its rows."""
+    is_copy = any(it.f_code.co_name == "copyfile" for it in writers.callers())
+    path = os.path.realpath(os.fsdecode(file))
+    is_ours = getattr(_this_thread, "is_settling", False)
+    if versions.is_data(path) and versions.is_of_this_run(path) and not (is_copy or is_ours):
+        _read_again[path] = versions.stamp(path)
+
+
+def update(opened: Any) -> Any:
+    if raw := appending.raw_of(opened):
+        path = os.path.realpath(f"/proc/self/fd/{raw.fileno()}")
+        if os.fstat(raw.fileno()).st_size > versions.LARGEST_COMPARED:
+            note_read(path)
+            return opened
+        guard = _Update(path, raw)
+        for name in "read", "readall", "readinto", "write", "truncate", "close":
+            vars(raw)[name] = getattr(guard, name)
+    return opened
 
 
 def rewrite(plain_open: Callable[..., Any], file: Any, *args: Any, **options: Any) -> Any:

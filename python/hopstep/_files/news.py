@@ -1,13 +1,18 @@
 """In a worker: whether its tasks have left anything in their modules for an exit handler to save.
 
-If they have not, all that it could save is an old copy of what the client has.
+That decides whose version of a file gets its place. It is a guess, so nothing is dropped for it.
 """
 
 import atexit
 import contextlib
 import functools
 import gc
+import io
+import logging
+import marshal
 import sys
+import threading
+import weakref
 from collections.abc import Iterator
 from types import FunctionType
 from typing import Any
@@ -18,19 +23,9 @@ from hopstep._files import versions
 
 _MOST_OBJECTS = 20_000
 _ATOMS = str, int, float, bool, bytes, type(None)
-# Packages whose objects hold no unsaved rows that only the object shows.
-_INERT = {
-    "__future__",
-    "_io",
-    "_thread",
-    "logging",
-    "re",
-    "shelve",
-    "tempfile",
-    "threading",
-    "typing",
-    "weakref",
-}
+# Packages whose objects hold no unsaved rows, and those whose objects show all that they hold.
+_INERT = {"__future__", "re", "shelve", "typing"}
+_TRANSPARENT = {"_thread", "logging", "tempfile", "threading", "weakref"}
 
 _imported: list[str] = []
 # Of each module's data as its import left it. `None` if there is too much, or some is hidden.
@@ -85,7 +80,14 @@ def _digest(module: str) -> int | None:
             if (held := _held(value)) is None:
                 return None
             found += held
-    return hash(tuple(it if type(it) in _ATOMS else id(it) for it in found))
+    return hash(tuple(map(_identity, found)))
+
+
+def _identity(value: object) -> object:
+    # Unequal numbers can have one hash, as -1 and -2 do.
+    if type(value) in (int, float):
+        return marshal.dumps(value, 2)  # type: ignore[arg-type]
+    return value if type(value) in _ATOMS else id(value)
 
 
 def _held(value: Any) -> list[object] | None:
@@ -99,8 +101,34 @@ def _held(value: Any) -> list[object] | None:
     if (package := str(type(value).__module__).partition(".")[0]) == "sqlite3":
         with contextlib.suppress(Exception):
             return [getattr(value, "connection", value).total_changes]
+    if package == "_io":
+        return _contents(value)
+    if shape == Shape.OPAQUE and package in _TRANSPARENT:
+        return _attributes(value)
     if shape == Shape.OPAQUE:
         return [] if package in _INERT else None
     # An object may get its dict only when that is first asked for.
     _core.variables_of(value)
     return gc.get_referents(value)
+
+
+def _contents(file: Any) -> list[object]:
+    """What can be read back from it."""
+    with contextlib.suppress(AttributeError, OSError, ValueError):
+        if type(file) in (io.StringIO, io.BytesIO):
+            return [file.getvalue()]
+        if file.readable() and file.writable():
+            return [file.tell()]
+    return []
+
+
+def _attributes(value: Any) -> list[object] | None:
+    if issubclass(type(value), threading.local):
+        return None
+    if issubclass(type(value), weakref.ref):
+        return [value()]
+    # The rest leads to every other logger, and to caches.
+    if issubclass(type(value), logging.Logger):
+        return [*value.handlers]
+    found = _core.variables_of(value).copy().values()
+    return [it for it in found if isinstance(it, (list, dict, set, io.IOBase))]

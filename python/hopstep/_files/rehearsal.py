@@ -6,10 +6,11 @@ import re
 import sys
 import time
 from collections import Counter
+from collections.abc import Callable
 from typing import Any
 
 _LARGEST = 64 << 20
-# The program's own commits look like another's, so a copy serves for so many times what it took.
+# The program's own commits look like another's, so for seeds a copy serves so many times its cost.
 _KEPT_FOR = 4
 _OF_ROWS = re.compile(r"(?:insert|replace|update|delete|with|drop table if exists)\b")
 _SIDES = {"insert": ["new"], "delete": ["old"], "update": ["old", "new"]}
@@ -28,12 +29,15 @@ class Rehearsal:
         self._due = 0.0
         # The program's transaction has the lock, so nobody else can write, and we may not read.
         self._is_locked = False
+        self._lock: Callable[[], object] = bool
         self._balance = Counter[tuple[object, ...]]()
 
-    def follow(self, text: str, is_in_transaction: bool) -> None:
-        """Before each of the program's statements."""
+    def follow(self, text: str, is_in_transaction: bool, lock: Callable[[], object]) -> None:
+        """Before each of the program's statements. `lock` takes the write lock on its behalf."""
+        self._lock = lock
         self._is_locked &= is_in_transaction
         if text[:32].lower().replace(";", " ").split()[:2] == ["begin", "exclusive"]:
+            self._lock = bool
             self.changes_nothing("select 1", "with")
 
     def changes_nothing(self, text: str, statement: str) -> bool:
@@ -41,7 +45,10 @@ class Rehearsal:
         if not _OF_ROWS.match(statement):
             return False
         with contextlib.suppress(self._sqlite3.Error, OSError):
-            if not self._is_locked and time.monotonic() >= self._due:
+            is_fresh = statement.startswith(("insert", "replace")) and time.monotonic() < self._due
+            if not self._is_locked:
+                self._lock()
+            if not (self._is_locked or is_fresh):
                 if os.path.getsize(self.path) > _LARGEST:
                     return False
                 self._renew()

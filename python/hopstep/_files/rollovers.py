@@ -1,8 +1,13 @@
-"""In a worker: a log that the program rolls over once for each run is not rolled over again."""
+"""A log that one process has rolled over, for this run or this day, is not rolled over again."""
 
+import contextlib
+import fcntl
 import functools
 import importlib
-from collections.abc import Callable
+import os
+import sys
+import time
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from hopstep import _core
@@ -29,3 +34,47 @@ def _once(roll: Callable[[Any], None], is_repeated: Callable[[str], bool]) -> Ca
             roll(handler)
 
     return rolled
+
+
+def share() -> None:
+    """In the client too, as the second to roll a log over would delete the first's archive."""
+    if kind := getattr(sys.modules.get("logging.handlers"), "TimedRotatingFileHandler", None):
+        _share(kind)
+
+
+@functools.cache
+def _share(kind: Any) -> None:
+    roll = kind.doRollover
+
+    @functools.wraps(roll)
+    def rolled(handler: Any) -> None:
+        with _alone_in(os.path.dirname(handler.baseFilename)):
+            if not (is_for_a_record() and _is_overtaken(handler)):
+                return roll(handler)  # type: ignore[no-any-return]
+        # The record opens the new file.
+        stream, handler.stream = handler.stream, None
+        handler.rolloverAt = handler.computeRollover(int(time.time()))
+        if stream:
+            stream.close()
+
+    kind.doRollover = rolled
+
+
+def _is_overtaken(handler: Any) -> bool:
+    try:
+        found = os.stat(handler.baseFilename)
+    except FileNotFoundError:
+        return True
+    if handler.stream:
+        return not os.path.samestat(found, os.fstat(handler.stream.fileno()))
+    return bool(found.st_mtime >= handler.rolloverAt)
+
+
+@contextlib.contextmanager
+def _alone_in(folder: str) -> Iterator[None]:
+    with contextlib.ExitStack() as stack:
+        # Not every file system has locks.
+        with contextlib.suppress(OSError):
+            stack.callback(os.close, number := os.open(folder, os.O_RDONLY))
+            fcntl.flock(number, fcntl.LOCK_EX)
+        yield

@@ -4,12 +4,16 @@ import re
 from collections.abc import Iterator
 
 # Comments, and what is quoted.
-_OPAQUE = re.compile(r"""--[^\n]*|/\*.*?\*/|'[^']*'|"[^"]*"|`[^`]*`|\$(\w*)\$.*?\$\1\$""", re.S)
+_OPAQUE = re.compile(
+    r"""--[^\n]*|/\*.*?\*/|'[^']*'|"[^"]*"|`[^`]*`|(?<![\w\]])\[\w+\]|\$(\w*)\$.*?\$\1\$""", re.S
+)
 # Its statements are only stored.
 _ROUTINE = re.compile(
     r"(create (?:\w+ ){0,2}(?:trigger|function|procedure) )[^;]*?\bbegin\b.*?; ?end\b"
 )
-_CHANGE = r"\b(?:insert|(?<!for )(?<!key )update|delete|merge|replace into|into|setval)\b"
+_CHANGE = r"\b(?:insert|(?<!for )(?<!key )update|delete|into|setval)\b"
+# In quotes, these are names.
+_KEYWORD = re.compile(r"(?i)insert|update|delete|into|add|drop|rename|cascade|begin|end")
 _HARMLESS = re.compile(
     "|".join(
         [
@@ -39,8 +43,10 @@ _own: set[str] = set()
 
 
 def _plain(quoted: re.Match[str]) -> str:
-    text = quoted[0]
-    return re.sub(r"\W", "_", text[1:-1]) if text[0] in '"`' else " " if text[0] in "-/" else "''"
+    if (text := quoted[0])[0] not in '"`[':
+        return " " if text[0] in "-/" else "''"
+    name = re.sub(r"\W", "_", text[1:-1])
+    return f"{name}_" if _KEYWORD.fullmatch(name) else name
 
 
 def _split(text: str) -> list[str]:

@@ -30,6 +30,9 @@ LIBRARIES = frozenset({"shelve", "sqlite3", *(module for module, _, _ in _DRIVER
 
 _MOST_REMEMBERED = 1024
 _MOST_GUARDED = 16
+_OURS = " /* hopstep */"
+# Another worker's rehearsals keep the lock for longer than the program allows for.
+_LOCK_WAIT_MS = 60_000
 
 _wrapped: set[str] = set()
 _used_by_tasks: set[str] = set()
@@ -136,7 +139,7 @@ def _judge(text: str, rehearsal: Rehearsal | None = None) -> StateError | None:
 
 def _judge_at_exit(text: str, path: str) -> StateError | None:
     """If tasks have left nothing to save, a handler could only put old rows back."""
-    if leaving.has_data or leaving.has_handlers or path in _used_by_tasks:
+    if leaving.has_news(path) or path in _used_by_tasks:
         return None
     for it in statements.doubtful(text):
         if not statements.only_adds(it):
@@ -172,16 +175,27 @@ def _tracing(sqlite3: Any) -> Callable[..., Any]:
 
     def set_trace_callback(self: Any, trace_callback: Any) -> None:
         ours = _traced.pop(self, None)
-        both = ours and trace_callback and (lambda it: (ours(it), trace_callback(it)))
+        both = ours and trace_callback and functools.partial(_trace_both, trace_callback, ours)
         sqlite3.Connection.set_trace_callback(self, both or ours or trace_callback)
 
+    def backup(self: Any, target: Any, **options: Any) -> None:
+        tracer = _traced.get(target) if type(target).__weakrefoffset__ else None
+        if tracer and tracer.main and _is_watching():
+            if worker.repeated_import() and not options and _is_same(self, target):
+                return
+            if error := _judge("backup()", tracer.main):
+                raise error
+        sqlite3.Connection.backup(self, target, **options)
+
     # The plain class has no weak references, and a cycle would keep a connection's locks.
-    body = {"__module__": "sqlite3", "set_trace_callback": set_trace_callback}
+    body = {"__module__": "sqlite3", "set_trace_callback": set_trace_callback, "backup": backup}
     referable = type("Connection", (sqlite3.Connection,), body)
 
     @functools.wraps(connect)
     def traced(database: Any, *args: Any, **keywords: Any) -> Any:
-        path = os.fsdecode(database).removeprefix("file:").partition("?")[0]
+        path = _path_of(os.fsdecode(database))
+        if leaving.is_exiting and os.path.realpath(path) in _used_by_tasks:
+            leaving.note_read(path)
         is_tasks = not (leaving.is_exiting or worker.is_importing())
         if is_tasks and len(_used_by_tasks) < _MOST_REMEMBERED:
             _used_by_tasks.add(os.path.realpath(path))
@@ -191,7 +205,7 @@ def _tracing(sqlite3: Any) -> Callable[..., Any]:
             _old_rows.setdefault(path, _core.OldRows(path))
         if (rows := _old_rows.get(path)) and is_tasks:
             rows.remember()
-        if len(args) > 4 or not (is_shared or rows or (_is_watching() and _may_attach())):
+        if len(args) > 4 or not (is_shared or rows or (_is_watching() and _may_reach_others())):
             return connect(database, *args, **keywords)
         if keywords.get("factory", sqlite3.Connection) is sqlite3.Connection:
             keywords["factory"] = referable
@@ -203,25 +217,49 @@ def _tracing(sqlite3: Any) -> Callable[..., Any]:
     return traced
 
 
+def _trace_both(programs: Callable[[str], object], ours: "_Tracer", statement: str) -> None:
+    try:
+        if not statement.endswith(_OURS):
+            programs(statement)
+    finally:
+        ours(statement)
+
+
+def _path_of(name: str) -> str:
+    if not name.startswith("file:"):
+        return name
+    from urllib.parse import unquote, urlsplit
+
+    return unquote(urlsplit(name).path, errors="surrogateescape")
+
+
+def _is_same(one: Any, other: Any) -> bool:
+    """But for the header, which counts changes."""
+    with contextlib.suppress(one.Error):
+        return bool(one.serialize()[100:] == other.serialize()[100:])
+    return False
+
+
 def _is_shared(path: str) -> bool:
     return worker.is_clients(path) or versions.is_recent(os.path.realpath(path))
 
 
 @functools.cache
-def _may_attach() -> bool:
-    return bool((bundle := _core.installed_bundle()) and bundle.mentions("ATTACH", True))
+def _may_reach_others() -> bool:
+    bundle = _core.installed_bundle()
+    return bool(bundle and any(bundle.mentions(it, True) for it in ("ATTACH", "backup")))
 
 
 class _Tracer:
     """It cannot raise, so the import or the task does as it ends."""
 
     def __init__(self, connection: Any, main: Rehearsal | None, rows: _core.OldRows | None) -> None:
-        self._connection, self._main, self._rows = weakref.ref(connection), main, rows
+        self._connection, self.main, self._rows = weakref.ref(connection), main, rows
         # By path, once it has attached any. `None` for one that is this worker's own.
         self._attached: dict[str, Rehearsal | None] | None = None
 
     def switch(self, is_on: bool) -> None:
-        sqlite3, is_on = sys.modules["_sqlite3"], is_on and bool(self._main or _may_attach())
+        sqlite3, is_on = sys.modules["_sqlite3"], is_on and bool(self.main or _may_reach_others())
         # It may be gone, closed, or another thread's.
         with contextlib.suppress(sqlite3.Error, TypeError):
             sqlite3.Connection.set_trace_callback(self._connection(), self if is_on else self._rows)
@@ -232,15 +270,19 @@ class _Tracer:
         connection: Any = self._connection()
         if self._rows and not worker.is_importing():
             self._rows(statement)
-        rehearsal, statement = self._of_table(statement)
+        name, rehearsal, statement = self._of_table(statement)
         if rehearsal:
-            rehearsal.follow(statement, connection.in_transaction)
+            rehearsal.follow(
+                statement,
+                connection.in_transaction,
+                functools.partial(_lock, self._connection, name),
+            )
             if worker.is_importing():
                 vars(_this_thread).setdefault("rehearsals", set()).add(rehearsal)
             if _judge(statement, rehearsal):
                 connection.interrupt()
 
-    def _of_table(self, text: str) -> tuple[Rehearsal | None, str]:
+    def _of_table(self, text: str) -> tuple[str, Rehearsal | None, str]:
         if named := re.match(r"(?i)\s*attach\b[^']*'([^']*)", text):
             self._attached = self._attached or {}
             worker.note_if_new(named[1])
@@ -249,7 +291,20 @@ class _Tracer:
         table = self._attached is not None and statements.table_of(text)
         name, path = (table and _core.database_of(self._connection(), table)) or ("main", "")
         if name == "main" or self._attached is None:
-            return self._main, text
+            return name, self.main, text
         if path not in self._attached:
             self._attached[path] = Rehearsal(os.path.realpath(path)) if _is_shared(path) else None
-        return self._attached[path], re.sub(rf'(?i)"?\b{re.escape(name)}"?\.', "", text, count=1)
+        text = re.sub(rf'(?i)"?\b{re.escape(name)}"?\.', "", text, count=1)
+        return name, self._attached[path], text
+
+
+def _lock(connection: Callable[[], Any], database: str) -> None:
+    """Within a statement that writes, the lock lasts as long as that one's would."""
+    cursor = sys.modules["_sqlite3"].Cursor(connection())
+    [(wait_ms,)] = cursor.execute(f"pragma busy_timeout{_OURS}")
+    cursor.execute(f"pragma busy_timeout = {max(wait_ms, _LOCK_WAIT_MS)}{_OURS}").fetchall()
+    try:
+        # It is a write that changes no row.
+        cursor.execute(f'pragma "{database}".incremental_vacuum(1){_OURS}').fetchall()
+    finally:
+        cursor.execute(f"pragma busy_timeout = {wait_ms}{_OURS}").fetchall()

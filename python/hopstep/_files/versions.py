@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import re
 import signal
 import stat
 import time
@@ -29,6 +30,10 @@ _written: dict[str, Stamp | None] = {}
 _unstamped: list[str] = []
 # By path: a hash of what an import has read.
 _loaded: dict[str, int] = {}
+# The versions that the import under way has read.
+_being_loaded: dict[str, Stamp | None] = {}
+# The files and folders that no other process knows of.
+_private: set[str] = set()
 
 
 def now_ns() -> int:
@@ -59,15 +64,21 @@ def stamp(file: str | int) -> Stamp | None:
 def note_read(file: Any, is_imports: bool) -> None:
     if len(_read) < _MOST_REMEMBERED:
         _read.setdefault(os.fspath(file), is_imports)
+        if is_imports and is_data(name := os.fsdecode(file)):
+            _being_loaded.setdefault(name, stamp(name))
+
+
+def is_data(name: str) -> bool:
+    return not name.endswith((".py", ".pyc"))
 
 
 def note_contents() -> None:
     """After an import, of the data files that it has read."""
-    names = [os.fsdecode(name) for name, is_imports in _read.copy().items() if is_imports]
-    paths = {os.path.realpath(it) for it in names if not it.endswith((".py", ".pyc"))}
+    stamps = {os.path.realpath(name): it for name, it in _being_loaded.copy().items()}
+    _being_loaded.clear()
     # To close one that is open would release the process's locks on it.
-    for path in paths - _loaded.keys() - open_files():
-        if (found := stamp(path)) and found[0] < _worker_began_ns and found[1] <= LARGEST_COMPARED:
+    for path in stamps.keys() - _loaded.keys() - open_files():
+        if (found := stamps[path]) and found[1] <= LARGEST_COMPARED:
             with contextlib.suppress(OSError), open(path, "rb") as file:
                 digest = hash(file.read(found[1]))
                 _loaded.update({path: digest} if stamp(path) == found else {})
@@ -109,10 +120,18 @@ def note_write(path: str, is_whole: bool) -> None:
         _written[path] = None
 
 
-def note_seen(path: str) -> None:
-    """What is written next was made from this version."""
-    if _written.get(path, True) and (found := stamp(path)):
-        _written[path] = found
+def has_written(path: str) -> bool:
+    return path in _written
+
+
+def note_private(path: str) -> None:
+    if len(_private) < _MOST_REMEMBERED:
+        _private.add(path)
+
+
+def is_private(path: str) -> bool:
+    is_named = re.search(rf"(?<!\d){os.getpid()}(?!\d)", path)
+    return bool(is_named) or not _private.isdisjoint([path, *map(str, PurePath(path).parents)])
 
 
 def settle() -> None:
@@ -133,9 +152,13 @@ def _is_own(path: str) -> bool:
     return path in _written and _written[path] in (None, stamp(path))
 
 
+def is_of_this_run(path: str) -> bool:
+    return bool(has_begun() and (found := stamp(path)) and found[0] >= _program_began_ns)
+
+
 def is_recent(path: str) -> bool:
     """Whether another process has written it since the program began."""
-    if not (has_begun() and (found := stamp(path))) or found[0] < _program_began_ns:
+    if not is_of_this_run(path):
         return False
     # Its folder may be a temporary one of this worker's.
     return not _is_own(path) and _written.keys().isdisjoint(map(str, PurePath(path).parents))

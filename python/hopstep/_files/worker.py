@@ -81,6 +81,8 @@ _written = writers.Written("", 0, {}, [], [])
 _all_writers: set[int] = set()
 # The files and temporary folders that this worker has made.
 _own: set[str] = set()
+# Those that its imports and set-ups have opened to write.
+_opened: set[str] = set()
 _repeats: list[_Repeat] = []
 # By path; and those whose tasks have yet to end.
 _firsts: dict[str, _First] = {}
@@ -108,6 +110,7 @@ def spare(new: writers.Written) -> None:
     versions.begin(new.began_ns)
     news.begin()
     rollovers.guard(_is_rolled)
+    rollovers.share()
     replace_open()
 
 
@@ -242,43 +245,71 @@ def note_read(file: Any) -> None:
 
 def note_if_new(file: Any, is_emptied: bool = False) -> None:
     versions.note_write(path := _real(file), is_emptied)
+    _note_opening(path)
     if _may_repeat() and not os.path.exists(file):
         _own.add(path)
 
 
+def _note_opening(path: str) -> None:
+    if len(_opened) < _MOST_REMEMBERED and _may_repeat():
+        _opened.add(path)
+    note_if_private(path)
+
+
+def note_if_private(file: Any) -> None:
+    """The client's import has come first, so what this one's still has to make is its own."""
+    is_tasks = not (is_importing() or leaving.is_exiting or writers.calling_package() == "tempfile")
+    if not (is_tasks or os.path.exists(file)):
+        versions.note_private(_real(file))
+
+
 def check(file: Any) -> None:
     """Before it is emptied in a way that has no stand-in."""
-    if leaving.is_anothers(path := _real(file)) and os.path.getsize(path):
+    if not leaving.may_empty(path := _real(file)) and os.path.getsize(path):
         raise leaving.Spared(path)
-    _check_repeat(path)
+    if _is_repeat(path) and os.path.getsize(path):
+        raise _error(path)
+    _note_opening(path)
     versions.note_write(path, is_whole=True)
 
 
 def check_removal(file: Any, folder: int) -> None:
-    path = _real(file, folder)
+    _check_departure(path := _real(file, folder))
+    if leaving.is_exiting and _is_beside_client():
+        leaving.check_clean_up(path)
+
+
+def _is_beside_client() -> bool:
+    return _written.host == os.uname().nodename and os.path.exists(f"/proc/{_written.pid}/cwd")
+
+
+def _check_departure(path: str) -> None:
     if leaving.is_under_way():
         leaving.check_removal(path, is_clients(path))
-    _check_repeat(path)
+    if _is_repeat(path):
+        # An empty one that it has opened itself is a lock, or a test of the folder.
+        is_lock = path in _opened and not (os.path.getsize(path) or _is_open_in_client(path))
+        if not is_lock:
+            raise _error(path)
 
 
 def check_move(file: Any, to: Any, folder: int, to_folder: int) -> None:
-    check_removal(file, folder)
-    leaving.check_replacement(path := _real(to, to_folder), source := _real(file, folder))
-    _check_repeat(path, source)
+    _check_departure(source := _real(file, folder))
+    note_if_private(path := _real(to, to_folder))
+    leaving.check_replacement(path, source)
+    if _is_repeat(path) and (_is_open_in_client(path) or not filecmp.cmp(path, source, False)):
+        raise _error(path)
     if os.path.isfile(source):
         versions.note_write(path, is_whole=True)
 
 
-def _check_repeat(path: str, replacement: str | None = None) -> None:
+def _is_repeat(path: str) -> bool:
     if leaving.is_under_way() or not (is_ahead_of_task or _may_repeat() or is_clients(path)):
-        return
+        return False
     if is_ahead_of_task and writers.running() and os.path.isfile(path):
         # Only a task brings word of the client's files. It will get another worker.
         os._exit(0)
-    if not _repeater(path) or not os.path.getsize(path) or rollovers.is_for_a_record():
-        return
-    if replacement is None or not filecmp.cmp(path, replacement, shallow=False):
-        raise _error(path)
+    return bool(_repeater(path)) and not rollovers.is_for_a_record()
 
 
 def _is_rolled(file: str) -> bool:
@@ -375,12 +406,16 @@ def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     """For `open` with a mode that writes. `None` leaves it to the plain one."""
     if not isinstance(file, str | bytes | os.PathLike) or len(args) > 5 or options.get("opener"):
         return None
+    rollovers.share()
     if "w" in mode and leaving.is_under_way():
+        note_if_private(file)
         return leaving.rewrite(plain_open, file, mode, *args, **options)
-    if "a" in mode:
+    if "a" in mode and not ("+" in mode and leaving.is_under_way()):
         _note_rows(file)
     if "w" not in mode:
         note_if_new(file)
+    if "+" in mode and leaving.is_under_way():
+        return leaving.update(plain_open(file, mode, *args, **options))
     if "w" not in mode and "+" in mode:
         note_read(file)
     if not (_may_repeat() or ("w" in mode and is_clients(os.fsdecode(file)))):
@@ -393,6 +428,7 @@ def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
         return opened
     if not (repeater := _repeater(path := os.path.realpath(os.fsdecode(file)))):
         return _open_first(file, mode, *args, **options)
+    _note_opening(path)
     package, is_empty = writers.calling_package(), not os.path.getsize(path)
     if repeater == "set-up" and package == "logging":
         return plain_open(file, mode.replace("w", "a"), *args, **options)
@@ -432,7 +468,7 @@ def _truncate(raw: Any, is_deliberate: bool, size: int | None = None, /) -> int:
 
 def _truncate_shared(path: str, truncate: Any, size: int | None = None, /) -> int:
     """Others append to it, and an exit handler may have nothing to put in their rows' place."""
-    if not leaving.has_data and leaving.is_anothers(path) and os.path.getsize(path):
+    if not leaving.has_news(path) and leaving.is_anothers(path) and os.path.getsize(path):
         raise leaving.Spared(path)
     return int(truncate(size))
 
@@ -456,10 +492,13 @@ def importing(name: str) -> Iterator[None]:
     _this_thread.is_importing = True
     is_checked = is_outermost and _written.host == os.uname().nodename
     before = _core.BeforeImport(_written.natively_made if is_checked else ())
+    is_repeated = is_outermost and writers.key(name) in _written.unlisted
+    marking = leaving.repeating_import if is_repeated else contextlib.nullcontext
     try:
-        with news.importing(name, is_outermost), _standing_in(name):
+        with news.importing(name, is_outermost), marking(), _standing_in(name):
             yield
     finally:
+        rollovers.share()
         _this_thread.is_importing = not is_outermost
         before.check(name)
         # A library may have turned it into an error of its own, or the module have caught it.

@@ -65,7 +65,7 @@ class ClientsFiles:
 
 def pass_over_spared_files() -> None:
     """As the worker ends."""
-    for name in "remove", "unlink", "rename", "replace":
+    for name in "remove", "unlink", "rmdir", "rename", "replace":
         vars(os)[name] = _Sparing(vars(os)[name])
 
 

@@ -1,0 +1,213 @@
+"""A worker's import, log or exit handler loses no rows: neither its tasks' nor another's."""
+
+import pytest
+
+from support import run_script
+
+HEAD = "import atexit, io, logging.handlers, os, shutil, sqlite3, sys\nPATH = __file__ + '.out'\n"
+CALL = """
+import logging, os, sys, threading, time, hopstep, m
+def wait_for(path):
+    while not os.path.exists(path): time.sleep(0.01)
+def call(function, meanwhile=int):
+    # Its worker ends after `meanwhile`.
+    def task():
+        function(), threading.Thread(target=wait_for, args=[m.PATH + '.go']).start()
+        return os.getpid()
+    try: pid = hopstep.get(hopstep.remote(max_calls=1)(task).remote())
+    except hopstep.exceptions.StateError: return meanwhile()
+    meanwhile(), os.makedirs(m.PATH + '.go', exist_ok=True)
+    while os.path.exists(f'/proc/{pid}'): time.sleep(0.01)
+def put(text):
+    with open(m.PATH, 'w') as it: it.write(text)
+"""
+
+
+@pytest.fixture
+def run(shared_cluster, write_script):
+    def run(module, script):
+        write_script(HEAD + module, "m.py")
+        return run_script(write_script(CALL + script), cluster=shared_cluster).stdout
+
+    return run
+
+
+def test_an_exit_handler_merges_the_rows_that_tasks_left_in_a_file(run):
+    module = """
+def add(row):
+    with open(f'{PATH}.{os.getpid()}', 'a') as it: it.write(row)
+@atexit.register
+def merge():
+    if os.path.exists(part := f'{PATH}.{os.getpid()}'):
+        rows = open(PATH).read() + open(part).read()
+        with open(PATH, 'w') as it: it.write(rows)
+        os.remove(part)
+"""
+    script = """
+put('a')
+call(lambda: m.add('b'))
+print(open(m.PATH).read())
+"""
+    assert run(module, script) == "ab\n"
+
+
+def test_an_exit_handler_stores_the_rows_of_a_string_buffer(run):
+    module = """
+BUFFER = io.StringIO()
+def db(): return sqlite3.connect(PATH, isolation_level=None)
+def add(row): BUFFER.write(row)
+@atexit.register
+def flush(): db().executemany('insert or replace into t values (?)', BUFFER.getvalue())
+"""
+    script = """
+m.db().execute('create table t (a primary key)')
+call(lambda: m.add('b'))
+print(*m.db().execute('select a from t'))
+"""
+    assert run(module, script) == "('b',)\n"
+
+
+@pytest.mark.parametrize("delay", [False, True])
+@pytest.mark.parametrize("order", ["client task", "task client"])
+def test_only_one_process_rolls_yesterdays_log_over(run, order, delay):
+    module = """
+if not os.path.exists(PATH):
+    with open(PATH, 'w') as it: it.write('yesterday\\n')
+    os.utime(PATH, (os.path.getmtime(PATH) - 100_000,) * 2)
+log = logging.getLogger('m')
+log.addHandler(logging.handlers.TimedRotatingFileHandler(PATH, 'midnight', delay={}))
+"""
+    script = """
+import glob
+def task():
+    os.mkdir(m.PATH + '-began'), wait_for(m.PATH + '-go'), m.log.error('task')
+ref = hopstep.remote(task).remote()
+wait_for(m.PATH + '-began')
+for it in {}: m.log.error(it) if it == 'client' else (os.mkdir(m.PATH + '-go'), hopstep.get(ref))
+old = [row for it in glob.glob(m.PATH + '.*') for row in open(it).read().split()]
+print(*old, *open(m.PATH).read().split())
+"""
+    assert run(module.format(delay), script.format(order.split())) == f"yesterday {order}\n"
+
+
+def test_an_import_does_not_remove_a_file_whose_rows_are_still_buffered(run):
+    module = """
+if os.path.exists(PATH): os.remove(PATH)
+"""
+    script = """
+with open(m.PATH, 'w') as file:
+    file.write('a')
+    call(lambda: m.PATH)
+print(os.path.exists(m.PATH))
+"""
+    assert run(module, script) == "True\n"
+
+
+@pytest.mark.parametrize("method", ["execute", "executescript"])
+def test_an_imports_delete_leaves_rows_that_are_committed_meanwhile(run, method):
+    module = """
+db = sqlite3.connect(PATH, timeout=60)
+db.execute('create table if not exists t (a)')
+if os.path.exists(PATH + '.armed'):
+    db.set_trace_callback(lambda it: 'delete' in it and os.mkdir(PATH + '.began'))
+"""
+    module += f"with db: db.{method}('delete from t')"
+    script = """
+os.mkdir(m.PATH + '.armed')
+m.db.execute('insert into t values (1)')
+ref = hopstep.remote(lambda: m.PATH).remote()
+while not (os.path.exists(m.PATH + '.began') or hopstep.wait([ref], timeout=0.01)[0]): pass
+m.db.commit()
+try: hopstep.get(ref)
+except hopstep.exceptions.StateError: pass
+print(*m.db.execute('select a from t'))
+"""
+    assert run(module, script) == "(1,)\n"
+
+
+def test_an_exit_handler_that_makes_a_backup_leaves_the_clients_rows(run):
+    module = """
+ROWS, MEMO = open(PATH).read() if os.path.exists(PATH) else '', {}
+def price(km): return MEMO.setdefault(km, km * 2)
+@atexit.register
+def save():
+    shutil.copy(PATH, PATH + '.bak')
+    with open(PATH, 'w') as it: it.write(ROWS)
+"""
+    script = """
+call(lambda: m.price(1), lambda: put('a'))
+print(open(m.PATH).read())
+"""
+    assert run(module, script) == "a\n"
+
+
+def test_an_exit_handler_that_saves_in_place_leaves_the_clients_rows(run):
+    module = """
+ROWS = open(PATH).read() if os.path.exists(PATH) else ''
+@atexit.register
+def save():
+    with open(PATH, 'r+') as it: it.write(ROWS), it.truncate()
+"""
+    script = """
+put('old')
+call(lambda: m.PATH, lambda: put('new rows'))
+print(open(m.PATH).read())
+"""
+    assert run(module, script) == "new rows\n"
+
+
+def test_a_workers_exit_handler_leaves_the_file_that_its_task_made(run):
+    module = """
+os.makedirs(PATH, exist_ok=True)
+atexit.register(shutil.rmtree, PATH, ignore_errors=True)
+def make():
+    with open(PATH + '/part', 'w') as it: it.write('a')
+"""
+    script = """
+call(m.make)
+print(os.path.exists(m.PATH + '/part'))
+"""
+    assert run(module, script) == "True\n"
+
+
+def test_an_import_that_restores_a_template_leaves_the_clients_rows(run):
+    module = """
+db, template = sqlite3.connect(PATH, isolation_level=None), sqlite3.connect(PATH + '.template')
+template.execute('create table if not exists t (a)')
+template.backup(db)
+"""
+    script = """
+m.db.execute('insert into t values (1)')
+call(lambda: m.PATH)
+print(*m.db.execute('select a from t'))
+"""
+    assert run(module, script) == "(1,)\n"
+
+
+def test_an_import_leaves_the_rows_of_a_database_whose_uri_has_a_space(run):
+    module = """
+import pathlib
+uri = pathlib.Path(PATH + ' 2').as_uri()
+db = sqlite3.connect(uri, uri=True, isolation_level=None)
+db.executescript('create table if not exists t (a); delete from t')
+"""
+    script = """
+m.db.execute('insert into t values (1)')
+call(lambda: m.PATH)
+print(*m.db.execute('select a from t'))
+"""
+    assert run(module, script) == "(1,)\n"
+
+
+def test_an_import_may_make_and_remove_a_lock_file_that_the_client_has_left(run):
+    module = "open(PATH, 'w').close(), os.remove(PATH)"
+    assert run(module, "put('')\ncall(lambda: print(bool(m.PATH)))") == "True\n"
+
+
+def test_an_import_may_copy_a_database_that_has_not_changed(run):
+    module = """
+db = sqlite3.connect(PATH)
+db.execute('create table if not exists t (a)'), db.backup(sqlite3.connect(PATH + '.bak'))
+db.backup(sqlite3.connect(':memory:'))
+"""
+    assert run(module, "call(lambda: print(bool(m.PATH)))") == "True\n"
