@@ -5,6 +5,6 @@
 **Fix.** Once the deadline would have passed by the task's own clock, its result is held for as long as the pause below it.
 That mended the seed, but not the real test. After the resume the deadline still has all its time, and the caller's timeout ran out first. So the executor also reports the result as late by that much, until its last word.
 
-**Still open** for a `timeout=` in place of the deadline (`test_a_wait_for_a_timeout_that_a_pause_puts_off_does_not_time_out`).
+A `timeout=` had the same bug, and has the same rule.
 
 **Test.** `test_a_wait_for_a_deadline_that_a_pause_puts_off_does_not_time_out`.

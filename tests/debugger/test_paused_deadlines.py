@@ -115,8 +115,11 @@ def test_a_deadline_is_charged_for_a_slow_task_beside_a_paused_one(s, log):
     assert [*map(verdict, refs)] == ["late", "late", "in time", "in time"]
 
 
-def test_a_wait_for_a_deadline_that_a_pause_puts_off_does_not_time_out(s, gate):
-    @hopstep.remote(num_cpus=0, deadline=1.5)
+@pytest.mark.parametrize(
+    ("limit", "error"), [("deadline", DeadlineExceededError), ("timeout", TaskTimeoutError)]
+)
+def test_a_wait_for_a_deadline_that_a_pause_puts_off_does_not_time_out(s, gate, limit, error):
+    @hopstep.remote(num_cpus=0, max_retries=0, **{limit: 1.5})
     def hangs():
         light(lambda: breakpoint()).remote()
         while not gate.exists():
@@ -124,7 +127,7 @@ def test_a_wait_for_a_deadline_that_a_pause_puts_off_does_not_time_out(s, gate):
 
     @light
     def caller():
-        with pytest.raises((DeadlineExceededError, TimeoutError)) as raised:
+        with pytest.raises((error, TimeoutError)) as raised:
             hopstep.get(hangs.remote(), timeout=3)
         return raised.type
 
@@ -132,7 +135,7 @@ def test_a_wait_for_a_deadline_that_a_pause_puts_off_does_not_time_out(s, gate):
     (stop,) = unless_late(s.stops, ref)
     time.sleep(3.5)
     stop.resume()
-    assert issubclass(result(ref), DeadlineExceededError)
+    assert issubclass(result(ref), error)
 
 
 @pytest.mark.parametrize("limit", ["deadline", "timeout"])

@@ -50,6 +50,22 @@ def in_turns(is_up):
     return False
 
 
+def while_counting(is_up):
+    turns = 0
+    while not is_up() and turns < 20:
+        turns += 1
+        time.sleep(TIMEOUT / 20)
+    return is_up()
+
+
+def resting_on_an_event(is_up):
+    for _ in range(20):
+        if is_up():
+            return True
+        threading.Event().wait(TIMEOUT / 20)
+    return False
+
+
 def by_lock(ref, lock):
     lock.acquire()
     ref.future().add_done_callback(lambda _: lock.release())
@@ -105,6 +121,8 @@ WAITS = {
 PARENTS_WAITS = WAITS | {
     "a file": lambda _, path: within(path.exists),
     "a file, in turns": lambda _, path: in_turns(path.exists),
+    "a file, while counting": lambda _, path: while_counting(path.exists),
+    "a file, resting on an event": lambda _, path: resting_on_an_event(path.exists),
     "a file, with no sleep": lambda _, path: within(
         path.exists, rest=lambda: threading.Event().wait(0.05)
     ),

@@ -17,7 +17,7 @@ from open_bugs import (
 
 import hopstep
 from hopstep.exceptions import TaskTimeoutError
-from support import PATIENCE, launch, pausing
+from support import PATIENCE, launch, pausing, stop_in
 from traces import note, until
 
 pytestmark = pytest.mark.debugger
@@ -111,8 +111,8 @@ def test_a_clients_races_leave_out_a_pause(cluster):
     expect(got, "fast")
 
 
-@known("only refs' futures are put in order, and each thread's get ends by itself", always=False)
-def test_a_pause_decides_no_race_between_a_pools_gets(cluster):
+@known("only refs' futures are put in order, and each thread's get ends by itself")
+def test_a_pause_decides_no_race_between_a_pools_gets(cluster, tmp_path):
     @hopstep.remote(num_cpus=0)
     def quick():
         return "quick"
@@ -125,8 +125,9 @@ def test_a_pause_decides_no_race_between_a_pools_gets(cluster):
     def first():
         with concurrent.futures.ThreadPoolExecutor(2) as pool:
             futures = [pool.submit(hopstep.get, child.remote()) for child in (quick, slow)]
-            return next(concurrent.futures.as_completed(futures)).result()
+            note(tmp_path / "winner", next(concurrent.futures.as_completed(futures)).result())
 
-    with pausing("quick", 4) as s:
-        got = result(launch(s, first))
-    expect(got, "quick")
+    with new_session() as s:
+        stop_in(s, "quick", first)
+        until((tmp_path / "winner").exists)
+    expect(first_line(tmp_path / "winner"), "quick")

@@ -4,20 +4,22 @@ import select
 import time
 
 import pytest
-from open_bugs import expect, known, outcome, result
+from open_bugs import expect, known, new_session, outcome, result
 
 import hopstep
 from hopstep.exceptions import GetTimeoutError
-from support import launch, pausing
+from support import PATIENCE, launch, pausing, stop_in
+from traces import note, until
 
 pytestmark = pytest.mark.debugger
 
 
-@known("nobody notes when another submitter's job ends", always=False)
-def test_anothers_job_that_ends_during_a_pause_still_misses_a_deadline(cluster):
+@known("nobody notes when another submitter's job ends")
+def test_anothers_job_that_ends_during_a_pause_still_misses_a_deadline(cluster, tmp_path):
     @hopstep.remote(num_cpus=0)
     def slow():
-        time.sleep(5)
+        until((tmp_path / "paused").exists)
+        time.sleep(6)
 
     def checked():
         pass
@@ -25,10 +27,15 @@ def test_anothers_job_that_ends_during_a_pause_still_misses_a_deadline(cluster):
     @hopstep.remote(num_cpus=0)
     def reader(job_id):
         checked()
-        return outcome(lambda: hopstep.job(job_id).result(timeout=1), GetTimeoutError)
+        return outcome(lambda: hopstep.job(job_id).result(timeout=5), GetTimeoutError)
 
-    with pausing("checked", 7) as s:
-        expect(result(launch(s, reader, hopstep.submit(slow).id)), "GetTimeoutError")
+    job = hopstep.submit(slow)
+    with new_session() as s:
+        ref, stop = stop_in(s, "checked", reader, job.id)
+        note(tmp_path / "paused")
+        job.result(timeout=PATIENCE)
+        stop.resume()
+        expect(result(ref), "GetTimeoutError")
 
 
 @known("a task's clock stops with a future that has a callback, though it works on", always=False)

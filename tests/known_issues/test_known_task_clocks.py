@@ -57,24 +57,6 @@ def a_heartbeat_through_a_future(up):
     return all(b - a < TIMEOUT for a, b in itertools.pairwise([*beats, time.time()]))
 
 
-def a_while_that_counts(up):
-    child.remote(up)
-    turns = 0
-    while not up.exists() and turns < 20:
-        turns += 1
-        time.sleep(TIMEOUT / 20)
-    return up.exists()
-
-
-def turns_that_rest_on_an_event(up):
-    child.remote(up)
-    for _ in range(20):
-        if up.exists():
-            return True
-        threading.Event().wait(TIMEOUT / 20)
-    return False
-
-
 def a_coroutine_that_polls(up):
     async def poll():
         while not up.exists():
@@ -157,11 +139,8 @@ def test_a_heartbeat_that_waits_for_futures_goes_on_through_a_pause(cluster, tmp
 
 
 @known("only some shapes of loop are taken for polls")
-@pytest.mark.parametrize(
-    "program", [a_while_that_counts, turns_that_rest_on_an_event, a_coroutine_that_polls]
-)
-def test_a_poll_of_any_shape_outlasts_a_pause(cluster, tmp_path, program):
-    expect_true_after_a_pause(tmp_path, program)
+def test_a_poll_of_any_shape_outlasts_a_pause(cluster, tmp_path):
+    expect_true_after_a_pause(tmp_path, a_coroutine_that_polls)
 
 
 @known("these go by the real time")

@@ -4,21 +4,20 @@ import concurrent.futures
 import select
 
 import pytest
-from open_bugs import expect, known, outcome, result
+from open_bugs import expect, first_line, known, new_session, outcome, result
 
 import hopstep
-from hopstep.exceptions import GetTimeoutError, TaskTimeoutError
-from support import launch, pausing
+from hopstep.exceptions import GetTimeoutError
+from support import launch, pausing, stop_in
 from traces import note, until
 
 pytestmark = pytest.mark.debugger
 
 
-@known(
-    "a task has one clock, which stops while any of its threads waits for a paused task",
-    always=False,
-)
-def test_a_pause_stops_no_timeout_on_unrelated_work(cluster):
+@known("a task has one clock, which stops while any of its threads waits for a paused task")
+def test_a_pause_stops_no_timeout_on_unrelated_work(cluster, tmp_path):
+    paused, verdict = tmp_path / "paused", tmp_path / "verdict"
+
     @hopstep.remote
     def rate():
         pass
@@ -28,13 +27,14 @@ def test_a_pause_stops_no_timeout_on_unrelated_work(cluster):
         with concurrent.futures.ThreadPoolExecutor(2) as pool:
             ref = rate.remote()
             pool.submit(hopstep.get, ref)
-            try:
-                return pool.submit(select.select, [], [], [], 4).result(timeout=3) or "in time"
-            except TimeoutError:
-                return "late"
+            until(paused.exists)
+            work = pool.submit(select.select, [], [], [], 5)
+            note(verdict, outcome(lambda: work.result(timeout=3) and "in time", TimeoutError))
 
-    with pausing("rate", 5) as s:
-        expect(result(launch(s, quote)), "late")
+    with new_session() as s:
+        stop_in(s, "rate", quote)
+        note(paused)
+        expect(first_line(verdict), "TimeoutError")
 
 
 @known(
@@ -59,24 +59,3 @@ def test_a_child_that_polls_for_its_paused_parent_is_in_time_for_its_get(cluster
 
     with pausing("write_rows", 6) as s:
         expect(result(launch(s, producer)), True)
-
-
-@known("a paused child stops its parent's timeout, but not the waits for that error", always=False)
-def test_a_wait_for_a_timeout_that_a_pause_puts_off_does_not_time_out(cluster):
-    @hopstep.remote(num_cpus=0)
-    def child():
-        pass
-
-    @hopstep.remote(num_cpus=0, timeout=1, max_retries=0)
-    def hangs():
-        child.remote()
-        select.select([], [], [], 10)
-
-    @hopstep.remote(num_cpus=0)
-    def caller():
-        return outcome(
-            lambda: hopstep.get(hangs.remote(), timeout=2), GetTimeoutError, TaskTimeoutError
-        )
-
-    with pausing("child", 3) as s:
-        expect(result(launch(s, caller)), "TaskTimeoutError")

@@ -34,7 +34,7 @@ class Loop(enum.IntEnum):
     PATIENT = 2
     # A `while` with more.
     LIMITED = 3
-    # A `for` that can be left early.
+    # A `for` that can be left early, or a `while` that can also end on a counter.
     COUNTED = 4
 
 
@@ -42,10 +42,17 @@ def waits_once() -> bool:
     """Whether the timed wait of a task's other thread is a timeout, and no rest between beats."""
     if not is_helper():
         return False
-    calls = {frame.f_code.co_qualname for frame, _ in traceback.walk_stack(sys._getframe())}
     # An `Event` gives a result as its time runs out, where a queue or a future raises.
-    most = Loop.NONE if "Event.wait" in calls else Loop.FIXED
-    return around_caller()[0] <= most and "scheduler.run" not in calls
+    most = Loop.NONE if _is_in("Event.wait") else Loop.FIXED
+    return around_caller()[0] <= most and not _is_in("scheduler.run")
+
+
+def counts_turns_on_event() -> bool:
+    return _is_in("Event.wait") and around_caller()[0] == Loop.COUNTED
+
+
+def _is_in(function: str) -> bool:
+    return any(it.f_code.co_qualname == function for it, _ in traceback.walk_stack(sys._getframe()))
 
 
 def can_give_up() -> bool:
@@ -153,23 +160,40 @@ def _around(code: CodeType, offset: int) -> tuple[Loop, bool, int, bool]:
         exits = [(at, to) for at in body for to in plain[at] if to not in body]
         tests = [(at, to) for at, to in exits if steps[at].opname != "FOR_ITER"]
         ways = {at for at, to in tests if can_end_by("RETURN", to)}
+        inside = [steps[at] for at in sorted(body)]
         if body and len(tests) == len(exits):
             ways |= {at for at, to in tests if can_end_by("RAISE", to)}
             kind = Loop.LIMITED if len(ways) > 1 else Loop.PATIENT
+            if kind == Loop.LIMITED and any(_is_by_counter(inside, at) for at in ways):
+                kind = Loop.COUNTED
         elif ways:
             kind = Loop.COUNTED
         else:
             is_innermost &= not body
             continue
-        inside = [steps[at] for at in sorted(body)]
         return kind, is_innermost and any(_looks_outside(inside, at) for at in ways), top, not ways
     return Loop.FIXED if _cycle(call, edges) else Loop.NONE, False, 0, False
 
 
+def _test_at(body: list[dis.Instruction], way_out: int) -> list[dis.Instruction]:
+    """Backwards from its jump."""
+    *before, last = (it for it in body if it.offset <= way_out)
+    return [last, *takewhile(lambda it: not it.opname.startswith(_ENDS_EXPRESSION), before[::-1])]
+
+
+def _is_by_counter(body: list[dis.Instruction], way_out: int) -> bool:
+    counters = {
+        _names(it)[0]
+        for earlier, it in pairwise(body)
+        if it.opname.startswith("STORE_FAST") and earlier.argrepr in ("+=", "-=", "*=")
+    }
+    read = (it for it in _test_at(body, way_out) if it.opcode in dis.haslocal)
+    return any(counters.intersection(_names(it)) for it in read)
+
+
 def _looks_outside(body: list[dis.Instruction], way_out: int) -> bool:
     """False for a test of nothing but the time, a counter or the loop's own list of work."""
-    *before, last = (it for it in body if it.offset <= way_out)
-    test = [*takewhile(lambda it: not it.opname.startswith(_ENDS_EXPRESSION), before[::-1])]
+    last, *test = _test_at(body, way_out)
     assigned = {
         name
         for earlier, it in pairwise(body)

@@ -15,7 +15,7 @@ use crate::Alarm;
 use crate::credit::{self, result_time};
 use crate::runtime::Host;
 use crate::send::{cancel_alarm, set_alarm};
-use crate::state::{attempt_state, change_attempt, existing_watch};
+use crate::state::{AttemptRecord, attempt_state, change_attempt, existing_watch};
 
 /// Says whether the pace has changed.
 pub(super) fn set_pace(clock: &mut Clock, hold: Hold, now: Duration) -> bool {
@@ -70,11 +70,23 @@ pub(crate) fn time_taken_from_attempt(rt: &Runtime<impl Host>, ticket: Ticket) -
     taken.map_or(Duration::ZERO, |taken| duration(taken.max(ZERO) + TOLERANCE))
 }
 
-/// Until its deadline would pass with no debugger, and how much longer it has because its own code ran above a pause.
+fn excused(state: &AttemptRecord, now: Duration) -> Time {
+    (state.deadline.lag(now) - state.time.own_lag(now)).max(ZERO)
+}
+
+/// With no debugger the attempt would have timed out sooner, by as long as its own code ran above a pause.
+pub(crate) fn date_timeout(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let now = rt.now;
+    change_attempt(rt, ticket, |it| it.time.clock.set(it.time.clock.read(now) - excused(it, now), now));
+}
+
+/// Until its deadline or timeout would pass with no debugger, and how much longer it has for its own code above a pause.
 fn excuse(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<(Time, Time)> {
-    let (left, state) =
-        (executor::time_left(rt, ticket).filter(|left| !left.is_zero())?, attempt_state(rt, ticket)?);
-    let excused = (state.deadline.lag(rt.now) - state.time.own_lag(rt.now)).max(ZERO);
+    let state = attempt_state(rt, ticket)?;
+    let timeout = state.timer.left(crate::runtime::Alarm::Attempt(ticket), &rt.timers, rt.now);
+    let left =
+        executor::time_left(rt, ticket).filter(|left| !left.is_zero()).into_iter().chain(timeout).min()?;
+    let excused = excused(state, rt.now);
     let grows = stands_still(state.children.slowest().pace);
     (grows || excused > TOLERANCE).then(|| (time(left) - excused, excused))
 }

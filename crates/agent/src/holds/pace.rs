@@ -123,6 +123,10 @@ impl PacedTimer {
         spent > left
     }
 
+    pub fn left(&self, alarm: Alarm, timers: &Timers, now: Duration) -> Option<Duration> {
+        timers.due(alarm).map(|due| due.saturating_sub(now)).or(self.left_while_stopped.map(duration))
+    }
+
     fn take_left(&mut self, alarm: Alarm, timers: &mut Timers, now: Duration) -> Option<Time> {
         let slowdown = if self.pace == Pace::Slow { Pace::SLOWDOWN } else { 1 };
         let running = timers.cancel(alarm).map(|due| time(due.saturating_sub(now) / slowdown));

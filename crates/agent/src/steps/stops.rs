@@ -233,6 +233,9 @@ pub(crate) fn on_concluding(
     }
     showing::show_stops_of(rt, ticket);
     reports::end_floors(rt, ticket);
+    if matches!(verdict, Some(Verdict::Failed(hopstep_protocol::Failure::TimedOut, _))) {
+        crate::holds::deadlines::date_timeout(rt, ticket);
+    }
     // The last word on its lag goes with the verdict, so that the owner can tell how long that took to come.
     reports::report_hold(rt, ticket, Reading::Last);
     catch::report_untaken(rt, ticket, "it was cancelled, or lost its worker or its parent");

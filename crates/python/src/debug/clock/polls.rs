@@ -118,10 +118,19 @@ pub(super) fn has_just_polled(ticket: Ticket) -> bool {
     with_polling(ticket, |it| it.kind.is_some())
 }
 
-pub(super) fn rest_after_poll(ticket: Ticket) -> Option<Rest> {
+fn rest_after_poll(ticket: Ticket) -> Option<Rest> {
     with_polling(ticket, |it| {
         Some(Rest { ticket, is_timeout: it.kind? > Loop::Patient, polled: it.take_polled() })
     })
+}
+
+/// In a loop that counts its turns, a wait for an `Event` stands for a sleep that can be cut short.
+pub(super) fn rest_on_lock(ticket: Ticket) -> Option<Rest> {
+    let on_event = |py: Python<'_>| {
+        threads::try_ask(py, "counts_turns_on_event").ok()?.then(|| before_sleep(py, ticket).ok()?.1)?
+    };
+    rest_after_poll(ticket)
+        .or_else(|| (is_own_thread() && is_near_pause(ticket)).then(|| threads::in_wait(on_event))?)
 }
 
 /// A coroutine's loop is not on the stack as it sleeps.

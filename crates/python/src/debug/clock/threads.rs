@@ -115,10 +115,14 @@ pub(super) fn is_in_timeout() -> bool {
 }
 
 pub(super) fn ask_in_wait(question: &str) -> bool {
+    in_wait(|py| ask(py, question))
+}
+
+pub(super) fn in_wait<T>(work: impl FnOnce(Python<'_>) -> T) -> T {
     // SAFETY: a task is running, so the interpreter is. It has let go of its lock for this wait, unknown to PyO3.
     unsafe {
         let state = pyo3::ffi::PyGILState_Ensure();
-        let answer = Python::attach(|py| ask(py, question));
+        let answer = Python::attach(work);
         pyo3::ffi::PyGILState_Release(state);
         answer
     }

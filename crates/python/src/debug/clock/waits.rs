@@ -96,7 +96,7 @@ fn wait(on: On, length: Option<Duration>, mut call: impl FnMut(Option<Duration>)
     outside::note_work(true);
     threads::catch_up(false);
     let began = Instant::now();
-    let rest = if on == On::Lock { polls::rest_after_poll } else { polls::rest_of_event_loop };
+    let rest = if on == On::Lock { polls::rest_on_lock } else { polls::rest_of_event_loop };
     let mut timed = length.map(|length| Wait::begin(ticket, length, rest(ticket)));
     let (outcome, error, has_timed_out) = loop {
         let (outcome, error) = (call(timed.as_ref().map(Wait::next_part)), errno());
