@@ -17,7 +17,7 @@
 3. **The worker keeps the clock's past.** `now - stamp` looks a plain stamp up there. A comparison, or `deadline - now`, does so only for the exact value of one of the task's readings.
 4. **The subclass is equal to `float` as a key,** so a serialiser in Python finds it in its table.
 
-**What it cost.** `time.monotonic() - deadline > 0` now takes the deadline for a stamp, so it passes in a pause, as in 0.5.0.
+**What it cost.** A rounded or scaled reading is of the subclass too, so `marshal` refuses it as it does the reading. Rules 1 and 3 also broke some deadlines, [at first](1606-the-new-clock-rules-broke-deadlines.md).
 
 **A wrong turn.** A plain number between a reading and the present looked like a sure stamp. But a pause between `now = monotonic()` and `deadline - now`, as by stepping, puts a deadline there.
 

@@ -120,7 +120,18 @@ def test_a_threads_timeout_on_what_the_task_will_do_outlasts_a_pause(s, gate, lo
             note(log)
             return wait()
 
+        def first_of_them():
+            for future in as_completed(futures, 2):
+                if future.done():
+                    return True
+
+        async def awaits():
+            return not await asyncio.wait_for(asyncio.wrap_future(futures[0]), 2)
+
         waits = [
+            first_of_them,
+            lambda: asyncio.run(awaits()),
+            lambda: [it.wait(2) for it in (done, done)] == [True, True],
             lambda: [box.get(timeout=2) for _ in range(2)] == [True, True],
             lambda: done.wait(2),
             lambda: time.sleep(2) or done.is_set(),
@@ -138,10 +149,10 @@ def test_a_threads_timeout_on_what_the_task_will_do_outlasts_a_pause(s, gate, lo
 
     ref, stop = stop_in(s, "child", feeds)
     gate.touch()
-    eventually(lambda: len(lines(log)) == 4, PATIENCE)
+    eventually(lambda: len(lines(log)) == 7, PATIENCE)
     time.sleep(2.5)
     stop.resume()
-    assert result(ref) == [True] * 4
+    assert result(ref) == [True] * 7
 
 
 def test_an_alarm_that_is_set_in_a_pause_outlasts_it(s, gate, log):

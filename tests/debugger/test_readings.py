@@ -130,3 +130,41 @@ def test_a_reading_that_a_task_was_given_is_from_before_its_pause(s):
     stamps = {"monotonic": time.monotonic(), "day": time.time()}
     calls = [(leaves_it_out, stamps), (lambda: leaves_it_out(stamps),)]
     assert after_a_pause(s, "checked", *calls) == [True, True]
+
+
+def meets_a_deadline_that_came_as_text():
+    text = hopstep.get(runs.remote(lambda: json.dumps([time.monotonic(), time.time()])))
+    checked()
+    sent, day = json.loads(text)
+    deadline = sent + time.time() - day - PAUSE / 2
+    return time.monotonic() < deadline
+
+
+def is_not_overdue():
+    deadline, day = time.monotonic() + 1, time.time() + 1
+    checked()
+    return time.monotonic() - deadline < time.time() - day - 0.75 * PAUSE
+
+
+def a_polling_thread_has_the_tasks_time():
+    box, began, day = queue.Queue(), time.monotonic(), time.time()
+
+    def writes():
+        while time.time() < day + PATIENCE:
+            time.sleep(0.02)
+            if not box.empty():
+                return time.monotonic() - began < time.time() - day - PAUSE / 2
+
+    with ThreadPoolExecutor() as pool:
+        writer = pool.submit(writes)
+        box.put(checked())
+    return writer.result()
+
+
+def test_a_deadline_from_before_a_pause_leaves_it_out(s):
+    calls = [
+        (meets_a_deadline_that_came_as_text,),
+        (is_not_overdue,),
+        (a_polling_thread_has_the_tasks_time,),
+    ]
+    assert after_a_pause(s, "checked", *calls) == [True] * 3

@@ -7,10 +7,10 @@ from collections import Counter, deque
 from collections.abc import Iterator
 from typing import Any
 
+from hopstep._debugged._loops import TIMEOUTS
+
 # A timer is moved this far off and not removed, so that its owner can still cancel it.
 _FAR = 1e9
-# The callbacks of `asyncio.timeout`, and of `wait` and Python 3.11's `wait_for`.
-_TIMEOUTS = ("_on_timeout", "_release_waiter")
 
 # Each open `await`, by its request.
 _awaits: dict[int, asyncio.Task[Any] | None] = {}
@@ -48,7 +48,7 @@ def _hold(request: int) -> None:
         calls = [call for future in new for call, _ in future._callbacks or ()]
         new = {future for call in calls for future in _futures_of(call)} - above
     for timer in getattr(loop := task.get_loop(), "_scheduled", ()):
-        is_timeout = getattr(timer._callback, "__name__", None) in _TIMEOUTS
+        is_timeout = getattr(timer._callback, "__name__", None) in TIMEOUTS
         if is_timeout and above.intersection(_futures_of(timer._callback, *timer._args)):
             _held.setdefault(request, []).append(timer)
             _holders[id(timer)] += 1

@@ -18,6 +18,9 @@ from itertools import pairwise, takewhile
 from types import CodeType, FrameType, FunctionType, MethodType
 from typing import Any
 
+# The callbacks of `asyncio.timeout`, and of `wait` and Python 3.11's `wait_for`.
+TIMEOUTS = ("_on_timeout", "_release_waiter")
+
 _NOT_THE_PROGRAMS = sys.stdlib_module_names | {"hopstep"}
 _NO_NEXT = ("RETURN_VALUE", "RETURN_CONST", "RAISE", "RERAISE", "JUMP_FORWARD", "JUMP_BACKWARD")
 _ENDS_EXPRESSION = ("STORE_", "POP_", "JUMP_")
@@ -42,17 +45,52 @@ def waits_once() -> bool:
     """Whether the timed wait of a task's other thread is a timeout, and no rest between beats."""
     if not is_helper():
         return False
+    kind = around_caller()[0]
     # An `Event` gives a result as its time runs out, where a queue or a future raises.
-    most = Loop.NONE if _is_in("Event.wait") else Loop.FIXED
-    return around_caller()[0] <= most and not _is_in("scheduler.run")
+    if _waits_for_event():
+        steps = (dis.opname[it.f_code.co_code[it.f_lasti]] for it in _frames())
+        return kind <= Loop.FIXED and "FOR_ITER" not in steps and not _is_in("scheduler.run")
+    return kind not in (Loop.PATIENT, Loop.LIMITED) and not _is_in("scheduler.run")
+
+
+def awaits_with_timeout() -> bool:
+    timers = sys.modules["asyncio"].get_running_loop()._scheduled
+    names = {getattr(it._callback, "__name__", None) for it in timers}
+    return is_helper() and not names.isdisjoint(TIMEOUTS)
+
+
+def compares_next() -> bool:
+    """Whether the program goes on to compare or subtract before it reads the clock again."""
+    for frame in filter(_is_programs, _frames()):
+        for step in dis.get_instructions(frame.f_code):
+            if step.offset <= frame.f_lasti:
+                continue
+            if step.opcode in dis.hasname and step.argval.startswith(("monotonic", "perf_counter")):
+                return False
+            if step.opname in ("COMPARE_OP", "BINARY_OP") and {*step.argrepr} & {*"<>-"}:
+                return True
+    return False
 
 
 def counts_turns_on_event() -> bool:
-    return _is_in("Event.wait") and around_caller()[0] == Loop.COUNTED
+    return _waits_for_event() and around_caller()[0] == Loop.COUNTED
+
+
+def _frames() -> list[FrameType]:
+    return [frame for frame, _ in traceback.walk_stack(sys._getframe(2))]
 
 
 def _is_in(function: str) -> bool:
-    return any(it.f_code.co_qualname == function for it, _ in traceback.walk_stack(sys._getframe()))
+    return any(it.f_code.co_qualname == function for it in _frames())
+
+
+def _waits_for_event() -> bool:
+    calls = pairwise(_frames())
+    return any(it.f_code.co_qualname == "Event.wait" and _is_programs(by) for it, by in calls)
+
+
+def _is_programs(frame: FrameType) -> bool:
+    return str(frame.f_globals.get("__name__")).partition(".")[0] not in _NOT_THE_PROGRAMS
 
 
 def can_give_up() -> bool:
@@ -60,7 +98,7 @@ def can_give_up() -> bool:
 
 
 def is_recursing() -> bool:
-    calls = [frame.f_code for frame, _ in traceback.walk_stack(sys._getframe())]
+    calls = [frame.f_code for frame in _frames()]
     return len({*map(id, calls)}) < len(calls)
 
 
@@ -119,7 +157,7 @@ def around_caller() -> tuple[Loop, bool, int]:
     while frame is not None:
         if found > Loop.FIXED:
             path.append((id(frame.f_code), frame.f_lineno))
-        elif str(frame.f_globals.get("__name__")).partition(".")[0] not in _NOT_THE_PROGRAMS:
+        elif _is_programs(frame):
             kind, looks, top, _ = _around(frame.f_code, frame.f_lasti)
             found, looks_outside = max(found, kind), looks and found == Loop.NONE
             path = [(id(frame.f_code), top)]

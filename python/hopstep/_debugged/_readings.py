@@ -13,6 +13,8 @@ from collections.abc import Callable
 from types import FunctionType, ModuleType
 from typing import Any
 
+from hopstep._debugged import _loops
+
 # A task and what it had lost, and the same of a thread.
 Tag = tuple[int, float, int, float]
 
@@ -30,11 +32,13 @@ def install(
     _lost_by_caller, _tag_at = lost_by_caller, tag_at
 
 
-def was_given_one(*call: object) -> bool:
-    """Whether a task's function or arguments hold a number that looks like a reading."""
+def may_hold_one(*call: object) -> bool:
+    """At a task's first reading: whether it may have been given an earlier one."""
+    if _loops.compares_next():
+        return True
     now, found = time.clock_gettime(time.CLOCK_MONOTONIC), list[Any](call)
     for it in found:
-        if type(it) is float and abs(it - now) < _DAY and it != round(it, 4):
+        if type(it) is float and max(now - _DAY, now / 2) < it < now + _DAY and it % 1:
             return True
         if type(it) is int and max(now - _DAY, 1) * 1e9 < it < (now + _DAY) * 1e9:
             return True
@@ -77,12 +81,24 @@ def _bare(value: Any) -> Any:
     return value.__getnewargs__()[0] if _is_reading(value) else value
 
 
-def _lost(value: Any, beside: Any, may_be_deadline: bool = True) -> float:
+def _lost_since(other: Any, reading: Any, may_be_deadline: bool = True) -> float:
     """A plain number may be a reading that has been stored, or has come from another task."""
-    if _is_reading(value):
-        return float(_lost_by_caller(value._tag) * value._per_second)
-    tag = _tag_at(value / beside._per_second, may_be_deadline) if abs(value) < 1e300 else None
-    return _lost_by_caller(tag) * beside._per_second if tag else 0.0
+    tag, per_second = None, reading._per_second
+    if _is_reading(other):
+        tag, per_second = other._tag, other._per_second
+    elif abs(other) < 1e300:
+        tag = _tag_at(other / per_second, may_be_deadline)
+    lost: Any = (
+        operator.itemgetter(1) if tag and _go_by_task(tag, reading._tag) else _lost_by_caller
+    )
+    return float(lost(reading._tag) * reading._per_second - (lost(tag) * per_second if tag else 0))
+
+
+def _go_by_task(one: Tag, other: Tag) -> bool:
+    """So does a deadline that one thread has given to another, unless that is a heartbeat."""
+    is_shared = one[0] == other[0] and one[2] != other[2]
+    has_run_on = one[1] != one[3] or other[1] != other[3]
+    return is_shared and has_run_on and _loops.is_helper() and _loops.can_give_up()
 
 
 def _like(lost: float, *values: Any) -> float:
@@ -96,7 +112,7 @@ def _add(reading: Any, other: Any) -> Any:
     # The clock counts from the boot, so a much smaller number is a length of time.
     if not both or ((own < 0) != (others < 0) and abs(others) > abs(own) / 2):
         # The time since a number is asked of a stamp, and the time until it of a deadline.
-        lost = _lost(reading, reading) - _lost(-other, reading, may_be_deadline=own < 0)
+        lost = _lost_since(-other, reading, may_be_deadline=own < 0)
         return own + others - _like(lost, own, others)
     task, tasks, thread, threads = reading._tag
     if _is_reading(other):
@@ -118,7 +134,7 @@ def _scaling(scale: Callable[[Any, Any], Any], exactly: Callable[[Any, Any], Any
 def _relating(relation: Callable[[Any, Any], Any]) -> Any:
     def method(reading: Any, other: Any) -> Any:
         own, others = _bare(reading), _bare(other)
-        lost = _lost(reading, reading) - _lost(other, reading)
+        lost = _lost_since(other, reading)
         return relation(own - _like(lost, own, others), others)
 
     return method

@@ -14,6 +14,9 @@ use super::{CLOCKS, UNNOTICED, clock_of, is_own_thread, module, real_time, threa
 /// A longer past is thinned.
 const MOST_MOMENTS: usize = 1 << 16;
 
+/// Of a task's plain readings, this many of the first are kept, and as many of the last.
+const KEPT_PLAIN: usize = 32;
+
 /// A task and what it had lost, and the same of a thread.
 type Tag = (u64, f64, i32, f64);
 
@@ -53,12 +56,30 @@ static UNREAD: Mutex<BTreeMap<Ticket, Py<PyTuple>>> = Mutex::new(BTreeMap::new()
 /// The real time of each tagged reading and each change of pace, and what had been left out by then.
 static PASTS: Mutex<BTreeMap<Ticket, Vec<(f64, f64)>>> = Mutex::new(BTreeMap::new());
 
+/// Plain readings and their threads. A deadline is nearly always a whole number of milliseconds after one.
+static PLAIN: Mutex<BTreeMap<Ticket, Vec<(f64, i32)>>> = Mutex::new(BTreeMap::new());
+
+fn note_plain(ticket: Ticket, now: f64) {
+    let mut all = PLAIN.lock();
+    let kept = all.entry(ticket).or_default();
+    if kept.len() == 2 * KEPT_PLAIN {
+        kept.remove(KEPT_PLAIN);
+    }
+    kept.push((now, this_thread()));
+}
+
+fn maker_of_deadline(ticket: Ticket, at: f64) -> Option<i32> {
+    let is_whole = |length: f64| (length - (length * 1e3).round() / 1e3).abs() <= 2.0 * at * f64::EPSILON;
+    PLAIN.lock().get(&ticket)?.iter().find(|(reading, _)| is_whole(at - reading)).map(|(_, thread)| *thread)
+}
+
 pub fn begin(ticket: Ticket, call: Bound<'_, PyTuple>) {
     UNREAD.lock().insert(ticket, call.unbind());
 }
 
 pub(super) fn forget(ticket: Ticket) {
     PASTS.lock().remove(&ticket);
+    PLAIN.lock().remove(&ticket);
     // A finaliser may read the clock.
     let _call = UNREAD.lock().remove(&ticket);
 }
@@ -70,7 +91,7 @@ fn is_first(ticket: Ticket) -> bool {
     let is_first = Python::attach(|py| {
         let (_unseen, call) = (hopstep_tracer::unseen(), call.into_bound(py));
         let ask =
-            || module(py, "hopstep._debugged._readings")?.call_method1("was_given_one", call)?.is_truthy();
+            || module(py, "hopstep._debugged._readings")?.call_method1("may_hold_one", call)?.is_truthy();
         !is_shown || matches!(ask(), Ok(false))
     });
     if is_first {
@@ -115,6 +136,8 @@ pub(super) fn tag(now: impl FnOnce() -> f64) -> Option<Tag> {
     drop(clocks);
     if tasks > 0.0 {
         note_moment(its, now, tasks);
+    } else if own.is_some_and(super::is_timed) {
+        note_plain(its, now);
     }
     let threads = match own {
         Some(_) if is_own_thread() => tasks,
@@ -144,6 +167,9 @@ pub(super) fn lost_by_caller(tag: Tag) -> f64 {
 #[pyfunction]
 pub(super) fn tag_at(at: f64, may_be_deadline: bool) -> Option<Tag> {
     let (own, now) = (ticket()?, real_time());
+    if let Some(thread) = maker_of_deadline(own, at) {
+        return Some((own.0, 0.0, thread, 0.0));
+    }
     let (latest, pasts, rounding) = ((now, left_out(own, now)), PASTS.lock(), at * f64::EPSILON);
     let past = pasts.get(&own).filter(|_| at <= now)?;
     let after = past.partition_point(|(moment, _)| *moment <= at + rounding);

@@ -110,7 +110,8 @@ fn wait(on: On, length: Option<Duration>, mut call: impl FnMut(Option<Duration>)
             break (outcome, error, has_timed_out);
         }
     };
-    if on == On::EventLoop && has_timed_out && clock_of(ticket).is_some_and(|clock| clock.is_paused) {
+    let is_paused = clock_of(ticket).is_some_and(|clock| clock.is_paused);
+    if on == On::EventLoop && has_timed_out && is_paused {
         threads::ask_in_wait("wakes_heartbeats");
     }
     // Its caller may go on to work out how much of its timeout is left.
@@ -119,7 +120,12 @@ fn wait(on: On, length: Option<Duration>, mut call: impl FnMut(Option<Duration>)
         CLOCKS.lock().entry(ticket).and_modify(|clock| clock.shown.is_shown = true);
     }
     let was_timeout = || has_lost_time && !has_timed_out && !is_own_thread() && threads::is_in_timeout();
-    threads::catch_up(on == On::Lock && (length.is_none() || was_timeout()));
+    threads::catch_up(match on {
+        On::Lock => length.is_none() || was_timeout(),
+        On::EventLoop => {
+            (is_paused || has_lost_time) && !is_own_thread() && threads::ask_in_wait("awaits_with_timeout")
+        }
+    });
     outside::note_work(on != On::Lock);
     if is_told && !has_timed_out {
         note_sleep(ticket, began.elapsed(), began.elapsed());
