@@ -36,16 +36,6 @@ def compare(shared_cluster, write_script):
     return compare
 
 
-@known("a seed of 128 bits that nothing holds is taken for the system's")
-def test_a_generator_keeps_a_computed_seed(compare):
-    script = """
-import hashlib, numpy
-rng = numpy.random.default_rng(int(hashlib.sha256(b"run-7").hexdigest()[:32], 16))
-print(call(lambda: rng.integers(10**15)))
-"""
-    compare(script, {})
-
-
 @known("a worker makes every class from the newest text")
 def test_a_reload_leaves_another_modules_class_its_old_base(compare):
     base = "class Base:\n    def rate(self): return {}"
@@ -57,3 +47,21 @@ importlib.reload(base)
 print(call(m.f))
 """
     compare(script, {"base.py": base.format(1), "edited": base.format(22), "m.py": module})
+
+
+@known("the client chooses a function's modules before it runs, and never one with a standard name")
+@pytest.mark.parametrize(
+    ("before", "name"), [("sys.path.insert(0, __file__[:-4] + 'v2')", "rates"), ("", "wave")]
+)
+def test_a_late_import_follows_pythons_order(compare, before, name):
+    module = f"import sys\ndef f():\n    {before}\n    import {name}\n"
+    module += f"    return getattr({name}, 'RATE', None)"
+    files = {"m.py": module, f"{name}.py": "RATE = 1", "v2/rates.py": "RATE = 2"}
+    compare("import m\nprint(call(m.f))", files)
+
+
+@known("only Python's own writes to the node's copy are seen, and SQLite's")
+def test_a_commands_rows_do_not_vanish_in_the_nodes_copy(compare):
+    shop = "import os\ndef add(): return os.system(f'echo row >> {__file__}.csv') == 0"
+    script = "import shop\ninit()\nos.rename('shop', 'far')\nprint(call(shop.add))"
+    compare(script, {"shop/__init__.py": shop})

@@ -1,7 +1,5 @@
 """Open bugs: a task differs from the plain call, with no error."""
 
-import uuid
-
 import pytest
 from open_bugs import expect, known
 
@@ -72,17 +70,3 @@ def test_a_librarys_function_can_be_a_patch(compare):
 def test_a_result_holds_no_stand_in(compare):
     script = "m.ROWS = (it for it in [1])\nprint(type(call(m.f)[0]).__name__)"
     compare(script, "ROWS = None\ndef f(): return [ROWS]")
-
-
-@known("only a client matches a saved result's class with its own")
-def test_a_task_knows_the_class_of_an_earlier_runs_result(shared_cluster, write_script):
-    script = """
-import sys, hopstep
-class Quote: pass
-job = hopstep.submit(lambda: Quote(), key=sys.argv[1])
-job.result()
-print(hopstep.get(hopstep.remote(lambda it: isinstance(it[0].result(), Quote)).remote([job])))
-"""
-    path, key = write_script(script), uuid.uuid4()
-    assert run_script(path, key, cluster=shared_cluster).stdout == "True\n"
-    expect(run_script(path, key, cluster=shared_cluster).stdout, "True\n")

@@ -157,3 +157,12 @@ def test_what_precedes_an_import_counts_though_another_client_had_it_preloaded(
     files = {"vendor/site-packages/turbo.py": "SPEED = 2", "vendor/enginerc": ""}
     assert wrong_answers(module.format(""), files) == "[]"
     expect(wrong_answers(module.format(BEFORE[name])), "[]")
+
+
+@known("a server is chosen by the set of its modules", always=False)
+def test_another_clients_order_of_imports_does_not_change_a_task(install, wrong_answers):
+    install({"host.py": "PLUGINS = []"})
+    install({f"{it}.py": f"{SLOW}import host\nhost.PLUGINS.append(__name__)" for it in "ab"})
+    module = "import {}, host\ndef f(): return host.PLUGINS[-1]"
+    assert wrong_answers(module.format("a, b")) == "[]"
+    expect(wrong_answers(module.format("b, a")), "[]")

@@ -463,7 +463,9 @@ def _has_identity(value: object, shape: Shape) -> bool:
 def may_be_a_marker(value: Any) -> bool:
     """Whether a copy of it would be another object, though it goes by value."""
     if type(value) in CONSTANTS:
-        return type(value) is float or (type(value) in (str, bytes) and len(value) > 1)
+        # The pickle of each that is has the name of the function that loads it.
+        is_text = type(value) in (str, bytes) and value is not _restore.named.__qualname__
+        return type(value) is float or (is_text and len(value) > 1)
     shape, is_code = _core.shape_of(value), issubclass(type(value), type | ModuleType | CodeType)
     return not is_code and (shape == Shape.VALUE or issubclass(type(value), tuple | frozenset))
 

@@ -304,6 +304,9 @@ class Snapshot:
         patched = {name: value}
         self.screen.attributes(None, patched, [library.replace(":", ".")], {})
         home, _, path = library.partition(":")
+        # Nothing shows whether the worker's import makes it too.
+        if patched[name] is not value and type(value).__module__ == "functools":
+            return Call(int)
         if not path:
             return Call(_restore.patch, library, name, patched[name])
         # The worker's import may make its like.

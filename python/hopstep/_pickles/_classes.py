@@ -206,6 +206,8 @@ def _find(
 ) -> type:
     """It looks before it makes one, as that can run an `__init_subclass__`."""
     found: type | None = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(identity)
+    if origin and _copies and not (found in _copies and _copies[found].turn == _turns.count):
+        found = _namesake_in_task(qualname, origin) or found
     if found is None and subscript:
         found = _subscribe(*subscript)
     if found is None and origin and not _core.installed_bundle():
@@ -220,6 +222,13 @@ def _find(
         _namesakes.note_copy(made, origin)
         found = cloudpickle._lookup_class_or_track(identity, made)
     return found
+
+
+def _namesake_in_task(qualname: str, origin: _namesakes.Origin) -> type | None:
+    copies = (it for reference in _copies.keyrefs() if (it := reference()) is not None)
+    given = (it for it in copies if _turns.count and _copies[it].turn == _turns.count)
+    named = (it for it in given if it.__qualname__ == qualname)
+    return next((it for it in named if _namesakes.is_of_another_run(it, origin)), None)
 
 
 def _body_of_enum(body: dict[str, Any]) -> dict[str, Any]:

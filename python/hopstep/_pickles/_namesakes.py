@@ -43,6 +43,11 @@ def own(qualname: str, wanted: Origin) -> type | None:
     return found if is_same else None
 
 
+def is_of_another_run(copy: type, wanted: Origin) -> bool:
+    run, digest = _origins.get(copy) or wanted
+    return run != wanted[0] and digest == wanted[1]
+
+
 def _named(qualname: str) -> Any:
     found: object = sys.modules.get("__main__")
     for name in qualname.split("."):

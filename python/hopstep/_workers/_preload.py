@@ -96,7 +96,7 @@ def _keeps_pid(name: str) -> bool:
 def load(name: str) -> str | None:
     """In the fork server. Says why it must not fork any more, if so."""
     # It draws names to try the folder, which would count against the library.
-    tempfile.gettempdir()
+    chosen, found = tempfile.tempdir, tempfile.gettempdir()
     before, drawers, first_state = _resources(), dict[int, str](), random.getstate()
     modules = set(sys.modules)
     try:
@@ -107,6 +107,8 @@ def load(name: str) -> str | None:
         pass
     except BaseException as error:
         return f"its import raised {type(error).__name__}"
+    # A worker may have another `TMPDIR`.
+    tempfile.tempdir = chosen if tempfile.tempdir is found else tempfile.tempdir
     gc.collect()
     if drawers and (numpy := sys.modules.get("numpy.random")):
         for bits in [it for it in gc.get_objects() if issubclass(type(it), numpy.BitGenerator)]:

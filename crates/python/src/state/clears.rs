@@ -11,6 +11,7 @@ use std::sync::{LazyLock, OnceLock};
 use parking_lot::Mutex;
 use pyo3::ffi::{self, PyMethodDefPointer as Pointer, PyObject};
 use pyo3::prelude::*;
+use pyo3::types::PyCFunction;
 use rustc_hash::FxHashSet;
 
 use crate::{bundle, imported};
@@ -149,6 +150,36 @@ fn programs_call(py: Python<'_>) -> PyResult<(usize, String)> {
 pub fn watch_loaded(container: &Bound<'_, PyAny>) -> PyResult<()> {
     LOADED.lock().insert(container.as_ptr().addr());
     wrap_methods(container.py())
+}
+
+/// The same for a mapping of a library's, whose `pop` touches no container if it lacks the key.
+pub fn watch_pops(mapping: &Bound<'_, PyAny>) -> PyResult<()> {
+    let (py, class) = (mapping.py(), mapping.get_type());
+    let is_mapping = class
+        .mro()
+        .iter()
+        .any(|it| imported!(py, "_collections_abc", "MutableMapping").is_ok_and(|base| it.is(base)));
+    if !is_mapping || super::shape::is_own(&class) {
+        return Ok(());
+    }
+    LOADED.lock().insert(mapping.as_ptr().addr());
+    let plain = class.getattr("pop")?;
+    if !super::is_function(&plain) || super::code::home(&plain).is_some_and(|it| it == "functools") {
+        return Ok(());
+    }
+    let plain = plain.unbind();
+    let pop = PyCFunction::new_closure(py, Some(c"pop"), None, move |args, kwargs| {
+        let is_loaded = LOADED.lock().contains(&args.get_item(0)?.as_ptr().addr());
+        // It also pops to evict. The program's own call passes only through `partialmethod`.
+        let is_clients = |(caller, through): (usize, String)| {
+            through == "_method" && !WATCHED.lock().code.contains(&caller)
+        };
+        if is_loaded && programs_call(args.py()).is_ok_and(is_clients) {
+            IS_CLEARED.store(true, Relaxed);
+        }
+        plain.call(args.py(), args, kwargs)
+    })?;
+    class.setattr("pop", imported!(py, "functools", "partialmethod")?.call1((pop,))?)
 }
 
 pub fn forget_loaded() {

@@ -124,15 +124,15 @@ impl Loaded {
     /// How many were seen, and those that follow them. `None` unless they are all still in their places.
     fn additions<'py>(&self, holder: &Bound<'py, PyAny>) -> Option<(usize, Vec<Bound<'py, PyAny>>)> {
         // No Python runs under the lock.
-        let after = |now: &mut dyn Iterator<Item = Bound<'py, PyAny>>| {
+        if let Some(dict) = holder.cast::<PyDict>().ok().filter(|_| self.name.is_none()) {
             let seen = self.seen.lock();
-            let are_kept = seen.values.iter().all(|old| now.next().is_some_and(|it| old.is(&it)));
-            are_kept.then(|| (seen.values.len(), now.collect()))
-        };
-        match holder.cast::<PyDict>() {
-            Ok(dict) if self.name.is_none() => after(&mut dict.iter().flat_map(<[_; 2]>::from)),
-            _ => after(&mut read(holder, self.name.as_ref()).iter().cloned()),
+            return Some((seen.values.len(), entries_after(dict, &seen.values)?));
         }
+        let mut now = read(holder, self.name.as_ref());
+        let seen = self.seen.lock();
+        let count = seen.values.len();
+        let are_kept = now.len() >= count && std::iter::zip(&seen.values, &now).all(|(old, it)| old.is(it));
+        are_kept.then(|| (count, now.split_off(count)))
     }
 
     /// For a dict that evicts: whether it has shrunk, or has another value for a key.
@@ -145,6 +145,25 @@ impl Loaded {
         now.len() < old.len()
             || old.chunks_exact(2).any(|it| under(&it[0]).is_some_and(|now| !it[1].is(&now)))
     }
+}
+
+/// `None` unless it begins with these keys and values. It reads only their addresses, as a memo may be large.
+fn entries_after<'py>(dict: &Bound<'py, PyDict>, seen: &[Held]) -> Option<Vec<Bound<'py, PyAny>>> {
+    let (mut seen, mut added) = (seen.iter(), Vec::new());
+    let (mut place, mut key, mut value) = (0, std::ptr::null_mut(), std::ptr::null_mut());
+    // SAFETY: it is a dict, and Python's lock is held.
+    while unsafe { pyo3::ffi::PyDict_Next(dict.as_ptr(), &mut place, &mut key, &mut value) } != 0 {
+        for object in [key, value] {
+            // SAFETY: the dict holds it, and no Python runs meanwhile.
+            let object = unsafe { Borrowed::from_ptr(dict.py(), object) };
+            match seen.next() {
+                Some(old) if !old.is(&object) => return None,
+                Some(_) => {}
+                None => added.push(object.to_owned()),
+            }
+        }
+    }
+    seen.next().is_none().then_some(added)
 }
 
 fn version_of(holder: &Bound<'_, PyAny>, name: Option<&Py<PyAny>>) -> Option<u64> {
@@ -196,6 +215,7 @@ pub fn watch(places: Vec<Place<'_>>) -> PyResult<Vec<Arc<Loaded>>> {
             // Each launching thread has another value.
             Shape::Local => holders = Vec::from_iter(thread_dict(&holder).map(Bound::into_any)),
             Shape::Opaque | Shape::Record if name.is_none() && !is_container(&holder) => {
+                clears::watch_pops(&holder)?;
                 holders
                     .extend(inner_containers(&holder).into_iter().filter(|it| it.is_instance_of::<PyDict>()));
             }

@@ -45,9 +45,21 @@ pub fn is_patch(library: &str, name: &Bound<'_, PyAny>, value: &Bound<'_, PyAny>
         fixed_fields(value).ok().and_then(|it| it.first().copied())
     {
         value.getattr(field).is_ok_and(|it| is_function(&it) && is_own(&it) || is_mock(&it))
+    } else if let Some(function) = under_keywords(value) {
+        // It has taken the place of the function that it calls.
+        let is_displaced = function.getattr("__name__").is_ok_and(|it| it.eq(name).unwrap_or(false));
+        is_displaced || is_function(&function) && is_own(&function)
     } else {
         is_new && is_own(&value.get_type()) || !library.starts_with("unittest") && is_mock(value)
     }
+}
+
+/// What a `partial` calls. One that adds arguments by position would add them twice, if an import makes it too.
+fn under_keywords<'py>(value: &Bound<'py, PyAny>) -> Option<Bound<'py, PyAny>> {
+    let (py, kind) = (value.py(), value.get_type());
+    let is_partial = kind.is(imported!(py, "functools", "partial").ok()?)
+        || kind.is(imported!(py, "functools", "partialmethod").ok()?);
+    (is_partial && value.getattr("args").ok()?.is_empty().ok()?).then(|| value.getattr("func").ok())?
 }
 
 fn is_mock(value: &Bound<'_, PyAny>) -> bool {

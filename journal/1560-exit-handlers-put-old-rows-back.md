@@ -1,0 +1,21 @@
+# A worker's exit handler put old rows back in a database
+
+**Found by** a model, as what [1370](1370-a-workers-exit-overwrote-the-clients-file.md) left. The client saved a position of 50, and a worker's handler then saved the 0 that it had loaded.
+
+**Cause.** Once tasks had changed any of their modules' data, even a memo, the handler's statements ran unchecked.
+
+| option | verdict |
+|---|---|
+| Refuse more statements | Each earlier try lost tasks' rows, and an interrupt undoes the whole transaction |
+| Repair the table after the handlers | It races with the client's own handler, and would bring back rows that this removed. Not built |
+| **Remember the rows, and pass over single ones** | Built |
+
+A worker keeps a hash of each row that it first finds. As it ends, temporary triggers ignore a change that sets another's row back to one of those, or brings a removed one back. A `DELETE` with no `WHERE` leaves the rows that the worker never saw, so a handler that saves a table whole now merges.
+
+Only a stale write is meant, so much is let through: a `DELETE` with a `WHERE`, which may acknowledge a task's work; a value that is computed from the old one; and any table that this worker's tasks have written, that the handler has read again, or that has a trigger. A table with generated ids and no other key is still emptied, as each worker's save would double its rows.
+
+Six ordinary programs were tried, among them a count of users, a migration and SQLAlchemy's pool. All gave the plain calls' rows, and one of them had lost rows before.
+
+**Left.** Those cases, tables of over 1 MiB, and servers. A handler that means to set another's row to just its old value is passed over, which the node's log says.
+
+**Test.** `test_a_handler_saves_its_tasks_rows_and_puts_no_old_one_back`.

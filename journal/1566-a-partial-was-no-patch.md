@@ -1,0 +1,13 @@
+# A `partial` was not sent as a patch
+
+**Found by** two models. `json.dumps = partial(json.dumps, sort_keys=True)` reached no task.
+
+**Cause.** Only mocks and the program's own code [counted](1406-a-patched-method-was-dropped.md).
+
+**Fix.** So does a `partial` or `partialmethod` of the program's function, or of the function whose place it has.
+
+**Left.** One with arguments by position, which an import that makes it too would add twice, and one with no pickle.
+
+A patch of the program's own code with no pickle still raises, where it was once dropped. Nothing but its shape tells a wrapper that only traces from one that changes the answer.
+
+**Tests.** The last two in `tests/runtime/state_patches.txt`.

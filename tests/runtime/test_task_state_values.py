@@ -1,0 +1,97 @@
+"""Seeds, caches, classes and settings that look like something else reach tasks as they are."""
+
+import uuid
+
+import pytest
+from state_scripts import checker, runner
+
+from support import run_script
+
+check, run = pytest.fixture(checker), pytest.fixture(runner)
+
+MAKES = "import hashlib, numpy, os, secrets, uuid\nrng = numpy.random.default_rng({})\n"
+DIGEST = "int(hashlib.md5(b'run-7').hexdigest(), 16)"
+
+
+def test_a_scripts_generator_keeps_a_computed_seed(check):
+    check(MAKES.format(DIGEST) + "print(call(lambda: rng.integers(10**15)))", "", {}, None)
+
+
+def test_a_modules_generator_keeps_a_computed_seed_and_its_place(check):
+    module = MAKES.format(DIGEST) + "def f(): return rng.integers(10**15)"
+    check("import m\nm.f()\nprint(call(m.f))", "", {"m": module}, None)
+
+
+@pytest.mark.parametrize("is_early", [False, True], ids=["after hopstep", "before"])
+@pytest.mark.parametrize(
+    "seed",
+    ["", "secrets.randbits(128)", "uuid.uuid4().int", "int.from_bytes(os.urandom(16), 'little')"],
+)
+def test_a_seed_from_the_system_is_drawn_anew_in_each_worker(run, seed, is_early):
+    script = "draw = hopstep.remote(max_calls=1)(lambda: rng.integers(10**15))\n"
+    script += "print(len({hopstep.get(draw.remote()) for _ in 'ab'}))"
+    makes = MAKES.format(seed)
+    assert run(makes * (not is_early) + script, makes * is_early, {}) == "2\n"
+
+
+def test_a_global_may_hold_the_name_of_one_of_our_functions(check):
+    module = "FIRST, STYLE, LAST = 'one', 'named', 'two'\ndef f(): return FIRST, STYLE, LAST"
+    check("import m\nprint(call(m.f))", "", {"m": module}, None)
+
+
+@pytest.fixture
+def run_alone(make_cluster, write_script):
+    """Its tasks all have one worker."""
+    cluster = make_cluster(1, 1, connect=False)
+    return lambda script, *args: run_script(write_script(script), *args, cluster=cluster).stdout
+
+
+CACHE = """
+import cachetools, os, pathlib
+RATES, PATH = cachetools.{}, pathlib.Path(__file__ + '.out')
+def rate(key):
+    if key not in RATES: RATES[key] = PATH.read_text()
+    return RATES[key], os.getpid()
+"""
+READS = """
+import hopstep, m
+found, rate = [], hopstep.remote(m.rate)
+for it in '12345':
+    m.PATH.write_text(it), {}
+    found.append(hopstep.get(rate.remote('fuel')))
+print(*[len(set(it)) for it in zip(*found)])
+"""
+
+
+@pytest.mark.parametrize("cache", ["TTLCache(2, 600)", "LRUCache(2)"])
+@pytest.mark.parametrize(
+    ("client", "counts"),
+    [("m.RATES.pop('fuel', None)", "5 5\n"), ("m.rate(it)", "1 1\n")],
+    ids=["pops", "evicts"],
+)
+def test_a_pop_from_a_librarys_cache_reaches_tasks(run_alone, write_script, cache, client, counts):
+    write_script(CACHE.format(cache), "m.py")
+    assert run_alone(READS.format(client)) == counts
+
+
+def test_a_task_knows_the_class_of_an_earlier_runs_result(run_alone):
+    script = """
+import sys, hopstep
+class Quote: pass
+job = hopstep.submit(lambda: Quote(), key=sys.argv[1])
+job.result()
+print(hopstep.get(hopstep.remote(lambda it: isinstance(it[0].result(), Quote)).remote([job])))
+print(hopstep.get(hopstep.remote(lambda it: type(it[0].result())).remote([job])) is Quote)
+"""
+    key = uuid.uuid4()
+    assert [run_alone(script, key) for _ in range(2)] == ["True\nTrue\n"] * 2
+
+
+def test_a_task_has_its_temporary_folder_beside_a_preloaded_library(run_alone, tmp_path):
+    script = """
+import hopstep, os, tempfile, xml.dom.minidom
+os.environ['TMPDIR'] = os.path.dirname(__file__)
+hopstep.init(preload=['xml.dom.minidom'])
+print(hopstep.get(hopstep.remote(lambda: tempfile.gettempdir()).remote()))
+"""
+    assert run_alone(script) == f"{tmp_path}\n"
