@@ -307,6 +307,9 @@ class Snapshot:
         # Nothing shows whether the worker's import makes it too.
         if patched[name] is not value and type(value).__module__ == "functools":
             return Call(int)
+        if type(patched[name]) is Unshipped:
+            label = f"{library.replace(':', '.')}.{name}"
+            patched[name] = Unshipped(_unshipped.of_patch(label, self.screen.error_of(value)))
         if not path:
             return Call(_restore.patch, library, name, patched[name])
         # The worker's import may make its like.

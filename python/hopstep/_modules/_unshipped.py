@@ -36,6 +36,13 @@ def problem(path: list[str], error: Exception) -> str:
     )
 
 
+def of_patch(label: str, error: Exception | None) -> str:
+    return (
+        f"the client has changed {label} to something that cannot be sent to a task ({error}). "
+        "Keep what that needs, such as an open file, in a global of an imported module"
+    )
+
+
 def failure(path: list[str], error: Exception) -> str:
     return f"{''.join(path)} cannot be sent to a task ({error!r}): make it in the task"
 

@@ -114,6 +114,8 @@ _REDUCERS = {
     **_annotations.REDUCERS,
     CodeType: _reduce_code,
     functools.cached_property: _reduce_cached_property,
+    # On Python 3.14 its own pickle does not load.
+    functools.partialmethod: lambda it: (object.__new__, (type(it),), vars(it)),
     type(dataclasses.MISSING): _by_name("dataclasses:MISSING"),
     type(dataclasses.KW_ONLY): _by_name("dataclasses:KW_ONLY"),
 }
