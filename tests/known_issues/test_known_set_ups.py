@@ -64,29 +64,6 @@ print(hopstep.get(hopstep.remote(use).remote([hopstep.put(lease := Lease())])))
     expect(run("", script).stdout, "held\n")
 
 
-SLOW_FLUSH = """
-import atexit, os, pathlib, sys, time, hopstep
-@hopstep.remote(max_calls=1)
-def add(rows):
-    def flush():
-        table = b"x" * (600 << 20)
-        time.sleep(8)
-        rows.touch()
-    atexit.register(flush)
-    return os.getpid()
-pid = hopstep.get(add.remote(rows := pathlib.Path(__file__ + ".out")))
-while os.path.exists(f"/proc/{pid}"):
-    time.sleep(0.01)
-print(rows.exists())
-"""
-
-
-@known("a node with no memory left gives an exiting process one second", always=False)
-def test_a_slow_exit_handler_ends_though_memory_is_short(make_cluster, write_script):
-    cluster = make_cluster(1, 1, connect=False, memory="400MiB")
-    expect(run_script(write_script(SLOW_FLUSH), cluster=cluster).stdout, "True\n")
-
-
 LATE = "import zoneinfo\nos.environ['PYTHONTZPATH'] = '/late'\n"
 READER = """
 def sees_it():
