@@ -206,7 +206,7 @@ def _find(
 ) -> type:
     """It looks before it makes one, as that can run an `__init_subclass__`."""
     found: type | None = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(identity)
-    if origin and _copies and not (found in _copies and _copies[found].turn == _turns.count):
+    if origin and _copies and (found is None or _copies.get(found, _Copy).turn != _turns.count):
         found = _namesake_in_task(qualname, origin) or found
     if found is None and subscript:
         found = _subscribe(*subscript)
