@@ -13,6 +13,10 @@
 **Fix.** A watched attempt has the meter that traced threads have, and reports its pace in the same way. So its own timeout and its callers' leave the tests out.
 On Python 3.11 the other lines of a traced frame are counted too. After a second, and a tenth of its own time, the attempt runs on unwatched, and `bad_condition` says so.
 
+**What that missed.** A second model timed tasks out in two more ways, which [1501](1501-a-catchs-parameters.md) had just opened to decorated functions.
+On 3.11 the evaluator slows every call, so calls are now charged in batches. On later Pythons a line's events went on after the last test, so they are switched off after 4,096 idle ones, until the next watched task.
+In a shared process they still go on while any task is watched.
+
 **Cost.** A match that comes later than that in one task is not taken.
 
 **Test.** `test_catch_toll.py`.

@@ -4,6 +4,6 @@
 
 **Cause.** An expression looked in the bound variables, and then in the globals.
 
-**Fix.** A function's variable hides the global even while it is unbound. From Python 3.12 a comprehension's variable is listed as its function's, so a global that the function itself loads stays in sight.
+**Fix.** A function's variable hides the global even while it is unbound. From Python 3.12 a comprehension's variable is listed as its function's, and hides nothing. A first version spared only the globals that the function itself loads, and so refused `p rate` after `[rate for rate in rates]`.
 
 **Test.** `test_an_unbound_variable_is_not_the_global_of_its_name`.

@@ -1,5 +1,8 @@
 """A catch that never matches fails no task, however busy its line is."""
 
+import dis
+import functools
+import sys
 import time
 
 import pytest
@@ -7,7 +10,7 @@ from debugging import event, result
 
 import hopstep
 from hopstep.exceptions import TaskTimeoutError
-from support import location_of
+from support import eventually, location_of
 
 # It takes milliseconds, so that the task's own time is next to nothing on any machine.
 COSTLY = "any(each < 0 for each in kms)"
@@ -40,3 +43,44 @@ def test_a_watched_task_that_is_late_by_itself_times_out(s):
     s.catch(location_of(__file__, "sums"), COSTLY, pause=False)
     with pytest.raises(TaskTimeoutError):
         result(sums.options(timeout=1).remote(50, 3600))
+
+
+def passes_on(function):
+    return functools.wraps(function)(lambda *args: function(*args))
+
+
+@hopstep.remote
+@passes_on
+def spins(km, turns):
+    for _ in range(turns):
+        pass
+    code = sys._getframe().f_code
+    turn = next(it.offset for it in dis.get_instructions(code) if it.opname == "FOR_ITER")
+    return dis.opname[code._co_code_adaptive[turn]] == "INSTRUMENTED_LINE"
+
+
+@pytest.mark.skipif(sys.version_info < (3, 12), reason="3.11 does not instrument code")
+def test_a_loop_on_the_first_line_sheds_its_events_until_the_next_task(s):
+    task = spins.options(node=min(hopstep.nodes()))
+    s.catch("spins", "km > 500", pause=False)
+    assert result(task.remote(1, 3))
+    assert not result(task.remote(1, 100_000))
+    result(task.remote(900, 3))
+    assert eventually(s.snapshots)[0].locals()["km"] == "900"
+
+
+@hopstep.remote(max_retries=0)
+def calls_until(gate):
+    def nothing():
+        pass
+
+    while not gate.exists():
+        for _ in range(100_000):
+            nothing()
+
+
+@pytest.mark.skipif(sys.version_info >= (3, 12), reason="only on 3.11 does a catch slow calls")
+def test_calls_that_a_catch_slows_count_towards_its_bound(s, gate):
+    s.catch(location_of(__file__, "sums"), COSTLY, pause=False)
+    _ref = calls_until.remote(gate)
+    assert "ran unwatched" in event(s, "bad_condition").detail

@@ -120,8 +120,8 @@ def hides_a_global():
 
 
 @hopstep.remote
-def reads_a_global():
-    return [-rebate for rebate in range(2)], rebate  # @global
+def hides_no_global():
+    return [-rebate for rebate in range(2)]  # @global
 
 
 @pytest.mark.parametrize("expression", ["rebate", "(lambda: rebate)()"])
@@ -129,7 +129,7 @@ def test_an_unbound_variable_is_not_the_global_of_its_name(s, expression):
     _, stop = stop_in(s, location_of(__file__, "unbound"), hides_a_global)
     with pytest.raises(EvaluationError, match="rebate"):
         stop.eval(expression)
-    _, stop = stop_in(s, location_of(__file__, "global"), reads_a_global)
+    _, stop = stop_in(s, location_of(__file__, "global"), hides_no_global)
     assert stop.eval(expression) == "99"
 
 

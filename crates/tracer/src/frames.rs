@@ -115,12 +115,17 @@ impl<'py> Code<'py> {
             || has(intern!(py, "co_freevars"))?)
     }
 
-    /// From Python 3.12, a comprehension's variable is listed as its function's, which may use a global of that name.
-    fn loads_global(&self, name: &Bound<'py, PyAny>) -> PyResult<bool> {
-        let Ok(index) = self.0.getattr("co_names")?.cast::<PyTuple>()?.index(name) else { return Ok(false) };
-        let load: u8 = import(name.py(), "opcode")?.getattr("opmap")?.get_item("LOAD_GLOBAL")?.extract()?;
-        let bytecode: Vec<u8> = self.0.getattr("co_code")?.extract()?;
-        Ok(bytecode.chunks(2).any(|it| it[0] == load && usize::from(it[1] >> 1) == index % 128))
+    /// From Python 3.12, a comprehension's variable is listed as its function's.
+    fn is_comprehensions(&self, name: &Bound<'py, PyAny>) -> PyResult<bool> {
+        let Ok(index) = self.0.getattr("co_varnames")?.cast::<PyTuple>()?.index(name) else {
+            return Ok(false);
+        };
+        let Ok(saves) = import(name.py(), "opcode")?.getattr("opmap")?.get_item("LOAD_FAST_AND_CLEAR") else {
+            return Ok(false);
+        };
+        let (bytecode, wanted): (Vec<u8>, _) =
+            (self.0.getattr("co_code")?.extract()?, [saves.extract()?, index as u8]);
+        Ok(bytecode.chunks(2).any(|it| it == wanted))
     }
 
     pub fn parameters(&self) -> PyResult<Parameters<'py>> {
@@ -323,7 +328,7 @@ impl Scope {
         let Some(code) = self.code.as_ref().map(|code| Code(code.bind(name.py()).clone())) else {
             return Ok(false);
         };
-        Ok(code.has_flag(CO_OPTIMIZED)? && code.has_variable(name)? && !code.loads_global(name)?)
+        Ok(code.has_flag(CO_OPTIMIZED)? && code.has_variable(name)? && !code.is_comprehensions(name)?)
     }
 
     pub fn clone_ref(&self, py: Python<'_>) -> Self {

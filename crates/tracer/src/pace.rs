@@ -138,7 +138,7 @@ fn tracing_per_event(times: &[Instant]) -> Duration {
 }
 
 /// The calling thread's, in seconds.
-fn cpu_time() -> f64 {
+pub(crate) fn cpu_time() -> f64 {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: it takes a constant and a valid struct.
     unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };

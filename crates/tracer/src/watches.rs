@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock, Once};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hopstep_protocol::debug::{Catch, FromTracer, Location, Moment, Reason};
 use hopstep_protocol::{PeerId, Ticket};
@@ -147,6 +147,7 @@ pub fn watch(
             let watched =
                 Watched { ticket, code: code.map(|it| share(&it.0)), orders, toll: Toll::new(ticket) };
             change(py, |watches| watches.attempts.insert(ThreadHandle::current(py), watched));
+            watching::note_new_attempt(py)?;
         }
         Ok(())
     })
@@ -240,6 +241,14 @@ fn own(py: Python<'_>) -> Option<Watched> {
 /// Counts a line of the calling thread that a catch has made an event of.
 pub(crate) fn count_line(py: Python<'_>) {
     own(py).inspect(|watched| _ = watched.pays_for_line(py));
+}
+
+/// The calling thread has lost this much to its catches, outside their tests.
+pub(crate) fn charge(py: Python<'_>, lost: Duration) {
+    if let Some(watched) = own(py) {
+        watched.toll.add(|meter| meter.charge(lost));
+        watched.pays_for_line(py);
+    }
 }
 
 impl Watched {

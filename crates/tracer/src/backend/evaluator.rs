@@ -8,6 +8,7 @@ use std::ffi::c_int;
 use std::ptr::null_mut;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use pyo3::ffi;
 use pyo3::prelude::*;
@@ -17,6 +18,7 @@ use crate::ThreadHandle;
 use crate::fast_locals::InterpreterFrame;
 use crate::frames::{Code, Live, address};
 use crate::guard::{contained, is_active};
+use crate::pace::{WINDOW, cpu_time};
 use crate::strays::runs_one_task;
 use crate::watches::{self, Interest};
 
@@ -40,6 +42,11 @@ static PYTHONS: Evaluator = _PyEval_EvalFrameDefault;
 
 /// Under an evaluator each Python call takes C stack, which deep recursion would run out of.
 const MAX_DEPTH: u32 = 100;
+/// A call is too brief to time. So this many at once are charged a generous guess, in seconds of CPU for each.
+const CALLS_CHARGED: u32 = 4096;
+const CALL_COST: f64 = 200e-9;
+/// Even a loop of empty calls has some time of its own.
+const MOST_LOST: f64 = 0.8;
 const OWNED_BY_THREAD: u8 = 0;
 const OWNED_BY_GENERATOR: u8 = 1;
 
@@ -56,11 +63,22 @@ struct Thread {
     has_lines: Cell<bool>,
     /// It is in the tracer's own work.
     is_busy: Cell<bool>,
+    calls: Cell<u32>,
+    /// When the first of those was, and the thread's CPU time then.
+    calls_began: Cell<Option<(Instant, f64)>>,
 }
 
 thread_local! {
-    static THREAD: Thread =
-        const { Thread { followed: Cell::new(None), depth: Cell::new(0), has_lines: Cell::new(false), is_busy: Cell::new(false) } };
+    static THREAD: Thread = const {
+        Thread {
+            followed: Cell::new(None),
+            depth: Cell::new(0),
+            has_lines: Cell::new(false),
+            is_busy: Cell::new(false),
+            calls: Cell::new(0),
+            calls_began: Cell::new(None),
+        }
+    };
 }
 
 /// Another tool's evaluator, such as a compiler's, is left in place.
@@ -87,6 +105,19 @@ impl Thread {
             chain::put(py, me, is_wanted || is_active() && settrace::traced().contains(&me));
         }
         before
+    }
+
+    fn count_call(&self, py: Python<'_>) {
+        if !self.calls.replace(self.calls.get().wrapping_add(1)).is_multiple_of(CALLS_CHARGED) {
+            return;
+        }
+        let (now, cpu) = (Instant::now(), cpu_time());
+        if let Some((then, cpu_then)) = self.calls_began.replace(Some((now, cpu))) {
+            let share = (f64::from(CALLS_CHARGED) * CALL_COST / (cpu - cpu_then)).min(MOST_LOST);
+            // Any longer, and the thread was asleep, not waiting for a core.
+            let lost = (now - then).min(WINDOW).mul_f64(share);
+            chain::keeping_thread(py, || Python::try_attach(|py| watches::charge(py, lost)));
+        }
     }
 
     /// `None` if the task was interrupted meanwhile. Its exception is then set.
@@ -147,6 +178,7 @@ unsafe extern "C" fn evaluate(
             sync(py);
             return run(throws);
         }
+        thread.count_call(py);
         let caller = chain::innermost(py);
         let is_followed = thread.followed.get() == Some((caller, CHANGES.load(Relaxed)));
         if is_followed && owner == OWNED_BY_THREAD {

@@ -3,6 +3,9 @@
 //! Each code object announces its first start, and then only the lines and returns that a catch names give events.
 //! They stay on between tasks, as each change makes CPython rewrite the code.
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
@@ -18,6 +21,9 @@ use crate::watches;
 static TOOL: Mutex<Option<u8>> = Mutex::new(None);
 /// The code that has events of its own, and which.
 static CODE: Mutex<Vec<(Shared, u32)>> = Mutex::new(Vec::new());
+/// The lines' events since a task was last watched. After `MOST_IDLE`, they are worth switching off.
+static IDLE: AtomicU32 = AtomicU32::new(0);
+const MOST_IDLE: u32 = 4096;
 
 /// `None` on Python 3.11.
 fn api(py: Python<'_>) -> PyResult<Option<&Api>> {
@@ -38,6 +44,15 @@ fn api(py: Python<'_>) -> PyResult<Option<&Api>> {
 pub(crate) fn note_attempts(py: Python<'_>) {
     if py.version_info() < (3, 12) {
         evaluator::sync(py);
+    }
+}
+
+pub(crate) fn note_new_attempt(py: Python<'_>) -> PyResult<()> {
+    match api(py)? {
+        Some(api) if IDLE.swap(0, Relaxed) > MOST_IDLE => {
+            api.monitoring.call_method0(py, "restart_events").map(drop)
+        }
+        _ => Ok(()),
     }
 }
 
@@ -83,6 +98,10 @@ fn disable(py: Python<'_>) -> Reply {
     Ok(api(py)?.map(|api| api.disable.clone_ref(py)))
 }
 
+fn idle(py: Python<'_>) -> Reply {
+    if IDLE.fetch_add(1, Relaxed) >= MOST_IDLE { disable(py) } else { Ok(None) }
+}
+
 fn in_frame<'py, T: Default>(py: Python<'py>, work: impl FnOnce(&Live<'py>) -> PyResult<T>) -> Reply {
     contained(py, || Live::current(py).as_ref().map(work).transpose()).map(|_| None)
 }
@@ -102,7 +121,7 @@ fn on_line(code: &Bound<'_, PyAny>, line: i64) -> Reply {
     let line = line.max(0) as u32;
     match watches::has_site(address(code), |sites| sites.has_line(line)) {
         true if watches::is_on() => in_frame(code.py(), |frame| watches::on_line(frame, line, false)),
-        true => Ok(None),
+        true => idle(code.py()),
         false => disable(code.py()),
     }
 }
@@ -111,7 +130,7 @@ fn on_line(code: &Bound<'_, PyAny>, line: i64) -> Reply {
 fn on_jump(code: &Bound<'_, PyAny>, _from: i64, _to: i64) -> Reply {
     match watches::has_site(address(code), Sites::has_turn) {
         true if watches::is_on() => in_frame(code.py(), |frame| watches::on_line(frame, frame.line(), true)),
-        true => Ok(None),
+        true => idle(code.py()),
         false => disable(code.py()),
     }
 }
