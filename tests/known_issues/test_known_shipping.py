@@ -65,3 +65,47 @@ def test_a_commands_rows_do_not_vanish_in_the_nodes_copy(compare):
     shop = "import os\ndef add(): return os.system(f'echo row >> {__file__}.csv') == 0"
     script = "import shop\ninit()\nos.rename('shop', 'far')\nprint(call(shop.add))"
     compare(script, {"shop/__init__.py": shop})
+
+
+@known("nothing saw where a seed came from before hopstep was imported")
+def test_an_early_generator_keeps_a_computed_seed(shared_cluster, write_script):
+    script = write_script("""
+        import hashlib, numpy
+        rng = numpy.random.default_rng(int(hashlib.md5(b"run-7").hexdigest(), 16))
+        import hopstep
+        draw = lambda: rng.integers(10**15)
+        print(hopstep.get(hopstep.remote(draw).remote()) == draw())
+    """)
+    expect(run_script(script, cluster=shared_cluster).stdout, "True\n")
+
+
+@known("an import that makes it too would add its arguments twice")
+def test_a_partial_with_arguments_by_position_can_be_a_patch(compare):
+    script = "import functools, m\nm.math.gcd = functools.partial(m.math.gcd, 2)\nprint(call(m.f))"
+    compare(script, {"m.py": "import math\ndef f(): return math.gcd(8, 12)"})
+
+
+STALE = """
+import atexit, os, sqlite3, threading, time
+def db(): return sqlite3.connect(__file__ + '.db', isolation_level=None)
+db().executescript('create table if not exists t (k primary key, n)')
+atexit.register(lambda: db().execute('update t set n = 0'))
+def wait():
+    while not os.path.exists(__file__ + '.go'): time.sleep(0.01)
+def f():
+    db().execute('insert into t values (1, 0)'), threading.Thread(target=wait).start()
+    return os.getpid()
+"""
+
+
+@known("nothing tells its tasks' rows in that table from another process's")
+def test_an_exit_handler_spares_a_table_that_its_tasks_have_written(shared_cluster, write_script):
+    write_script(STALE, "m.py")
+    script = write_script("""
+        import hopstep, m, os, time
+        pid = hopstep.get(hopstep.remote(max_calls=1)(m.f).remote())
+        m.db().execute('update t set n = 50'), os.mkdir(m.__file__ + '.go')
+        while os.path.exists(f'/proc/{pid}'): time.sleep(0.01)
+        print(*m.db().execute('select n from t'))
+    """)
+    expect(run_script(script, cluster=shared_cluster).stdout, "(50,)\n")

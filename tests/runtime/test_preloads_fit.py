@@ -166,3 +166,13 @@ def test_another_clients_order_of_imports_does_not_change_a_task(install, wrong_
     module = "import {}, host\ndef f(): return host.PLUGINS[-1]"
     assert wrong_answers(module.format("a, b")) == "[]"
     expect(wrong_answers(module.format("b, a")), "[]")
+
+
+@known("only the packages that the program names are compared")
+def test_a_far_version_of_a_dependency_is_refused(install, wrong_answers, tmp_path, monkeypatch):
+    install({"routes.py": "from maps import VERSION", "maps.py": "VERSION = 3"})
+    install({"maps-3.4.dist-info/RECORD": ""})
+    folder = tmp_path / "client" / "site-packages"
+    write(folder, {"maps.py": "VERSION = 4", "maps-4.10.dist-info/RECORD": ""})
+    monkeypatch.setenv("PYTHONPATH", str(folder), prepend=":")
+    expect(wrong_answers("import routes\ndef f(): return routes.VERSION"), "[]")
