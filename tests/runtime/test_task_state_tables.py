@@ -154,3 +154,20 @@ def test_an_import_leaves_the_rows_of_a_database_that_it_attaches(run, main, sta
     script += "print(tried(lambda: m.PATH and None), *m.db.execute('select k from t'))"
     module = HEAD + ATTACHES.format(main, statement)
     assert run(TRIED + script, "", {"m": module}) == f"{outcome} (7,)\n"
+
+
+# Such a release's account of the client's files has six fields.
+OLDER = """
+import marshal
+from hopstep._files import client
+client.describe = lambda new=client.describe: marshal.dumps(marshal.loads(new())[:6])
+"""
+
+
+@pytest.mark.parametrize(
+    ("release", "outcome"), [(OLDER, "ran"), ("", "StateError")], ids=["earlier", "this"]
+)
+def test_the_import_of_an_earlier_releases_job_runs_its_statements(run, release, outcome):
+    module = f"{HEAD}import sqlite3\n{SCRIPT.format('', 'insert into t values (1)')}"
+    script = TRIED + release + "print(tried(lambda: m.PATH and None))"
+    assert run(script, "", {"m": module}) == f"{outcome}\n"

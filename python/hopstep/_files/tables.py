@@ -108,7 +108,7 @@ def _judge(text: str, rehearsal: Rehearsal | None = None) -> StateError | None:
     if leaving.is_exiting:
         return _judge_at_exit(text, rehearsal.path) if rehearsal else None
     set_up = _variables.running_set_up(lambda it: it.may_seed) if _has_set_ups else None
-    if not (set_up or worker.is_importing()):
+    if not (set_up or (worker.is_importing() and not worker.is_older_job)):
         if rehearsal:
             rehearsal.close()
         return None

@@ -77,6 +77,8 @@ class _First(NamedTuple):
 
 plain_open = io.open
 is_ahead_of_task = False
+# Whether the job was saved by a release that let imports run any SQL. Nobody can edit its code.
+is_older_job = False
 _written = writers.Written("", 0, {}, [], [])
 _all_writers: set[int] = set()
 # The files and temporary folders that this worker has made.
@@ -94,7 +96,10 @@ _this_thread = threading.local()
 
 def learn(description: bytes) -> None:
     """Functions come in any order, so nothing is forgotten."""
-    spare(writers.Written(*marshal.loads(description)))
+    global is_older_job
+    fields = marshal.loads(description)
+    is_older_job = "natively_made" not in writers.Written._fields[: len(fields)]
+    spare(writers.Written(*fields))
 
 
 def spare(new: writers.Written) -> None:
