@@ -158,6 +158,9 @@ UNDISTURBED = {
     "task's level for the root": "logging.basicConfig(filename=PATH)\n"
     "def add():\n    it = logging.root.handlers[0]\n"
     "    it.setLevel(0), log.error('a'), it.setLevel(50)",
+    "set-up's handlers if there are none": "class Own(logging.FileHandler): pass\ndef add():\n"
+    "    for it in () if log.handlers else (Own, logging.FileHandler): log.addHandler(it(PATH))\n"
+    "    log.error('a')",
     "handlers if there are none": "log.propagate = False\nif not log.handlers:\n"
     "    log.addHandler(logging.FileHandler(PATH))\n"
     "    log.addHandler(logging.StreamHandler(open(PATH, 'a')))\ndef add(): log.error('a')",
@@ -244,3 +247,55 @@ def test_a_nodes_log_gets_no_unfiltered_record_of_a_job_with_no_client(make_clus
     log = cluster.dir / "n0" / "node.log"
     eventually(lambda: "the end" in log.read_text(), what="the job's printing")
     assert "secret" not in log.read_text() and b"secret".hex() not in log.read_text()
+
+
+SPLIT = """
+import logging, m
+sys.stdout.reconfigure(line_buffering=True), os.dup2(1, 2)
+low, high = logging.StreamHandler(sys.stdout), logging.StreamHandler(sys.{})
+low.addFilter(lambda it: it.levelno < 30), high.addFilter(lambda it, lock={}: it.levelno >= 30)
+logging.basicConfig(level='INFO', handlers=[low, high])
+call(lambda: logging.info('a')), call(lambda: logging.error('b'))
+"""
+
+
+@pytest.mark.parametrize(
+    ("stream", "held"), [("stderr", "0"), ("stdout", "0"), ("stderr", "m.threading.Lock()")]
+)
+def test_each_handler_that_prints_gets_its_records(check, stream, held):
+    check(SPLIT.format(stream, held), "", {"m": HEAD + KEPT}, None)
+
+
+PRINTS = "import sys\nlog.addHandler(handler := logging.StreamHandler(sys.stdout))\n"
+WARNS = "def add(): log.error('4111')\n"
+
+
+@pytest.mark.parametrize("level", [0, 20])
+def test_the_filter_of_an_imports_handler_runs_once(check, level):
+    module = f"{HEAD}{KEPT}{PRINTS}{WARNS}handler.addFilter(Tag()), log.setLevel({level})"
+    check("import m\ncall(m.add)", "", {"m": module}, None)
+
+
+HIDING = """
+import logging, m
+class Hiding(logging.Formatter):
+    def format(self, record):
+        assert vars(self).get('pid', os.getpid()) == os.getpid()
+        return super().format(record).replace('4111', '****')
+m.log.handlers or m.log.addHandler(logging.StreamHandler(sys.stdout))
+m.log.handlers[0].setFormatter(it := Hiding())
+"""
+
+
+@pytest.mark.parametrize(
+    ("script", "module"),
+    [("", ""), ("it.lock = m.threading.Lock()", ""), ("it.pid = os.getpid()", ""), ("", PRINTS)],
+    ids=["plain", "no pickle", "needs the client", "an import's handler"],
+)
+def test_a_printed_record_passes_the_programs_formatter(check, script, module):
+    check(f"{HIDING}{script}\ncall(m.add)", "", {"m": HEAD + KEPT + WARNS + module}, None)
+
+
+def test_the_file_of_a_logger_with_no_level_has_the_tasks_records(check):
+    script = "import logging, m\nm.log.addHandler(logging.FileHandler(m.PATH))"
+    check(script + SHOW, CLEAN, {"m": HEAD + KEPT + WARNS}, None)

@@ -21,11 +21,12 @@ from hopstep import _core
 from hopstep._process import _variables
 
 # A handler's level, whether it writes to stdout, and its format, date format and style. If the
-# format has fields of the program's, a pickle of the filters and the defaults that may give them.
+# format has fields of the program's, a pickle of the filters and the defaults that may give them,
+# and of the formatter if that is of another class.
 Handler = tuple[Any, ...]
 # What `logging.disable` was given, and each logger's level, `propagate` and handlers.
 Settings = tuple[int, dict[str, tuple[int, bool, list[Handler]]]]
-# A logger, and unless it is that itself, a handler's path or "" for the one that is printed.
+# A logger, and unless it is that itself, a handler's path or its number among the printed ones.
 Place = tuple[str, str | None]
 
 _FIELDS = {"asctime", "message", *vars(logging.LogRecord("", 0, "", 0, "", None, None))}
@@ -136,11 +137,14 @@ def _path_of(handler: logging.Handler) -> str:
 def take(place: Place, record: logging.LogRecord) -> None:
     """In a client. One that only awaits another's saved job may lack its filters."""
     logger, path = logging.getLogger(place[0]), place[1]
-    handlers = [it for it in logger.handlers if _path_of(it) == path]
-    takers = handlers if path else [it for it in _printed(logger) if not _file(it, True)]
-    for it in [logger] if path is None else takers[:1]:
-        if it.filters or path:
-            it.handle(record)
+    takers: list[Any] = [it for it in logger.handlers if _path_of(it) == path]
+    if path is None and logger.filters:
+        takers = [logger]
+    if path and path.isdigit():
+        printed = [it for it in _printed(logger)[int(path) :][:1] if not _file(it, True)]
+        takers = [it for it in printed if it.filters or _has_own_formatter(it)]
+    for it in takers[:1]:
+        it.handle(record)
 
 
 def _marks(logger: logging.Logger) -> list[Handler]:
@@ -178,18 +182,32 @@ def _pickled(thing: object) -> bytes:
 
 
 def _printed(logger: logging.Logger) -> list[logging.Handler]:
-    """The one that writes to the terminal, or else the first."""
+    """Those that write to the terminal, or else the first."""
     handlers = [it for it in logger.handlers if not isinstance(it, logging.NullHandler)]
     if logger is logging.root and logger.level == logging.WARNING:
         handlers = [it for it in handlers if type(it) is logging.StreamHandler or it.filters]
-    return sorted(handlers, key=lambda it: type(it) is not logging.StreamHandler)[:1]
+    elif logger is not logging.root and logger.propagate and not logger.level:
+        handlers = [it for it in handlers if _is_terminals(it) or it.filters]
+    first = sorted(handlers, key=lambda it: type(it) is not logging.StreamHandler)[:1]
+    return [*filter(_is_terminals, handlers)] or first
+
+
+def _is_terminals(handler: logging.Handler) -> bool:
+    return _path_of(handler) in ("<stdout>", "<stderr>")
+
+
+def _has_own_formatter(handler: logging.Handler) -> bool:
+    return handler.formatter is not None and type(handler.formatter) is not logging.Formatter
 
 
 def _handlers(logger: logging.Logger) -> list[Handler]:
-    has_filters = any(it.filters for it in logger.handlers)
-    if logger is not logging.root and logger.propagate and not (logger.level or has_filters):
-        return []
     files = [_file(it, it in _printed(logger)) for it in logger.handlers]
+    kept = [it for it, file in zip(logger.handlers, files, strict=False) if not file]
+    is_whole = all(_is_terminals(it) or type(it) is logging.NullHandler for it in kept)
+    is_bare = logger is not logging.root and logger.propagate and not logger.level
+    # Stand-ins for only some would stop a set-up that adds them all if there are none.
+    if is_bare and not (is_whole or any(it.filters for it in logger.handlers)):
+        return []
     return [*filter(None, files), *map(_handler, _printed(logger))]
 
 
@@ -216,6 +234,9 @@ def _handler(handler: logging.Handler) -> Handler:
         formatter = logging.Formatter()
     style = _STYLES.get(type(formatter._style), "%")
     described = handler.level, to_stdout, formatter._fmt, formatter.datefmt, style
+    if _has_own_formatter(handler):
+        _core.note_log_filters()
+        return *described, _pickled((handler.filters, {}, handler.formatter))
     if _own_fields(formatter._fmt) or handler.filters:
         defaults = getattr(formatter._style, "_defaults", None) or {}
         return *described, _pickled((handler.filters, defaults))
@@ -227,33 +248,58 @@ def _own_fields(text: str | None) -> set[str]:
 
 
 class _StandIn(logging.StreamHandler[Any]):
-    """It is silent once the logger has another handler, which a shipped module's import may add."""
+    """It is silent once the logger has its twin, which a shipped module's import may add."""
 
-    def __init__(self, logger: logging.Logger, described: Handler) -> None:
+    def __init__(self, logger: logging.Logger, described: Handler, number: int) -> None:
         level, to_stdout, text, date_format, style, *pickles = described
         super().__init__(sys.stdout if to_stdout else sys.stderr)
         self.setLevel(level)
-        self._logger, self._theirs = logger, logging.Filterer()
+        self._logger, self._number, self._theirs = logger, number, logging.Filterer()
+        self._path = "<stdout>" if to_stdout else "<stderr>"
         self._pickles, self._defaults = pickles, dict.fromkeys(_own_fields(text), "-")
         self.setFormatter(
             logging.Formatter(text, date_format, style, validate=False, defaults=self._defaults)
         )
 
     def handle(self, record: logging.LogRecord) -> Any:
-        if any(type(it) is logging.StreamHandler for it in self._logger.handlers):
+        if self._own():
             return False
         fields = vars(record).copy()
-        # Loading imports the program's modules. A filter may need the client's web request.
+        # A filter or a formatter may need the client's web request.
         try:
-            if self._pickles:
-                self._theirs.filters, defaults = pickle.loads(self._pickles[0])
-                self._defaults |= defaults
-                self._pickles = []
+            self._load()
             if not (passed := self._theirs.filter(record)):
                 return False
+            return super().handle(passed if isinstance(passed, logging.LogRecord) else record)
         except Exception:
-            return _core.send_record((self._logger.name, ""), fields)
-        return super().handle(passed if isinstance(passed, logging.LogRecord) else record)
+            return _core.send_record((self._logger.name, str(self._number)), fields)
+
+    def handleError(self, record: logging.LogRecord) -> None:
+        if _has_own_formatter(self):
+            raise
+        super().handleError(record)
+
+    def _load(self) -> None:
+        """It imports the program's modules."""
+        if self._pickles:
+            self._theirs.filters, defaults, *formatter = pickle.loads(self._pickles[0])
+            self._defaults |= defaults
+            self.formatter = formatter[0] if formatter else self.formatter
+            self._pickles = []
+
+    def _own(self) -> logging.Handler | None:
+        """The handler that the program has made here for the client's."""
+        own = [it for it in self._logger.handlers if type(it) is logging.StreamHandler]
+        ours = [it for it in self._logger.handlers if type(it) is _StandIn]
+        at = sum(it._path == self._path and it._number < self._number for it in ours)
+        twins = [it for it in own if _path_of(it) == self._path][at:]
+        return next(iter(twins or (own if len(own) >= len(ours) else ())), None)
+
+    def pass_on_settings(self, new: list[logging.Handler]) -> None:
+        if (own := self._own()) and own in new and not _has_own_formatter(own):
+            self._load()
+            if _has_own_formatter(self):
+                own.setFormatter(self.formatter)
 
 
 class _Appender(logging.FileHandler):
@@ -372,7 +418,8 @@ def _stand_ins(logger: logging.Logger, handlers: list[Handler]) -> list[logging.
     files = [it for it in handlers if type(it) is File]
     is_served = any(it.is_printed and _is_near(it) for it in files)
     rest = [it for it in handlers if type(it) is tuple and not is_served]
-    return [*(_Appender(logger, it) for it in files), *(_StandIn(logger, it) for it in rest)]
+    printers = [_StandIn(logger, it, number) for number, it in enumerate(rest)]
+    return [*(_Appender(logger, it) for it in files), *printers]
 
 
 def apply(settings: Settings, undo: contextlib.ExitStack) -> None:
@@ -429,10 +476,11 @@ def _mend_handlers(name: str, logger: logging.Logger, found: Found, files: Files
     kinds = (_Appender, _StandIn) if extra or not found.level else (_Appender,) if files else ()
     lost = [it for it in found.handlers if type(it) in kinds and it not in logger.handlers]
     logger.handlers = lost + [it for it in logger.handlers if it not in extra]
-    for it in [it for it in logger.handlers if it not in found.handlers]:
+    added = [it for it in logger.handlers if it not in found.handlers]
+    for it in added:
         if filters := paths.get((name, _path_of(it))):
             it.addFilter(_Filters(logger, it, filters))
     for it in logger.handlers:
-        if type(it) is _Appender:
+        if isinstance(it, _Appender | _StandIn):
             with contextlib.suppress(Exception):
-                it.pass_on_settings(new)
+                it.pass_on_settings(new if type(it) is _Appender else added)

@@ -1,0 +1,89 @@
+"""Open bugs: what a worker's import or exit handler still does to another's rows."""
+
+import pytest
+from open_bugs import expect, known
+
+from support import run_script
+
+HEAD = """
+import atexit, os, shutil, sqlite3
+PATH = __file__ + '.out'
+def run(*args): return sqlite3.connect(PATH + '.db', isolation_level=None).execute(*args).fetchall()
+def load(): return open(PATH).read() if os.path.exists(PATH) else ''
+def put(text):
+    with open(PATH, 'w') as it: it.write(text)
+def f(): pass
+"""
+# The worker joins the thread before it runs its handlers.
+SCRIPT = """
+import os, threading, time, hopstep, m
+def wait():
+    while not os.path.exists(m.PATH + '.go'): time.sleep(0.01)
+def task():
+    m.f(), threading.Thread(target=wait).start()
+    return os.getpid()
+{}
+pid = hopstep.get(hopstep.remote(max_calls=1)(task).remote())
+{}
+os.mkdir(m.PATH + '.go')
+while os.path.exists(f'/proc/{{pid}}'): time.sleep(0.01)
+print({})
+"""
+ROWS = "m.run('select * from t')"
+
+
+@pytest.fixture
+def run(shared_cluster, write_script):
+    def run(module, look, before="", meanwhile=""):
+        write_script(HEAD + module, "m.py")
+        script = write_script(SCRIPT.format(before, meanwhile, look))
+        return run_script(script, cluster=shared_cluster).stdout.strip()
+
+    return run
+
+
+SEED = "run('create table if not exists t (a {})'), run('insert or ignore into t values (1)')"
+
+
+@known("INSERT OR IGNORE is taken to be harmless")
+def test_an_imports_seed_is_not_doubled_in_a_table_with_no_key(run):
+    expect(run(SEED.format(""), ROWS), "[(1,)]")
+
+
+@known("INSERT OR IGNORE is taken to be harmless")
+def test_a_seed_that_the_client_has_deleted_stays_deleted(run):
+    expect(run(SEED.format("primary key"), ROWS, "m.run('delete from t')"), "[]")
+
+
+@known("a PRAGMA is taken to be harmless")
+def test_an_import_leaves_the_version_that_the_client_has_set(run):
+    pragma = "run('pragma user_version{}')".format
+    expect(run(pragma("=1"), "m." + pragma(""), "m." + pragma("=2")), "[(2,)]")
+
+
+@known("with nothing from tasks to save, a handler's DELETE is refused")
+def test_a_handler_deletes_the_row_that_its_import_added(run):
+    module = "run('create table if not exists t (a primary key)')\n"
+    module += "run('insert or ignore into t values (?)', [os.getpid()])\n"
+    module += "atexit.register(lambda: run('delete from t where a = ?', [os.getpid()]))"
+    expect(run(module, f"len({ROWS})"), "1")
+
+
+@known("a handler that has read the file is taken to merge, so the client's version goes aside")
+def test_a_handler_that_only_compares_leaves_the_clients_rows_in_place(run):
+    module = "NEW = []\ndef f(): NEW.append('task')\n"
+    module += "atexit.register(lambda: load() == str(NEW) or put(str(NEW)))"
+    expect(run(module, "m.load()", meanwhile="m.put('client')"), "client")
+
+
+@known("no other process has a handler that a task registers, so it runs as its worker ends")
+def test_a_clean_up_that_a_task_registers_waits_for_the_client(run):
+    expect(run("def f(): put('task'), atexit.register(os.remove, PATH)", "m.load()"), "task")
+
+
+@known("a logger with no level sends its handlers only if all of them can travel")
+def test_the_file_of_a_logger_with_no_level_and_another_kind_of_handler_has_a_record(run):
+    module = "import logging.handlers\ndef f(): logging.getLogger('audit').error('paid')"
+    before = "for it in m.logging.FileHandler(m.PATH), m.logging.handlers.BufferingHandler(9):\n"
+    before += "    m.logging.getLogger('audit').addHandler(it)"
+    expect(run(module, "m.load()", before), "paid")
