@@ -1,6 +1,7 @@
 """A copy that another attempt had launched before the stop stands still during the pause."""
 
-import fcntl
+import socket
+import sqlite3
 import threading
 import time
 
@@ -28,10 +29,10 @@ def beat(path, over):
 
 
 @hopstep.remote(node="n2", num_cpus=0.25)
-def fare(folder, city, has_thread=False):
+def fare(folder, city):
     path = mark(folder)
-    if has_thread:
-        threading.Thread(target=beat, args=(path, folder / "over")).start()
+    pulse = path.with_name(f"{path.name} heart"), folder / "over"
+    threading.Thread(target=beat, args=pulse, daemon=True).start()
     note(folder / city, f"{hopstep.current().task_id} {hopstep.current().job_id}")
     beat(path, folder / "over")
     return city
@@ -47,7 +48,7 @@ def route(folder, start):
 
 
 def calls(folder, **options):
-    ref = fare.options(**options).remote(folder, "Oslo", has_thread=True)
+    ref = fare.options(**options).remote(folder, "Oslo")
     return lambda: hopstep.get(ref)
 
 
@@ -56,7 +57,7 @@ def shares(folder):
 
 
 def submits(folder):
-    return hopstep.submit(fare, folder, "Oslo", has_thread=True).result
+    return hopstep.submit(fare, folder, "Oslo").result
 
 
 def both(folder, city="Oslo"):
@@ -75,18 +76,19 @@ def await_turns(folder, task):
 
 
 def assert_still(folder, task):
-    """Each of its two threads may finish its line."""
+    """It may finish its line."""
     before = turns(folder, task)
-    assert not until(lambda: turns(folder, task) > before + 2, 0.5)
+    assert not until(lambda: turns(folder, task) > before + 1, 0.5)
 
 
 @pytest.mark.parametrize("is_marked", [False, True], ids=["attached", "marked"])
-@pytest.mark.parametrize("start", [calls, shares, submits])
+@pytest.mark.parametrize("start", [calls, submits])
 def test_a_running_copy_stands_still_until_the_resume(s, tmp_path, start, is_marked):
     ref = launch(s, route, tmp_path, start) if is_marked else route.remote(tmp_path, start)
     (copy, _), (own, _) = both(tmp_path)
     stop = s.pause(own, timeout=PATIENCE)
     assert_still(tmp_path, copy)
+    await_turns(tmp_path, f"{copy} heart")
     stop.resume()
     await_turns(tmp_path, copy)
     s.pause(own, timeout=PATIENCE)
@@ -160,13 +162,65 @@ def test_productions_running_job_with_other_arguments_runs_on(s, tmp_path):
     assert result(ref) == "Bergen"
 
 
+def test_a_copy_in_a_shared_process_runs_on(s, tmp_path):
+    """Its neighbours may need a lock that it has."""
+    ref = route.remote(tmp_path, shares)
+    (copy, _), (own, _) = both(tmp_path)
+    stop = s.pause(own, timeout=PATIENCE)
+    await_turns(tmp_path, copy)
+    note(tmp_path / "over")
+    stop.resume()
+    assert result(ref) == "Oslo"
+
+
+def transaction(folder, _address):
+    database = sqlite3.connect(folder / hopstep.current().task_id)
+    database.execute("begin immediate")
+    return database
+
+
+def connection(_folder, address):
+    return socket.create_connection(address)
+
+
+@pytest.mark.parametrize("take", [transaction, connection])
+def test_a_copy_stands_still_only_once_it_is_in_nobodys_way(s, tmp_path, take):
+    @hopstep.remote(node="n2", num_cpus=0.25)
+    def books(folder, address):
+        held = take(folder, address)
+        note(folder / "Oslo", hopstep.current().task_id)
+        beat(mark(folder), folder / "close")
+        note(folder / "closing")
+        held.close()
+        beat(mark(folder), folder / "over")
+
+    def has_stopped():
+        before = turns(tmp_path, copy)
+        return not until(lambda: turns(tmp_path, copy) > before, 0.5)
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        address = server.getsockname()
+        ref = route.remote(tmp_path, lambda folder: books.remote(folder, address).future().result)
+        [copy], [own] = both(tmp_path)
+        stop = s.pause(own, timeout=PATIENCE)
+        await_turns(tmp_path, copy)
+        note(tmp_path / "close")
+        assert until((tmp_path / "closing").exists)
+        eventually(has_stopped, PATIENCE, "the copy to stand still")
+        note(tmp_path / "over")
+        stop.resume()
+        result(ref)
+
+
 def test_a_step_gets_a_lock_that_the_copy_has(s, tmp_path):
     @hopstep.remote(node="n2", num_cpus=0.25)
     def books(folder):
-        with (folder / "lock").open("a") as lock:
-            fcntl.flock(lock, fcntl.LOCK_EX)  # @lock
-            note(folder / "Oslo")
-            return until((folder / "over").exists)
+        until(lambda: not (folder / "lock").exists())  # @lock
+        note(folder / "lock")
+        note(folder / "Oslo")
+        until((folder / "over").exists)
+        (folder / "lock").unlink()
+        return True
 
     def start(folder):
         ref = books.remote(folder)
@@ -175,7 +229,7 @@ def test_a_step_gets_a_lock_that_the_copy_has(s, tmp_path):
     note(tmp_path / "stay")
     ref = launch(s, route, tmp_path, start)
     assert until((tmp_path / "Oslo").exists)
-    s.break_at(at("lock", __file__))
+    s.break_at(at("lock", __file__), temporary=True)
     (tmp_path / "stay").unlink()
     stop = s.wait(PATIENCE)
     note(tmp_path / "over")

@@ -166,7 +166,7 @@ pub fn interrupt(ticket: Ticket, exception: &Bound<'_, PyType>) {
             state.resume(thread, Mode::Run, None);
         });
     }
-    state::with(|state| state.set_still(ticket, false));
+    state::with(|state| state.end_standstill(ticket));
 }
 
 /// `None` if the answer will be sent later, from the sandbox.

@@ -1,4 +1,10 @@
-//! Keeping a copy of a paused task from running on. Its threads park as at a stop, but nobody is shown one.
+//! Keeping a copy of a paused task from running on. Its own thread parks as at a stop, but nobody is shown one.
+//!
+//! Nobody has chosen that place. So a copy that has begun goes on for as long as it may hold what others need.
+
+use std::fs;
+use std::os::fd::RawFd;
+use std::time::Duration;
 
 use hopstep_protocol::Ticket;
 use hopstep_protocol::debug::FromTracer;
@@ -7,19 +13,38 @@ use pyo3::prelude::*;
 use crate::host::send;
 use crate::mode::Mode;
 use crate::state::{self, State};
-use crate::{check_python, control};
+use crate::{ThreadHandle, alarm, backend, check_python, control, strays};
+
+const LOOK_AGAIN: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Standstill {
+    BeforeFirstLine,
+    Midway,
+}
 
 pub(crate) fn begin(py: Python<'_>, ticket: Ticket) {
-    if check_python(py).is_ok() {
-        control::trace(py, ticket, None);
-        state::with(|state| state.set_still(ticket, true));
+    if check_python(py).is_err() {
+        return;
     }
+    control::trace(py, ticket, None);
+    state::with(|state| {
+        let Some(attempt) = state.attempts.get_mut(&ticket) else { return };
+        // An order that came while it loaded is delivered by its own thread.
+        attempt.standstill = if attempt.main == ThreadHandle::current(py) {
+            Some(Standstill::BeforeFirstLine)
+        } else {
+            // Nothing shows which of a shared process's locks it has.
+            strays::runs_one_task().then_some(Standstill::Midway)
+        };
+        state.set_still(ticket, true);
+    });
 }
 
 /// An attempt that was traced only for this is traced no more.
 pub(crate) fn end(ticket: Ticket) {
     state::with(|state| {
-        state.set_still(ticket, false);
+        state.end_standstill(ticket);
         let mut threads = state.threads.values().filter(|it| it.ticket == ticket);
         if state.attempts.get(&ticket).is_some_and(|it| it.session.is_none())
             && threads.all(|it| it.stop.is_none() && matches!(it.mode, Mode::Run))
@@ -29,22 +54,56 @@ pub(crate) fn end(ticket: Ticket) {
     });
 }
 
+/// For a thread that is about to park.
+pub(crate) fn put_off_if_in_the_way(me: ThreadHandle) {
+    let midway = |state: &mut State| {
+        let ticket = state.threads.get(&me).filter(|it| it.is_still && it.stop.is_none())?.ticket;
+        (state.attempts.get(&ticket)?.standstill == Some(Standstill::Midway)).then_some(ticket)
+    };
+    if let Some(ticket) = state::with(midway).filter(|_| may_hold_others_up()) {
+        state::with(|state| state.set_still(ticket, false));
+        alarm::after(LOOK_AGAIN, move || {
+            alarm::attached(|py| {
+                state::with(|state| state.set_still(ticket, true));
+                backend::sync(py)
+            })
+        });
+    }
+}
+
+/// Whether this process has a lock on a file, or a connection to a server, where it may have a transaction.
+fn may_hold_others_up() -> bool {
+    let Ok(open) = fs::read_dir("/proc/self/fdinfo") else { return true };
+    open.flatten().any(|entry| {
+        fs::read_to_string(entry.path()).is_ok_and(|info| info.contains("\nlock:"))
+            || entry.file_name().to_str().and_then(|it| it.parse().ok()).is_some_and(has_named_peer)
+    })
+}
+
+fn has_named_peer(descriptor: RawFd) -> bool {
+    let mut peer = std::mem::MaybeUninit::<libc::sockaddr_storage>::uninit();
+    let mut length = size_of_val(&peer) as libc::socklen_t;
+    // SAFETY: the buffer has that length, and is not read.
+    let is_connected = unsafe { libc::getpeername(descriptor, peer.as_mut_ptr().cast(), &mut length) } == 0;
+    is_connected && length as usize > size_of::<libc::sa_family_t>()
+}
+
 impl State {
-    pub fn set_still(&mut self, ticket: Ticket, is_still: bool) {
-        let Some(attempt) = self.attempts.get_mut(&ticket).filter(|it| it.is_still != is_still) else {
-            return;
-        };
-        attempt.is_still = is_still;
+    pub fn end_standstill(&mut self, ticket: Ticket) {
+        self.attempts.entry(ticket).and_modify(|attempt| attempt.standstill = None);
+        self.set_still(ticket, false);
+    }
+
+    fn set_still(&mut self, ticket: Ticket, is_due: bool) {
+        let Some(attempt) = self.attempts.get(&ticket) else { return };
+        let (main, is_still) = (attempt.main, is_due && attempt.standstill.is_some());
+        let Some(thread) = self.threads.get_mut(&main).filter(|it| it.is_still != is_still) else { return };
+        thread.is_still = is_still;
+        if !thread.must_park() {
+            thread.callbacks = None;
+        }
         self.wants_more |= is_still;
         send(FromTracer::Still { ticket, is_still });
-        for handle in self.threads_of(ticket) {
-            self.threads.entry(handle).and_modify(|thread| {
-                thread.is_still = is_still;
-                if !thread.must_park() {
-                    thread.callbacks = None;
-                }
-            });
-            self.review_pace(handle);
-        }
+        self.review_pace(main);
     }
 }

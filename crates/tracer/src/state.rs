@@ -64,8 +64,8 @@ pub(crate) struct Attempt {
     /// The `follow` steps during which its breakpoints do not fire.
     pub following: Vec<StepId>,
     pub pace: Pace,
-    /// It is a copy of a paused task.
-    pub is_still: bool,
+    /// Set while it is a copy of a paused task.
+    pub standstill: Option<crate::standstill::Standstill>,
 }
 
 pub(crate) struct Thread {
@@ -73,7 +73,7 @@ pub(crate) struct Thread {
     pub mode: Mode,
     /// A thread that was blocked when this was set parks at its next event.
     pub stop: Option<Stop>,
-    /// As its attempt's.
+    /// It is to park for its attempt's `standstill`.
     pub is_still: bool,
     /// Set while the thread is parked. Dropping it wakes the thread.
     pub callbacks: Option<Sender<Callback>>,
@@ -154,7 +154,7 @@ impl State {
         let theirs =
             self.attempts.iter().filter(|(_, attempt)| attempt.session.is_none_or(|own| own == session));
         for ticket in theirs.map(|(ticket, _)| *ticket).collect::<Vec<_>>() {
-            match self.attempts.get_mut(&ticket).filter(|it| it.is_still) {
+            match self.attempts.get_mut(&ticket).filter(|it| it.standstill.is_some()) {
                 // The pause that it waits for may be another session's.
                 Some(attempt) => {
                     (attempt.session, attempt.following) = Default::default();
@@ -207,7 +207,7 @@ impl State {
                 main_id: None,
                 following: Vec::new(),
                 pace: Pace::Normal,
-                is_still: false,
+                standstill: None,
             };
             self.attempts.entry(ticket).or_insert(fresh);
             guard::set_active(true);
@@ -223,7 +223,7 @@ impl State {
                     ticket,
                     mode: Mode::Run,
                     stop: None,
-                    is_still: self.attempts.get(&ticket).is_some_and(|it| it.is_still),
+                    is_still: false,
                     callbacks: None,
                     entering: None,
                     meter,

@@ -16,7 +16,7 @@ use crate::host::{host, send};
 use crate::mode::Mode;
 use crate::search::{self, Held};
 use crate::state::{self, State};
-use crate::{ThreadHandle, alarm, backend, guard, inspect};
+use crate::{ThreadHandle, alarm, backend, guard, inspect, standstill};
 
 /// Work for a parked thread. An error ends its pause, and is raised in it.
 pub(crate) type Callback = Box<dyn FnOnce(Python<'_>) -> PyResult<()> + Send>;
@@ -188,7 +188,11 @@ pub(crate) fn park(py: Python<'_>) -> PyResult<()> {
         state.review_pace(me);
         Some((ticket, callbacks, host()?))
     };
-    while let Some((ticket, mut callbacks, host)) = state::with(begin) {
+    let begin = || {
+        standstill::put_off_if_in_the_way(me);
+        state::with(begin)
+    };
+    while let Some((ticket, mut callbacks, host)) = begin() {
         let _unseen = guard::unseen();
         let began = Instant::now();
         host.free_slot(py, ticket);

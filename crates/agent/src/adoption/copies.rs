@@ -82,7 +82,8 @@ pub(super) fn review_standstill(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     if let Some(worker) = worker.filter(|_| is_news) {
         tell_tracer(rt, worker, ToTracer::Still { ticket, is_still: is_due });
         // The stop is shown once the session's tracers have its config, so this one is to be among them.
-        asked.into_iter().for_each(|session| subscriptions::introduce(rt, session, worker));
+        let guarding = rt.agent.guards.by_session().into_keys().filter(|_| !pauses.is_empty());
+        asked.into_iter().chain(guarding).for_each(|session| subscriptions::introduce(rt, session, worker));
     }
 }
 

@@ -57,10 +57,15 @@ impl Engine {
             || !fates.is_empty() && fates.ancestry(stop.chain()).any(|who| who.retry_above.is_some())
     }
 
+    /// A node answers a guard before its tracers have acted on it, so a round follows the guard.
+    fn may_have_copies(&self, stop: &Stop) -> bool {
+        self.is_in_retry(stop) || self.guards.keeps_copies_still(stop)
+    }
+
     pub(crate) fn show_when_sole(&mut self, key: StopKey, landing: Option<Landing>) {
         let Copies { named, unanswered, .. } = &self.retries.copies;
         let is_early = |stop: &Stop| {
-            self.is_in_retry(stop) && (!named.contains(&stop.at()) || unanswered.contains(&stop.at()))
+            self.may_have_copies(stop) && (!named.contains(&stop.at()) || unanswered.contains(&stop.at()))
         };
         if self.stops.held.get(&key).is_some_and(|held| is_early(&held.stop)) {
             self.retries.copies.unshown.push((key, landing));
@@ -74,7 +79,7 @@ impl Engine {
             self.retries.copies = Copies::default();
             return;
         }
-        let in_retries = self.stops_at_rest().filter(|(stop, _)| self.is_in_retry(stop));
+        let in_retries = self.stops_at_rest().filter(|(stop, _)| self.may_have_copies(stop));
         let (stops, ends): (Vec<_>, Vec<_>) = in_retries.map(|(stop, until)| (stop.clone(), until)).unzip();
         self.retries.copies.next_review = ends.into_iter().flatten().min();
         let paused: BTreeSet<_> = stops.iter().map(|stop| stop.at()).collect();

@@ -48,6 +48,11 @@ pub(crate) struct Guards {
 }
 
 impl Guards {
+    pub fn keeps_copies_still(&self, stop: &Stop) -> bool {
+        let sent = self.sent.binary_search_by_key(&stop.job, |guard| guard.job);
+        sent.is_ok_and(|index| self.sent[index].standstill.paused.contains_key(&stop.at()))
+    }
+
     pub fn note_answer(&mut self, node: PeerId, id: u64) {
         if self.silent.get(&node).is_some_and(|it| it.0 == id) {
             self.silent.remove(&node);
