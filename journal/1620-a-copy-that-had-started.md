@@ -14,7 +14,7 @@ The manual excused that, and a second saved job that had started ([220](220-the-
 | **Have the copy stand still** | Chosen. It is what a slower machine would do |
 
 **The rule.** The session names each stop below a retry in its `Config`, and shows it once its nodes have answered or are silent. A node holds any attempt of that job, depth and function that is below another retry, and asks.
-One that has not started waits. The tracer parks every thread of one that has, with no stop and no marker. The session lets go of those that it knows to be other calls.
+One that has not started waits. The tracer parks the own thread of one that has, with no stop and no marker. The session lets go of those that it knows to be other calls.
 
 A second saved job is told by its guard. Its running tasks stand still only if its call is equal, or the session has marked it. Any other may be a dispatcher's next order, and to halt that in the middle, with its locks, is worse than to delay its start.
 
@@ -23,8 +23,21 @@ A copy may have a lock that the paused task needs. So it runs on at the resume, 
 **What the simulation showed.** Its new rule is that no other run of a shown stop's script does anything, unless its node is out of the session's reach or the engineer moves it. About one storm in ten keeps a copy still.
 The first version broke that in 2 of 10,000 storms: another session's end set the copy free, and the session's word about its own job also cleared a guard's.
 
+**What a tester found in it,** a model, within the hour. The first version parked every thread, wherever it stood.
+
+| new bug | mend |
+|---|---|
+| The copy's timed wait for its own parked thread fired, and its job saved the error. Its heartbeats stopped | Only the task's own thread parks, as at a stop |
+| It stood in a SQLite transaction, and an unrelated job failed | It runs on while its process has a file lock or a connection to a server, and is looked at again every 50 ms |
+| In a shared process it kept a logger's lock from a neighbour | It runs on there, once it has begun |
+
+The wrong guess was that any place is as good as a slower machine's. An engineer chooses where a task stops, and nobody chose this place.
+A repeated test also failed once in 240 under load, most likely as a node answers a guard before its tracers have acted on it. A round of `Config` now follows such a guard.
+
 **Costs.** The first stop of a task below a retry takes one more round trip, or 3 s beside a silent node that has the session's work.
 
-**What stays.** A copy finishes its line, which can be a long native call. One runs on where the session cannot reach it. A caught job's launch that is on its way to a node which has yet to hear of the session runs for a round trip.
+**What stays.** Those copies run on, and so does production's job with other arguments (`test_any_running_copy_stands_still`). A lock that leaves no such trace, as a file's mere presence, is still kept through the pause.
+To show the stop only once such a copy has ended, for a second or two, would cover short ones, and was not tried. [Rare seeds](1631-seeds-that-still-break-a-rule.md) break the rule too.
+A copy finishes its line, which can be a long native call. One runs on where the session cannot reach it. A caught job's launch that is on its way to a node which has yet to hear of the session runs for a round trip.
 
 **Tests.** `tests/debugger/test_running_copies.py`, and the rule "a paused task's copy stands still". The fault run no longer excuses older work, unless a machine of its job is harmed, nor a second job that is marked or has a constant argument.

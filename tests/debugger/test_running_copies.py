@@ -47,13 +47,9 @@ def route(folder, start):
     return read()
 
 
-def calls(folder, **options):
-    ref = fare.options(**options).remote(folder, "Oslo")
+def calls(folder):
+    ref = fare.remote(folder, "Oslo")
     return lambda: hopstep.get(ref)
-
-
-def shares(folder):
-    return calls(folder, shares_process=True)
 
 
 def submits(folder):
@@ -160,17 +156,6 @@ def test_productions_running_job_with_other_arguments_runs_on(s, tmp_path):
     note(tmp_path / "over")
     stop.resume()
     assert result(ref) == "Bergen"
-
-
-def test_a_copy_in_a_shared_process_runs_on(s, tmp_path):
-    """Its neighbours may need a lock that it has."""
-    ref = route.remote(tmp_path, shares)
-    (copy, _), (own, _) = both(tmp_path)
-    stop = s.pause(own, timeout=PATIENCE)
-    await_turns(tmp_path, copy)
-    note(tmp_path / "over")
-    stop.resume()
-    assert result(ref) == "Oslo"
 
 
 def transaction(folder, _address):

@@ -65,7 +65,7 @@ pub enum ToTracer {
         step: StepId,
         reason: Reason,
     },
-    /// Have all of an attempt's threads wait at their next lines, with no stop, or let them go on. It need not be traced.
+    /// Have an attempt's own thread wait at its next line, with no stop, or let it go on. It need not be traced.
     Still {
         ticket: Ticket,
         is_still: bool,

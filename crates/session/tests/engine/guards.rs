@@ -47,7 +47,7 @@ fn it_is_shown_once_every_node_knows_of_the_twins_that_had_started() {
     assert!(bench.collect().is_none());
     bench.tell(N3, Notice::Guarded(second));
     assert!(bench.collect().is_none());
-    bench.acknowledge(&[N1, N2, N3]);
+    [N1, N2, N3].into_iter().for_each(|node| bench.tell(node, Notice::Configured(1)));
     assert!(matches!(bench.collect(), Some(Ok(Reply::Stop(_)))));
 }
 

@@ -24,7 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Command, Debug, GuardNotice, Notice, StepId, Twins};
+use hopstep_protocol::debug::{Command, Debug, Notice, StepId};
 use hopstep_protocol::peer::{Message, Verdict};
 use hopstep_protocol::worker::Offer;
 use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
@@ -247,9 +247,6 @@ impl Oracle {
                 Debug::Notice(Notice::GaveUp { task, why }) => {
                     self.harms.gave_up.extend(self.script_of(*task).map(|script| (script, self.now)));
                     self.check_failed_task(from, *task, why)
-                }
-                Debug::Notice(Notice::Guard(GuardNotice::Twins(_, Twins { waiting: Some(job), .. }))) => {
-                    self.note_guarded(*job)
                 }
                 Debug::Notice(Notice::Launch(notice)) => self.note_launch_notice(from, to, notice),
                 Debug::Command(Command::Launch(command)) => self.note_launch_command(command),

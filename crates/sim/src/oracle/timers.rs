@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::LaunchNotice;
 use hopstep_protocol::timing::{ASSURANCE, VOUCHES_AFTER_END};
-use hopstep_protocol::{JobId, PeerId, TaskId};
+use hopstep_protocol::{PeerId, TaskId};
 
-use super::{Launch, Oracle, Run, RunId};
+use super::{Oracle, Run, RunId};
 use crate::plan::{Audience, BRIEF, DEADLINE, GENEROUS, OVERDUE, Op, ScriptId, ThingId};
 use crate::world::TICK;
 
@@ -116,16 +116,6 @@ impl Oracle {
             if let Some(script) = self.script_of(task) {
                 self.sent_marked.insert((script, session));
                 self.pauses.asked.entry(script).or_default().insert(task, self.now);
-            }
-        }
-    }
-
-    /// A node holds back a task of this job, which repeats one that has a stop. That is as if it had asked.
-    pub(super) fn note_guarded(&mut self, job: JobId) {
-        let is_its = |it: &(&TaskId, &Launch)| self.runs[it.1.by].task.is_some_and(|by| by.0 == job);
-        for (task, launch) in self.launches.iter().filter(is_its) {
-            if self.runs.iter().all(|run| run.task != Some((job, *task))) {
-                self.pauses.asked.entry(launch.script).or_default().insert(*task, self.now);
             }
         }
     }

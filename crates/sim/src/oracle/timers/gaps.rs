@@ -134,25 +134,18 @@ impl Oracle {
         self.pauses.gaps.stopped = stopped;
     }
 
-    fn is_to_be_cancelled(&self, run: RunId) -> bool {
-        self.plan.things.iter().any(|it| it.maker == self.runs[run].script && matches!(it.fate, Fate::Unsure))
-    }
-
-    /// A retry has cancelled the call that would have adopted it, or one above it, and has come to its result without.
-    fn was_passed_by_retry(&self, paused: RunId) -> bool {
-        self.line_of_runs(paused).windows(2).any(|pair| {
-            let finished = self.completions.get(&self.runs[pair[0]].script);
-            self.is_to_be_cancelled(pair[1])
-                && finished.is_some_and(|runs| runs.iter().any(|it| *it > pair[0]))
-        })
-    }
-
     /// It has been replaced, or a task between the two has ended and left no way up: it was cancelled, it was not
     /// debugged, or its machine has been lost.
     fn is_no_longer_above(&self, ancestor: RunId, paused: RunId) -> bool {
         let is_lost = |id: RunId| self.evicted.contains(&self.runs[id].peer);
         let is_retried = |id: RunId| self.runs[id + 1..].iter().any(|it| it.script == self.runs[id].script);
         let has_ended = |id: RunId| self.runs[id].ended.is_some() && !self.runs[id].crashed;
+        let is_cancelled = |id: RunId| {
+            self.plan
+                .things
+                .iter()
+                .any(|it| it.maker == self.runs[id].script && matches!(it.fate, Fate::Unsure))
+        };
         // A hold that passes over an ended task is sent again when its channel is lost.
         let is_cut_off =
             self.severed.get(&self.runs[ancestor].peer).is_some_and(|at| self.now < *at + LATENESS);
@@ -163,9 +156,8 @@ impl Oracle {
         let mut between = (0..self.runs.len()).filter(|id| scripts.contains(&self.runs[*id].script));
         let is_attached = self.ancestry(paused).any(|it| it.marked_by != self.runs[paused].seen_by);
         self.line_of_runs(ancestor).into_iter().any(|id| is_lost(id) || is_retried(id))
-            || between.any(|id| {
-                self.is_to_be_cancelled(id) || has_ended(id) && (is_lost(id) || is_attached || is_cut_off)
-            })
+            || between
+                .any(|id| is_cancelled(id) || has_ended(id) && (is_lost(id) || is_attached || is_cut_off))
     }
 
     /// At the end of each of a runtime's turns.
@@ -178,11 +170,9 @@ impl Oracle {
         };
         let running: Vec<_> = self.pauses.gaps.stopped.keys().filter(is_running).copied().collect();
         for key @ (_, timer, run, _) in running {
-            let is_free = match timer {
-                Timer::Attempt(_, own) => self.is_no_longer_above(own, run),
-                Timer::Wait(..) => self.was_passed_by_retry(run),
-            };
-            if excuse!(self, "timeouts that run above a pause", is_free) {
+            if let Timer::Attempt(_, own) = timer
+                && excuse!(self, "timeouts that run above a pause", self.is_no_longer_above(own, run))
+            {
                 self.pauses.gaps.stopped.remove(&key);
                 continue;
             }
