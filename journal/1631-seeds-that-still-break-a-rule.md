@@ -14,13 +14,13 @@ The oracle was given an excuse for each of the last two. A reviewing model found
 
 ## Fresh ones
 
-60,000 ran with the [new rule for copies](1620-a-copy-that-had-started.md): 20,000 each from 1,000,000, 1,001,000,000 and 10,001,000,000. They kept 3,422 copies still. **13 broke a rule,** ten of them the new one.
+100,000 ran with the [new rule for copies](1620-a-copy-that-had-started.md): 20,000 each from 1,000,000, 1,001,000,000, 4,001,000,000, 5,001,000,000 and 10,001,000,000. They kept 3,869 copies still. **14 broke a rule,** ten of them the new one.
 
 | seed | what is known |
 |---|---|
 | 1017846 | The paused task's own earlier attempt, which its owner had lost touch with, moved on the same node. Nodes hold only attempts below another retry |
 | 1001008703, 1017447 | A second saved job's top-level task began beside the stop. Why the guard missed it is not traced |
 | 1011796 | After an attach, a parentless leftover was shown while the retry's call was live. It fails at dbaa961f too |
-| 1001017547 (a timeout stopped for too long), 10001011284 (a wait's timer ran in a pause), and seven more copies that moved | Not traced |
+| 1001017547 and 4001015668 (a timeout stopped for too long), 10001011284 (a wait's timer ran in a pause), and seven more copies that moved | Not traced |
 
 Of the eight lesser seeds of [1032](1032-a-count-after-the-new-features.md), [one](1626-an-error-blames-a-healthy-node.md) is mended here. No fix was tried for the old loss that fails a `follow`, or the old stop on a frozen node.
