@@ -1,6 +1,7 @@
 """Open bugs: a task's clock gives a parent another answer after its child's pause."""
 
 import asyncio
+import contextlib
 import itertools
 import marshal
 import socket
@@ -41,6 +42,30 @@ def a_serialised_reading(up):
     return outcome(lambda: bool(marshal.dumps([began, time.monotonic()])), ValueError)
 
 
+def a_serialised_rounding(up):
+    time.monotonic()
+    hopstep.get(child.remote(up))
+    return outcome(lambda: bool(marshal.dumps(round(time.monotonic(), 3))), ValueError)
+
+
+def a_heartbeat_that_rests_in_wait_for(up):
+    beats = [time.time()]
+
+    async def heartbeat():
+        while not up.exists():
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(asyncio.Event().wait(), 0.1)
+            beats.append(time.time())
+
+    async def work():
+        beating = asyncio.create_task(heartbeat())
+        await child.remote(up)
+        beating.cancel()
+
+    asyncio.run(work())
+    return all(b - a < TIMEOUT for a, b in itertools.pairwise([*beats, time.time()]))
+
+
 def a_heartbeat_through_a_future(up):
     beats, done = [time.time()], threading.Event()
     renew = hopstep.remote(num_cpus=0)(lambda: time.sleep(0.2))
@@ -65,6 +90,19 @@ def a_coroutine_that_polls(up):
 
     child.remote(up)
     return outcome(lambda: asyncio.run(asyncio.wait_for(poll(), TIMEOUT)), TimeoutError)
+
+
+def a_thread_that_polls(up):
+    def poll():
+        deadline = time.monotonic() + TIMEOUT
+        while not up.exists() and time.monotonic() < deadline:
+            time.sleep(0.05)
+        return up.exists()
+
+    with ThreadPoolExecutor() as pool:
+        polled = pool.submit(poll)
+        hopstep.get(child.remote(up))
+    return polled.result()
 
 
 def is_in_time(up, clock):
@@ -129,8 +167,14 @@ def test_a_plain_time_from_after_a_pause_is_not_in_the_future(cluster, tmp_path,
 
 
 @known("a reading is of a subclass of float once a pause has come between two of them")
-def test_a_reading_can_be_serialised_after_a_pause(cluster, tmp_path):
-    expect_true_after_a_pause(tmp_path, a_serialised_reading)
+@pytest.mark.parametrize("program", [a_serialised_reading, a_serialised_rounding])
+def test_a_reading_can_be_serialised_after_a_pause(cluster, tmp_path, program):
+    expect_true_after_a_pause(tmp_path, program)
+
+
+@known("every `wait_for` in a loop that awaits a paused task goes by the task's clock")
+def test_a_heartbeat_that_rests_in_wait_for_goes_on_through_a_pause(cluster, tmp_path):
+    expect_true_after_a_pause(tmp_path, a_heartbeat_that_rests_in_wait_for)
 
 
 @known("a task's futures are answered by its clock, whichever thread has made them")
@@ -139,8 +183,9 @@ def test_a_heartbeat_that_waits_for_futures_goes_on_through_a_pause(cluster, tmp
 
 
 @known("only some shapes of loop are taken for polls")
-def test_a_poll_of_any_shape_outlasts_a_pause(cluster, tmp_path):
-    expect_true_after_a_pause(tmp_path, a_coroutine_that_polls)
+@pytest.mark.parametrize("program", [a_coroutine_that_polls, a_thread_that_polls])
+def test_a_poll_of_any_shape_outlasts_a_pause(cluster, tmp_path, program):
+    expect_true_after_a_pause(tmp_path, program)
 
 
 @known("these go by the real time")
