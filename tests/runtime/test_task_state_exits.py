@@ -358,3 +358,18 @@ def clean(mine=MINE):
 def test_an_imports_handler_removes_just_what_is_the_workers_alone(end):
     look = "*[it[len(m.PATH):] for it in m.glob.glob(m.PATH + '*') if it != m.MINE]"
     assert end(CLEANS, "", look) == ".all"
+
+
+SAVES_THE_SAME = """
+@atexit.register
+def save():
+    with open(PATH, 'r+') as it:
+        rows = it.read(); it.seek(0), it.write(rows), it.flush()
+        before = os.stat(PATH).st_mtime_ns
+        while dump(0, PATH + '.new') or os.stat(PATH + '.new').st_mtime_ns <= before: pass
+    dump(os.stat(PATH).st_mtime_ns == before, PATH + '.new')
+"""
+
+
+def test_a_file_that_is_saved_unchanged_is_not_written_again_after_its_lock_may_have_gone(end):
+    assert end(SAVES_THE_SAME, look="open(m.PATH + '.new').read()") == "true"

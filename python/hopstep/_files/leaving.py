@@ -387,7 +387,8 @@ class _Update:
         if not (theirs and left and left == versions.stamp(number) and self._reach >= left[1]):
             return
         with contextlib.suppress(OSError):
-            if not _may_replace(self._path, self._contents(), theirs, self._has_read):
+            own = self._contents()
+            if own != theirs and not _may_replace(self._path, own, theirs, self._has_read):
                 io.FileIO.truncate(self._raw, 0)
                 os.pwrite(number, theirs, 0)
 
