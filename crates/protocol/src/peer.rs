@@ -284,6 +284,9 @@ pub enum TrailMessage {
     Broken(Ticket),
     /// The deadline of a task above it has passed.
     Late(Ticket),
+    /// Where a broken trail may not carry `Departed`: this job's client has shut down, which ends its earlier jobs too.
+    /// A client tells one node, and a node tells all.
+    DepartedAfter(JobId),
 }
 
 /// About an attempt at a saved job's top-level task, which may outlive its owner. The ticket is its executor's.

@@ -7,7 +7,7 @@ use hopstep_protocol::peer::{Message, MoveMessage};
 use hopstep_protocol::saved::{Assigned, JobStatus};
 use hopstep_protocol::usage::Lag;
 use hopstep_protocol::worker::{FromWorker, Reply};
-use hopstep_protocol::{JobId, Lapse, Member, ObjectId, PeerId, WorkerId};
+use hopstep_protocol::{JobId, Lapse, Member, ObjectId, PeerId, Ticket, WorkerId};
 
 use crate::cluster::{balance, peers, vacancies, waiting};
 use crate::lanes::LaneId;
@@ -78,7 +78,7 @@ impl<H: Host> Runtime<H> {
                 agent::read_by_borrower(self, object);
                 objects::take_repayment(self, from, object);
             }
-            Message::Cancel { object, why, mode } => owner::abort_producer(self, object, why, mode),
+            Message::Cancel { object, why, mode } => owner::take_cancel(self, object, why, mode),
             Message::CancelMode(task, mode) => self.executor.set_cancel_mode(from, task, mode),
             Message::Trail(message) => executor::on_trail_message(self, from, message),
             Message::CancelBelow(tasks) => executor::cancel_below(self, from, tasks),
@@ -138,7 +138,7 @@ impl<H: Host> Runtime<H> {
             FromWorker::Restore(objects) => objects::restore(self, worker, objects),
             FromWorker::Abandon | FromWorker::Leave if worker != WorkerId::CLIENT => {}
             FromWorker::Abandon => {
-                saved::withdraw_submits(self, None);
+                saved::withdraw_submits(self, saved::Submits::By(Ticket::CLIENT));
                 executor::announce_departure(self);
                 owner::abandon_owned(self);
             }

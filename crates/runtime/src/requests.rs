@@ -295,8 +295,7 @@ fn unregister<H: Host>(rt: &mut Runtime<H>, key: u64, request: &Request<H::Agent
 pub fn withdraw(rt: &mut Runtime<impl Host>, worker: WorkerId, id: RequestId) {
     match rt.requests.waiting.get(&(worker, id)) {
         Some(&key) => close_request(rt, key),
-        None if worker == WorkerId::CLIENT => saved::withdraw_submits(rt, Some(id)),
-        None => {}
+        None => saved::withdraw_submits(rt, saved::Submits::One(worker, id)),
     }
 }
 

@@ -477,6 +477,10 @@ pub fn give_up(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<Verd
     if !on_purpose {
         for child in children.unwrap_or_default() {
             if trails::is_unfinished_child(rt, ticket, child) {
+                // An abandoned attempt tells nobody of the trail that it leaves.
+                if rt.owner[&child].may_have_launched() {
+                    trails::note_broken(rt, ticket);
+                }
                 owner::abandon_unless_kept(rt, child);
             }
         }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hopstep_protocol::peer::Message;
+use hopstep_protocol::peer::{Message, TrailMessage};
 use hopstep_protocol::{JobId, PeerId};
 
 use super::trails;
@@ -18,23 +18,67 @@ const DELAY: Duration = Duration::from_millis(250);
 /// A task may end just before it is abandoned, and leave children.
 const REMEMBERED_FOR: Duration = Duration::from_secs(5);
 
-/// When each job was heard of.
-pub(super) type Departures = BTreeMap<JobId, Duration>;
+#[derive(Default)]
+pub(super) struct Departures {
+    /// When each job was heard of.
+    jobs: BTreeMap<JobId, Duration>,
+    /// The same for those that stand for their client's earlier jobs too.
+    last_jobs: BTreeMap<JobId, Duration>,
+    /// In a client: the job that it has launched last. A debugged script can launch more after its shutdown.
+    pub own_last_job: Option<JobId>,
+}
+
+impl Departures {
+    fn is_due(&self, job: JobId, now: Duration) -> bool {
+        let last = self.last_jobs.range(job..).next().filter(|(last, _)| last.client() == job.client());
+        self.jobs.get(&job).or(last.map(|(_, at)| at)).is_some_and(|at| now >= *at + DELAY)
+    }
+}
 
 pub fn announce_departure(rt: &mut Runtime<impl Host>) {
     let me = rt.me;
     super::send_cancels(rt);
     pass_on(rt, |job| job.client() == Some(me));
+    let answering = rt.peers.live.iter().filter(|(_, it)| !it.quiet).map(|(node, _)| *node);
+    if trails::broken_jobs(rt).next().is_some()
+        && let Some(job) = rt.executor.departures.own_last_job
+        && let Some(node) = answering.min_by_key(|node| (*node != rt.host.gateway(), *node))
+    {
+        rt.send(node, Message::Trail(TrailMessage::DepartedAfter(job)));
+    }
+}
+
+fn may_say(rt: &Runtime<impl Host>, from: PeerId, job: JobId) -> bool {
+    !rt.me.is_guest() && job.client().is_some_and(|client| client == from || !from.is_guest())
 }
 
 pub fn take_departure(rt: &mut Runtime<impl Host>, from: PeerId, jobs: Vec<JobId>) {
-    let may_say = |job: &JobId| job.client().is_some_and(|client| client == from || !from.is_guest());
-    let is_news = |job: &JobId| !rt.me.is_guest() && !rt.executor.departures.contains_key(job);
-    let jobs: BTreeSet<_> = jobs.into_iter().filter(may_say).filter(is_news).collect();
+    let is_news = |job: &JobId| may_say(rt, from, *job) && !rt.executor.departures.jobs.contains_key(job);
+    let jobs: BTreeSet<_> = jobs.into_iter().filter(is_news).collect();
     if !jobs.is_empty() {
-        rt.executor.departures.extend(jobs.iter().map(|job| (*job, rt.now)));
+        rt.executor.departures.jobs.extend(jobs.iter().map(|job| (*job, rt.now)));
         rt.timers.set(Alarm::Departures, rt.now + DELAY);
         pass_on(rt, |job| jobs.contains(&job));
+        if let Some(job) = trails::broken_jobs(rt).filter(|job| jobs.contains(job)).max() {
+            tell_every_node(rt, job);
+        }
+    }
+}
+
+pub(super) fn take_departure_after(rt: &mut Runtime<impl Host>, from: PeerId, job: JobId) {
+    if !may_say(rt, from, job) {
+        return;
+    }
+    if from.is_guest() {
+        return tell_every_node(rt, job);
+    }
+    rt.executor.departures.last_jobs.entry(job).or_insert(rt.now);
+    rt.timers.set(Alarm::Departures, rt.now + DELAY);
+}
+
+fn tell_every_node(rt: &mut Runtime<impl Host>, job: JobId) {
+    for node in BTreeSet::from_iter(rt.peers.live.keys().copied()) {
+        rt.send(node, Message::Trail(TrailMessage::DepartedAfter(job)));
     }
 }
 
@@ -53,14 +97,16 @@ fn pass_on(rt: &mut Runtime<impl Host>, has_departed: impl Fn(JobId) -> bool) {
 }
 
 pub fn end_departed_work(rt: &mut Runtime<impl Host>) {
-    let is_due = |job| rt.executor.departures.get(&job).is_some_and(|at| rt.now >= *at + DELAY);
     let parentless = rt.owner.iter().filter(|(_, owned)| {
-        is_due(owned.spec.job) && !owned.launcher.is_some_and(|it| rt.executor.is_working(it))
+        rt.executor.departures.is_due(owned.spec.job, rt.now)
+            && !owned.launcher.is_some_and(|it| rt.executor.is_working(it))
     });
     let parentless: BTreeSet<_> = parentless.map(|(task, _)| *task).collect();
     parentless.into_iter().for_each(|task| owner::abandon_unless_kept(rt, task));
-    rt.executor.departures.retain(|_, at| rt.now < *at + REMEMBERED_FOR);
-    if !rt.executor.departures.is_empty() {
+    let Departures { jobs, last_jobs, .. } = &mut rt.executor.departures;
+    jobs.retain(|_, at| rt.now < *at + REMEMBERED_FOR);
+    last_jobs.retain(|_, at| rt.now < *at + REMEMBERED_FOR);
+    if !jobs.is_empty() || !last_jobs.is_empty() {
         rt.timers.set(Alarm::Departures, rt.now + DELAY);
     }
 }

@@ -25,7 +25,7 @@ mod survivors;
 mod trails;
 
 use hopstep_protocol::peer::CancelMode;
-use hopstep_protocol::{Function, ObjectId, PeerId, TaskId, Ticket};
+use hopstep_protocol::{Function, JobId, ObjectId, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashMap;
 
 pub use self::admission::{admit_if_stalled, take_needed};
@@ -97,6 +97,11 @@ impl<A: Records> Executor<A> {
     /// Whether the attempt can still launch tasks and return refs.
     pub fn is_working(&self, ticket: Ticket) -> bool {
         self.attempts.get(&ticket).is_some_and(|attempt| !attempt.given_up)
+    }
+
+    /// This client has launched it.
+    pub fn note_job(&mut self, job: JobId) {
+        self.departures.own_last_job = self.departures.own_last_job.max(Some(job));
     }
 
     /// Says how the attempt is to be cancelled, if it is.

@@ -8,9 +8,10 @@ use hopstep_protocol::{Failure, Ticket, WorkerId};
 
 use super::{Attempt, AttemptState, admission, attempts, slots};
 use crate::lanes::LaneId;
+use crate::saved::Submits;
 use crate::timers::Alarm;
 use crate::workers::{Leaving, Life, Waking, Worker};
-use crate::{Host, Runtime, agent, requests, workers};
+use crate::{Host, Runtime, agent, requests, saved, workers};
 
 /// A task that a neighbour may have crashed shares only if its own job helps to make processes scarce. One that may
 /// run only once would fail with a neighbour, so its job must have a large part in that.
@@ -117,9 +118,11 @@ pub(super) fn interrupt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     }
     requests::drop_requests(rt, |request| request.by == ticket);
     if rt.executor.attempts[&ticket].cancel_mode.is_forced && rt.workers[&id].alive == 1 {
+        saved::withdraw_submits(rt, Submits::In(id));
         return workers::kill(rt, id);
     }
     rt.host.tell(id, ToWorker::Interrupt(ticket));
+    saved::withdraw_submits(rt, Submits::By(ticket));
     rt.host.tell(id, ToWorker::Nudge);
     slots::take_offers_back(rt, id, MAX_OFFERS);
     rt.timers.cancel(Alarm::Stuck(id));
@@ -143,6 +146,7 @@ pub fn on_worker_exit(rt: &mut Runtime<impl Host>, id: WorkerId, how: &str) {
     agent::worker_lost(rt, id);
     let tickets = attempts_on(rt, id);
     requests::drop_requests(rt, |request| request.worker == id);
+    saved::withdraw_submits(rt, Submits::In(id));
     // With no task to blame, the first offer takes it: a worker that cannot start must not loop for ever.
     let first_offer = tickets
         .iter()

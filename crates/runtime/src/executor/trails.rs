@@ -12,7 +12,7 @@ use std::time::Duration;
 use hopstep_protocol::peer::{CancelMode, Message, TrailMessage};
 use hopstep_protocol::{JobId, PeerId, Spec, TaskDigest, TaskId, Ticket};
 
-use super::{Executor, cancel_everywhere};
+use super::{Executor, cancel_everywhere, departures};
 use crate::agent::Records;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, owner};
@@ -117,10 +117,7 @@ pub fn note_broken(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     if std::mem::replace(&mut trail.is_broken, true) {
         return;
     }
-    match (
-        trail.cancelled.zip(trail.task.as_ref().map(|it| it.id)),
-        trail.owner.filter(|owner| !owner.is_guest()),
-    ) {
+    match (trail.cancelled.zip(trail.task.as_ref().map(|it| it.id)), trail.owner) {
         (Some((mode, task)), _) => cancel_everywhere(rt, task, mode),
         (None, Some(owner)) => rt.send(owner, Message::Trail(TrailMessage::Broken(ticket))),
         (None, None) => {}
@@ -209,6 +206,7 @@ pub fn on_trail_message(rt: &mut Runtime<impl Host>, from: PeerId, message: Trai
                 pass_lateness_on(rt, ticket);
             }
         }
+        TrailMessage::DepartedAfter(job) => departures::take_departure_after(rt, from, job),
         _ if from.is_guest() => {}
         TrailMessage::Laid(task, ticket) => join(rt, task, (from, ticket)),
         TrailMessage::Cleared(ticket) => forget(rt, (from, ticket)),
@@ -264,6 +262,13 @@ fn clear_if_over(rt: &mut Runtime<impl Host>, ticket: Ticket) {
 
 pub(super) fn nodes_below<H: Host>(rt: &Runtime<H>) -> impl Iterator<Item = (PeerId, JobId)> {
     rt.executor.trails.parents.iter().map(|((node, _), (_, job))| (*node, *job))
+}
+
+/// The jobs that have a broken trail here, or one below a live attempt.
+pub(super) fn broken_jobs<H: Host>(rt: &Runtime<H>) -> impl Iterator<Item = JobId> {
+    let ended = rt.executor.trails.all.values().filter(|it| it.is_broken).filter_map(|it| it.task.as_ref());
+    let live = rt.executor.attempts.values().filter(|it| it.has_broken_trail);
+    ended.map(|task| task.job).chain(live.map(|attempt| attempt.spec.job))
 }
 
 pub fn clear_trails(rt: &mut Runtime<impl Host>) {

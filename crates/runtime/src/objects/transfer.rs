@@ -5,7 +5,7 @@
 
 use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
 use hopstep_protocol::peer::{Loan, Message, Provenance, ReturnedRef, ReturnedRefState, Transfer};
-use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId, Ticket};
+use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashSet;
 
 use super::{Object, is_lost, loans, receipts, values};
@@ -33,12 +33,16 @@ pub fn transfer_refs(
         if !seen.insert(id) {
             continue;
         }
+        let job = maker.and_then(|maker| Some(rt.executor.get(&maker)?.spec.job));
         let ours = rt.objects.table.get(&id).filter(|object| {
             // A pending ref with no maker is a saved job's, and a task's caller could abandon it.
-            // A client gets every value that may be read, since no retry would repair its ref if a loan were lost.
+            // No retry would repair a client's ref if a loan were lost. So it gets every value that may be read, and one
+            // that a process has kept goes to any caller, which may return it in turn.
             let is_anyones = object.outcome.is_some()
-                && (object.maker.is_none()
-                    || later_owner.is_guest() && !receipts::has_other_line(rt, id, later_owner));
+                && object.maker.is_none_or(|its_maker| {
+                    (later_owner.is_guest() || !works_for(rt, its_maker, job))
+                        && !receipts::has_other_line(rt, id, later_owner)
+                });
             // A process has kept it from an earlier task. It gets one line of owners, or two could run it again.
             let is_left_over = object.outcome.is_none()
                 && object.maker.is_some_and(|maker| !rt.executor.is_working(maker))
@@ -77,6 +81,10 @@ pub fn transfer_refs(
     }
     made.into_iter().for_each(|id| add_returned_ref(rt, later_owner, id, &mut transfer));
     Ok(transfer)
+}
+
+fn works_for(rt: &Runtime<impl Host>, ticket: Ticket, job: Option<JobId>) -> bool {
+    rt.executor.is_working(ticket) && Some(rt.executor[&ticket].spec.job) == job
 }
 
 fn is_lost_here<H: Host>(rt: &Runtime<H>, object: &Object<H::Agent>) -> bool {

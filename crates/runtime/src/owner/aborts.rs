@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use hopstep_protocol::peer::{Abort, CancelMode, Message};
-use hopstep_protocol::{Call, Failure, ObjectId, Outcome, TaskId, WorkerId};
+use hopstep_protocol::{Call, Failure, ObjectId, Outcome, PeerId, TaskId, WorkerId};
 
 use super::{OwnedState, cancelled, fail, rushes};
 use crate::objects::lost;
 use crate::workers::Life;
-use crate::{Host, Runtime, executor, workers};
+use crate::{Host, Runtime, executor, saved, workers};
 
 /// For a task's or a client's `cancel`. The ref's owner here is whoever first brought it, perhaps for another job.
 /// So the cancel also goes the way that each attempt's own loan came, whose loss would retry that attempt.
@@ -25,7 +25,14 @@ pub fn cancel_producer(rt: &mut Runtime<impl Host>, id: ObjectId, mode: CancelMo
     abort_producer(rt, id, Abort::Cancelled, mode);
 }
 
-pub fn abort_producer(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort, mode: CancelMode) {
+/// For another peer's wish, of which no process here knows.
+pub fn take_cancel(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort, mode: CancelMode) {
+    let task = rt.objects.get(&id).and_then(|object| object.task).filter(|_| why == Abort::Cancelled);
+    task.into_iter().for_each(|task| retire_keepers(rt, task));
+    abort_producer(rt, id, why, mode);
+}
+
+fn abort_producer(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort, mode: CancelMode) {
     let Some(object) = rt.objects.get(&id) else { return };
     // A late task may still be running, and so may those below it.
     let is_late = matches!(object.outcome, Some(Outcome::Failed(Failure::Late, _)));
@@ -65,11 +72,34 @@ fn is_keeper(rt: &Runtime<impl Host>, worker: WorkerId, call: &Call) -> bool {
 }
 
 /// For a task that is about to fail for an ancestor's sake. Later tasks must not find that error in a module.
-pub(super) fn retire_keepers(rt: &mut Runtime<impl Host>, task: TaskId) {
+pub fn retire_keepers(rt: &mut Runtime<impl Host>, task: TaskId) {
     let Some(owned) = rt.owner.tasks.get(&task) else { return };
     let keepers =
         owned.launched_in.iter().chain(&owned.returned_to).filter(|it| is_keeper(rt, **it, &owned.spec.call));
     Vec::from_iter(keepers.copied()).into_iter().for_each(|id| workers::drain(rt, id));
+}
+
+/// A job's cancel may reach the task's node, or those of the tasks that it needs, before it comes here.
+pub(super) fn retire_keepers_if_cancelled(rt: &mut Runtime<impl Host>, task: TaskId, outcome: &Outcome) {
+    if saved::condition_behind(outcome).is_some_and(|name| name == Failure::Cancelled.exception_name())
+        && rt.owner.tasks.get(&task).is_some_and(|owned| owned.cancel.is_none())
+    {
+        retire_keepers(rt, task);
+    }
+}
+
+/// Without a mode, the attempt is abandoned.
+pub(super) fn send_abort(
+    rt: &mut Runtime<impl Host>,
+    executor: PeerId,
+    task: TaskId,
+    cancel: Option<CancelMode>,
+) {
+    if let Some(mode) = cancel.filter(|mode| *mode != CancelMode::default()) {
+        rt.send(executor, Message::CancelMode(task, mode));
+    }
+    let why = if cancel.is_some() { Abort::Cancelled } else { Abort::Abandoned };
+    rt.send(executor, Message::Abort { task, why });
 }
 
 pub fn abandon_unless_kept(rt: &mut Runtime<impl Host>, task: TaskId) {
@@ -87,10 +117,7 @@ pub fn abort_task(rt: &mut Runtime<impl Host>, task: TaskId, why: Abort) {
     let is_sent = owned.peer().is_some();
     match owned.state {
         OwnedState::Sent(executor) => {
-            if mode != CancelMode::default() {
-                rt.send(executor, Message::CancelMode(task, mode));
-            }
-            rt.send(executor, Message::Abort { task, why });
+            send_abort(rt, executor, task, (why == Abort::Cancelled).then_some(mode))
         }
         OwnedState::Inherited(maker) => {
             if let Some(object) = owned.spec.call.results().find(|id| rt.objects.is_pending(*id)) {

@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::peer::{Abort, Message};
+use hopstep_protocol::peer::{Abort, CancelMode, Message};
 use hopstep_protocol::{PeerId, TaskId};
 use rustc_hash::FxHashMap;
 
@@ -199,10 +199,10 @@ pub fn keep_only_attempt(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId
 
 /// For a task that has ended.
 #[cold]
-pub(super) fn abandon_original(rt: &mut Runtime<impl Host>, task: TaskId) {
+pub(super) fn end_original(rt: &mut Runtime<impl Host>, task: TaskId, cancel: Option<CancelMode>) {
     rt.owner.backups.withdrawn.remove(&task);
     if let Some(Original { node, .. }) = rt.owner.backups.originals.remove(&task) {
-        rt.send(node, Message::Abort { task, why: Abort::Abandoned });
+        aborts::send_abort(rt, node, task, cancel);
     }
 }
 

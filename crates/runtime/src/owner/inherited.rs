@@ -110,6 +110,7 @@ pub fn unless_early(
     if matches!(value.outcome, Outcome::Failed(Failure::Late, _)) {
         task.into_iter().for_each(|task| aborts::retire_keepers(rt, task));
     }
+    task.into_iter().for_each(|task| aborts::retire_keepers_if_cancelled(rt, task, &value.outcome));
     let Some(owned) = task.and_then(|task| rt.owner.tasks.get_mut(&task)).filter(has_more) else {
         return Some(value);
     };

@@ -21,8 +21,8 @@ use hopstep_protocol::{PeerId, TaskId, Ticket};
 use rustc_hash::FxHashMap;
 
 pub use self::aborts::{
-    abandon_namesake, abandon_owned, abandon_unless_kept, abort_producer, abort_task, cancel_descendant,
-    cancel_producer,
+    abandon_namesake, abandon_owned, abandon_unless_kept, abort_task, cancel_descendant, cancel_producer,
+    retire_keepers, take_cancel,
 };
 pub use self::backups::{
     backups_lost_peer, keep_only_attempt, look_at_executors, start_backups, take_over_attempt,
@@ -43,7 +43,7 @@ pub use self::slow_start::{note_transfer, refill_window};
 pub use self::tasks::{
     AttemptEnd, Owned, OwnedMut, OwnedState, allow_start, argument_ready, await_arguments,
     await_other_arguments, cancelled, change_launcher, fail, inherit_options, judge_lost_ref, launch,
-    note_needed, own_job, replace_call, retry_tasks_on, take_verdict,
+    note_needed, own_job, replace_call, retry_ended, retry_tasks_on, take_verdict,
 };
 pub use self::unfit::note_unfit;
 use crate::agent::Records;

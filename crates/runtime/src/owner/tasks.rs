@@ -16,7 +16,7 @@ use crate::agent::{DebugTask, Records};
 use crate::executor::{Attempt, Executor};
 use crate::objects::Waiter;
 use crate::timers::Alarm;
-use crate::{Host, Runtime, agent, executor, objects};
+use crate::{Host, Runtime, agent, executor, objects, saved};
 
 /// Arguments up to this size fit any node's memory.
 const HARMLESS_BYTES: usize = 64 << 20;
@@ -171,8 +171,26 @@ impl<A: Records> Owned<A> {
             && self.avoided.get_or_insert_default().note_unreached()
     }
 
+    /// A task that was not to blame is retried free, but only until it has run alone: a child that always crashes must
+    /// not loop for ever.
+    fn has_blameless_retry(&self) -> bool {
+        let options = &self.spec.call.options;
+        let had_company =
+            self.company < if options.process().shared { Company::Nobody } else { Company::OwnJob };
+        had_company && options.max_retries > 0 || self.is_taken_over
+    }
+
+    pub fn may_retry_lost_ref(&self) -> bool {
+        !self.cancelled
+            && (self.has_blameless_retry() || self.retries_used < self.spec.call.options.max_retries)
+    }
+
     pub fn is_late(&self) -> bool {
         self.cancelled && self.cancel.is_none()
+    }
+
+    pub fn may_have_launched(&self) -> bool {
+        self.peer().is_some() || self.has_strays
     }
 
     pub fn is_inherited(&self) -> bool {
@@ -235,6 +253,9 @@ pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch)
     let lineage = parent.map(|it| it.spec.lineage_of_child()).unwrap_or_default();
     let inherited = parent.and_then(|_| executor::time_left(rt, by));
     let deadline = Deadline::new(launch.call.options.deadline, inherited, rt.now);
+    if by == Ticket::CLIENT {
+        rt.executor.note_job(job);
+    }
     for id in launch.call.results() {
         objects::add_result(rt, id, task, Some(by));
         objects::grant(rt, worker, id);
@@ -282,7 +303,7 @@ pub(super) fn disown<H: Host>(rt: &mut Runtime<H>, task: TaskId) -> Option<Box<O
     objects::release_all(rt, owned.spec.call.refs());
     inherited::release_results(rt, &owned.early);
     if !rt.owner.backups.is_empty() {
-        backups::abandon_original(rt, task);
+        backups::end_original(rt, task, owned.cancel);
     }
     if owned.deadline.is_some() {
         rt.timers.cancel(Alarm::Deadline(task));
@@ -429,6 +450,13 @@ fn retry_bystander(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId) {
     retry_or_fail(rt, task, AttemptEnd::Bystander, Outcome::Failed(Failure::Crashed, why));
 }
 
+/// For a saved job's top-level task, whose result has come to lead to a lost ref.
+pub fn retry_ended<H: Host>(rt: &mut Runtime<H>, owned: Owned<H::Agent>) {
+    let (task, node) = (owned.spec.call.task, owned.peer().unwrap_or(rt.me));
+    own(rt, owned);
+    retry_bystander(rt, node, task);
+}
+
 /// Whether a task's ref arguments are to be taken for lost, though they work here.
 fn has_doubtful_refs(rt: &Runtime<impl Host>, task: TaskId) -> bool {
     let Some(Owned { spec, company, .. }) = rt.owner.tasks.get(&task).map(Box::as_ref) else { return false };
@@ -449,7 +477,11 @@ fn complete(rt: &mut Runtime<impl Host>, task: TaskId, outcomes: impl IntoIterat
     let Some(owned) = disown(rt, task) else { return };
     // Fewer outcomes than results must not leave a reader hanging.
     let missing = std::iter::repeat_with(|| Outcome::Failed(Failure::Refused, "too few results".into()));
-    for (id, outcome) in owned.spec.call.results().zip(outcomes.into_iter().chain(missing)) {
+    let mut results = owned.spec.call.results().zip(outcomes.into_iter().chain(missing)).peekable();
+    if owned.spec.depth == 0 && results.peek().is_some_and(|(_, outcome)| !outcome.refs().is_empty()) {
+        saved::keep_ended_top(rt, owned);
+    }
+    for (id, outcome) in results {
         objects::resolve_result(rt, id, task, outcome);
     }
 }
@@ -464,6 +496,7 @@ pub fn fail(rt: &mut Runtime<impl Host>, task: TaskId, error: Outcome) {
     if let Some(mode) = rt.owner.tasks.get(&task).filter(|it| it.has_strays).and_then(|it| it.cancel) {
         executor::cancel_everywhere(rt, task, mode);
     }
+    aborts::retire_keepers_if_cancelled(rt, task, &error);
     objects::expect_reader_of_task(rt, task, &error);
     complete(rt, task, std::iter::repeat(error));
 }
@@ -478,16 +511,12 @@ pub(super) fn retry_or_fail(rt: &mut Runtime<impl Host>, task: TaskId, end: Atte
         return fail(rt, task, Outcome::Failed(Failure::Cancelled, cancelled(task)));
     }
     let max_retries = owned.spec.call.options.max_retries;
-    // A task that was not to blame is retried free, but only until it has run alone: a child that always crashes must
-    // not loop for ever.
-    let is_shared = owned.spec.call.options.process().shared;
-    let had_company = owned.company < if is_shared { Company::Nobody } else { Company::OwnJob };
-    let is_taken_over = std::mem::take(&mut owned.is_taken_over);
-    let free = end == AttemptEnd::Bystander && (had_company && max_retries > 0 || is_taken_over)
+    let free = end == AttemptEnd::Bystander && owned.has_blameless_retry()
         || end == AttemptEnd::Raised
             && max_retries > 0
             && owned.avoided.as_mut().is_some_and(|it| it.take_free_retry())
         || end == AttemptEnd::MachineLost && owned.has_paid_for(rt.peers.outage(rt.now));
+    owned.is_taken_over = false;
     if let OwnedState::Sent(node) = owned.state
         && !matches!(end, AttemptEnd::Raised | AttemptEnd::Bystander)
     {

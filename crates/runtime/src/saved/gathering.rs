@@ -6,9 +6,11 @@ use hopstep_protocol::worker::{Reply, RequestId};
 use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, Ticket, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::jobs;
+use super::{jobs, reruns};
 use crate::objects::{Waiter, is_lost};
 use crate::{Host, Runtime, agent, executor, objects, owner, requests};
+
+const SUBMITTER_ENDED: &str = "the task was ended before the job had its arguments";
 
 #[derive(Default)]
 pub struct Gatherings {
@@ -27,8 +29,18 @@ pub struct Gathering {
 }
 
 pub enum Purpose {
-    Submit { job: Box<SavedJob>, by: Ticket, worker: WorkerId, request: RequestId },
-    Finish { job: JobId, outcome: Outcome },
+    Submit {
+        job: Box<SavedJob>,
+        by: Ticket,
+        worker: WorkerId,
+        request: RequestId,
+    },
+    /// It holds the job's `arguments`, in case that has to run again.
+    Finish {
+        job: JobId,
+        outcome: Outcome,
+        arguments: Vec<ObjectId>,
+    },
 }
 
 impl Gathering {
@@ -82,13 +94,13 @@ pub fn advance_gathering(rt: &mut Runtime<impl Host>, key: u64, mut unvisited: V
         return;
     }
     objects::release_all(rt, gathering.roots);
+    let has_lost_ref = gathering.gathered.iter().any(|(_, it)| is_lost(it));
     match gathering.purpose {
         Purpose::Submit { mut job, by, worker, request } => {
             executor::end_wait(rt, by);
             // A task that submits a lost ref is retried, as in a `get`. Saving the job would bind its key to the
             // error.
-            let is_doomed = by != Ticket::CLIENT && gathering.gathered.iter().any(|(_, it)| is_lost(it));
-            if is_doomed {
+            if by != Ticket::CLIENT && has_lost_ref {
                 if !agent::defers_lost_submit(rt, by) {
                     executor::give_up(rt, by, Some(Verdict::LostRef));
                 }
@@ -97,8 +109,7 @@ pub fn advance_gathering(rt: &mut Runtime<impl Host>, key: u64, mut unvisited: V
             // Its arguments' tasks were cancelled with it, and their errors would be bound to the key as well.
             let is_cancelled = |it: &Outcome| matches!(it, Outcome::Failed(Failure::Cancelled, _));
             if !rt.executor.is_working(by) && gathering.gathered.iter().any(|(_, it)| is_cancelled(it)) {
-                let why = "the task was cancelled before the job had its arguments";
-                return requests::answer(rt, worker, request, Reply::Saved(Err(why.into())));
+                return requests::answer(rt, worker, request, Reply::Saved(Err(SUBMITTER_ENDED.into())));
             }
             if let Some(error) = passing_error(rt, by, &job, &gathering.gathered) {
                 executor::retire_late_reader(rt, by, &error);
@@ -109,9 +120,12 @@ pub fn advance_gathering(rt: &mut Runtime<impl Host>, key: u64, mut unvisited: V
             job.objects = gathering.gathered;
             jobs::save_job(rt, job, by, worker, request);
         }
-        Purpose::Finish { job, outcome } => {
+        Purpose::Finish { job, outcome, arguments } => {
+            objects::release_all(rt, arguments);
             agent::gathered(rt, job);
-            jobs::save_result(rt, job, outcome, gathering.gathered)
+            if !reruns::runs_again(rt, job, has_lost_ref) {
+                jobs::save_result(rt, job, outcome, gathering.gathered)
+            }
         }
     }
 }
@@ -145,18 +159,38 @@ fn passing_error(
     errors.find(is_fatal).map(|(_, error)| error.clone())
 }
 
-/// Gives up the client's `submit`s that still wait for their arguments: this one, or else all.
-///
-/// It may go on to cancel those, and the error would be bound to the key.
-pub fn withdraw_submits(rt: &mut Runtime<impl Host>, which: Option<RequestId>) {
-    let is_its = |_: &u64, gathering: &mut Gathering| matches!(gathering.purpose, Purpose::Submit { by: Ticket::CLIENT, request, .. } if which.is_none_or(|it| it == request));
-    for (_, Gathering { purpose, roots, .. }) in rt.gatherings.open.extract_if(is_its).collect::<Vec<_>>() {
-        objects::release_all(rt, roots);
-        executor::end_wait(rt, Ticket::CLIENT);
-        if let (Purpose::Submit { worker, request, .. }, None) = (purpose, which) {
-            let why = "the client shut down before the job had its arguments";
-            requests::answer(rt, worker, request, Reply::Saved(Err(why.into())));
+/// Which `submit`s are given up.
+#[derive(Clone, Copy)]
+pub enum Submits {
+    /// Its caller has stopped waiting.
+    One(WorkerId, RequestId),
+    /// Those of an attempt that has been ended, or of a client that shuts down.
+    By(Ticket),
+    /// Those of a process that has gone.
+    In(WorkerId),
+}
+
+/// Gives up `submit`s that still wait for their arguments. Those may be cancelled next, and the error would be bound to the
+/// key. Or they come much later, and a job starts that nobody wants any more.
+pub fn withdraw_submits(rt: &mut Runtime<impl Host>, which: Submits) {
+    let is_its = |_: &u64, gathering: &mut Gathering| match (&gathering.purpose, which) {
+        (Purpose::Submit { worker, request, .. }, Submits::One(its, one)) => {
+            (*worker, *request) == (its, one)
         }
+        (Purpose::Submit { by, .. }, Submits::By(ticket)) => *by == ticket,
+        (Purpose::Submit { worker, .. }, Submits::In(gone)) => *worker == gone,
+        (Purpose::Finish { .. }, _) => false,
+    };
+    for (_, Gathering { purpose, roots, .. }) in rt.gatherings.open.extract_if(is_its).collect::<Vec<_>>() {
+        let Purpose::Submit { by, worker, request, .. } = purpose else { continue };
+        objects::release_all(rt, roots);
+        executor::end_wait(rt, by);
+        let why = match which {
+            Submits::By(Ticket::CLIENT) => "the client shut down before the job had its arguments",
+            Submits::By(_) => SUBMITTER_ENDED,
+            Submits::One(..) | Submits::In(_) => continue,
+        };
+        requests::answer(rt, worker, request, Reply::Saved(Err(why.into())));
     }
 }
 

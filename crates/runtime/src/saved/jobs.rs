@@ -11,14 +11,16 @@ use hopstep_protocol::saved::{
 use hopstep_protocol::survey::{Answer, SurveyMessage};
 use hopstep_protocol::worker::{Launch, Reply, RequestId};
 use hopstep_protocol::{
-    Blob, BlobId, Failure, JobId, ObjectId, Outcome, PeerId, Printed, Spec, Stream, Ticket, WorkerId,
+    Blob, BlobId, Call, Failure, JobId, ObjectId, Outcome, PeerId, Printed, Spec, Stream, Ticket, WorkerId,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::gathering;
 use super::gathering::Purpose;
 use super::heirs::{OFFER_PATIENCE, Succession};
+use super::reruns::{self, EndedTop};
 use crate::agent::{DebugTask, Records};
+use crate::blobs::Blobs;
 use crate::objects::Waiter;
 use crate::owner::OwnedState;
 use crate::timers::Alarm;
@@ -104,6 +106,7 @@ pub struct Running<A: Records> {
     pub last_attempt: u32,
     submitter: Option<PeerId>,
     succession: Succession,
+    ended_top: Option<EndedTop<A>>,
     /// Kept until it is on disk, and whether it has yet to be offered.
     result: Option<(SavedResult, bool)>,
 }
@@ -164,6 +167,11 @@ impl<A: Records> Saved<A> {
         self.running.get_mut(&job).map(|running| &mut running.succession)
     }
 
+    /// `None` once the job has a result.
+    pub(super) fn ended_top(&mut self, job: JobId) -> Option<&mut Option<EndedTop<A>>> {
+        self.running.get_mut(&job).filter(|it| !it.has_result()).map(|running| &mut running.ended_top)
+    }
+
     /// The user of a job whose result is held here.
     pub fn user_of(&self, job: JobId) -> Option<&str> {
         self.answers.get(&job)?.1.as_deref()
@@ -194,6 +202,10 @@ fn stored_bytes(objects: &[(ObjectId, Outcome)]) -> usize {
     objects.iter().map(|(_, outcome)| outcome.size()).sum()
 }
 
+pub(super) fn code_of(blobs: &Blobs, call: &Call) -> Vec<Blob> {
+    [call.code, call.function.group].into_iter().filter_map(|id| blobs.get(id)).cloned().collect()
+}
+
 // The submitting and waiting side, in a client or for a task.
 
 pub fn submit_job(rt: &mut Runtime<impl Host>, worker: WorkerId, request: RequestId, mut launch: Launch) {
@@ -202,8 +214,7 @@ pub fn submit_job(rt: &mut Runtime<impl Host>, worker: WorkerId, request: Reques
     let marker = agent::marker_to_save(rt, &launch);
 
     let call = launch.call;
-    let blobs =
-        [call.code, call.function.group].into_iter().filter_map(|id| rt.blobs.get(id)).cloned().collect();
+    let blobs = code_of(&rt.blobs, &call);
     let roots = call.refs().collect();
     let user = call.options.tenant.user.to_string();
     let job = Box::new(SavedJob { call, user, blobs, objects: Vec::new(), marker });
@@ -607,9 +618,7 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, t
     (running.user, running.is_user_known) = (saved.user, is_user_known);
     agent::job_loaded(rt, job, true);
     objects::load_stored(rt, saved.objects);
-    objects::add_result(rt, task.result(0), task, None);
-    objects::retain(rt, task.result(0));
-    objects::wait_for(rt, task.result(0), Waiter::Job(job));
+    await_result(rt, job);
     let spec = Spec { call: saved.call, job, depth: 0, callers: 0, lineage: Default::default() }.into();
     owner::own_job(rt, spec, last_attempt + 1, submitter.map_or(Duration::ZERO, |it| rt.now - it.since));
     saved.blobs.into_iter().for_each(|blob| blobs::store_blob(rt, blob));
@@ -628,10 +637,19 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, t
     }
 }
 
+pub(super) fn await_result(rt: &mut Runtime<impl Host>, job: JobId) {
+    let result = job.0.result(0);
+    objects::add_result(rt, result, job.0, None);
+    objects::retain(rt, result);
+    objects::wait_for(rt, result, Waiter::Job(job));
+}
+
 pub fn gather_result(rt: &mut Runtime<impl Host>, job: JobId) {
     agent::job_ended(rt, job);
     let outcome = gathering::read_for_store(rt, Some(job), job.0.result(0));
-    gathering::begin_gathering(rt, outcome.refs().to_vec(), Purpose::Finish { job, outcome });
+    let arguments = reruns::arguments(rt, job);
+    arguments.iter().for_each(|id| objects::retain(rt, *id));
+    gathering::begin_gathering(rt, outcome.refs().to_vec(), Purpose::Finish { job, outcome, arguments });
     objects::release(rt, job.0.result(0));
 }
 

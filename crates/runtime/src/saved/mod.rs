@@ -3,9 +3,11 @@
 mod gathering;
 mod heirs;
 mod jobs;
+mod reruns;
 
 pub use self::gathering::{
-    Gatherings, Purpose, advance_gathering, advance_gatherings_with, condition_behind, withdraw_submits,
+    Gatherings, Purpose, Submits, advance_gathering, advance_gatherings_with, condition_behind,
+    withdraw_submits,
 };
 pub use self::heirs::on_survivor_message;
 pub use self::jobs::{
@@ -13,3 +15,4 @@ pub use self::jobs::{
     jobs_lost_peer, on_job_assigned, on_job_status, on_saving_waits, open_job, relay_job_request,
     save_result, submit_job, take_job_status, take_save_answer, watch_job,
 };
+pub use self::reruns::keep_ended_top;

@@ -3,7 +3,7 @@
 use hopstep_protocol::debug::{
     Access, AgentMessage, Command, Debug, Guard, Halt, Hold, Pace, Reason, SessionRoute, StepId, Stray, Token,
 };
-use hopstep_protocol::peer::{Message, Transfer, Verdict};
+use hopstep_protocol::peer::{Abort, CancelMode, Message, Transfer, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch};
 use hopstep_protocol::{Failure, JobId, Member, Mint, PeerId, TaskId, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
@@ -101,6 +101,24 @@ fn final_verdict() -> Verdict {
 #[test]
 fn a_task_without_retries_gets_no_backup() {
     assert_eq!(Scene::new(0).quiet(true), []);
+}
+
+#[test]
+fn an_original_is_cancelled_in_the_same_way_as_its_backup() {
+    let Scene { mut client, task, first, other } = Scene::backed_up();
+    let mode = CancelMode { is_forced: true, keeps_children: true };
+    client.on_worker(WorkerId::CLIENT, FromWorker::CancelAs(task.result(0), mode));
+    let transfer = Transfer::default();
+    client.on_message(other, Message::Done { task, attempt: 2, verdict: final_verdict(), transfer });
+    client.settle();
+    for node in [first, other] {
+        let orders = client.host.sent.iter().filter(|(to, _)| *to == node).filter_map(|(_, it)| match it {
+            Message::CancelMode(_, mode) => Some((Some(*mode), None)),
+            Message::Abort { why, .. } => Some((None, Some(*why))),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(orders), [(Some(mode), None), (None, Some(Abort::Cancelled))]);
+    }
 }
 
 #[test]
