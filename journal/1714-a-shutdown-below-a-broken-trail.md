@@ -4,7 +4,7 @@
 
 **Cause.** A client's departure went only along trails. A cancel has a way round a broken one, and a departure had none.
 
-**Fix.** Whoever meets a broken trail has every node told (`DepartedAfter`). A client asks one node to do that, as it has no channel to most.
+**Fix.** Whoever meets a broken trail or a silent node has every node told (`DepartedAfter`). A client asks one node to do that, as it has no channel to most.
 The message names the client's last job, and stands for the earlier ones too. A list of the jobs whose trails broke would grow for as long as the client lives. Naming just the client would end the new jobs of a debugged script, which keeps its connection across a `shutdown`.
 
 Telling the client of the next trails, as nodes are told, would have mended the drain alone, and not two nodes that are lost together.

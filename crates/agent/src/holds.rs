@@ -330,6 +330,13 @@ pub(crate) fn on_new_waiter(rt: &mut Runtime<impl Host>, id: ObjectId, waiter: W
     }
 }
 
+/// Its submitter no longer waits for any pause behind its arguments.
+pub(crate) fn on_withdrawing_submit(rt: &mut Runtime<impl Host>, key: u64) {
+    for id in Vec::from_iter(rt.gatherings[&key].awaited()) {
+        shift_waiter(rt, id, Waiter::Gathering(key), paced(rt, id), Paced::default());
+    }
+}
+
 #[cold]
 pub(crate) fn on_resolved(rt: &mut Runtime<impl Host>, id: ObjectId, waiters: &[Waiter]) {
     deadlines::date_if_missed(rt, id);

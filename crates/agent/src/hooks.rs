@@ -442,6 +442,11 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     }
 
     #[inline]
+    fn withdraws_submit(rt: &mut Runtime<H>, gathering: u64) {
+        holds::on_withdrawing_submit(rt, gathering)
+    }
+
+    #[inline]
     fn submitting(rt: &mut Runtime<H>, by: Ticket, job: JobId, values: &[(ObjectId, Outcome)]) {
         race::on_submitting(rt, by, job, values)
     }

@@ -138,6 +138,7 @@ hooks! {
     fn marker_to_save(rt: &mut Runtime<H>, launch: &Launch) -> Option<Bytes>;
     fn defers_lost_submit(rt: &mut Runtime<H>, by: Ticket) -> bool;
     fn begins_submit(rt: &mut Runtime<H>, by: Ticket);
+    fn withdraws_submit(rt: &mut Runtime<H>, gathering: u64);
     fn submitting(rt: &mut Runtime<H>, by: Ticket, job: JobId, values: &[(ObjectId, Outcome)]);
     fn saving_job(rt: &mut Runtime<H>, gateway: PeerId, job: JobId, values: &[(ObjectId, Outcome)]);
     fn job_assigned(rt: &mut Runtime<H>, job: JobId, marker: Option<Bytes>);

@@ -38,14 +38,17 @@ impl Departures {
 pub fn announce_departure(rt: &mut Runtime<impl Host>) {
     let me = rt.me;
     super::send_cancels(rt);
-    pass_on(rt, |job| job.client() == Some(me));
-    let answering = rt.peers.live.iter().filter(|(_, it)| !it.quiet).map(|(node, _)| *node);
-    if trails::broken_jobs(rt).next().is_some()
-        && let Some(job) = rt.executor.departures.own_last_job
+    let is_incomplete = pass_on(rt, |job| job.client() == Some(me)).is_some();
+    let answering = rt.peers.live.keys().copied().filter(|node| answers(rt, *node));
+    if let Some(job) = rt.executor.departures.own_last_job.filter(|_| is_incomplete)
         && let Some(node) = answering.min_by_key(|node| (*node != rt.host.gateway(), *node))
     {
         rt.send(node, Message::Trail(TrailMessage::DepartedAfter(job)));
     }
+}
+
+fn answers(rt: &Runtime<impl Host>, node: PeerId) -> bool {
+    rt.peers.live.get(&node).is_some_and(|it| !it.quiet)
 }
 
 fn may_say(rt: &Runtime<impl Host>, from: PeerId, job: JobId) -> bool {
@@ -58,8 +61,7 @@ pub fn take_departure(rt: &mut Runtime<impl Host>, from: PeerId, jobs: Vec<JobId
     if !jobs.is_empty() {
         rt.executor.departures.jobs.extend(jobs.iter().map(|job| (*job, rt.now)));
         rt.timers.set(Alarm::Departures, rt.now + DELAY);
-        pass_on(rt, |job| jobs.contains(&job));
-        if let Some(job) = trails::broken_jobs(rt).filter(|job| jobs.contains(job)).max() {
+        if let Some(job) = pass_on(rt, |job| jobs.contains(&job)) {
             tell_every_node(rt, job);
         }
     }
@@ -82,18 +84,22 @@ fn tell_every_node(rt: &mut Runtime<impl Host>, job: JobId) {
     }
 }
 
-fn pass_on(rt: &mut Runtime<impl Host>, has_departed: impl Fn(JobId) -> bool) {
+/// Gives the last job of which this may not reach all, as a trail is broken or a node is silent.
+fn pass_on(rt: &mut Runtime<impl Host>, has_departed: impl Fn(JobId) -> bool) -> Option<JobId> {
     let running = rt.owner.values().filter_map(|owned| Some((owned.peer()?, owned.spec.job)));
     let mut told = BTreeMap::<_, BTreeSet<_>>::new();
     for (node, job) in running.chain(trails::nodes_below(rt)).filter(|(_, job)| has_departed(*job)) {
         told.entry(node).or_default().insert(job);
     }
+    let unheard = told.iter().filter(|(node, _)| !answers(rt, **node)).flat_map(|(_, jobs)| jobs).copied();
+    let unreached = unheard.chain(trails::broken_jobs(rt).filter(|job| has_departed(*job))).max();
     for (node, jobs) in told {
         // A client would wait for a silent node before it closed.
-        if !rt.me.is_guest() || rt.peers.live.get(&node).is_some_and(|it| !it.quiet) {
+        if !rt.me.is_guest() || answers(rt, node) {
             rt.send(node, Message::Departed(jobs.into_iter().collect()));
         }
     }
+    unreached
 }
 
 pub fn end_departed_work(rt: &mut Runtime<impl Host>) {

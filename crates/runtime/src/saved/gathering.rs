@@ -173,7 +173,7 @@ pub enum Submits {
 /// Gives up `submit`s that still wait for their arguments. Those may be cancelled next, and the error would be bound to the
 /// key. Or they come much later, and a job starts that nobody wants any more.
 pub fn withdraw_submits(rt: &mut Runtime<impl Host>, which: Submits) {
-    let is_its = |_: &u64, gathering: &mut Gathering| match (&gathering.purpose, which) {
+    let is_its = |gathering: &Gathering| match (&gathering.purpose, which) {
         (Purpose::Submit { worker, request, .. }, Submits::One(its, one)) => {
             (*worker, *request) == (its, one)
         }
@@ -181,7 +181,9 @@ pub fn withdraw_submits(rt: &mut Runtime<impl Host>, which: Submits) {
         (Purpose::Submit { worker, .. }, Submits::In(gone)) => *worker == gone,
         (Purpose::Finish { .. }, _) => false,
     };
-    for (_, Gathering { purpose, roots, .. }) in rt.gatherings.open.extract_if(is_its).collect::<Vec<_>>() {
+    for key in Vec::from_iter(rt.gatherings.iter().filter(|(_, it)| is_its(it)).map(|(key, _)| *key)) {
+        agent::withdraws_submit(rt, key);
+        let Some(Gathering { purpose, roots, .. }) = rt.gatherings.open.remove(&key) else { continue };
         let Purpose::Submit { by, worker, request, .. } = purpose else { continue };
         objects::release_all(rt, roots);
         executor::end_wait(rt, by);
