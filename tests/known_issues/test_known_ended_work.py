@@ -2,7 +2,7 @@
 
 import functools
 
-from open_bugs import expect, first_line, known, outcome, result
+from open_bugs import expect, first_line, known, outcome
 
 import hopstep
 from hopstep.exceptions import TaskCancelledError
