@@ -34,7 +34,7 @@ def test_a_killed_clients_returned_tasks_run_to_their_end(make_cluster, write_sc
     expect(until((tmp_path / "end").exists, 20), True)
 
 
-@hopstep.remote(num_cpus=0)
+@hopstep.remote(node="n0")
 def load(folder):
     note(folder / "loading")
     until((folder / "go").exists)
@@ -46,16 +46,16 @@ def kept_rate(folder):
     return load.remote(folder)
 
 
-@hopstep.remote
+@hopstep.remote(node="n1")
 def price(folder, km):
     ref = kept_rate(folder)
     note(folder / f"has {km}")
     return km * hopstep.get(ref) if km else ref
 
 
-@known("a kept ref's task belongs to the job that launched it, whoever else waits for it")
+@known("a kept ref's task belongs to the job that launched it, whoever waits for it", always=False)
 def test_a_cancel_spares_a_job_that_already_waits_for_a_kept_ref(make_cluster, tmp_path):
-    make_cluster(1, 1)
+    make_cluster(2, 1, node="n0")
     first = hopstep.submit(price, tmp_path, 0)
     first_line(tmp_path / "loading")
     second = hopstep.submit(price, tmp_path, 2)
