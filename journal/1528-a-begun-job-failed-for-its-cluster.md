@@ -6,6 +6,7 @@
 
 **Fix.** A job that has changed owner and would end for a version waits until a node joins, and then starts again. So it repeats once for each change of the nodes, whatever its `max_retries`.
 Any task of a saved job waits with no limit for a lost node that is known to have its slots.
+Another model then restored a cluster whose names came back with fewer slots, and a job was refused. So a job that has changed owner is never refused for its top-level task's slots. Its children still can be.
 
 **Cost.** If that node is gone for good, the job waits until it is cancelled or another such node joins.
 

@@ -1,25 +1,25 @@
-"""A voter whose disk is short of room."""
+"""A store or a disk that is short of room."""
 
-import subprocess
-import sys
-from pathlib import Path
+import contextlib
+import os
+import socket
+import threading
 
 import pytest
 
-from support import environment
+import hopstep
+from support import PATIENCE
+from support.machines import Machines, connected
+from support.small_disks import on_small_disk
 
 EMPTY_VOTER = """
-    import contextlib, os, pathlib, sys, hopstep
-    from support import PATIENCE, eventually, run_hopstep
-    from support.machines import Machines, connected
-
     def outcome():
         if "No space left" in machines.said("n2"):
             said = run_hopstep("status", cluster=machines.through("n0")).stdout
             return "The store on n2 has not caught up" in said and "full"
         return any(machines.store("n2").glob("mark-*")) and "caught up"
 
-    with contextlib.closing(Machines(pathlib.Path(sys.argv[1]), 3)) as machines:
+    with contextlib.closing(Machines(top, 3)) as machines:
         machines.start("n0", options=("--found", f"--join={machines.addresses['n0']}"))
         machines.settle()
         with connected(machines.through("n0")):
@@ -30,17 +30,73 @@ EMPTY_VOTER = """
 """
 
 
-@pytest.mark.parametrize(("size", "expected"), [("160m", "caught up"), ("60m", "full")])
-def test_an_empty_voter_needs_room_for_the_state_once_or_shows_as_behind(
-    write_script, tmp_path, size, expected
-):
-    mount = f'mkdir -p "$0" && mount -t tmpfs -o size={size} none "$0" && exec "$@"'
-    words = ["unshare", "-rm", "sh", "-c", mount, tmp_path / "n2"]
-    if subprocess.run([*words, "true"], check=False).returncode:
-        pytest.skip("this machine allows no user namespace")
-    words += [sys.executable, write_script(EMPTY_VOTER), tmp_path]
-    env = environment(PYTHONPATH=str(Path(__file__).parent.parent))
-    outcome = subprocess.check_output(words, env=env, text=True).strip()
-    for store in tmp_path.rglob("*.redb"):
-        store.unlink()
-    assert outcome == expected
+@pytest.mark.parametrize(("size", "expected"), [(160, "caught up"), (60, "full")])
+def test_an_empty_voter_needs_room_for_the_state_once_or_shows_as_behind(tmp_path, size, expected):
+    assert on_small_disk(EMPTY_VOTER, tmp_path / "n2", size) == expected
+
+
+@contextlib.contextmanager
+def resetting_relay(target, size):
+    """It ends the first connection that has carried `size` bytes, once they are all delivered."""
+    host, port = target.split(":")
+    first, ends = threading.Lock(), [socket.create_server(("127.0.0.1", 0))]
+
+    def pump(source, sink):
+        carried = 0
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 16):
+                sink.sendall(data)
+                if (carried := carried + len(data)) > size and first.acquire(blocking=False):
+                    source.settimeout(0.005)
+        for end, how in (source, socket.SHUT_RDWR), (sink, socket.SHUT_WR):
+            with contextlib.suppress(OSError):
+                end.shutdown(how)
+
+    def accept():
+        with contextlib.suppress(OSError):
+            while True:
+                ends.append(near := ends[0].accept()[0])
+                ends.append(far := socket.create_connection((host, int(port))))
+                for way in (near, far), (far, near):
+                    threading.Thread(target=pump, args=way, daemon=True).start()
+
+    threading.Thread(target=accept, daemon=True).start()
+    try:
+        yield f"127.0.0.1:{ends[0].getsockname()[1]}"
+    finally:
+        for end in ends:
+            with end, contextlib.suppress(OSError):
+                end.shutdown(socket.SHUT_RDWR)
+
+
+def test_a_save_that_is_sent_again_is_not_refused_for_the_room_of_its_first_try(tmp_path):
+    size, limit = 20_000_000, "--store-limit=30MB"
+    with (
+        contextlib.closing(Machines(tmp_path, 3)) as machines,
+        resetting_relay(machines.addresses["n0"], size) as relay,
+    ):
+        machines.start("n0", options=("--found", f"--advertise={relay}", limit))
+        machines.start("n1", "n2", options=(limit,))
+        machines.settle()
+        with connected(machines.through("n1")):
+            assert hopstep.submit(len, os.urandom(size)).result(PATIENCE) == size
+
+
+DRAIN = """
+    with contextlib.closing(Machines(top, 3)) as machines:
+        machines.found()
+        fill("n2")
+        with connected(machines.through("n0")):
+            hopstep.submit(os.urandom, 8 << 20)
+            machines.hear("n2", "has failed")
+        words = [*HOPSTEP, "drain", "n1", "--cluster", machines.file]
+        with subprocess.Popen(words, stdout=subprocess.DEVNULL) as drain:
+            n1, why = machines.processes["n1"], "the majority needs its vote"
+            eventually(lambda: n1.poll() is not None or why in machines.said("n1"), PATIENCE)
+            drain.kill()
+        print("stays" if machines.processes["n1"].poll() is None else "left")
+"""
+
+
+def test_a_drain_leaves_a_majority_beside_a_failed_store(tmp_path):
+    assert on_small_disk(DRAIN, tmp_path / "n2", 40) == "stays"

@@ -185,7 +185,7 @@ impl Control {
     pub fn is_vote_needed(&self) -> bool {
         let roster = self.life.roster.borrow();
         roster.raft_membership.voter_ids().any(|voter| voter == self.life.raft_node)
-            && replica::needs_leavers(&roster)
+            && replica::needs_leavers_stores(&roster)
             && roster.records.values().any(|it| !it.member.left && it.member.slots > 0)
             // Once most voters have been stopped on purpose, the whole cluster is stopping.
             && command::is_majority(&roster.raft_membership, |voter| {

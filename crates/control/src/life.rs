@@ -162,6 +162,10 @@ impl Life {
         }
     }
 
+    pub fn give_up_post(&self, interim: &Arc<Supervisor>) {
+        self.interim.send_if_modified(|post| post.take_if(|it| Arc::ptr_eq(it, interim)).is_some());
+    }
+
     pub fn end(&self) {
         if self.lease.end() {
             self.tell(Event::Evicted);

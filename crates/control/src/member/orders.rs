@@ -177,6 +177,12 @@ impl Outbox {
                     again.push(request);
                     continue;
                 }
+                // Its earlier try may be what takes the room. A claim goes through the log, after that try or in its place.
+                (request, Answer::Status(JobStatus::Refused(_))) if self.unanswered.remove(&id) => {
+                    self.claims.push(id);
+                    again.push(request);
+                    continue;
+                }
                 (_, Answer::Status(status)) => status,
                 (request, answer) => {
                     if matches!(answer, Answer::NeedsCode) {

@@ -45,6 +45,10 @@ pub(super) struct Troubles {
 }
 
 impl Troubles {
+    pub fn is_stuck(&self, id: RaftNodeId) -> bool {
+        self.resting_until.contains_key(&id)
+    }
+
     /// The nodes that should not be replicas. `progress` has those that answer.
     pub fn unfit(
         &mut self,

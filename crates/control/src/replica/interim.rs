@@ -51,7 +51,7 @@ pub fn run_interim(life: &Arc<Life>, supervisor: Arc<Supervisor>, founds: bool) 
             while !life.has_real_lease() {
                 tokio::time::sleep(CHECK_LEASE_EVERY).await;
             }
-            life.interim.send_if_modified(|post| post.take_if(|it| Arc::ptr_eq(it, &supervisor)).is_some());
+            life.give_up_post(&supervisor);
         };
         tokio::select! {
             () = giving_way => {}

@@ -36,6 +36,14 @@ pub fn needs_leavers(roster: &Roster) -> bool {
     !is_majority(&roster.raft_membership, |voter| stays(roster, voter))
 }
 
+/// The same, or too few of them have caught up.
+pub fn needs_leavers_stores(roster: &Roster) -> bool {
+    let is_ready = |it: &&Record| roster.ready.contains(&it.member.peer);
+    !is_majority(&roster.raft_membership, |voter| {
+        staying(roster).filter(is_ready).any(|it| raft_id_of(&it.member.name) == voter)
+    })
+}
+
 impl Replica {
     /// Gives the reason if it refuses. One is decided at a time, so two never count on each other's node.
     pub(super) async fn drain(&self, peer: PeerId, may_refuse: bool) -> io::Result<Option<String>> {

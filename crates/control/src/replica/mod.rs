@@ -38,7 +38,7 @@ use std::time::Duration;
 pub use founding::{found_restored, founds};
 use hopstep_protocol::PeerId;
 pub use interim::run_interim;
-pub use leaving::needs_leavers;
+pub use leaving::{needs_leavers, needs_leavers_stores};
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::ClientWriteResponse;
 use openraft::{Raft, RaftMetrics};

@@ -32,6 +32,7 @@ const FLOOR_WITHIN: Duration = Duration::from_secs(5);
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// Machines that boot together mostly answer within this, and an interim group elects a new leader in less.
 const INTERIM_AFTER: Duration = Duration::from_secs(5);
+const LONGEST_FOUNDING: Duration = Duration::from_secs(45);
 /// A reason to wait is logged once it has lasted for the first of these, and then after each of the second.
 pub(super) const NOTICES: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(30));
 
@@ -73,7 +74,7 @@ pub(super) async fn ask_leader_for_floors(life: &Arc<Life>, supervisor: &Supervi
 async fn recover(life: &Arc<Life>) {
     let (mut answers, mut hints) = (BTreeMap::<String, ReplicaStatus>::new(), BTreeSet::new());
     let (mut backoff, mut since, mut notices) = (Backoff::default(), None, Notices::default());
-    let mut needs_copies = false;
+    let (mut needs_copies, mut interim_after) = (false, INTERIM_AFTER);
     while let (opening, Ok(me)) = (life.supervisor.opening(), status(life))
         && let Some(disk) = &me.disk
         && !(me.has_lease && life.supervisor.has_leaders_floor())
@@ -123,6 +124,9 @@ async fn recover(life: &Arc<Life>) {
             answers.values().any(|it| it.interim == Some(InterimState::Serving) && it.cluster == me.cluster);
         let needs_interim =
             matches!(verdict, Verdict::Wait { may_serve: true, is_mine: true, .. }) && !is_served;
+        if life.lease.is_held() {
+            interim_after = INTERIM_AFTER;
+        }
         let kind = (std::mem::discriminant(&verdict), needs_interim);
         since = since.filter(|(before, _)| *before == kind).or(Some((kind, Instant::now())));
         let lasted = since.map_or(Duration::ZERO, |(_, since): (_, Instant)| since.elapsed());
@@ -156,9 +160,10 @@ async fn recover(life: &Arc<Life>) {
                     ));
                 }
             }
-            Verdict::Wait { wait, .. } if needs_interim && lasted >= INTERIM_AFTER => {
+            Verdict::Wait { wait, .. } if needs_interim && lasted >= interim_after => {
                 begin_interim(life, wait).await;
-                since = None;
+                // The next would end this one, which takes many syncs to begin.
+(since, interim_after) = (None, LONGEST_FOUNDING.min(3 * interim_after));
             }
             Verdict::Wait { wait, is_mine, .. } => {
                 notices.give(wait.notice.clone());

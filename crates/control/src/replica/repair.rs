@@ -89,15 +89,17 @@ impl Survey<'_> {
         self.raft_membership.voter_ids().filter(is_ready).max_by_key(|raft_node| self.matched.get(raft_node))
     }
 
-    /// The voters' lives whose logs reach their own joining.
-    fn ready(&self) -> Vec<PeerId> {
+    /// The voters' lives whose logs reach their own joining and every drain's start, and are not stuck.
+    fn ready(&self, troubles: &Troubles) -> Vec<PeerId> {
+        let drain = self.roster.live().filter(|it| it.member.is_draining()).map(|it| it.changed_at).max();
         let is_voter = |raft_node| {
             self.raft_membership.get_joint_config().iter().all(|voters| voters.contains(raft_node))
         };
-        let voters = self.raft_membership.nodes().filter(|(raft_node, _)| is_voter(*raft_node));
+        let voters = self.raft_membership.nodes().filter(|(id, _)| is_voter(*id) && !troubles.is_stuck(**id));
         let ready = voters.filter_map(|(id, raft_node)| {
             let record = self.roster.living(&raft_node.name)?;
-            ((*self.matched.get(id)?)?.index >= record.joined_at).then_some(record.member.peer)
+            ((*self.matched.get(id)?)?.index >= record.joined_at.max(drain.unwrap_or(0)))
+                .then_some(record.member.peer)
         });
         ready.collect()
     }
@@ -131,7 +133,12 @@ impl Replica {
                 is_swap,
                 strikes,
             };
-            let ready = survey.ready();
+            let ready = survey.ready(&troubles);
+            let mut stuck = raft_membership.nodes().filter(|(id, _)| troubles.is_stuck(**id));
+            let is_outdated = ready.iter().any(|peer| !roster.ready.contains(peer))
+                || stuck.any(|(_, it)| {
+                    roster.living(&it.name).is_some_and(|it| roster.ready.contains(&it.member.peer))
+                });
             // A roster from before this leader's term may lack what is already committed.
             let is_current = self.store.machine.applied().map(|id| id.leader_id)
                 == Some(self.metrics(|it| it.vote.leader_id));
@@ -143,9 +150,7 @@ impl Replica {
                 Some(change) => {
                     self.raft.change_membership(change, false).await.map(drop).map_err(io::Error::other)
                 }
-                None if ready.iter().any(|peer| !roster.ready.contains(peer)) => {
-                    self.commit(Command::Ready(ready)).await.map(drop)
-                }
+                None if is_outdated => self.commit(Command::Ready(ready)).await.map(drop),
                 None => Ok(()),
             };
             if let Err(why) = outcome {

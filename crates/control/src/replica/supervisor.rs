@@ -294,6 +294,10 @@ pub async fn hold_post(
                 supervisor.vacate();
                 tokio::time::sleep(REOPEN_AFTER).await;
             }
+            Err(why) if founds && supervisor.group.is_some() && life.group() != supervisor.group => {
+                tracing::error!("tasks wait too, as the store in {} has failed: {why}", path.display());
+                return life.give_up_post(&supervisor);
+            }
             Err(why) if founds && !life.has_joined() => {
                 return life.tell(Event::Failed(Error::Store { path, why }));
             }

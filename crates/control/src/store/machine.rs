@@ -278,9 +278,14 @@ impl Step<'_> {
             Command::Drain(peer) => {
                 Arc::make_mut(self.roster).change(&[peer], self.id.index, |record| record.member.slots = 0)
             }
-            Command::BeginDrain(peer) => Arc::make_mut(self.roster).change(&[peer], self.id.index, |it| {
-                (it.member.slots_before_drain, it.member.slots) = (it.member.size(), 0);
-            }),
+            Command::BeginDrain(peer) => {
+                let roster = Arc::make_mut(self.roster);
+                roster.change(&[peer], self.id.index, |it| {
+                    (it.member.slots_before_drain, it.member.slots) = (it.member.size(), 0);
+                });
+                // It may leave only once the others' stores have shown that they still work.
+                self.edit().ready.clear();
+            }
             Command::Drained(peer) => {
                 Arc::make_mut(self.roster).change(&[peer], self.id.index, |it| it.member.has_drained = true);
                 self.end(&[peer], true)?;

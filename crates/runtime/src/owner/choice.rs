@@ -215,7 +215,8 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
         Some((peer, _)) if owned.spec.depth == 0 && may_put_off(rt, owned, *peer) => Choice::Later,
         Some((peer, _)) if avoided.declined.contains(peer) && away.any(may_take_it) => Choice::Later,
         Some((peer, _)) => Choice::Node(*peer),
-        None if away.next().is_some() => Choice::Later,
+        // The node that it was accepted for may have come back smaller.
+        None if away.next().is_some() || has_outlived_a_node(rt, owned) => Choice::Later,
         None if is_saved && rt.peers.lately_lost(Duration::ZERO).any(|it| fits(it.slots)) => Choice::Later,
         None if rt.peers.live.values().any(|it| may_fit(it.slots) && it.name != Member::DEBUGGERS) => {
             Choice::Later
@@ -228,9 +229,11 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
 
 /// The lost nodes that the task may wait for. A saved job that has outlived a node is never refused for another's lateness.
 fn awaited<'r, H: Host>(rt: &'r Runtime<H>, owned: &Owned<H::Agent>) -> impl Iterator<Item = &'r Absence> {
-    let has_no_limit =
-        rt.saved.running(owned.spec.job).is_some_and(|job| job.has_changed_owner) && owned.spec.depth == 0;
-    rt.peers.lately_lost(if has_no_limit { Duration::ZERO } else { rt.now })
+    rt.peers.lately_lost(if has_outlived_a_node(rt, owned) { Duration::ZERO } else { rt.now })
+}
+
+fn has_outlived_a_node<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> bool {
+    rt.saved.running(owned.spec.job).is_some_and(|job| job.has_changed_owner) && owned.spec.depth == 0
 }
 
 /// Whether the node is draining, and the task is new work that can wait for its next life.

@@ -105,13 +105,13 @@ fn ends_as_late(ending: Ending) {
 
 #[test]
 fn a_saved_jobs_task_is_not_refused_for_want_of_a_large_node_that_is_long_lost() {
-    for (lost_slots, is_refused) in [(4, false), (2, true)] {
+    for (lost_slots, takeovers, is_refused) in [(4, 0, false), (2, 0, true), (2, 1, false)] {
         let (mut node, job) = (node(), JobId::saved(b"wide"));
         let lost = Member { name: "large".into(), peer: PeerId::node(3), up: false, ..the_node() };
         node.on_member(&Member { slots: lost_slots, ..lost });
         let (mut call, (user, blobs, objects, marker)) = (call(job.0), Default::default());
         call.options.milli_cpus = 4000;
-        node.on_job_assigned(Assigned { job: SavedJob { call, user, blobs, objects, marker }, takeovers: 0 });
+        node.on_job_assigned(Assigned { job: SavedJob { call, user, blobs, objects, marker }, takeovers });
         let has_result = (1..1000).any(|seconds| {
             node.set_time(SECOND * seconds);
             result_to_save(&mut node).is_some()
