@@ -10,6 +10,9 @@
 The list is read as of the end of the log, since the state's file may be a checkpoint behind.
 
 **Cost.** A voter's machine that dies for good makes the next full stop need one token. To spare that, start any node under its name once while the cluster runs.
+The same holds for the stop of an upgrade, if that loss is still in the log.
+
+My first build also awaited a node that was drained before another could take its vote. A model that tested it found that: `test_a_drained_voter_is_not_awaited_once_another_has_its_vote`.
 
 **Options not built.** Taking a former voter's empty disk for an answer would reopen 1311 for it. A time limit would only move the loss past that time.
 

@@ -11,6 +11,7 @@
 
 **Why the file names the old cluster, and not the new.** A file with the new id would be refused by the right cluster after a second restore, a ninth move or a founding anew.
 **Why the node writes it, and not `restore`.** A trial of a backup often runs with production's `$HOPSTEP_CLUSTER`. The node writes only once it has seen that no old node answers.
+That was not enough: a trial with its own credentials gets no answer from production, and a model that tested the fix saw it lock production's clients out. So the file must also be of the node's authority (`test_a_trial_with_its_own_credentials_leaves_productions_file_alone`).
 **Why a client only refuses.** If its word stopped the old nodes, any engineer could stop a cluster.
 
 **Left, with no fix inside the cluster.** The new cluster is down, the old nodes boot, and a client has the old file. None of them has heard anything since the backup, which is the proof of [1001](1001-nodes-that-are-given-up-cannot-be-told.md).

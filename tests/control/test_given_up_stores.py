@@ -1,8 +1,10 @@
 """A store that the cluster has gone on without gives no key a second value."""
 
+import contextlib
 import os
 import shutil
 import subprocess
+import sys
 import uuid
 
 import pytest
@@ -10,9 +12,20 @@ from test_missing_voters import go_on, waiting
 
 import hopstep
 from hopstep.exceptions import ObjectLostError
-from support import PATIENCE, eventually, run_hopstep
+from support import PATIENCE, environment, eventually, run_hopstep
 from support.machines import TOKEN, connected, order, snapshot_now
 from traces import note, until
+
+
+def assert_no_second_value(machines, through, first):
+    """The node may be down or wait. One that saves would have answered in this time."""
+    program = "import hopstep, uuid; print(hopstep.submit(uuid.uuid4, key='paid').result().hex)"
+    words, env = [sys.executable, "-c", program], environment(machines.through(through))
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        done = subprocess.run(
+            words, env=env, capture_output=True, text=True, timeout=5, check=False
+        )
+        assert done.stdout.strip() == first or "ConnectionError" in done.stderr, done
 
 
 def give_n0s_vote_to_a_spare(make_machines):
@@ -31,11 +44,12 @@ def test_voters_that_a_former_voters_token_gave_up_save_nothing(make_machines):
     machines.start("n0")
     token = machines.hear("n0", TOKEN)[0].partition("=")[2]
     (machines.dir / "n0/accept-data-loss").write_text(token)
-    assert machines.order("paid")
+    first = machines.order("paid")
     machines.kill()
     machines.start("n1", "n2", "n3")
     machines.hear("n1", "is serving")
     assert machines.status()["saving_waits"]["missing"] == ["n0"]
+    assert_no_second_value(machines, "n1", first)
     machines.start("n0")
     machines.hear("n1", "it was given up")
 
@@ -82,9 +96,10 @@ def test_a_restored_cluster_stops_old_nodes_that_moved_after_the_backup(
         machines.kill()
     run_hopstep("restore", tmp_path / "backup", "--data-dir", tmp_path / "n2")
     machines.start("n2", options=(f"--join={machines.addresses['n2']}",))
-    assert machines.order("paid")
+    first = machines.order("paid")
     machines.start("n0", "n1")
     machines.hear("n1" if moved == "the vote" else "n0", "it was given up")
+    assert_no_second_value(machines, "n1", first)
 
 
 def restore_on(machines, name):
@@ -126,6 +141,32 @@ def test_a_second_restore_of_a_backup_stops_the_first(make_machines, tmp_path):
     machines.start("n0")
     machines.hear("n0", "it was given up")
     assert machines.order("paid", "n1") == newest
+
+
+def test_a_trial_with_its_own_credentials_leaves_productions_file_alone(make_machines, tmp_path):
+    machines = make_machines(2, listed=1)
+    machines.found(1)
+    run_hopstep("backup", tmp_path / "backup", cluster=machines.file)
+    trial, address = tmp_path / "trial", machines.addresses["n1"]
+    run_hopstep("credentials", "create", "--dir", trial, f"--node=n1={address}")
+    run_hopstep("restore", tmp_path / "backup", "--data-dir", tmp_path / "n1")
+    machines.start("n1", options=(f"--credential={trial}/node.pem", f"--join={address}"))
+    machines.hear("n1", "is serving")
+    assert order(machines.file, "paid")
+
+
+def test_a_drained_voter_is_not_awaited_once_another_has_its_vote(make_machines):
+    machines = make_machines(4, listed=3)
+    machines.found(3)
+    run_hopstep("drain", "n2", cluster=machines.file)
+    machines.kill("n2")
+    machines.start("n3")
+    machines.settle()
+    eventually(lambda: machines.voters() == ["n0", "n1", "n3"], PATIENCE)
+    first = machines.order("paid")
+    machines.reboot()
+    machines.start("n0", "n1", "n3")
+    assert machines.order("paid") == first
 
 
 def test_a_client_with_the_restored_clusters_file_refuses_the_old_nodes(make_machines, tmp_path):

@@ -62,8 +62,8 @@ pub struct Roster {
     pub lapses: Vec<(u64, Lapse)>,
     /// The latest cancels that a client may have missed, in the same way.
     pub cancels: Vec<(u64, CancelOrder)>,
-    /// The addresses, by name, of voters that lost their votes while they were down, and have not joined since. Each
-    /// still takes itself for a voter, and would take a token. Only stores keep this.
+    /// The addresses, by name, of voters that lost their votes while they were down, with no drain, and have not joined
+    /// since. Each still takes itself for a voter, and would take a token. Only stores keep this.
     #[serde(skip)]
     pub former_voters: BTreeMap<String, String>,
     /// The latest changes, oldest first. Without it, telling every node of one would look at every record for each.
@@ -179,7 +179,9 @@ impl Roster {
         let old = std::mem::replace(&mut self.raft_membership, new);
         let voters = BTreeSet::from_iter(self.raft_membership.voter_ids());
         for former in old.voter_ids().filter(|id| !voters.contains(id)).filter_map(|id| old.get_node(&id)) {
-            if let Some(Record { member, .. }) = self.record(&former.name).filter(|it| !it.member.up) {
+            if let Some(Record { member, .. }) =
+                self.record(&former.name).filter(|it| !it.member.up && !it.member.has_drained)
+            {
                 self.former_voters.insert(member.name.clone(), member.address.clone());
             }
         }

@@ -48,8 +48,15 @@ impl Cluster {
         self.replaces.contains(&format!("{id:016x}"))
     }
 
-    pub fn note_replaced(path: &Path, id: u64) -> Result<(), Error> {
+    pub fn note_replaced(path: &Path, id: u64, authority: &str) -> Result<(), Error> {
         let mut cluster = Self::read(path)?;
+        // A trial with credentials of its own may have been started in a shell that has another cluster's file.
+        let beside = [cluster.credential.as_path(), Path::new("node.pem")]
+            .map(|it| path.parent().unwrap_or(path).join(it));
+        if beside.iter().find_map(|it| Credential::load(it).ok()).is_none_or(|it| it.authority() != authority)
+        {
+            return Err(Error::file(WHAT, path, "it leads to no credential of this cluster"));
+        }
         if cluster.has_replaced(id) {
             return Ok(());
         }

@@ -39,11 +39,12 @@ pub async fn found_restored(life: &Arc<Life>, store: &Store) -> Result<(), Error
     let Some(last) = store.machine.applied().filter(|_| may_found) else {
         return Err(Error::RestoredBesideCluster);
     };
-    if let Some((old, file)) = old.zip(life.config.cluster_file.clone()) {
-        let id = old.cluster;
-        if let Err(why) = blocking(move || Ok(Cluster::note_replaced(&file, id)?)).await {
+    if let Some(id) = old.map(|old| old.cluster) {
+        let file = life.config.cluster_file.clone().ok_or("this node has no cluster file");
+        let authority = life.config.credential.authority();
+        if let Err(why) = blocking(move || Ok(Cluster::note_replaced(&file?, id, &authority)?)).await {
             tracing::warn!(
-                "{why}. Add \"replaces\": [\"{id:016x}\"] to it, so that its clients refuse the old nodes"
+                "{why}. Add \"replaces\": [\"{id:016x}\"] to its clients' files, so that they refuse the old nodes"
             );
         }
     }
