@@ -16,5 +16,7 @@
 - Lending only large values would have spared the cost below, and left the bug in place for plain jobs.
 
 **Cost.** A kept value is sent each time that a task returns its ref to another node, as a fresh `put` is. A job's arguments live until its result is gathered.
+A task that fetched and read a kept value of 20 MiB 15 times took a median of 143 ms each, against 0.5 ms before (one run each, of development builds on a busy machine).
+Sending the value only to a node that has no copy would win that back. Its owner does not know which have one, and that was not tried.
 
 **Tests.** `tests/runtime/test_task_lost_results.py`. Three of its four cases failed before. The fourth pins the choice for `max_retries=0`.
