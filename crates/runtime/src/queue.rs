@@ -110,7 +110,7 @@ impl<T: Copy + PartialEq> DepthQueue<T> {
         self.turn = self.turn.wrapping_add(1);
     }
 
-    /// Takes an item out, wherever it was pushed. It is quick for the next one, and for one of the oldest.
+    /// Takes an item out, wherever it was pushed. It is quick for the next one, and for one of the oldest or newest.
     pub fn remove(&mut self, item: T) {
         if let Some((items, index)) = self.next().filter(|(items, index)| items[*index] == item) {
             items.remove(index);
@@ -118,7 +118,8 @@ impl<T: Copy + PartialEq> DepthQueue<T> {
             return;
         }
         for items in self.levels[..self.top].iter_mut().rev().flat_map(|it| [&mut it.line, &mut it.pile]) {
-            if let Some(index) = items.iter().position(|other| *other == item) {
+            let mut inwards = (0..items.len().div_ceil(2)).flat_map(|index| [index, items.len() - 1 - index]);
+            if let Some(index) = inwards.find(|index| items[*index] == item) {
                 items.remove(index);
                 self.len -= 1;
                 return;
@@ -148,6 +149,24 @@ mod tests {
         queue.push(1, 20);
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.pop())), [20, 14, 1, 13, 2, 12]);
         assert!(queue.is_empty());
+    }
+
+    #[test]
+    fn removing_the_newest_first_compares_few_items() {
+        #[derive(Clone, Copy)]
+        struct Counted<'c>(u32, &'c std::cell::Cell<u32>);
+        impl PartialEq for Counted<'_> {
+            fn eq(&self, other: &Self) -> bool {
+                self.1.update(|count| count + 1);
+                self.0 == other.0
+            }
+        }
+        let comparisons = Default::default();
+        let mut queue = DepthQueue::default();
+        (0..1001).for_each(|item| queue.push(0, Counted(item, &comparisons)));
+        (1..1001).rev().for_each(|item| queue.remove(Counted(item, &comparisons)));
+        assert_eq!(Vec::from_iter(queue.iter().map(|item| item.0)), [0]);
+        assert!(comparisons.get() <= 3000);
     }
 
     #[test]
