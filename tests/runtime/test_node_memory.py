@@ -124,6 +124,19 @@ def test_saved_jobs_that_wait_go_to_disk(make_cluster, tmp_path):
     assert all(job.result(2 * PATIENCE) == right for job, right in jobs)
 
 
+def test_a_voter_stops_growing_once_its_cache_is_full(make_cluster):
+    node, heaps = make_cluster(1, 1).pid("n0"), []
+
+    def save(_):
+        assert len(hopstep.submit(os.urandom, 30_000).result(PATIENCE)) == 30_000
+        heaps.append(heap(node))
+
+    with ThreadPoolExecutor(32) as pool:
+        list(pool.map(save, range(7000)))
+    # The store's caches have 72 MiB.
+    assert min(heaps[-500:]) < 110 * MIB
+
+
 @hopstep.remote(max_retries=0)
 def fill(mib, gate):
     data = b"x" * (mib * MIB)

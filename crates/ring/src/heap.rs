@@ -8,3 +8,13 @@ pub fn trim_heap() {
         libc::malloc_trim(0);
     }
 }
+
+/// Has the threads that start from now on share the heaps that exist. The store's cache is filled by many threads in
+/// turn, and each heap of their own would grow to hold much of it (journal/1661).
+pub fn share_heaps() {
+    // SAFETY: it takes no pointer, and changes only where later blocks come from.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
+}

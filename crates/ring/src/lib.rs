@@ -33,7 +33,7 @@ pub use fork_server::{ForkServer, Report};
 pub use forking::{Interpreter, serve};
 pub use frames::RingError;
 pub use given::{GIVEN_VARIABLE, decode_given, encode_given};
-pub use heap::trim_heap;
+pub use heap::{share_heaps, trim_heap};
 pub use node_end::NodeEnd;
 pub use seats::{Seat, Seated, Seats, monotonic};
 pub use spill::Spilled;
