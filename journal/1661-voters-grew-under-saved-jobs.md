@@ -14,6 +14,9 @@ With results of 30 kB, 13,000 jobs left 153 MiB, 129 with two heaps, and 102 wit
 
 **Fix.** A node sets that limit to one. Its workers are not affected.
 
-**Cost.** Its threads share one lock for all but small blocks. COST
+**Cost.** Its threads share one lock for all but small blocks. In three pairs of `hopstep bench --nodes 3 --workers 1 --closed --size none --sessions 0 --entry saved --duration 4`, tasks a second for each core were 4 to 9% fewer.
+That was a development build on a host with a load of 130, where like runs differed by 9%. No release build was timed.
+
+**My first version** set the limit after the log's threads had started, which left two heaps. The test then failed in 6 runs of 40.
 
 **Test.** `test_a_voter_stops_growing_once_its_cache_is_full`.

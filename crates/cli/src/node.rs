@@ -26,6 +26,7 @@ const DEFAULT_LISTEN: &str = "127.0.0.1:7411";
 pub const LISTENING: &str = "listening";
 
 pub async fn node(args: NodeArgs, cluster: Option<&Path>, python: &Path, words: &[OsString]) -> Result<()> {
+    hopstep_node::share_heaps();
     let ending =
         if args.embedded { embedded(args, python).await? } else { member(args, cluster, python).await? };
     if ending != Ending::Evicted {

@@ -19,5 +19,6 @@ mod stacks;
 mod workers;
 
 pub use hopstep_control::{DEFAULT_RETENTION, DEFAULT_STORE_LIMIT_BYTES, NEEDS_OPERATOR, NEEDS_VOTERS};
+pub use hopstep_ring::share_heaps;
 pub use life::{Config, Ending, Node, raise_file_limit};
 pub use revoked::RevokedList;

@@ -93,7 +93,6 @@ impl Node {
     pub fn open(config: Config) -> Result<Self> {
         lead_group()?;
         raise_file_limit();
-        hopstep_ring::share_heaps();
         let lock = lock(&config.data_dir)?;
         reserve_file_table(&lock);
         let (listener, incoming) = Listener::bind(&config.listen, &config.credential)?;
