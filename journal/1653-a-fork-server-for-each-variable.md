@@ -4,8 +4,10 @@
 
 **Cause.** A server ends only once it has no worker, and each task left an idle one. I did not trace why 0.5.0 passed.
 
-**Fix.** A client keeps only a few idle workers with other variables than its newest, as it already did for other code. The sweep now takes 133 MiB.
+**Fix.** A client keeps 32 idle workers with other variables than its newest, and one for each slot. The sweep now takes 584 MiB.
 
-**Cost.** A client that goes round more sets of variables than its node's slots plus five starts a process for each call.
+**My first version** kept four, as for other code. A model that tried it found that 120 calls which went round eight values took 22 s, where they had taken 1.4: each started a server.
+
+**Cost.** That still befalls a client that goes round more than about 35 sets on one node.
 
 **Test.** `test_a_sweep_over_variables_leaves_few_processes`.

@@ -135,10 +135,17 @@ def test_many_small_tasks_keep_to_a_nodes_memory(start_node, tmp_path):
 
 def test_a_sweep_over_variables_leaves_few_processes(start_node):
     node = psutil.Process(start_node("4GiB").running["a"].pid)
-    trial = hopstep.remote(lambda: os.environ["TRIAL"])
-    for name in map(str, range(20)):
-        assert result(trial.options(runtime_env={"env_vars": {"TRIAL": name}}).remote()) == name
-    eventually(lambda: len(node.children(recursive=True)) <= 20, PATIENCE)
+    trial = hopstep.remote(lambda: (os.environ["TRIAL"], os.getpid()))
+
+    def pid_of(number):
+        env = {"env_vars": {"TRIAL": str(number)}}
+        name, pid = result(trial.options(runtime_env=env).remote())
+        assert name == str(number)
+        return pid
+
+    assert list(map(pid_of, range(12))) == list(map(pid_of, range(12))), "a short round stays warm"
+    list(map(pid_of, range(12, 44)))
+    eventually(lambda: len(node.children(recursive=True)) <= 74, PATIENCE)
 
 
 def test_a_clients_value_with_a_ref_inside_and_no_room_fails_only_its_reader(start_node, tmp_path):

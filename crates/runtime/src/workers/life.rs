@@ -16,23 +16,29 @@ const IDLE_LIFE: Duration = Duration::from_secs(60);
 /// A worker keeps every small function that it has loaded, so it is replaced after this many.
 const MAX_WORKER_BLOBS: usize = 4096;
 
-/// How many idle workers a lane keeps with other code or variables than a new worker's, beyond one for each slot.
+/// How many idle workers a lane keeps for other code than a new worker's, beyond one for each slot.
 const SPARE_FOR_OTHER_CODE: usize = 4;
+/// The same for other variables. Programs go round many, as one for each device, and each miss starts a fork server.
+const SPARE_FOR_OTHER_VARIABLES: usize = 32;
 
-/// Each state of a client's modules is other code, so a loop that changes one would leave a process for each turn.
-/// A loop over `env_vars` would leave a fork server too.
-fn drain_outdated(rt: &mut Runtime<impl Host>, lane: LaneId, new: &Profile) {
+/// A loop that changes a module's state, or `env_vars`, would leave a process for each turn.
+fn drain_outdated(
+    rt: &mut Runtime<impl Host>,
+    lane: LaneId,
+    spare: usize,
+    is_other: impl Fn(&Profile) -> bool,
+) {
     let idle = rt.lanes.idle(lane).map(|id| (&rt.workers[&id], id));
-    let is_other = |old: &Profile| old.code != new.code || old.env != new.env;
     let outdated = idle.filter(|(worker, _)| worker.alive == 0 && is_other(&worker.profile));
     let mut outdated: Vec<_> = outdated.map(|(worker, id)| (worker.idle_since, id)).collect();
     outdated.sort_unstable();
-    outdated.truncate(outdated.len().saturating_sub(rt.slots as usize + SPARE_FOR_OTHER_CODE));
+    outdated.truncate(outdated.len().saturating_sub(rt.slots as usize + spare));
     outdated.into_iter().for_each(|(_, id)| drain(rt, id));
 }
 
 pub fn fork_worker(rt: &mut Runtime<impl Host>, lane: LaneId, profile: Profile) -> WorkerId {
-    drain_outdated(rt, lane, &profile);
+    drain_outdated(rt, lane, SPARE_FOR_OTHER_CODE, |old| old.code != profile.code);
+    drain_outdated(rt, lane, SPARE_FOR_OTHER_VARIABLES, |old| old.env != profile.env);
     rt.workers.started += 1;
     let id = WorkerId(WorkerId::CLIENT.0 + rt.workers.started);
     let code = rt.blobs.get(profile.code).cloned();
