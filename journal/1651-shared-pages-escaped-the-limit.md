@@ -4,9 +4,11 @@
 
 **Cause.** Only anonymous private pages were counted, so that the node's values would not count again for each reader.
 
-**Fix.** A process's part of its shared mappings counts too. Workers map values privately, which tells them apart. `smaps` is slow, so it is read only for a process with 4 MiB of shared pages, on a node that may be half full.
+**Fix.** A process's part of its writable shared mappings counts too. Workers map values privately, which tells them apart. `smaps` is slow, so it is read only for a process with 4 MiB of shared pages, on a node that may be half full.
 Subtracting the node's values from `Pss_Shmem` was rejected, as a worker has touched only some of their pages.
 
-**Left.** A file in `/dev/shm` that no process maps counts only against the machine.
+**My first version** counted read-only mappings too. A model that tried it had a task ended for reading another's file in `/dev/shm`, which freed nothing.
 
-**Tests.** `test_shared_pages_count_towards_a_nodes_memory`. `test_a_value_that_a_task_maps_is_counted_once` guards the other side, and passed before too.
+**Left.** Another's file counts if it is mapped for writing. A file in `/dev/shm` that no process maps counts only against the machine.
+
+**Tests.** `test_shared_pages_count_towards_a_nodes_memory` and `test_shared_pages_that_a_task_only_reads_are_not_its_own`. `test_a_value_that_a_task_maps_is_counted_once` guards the other side, and passed before too.

@@ -6,6 +6,7 @@ import resource
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import pytest
 
@@ -124,15 +125,18 @@ def test_saved_jobs_that_wait_go_to_disk(make_cluster, tmp_path):
     assert all(job.result(2 * PATIENCE) == right for job, right in jobs)
 
 
-def test_a_voter_stops_growing_once_its_cache_is_full(make_cluster):
-    node, heaps = make_cluster(1, 1).pid("n0"), []
+def test_a_voter_stops_growing_once_its_cache_is_full(tmp_path):
+    heaps = []
 
     def save(_):
         assert len(hopstep.submit(os.urandom, 30_000).result(PATIENCE)) == 30_000
-        heaps.append(heap(node))
+        heaps.append(heap(nodes.running["a"].pid))
 
-    with ThreadPoolExecutor(32) as pool:
-        list(pool.map(save, range(7000)))
+    # The store takes hundreds of megabytes, so it is not left behind.
+    with TemporaryDirectory(dir=tmp_path) as folder, NodesByHand(Path(folder), "a") as nodes:
+        nodes.start("a", "--workers", 1)
+        with hopstep.init(nodes.file), ThreadPoolExecutor(32) as pool:
+            list(pool.map(save, range(7000)))
     # The store's caches have 72 MiB.
     assert min(heaps[-500:]) < 110 * MIB
 

@@ -1,6 +1,7 @@
 """A node gives up its own memory before it ends a task, and counts all that tasks use."""
 
 import contextlib
+import ctypes
 import mmap
 import os
 import time
@@ -113,6 +114,18 @@ def test_shared_pages_count_towards_a_nodes_memory(start_node, tmp_path):
     start_node("256MiB")
     with pytest.raises(OutOfMemoryError):
         result(keep_until.remote(tmp_path / "never", 300, mmap.MAP_SHARED))
+
+
+def test_shared_pages_that_a_task_only_reads_are_not_its_own(start_node):
+    @hopstep.remote(max_retries=0)
+    def read(path):
+        with open(path, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as pages:
+            return (pages.find(b"x"), time.sleep(1.5))[0]
+
+    start_node("256MiB")
+    with open(ctypes.CDLL(None).memfd_create(b"table", 0), "wb", buffering=0) as table:
+        os.pwrite(table.fileno(), b"x", 300 * MIB)
+        assert result(read.remote(f"/proc/{os.getpid()}/fd/{table.fileno()}")) == 300 * MIB
 
 
 def test_a_value_that_a_task_maps_is_counted_once(start_node):

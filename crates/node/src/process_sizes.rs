@@ -118,12 +118,14 @@ fn proportional(pid: i32) -> Option<u64> {
 }
 
 /// The node's values are left out, as the node counts those. Workers map them privately.
+/// So is what a process can only read, as ending it would not free that.
 fn own_shared(smaps: &str) -> u64 {
     let mut counts = false;
     let of_line = |line: &str| {
         let mut words = line.split(' ');
         if !words.next()?.ends_with(':') {
-            counts = words.next()?.ends_with('s') && SHARED_NAMES.iter().any(|name| line.contains(name));
+            counts = matches!(words.next()?.as_bytes(), [_, b'w', _, b's'])
+                && SHARED_NAMES.iter().any(|name| line.contains(name));
         }
         figure(line, "Pss:").filter(|_| counts)
     };
