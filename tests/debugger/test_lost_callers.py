@@ -102,3 +102,31 @@ def test_a_follow_fails_if_only_a_replaced_parents_result_has_the_ref(s, tmp_pat
         s.wait(10)
     note(tmp_path / "go")
     assert result(ref) == 2
+
+
+def test_an_adopted_tasks_child_waits_for_the_retrys_ref(s, tmp_path):
+    @hopstep.remote(node="n2")
+    def count(writers):
+        note(tmp_path / "waiting")
+        hopstep.wait(writers)
+        return (tmp_path / "rows").exists()
+
+    @hopstep.remote(node="n2")
+    def report(writers):
+        ref = count.remote(writers)
+        breakpoint()
+        return hopstep.get(ref)
+
+    @hopstep.remote(node="n1")
+    def top():
+        note(tmp_path / "pids", os.getpid())
+        return hopstep.get(report.remote([write.remote(tmp_path)]))
+
+    ref = launch(s, top)
+    stop = s.wait(PATIENCE)
+    assert until((tmp_path / "waiting").exists)
+    crash(tmp_path / "pids")
+    event(s, "adopted")
+    note(tmp_path / "go")
+    stop.resume()
+    assert result(ref)
