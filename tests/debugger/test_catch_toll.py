@@ -84,3 +84,16 @@ def test_calls_that_a_catch_slows_count_towards_its_bound(s, gate):
     s.catch(location_of(__file__, "sums"), COSTLY, pause=False)
     _ref = calls_until.remote(gate)
     assert "ran unwatched" in event(s, "bad_condition").detail
+
+
+@hopstep.remote(timeout=2, max_retries=0)
+def sums_cheaply(count):
+    total = 0
+    for km in range(count):
+        total += km  # @cheaply
+    return "done"
+
+
+def test_millions_of_cheap_tests_time_no_task_out(s):
+    s.catch(location_of(__file__, "cheaply"), "total < 0 or km < 0", pause=False)
+    assert result(sums_cheaply.remote(3_000_000)) == "done"
