@@ -8,7 +8,7 @@
 |---|---|
 | Refuse more statements | Each earlier try lost tasks' rows, and an interrupt undoes the whole transaction |
 | Repair the table after the handlers | It races with the client's own handler, and would bring back rows that this removed. Not built |
-| **Remember the rows, and pass over single ones** | Built |
+| **Remember the rows, and pass over single ones** | Built, and taken out again |
 
 A worker keeps a hash of each row that it first finds. As it ends, temporary triggers ignore a change that sets another's row back to one of those, or brings a removed one back. A `DELETE` with no `WHERE` leaves the rows that the worker never saw, so a handler that saves a table whole now merges.
 
@@ -16,6 +16,8 @@ Only a stale write is meant, so much is let through: a `DELETE` with a `WHERE`, 
 
 Six ordinary programs were tried, among them a count of users, a migration and SQLAlchemy's pool. All gave the plain calls' rows, and one of them had lost rows before.
 
-**Left.** Those cases, tables of over 1 MiB, and servers. A handler that means to set another's row to just its old value is passed over, which the node's log says.
+**That attempt failed, and the bug is open.** A second model lost rows with it in minutes, with no other writer at all. A handler that deleted a region's rows and replaced them lost every unchanged one, and `SET best = 0` followed by `SET best = 1 WHERE ...` left no best.
+The triggers took the handler's own changes for another's. That could be patched, but one case cannot: the client sets `running`, and the handler sets `done`, which the row was at first. By values alone that is a stale write.
+The old bug needs a second writer, so it was the lesser.
 
-**Test.** `test_a_handler_saves_its_tasks_rows_and_puts_no_old_one_back`.
+**Test.** `test_a_handler_saves_its_tasks_rows_and_puts_no_old_one_back`, of which the stale cases are expected to fail.

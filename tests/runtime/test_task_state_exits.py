@@ -6,7 +6,10 @@ import pickle
 import pytest
 from state_scripts import runner
 
+from known_issues.open_bugs import expect, known
+
 run = pytest.fixture(runner)
+UNCHECKED = known("once tasks have changed any data, an exit handler's statements run unchecked")
 
 HEAD = """
 import atexit, glob, json, os, pathlib, shelve, sqlite3, tempfile, weakref
@@ -113,6 +116,16 @@ HANDLERS = {
     "subtracts": ("", "it.execute(\"update t set n = n - 5 where k = 'a'\")", {"a": 0}),
     "acknowledges": ("", "it.execute(\"delete from t where k = 'd'\")", {"d": None}),
     "reads again": ("", "rows(), it.execute(\"update t set n = 0 where k = 'a'\")", {"a": 0}),
+    "replaces some": (
+        "",
+        "it.execute(\"delete from t where k = 'b'\"),it.execute(\"replace into t values('b',0)\")",
+        {},
+    ),
+    "undoes its own": (
+        "",
+        "[it.execute(\"update t set n = ? where k = 'b'\", [n]) for n in (1, 0)]",
+        {},
+    ),
     "undoes its task's": (
         "run(\"update t set n = 9 where k = 'b'\")",
         "it.execute(\"update t set n = 0 where k = 'b'\")",
@@ -121,11 +134,16 @@ HANDLERS = {
 }
 
 
-@pytest.mark.parametrize("name", HANDLERS)
+OPEN = "replaces", "upserts", "updates", "saves it whole", "has a new value"
+
+
+@pytest.mark.parametrize(
+    "name", [pytest.param(it, marks=[UNCHECKED] * (it in OPEN)) for it in HANDLERS]
+)
 def test_a_handler_saves_its_tasks_rows_and_puts_no_old_one_back(end, name):
     task, handler, saved = HANDLERS[name]
     rows = {k: it for k, it in ({"a": 5, "b": 0, "d": 1} | saved).items() if it is not None}
-    assert end(COUNTS.format(task, handler), CHANGES, "m.rows()") == str(rows)
+    expect(end(COUNTS.format(task, handler), CHANGES, "m.rows()"), str(rows))
 
 
 def test_a_shelf_writes_back_only_what_tasks_have_changed(end):
@@ -160,9 +178,10 @@ def test_a_handler_with_nothing_to_save_gains_nothing_by_reading_the_file(end):
     ["import array\nN = array.array('b')\ndef f(): N.append(1)", "def f(): db()"],
     ids=["native object", "connection"],
 )
+@UNCHECKED
 def test_it_does_so_though_tasks_may_have_left_the_handler_work(end, more):
     add, look = "m.db().execute('insert into t values (1)')", "*m.db().execute('select a from t')"
-    assert end(TABLE + more, add, look) == "(1,)"
+    expect(end(TABLE + more, add, look), "(1,)")
 
 
 LOCKED = """

@@ -2,7 +2,6 @@
 //!
 //! The hooks are native, so they add no frame to a traceback, and a launch that follows no write runs no Python.
 
-mod old_rows;
 mod shelves;
 mod sqlite;
 mod unseen;
@@ -15,7 +14,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use bytes::Bytes;
-pub use old_rows::OldRows;
 use parking_lot::Mutex;
 use pyo3::exceptions::PyException;
 use pyo3::prelude::*;

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from hopstep import _core
-from hopstep._files import leaving, news, statements, versions, worker
+from hopstep._files import leaving, statements, versions, worker
 from hopstep._files.rehearsal import Rehearsal
 from hopstep._process import _variables
 from hopstep.exceptions import StateError
@@ -29,7 +29,6 @@ _DRIVERS = {
 LIBRARIES = frozenset({"shelve", "sqlite3", *(module for module, _, _ in _DRIVERS.values())})
 
 _MOST_REMEMBERED = 1024
-_MOST_GUARDED = 16
 _OURS = " /* hopstep */"
 # Another worker's rehearsals keep the lock for longer than the program allows for.
 _LOCK_WAIT_MS = 60_000
@@ -40,7 +39,6 @@ _used_by_tasks: set[str] = set()
 _has_set_ups = False
 # SQLite's connections that are traced only during imports and the exit, as that slows each row.
 _traced = weakref.WeakKeyDictionary[Any, "_Tracer"]()
-_old_rows: dict[str, _core.OldRows] = {}
 _this_thread = threading.local()
 
 
@@ -70,8 +68,6 @@ def importing() -> Iterator[None]:
         trace_all(is_on=_has_set_ups or leaving.is_exiting)
         for it in vars(_this_thread).pop("rehearsals", ()):
             it.close()
-        for rows in list(_old_rows.values()):
-            rows.remember()
 
 
 def trace_all(is_on: bool = True) -> None:
@@ -200,17 +196,12 @@ def _tracing(sqlite3: Any) -> Callable[..., Any]:
         if is_tasks and len(_used_by_tasks) < _MOST_REMEMBERED:
             _used_by_tasks.add(os.path.realpath(path))
         path, is_shared = os.path.realpath(path), _is_watching() and _is_shared(path)
-        may_save = not leaving.is_exiting and news.may_save() and os.path.isfile(path)
-        if may_save and len(_old_rows) < _MOST_GUARDED:
-            _old_rows.setdefault(path, _core.OldRows(path))
-        if (rows := _old_rows.get(path)) and is_tasks:
-            rows.remember()
-        if len(args) > 4 or not (is_shared or rows or (_is_watching() and _may_reach_others())):
+        if len(args) > 4 or not (is_shared or (_is_watching() and _may_reach_others())):
             return connect(database, *args, **keywords)
         if keywords.get("factory", sqlite3.Connection) is sqlite3.Connection:
             keywords["factory"] = referable
         connection = connect(database, *args, **keywords)
-        _traced[connection] = _Tracer(connection, Rehearsal(path) if is_shared else None, rows)
+        _traced[connection] = _Tracer(connection, Rehearsal(path) if is_shared else None)
         _traced[connection].switch(_is_watching())
         return connection
 
@@ -253,8 +244,8 @@ def _may_reach_others() -> bool:
 class _Tracer:
     """It cannot raise, so the import or the task does as it ends."""
 
-    def __init__(self, connection: Any, main: Rehearsal | None, rows: _core.OldRows | None) -> None:
-        self._connection, self.main, self._rows = weakref.ref(connection), main, rows
+    def __init__(self, connection: Any, main: Rehearsal | None) -> None:
+        self._connection, self.main = weakref.ref(connection), main
         # By path, once it has attached any. `None` for one that is this worker's own.
         self._attached: dict[str, Rehearsal | None] | None = None
 
@@ -262,14 +253,10 @@ class _Tracer:
         sqlite3, is_on = sys.modules["_sqlite3"], is_on and bool(self.main or _may_reach_others())
         # It may be gone, closed, or another thread's.
         with contextlib.suppress(sqlite3.Error, TypeError):
-            sqlite3.Connection.set_trace_callback(self._connection(), self if is_on else self._rows)
-            if self._rows and leaving.is_exiting:
-                self._rows.guard(self._connection())
+            sqlite3.Connection.set_trace_callback(self._connection(), self if is_on else None)
 
     def __call__(self, statement: str) -> None:
         connection: Any = self._connection()
-        if self._rows and not worker.is_importing():
-            self._rows(statement)
         name, rehearsal, statement = self._of_table(statement)
         if rehearsal:
             rehearsal.follow(

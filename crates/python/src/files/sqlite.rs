@@ -5,19 +5,19 @@ use pyo3::types::PyIterator;
 
 use crate::imported;
 
-pub fn quoted(name: &str) -> String {
+fn quoted(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 /// A plain cursor has none of the program's factories or overrides.
-pub fn query<'py>(connection: &Bound<'py, PyAny>, sql: &str) -> PyResult<Bound<'py, PyIterator>> {
+fn query<'py>(connection: &Bound<'py, PyAny>, sql: &str) -> PyResult<Bound<'py, PyIterator>> {
     imported!(connection.py(), "_sqlite3", "Cursor")?
         .call1((connection,))?
         .call_method1("execute", (sql,))?
         .try_iter()
 }
 
-pub fn column(connection: &Bound<'_, PyAny>, sql: &str, index: usize) -> PyResult<Vec<String>> {
+fn column(connection: &Bound<'_, PyAny>, sql: &str, index: usize) -> PyResult<Vec<String>> {
     let text = imported!(connection.py(), "os", "fsdecode")?;
     query(connection, sql)?.map(|row| text.call1((row?.get_item(index)?,))?.extract()).collect()
 }
