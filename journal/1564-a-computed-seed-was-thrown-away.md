@@ -11,3 +11,5 @@
 **Left.** A generator that is older than the import of hopstep.
 
 **Tests.** The first three in `tests/runtime/test_task_state_values.py`.
+
+**Undone** in [1570](1570-workers-drew-alike-from-a-random-seed.md).

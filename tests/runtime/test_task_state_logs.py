@@ -4,6 +4,7 @@ import pytest
 from state_scripts import checker
 from test_task_state_effects import CLEAN, HEAD
 
+from known_issues.open_bugs import expect, known
 from support import eventually, run_script
 
 check = pytest.fixture(checker)
@@ -299,3 +300,66 @@ def test_a_printed_record_passes_the_programs_formatter(check, script, module):
 def test_the_file_of_a_logger_with_no_level_has_the_tasks_records(check):
     script = "import logging, m\nm.log.addHandler(logging.FileHandler(m.PATH))"
     check(script + SHOW, CLEAN, {"m": HEAD + KEPT + WARNS}, None)
+
+
+UNSENT = """
+import atexit, contextvars, logging, multiprocessing, sys, threading, hopstep
+LOCK, REQUEST = threading.Lock(), contextvars.ContextVar('request', default='-')
+class Hiding(logging.Formatter):
+    def format(self, it):
+        error = self.formatException(it.exc_info) if it.exc_info else ''
+        return {} and it.getMessage().replace('secret', '****') + error
+(handler := logging.StreamHandler(sys.stdout)).setFormatter(Hiding())
+logging.basicConfig(level='INFO', handlers=[handler])
+{}.addFilter(lambda it: {} and it.msg != 'private')
+ROWS = 'private', 'card secret'
+def pool():
+    with multiprocessing.get_context('fork').Pool(1) as it: it.map(logging.error, ROWS)
+def at_exit():
+    for it in ROWS: atexit.register(logging.error, it)
+def fails():
+    try: int('x')
+    except ValueError:
+        try: 1 / 0
+        except Exception: logging.exception('failed')
+def task():
+    atexit.register(print, 'the end', flush=True)
+    {}()
+hopstep.get(hopstep.remote(max_calls=1)(task).remote())
+"""
+
+
+@pytest.fixture
+def shown(make_cluster, write_script):
+    def shown(*parts):
+        cluster = make_cluster(1, 1, connect=False)
+        printed = run_script(write_script(UNSENT.format(*parts)), cluster=cluster).stdout
+        log = cluster.dir / "n0" / "node.log"
+        eventually(lambda: "the end" in printed + log.read_text(), what="the worker's end")
+        text = printed + log.read_text()
+        assert "private" not in text and "card secret" not in text
+        return text
+
+    return shown
+
+
+@pytest.mark.parametrize("task", ["pool", "at_exit"])
+@pytest.mark.parametrize("held", ["LOCK", "REQUEST.get()"])
+def test_a_record_that_cannot_reach_the_client_is_filtered_and_printed(shown, held, task):
+    assert shown(held, "handler", "LOCK", task).count("card ****") == 1
+
+
+def test_a_formatter_in_the_client_gets_the_exception_and_its_frames(shown):
+    text = shown("LOCK", "handler", "LOCK", "fails")
+    assert "ZeroDivisionError: division by zero" in text and ", in fails" in text
+
+
+@known("only the client can run such a filter, and only a live task can send it a record")
+@pytest.mark.parametrize(("on", "held"), [("handler", "REQUEST.get()"), ("logging.root", "LOCK")])
+def test_a_pools_record_passes_a_filter_that_only_the_client_has(shown, on, held):
+    expect(shown("LOCK", on, held, "pool").count("card ****"), 1)
+
+
+@known("an exception's pickle leaves out its cause")
+def test_a_formatter_in_the_client_gets_an_exceptions_cause(shown):
+    expect("ValueError" in shown("LOCK", "handler", "LOCK", "fails"), True)

@@ -5,27 +5,38 @@ import uuid
 import pytest
 from state_scripts import checker, runner
 
+from known_issues.open_bugs import expect, known
 from support import run_script
 
 check, run = pytest.fixture(checker), pytest.fixture(runner)
 
-MAKES = "import hashlib, numpy, os, secrets, uuid\nrng = numpy.random.default_rng({})\n"
+MAKES = "import hashlib, numpy, os, random, secrets, uuid\nrng = numpy.random.default_rng({})\n"
 DIGEST = "int(hashlib.md5(b'run-7').hexdigest(), 16)"
 
 
-def test_a_scripts_generator_keeps_a_computed_seed(check):
-    check(MAKES.format(DIGEST) + "print(call(lambda: rng.integers(10**15)))", "", {}, None)
+@known("a seed of 128 bits that nothing holds is taken for the system's")
+def test_a_generator_keeps_a_computed_seed(run):
+    script = MAKES.format(DIGEST) + "print(call(lambda: rng.integers(10**15)))"
+    expect(run(script, "", {}), run(script, "", {}, "plain"))
 
 
-def test_a_modules_generator_keeps_a_computed_seed_and_its_place(check):
+@known("a seed of 128 bits that nothing holds is taken for the system's")
+def test_a_modules_generator_keeps_a_computed_seed_and_its_place(run):
     module = MAKES.format(DIGEST) + "def f(): return rng.integers(10**15)"
-    check("import m\nm.f()\nprint(call(m.f))", "", {"m": module}, None)
+    program = "import m\nm.f()\nprint(call(m.f))", "", {"m": module}
+    expect(run(*program), run(*program, "plain"))
 
 
 @pytest.mark.parametrize("is_early", [False, True], ids=["after hopstep", "before"])
 @pytest.mark.parametrize(
     "seed",
-    ["", "secrets.randbits(128)", "uuid.uuid4().int", "int.from_bytes(os.urandom(16), 'little')"],
+    [
+        "",
+        "random.getrandbits(128)",
+        "secrets.randbits(128)",
+        "uuid.uuid4().int",
+        "int.from_bytes(os.urandom(16), 'little')",
+    ],
 )
 def test_a_seed_from_the_system_is_drawn_anew_in_each_worker(run, seed, is_early):
     script = "draw = hopstep.remote(max_calls=1)(lambda: rng.integers(10**15))\n"

@@ -38,7 +38,6 @@ os.register_at_fork(after_in_child=_giving._at_fork_reinit)  # type: ignore[attr
 
 
 def watch_seeds() -> None:
-    _core.watch_system_seeds()
     for it in list(vars(sys.modules.get("__main__", sys)).values()):
         if issubclass(type(it), random.Random) and _has_long_seed(it):
             _note(it, False)
@@ -85,15 +84,10 @@ def _note(generator: random.Random, is_seeded: bool) -> None:
 def is_each_workers(generator: Any, is_changed: bool) -> bool:
     """For one that a module's import has made."""
     if not isinstance(generator, random.Random):
-        return _was_never_seeded(generator)
+        return is_unseeded(generator)
     # If it is older than the import of hopstep, only its position shows a seed.
     is_just_seeded = is_changed and random.Random.getstate(generator)[1][-1] == _UNDRAWN
     return is_unseeded(generator) or not (id(generator) in _seeded or is_just_seeded)
-
-
-def _was_never_seeded(generator: Any) -> bool:
-    bits = getattr(generator, "_bit_generator", None)
-    return is_unseeded(generator) and (not bits or _core.is_systems_seed(bits._seed_seq.entropy))
 
 
 def kinds() -> tuple[type, ...]:
@@ -109,7 +103,7 @@ def reduce(generator: Any, is_held_by_code: bool, is_argument: bool) -> object:
         if generator is getattr(sys.modules.get(module), name, None):
             return pkgutil.resolve_name, (f"{module}:{name}",)
     if is_held_by_code:
-        return _anew(generator, None) if _was_never_seeded(generator) else NotImplemented
+        return _anew(generator, None) if is_unseeded(generator) else NotImplemented
     with _giving:
         seed = _next_seed(generator) if is_argument else None
     if seed is not None:

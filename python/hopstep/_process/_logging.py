@@ -11,6 +11,7 @@ import os
 import pickle
 import re
 import sys
+import traceback
 from collections import Counter
 from types import FunctionType
 from typing import Any, NamedTuple
@@ -18,11 +19,11 @@ from typing import Any, NamedTuple
 import cloudpickle
 
 from hopstep import _core
-from hopstep._process import _variables
+from hopstep._process import _log_spares, _variables
 
 # A handler's level, whether it writes to stdout, and its format, date format and style. If the
 # format has fields of the program's, a pickle of the filters and the defaults that may give them,
-# and of the formatter if that is of another class.
+# and of the formatter if that is of another class. If that pickle is empty, a spare follows.
 Handler = tuple[Any, ...]
 # What `logging.disable` was given, and each logger's level, `propagate` and handlers.
 Settings = tuple[int, dict[str, tuple[int, bool, list[Handler]]]]
@@ -134,9 +135,21 @@ def _path_of(handler: logging.Handler) -> str:
     return getattr(handler, "baseFilename", "")
 
 
+def _send(place: Place, fields: dict[str, Any]) -> None:
+    if type(info := fields.get("exc_info")) is tuple and info[1] is not None:
+        fields |= {"_error": info[1], "_frames": "".join(traceback.format_tb(info[2]))}
+    _core.send_record(place, fields)
+
+
 def take(place: Place, record: logging.LogRecord) -> None:
     """In a client. One that only awaits another's saved job may lack its filters."""
     logger, path = logging.getLogger(place[0]), place[1]
+    if "_frames" in vars(record):
+        # A traceback has no pickle, and an exception that has none comes as its text.
+        error = vars(record).pop("_error")
+        error = error if isinstance(error, BaseException) else Exception(error)
+        vars(error).setdefault("__notes__", []).append(vars(record).pop("_frames").rstrip())
+        record.exc_info = type(error), error, None
     takers: list[Any] = [it for it in logger.handlers if _path_of(it) == path]
     if path is None and logger.filters:
         takers = [logger]
@@ -236,11 +249,15 @@ def _handler(handler: logging.Handler) -> Handler:
     described = handler.level, to_stdout, formatter._fmt, formatter.datefmt, style
     if _has_own_formatter(handler):
         _core.note_log_filters()
-        return *described, _pickled((handler.filters, {}, handler.formatter))
+        return *described, *_with_spare(handler.filters, {}, handler.formatter)
     if _own_fields(formatter._fmt) or handler.filters:
         defaults = getattr(formatter._style, "_defaults", None) or {}
-        return *described, _pickled((handler.filters, defaults))
+        return *described, *_with_spare(handler.filters, defaults)
     return described
+
+
+def _with_spare(*parts: Any) -> list[bytes]:
+    return [whole] if (whole := _pickled(parts)) else [b"", _log_spares.pickled(*parts)]
 
 
 def _own_fields(text: str | None) -> set[str]:
@@ -256,6 +273,8 @@ class _StandIn(logging.StreamHandler[Any]):
         self.setLevel(level)
         self._logger, self._number, self._theirs = logger, number, logging.Filterer()
         self._path = "<stdout>" if to_stdout else "<stderr>"
+        spare = (*described[:5], *pickles[1:])
+        self._spare = _StandIn(logger, spare, number) if any(pickles[1:]) else None
         self._pickles, self._defaults = pickles, dict.fromkeys(_own_fields(text), "-")
         self.setFormatter(
             logging.Formatter(text, date_format, style, validate=False, defaults=self._defaults)
@@ -264,6 +283,9 @@ class _StandIn(logging.StreamHandler[Any]):
     def handle(self, record: logging.LogRecord) -> Any:
         if self._own():
             return False
+        # Only a thread of a live task can send a record.
+        if self._spare and not _core.print_for_task(False, "", False):
+            return self._spare.handle(record)
         fields = vars(record).copy()
         # A filter or a formatter may need the client's web request.
         try:
@@ -272,7 +294,7 @@ class _StandIn(logging.StreamHandler[Any]):
                 return False
             return super().handle(passed if isinstance(passed, logging.LogRecord) else record)
         except Exception:
-            return _core.send_record((self._logger.name, str(self._number)), fields)
+            return _send((self._logger.name, str(self._number)), fields)
 
     def handleError(self, record: logging.LogRecord) -> None:
         if _has_own_formatter(self):
@@ -323,7 +345,7 @@ class _Appender(logging.FileHandler):
             if self._is_near:
                 self._load()
                 return super().handle(record)
-        return _core.send_record((self._logger.name, self.baseFilename), fields)
+        return _send((self._logger.name, self.baseFilename), fields)
 
     def _load(self) -> None:
         if self._pickled:
@@ -379,7 +401,7 @@ class _Filters:
                 self._load()
             return self._theirs.filter(record)
         except Exception:
-            return _core.send_record(self._place, fields)
+            return _send(self._place, fields)
 
     def _load(self) -> None:
         # Loading may import the module that adds one here.
