@@ -87,3 +87,10 @@ def test_the_file_of_a_logger_with_no_level_and_another_kind_of_handler_has_a_re
     before = "for it in m.logging.FileHandler(m.PATH), m.logging.handlers.BufferingHandler(9):\n"
     before += "    m.logging.getLogger('audit').addHandler(it)"
     expect(run(module, "m.load()", before), "paid")
+
+
+@known("a comparison beside a memo looks like a merge, so the client's version goes aside")
+def test_a_handler_that_compares_an_old_copy_leaves_the_clients_rows_in_place(run):
+    module = "OLD, MEMO = load(), []\ndef f(): MEMO.append(1)\n"
+    module += "atexit.register(lambda: load() == OLD or put(OLD))"
+    expect(run(module, "m.load()", meanwhile="m.put('client')"), "client")

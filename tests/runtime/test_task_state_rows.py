@@ -211,3 +211,55 @@ db.execute('create table if not exists t (a)'), db.backup(sqlite3.connect(PATH +
 db.backup(sqlite3.connect(':memory:'))
 """
     assert run(module, "call(lambda: print(bool(m.PATH)))") == "True\n"
+
+
+def test_a_handler_may_merge_a_queue_to_nothing(run):
+    module = """
+DONE = []
+def add(): DONE.append('1')
+@atexit.register
+def save():
+    for it in DONE:
+        rows = open(PATH).read().replace(it, '')
+        with open(PATH, 'w') as file: file.write(rows)
+"""
+    assert run(module, "put('[1]')\ncall(m.add)\nprint(open(m.PATH).read())") == "[]\n"
+
+
+def test_an_imports_handler_removes_what_its_tasks_have_noted(run):
+    module = """
+HELD = []
+def add(): open(PATH, 'x').close(), os.makedirs(PATH + '.d/e'), HELD.append(PATH)
+atexit.register(lambda: [(os.remove(it), shutil.rmtree(it + '.d')) for it in HELD])
+"""
+    script = "call(m.add)\nprint(os.path.exists(m.PATH), os.path.exists(m.PATH + '.d'))"
+    assert run(module, script) == "False False\n"
+
+
+def test_an_import_may_make_its_flag_anew(run):
+    module = "if os.path.exists(PATH): os.remove(PATH)\nopen(PATH, 'a').close()"
+    assert run(module, "call(lambda: print(bool(m.PATH)))") == "True\n"
+
+
+def test_a_log_is_rolled_over_in_a_folder_that_the_program_has_locked(run):
+    script = """
+import fcntl
+fcntl.flock(os.open(os.path.dirname(m.PATH), os.O_RDONLY), fcntl.LOCK_EX)
+logging.root.addHandler(it := logging.handlers.TimedRotatingFileHandler(m.PATH))
+call(int)
+it.rolloverAt = 100_000
+logging.error('a'), print(open(m.PATH).read().split())
+"""
+    assert run("", script) == "['a']\n"
+
+
+def test_a_task_may_seek_to_the_start_of_an_imports_file(run):
+    module = "os.path.exists(PATH) or open(PATH, 'w').write('old')\nIT = open(PATH, 'r+')\n"
+    module += "def add(): IT.seek(0), IT.write('new'), IT.flush()"
+    assert run(module, "call(m.add)\nprint(open(m.PATH).read())") == "new\n"
+
+
+def test_an_import_may_touch_and_remove_a_file_that_another_has_just_made(run):
+    module = "import pathlib\npathlib.Path(PATH).touch(), os.remove(PATH)"
+    script = "call(int), os.system(f': > {m.PATH}')\ncall(lambda: print(bool(m.PATH)))"
+    assert run(module, script) == "True\n"

@@ -134,6 +134,11 @@ def check_removal(path: str, is_clients: bool) -> None:
 
 def check_clean_up(path: str) -> None:
     """Beside a client that may yet read what tasks have made, and will clean up itself."""
+    trees = [it.f_locals.get("path") for it in writers.callers() if it.f_code.co_name == "rmtree"]
+    is_swept = any(not versions.has_made(os.path.realpath(os.fsdecode(it))) for it in trees if it)
+    # The client's handler knows nothing of the names that tasks have noted here.
+    if _has_work and not is_swept:
+        return
     is_shared = os.path.exists(path) and not (versions.is_private(path) or path in _read_again)
     if is_shared and getattr(_this_thread, "is_repeated", False) and path not in _left_open:
         raise Spared(path)
@@ -190,8 +195,9 @@ def _may_replace(path: str, own: bytes, theirs: bytes, has_read: bool) -> bool:
     # The second is a lock's note of its holder.
     if own == theirs or own.strip() == b"%d" % os.getpid():
         return False
-    # Only a worker that has put something in may take it out again.
-    if is_old and not (has_read and _has_written(path)):
+    # A merge may come to an empty queue, or to what the import read.
+    is_merge = has_read and (has_news(path) or _has_written(path))
+    if is_old and not is_merge:
         return False
     if has_read and _holds(own, theirs):
         return True
@@ -199,7 +205,7 @@ def _may_replace(path: str, own: bytes, theirs: bytes, has_read: bool) -> bool:
     is_unchanged = versions.was_loaded(path, theirs) if is_loaded else _BLANK.fullmatch(theirs)
     if has_news(path) and is_unchanged:
         return True
-    if has_read and (has_news(path) or _has_written(path)):
+    if is_merge:
         aside = _keep(theirs, path, "replaced")
         report(f"a worker's end has read and replaced {path}. What it held is in {aside}")
         return True

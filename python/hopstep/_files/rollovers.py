@@ -13,6 +13,8 @@ from typing import Any
 from hopstep import _core
 from hopstep._files import writers
 
+_LOCK_TRIES = 500
+
 
 def is_for_a_record() -> bool:
     """Whether the log is full or old, as the plain call would find it too."""
@@ -48,7 +50,7 @@ def _share(kind: Any) -> None:
 
     @functools.wraps(roll)
     def rolled(handler: Any) -> None:
-        with _alone_in(os.path.dirname(handler.baseFilename)):
+        with _alone_with(handler.baseFilename):
             if not (is_for_a_record() and _is_overtaken(handler)):
                 return roll(handler)  # type: ignore[no-any-return]
         # The record opens the new file.
@@ -71,10 +73,15 @@ def _is_overtaken(handler: Any) -> bool:
 
 
 @contextlib.contextmanager
-def _alone_in(folder: str) -> Iterator[None]:
+def _alone_with(log: str) -> Iterator[None]:
+    """The program itself may hold the lock, so the wait has an end."""
     with contextlib.ExitStack() as stack:
         # Not every file system has locks.
         with contextlib.suppress(OSError):
-            stack.callback(os.close, number := os.open(folder, os.O_RDONLY))
-            fcntl.flock(number, fcntl.LOCK_EX)
+            stack.callback(os.close, number := os.open(log, os.O_RDONLY))
+            for _ in range(_LOCK_TRIES):
+                with contextlib.suppress(BlockingIOError):
+                    fcntl.flock(number, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    break
+                time.sleep(0.01)
         yield

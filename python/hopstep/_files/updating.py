@@ -6,6 +6,7 @@ Its position is not the client's, so a task may overwrite rows only at a place t
 import functools
 import io
 import os
+import sys
 import weakref
 from typing import Any
 
@@ -31,7 +32,10 @@ def _write(raw: Any, problem: str, data: Any, /) -> int:
 
 def _tell(raw: Any) -> int:
     place = io.FileIO.tell(raw())
-    vars(raw())["_told"] = None if _is_importing() else place
+    # Buffers and hopstep ask too.
+    code = sys._getframe(1).f_code
+    if "tell" in code.co_names and writers.is_programs(code.co_filename):
+        vars(raw())["_told"] = None if _is_importing() else place
     return place
 
 

@@ -34,6 +34,7 @@ _loaded: dict[str, int] = {}
 _being_loaded: dict[str, Stamp | None] = {}
 # The files and folders that no other process knows of.
 _private: set[str] = set()
+_made: set[str] = set()
 
 
 def now_ns() -> int:
@@ -122,6 +123,15 @@ def note_write(path: str, is_whole: bool) -> None:
 
 def has_written(path: str) -> bool:
     return path in _written
+
+
+def note_made(path: str) -> None:
+    if len(_made) < _MOST_REMEMBERED:
+        _made.add(path)
+
+
+def has_made(path: str) -> bool:
+    return path in _made
 
 
 def note_private(path: str) -> None:

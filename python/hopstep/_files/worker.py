@@ -264,8 +264,8 @@ def _note_opening(path: str) -> None:
 def note_if_private(file: Any) -> None:
     """The client's import has come first, so what this one's still has to make is its own."""
     is_tasks = not (is_importing() or leaving.is_exiting or writers.calling_package() == "tempfile")
-    if not (is_tasks or os.path.exists(file)):
-        versions.note_private(_real(file))
+    if not os.path.exists(file):
+        (versions.note_made if is_tasks else versions.note_private)(_real(file))
 
 
 def check(file: Any) -> None:
@@ -292,8 +292,14 @@ def _check_departure(path: str) -> None:
     if leaving.is_under_way():
         leaving.check_removal(path, is_clients(path))
     if _is_repeat(path):
-        # An empty one that it has opened itself is a lock, or a test of the folder.
-        is_lock = path in _opened and not (os.path.getsize(path) or _is_open_in_client(path))
+        # An empty one that this same code makes is a lock, a flag or a test of the folder.
+        makers = _written.files.get(writers.key(path), (0, []))[1]
+        is_its_own = path in _opened or any(
+            writers.of_frame(it) in makers for it in writers.running()
+        )
+        # A `touch` of one that another worker has just made is not heard.
+        is_its_own |= not (makers or any(it.f_code.co_name == "rmtree" for it in writers.callers()))
+        is_lock = is_its_own and not (os.path.getsize(path) or _is_open_in_client(path))
         if not is_lock:
             raise _error(path)
 
