@@ -8,7 +8,6 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::limits::MAX_OFFERS;
 use hopstep_protocol::wire::SHARED_BYTES;
 use hopstep_protocol::worker::{Offer, Readiness, ToWorker};
 use hopstep_protocol::{Outcome, Ticket, WorkerId};
@@ -391,7 +390,11 @@ pub fn tick(rt: &mut Runtime<impl Host>) {
         if rt.workers.take_woken(id) {
             rt.host.tell(id, ToWorker::Nudge);
         }
-        take_offers_back(rt, id, MAX_OFFERS);
+        // Large inputs may still be on their way. Sent again each time, they would never arrive.
+        let worker = &rt.workers[&id];
+        let first = worker.offers.first().filter(|_| worker.runnable as usize == worker.offers.len());
+        let is_receiving = first.is_some_and(|ticket| has_large_inputs(&rt.executor.attempts[ticket]));
+        take_offers_back(rt, id, worker.offers.len() - usize::from(is_receiving));
         rt.balance.note_input();
     }
 }
