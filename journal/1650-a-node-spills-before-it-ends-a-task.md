@@ -28,6 +28,8 @@ A worker locks a file that it maps, and such a file is not moved: its memory wou
 
 A task with no reservation now ends before any that is within its own. Before, the one nearer to its share went first.
 
+**A task was still ended once,** in a run of the whole suite under load. By reading, a round that found nothing made the node forget that the one before had helped, so an old measurement could end a task. That is mended, and has no test. The disk was nearly full then too, so the cause is not sure.
+
 **Cost.** A round goes through all tasks and values twice, in the node's turns. After one that finds nothing, the next waits 2 s. A node can pass `--memory` for as long as the disk takes. Each mapping costs an `flock`. None of that was timed.
 
 **Left.** Values that running tasks map, those under 512 bytes and the records of tasks stay in memory. Fork servers' own pages are not counted.

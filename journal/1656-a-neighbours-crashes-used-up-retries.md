@@ -10,4 +10,6 @@ To give every bystander a process at once was rejected: one crash beside thousan
 
 **My first version** still charged the second loss. When several tasks are running at a crash, the node cannot name the culprit, which then comes back among the bystanders. The test's case with one job showed that.
 
+**Cost.** A job's first 16 bystanders each take a process on a node that is already crowded. That probably ended the test's large task once, on a node of 1 GiB. Its node now has 3.
+
 **Test.** `test_crashes_on_a_crowded_node_cost_neighbours_no_retry`.

@@ -53,11 +53,12 @@ def test_crashes_on_a_crowded_node_cost_neighbours_no_retry(make_cluster, tmp_pa
         note(tmp_path / "go")
         return result(total)
 
-    cluster = make_cluster(1, 1, memory="1GiB")
-    box = [keep_until.remote(tmp_path / "go", 770)]
-    await_use_of(cluster, 770)
+    # The last quarter has room for a process for each bystander.
+    cluster = make_cluster(1, 1, memory="3GiB")
+    box = [keep_until.remote(tmp_path / "go", 2310)]
+    await_use_of(cluster, 2310)
     in_task = hopstep.remote(run).options(max_retries=0, num_cpus=0)
-    assert (result(in_task.remote(box)) if is_one_job else run(box)) == 20 * 770
+    assert (result(in_task.remote(box)) if is_one_job else run(box)) == 20 * 2310
 
 
 @pytest.fixture

@@ -25,12 +25,15 @@ pub struct Relief {
     has_helped: bool,
     /// The measurements since the last round ended.
     looks: u32,
+    /// How many measurements have yet to come before one shows all that has been freed.
+    stale_looks: u32,
     next_round: Duration,
 }
 
 /// What tasks have reserved and have yet to fill counts as used, so that it is there when they do.
 pub(super) fn spill_if_short(rt: &mut Runtime<impl Host>, memory: &MemoryUse) {
     rt.executor.relief.looks = rt.executor.relief.looks.saturating_add(1);
+    rt.executor.relief.stale_looks = rt.executor.relief.stale_looks.saturating_sub(1);
     let (admission, attempts) = (&rt.executor.admission, &rt.executor.attempts);
     let filled = |ticket| attempts[&ticket].worker().map_or(0, |worker| admission.size_of(worker));
     let unfilled = admission.reservations.held().map(|(ticket, bytes)| bytes.saturating_sub(filled(ticket)));
@@ -42,8 +45,8 @@ pub(super) fn spill_if_short(rt: &mut Runtime<impl Host>, memory: &MemoryUse) {
 
 /// For a node that is about to end a task. True if it should first see what its own memory gives.
 pub(super) fn may_yet_help(rt: &mut Runtime<impl Host>) -> bool {
-    let Relief { is_spilling, has_helped, looks, .. } = rt.executor.relief;
-    if is_spilling || has_helped && looks < FRESH_LOOK {
+    let Relief { is_spilling, has_helped, looks, stale_looks, .. } = rt.executor.relief;
+    if is_spilling || stale_looks > 0 {
         return true;
     }
     if has_helped || looks > FRESH_LOOK {
@@ -52,7 +55,7 @@ pub(super) fn may_yet_help(rt: &mut Runtime<impl Host>) -> bool {
     let has_dropped =
         !rt.host.has_disk_for(ROUND_BYTES) && objects::drop_unused_values(rt) | rt.failures.drop_inputs();
     if has_dropped {
-        (rt.executor.relief.has_helped, rt.executor.relief.looks) = (true, 0);
+        rt.executor.relief.stale_looks = FRESH_LOOK;
     }
     has_dropped
 }
@@ -79,7 +82,8 @@ pub fn on_spilled(rt: &mut Runtime<impl Host>, moved: Vec<(Bytes, Bytes)>, bytes
     }
     let has_helped = bytes >= HELPFUL_BYTES;
     let next_round = if has_helped { rt.now } else { rt.now + REST };
-    rt.executor.relief = Relief { is_spilling: false, has_helped, looks: 0, next_round };
+    let stale_looks = if has_helped { FRESH_LOOK } else { rt.executor.relief.stale_looks };
+    rt.executor.relief = Relief { is_spilling: false, has_helped, looks: 0, stale_looks, next_round };
 }
 
 /// Shows `replace` all that the node holds, beginning with what is least likely to be read.
