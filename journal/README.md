@@ -161,6 +161,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 642 [An attach that had failed still stopped tasks](642-a-failed-attach-still-stopped-tasks.md)
 - 945 [Catching by line and by result, with no tracing of production](945-catching-by-line-and-result.md)
 - 946 [Snapshots: who runs the reprs](946-snapshots.md)
+- 1500 [A catch that never matched timed production out](1500-a-catch-that-times-production-out.md)
+- 1501 [A catch gave a call's values to the wrong parameters](1501-a-catchs-parameters.md)
 
 ### Holds, timeouts and races
 
@@ -213,6 +215,23 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1022 [What no design takes out of a pause](1022-what-no-design-takes-out-of-a-pause.md)
 - 1113 [A retry's sleep was as long as its way back to a pause](1113-a-retrys-long-sleep.md)
 - 1180 [An outage is counted as it passes, and jobs are compared where their lines part](1180-outages-in-open-waits-and-lines-that-part-above.md)
+- 1590 [A stopwatch was negative after a pause](1590-a-stopwatch-was-negative.md)
+- 1591 [A heartbeat stopped in a pause](1591-a-heartbeat-stopped-in-a-pause.md)
+- 1592 [An alarm that was set in a pause rang](1592-an-alarm-rang-in-a-pause.md)
+- 1593 [A deadline was not charged for other waits](1593-a-deadline-was-not-charged-for-other-waits.md)
+- 1594 [An adoption began a deadline again](1594-an-adoption-began-a-deadline-again.md)
+- 1595 [A retry adopted a late task](1595-a-retry-adopted-a-late-task.md)
+- 1596 [A future's timeout counted from too early](1596-a-futures-timeout-counted-from-too-early.md)
+- 1597 [A poll after a resume was charged for the pause](1597-a-poll-after-a-resume-was-charged.md)
+- 1598 [A late argument did not date its task](1598-a-late-argument-did-not-date-its-task.md)
+- 1599 [A client's await was charged for an earlier pause](1599-a-clients-await-was-charged-for-an-earlier-pause.md)
+- 1600 [A catch left an ancestor's deadline running](1600-a-catch-left-an-ancestors-deadline-running.md)
+- 1601 [A child polled for its paused parent](1601-a-child-polled-for-its-paused-parent.md)
+- 1602 [A wait on a deadline that was put off timed out](1602-a-wait-on-a-put-off-deadline-timed-out.md)
+- 1603 [A sleep beside a paused child was free](1603-a-sleep-beside-a-paused-child-was-free.md)
+- 1604 [A heartbeat stopped in the awaiting loop](1604-a-heartbeat-stopped-in-the-awaiting-loop.md)
+- 1605 [Two more polls gave up in a pause](1605-two-more-polls-gave-up.md)
+- 1606 [The new clock rules broke deadlines](1606-the-new-clock-rules-broke-deadlines.md)
 
 ### Adoption and second copies
 
@@ -246,6 +265,18 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1030 [Showing a stop only when it is the only copy](1030-the-only-copy.md)
 - 1120 [A promised orphan counts](1120-a-promised-orphan-counts.md)
 - 1140 [Pins on a node that is cut off, and a second job that was still loading](1140-pins-on-a-cut-off-node-and-a-loading-twin.md)
+- 1620 [A copy that had started](1620-a-copy-that-had-started.md)
+- 1621 [A follow whose reader moves](1621-a-follow-whose-reader-moves.md)
+- 1622 [A drain fails a follow](1622-a-drain-fails-a-follow.md)
+- 1623 [Attaching to a late job](1623-attaching-to-a-late-job.md)
+- 1624 [A queued copy on a node that keeps its lease](1624-a-queued-copy-on-a-node-that-keeps-its-lease.md)
+- 1625 [A pending ref in a put](1625-a-pending-ref-in-a-put.md)
+- 1626 [An error blames a healthy node](1626-an-error-blames-a-healthy-node.md)
+- 1627 [`TaskFinished` for a live task](1627-task-finished-for-a-live-task.md)
+- 1628 [A cancel that an adoption forgot](1628-a-cancel-that-an-adoption-forgot.md)
+- 1629 [A step waits a minute for an adoption](1629-a-step-waits-a-minute-for-an-adoption.md)
+- 1630 [A follow into a kept result](1630-a-follow-into-a-kept-result.md)
+- 1631 [Seeds that still break a rule](1631-seeds-that-still-break-a-rule.md)
 
 ### The tracer and breakpoints
 
@@ -294,6 +325,10 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 549 [Beside loguru, each expression printed a traceback](549-a-fork-hook-in-an-expression.md)
 - 656 [An `OrderedDict` was expanded in the wrong order](656-an-ordered-dicts-children.md)
 - 657 [Expanding a console's result failed, or showed another value](657-expanding-a-consoles-result.md)
+- 1502 [An expression had another thread's context](1502-an-expression-on-another-thread.md)
+- 1503 [A fork took what it lacks for ended](1503-what-a-fork-lacks.md)
+- 1506 [Displays that run no code left fields out](1506-short-displays-that-left-fields-out.md)
+- 1507 [An unbound variable showed the global of its name](1507-an-unbound-variable.md)
 
 ### Front ends and debugged scripts
 
@@ -315,6 +350,9 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 476 [A daemon thread aborted a debugged script](476-a-daemon-thread-aborted-a-debugged-script.md)
 - 530 [A key outlived a debugged script's embedded cluster](530-keys-across-embedded-clusters.md)
 - 654 [An editor's breakpoint on the first line ignored its condition](654-a-breakpoint-on-the-first-line.md)
+- 1504 [A step ignored the selected frame](1504-a-step-after-up.md)
+- 1505 [An editor's row expanded to another entry](1505-a-row-that-expands-to-another.md)
+- 1510 [An editor's Step Into entered an earlier child](1510-step-into-an-earlier-child.md)
 
 ### Scheduling, retries and cancelling
 
@@ -372,6 +410,15 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1446 [A function began after its deadline](1446-a-function-began-after-its-deadline.md)
 - 1447 [A returned ref's deadline never passed](1447-a-returned-refs-deadline-never-passed.md)
 - 1448 [A lost node interrupted late work](1448-a-lost-node-interrupted-late-work.md)
+- 1509 [A task's cancel was lost with another job's node](1509-a-cancel-by-another-jobs-road.md)
+- 1710 [A result was saved with a lost ref](1710-a-result-was-saved-with-a-lost-ref.md)
+- 1711 [A job's cancel spoilt later jobs](1711-a-cancel-spoilt-later-jobs.md)
+- 1712 [An ended task submitted a job later](1712-an-ended-task-submitted-later.md)
+- 1713 [A cancel missed a task below a crash](1713-a-cancel-below-a-crash.md)
+- 1714 [A shutdown missed work below a node that had left](1714-a-shutdown-below-a-broken-trail.md)
+- 1715 [A cancel's keywords did not reach a backup's original](1715-a-cancels-keywords-and-backups.md)
+- 1716 [A killed client's returned refs (open)](1716-a-killed-clients-returned-refs.md)
+- 1717 [A job that already waits for a cancelled job's ref (open)](1717-a-job-that-shares-a-cancelled-ref.md)
 
 ### Refs and large values
 
@@ -393,6 +440,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 591 [A captured ref that a module kept was lost](591-a-captured-ref-that-a-module-kept.md)
 - 597 [Captured refs were never freed](597-captured-refs-were-never-freed.md)
 - 663 [A result with no room failed other tasks](663-a-result-with-no-room.md)
+- 1508 [`wait` gave a running task's ref as ready](1508-a-wait-for-a-lost-ref.md)
 
 ### Workers and their processes
 
@@ -444,6 +492,20 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 739 [A short wait lost a reservation](739-a-short-wait-lost-a-reservation.md)
 - 1002 [Millions of refs, and a node's own memory](1002-millions-of-refs-and-a-nodes-own-memory.md)
 - 1062 [A parent that polls, and values with no room](1062-polls-and-values-with-no-room.md)
+- 1650 [A node spills before it ends a task](1650-a-node-spills-before-it-ends-a-task.md)
+- 1651 [Shared pages escaped the limit](1651-shared-pages-escaped-the-limit.md)
+- 1652 [Many small tasks escaped the limit](1652-many-small-tasks-escaped-the-limit.md)
+- 1653 [A sweep over `env_vars` left a fork server for each value](1653-a-fork-server-for-each-variable.md)
+- 1654 [A client's value with a ref inside failed other tasks](1654-a-clients-value-with-no-room.md)
+- 1655 [A returned ref's reader waited for room for ever](1655-a-reader-waited-for-room-for-ever.md)
+- 1656 [A neighbour's crashes used up retries](1656-a-neighbours-crashes-used-up-retries.md)
+- 1657 [A slow exit handler was killed for memory](1657-a-slow-exit-handler-was-killed.md)
+- 1658 [Another job's child started in a waiting task's memory](1658-another-jobs-child-in-a-reservation.md)
+- 1659 [More than eight batches shut a light client out](1659-nine-batches-shut-a-client-out.md)
+- 1660 [A reservation waited behind another client's batch](1660-a-reservation-waited-behind-a-batch.md)
+- 1661 [Voters grew under saved jobs](1661-voters-grew-under-saved-jobs.md)
+- 1662 [Cancelling many tasks, newest first, stalled a node](1662-cancelling-the-newest-first.md)
+- 1663 [Old stalls, tried again on one host](1663-stalls-that-were-tried-again.md)
 
 ### Pickles, errors and a script's values
 
@@ -510,6 +572,39 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1374 [Two first workers emptied one file](1374-two-first-workers-emptied-one-file.md)
 - 1375 [An import's native code emptied the client's file in silence](1375-native-code-empties-a-file-in-silence.md)
 - 1376 [What is left open in set-ups and exits](1376-left-open-in-set-ups-and-exits.md)
+- 1550 [Rows that a task wrote beside `__file__` went to the node's cache](1550-rows-went-to-the-nodes-cache.md)
+- 1551 [Clients with equal `py_modules` shared one writable copy](1551-clients-shared-a-writable-copy.md)
+- 1552 [An import inside a function found another module](1552-a-late-import-found-another-module.md)
+- 1553 [`os.chdir` was ignored beside `working_dir`](1553-chdir-beside-working-dir.md)
+- 1554 [A package passed the check of versions under another name, or with no metadata](1554-versions-that-were-not-compared.md)
+- 1555 [A preloaded library must be what the task's own import would give](1555-a-preloaded-library-is-checked.md)
+- 1556 [An upgraded package stayed old in tasks](1556-an-upgraded-package-stayed-old.md)
+- 1557 [A task started with a part of a library that only another client imports](1557-another-clients-part-of-a-library.md)
+- 1558 [A record passed a filter that had no pickle, and missed its file](1558-records-go-to-the-clients-filters.md)
+- 1559 [An import emptied a database that it had attached](1559-an-attached-database-was-emptied.md)
+- 1560 [A worker's exit handler put old rows back in a database](1560-exit-handlers-put-old-rows-back.md)
+- 1561 [A worker's shelf wrote old values back](1561-a-shelf-wrote-old-values-back.md)
+- 1562 [A task overwrote the client's rows after `seek(tell())`](1562-a-seek-to-where-it-was.md)
+- 1563 [Rows that an import's native code empties are put back](1563-rows-that-native-code-empties-are-put-back.md)
+- 1564 [A computed seed was thrown away](1564-a-computed-seed-was-thrown-away.md)
+- 1565 [The string `"named"` in a global failed every task](1565-a-string-with-our-functions-name.md)
+- 1566 [A `partial` was not sent as a patch](1566-a-partial-was-no-patch.md)
+- 1567 [A `pop` from a library's cache reached no worker](1567-a-pop-from-a-librarys-cache.md)
+- 1568 [A task did not know the class of an earlier run's result](1568-an-earlier-runs-class-in-a-task.md)
+- 1569 [A fork server chose its workers' temporary folder](1569-a-fork-server-chose-the-temporary-folder.md)
+- 1680 [A guess never drops a version](1680-a-guess-never-drops-a-version.md)
+- 1681 [An old copy passed as a merge](1681-an-old-copy-passed-as-a-merge.md)
+- 1682 [A worker cleaned up before the client had read](1682-a-worker-cleaned-up-before-the-client-had-read.md)
+- 1683 [A statement was judged before it had the lock](1683-a-statement-was-judged-before-it-had-the-lock.md)
+- 1684 [The second rollover deleted the archive](1684-the-second-rollover-deleted-the-archive.md)
+- 1685 [An import removed a file that was still empty](1685-an-import-removed-a-file-that-was-still-empty.md)
+- 1686 [A backup is no statement](1686-a-backup-is-no-statement.md)
+- 1687 [An escape in a URI hid the database](1687-an-escape-in-a-uri-hid-the-database.md)
+- 1688 [A quoted name passed for a verb](1688-a-quoted-name-passed-for-a-verb.md)
+- 1689 [Only one printing handler travelled](1689-only-one-printing-handler-travelled.md)
+- 1690 [A redacting formatter stayed at home](1690-a-redacting-formatter-stayed-at-home.md)
+- 1691 [A logger with no level sent no handlers](1691-a-logger-with-no-level-sent-no-handlers.md)
+- 1692 [A new rule refused a stored job](1692-a-new-rule-refused-a-stored-job.md)
 
 ### Module state
 
@@ -709,6 +804,23 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1318 [A restored cluster calls the old voters](1318-a-restored-cluster-calls-the-old-voters.md)
 - 1319 [A snapshot took three times the state's room](1319-a-snapshot-took-three-times-the-state.md)
 - 1461 [A leader outlasted the wait, and saving never resumed](1461-a-leader-that-outlasted-the-wait.md)
+- 1520 [A former voter's token left the voters saving](1520-a-former-voters-token.md)
+- 1521 [A founder that lists nobody forgot its cluster](1521-a-founder-forgot-its-cluster.md)
+- 1522 [A restored cluster missed old nodes, and its clients could not tell them](1522-old-nodes-that-moved-after-a-backup.md)
+- 1523 [Every voter was rolled back, and a key ran again](1523-every-voter-rolled-back.md)
+- 1524 [A job that a token gave up ended its node's other tasks](1524-a-given-up-job-ended-its-node.md)
+- 1525 [A ref's second caller](1525-a-second-callers-ref.md)
+- 1526 [A repeated submit raised, though its key had a job](1526-a-repeated-submit-raised.md)
+- 1527 [A crash below an argument spent a key](1527-a-crash-below-an-argument.md)
+- 1528 [A saved job that had begun failed for the state of its cluster](1528-a-begun-job-failed-for-its-cluster.md)
+- 1529 [A cancel is kept for the client that missed it](1529-cancels-are-stored.md)
+- 1530 [A cancel took an eviction for the end of a task](1530-a-cancel-under-a-frozen-node.md)
+- 1531 [A child with chosen variables acted as the operator](1531-a-child-with-chosen-variables.md)
+- 1532 [A second restore did not stop the first](1532-a-second-restore.md)
+- 1533 [A job that was refused for room was stored](1533-a-refused-job-was-stored.md)
+- 1534 [A drain took the majority beside a failed store](1534-a-drain-beside-a-failed-store.md)
+- 1535 [An interim group on a slow or a full disk](1535-interim-groups-on-bad-disks.md)
+- 1536 [An empty voter needed room for twice the store](1536-a-snapshot-took-twice-the-state.md)
 
 ### Operating and security
 
@@ -745,6 +857,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1355 [An older backup replaced a newer](1355-an-older-backup-replaced-a-newer.md)
 - 1356 [A renamed log was emptied](1356-a-renamed-log-was-emptied.md)
 - 1357 [Commands succeeded without their output](1357-commands-succeeded-without-their-output.md)
+- 1511 [A full disk dropped audit lines](1511-audit-lines-on-a-full-disk.md)
 
 ### Speed and its measurement
 
