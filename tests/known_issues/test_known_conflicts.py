@@ -51,5 +51,6 @@ def compare(shared_cluster, write_script):
     ],
     ids=["method", "file", "setting"],
 )
-def test_a_harmless_program_gets_no_state_error(compare, script, module):
+def test_a_harmless_program_gets_no_state_error(compare, script, module, monkeypatch, tmp_path):
+    monkeypatch.chdir(tmp_path)
     compare(script, module)

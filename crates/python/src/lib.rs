@@ -24,7 +24,6 @@ mod options;
 mod pickle_files;
 mod pickling;
 mod refs;
-mod seeds;
 #[cfg(feature = "debugger")]
 mod session;
 mod state;
@@ -119,7 +118,6 @@ mod _core {
         main,
         pickling::{_dump_plain, _load_plain},
         refs::{_ref, ObjectRef},
-        seeds::{is_systems_seed, watch_system_seeds},
         waits::{
             call_back, cancel, cluster_resources, get, nodes, note_future, put, wait, when_ready, withdraw,
         },
