@@ -506,6 +506,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1661 [Voters grew under saved jobs](1661-voters-grew-under-saved-jobs.md)
 - 1662 [Cancelling many tasks, newest first, stalled a node](1662-cancelling-the-newest-first.md)
 - 1663 [Old stalls, tried again on one host](1663-stalls-that-were-tried-again.md)
+- 1664 [A large argument never reached its worker](1664-a-large-argument-never-arrived.md)
 
 ### Pickles, errors and a script's values
 
@@ -605,6 +606,10 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1690 [A redacting formatter stayed at home](1690-a-redacting-formatter-stayed-at-home.md)
 - 1691 [A logger with no level sent no handlers](1691-a-logger-with-no-level-sent-no-handlers.md)
 - 1692 [A new rule refused a stored job](1692-a-new-rule-refused-a-stored-job.md)
+- 1570 [Workers drew alike from a seed that `random` gave](1570-workers-drew-alike-from-a-random-seed.md)
+- 1571 [Records of pools and exit handlers vanished](1571-records-of-pools-and-exit-handlers-vanished.md)
+- 1572 [A formatter in the client had no exception](1572-a-formatter-in-the-client-had-no-exception.md)
+- 1693 [The new rules disturbed right programs](1693-the-new-rules-disturbed-right-programs.md)
 
 ### Module state
 
@@ -938,6 +943,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1307 [A check of which code reaches a task, and of disks](1307-a-check-of-which-code-reaches-a-task.md)
 - 1308 [Recorded runs, and reports from the work that is set aside](1308-recorded-runs-and-old-reports.md)
 - 1309 [New testers try the fixes](1309-new-testers-try-the-fixes.md)
+- 1512 [Six more testers](1512-six-more-testers.md)
 
 ### Tests and their reviews
 
