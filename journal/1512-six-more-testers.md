@@ -36,6 +36,6 @@ No tester has tried the repairs.
 | Those that [1309](1309-new-testers-try-the-fixes.md) lists | Four are restored, and so is the check of stored jobs on another Python. The `follow` may also land exactly in the retry, and the awaits' real time leaves out waits for a core. Two in `test_recovery.py` and one in `test_witnesses.py` still accept two outcomes |
 | Two new excuses in the oracle, two store tests that no longer asked for the key, and a catch's smaller workload | Put back after the review |
 | The memory tests that left `test_known_neighbours.py` | They have smaller sizes, and wait 30 s for 5. Their author saw each fail on dbaa961f |
-| `test_crashes_on_a_crowded_node_cost_neighbours_no_retry` | Its node grew from 1 GiB to 3 after it failed under load. Not reviewed |
+| `test_crashes_on_a_crowded_node_cost_neighbours_no_retry` | Its node grew from 1 GiB to 3 after it failed in all three suites. Load was a wrong guess: it fails when all tests are collected, probably as workers are then larger. **That hid a new bug,** as the bystanders' own processes end another task. `test_known_bystanders.py` shows it, and passed on dbaa961f |
 | The "compared" cases of `test_an_old_copy_replaces_nothing` | Looser, and the rest is an expected failure. Not reviewed |
 | The preloading tests | 12 workers for 25 |
