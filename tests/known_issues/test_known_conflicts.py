@@ -51,6 +51,5 @@ def compare(shared_cluster, write_script):
     ],
     ids=["method", "file", "setting"],
 )
-def test_a_harmless_program_gets_no_state_error(compare, script, module, monkeypatch, tmp_path):
-    monkeypatch.chdir(tmp_path)
+def test_a_harmless_program_gets_no_state_error(compare, script, module):
     compare(script, module)
