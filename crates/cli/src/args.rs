@@ -93,7 +93,7 @@ pub struct UpArgs {
     /// Task slots on each node [default: as last time, or else this machine's cores shared out]
     #[arg(long, value_name = "W", value_parser = value_parser!(u32).range(1..=MAX_SLOTS))]
     pub workers: Option<u32>,
-    /// The memory that each node's tasks may use [default: as last time, or else what the machine has free]
+    /// The memory that each node, its values and its tasks may use [default: as last time, or else what the machine has free]
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
     /// Put the first N/K nodes in zone z0, the next in z1, and so on [default: as last time, or else no zones]
@@ -162,7 +162,7 @@ pub struct NodeArgs {
     /// How long a saved job's result is kept
     #[arg(long, value_name = "TIME", default_value_t = hopstep_node::DEFAULT_RETENTION.into())]
     pub retention: humantime::Duration,
-    /// The memory that tasks may use [default: what the machine has free, less a twentieth of it all]
+    /// The memory that the node, its values and its tasks may use [default: what the machine or the cgroup has free, less a twentieth of it all]
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
     /// Refuse new saved jobs once jobs and results take this much
@@ -216,7 +216,7 @@ pub enum UserRole {
     Engineer,
     /// Also attaches to others' jobs and catches live traffic
     Oncall,
-    /// Also drains nodes, revokes credentials and releases sessions
+    /// Also drains nodes, takes backups, runs `recover`, revokes credentials and releases sessions
     Operator,
 }
 
