@@ -98,6 +98,20 @@ def test_an_arguments_own_exception_is_the_jobs_result(make_cluster):
         job.result(PATIENCE)
 
 
+def test_an_error_that_disowns_the_clusters_is_the_jobs_result(make_cluster):
+    @hopstep.remote
+    def price():
+        try:
+            return hopstep.get(hopstep.remote(time.sleep).remote(600), timeout=0.01)
+        except TimeoutError:
+            raise LookupError("no price") from None
+
+    make_cluster(1, 2)
+    job = hopstep.submit(book, price.remote(), key="order")
+    with pytest.raises(LookupError):
+        job.result(PATIENCE)
+
+
 def test_a_key_gives_its_job_though_a_new_argument_has_crashed(make_cluster, tmp_path):
     def again(key):
         return hopstep.submit(book, crash.remote(None), key=key).id

@@ -86,7 +86,7 @@ def _condition_behind(error: BaseException | None) -> str:
             error = original
         if isinstance(error, HopstepError) and not isinstance(error, TaskError | StateError):
             return type(error).__name__
-        error = error.__context__ if error.__cause__ is None else error.__cause__
+        error = error.__cause__ if error.__suppress_context__ else error.__context__
     return ""
 
 
