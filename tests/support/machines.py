@@ -51,7 +51,8 @@ class Machines:
         """A machine's node has that machine's name, unless it is `called` by another's."""
         for name in names:
             words = [f"--name={called or name}", f"--data-dir={self.dir / name}"]
-            words += ["--workers=1", *options]
+            words += [] if any(it.startswith("--workers") for it in options) else ["--workers=1"]
+            words += options
             with self._output(name).open("w") as output:
                 self.processes[name] = subprocess.Popen(
                     [*before, *HOPSTEP, "node", f"--listen={self.addresses[name]}", *words],

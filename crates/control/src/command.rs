@@ -117,6 +117,8 @@ pub enum Command {
     BeginDrain(PeerId),
     /// A `Leave` that cuts nothing short.
     Drained(PeerId),
+    /// A `Drained` that an operator ordered. From format 7.
+    Retired(PeerId),
 }
 
 impl fmt::Display for Command {

@@ -220,14 +220,14 @@ impl Control {
 
     /// Ends this life as one that has drained. If the majority rests on nodes that are leaving, it keeps its vote until
     /// the others are done.
-    pub async fn leave_drained(&self) {
+    pub async fn leave_drained(&self, is_retired: bool) {
         let (life, peer) = (self.life.clone(), self.life.config.me.peer);
         if !self.has_lease() {
             return;
         }
         let is_needed = replica::needs_leavers(&life.roster.borrow());
         // Others wait to hear this. Its lease ends only after, as orders need its heartbeats.
-        let _ = self.order(DRAIN_WITHIN, move || Order::Drained(peer)).await;
+        let _ = self.order(DRAIN_WITHIN, move || Order::Drained { peer, is_retired }).await;
         life.lease.end();
         if !is_needed {
             return;

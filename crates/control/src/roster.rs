@@ -7,7 +7,7 @@ use hopstep_protocol::survey::CancelOrder;
 use hopstep_protocol::{Lapse, Member, PeerId, stored};
 use serde::{Deserialize, Serialize};
 
-use crate::command::RaftMembership;
+use crate::command::{RaftMembership, StoreId};
 use crate::interim::{GroupId, Interim, TookOver};
 
 pub const MOST_VOTERS: usize = 5;
@@ -161,6 +161,11 @@ impl Roster {
         }
         member.incarnation = before.map_or(1, |before| before.incarnation + 1);
         let is_restart = before.is_some_and(|before| before.left || before.slots == 0);
+        member.former_size =
+            before.and_then(|it| match it.size() > member.slots || it.memory > member.memory {
+                true => Some(it.largest_size(self.lives + 1).into()),
+                false => it.former_size.clone(),
+            });
         self.lives += 1;
         (member.up, member.number) = (true, self.lives);
         self.note_change(&member.name, index);
@@ -181,6 +186,8 @@ impl Roster {
         for former in old.voter_ids().filter(|id| !voters.contains(id)).filter_map(|id| old.get_node(&id)) {
             if let Some(Record { member, .. }) =
                 self.record(&former.name).filter(|it| !it.member.up && !it.member.has_drained)
+                // A release that stored neither of these did not wait for it, so its upgrade must not.
+                && (former.store != StoreId::default() || member.memory > 0)
             {
                 self.former_voters.insert(member.name.clone(), member.address.clone());
             }
@@ -347,6 +354,24 @@ mod tests {
         assert_eq!(dedicated(100, 1), (1..=5).map(PeerId).collect());
         assert_eq!([dedicated(99, 1), dedicated(99, 0), dedicated(194, 2)].map(|it| it.len()), [0; 3]);
         assert_eq!(dedicated(195, 2).len(), 5);
+    }
+
+    #[test]
+    fn a_voter_that_an_earlier_release_lost_is_not_awaited() {
+        for (store, memory, is_awaited) in [(0, 0, false), (0, 1, true), (1, 0, true)] {
+            let mut roster = cluster(3, 1);
+            let voters = |names: &[&str]| {
+                let voter =
+                    |name: &str| RaftNode { name: name.into(), store: StoreId(store), ..RaftNode::default() };
+                let voters = BTreeMap::from_iter(names.iter().map(|name| (raft_id_of(name), voter(name))));
+                let membership = openraft::Membership::new(vec![voters.keys().copied().collect()], voters);
+                RaftMembership::new(None, membership.unwrap())
+            };
+            roster.set_replicas(voters(&["n1", "n2", "n3"]));
+            roster.change(&[PeerId(1)], 4, |it| (it.member.up, it.member.memory) = (false, memory));
+            roster.set_replicas(voters(&["n2", "n3", "n4"]));
+            assert_eq!(roster.former_voters.contains_key("n1"), is_awaited);
+        }
     }
 
     #[test]

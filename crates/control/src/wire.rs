@@ -233,7 +233,10 @@ pub enum Order {
     },
     Revoke(String),
     Leave(PeerId),
-    Drained(PeerId),
+    Drained {
+        peer: PeerId,
+        is_retired: bool,
+    },
     /// It is refused unless a majority of the voters stay, and have the whole log.
     CheckCopies,
     Drain {

@@ -30,7 +30,7 @@ pub enum Cause {
 }
 
 pub struct Drain {
-    cause: Cause,
+    pub cause: Cause,
     known_at: Instant,
     next_look: Instant,
     worked_at: Instant,

@@ -225,6 +225,10 @@ impl Driver {
         self.drain.get_or_insert_with(|| Drain::begin(&self.runtime, cause));
     }
 
+    pub fn drain_cause(&self) -> Option<Cause> {
+        self.drain.as_ref().map(|it| it.cause)
+    }
+
     pub fn is_draining(&self) -> bool {
         self.drain.is_some()
     }

@@ -110,6 +110,7 @@ impl Node {
             incarnation: 0,
             address: config.advertise.clone().unwrap_or_else(|| local.to_string()),
             slots: config.slots,
+            memory: crate::memory::limit(config.memory)?,
             pid: std::process::id(),
             data_dir: config.data_dir.to_string_lossy().into_owned(),
             up: true,
@@ -221,13 +222,14 @@ impl Node {
         let ending =
             if ending == Ending::Evicted && driver.is_draining() { Ending::Abandoned } else { ending };
         let has_drained = driver.is_draining() && !was_stopped.get();
+        let is_retired = driver.drain_cause() == Some(Cause::Order);
         let NodeHost { workers, control, mut net, .. } = driver.runtime.host;
         match ending {
             // Whoever waits for the news may start it again at once, so that comes last.
             Ending::Left if has_drained => {
                 info!("{} has drained, and is leaving the cluster", me.name);
                 workers.close().await;
-                tokio::select! { () = control.leave_drained() => {}, _ = stop => {} }
+                tokio::select! { () = control.leave_drained(is_retired) => {}, _ = stop => {} }
                 control.leave().await;
                 let listed = net.members().find(|it| it.peer == me.peer).cloned().unwrap_or(me);
                 net.say_last_word(Member { up: false, left: true, has_drained: true, ..listed });

@@ -38,17 +38,15 @@ pub struct Look {
     pub is_machine_full: bool,
 }
 
+/// The bytes that tasks may use, unless the operator has `given` another number.
+pub fn limit(given: Option<u64>) -> io::Result<u64> {
+    Ok(Gauge::new(Arc::default(), given)?.measure(&[]).memory.limit)
+}
+
 /// The thread ends when the receiver is dropped.
 pub fn watch(pids: Pids, in_files: Arc<AtomicU64>, limit: Option<u64>) -> io::Result<Measurements> {
     let (sender, receiver) = mpsc::channel(1);
-    let (mut system, me) =
-        (System::new().map_err(io::Error::other)?, sysinfo::Pid::from_u32(std::process::id()));
-    system.refresh_processes_specifics(
-        ProcessesToUpdate::Some(&[me]),
-        false,
-        ProcessRefreshKind::nothing().without_tasks(),
-    );
-    let mut gauge = Gauge { system, me, sizes: Sizes::default(), in_files, limit };
+    let mut gauge = Gauge::new(in_files, limit)?;
     // The first report is there before any task, which may ask for more than the limit.
     let _ = sender.try_send(gauge.measure(&[]));
     thread::Builder::new().name("hopstep-memory".into()).spawn(move || {
@@ -92,6 +90,17 @@ struct Gauge {
 }
 
 impl Gauge {
+    fn new(in_files: Arc<AtomicU64>, limit: Option<u64>) -> io::Result<Self> {
+        let (mut system, me) =
+            (System::new().map_err(io::Error::other)?, sysinfo::Pid::from_u32(std::process::id()));
+        system.refresh_processes_specifics(
+            ProcessesToUpdate::Some(&[me]),
+            false,
+            ProcessRefreshKind::nothing().without_tasks(),
+        );
+        Ok(Self { system, me, sizes: Sizes::default(), in_files, limit })
+    }
+
     fn measure(&mut self, pids: &[(WorkerId, i32)]) -> Look {
         let Self { system, sizes, .. } = self;
         system.refresh_memory();

@@ -20,6 +20,10 @@ pub struct Member {
     pub slots: u32,
     /// What `slots` was until then. Releases before 0.6.0 did not keep it.
     pub slots_before_drain: u32,
+    /// The bytes that it has for tasks, or 0 if its release did not say.
+    pub memory: u64,
+    /// The most that its name had in earlier lives, if it has ever come back with less.
+    pub former_size: Option<Box<FormerSize>>,
     pub pid: u32,
     pub data_dir: String,
     /// False once this life is over. It never turns true again.
@@ -28,11 +32,22 @@ pub struct Member {
     pub left: bool,
     /// It left at the end of a drain, with nothing cut short.
     pub has_drained: bool,
+    /// If an operator ordered that drain, it is not expected back. Its leaving then took a `number` too.
+    pub retired_at: Option<u64>,
     /// Counts the lives of all names, from 1. Unlike `incarnation`, it goes on rising when a name is forgotten.
     pub number: u64,
     pub zone: Zone,
     /// The release that it runs.
     pub version: SmolStr,
+}
+
+/// A size that a name no longer has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerSize {
+    pub slots: u32,
+    pub memory: u64,
+    /// Jobs that began before this `number` was given out may have counted on it.
+    pub until: u64,
 }
 
 impl Default for Member {
@@ -46,11 +61,14 @@ impl Default for Member {
             address,
             slots,
             slots_before_drain: 0,
+            memory: 0,
+            former_size: None,
             pid,
             data_dir,
             up,
             left,
             has_drained: false,
+            retired_at: None,
             number,
             zone,
             version,
@@ -66,6 +84,13 @@ impl Member {
     /// The slots that it started with, and that its next life is likely to have.
     pub fn size(&self) -> u32 {
         self.slots.max(self.slots_before_drain)
+    }
+
+    /// The most that its name has had in this life or before, for a next life with this `number`.
+    pub fn largest_size(&self, number: u64) -> FormerSize {
+        let FormerSize { slots, memory, .. } = self.former_size.as_deref().copied().unwrap_or_default();
+        let until = self.retired_at.unwrap_or(number).min(number);
+        FormerSize { slots: slots.max(self.size()), memory: memory.max(self.memory), until }
     }
 
     /// It takes no more work, and leaves when it has done what it has.

@@ -58,6 +58,8 @@ pub struct Tenant {
     pub is_low: bool,
     /// That client's role allows it only its own user's results.
     pub is_engineer: bool,
+    /// For a saved job, the latest `Member::number` as it began. It is 0 once the job has changed owner.
+    pub began_at: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,17 +68,18 @@ struct EncodedTenant {
     client: u64,
     user: SmolStr,
     flags: u8,
+    began_at: u64,
 }
 
 impl From<Tenant> for EncodedTenant {
-    fn from(Tenant { client, user, is_low, is_engineer }: Tenant) -> Self {
-        Self { client, user, flags: u8::from(is_low) | u8::from(is_engineer) << 1 }
+    fn from(Tenant { client, user, is_low, is_engineer, began_at }: Tenant) -> Self {
+        Self { client, user, flags: u8::from(is_low) | u8::from(is_engineer) << 1, began_at }
     }
 }
 
 impl From<EncodedTenant> for Tenant {
-    fn from(EncodedTenant { client, user, flags }: EncodedTenant) -> Self {
-        Self { client, user, is_low: flags & 1 != 0, is_engineer: flags & 2 != 0 }
+    fn from(EncodedTenant { client, user, flags, began_at }: EncodedTenant) -> Self {
+        Self { client, user, is_low: flags & 1 != 0, is_engineer: flags & 2 != 0, began_at }
     }
 }
 
@@ -124,7 +127,7 @@ mod tests {
         let spread = Options { spread: true, node: Some("n".into()), ..Options::default() };
         assert_eq!(Options::load(decode_one(&[3, 0, 1, 0xe8, 7, 1, 1, 1, b'n', 0, 0]).unwrap()), spread);
         let mut full = Options {
-            tenant: Tenant { client: 7, user: "ada".into(), is_low: true, is_engineer: true },
+            tenant: Tenant { client: 7, user: "ada".into(), is_low: true, is_engineer: true, began_at: 0 },
             ..spread
         };
         full.change_process(|process| process.memory = 1 << 40);

@@ -79,8 +79,9 @@ impl Replica {
                 }
                 Order::Backup(from, bytes) => self.back_up(from, bytes).await?,
                 Order::CheckCopies => Receipt { refusal: self.check_copies().await?, ..Receipt::default() },
-                Order::Drained(peer) => {
-                    self.commit(Command::Drained(peer)).await.map(|_| Receipt::default())?
+                Order::Drained { peer, is_retired } => {
+                    let command = if is_retired { Command::Retired(peer) } else { Command::Drained(peer) };
+                    self.commit(command).await.map(|_| Receipt::default())?
                 }
                 Order::Leave(peer) => self.commit(Command::Leave(peer)).await.map(|_| Receipt::default())?,
             };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures_util::{Stream, TryStreamExt};
 use hopstep_protocol::survey::wall_clock_ms;
-use hopstep_protocol::{Member, PeerId, Zone};
+use hopstep_protocol::{FormerSize, Member, PeerId, Zone};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, SnapshotMeta};
@@ -212,10 +212,19 @@ impl Machine {
         let mut roster = Roster::default();
         roster.revoked = old.revoked.clone();
         // The jobs start with the first node, and must know that larger ones may follow.
-        for Member { name, slots, slots_before_drain, .. } in old.records.values().map(|it| it.member.clone())
-        {
-            let peer = PeerId::node(rand::random());
-            let member = Member { name, peer, slots, slots_before_drain, left: true, ..Member::default() };
+        for old in old.records.values().map(|it| &it.member) {
+            let FormerSize { slots: slots_before_drain, memory, until } = old.largest_size(1);
+            let (name, peer, retired_at) = (old.name.clone(), PeerId::node(rand::random()), Some(until));
+            let member = Member {
+                name,
+                peer,
+                slots: old.slots,
+                slots_before_drain,
+                memory,
+                left: true,
+                retired_at,
+                ..Member::default()
+            };
             roster.insert(
                 Record { member, joined_at: 0, changed_at: 1, inherited_at: 0, is_restart: false }.into(),
             );
@@ -289,6 +298,15 @@ impl Step<'_> {
             Command::Drained(peer) => {
                 Arc::make_mut(self.roster).change(&[peer], self.id.index, |it| it.member.has_drained = true);
                 self.end(&[peer], true)?;
+            }
+            Command::Retired(peer) => {
+                let roster = Arc::make_mut(self.roster);
+                if roster.is_member(peer) {
+                    roster.lives += 1;
+                    let number = Some(roster.lives);
+                    roster.change(&[peer], self.id.index, |it| it.member.retired_at = number);
+                }
+                return self.obey(Command::Drained(peer));
             }
             Command::Leave(peer) => self.end(&[peer], true)?,
             Command::Ready(peers) => self.edit().ready = peers,

@@ -31,6 +31,10 @@ enum Field {
     Version(SmolStr),
     SlotsBeforeDrain(u32),
     HasDrained,
+    /// From format 7, as are the next two.
+    Memory(u64),
+    FormerSize(u32, u64, u64),
+    RetiredAt(u64),
 }
 
 impl From<PlainMember> for live::Member {
@@ -50,11 +54,14 @@ impl Stored for live::Member {
             address,
             slots,
             slots_before_drain,
+            memory,
+            former_size,
             pid,
             data_dir,
             up,
             left,
             has_drained,
+            retired_at,
             number,
             zone,
             version,
@@ -63,6 +70,9 @@ impl Stored for live::Member {
             vec![Field::Left(left), Field::Number(number), Field::Zone(zone), Field::Version(version)];
         fields.extend((slots_before_drain > 0).then_some(Field::SlotsBeforeDrain(slots_before_drain)));
         fields.extend(has_drained.then_some(Field::HasDrained));
+        fields.extend((memory > 0).then_some(Field::Memory(memory)));
+        fields.extend(former_size.map(|it| Field::FormerSize(it.slots, it.memory, it.until)));
+        fields.extend(retired_at.map(Field::RetiredAt));
         Member(PlainMember { name, peer, incarnation, address, slots, pid, data_dir, up }, fields)
     }
 
@@ -76,6 +86,11 @@ impl Stored for live::Member {
                 Field::Version(version) => member.version = version,
                 Field::SlotsBeforeDrain(slots) => member.slots_before_drain = slots,
                 Field::HasDrained => member.has_drained = true,
+                Field::Memory(bytes) => member.memory = bytes,
+                Field::FormerSize(slots, memory, until) => {
+                    member.former_size = Some(live::FormerSize { slots, memory, until }.into())
+                }
+                Field::RetiredAt(number) => member.retired_at = Some(number),
             }
         }
         member

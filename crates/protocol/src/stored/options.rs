@@ -111,7 +111,8 @@ impl Stored for live::Options {
         let origin = line.map(|line| live::Origin(Stored::load(line)).into());
         let process = process.map(|process| Box::new(Stored::load(process)));
         let (is_low, is_engineer) = (flags & IS_LOW != 0, flags & IS_ENGINEER != 0);
-        let tenant = live::Tenant { client: u64::from_le_bytes(client), user, is_low, is_engineer };
+        let tenant =
+            live::Tenant { client: u64::from_le_bytes(client), user, is_low, is_engineer, began_at: 0 };
         Self {
             max_retries,
             retry_exceptions,

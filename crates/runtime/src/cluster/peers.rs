@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use hopstep_protocol::timing::GRACE;
-use hopstep_protocol::{Member, PeerId, Zone};
+use hopstep_protocol::{FormerSize, Member, PeerId, Zone};
 use rustc_hash::FxHashMap;
 
 use super::neighbours::{self, Candidate};
@@ -18,6 +18,8 @@ pub struct Node {
     pub name: String,
     pub zone: Zone,
     pub slots: u32,
+    /// 0 if it is not known.
+    pub memory: u64,
     pub quiet: bool,
     pub is_draining: bool,
     /// It has been quiet for so long that its channel ended. With no majority, no eviction follows.
@@ -47,6 +49,9 @@ pub struct Peers {
     /// Lives that are over, with their names and zones.
     gone: FxHashMap<PeerId, (String, Zone)>,
     absences: BTreeMap<String, Absence>,
+    former_sizes: BTreeMap<String, Vec<FormerSize>>,
+    /// The highest `Member::number` that has been given out.
+    pub latest_number: u64,
     /// How often this client has reached no node, and until when a lost node is put down to the last time.
     outages: u32,
     outage_until: Duration,
@@ -77,6 +82,24 @@ impl Peers {
     /// The lives that have lately ended, and have no successor yet.
     pub fn lately_lost(&self, now: Duration) -> impl Iterator<Item = &Absence> {
         self.absences.values().filter(move |it| now < it.until)
+    }
+
+    /// The sizes that a saved job which began then may have counted on, and that their names now lack.
+    pub fn sizes_lost_since(&self, began_at: u64) -> impl Iterator<Item = (&str, &FormerSize)> {
+        let all =
+            self.former_sizes.iter().flat_map(|(name, sizes)| sizes.iter().map(|it| (name.as_str(), it)));
+        all.filter(move |(_, size)| began_at < size.until)
+    }
+
+    /// For a name's latest life.
+    fn note_sizes(&mut self, member: &Member) {
+        self.latest_number = self.latest_number.max(member.retired_at.unwrap_or(member.number));
+        let until = member.retired_at.unwrap_or(u64::MAX);
+        let own = (!member.up).then(|| FormerSize { slots: member.size(), memory: member.memory, until });
+        match Vec::from_iter(own.into_iter().chain(member.former_size.as_deref().copied())) {
+            sizes if sizes.is_empty() => self.former_sizes.remove(&member.name),
+            sizes => self.former_sizes.insert(member.name.clone(), sizes),
+        };
     }
 
     pub fn note_witnessed(&mut self, life: PeerId, patience: Duration, now: Duration) {
@@ -158,11 +181,13 @@ pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
             name: member.name.clone(),
             zone: member.zone.clone(),
             slots: member.size(),
+            memory: member.memory,
             quiet: false,
             is_draining: false,
             is_out_of_reach: false,
         };
         peers.absences.remove(&member.name);
+        peers.note_sizes(member);
         // A debugger's own node has no slots either, and takes as little work.
         let is_new = !peers.live.contains_key(&member.peer);
         peers.live.entry(member.peer).or_insert(node).is_draining = member.slots == 0;
@@ -181,6 +206,7 @@ pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
             let (slots, until) = (known.unwrap_or(member.size()), rt.now + RETURN_PATIENCE);
             let absence = Absence { life: member.peer, slots, was_witnessed: known.is_some(), until };
             peers.absences.insert(member.name.clone(), absence);
+            peers.note_sizes(member);
         }
         peers.gone.insert(member.peer, (member.name.clone(), member.zone.clone()));
         peers.live.remove(&member.peer);

@@ -119,6 +119,9 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
     let fits = |slots: u32| u64::from(slots) * 1000 >= options.milli_cpus.into();
     let cpus = f64::from(options.milli_cpus) / 1000.0;
     let is_saved = owned.spec.job.client().is_none();
+    if awaits_larger_node(rt, owned) {
+        return Choice::Later;
+    }
     if let Some(name) = &options.node {
         match rt.peers.named(name) {
             // A saved job's earlier owner knew the name, which the cluster has since forgotten.
@@ -202,7 +205,7 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
     // Earlier releases did not store the size of a node that drained.
     let may_fit = |slots| fits(slots) || is_saved && slots == 0;
     let mut away = awaited(rt, owned).filter(|it| may_fit(it.slots));
-    // How much memory a lost node has, and which packages, is not known.
+    // A lost node may come back with more memory, or other packages.
     let may_take_it = |it: &Absence| {
         avoided.failed.contains(&it.life)
             || (it.was_witnessed || is_saved)
@@ -217,7 +220,6 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
         Some((peer, _)) => Choice::Node(*peer),
         // The node that it was accepted for may have come back smaller.
         None if away.next().is_some() || has_outlived_a_node(rt, owned) => Choice::Later,
-        None if is_saved && rt.peers.lately_lost(Duration::ZERO).any(|it| fits(it.slots)) => Choice::Later,
         None if rt.peers.live.values().any(|it| may_fit(it.slots) && it.name != Member::DEBUGGERS) => {
             Choice::Later
         }
@@ -225,6 +227,23 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
             Choice::Impossible(format!("the task needs num_cpus={cpus}, and no node has that many slots"))
         }
     }
+}
+
+/// Whether it is a saved job's, and fits none of its nodes but did fit one. A refusal would be stored for good.
+fn awaits_larger_node<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> bool {
+    let options = &owned.spec.call.options;
+    let (slots, memory) = (options.milli_cpus.div_ceil(1000), options.process().memory);
+    if owned.spec.job.client().is_some() || (slots <= 1 && memory == 0) {
+        return false;
+    }
+    let pin = options.node.as_ref().and_then(|name| rt.peers.live.get(&rt.peers.named(name)??));
+    let is_allowed = |name: &str| pin.is_none_or(|pin| pin.name == name || !pin.keeps_pinned_tasks());
+    let wide_enough = || rt.peers.live.values().filter(|it| it.slots >= slots && is_allowed(&it.name));
+    // Earlier releases did not store a node's memory.
+    let had_memory = |bytes| bytes >= memory || (bytes == 0 && wide_enough().next().is_none());
+    let mut lost = rt.peers.sizes_lost_since(options.tenant.began_at);
+    wide_enough().all(|it| (1..memory).contains(&it.memory))
+        && lost.any(|(name, it)| it.slots >= slots && is_allowed(name) && had_memory(it.memory))
 }
 
 /// The lost nodes that the task may wait for. A saved job that has outlived a node is never refused for another's lateness.
@@ -251,6 +270,7 @@ fn is_unfit_everywhere<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>, chosen
 pub(super) fn leeway<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>, node: PeerId) -> Leeway {
     let pin = owned.spec.call.options.node.as_ref().and_then(|name| rt.peers.named(name)?);
     match &owned.avoided {
+        _ if awaits_larger_node(rt, owned) => Leeway::Decline,
         Some(it) if it.declined.contains(&node) || it.failed_starts >= MOST_FAILED_STARTS => Leeway::None,
         Some(it) if it.unfit >= MOST_UNFIT && is_unfit_everywhere(rt, owned, node) => Leeway::None,
         _ if may_put_off(rt, owned, node) => Leeway::PutOff,

@@ -604,6 +604,7 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, t
     let tenant = &mut saved.call.options.tenant;
     tenant.client = if tenant.client == 0 { task.origin } else { tenant.client };
     tenant.user = saved.user.as_str().into();
+    tenant.began_at = if takeovers == 0 { rt.peers.latest_number } else { 0 };
     // It was on its way to the store when the order came. For one that was between owners, the order comes again.
     let is_barred = takeovers == 0 && rt.cancelled_jobs.covers_tenant(tenant, rt.now);
     if takeovers > 0 {

@@ -121,6 +121,36 @@ fn a_saved_jobs_task_is_not_refused_for_want_of_a_large_node_that_is_long_lost()
 }
 
 #[test]
+fn a_new_job_waits_only_for_a_size_that_is_expected_back() {
+    let small = Member { memory: 1 << 30, number: 3, ..the_node() };
+    let lost = Member { name: "large".into(), peer: PeerId::node(3), up: false, number: 1, ..small.clone() };
+    let (wide, deep) = (Member { slots: 4, ..lost.clone() }, Member { memory: 4 << 30, ..lost.clone() });
+    let retired = |it: &Member| Member { retired_at: Some(4), ..it.clone() };
+    for (gone, cpus, memory, waits) in [
+        (retired(&wide), 4, 0, false),
+        (retired(&deep), 1, 2 << 30, false),
+        (wide, 4, 0, true),
+        (deep, 1, 2 << 30, true),
+        (lost, 1, 2 << 30, false),
+    ] {
+        let settings = Settings { me: NODE, name: "n0".into(), slots: 1, user: String::new(), seed: 0 };
+        let (mut node, job) = (Runtime::new(settings, SimHost::new(NODE, NODE)), JobId::saved(b"large"));
+        node.on_member(&Member { name: "other".into(), peer: OTHER, ..small.clone() });
+        node.on_member(&gone);
+        let (mut call, (user, blobs, objects, marker)) = (call(job.0), Default::default());
+        call.options.milli_cpus = cpus * 1000;
+        call.options.change_process(|it| it.memory = memory);
+        node.on_job_assigned(Assigned { job: SavedJob { call, user, blobs, objects, marker }, takeovers: 0 });
+        let is_given_up = (1..1000).any(|seconds| {
+            node.set_time(SECOND * seconds);
+            result_to_save(&mut node).is_some()
+                || node.host.sent.iter().any(|(_, it)| matches!(it, Message::Run(_)))
+        });
+        assert_eq!(is_given_up, !waits, "{gone:?}");
+    }
+}
+
+#[test]
 fn an_inherited_job_waits_for_its_large_node_however_long_and_holds_up_no_drain() {
     let (mut node, job) = (node(), JobId::saved(b"wide"));
     let large = |peer, up| Member { name: "large".into(), peer, slots: 4, up, ..the_node() };

@@ -58,7 +58,7 @@ fn options() -> Options {
         timeout: Some(Duration::new(15, 16)),
         deadline: None,
         process: Some(ProcessOptions { shared: false, memory: 1 << 40, max_calls: 17, env }.into()),
-        tenant: Tenant { client: 18, user: "ada".into(), is_low: false, is_engineer: true },
+        tenant: Tenant { client: 18, user: "ada".into(), is_low: false, is_engineer: true, began_at: 0 },
         origin: Some(Origin::below(None, parent)),
     }
 }
@@ -162,4 +162,14 @@ fn a_stored_cancel_has_the_bytes_that_are_on_users_disks() {
     let order = CancelOrder { id: 7, target, asker, given_ms: 9 };
     assert_eq!(encode(&order.store()).unwrap(), b"\x07\x01\x01\x03ada\x02bo\x01\x09");
     assert_eq!(encode(&Request::Cancel(JobId(id(1)), order)).unwrap()[0], 5);
+}
+
+#[test]
+fn sizes_and_retirements_have_the_bytes_that_are_on_users_disks() {
+    let former_size = Some(hopstep_protocol::FormerSize { slots: 12, memory: 13, until: 14 }.into());
+    let member = Member { memory: 11, former_size, retired_at: Some(15), ..member("n0", NODE) };
+    let bytes = encode(&member.store()).unwrap();
+    assert!(bytes.ends_with(&[6, 11, 7, 12, 13, 14, 8, 15]));
+    assert_eq!(Member::load(decode(&bytes).unwrap()), member);
+    assert_eq!(encode(&Command::Retired(NODE)).unwrap()[0], 17);
 }
