@@ -75,20 +75,3 @@ STAGE = 'save '
 hopstep.get(work.remote())
 """
     expect(run(module, script), "save failed")
-
-
-@known("beside its client, py_modules is read from the client's folder")
-def test_a_task_reads_shipped_data_once_its_folder_has_gone(run):
-    script = """
-import shutil
-folder = m.pathlib.Path(m.PATH, 'rates')
-folder.mkdir(parents=True), (folder / '__init__.py').touch(), (folder / 'eu.txt').touch()
-hopstep.shutdown(), os.environ.pop('HOPSTEP_CLUSTER', None)
-hopstep.init(num_cpus=1, runtime_env={'py_modules': [str(folder)]})
-@hopstep.remote
-def has_data():
-    import rates
-    return os.path.exists(os.path.dirname(rates.__file__) + '/eu.txt')
-hopstep.get(has_data.remote()), shutil.rmtree(folder), print(hopstep.get(has_data.remote()))
-"""
-    expect(run("", script), "True")

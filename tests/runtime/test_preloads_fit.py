@@ -16,7 +16,7 @@ import hopstep, m
 from hopstep.exceptions import StateError, VersionMismatchError
 hopstep.init({})
 task, answers = hopstep.remote(m.f).options(max_calls=1), set()
-for _ in range(12):
+for _ in range(25):
     try:
         answers.add(hopstep.get(task.remote()))
     except (StateError, VersionMismatchError):
@@ -101,6 +101,12 @@ def test_a_preloaded_library_reads_its_file_in_the_working_dir(install, wrong_an
     install({"plots.py": SLOW + reads})
     module = "import plots\ndef f(): return plots.has_file()"
     assert wrong_answers(module, {"plotsrc": "dark"}, "runtime_env={'working_dir': '.'}") == "[]"
+
+
+def test_a_preloaded_library_has_the_real_stat(install, wrong_answers):
+    install({"sizes.py": SLOW + "import os\nfrom os import stat\nHAS_FD = stat in os.supports_fd"})
+    module = "import os, sizes\ndef f(): return sizes.stat is os.stat, sizes.HAS_FD, sizes.stat"
+    assert wrong_answers(module, options="preload=['sizes']") == "[]"
 
 
 def test_a_far_version_under_another_name_is_refused(install, wrong_answers, tmp_path, monkeypatch):

@@ -45,21 +45,43 @@ def test_a_client_does_not_find_what_another_wrote_in_py_modules(run):
     assert run(script, FILES) + run(script, FILES) == ["real", "real"]
 
 
+@pytest.mark.parametrize("more", ["", "os.mkdir('shop')"], ids=["removed", "made anew"])
+def test_a_task_reads_shipped_data_once_its_folder_has_gone(run, more):
+    script = f"{SHIPS}call(shop.read)\nos.rename('shop', 'old')\n{more}\nprint(call(shop.read))"
+    assert run(script, FILES) == ["real"]
+
+
+LATE = {"rates.py": "RATE = 1", "v2/rates.py": "RATE = 2"}
+LATE["m.py"] = "def f():\n    import rates\n    return rates.RATE"
+
+
 @pytest.mark.parametrize("before", ["", "call(m.f)"], ids=["at first", "after a launch"])
 @pytest.mark.parametrize(
     "change",
     [
-        "sys.path.insert(0, os.path.abspath('v2'))",
         "os.replace('v2/rates.py', 'rates.py')",
         "open('rates.py', 'w').write('RATE = 2')",
         "subprocess.run(['cp', 'v2/rates.py', '.'])",
     ],
-    ids=["path", "moved", "written", "command"],
+    ids=["moved", "written", "command"],
 )
 def test_a_late_import_gets_the_module_that_the_client_would(run, change, before):
-    files = {"rates.py": "RATE = 1", "v2/rates.py": "RATE = 2"}
-    files["m.py"] = "def f():\n    import rates\n    return rates.RATE"
-    assert run(f"import m\ninit()\n{before}\n{change}\nprint(call(m.f), m.f())", files) == ["2"] * 2
+    assert run(f"import m\ninit()\n{before}\n{change}\nprint(call(m.f), m.f())", LATE) == ["2"] * 2
+
+
+@pytest.mark.parametrize(
+    ("before", "rate"),
+    [
+        ("", "2"),
+        ("call(lambda: 0)", "2"),
+        ("call(m.f)", "1"),
+        ("call(m.f), sys.path.pop(0), sys.modules.pop('rates', None)", "2"),
+    ],
+    ids=["at first", "after another task", "after its import", "in place of the old"],
+)
+def test_a_new_folder_on_the_path_counts_until_a_task_has_imported_the_module(run, before, rate):
+    script = f"import m\ninit()\n{before}\nsys.path.insert(0, os.path.abspath('v2'))\n"
+    assert run(script + "print(call(m.f))", LATE) == [rate]
 
 
 @pytest.mark.parametrize("name", ["rates", "pack.rates"])
@@ -83,3 +105,9 @@ RATES = {"app/rates.txt": "default", "app/eu/rates.txt": "eu", "far/rates.txt": 
 )
 def test_a_change_of_folder_after_init_travels_beside_working_dir(run, script, found):
     assert run(script + "\nprint(call(lambda: open('rates.txt').read()))", RATES) == [found]
+
+
+@pytest.mark.parametrize("before", ["", "call(read)", "os.chdir('/'), call(read)"])
+def test_a_change_to_the_folder_that_the_script_began_in_travels(run, before):
+    script = f"HOME, read = os.getcwd(), lambda: os.getcwd()\n{before}\nos.chdir(HOME)\n"
+    assert run(script + "print(call(read) == HOME)", {}) == ["True"]

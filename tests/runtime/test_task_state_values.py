@@ -85,6 +85,18 @@ def test_a_pop_from_a_librarys_cache_reaches_tasks(run_alone, write_script, cach
     assert run_alone(READS.format(client)) == counts
 
 
+def test_a_caches_bound_pop_can_be_pickled_once_one_is_watched(run_alone, write_script):
+    write_script(CACHE.format("LRUCache(2)"), "m.py")
+    script = """
+import pickle
+use = hopstep.remote(lambda pop: pop('toll'))
+for cache in m.cachetools.LRUCache(2), m.RATES:
+    cache['toll'] = 7
+    print(hopstep.get(use.remote(cache.pop)), pickle.loads(pickle.dumps(cache.pop))('toll'))
+"""
+    assert run_alone(READS.format("") + script) == "1 1\n7 7\n7 7\n"
+
+
 def test_a_task_knows_the_class_of_an_earlier_runs_result(run_alone):
     script = """
 import sys, hopstep

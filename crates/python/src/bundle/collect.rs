@@ -18,6 +18,7 @@ use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyList, PyModule};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::home::Home;
 use super::import_lines::{ahead_of_variables, with_packages};
 use super::named::{Named, Scope};
 use super::{
@@ -63,7 +64,8 @@ pub fn current(py: Python<'_>) -> PyResult<Arc<Blob>> {
     notice_imports(py)?;
     let path = imported!(py, "sys", "__dict__")?.get_item(intern!(py, "path"))?;
     let has_new_files = MAY_HAVE_NEW_FILES.load(Relaxed);
-    if let Collector { blob: Some(blob), path: searched, .. } = &*COLLECTOR.lock()
+    if let Collector { blob: Some(blob), path: searched, env, .. } = &*COLLECTOR.lock()
+        && env.home.as_ref().is_none_or(Home::is_whole)
         && !has_new_files
         && path.cast::<PyList>().map_or(true, |it| state::list_holds(it, searched))
     {
@@ -86,6 +88,12 @@ pub fn current(py: Python<'_>) -> PyResult<Arc<Blob>> {
 /// The client is writing a module, or running a command that may. A function's import would find that.
 pub fn note_new_files() {
     MAY_HAVE_NEW_FILES.store(true, Relaxed);
+}
+
+/// A task is being launched whose code leads to these modules.
+pub fn note_in_use<'a>(modules: impl Iterator<Item = &'a String>) {
+    let named = &mut COLLECTOR.lock().named;
+    named.in_use.extend(modules.filter(|it| named.modules.contains_key(*it)).cloned());
 }
 
 /// Reads the files now, as they may be edited before the first launch, and imports what that will need.
@@ -353,6 +361,10 @@ impl Collector {
         sites: &[PathBuf],
     ) -> PyResult<Arc<Blob>> {
         let Self { env, named, libraries, .. } = self;
+        if let Some(home) = env.home.as_mut().filter(|it| !it.is_whole()) {
+            home.forget_what_has_gone();
+            self.blob = None;
+        }
         let roots = [search_path, self.roots.clone()].concat();
         let is_excluded = |path: &Path| env.excludes(path, &roots);
         let mut imported = env.modules.clone();

@@ -17,14 +17,29 @@ const MARK: &[u8] = b"\0home\0";
 pub struct Home {
     boot: Vec<u8>,
     pid: u32,
-    /// Each with its device and inode.
-    places: Vec<(std::ffi::OsString, (u64, u64))>,
+    places: Vec<Place>,
+}
+
+/// With its device and inode.
+type Place = (std::ffi::OsString, (u64, u64));
+
+fn is_there((path, then): &Place) -> bool {
+    identity(path.as_ref()) == Some(*then)
 }
 
 impl Home {
     pub fn of(places: &[PathBuf]) -> Option<Self> {
         let places: Vec<_> = places.iter().filter_map(|it| Some((it.into(), identity(it)?))).collect();
         (!places.is_empty()).then_some(Self { boot: boot()?, pid: std::process::id(), places })
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.places.iter().all(is_there)
+    }
+
+    /// Later launches then have another bundle, whose workers use the copy.
+    pub fn forget_what_has_gone(&mut self) {
+        self.places.retain(is_there);
     }
 
     pub fn append_to(&self, bundle: &mut Vec<u8>) {
@@ -38,7 +53,7 @@ pub fn places_at_hand(bundle: &[u8]) -> Vec<PathBuf> {
         |it: &Home| boot().as_ref() == Some(&it.boot) && Path::new("/proc").join(it.pid.to_string()).exists();
     let home = trailer::split::<Home>(versions::split(bundle).0, MARK).1.filter(is_here);
     let places = home.into_iter().flat_map(|it| it.places);
-    places.filter(|(path, it)| identity(path.as_ref()) == Some(*it)).map(|(path, _)| path.into()).collect()
+    places.filter(is_there).map(|(path, _)| path.into()).collect()
 }
 
 fn boot() -> Option<Vec<u8>> {

@@ -45,6 +45,8 @@ pub struct Named {
     /// The modules whose text has been searched.
     scanned: FxHashSet<String>,
     tried: FxHashSet<PathBuf>,
+    /// Those that a launched task may have imported. As in Python, a new folder on the path does not replace them.
+    pub in_use: FxHashSet<String>,
     /// By the clock that dates files, in seconds and nanoseconds.
     read_at: Option<(i64, i64)>,
 }
@@ -89,8 +91,10 @@ impl Named {
         for (name, source) in self.modules.iter().filter(|(_, it)| it.text.is_some()) {
             let places = scope.roots.iter().filter(|_| !name.contains('.')).map(|root| root.join(name));
             let mut files = places.flat_map(|it| [it.join("__init__.py"), it.with_added_extension("py")]);
+            let root = source.package().unwrap_or(source.path()).parent();
+            let stays = self.in_use.contains(name) && scope.roots.iter().any(|it| Some(&**it) == root);
             let mut is_hidden = || {
-                files
+                !stays && files
                     .find(|it| it.is_file() && !(scope.is_excluded)(it))
                     .is_some_and(|it| it != source.path())
             };
@@ -104,6 +108,7 @@ impl Named {
             if !scope.imported.contains_key(&name) {
                 self.scanned.remove(&name);
             }
+            self.in_use.remove(&name);
             self.bytes = self.bytes.saturating_sub(source.text.map_or(0, |it| it.len()));
         }
         let is_due = |name: &str| {

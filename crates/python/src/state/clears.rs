@@ -11,7 +11,7 @@ use std::sync::{LazyLock, OnceLock};
 use parking_lot::Mutex;
 use pyo3::ffi::{self, PyMethodDefPointer as Pointer, PyObject};
 use pyo3::prelude::*;
-use pyo3::types::PyCFunction;
+use pyo3::types::{PyDict, PyTuple, PyType};
 use rustc_hash::FxHashSet;
 
 use crate::{bundle, imported};
@@ -164,22 +164,51 @@ pub fn watch_pops(mapping: &Bound<'_, PyAny>) -> PyResult<()> {
     }
     LOADED.lock().insert(mapping.as_ptr().addr());
     let plain = class.getattr("pop")?;
-    if !super::is_function(&plain) || super::code::home(&plain).is_some_and(|it| it == "functools") {
+    if !super::is_function(&plain) {
         return Ok(());
     }
-    let plain = plain.unbind();
-    let pop = PyCFunction::new_closure(py, Some(c"pop"), None, move |args, kwargs| {
-        let is_loaded = LOADED.lock().contains(&args.get_item(0)?.as_ptr().addr());
-        // It also pops to evict. The program's own call passes only through `partialmethod`.
-        let is_clients = |(caller, through): (usize, String)| {
-            through == "_method" && !WATCHED.lock().code.contains(&caller)
-        };
+    class.setattr("pop", Pop { class: class.clone().unbind(), plain: plain.unbind() })
+}
+
+/// Stands in for that method.
+#[pyclass(frozen, module = "hopstep._core")]
+struct Pop {
+    class: Py<PyType>,
+    plain: Py<PyAny>,
+}
+
+#[pymethods]
+impl Pop {
+    fn __get__<'py>(
+        this: &Bound<'py, Self>,
+        object: Option<&Bound<'py, PyAny>>,
+        _class: Option<&Bound<'py, PyAny>>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        match object {
+            Some(object) => imported!(this.py(), "types", "MethodType")?.call1((this, object)),
+            None => Ok(this.clone().into_any()),
+        }
+    }
+
+    #[pyo3(signature = (*args, **named))]
+    fn __call__(&self, args: &Bound<'_, PyTuple>, named: Option<&Bound<'_, PyDict>>) -> PyResult<Py<PyAny>> {
+        let is_loaded = args.get_item(0).is_ok_and(|it| LOADED.lock().contains(&it.as_ptr().addr()));
+        // The library also pops, to evict.
+        let is_clients =
+            |(caller, through): (usize, String)| through.is_empty() && !WATCHED.lock().code.contains(&caller);
         if is_loaded && programs_call(args.py()).is_ok_and(is_clients) {
             IS_CLEARED.store(true, Relaxed);
         }
-        plain.call(args.py(), args, kwargs)
-    })?;
-    class.setattr("pop", imported!(py, "functools", "partialmethod")?.call1((pop,))?)
+        self.plain.call(args.py(), args, named)
+    }
+
+    fn __getattr__(&self, py: Python<'_>, name: &str) -> PyResult<Py<PyAny>> {
+        self.plain.getattr(py, name)
+    }
+
+    fn __reduce__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
+        (imported!(py, "builtins", "getattr")?, (&self.class, "pop")).into_pyobject(py)
+    }
 }
 
 pub fn forget_loaded() {

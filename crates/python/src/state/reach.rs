@@ -432,6 +432,7 @@ pub fn explore<'py>(py: Python<'py>, left: &Left<'py>) -> PyResult<Reached<'py>>
         });
     }
     found.sort_unreached(left)?;
+    bundle::note_in_use(found.named.iter().flatten());
     Ok(found)
 }
 

@@ -12,14 +12,15 @@ use std::sync::{LazyLock, OnceLock};
 
 use hopstep_protocol::worker::Misfit;
 use parking_lot::Mutex;
-use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyCFunction, PyDict, PyModule};
+use pyo3::{ffi, intern};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{bundle, imported};
 
 static IS_IMPORTING: AtomicBool = AtomicBool::new(false);
+static STAT: OnceLock<ffi::PyCFunctionFastWithKeywords> = OnceLock::new();
 /// In a server. No Python runs under this lock.
 static NOTED: LazyLock<Mutex<Basis>> = LazyLock::new(Mutex::default);
 /// In a worker, with the modules that its code names.
@@ -104,26 +105,52 @@ pub fn around_import<T>(py: Python<'_>, import: impl FnOnce() -> PyResult<T>) ->
         NOTED.lock().installed.entry(site).or_insert_with_key(|it| stamp(it));
     }
     NOTED.lock().is_complete = false;
-    let (os, sys, onlooker) = (py.import("os")?, py.import("sys")?, Bound::new(py, Onlooker)?);
-    let plain = os.getattr("stat")?;
-    let stat = plain.clone().unbind();
-    let noting = PyCFunction::new_closure(py, Some(c"stat"), None, move |args, kwargs| {
-        args.iter().take(1).for_each(|it| note_path(&it));
-        stat.call(args.py(), args, kwargs)
-    })?;
-    for ability in ["supports_fd", "supports_dir_fd", "supports_follow_symlinks"] {
-        os.getattr(ability)?.call_method1("add", (&noting,))?;
-    }
-    os.setattr("stat", &noting)?;
+    let (sys, onlooker) = (py.import("sys")?, Bound::new(py, Onlooker)?);
     sys.getattr("meta_path")?.call_method1("insert", (0, &onlooker))?;
+    wrap_stat(py)?;
     IS_IMPORTING.store(true, Relaxed);
     let imported = import();
     IS_IMPORTING.store(false, Relaxed);
     sys.getattr("meta_path")?.call_method1("remove", (onlooker,))?;
-    if os.getattr("stat")?.is(noting) {
-        os.setattr("stat", plain)?;
-    }
     imported
+}
+
+unsafe extern "C" fn noting_stat(
+    module: *mut ffi::PyObject,
+    given: *const *mut ffi::PyObject,
+    count: ffi::Py_ssize_t,
+    names: *mut ffi::PyObject,
+) -> *mut ffi::PyObject {
+    // SAFETY: these are the arguments that Python had for it, and its lock is held.
+    unsafe {
+        if count > 0 {
+            note_path(&Borrowed::from_ptr(Python::assume_attached(), *given));
+        }
+        STAT.wait()(module, given, count, names)
+    }
+}
+
+/// `os.stat` stays the same object, as a library may keep it, and compare or pickle it in a worker.
+fn wrap_stat(py: Python<'_>) -> PyResult<()> {
+    let (os, stat) = (py.import("os")?, py.import("posix")?.getattr("stat")?.cast_into::<PyCFunction>()?);
+    // SAFETY: its type and its flags are checked, Python's lock is held, and the new definition is never freed.
+    unsafe {
+        // That is a native function's first field.
+        let slot = stat.as_ptr().add(1).cast::<*const ffi::PyMethodDef>();
+        let mut method = **slot;
+        if method.ml_flags != ffi::METH_FASTCALL | ffi::METH_KEYWORDS
+            || STAT.set(method.ml_meth.PyCFunctionFastWithKeywords).is_err()
+        {
+            return Ok(());
+        }
+        method.ml_meth.PyCFunctionFastWithKeywords = noting_stat;
+        *slot = Box::leak(Box::new(method));
+    }
+    // That has changed its hash.
+    for ability in ["supports_fd", "supports_dir_fd", "supports_follow_symlinks"] {
+        os.getattr(ability)?.call_method1("add", (&stat,))?;
+    }
+    Ok(())
 }
 
 /// In a fork server, before it forks.
