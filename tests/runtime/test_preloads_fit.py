@@ -174,11 +174,29 @@ def test_another_clients_order_of_imports_does_not_change_a_task(install, wrong_
     expect(wrong_answers(module.format("b, a")), "[]")
 
 
-@known("only the packages that the program names are compared")
-def test_a_far_version_of_a_dependency_is_refused(install, wrong_answers, tmp_path, monkeypatch):
-    install({"routes.py": "from maps import VERSION", "maps.py": "VERSION = 3"})
-    install({"maps-3.4.dist-info/RECORD": ""})
+MINOR = known("only the first number of an indirect dependency's version is compared")
+
+
+@pytest.mark.parametrize(
+    ("nodes", "clients", "allowed", "is_refused"),
+    [
+        ("3.4", "4.10", [], True),
+        pytest.param("3.4", "3.5", [], True, marks=MINOR),
+        ("3.4", "4.10", ["maps"], False),
+        ("3.4", "4.10", ["routes"], False),
+        ("2025.4", "2026.1", [], False),
+    ],
+)
+def test_a_far_version_of_a_dependency_is_refused(
+    install, wrong_answers, tmp_path, monkeypatch, nodes, clients, allowed, is_refused
+):
+    install({"routes.py": "from maps import SIDE", "maps.py": "SIDE = 'node'"})
+    install({"routes-1.0.dist-info/METADATA": "Requires-Dist: Road_Atlas>=1"})
+    install({"road_atlas-1.0.dist-info/METADATA": "Requires-Dist: maps\nRequires-Dist: routes"})
+    install({f"maps-{nodes}.dist-info/RECORD": ""})
     folder = tmp_path / "client" / "site-packages"
-    write(folder, {"maps.py": "VERSION = 4", "maps-4.10.dist-info/RECORD": ""})
+    write(folder, {"maps.py": "SIDE = 'client'", f"maps-{clients}.dist-info/RECORD": ""})
     monkeypatch.setenv("PYTHONPATH", str(folder), prepend=":")
-    expect(wrong_answers("import routes\ndef f(): return routes.VERSION"), "[]")
+    module = "import routes\ndef f(): return routes.SIDE"
+    wrong = wrong_answers(module, options=f"allow_versions={allowed}")
+    expect(wrong, "[]" if is_refused else "['node']")

@@ -78,9 +78,20 @@ impl Site {
     }
 
     /// An upgrade that was cut short leaves two.
-    fn versions_of(&self, name: &str) -> Vec<&str> {
+    pub fn versions_of(&self, name: &str) -> Vec<&str> {
         let its = self.installed().filter(|(_, it, _)| it.len() == name.len() && normalised(it) == name);
         its.map(|(.., version)| version).collect()
+    }
+
+    /// Its version, and the names of what it always requires.
+    pub fn requirements_of(&self, name: &str) -> Option<(&str, Vec<String>)> {
+        let (entry, _, version) = self.installed().filter(|(_, it, _)| normalised(it) == name).last()?;
+        let about = fs::read_to_string(self.folder.join(entry).join("METADATA")).unwrap_or_default();
+        let lines = about.lines().filter_map(|it| it.strip_prefix("Requires-Dist: "));
+        let names = lines
+            .filter(|it| !it.contains("extra =="))
+            .filter_map(|line| line.split(|it: char| !it.is_alphanumeric() && !"-_.".contains(it)).next());
+        Some((version, names.map(normalised).collect()))
     }
 
     /// Most have the module's name, which saves reading every list of files.

@@ -13,6 +13,10 @@ use crate::imported;
 
 /// Follows the list and its length. Bundles up to 0.5.0 have none.
 const MARK: &[u8] = b"\0versions\0";
+/// The same for what those require. Each has the module of the package that the code names.
+const REQUIRED: &[u8] = b"\0required\0";
+/// A first number from this up is a year, or rises with each release, as certifi's and cryptography's do.
+const LEAST_YEAR: u64 = 20;
 /// Workers cannot do without these, and the handshake has compared hopstep's.
 const OURS: [&str; 2] = ["hopstep", "cloudpickle"];
 
@@ -22,6 +26,7 @@ pub struct Versions {
     allowed: BTreeSet<String>,
     /// By top-level name. Each is looked up once, as an upgrade does not change what has been imported.
     found: BTreeMap<String, Vec<Package>>,
+    required: BTreeMap<String, Vec<Package>>,
 }
 
 impl Versions {
@@ -43,6 +48,23 @@ impl Versions {
         self.allowed.contains("*") || self.allowed.contains(&normalised(name)) || OURS.contains(&name)
     }
 
+    /// At any depth, short of what is allowed to differ.
+    fn required_by(&self, package: &Package, sites: &[Site]) -> Vec<Package> {
+        let (mut found, mut seen, mut stack) = (Vec::new(), BTreeSet::new(), vec![package.name.clone()]);
+        while let Some(name) = stack.pop().filter(|_| !self.allows(&package.module)) {
+            if !self.allows(&name)
+                && seen.insert(name.clone())
+                && let Some((version, more)) = sites.iter().find_map(|it| it.requirements_of(&name))
+            {
+                stack.extend(more);
+                if name != package.name && major(version).is_some() {
+                    found.push(Package { module: package.module.clone(), name, version: version.into() });
+                }
+            }
+        }
+        found
+    }
+
     /// `folders` is the installed part of `sys.path`.
     pub(super) fn append_to(&mut self, bundle: &mut Vec<u8>, names: &BTreeSet<String>, folders: &[PathBuf]) {
         let mut sites = None::<Vec<_>>;
@@ -50,8 +72,15 @@ impl Versions {
             if !self.found.contains_key(top) && !self.allows(top) {
                 let sites = sites.get_or_insert_with(|| folders.iter().map(|it| Site::list(it)).collect());
                 let providers = sites.iter().find(|it| it.has(top)).map(|it| it.providers(top));
+                let required =
+                    providers.iter().flatten().flat_map(|it| self.required_by(it, sites)).collect();
+                self.required.insert(top.clone(), required);
                 self.found.insert(top.clone(), providers.unwrap_or_default());
             }
+        }
+        let required: Vec<_> = names.iter().filter_map(|top| self.required.get(top)).flatten().collect();
+        if !required.is_empty() {
+            trailer::append(bundle, &required, REQUIRED);
         }
         let packages = names.iter().filter_map(|top| self.found.get(top)).flatten();
         let packages: Vec<_> =
@@ -62,13 +91,16 @@ impl Versions {
     }
 }
 
-pub(super) fn split(bundle: &[u8]) -> (&[u8], Option<Vec<Package>>) {
-    trailer::split(hopstep_protocol::Needs::split(bundle).0, MARK)
+/// What comes before them, the packages, and what they require.
+pub(super) fn split(bundle: &[u8]) -> (&[u8], Option<Vec<Package>>, Vec<Package>) {
+    let (rest, packages) = trailer::split(hopstep_protocol::Needs::split(bundle).0, MARK);
+    let (rest, required) = trailer::split(rest, REQUIRED);
+    (rest, packages, required.unwrap_or_default())
 }
 
 /// In a new worker. True if any package differs, and `hopstep._workers._versions` watches for it.
 pub fn compare_versions(py: Python<'_>, bundle: &Bytes, node: &str) -> PyResult<bool> {
-    let Some(packages) = split(bundle).1 else { return Ok(false) };
+    let (_, Some(packages), required) = split(bundle) else { return Ok(false) };
     let path: Vec<PathBuf> = py.import("sys")?.getattr("path")?.extract()?;
     // The node's working folder is there too, and may be large.
     let is_site = |folder: &&PathBuf| {
@@ -80,6 +112,16 @@ pub fn compare_versions(py: Python<'_>, bundle: &Bytes, node: &str) -> PyResult<
     };
     let sites: Vec<_> = path.iter().filter(is_site).map(|it| Site::list(it)).collect();
     let mut differs = false;
+    for Package { module, name, version } in &required {
+        let ours = sites.iter().find_map(|it| it.versions_of(name).pop());
+        if ours.and_then(major).is_some_and(|it| Some(it) != major(version))
+            && sites.iter().any(|it| it.has(top_level(module)))
+        {
+            imported!(py, "hopstep._workers._versions", "watch")?
+                .call1((module, name, version, ours, node, false))?;
+            differs = true;
+        }
+    }
     for package @ Package { module, name, version } in &packages {
         let site = sites.iter().find(|it| it.has(top_level(module)));
         let ours = site.map(|it| it.versions_like(package)).unwrap_or_default();
@@ -92,6 +134,10 @@ pub fn compare_versions(py: Python<'_>, bundle: &Bytes, node: &str) -> PyResult<
         }
     }
     Ok(differs)
+}
+
+fn major(version: &str) -> Option<u64> {
+    major_and_minor(version)[0].filter(|it| *it < LEAST_YEAR)
 }
 
 fn major_and_minor(version: &str) -> [Option<u64>; 2] {
