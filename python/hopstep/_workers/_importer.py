@@ -31,6 +31,8 @@ from hopstep._workers import _numba
 
 _bundle: _core.Bundle
 is_in_working_dir = False
+# Those that were on the path for the bundle, or as one of its imports ended.
+_folders: set[str] = set()
 _read_lines_from_disk = linecache.updatecache
 
 
@@ -75,6 +77,7 @@ class _Loader(SourceFileLoader):
             _restore.importing(module, name),
         ):
             super().exec_module(module)
+        _folders.update(sys.path)
 
     def get_resource_reader(self, name: str) -> Any:  # type: ignore[override]
         return _Resources(os.path.dirname(self._clients_path))
@@ -114,6 +117,13 @@ class _Finder:
         if found is None:
             return None
         clients_path, is_file = found
+        # The task may have put another folder first.
+        is_added = sys.path and sys.path[0] not in _folders and os.path.isabs(sys.path[0])
+        if is_added and not path and name not in _restore._state.imported:
+            ours = map(os.path.realpath, (clients_path, _bundle.locate(clients_path)))
+            first = PathFinder.find_spec(name, sys.path[:1])
+            if first and first.origin and os.path.realpath(first.origin) not in ours:
+                return first
         # An installed package has won over the bare folder that holds this file.
         if is_file and path and not any(map(_is_ours, path)) and PathFinder.find_spec(name, path):
             return None
@@ -196,6 +206,7 @@ def enter(bundle: _core.Bundle) -> None:
         os.chdir(_location(bundle.working_dir, True))
         is_in_working_dir = True
     sys.path[:0] = [_Folder(root, bundle.locate(root)).path for root in bundle.roots()]
+    _folders.update(sys.path)
     sys.meta_path.insert(sys.meta_path.index(PathFinder), _Finder)
     linecache.updatecache = _read_lines
     _numba.install(bundle.has)

@@ -76,8 +76,11 @@ pub fn current(py: Python<'_>) -> PyResult<Arc<Blob>> {
     let folders = entries
         .iter()
         .filter_map(|entry| std::path::absolute(Path::new(".").join(entry.extract::<PathBuf>().ok()?)).ok());
-    let (sites, own): (Vec<_>, _) = folders.partition(|folder| is_in_libraries(folder, stdlib));
+    let ahead = folders.clone().take_while(|it| !is_in_libraries(it, stdlib)).count();
+    let (sites, own): (Vec<_>, Vec<_>) = folders.partition(|folder| is_in_libraries(folder, stdlib));
+    let builtins: Vec<String> = imported!(py, "sys", "builtin_module_names")?.extract()?;
     let mut collector = COLLECTOR.lock();
+    collector.shadow_standard_modules(&own[..ahead], &builtins);
     let earlier = std::mem::replace(&mut collector.path, entries.into_iter().map(Bound::unbind).collect());
     let blob = collector.build(python_version(py), own, &sites);
     drop(collector);
@@ -350,6 +353,18 @@ impl Collector {
             self.named.scan_again(name);
             crate::files::settle_files_soon();
             self.blob = None;
+        }
+    }
+
+    /// One that has yet to be imported gives way to the program's, in a folder that comes first on the path.
+    fn shadow_standard_modules(&mut self, folders: &[PathBuf], builtins: &[String]) {
+        let is_there = |place: PathBuf| {
+            place.join("__init__.py").is_file() || place.with_added_extension("py").is_file()
+        };
+        for name in self.standard.iter().filter(|it| !self.seen.contains_key(*it) && !builtins.contains(it)) {
+            if folders.iter().any(|it| is_there(it.join(name))) {
+                self.libraries.remove(name);
+            }
         }
     }
 

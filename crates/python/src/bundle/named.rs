@@ -94,9 +94,10 @@ impl Named {
             let root = source.package().unwrap_or(source.path()).parent();
             let stays = self.in_use.contains(name) && scope.roots.iter().any(|it| Some(&**it) == root);
             let mut is_hidden = || {
-                !stays && files
-                    .find(|it| it.is_file() && !(scope.is_excluded)(it))
-                    .is_some_and(|it| it != source.path())
+                !stays
+                    && files
+                        .find(|it| it.is_file() && !(scope.is_excluded)(it))
+                        .is_some_and(|it| it != source.path())
             };
             if source.package().is_some_and(is_new)
                 || !scope.imported.contains_key(name) && (is_new(source.path()) || is_hidden())
