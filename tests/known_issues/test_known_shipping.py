@@ -36,9 +36,9 @@ def compare(shared_cluster, write_script):
     return compare
 
 
-@known("a worker makes every class from the newest text")
-def test_a_reload_leaves_another_modules_class_its_old_base(compare):
-    base = "class Base:\n    def rate(self): return {}"
+@known("a library's metaclass may not take another base")
+def test_a_reload_leaves_any_class_its_old_base(compare):
+    base = "import pydantic\nclass Base(pydantic.BaseModel):\n    def rate(self): return {}"
     module = "from base import Base\nclass Sea(Base): pass\ndef f(): return Sea().rate()"
     script = """
 import base, importlib, m
@@ -49,15 +49,12 @@ print(call(m.f))
     compare(script, {"base.py": base.format(1), "edited": base.format(22), "m.py": module})
 
 
-@known("the client chooses a function's modules before it runs, and never one with a standard name")
-@pytest.mark.parametrize(
-    ("before", "name"), [("sys.path.insert(0, __file__[:-4] + 'v2')", "rates"), ("", "wave")]
-)
-def test_a_late_import_follows_pythons_order(compare, before, name):
-    module = f"import sys\ndef f():\n    {before}\n    import {name}\n"
-    module += f"    return getattr({name}, 'RATE', None)"
-    files = {"m.py": module, f"{name}.py": "RATE = 1", "v2/rates.py": "RATE = 2"}
-    compare("import m\nprint(call(m.f))", files)
+@known("the client chooses a function's modules before it runs")
+def test_a_late_import_follows_a_folder_that_only_the_client_has(compare):
+    module = "import sys\ndef f():\n    sys.path.insert(0, __file__[:-4] + 'v2')\n"
+    module += "    import rates\n    return rates.RATE"
+    files = {"m.py": module, "rates.py": "RATE = 1", "v2/rates.py": "RATE = 2"}
+    compare("import m\ninit()\nPLAIN or os.rename('v2', 'far')\nprint(call(m.f))", files)
 
 
 @known("only Python's own writes to the node's copy are seen, and SQLite's")

@@ -51,7 +51,7 @@ def test_a_task_reads_shipped_data_once_its_folder_has_gone(run, more):
     assert run(script, FILES) == ["real"]
 
 
-LATE = {"rates.py": "RATE = 1", "v2/rates.py": "RATE = 2"}
+LATE = {"rates.py": "RATE = 1", "v2/rates.py": "RATE = 2", "v3/rates.py": "RATE = 3"}
 LATE["m.py"] = "def f():\n    import rates\n    return rates.RATE"
 
 
@@ -75,7 +75,7 @@ def test_a_late_import_gets_the_module_that_the_client_would(run, change, before
         ("", "2"),
         ("call(lambda: 0)", "2"),
         ("call(m.f)", "1"),
-        ("call(m.f), sys.path.pop(0), sys.modules.pop('rates', None)", "2"),
+        ("sys.path[:0] = ['v3']; call(m.f), sys.path.pop(0), sys.modules.pop('rates', 0)", "2"),
     ],
     ids=["at first", "after another task", "after its import", "in place of the old"],
 )
@@ -89,6 +89,36 @@ def test_a_late_import_finds_a_module_that_was_generated_after_init(run, name):
     files = {"pack/__init__.py": f"def f():\n    import {name}\n    return {name}.RATE"}
     script = f"import pack\ninit()\nopen('{name.replace('.', '/')}.py', 'w').write('RATE = 2')\n"
     assert run(script + "print(call(pack.f))", files) == ["2"]
+
+
+@pytest.mark.parametrize(
+    ("folder", "name", "rate"), [("v2", "rates", "2"), ("v2/..", "rates", "1")]
+)
+def test_a_late_import_follows_pythons_order(run, folder, name, rate):
+    module = f"import sys\ndef f():\n    sys.path.insert(0, __file__[:-4] + {folder!r})\n"
+    module += f"    import {name}\n    return {name}.RATE, {name}.__file__.count('..')"
+    files = {"m.py": module, f"{name}.py": "RATE = 1", "v2/rates.py": "RATE = 2"}
+    assert run("import m\nprint(*call(m.f), *m.f()[:1])", files) == [rate, "0", rate]
+
+
+def test_a_late_import_prefers_the_programs_module_to_a_standard_one(run):
+    files = {"m.py": "def f():\n    import wave\n    return wave.RATE", "wave.py": "RATE = 1"}
+    assert run("import m\nprint(call(m.f))", files) == ["1"]
+
+
+def test_a_reload_leaves_another_modules_class_its_old_base(run):
+    base = "class Base:\n    def rate(self): return {}"
+    module = "from base import Base\nclass Sea(Base): pass\n"
+    module += "def f(): return Sea().rate(), issubclass(Sea, Base)"
+    script = """
+import base, importlib, m
+os.replace("edited", "base.py")
+for it in base, m:
+    importlib.reload(it)
+    print(*call(m.f))
+"""
+    files = {"base.py": base.format(1), "edited": base.format(22), "m.py": module}
+    assert run(script, files) == ["1", "True", "22", "True"]
 
 
 RATES = {"app/rates.txt": "default", "app/eu/rates.txt": "eu", "far/rates.txt": "far"}

@@ -142,7 +142,6 @@ PROGRAMS = [
 # The rest give what plain calls give.
 OTHERWISE = {
     "hash that the client has fed": Refused("m.SEEN has other contents"),
-    "reset with no trace": DIFFERS,
     "inherited variable in a dict that tasks write": DIFFERS,
     "computed name in a module's dict": DIFFERS,
     "inside a library's object": DIFFERS,
@@ -152,7 +151,6 @@ OTHERWISE = {
     "database in memory behind an engine": DIFFERS,
     "code that a task unpickles": needs("share", "m.RATE"),
     "module that is only looked for": DIFFERS,
-    "library's own state": DIFFERS,
     "list that only a logger's filter holds": DIFFERS,
     "listed global that is chosen by its exact type": needs("share", "m.LANES"),
 }

@@ -1,7 +1,12 @@
 """Once the client has dropped or loaded again what a set-up keeps, no task has the old value."""
 
+import sys
+
 import pytest
 from state_scripts import runner
+
+from known_issues.open_bugs import expect, known
+from support import run_script
 
 run = pytest.fixture(runner)
 
@@ -101,7 +106,20 @@ def rate(zone, refresh=False):
 """
 DEFAULT = "RATES = {}\ndef rate(zone): return RATES.setdefault(zone, read())"
 OF_CACHETOOLS = CACHED % ("cachetools.TTLCache(9, 600)", "cachetools.cached(CACHE)")
+DROPS = LAZY + "def drop(is_due=True):\n    global _table\n    %s"
 PROGRAMS = {
+    "None": (LAZY, "m._table = None"),
+    "None, in a function": (DROPS % "_table = None", "m.drop()"),
+    "None, in a hot function": (DROPS % "_table = None", "[m.drop() for _ in range(40_000)]"),
+    "None, in a hot loop": (LAZY, "for _ in range(40_000): m._table = None"),
+    "None, if it is there": (DROPS % "if _table is not None: _table = None", "m.drop()"),
+    "None, in a branch": (DROPS % "if is_due: _table = None; read()", "m.drop()"),
+    "flag": (FLAGGED, "m._is_loaded = False"),
+    "attribute": (SERVICE + "ONE = service()", "m.ONE.price = None"),
+    "del, if it is there": (MEMO % "{}", "m.forget('north')"),
+    "del in the script": (MEMO % "{}", "if 'north' in m.RATES: del m.RATES['north']"),
+    "clear, if it is full": (MEMO % "{}", "if m.RATES: m.RATES.clear()"),
+    "property's del": (PROPERTY, "try: del m.RATES.table\n    except AttributeError: pass"),
     "argument": (LAZY, "m.table(refresh=True)"),
     "None, and a load": (LAZY, "exec('m._table = None'); m.table()"),
     "table beside a flag": (FLAGGED, "m.load(force=True)"),
@@ -210,3 +228,48 @@ def test_the_clients_plain_use_costs_no_process(rates, module):
     script = "m.FILE.write_text('1')\ndef pid(it): return m.rate(it) and os.getpid()\n"
     script += "print(len({m.rate(it) and call(pid, it) for it in range(40)}))"
     assert int(*rates(module, script)) < 20
+
+
+PIDS = """
+m.FILE.write_text('1')
+pids, pid = set(), lambda: m.rate('north') and os.getpid()
+for _ in range(40):
+    %s
+    pids.add(call(pid))
+print(len(pids))"""
+
+
+@pytest.mark.parametrize(
+    ("module", "line"),
+    [
+        (DROPS % "if is_due: _table = None", "m.drop(False)"),
+        (DROPS % "if read() > 1: _table = None", "m.drop()"),
+        (DROPS % "if read() < 2: return\n    _table = None", "m.drop()"),
+        (DROPS % "if _table and is_due: _table = None", "m.drop(False)"),
+        (LAZY, "if len(pids) > 99: m._table = None"),
+        (MEMO % "{}", "if len(m.RATES) > 99: m.RATES.clear()"),
+    ],
+    ids=["argument", "call", "return", "two tests", "script", "size"],
+)
+def test_a_reset_that_the_client_passes_by_costs_no_process(rates, module, line):
+    assert int(*rates(module, PIDS % line)) < 20
+
+
+UNCOUNTED = [known("no instruction in that branch has a counter")] * (sys.version_info < (3, 12))
+UNWATCHED = known("only code that the client had at a launch is watched")
+
+
+@pytest.mark.parametrize(
+    "line",
+    [
+        pytest.param("m.drop()", id="alone in a branch", marks=UNCOUNTED),
+        pytest.param("exec('m._table = None')", id="in new code", marks=UNWATCHED),
+    ],
+)
+def test_any_reset_that_leaves_no_trace_reaches_tasks(make_cluster, write_script, tmp_path, line):
+    module = HEAD.format(path=str(tmp_path / "rate")) + DROPS % "if is_due: _table = None"
+    write_script(module, "m.py")
+    script = f"import hopstep, m\nfor it in '12':\n    m.FILE.write_text(it), {line}\n"
+    script += "    print(hopstep.get(hopstep.remote(m.rate).remote('north')))"
+    done = run_script(write_script(script), cluster=make_cluster(1, 1, connect=False))
+    expect(done.stdout, "1\n2\n")

@@ -270,6 +270,8 @@ def _outermost() -> Iterator[None]:
                 _load(name)
             for patch in _state.patches:
                 type.__setattr__(*patch)
+            # A stand-in gives way to what a hook or a task puts there.
+            _state.patches = [it for it in _state.patches if type(it[2]) is not Unshipped]
         finally:
             _this_thread.is_importing = was_importing
             if not was_importing:
@@ -635,8 +637,8 @@ def function(
     return _state.nodes[number]
 
 
-def own_class(path: Path, home: str, name: str, parents: list[str], _own: object) -> object:
-    """`parents` are its metaclass and its bases."""
+def own_class(path: Path, home: str, name: str, parents: list[str], _own: Any, *old: type) -> Any:
+    """`parents` are its metaclass and its bases. A reload has replaced the `old` ones since."""
 
     def fits(ours: Any) -> bool:
         return issubclass(type(ours), type) and ours.__qualname__ == name
@@ -644,10 +646,13 @@ def own_class(path: Path, home: str, name: str, parents: list[str], _own: object
     ours = _find(path)
     if not fits(ours):
         ours = _find([home, *(f".{it}" for it in name.split("."))])
-    if not fits(ours):
+    if not fits(ours) or [it.__qualname__ for it in (type(ours), *ours.__bases__)] != parents:
         return _missing(path)
-    if [it.__qualname__ for it in (type(ours), *ours.__bases__)] != parents:
-        return _missing(path)
+    if bases := {repr(it): it for it in old}:
+        try:
+            ours.__bases__ = tuple(bases.get(repr(it), it) for it in ours.__bases__)
+        except TypeError:
+            return Unshipped(f"{home}.{name} has a base from before a reload: reload {home} too")
     return ours
 
 

@@ -234,9 +234,9 @@ class Snapshot:
             home, name = value.__module__, value.__qualname__
             parents = type(value), *value.__bases__
             own = [it for it in parents if _core.shape_of(it) == Shape.CLASS]
-            return Call(
-                _restore.own_class, path, home, name, [it.__qualname__ for it in parents], own
-            )
+            names = [it.__qualname__ for it in parents]
+            old = [it for it in own if _core.is_from_before_reload(it)]
+            return Call(_restore.own_class, path, home, name, names, own, *old)
         if shape == Shape.MEMBER:
             return Call(_restore.member, path, type(value), value._name_)
         if shape == Shape.FUNCTION:
@@ -307,7 +307,7 @@ class Snapshot:
         # Nothing shows whether the worker's import makes it too.
         if patched[name] is not value and type(value).__module__ == "functools":
             return Call(int)
-        if type(patched[name]) is Unshipped:
+        if type(patched[name]) is Unshipped is not type(value):
             label = f"{library.replace(':', '.')}.{name}"
             patched[name] = Unshipped(_unshipped.of_patch(label, self.screen.error_of(value)))
         if not path:

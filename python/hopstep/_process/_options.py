@@ -73,6 +73,16 @@ def _write_decimal(decimal: Any, values: tuple[int, str]) -> None:
     decimal.DefaultContext.prec, decimal.DefaultContext.rounding = values
 
 
+_TYPES = operator.attrgetter("_db.types_map", "_db.types_map_inv")
+
+
+def _write_types(mimetypes: Any, tables: Any) -> None:
+    # It reads the machine's own at its first use.
+    mimetypes.guess_type("")
+    for ours, theirs in zip(sum(_TYPES(mimetypes), ()), sum(tables, ()), strict=True):
+        ours.update(theirs)
+
+
 def _pair(getter: str, setter: str) -> _Known:
     read = operator.methodcaller(getter)
     return _Known((setter,), read, lambda it, value: getattr(it, setter)(value), read)
@@ -82,6 +92,7 @@ _KNOWN = {
     "calendar": _pair("firstweekday", "setfirstweekday"),
     "csv": _pair("field_size_limit", "field_size_limit"),
     "decimal": _Known(("DefaultContext",), _DECIMAL, _write_decimal, _DECIMAL),
+    "mimetypes": _Known(("add_type",), _TYPES, _write_types, operator.attrgetter("_db.types_map")),
     "numpy": _Known(
         ("printoptions",),
         _read_numpy,

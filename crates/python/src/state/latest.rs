@@ -14,7 +14,7 @@ use super::loaded::{self, Loaded};
 use super::reach::{self, Scope, Watches};
 use super::settings::{self, Settings};
 use super::verdict::{self, Verdict};
-use super::{EPOCH, GENERATION, Watch, clears, origins, reset, stored};
+use super::{EPOCH, GENERATION, Watch, clears, origins, reset, resets, stored};
 use crate::function::RemoteFunction;
 use crate::refs::ObjectRef;
 use crate::{bundle, imported, pickling};
@@ -134,7 +134,7 @@ pub fn code(function: &Bound<'_, RemoteFunction>, scope: &Scope, has_refs: bool)
     if super::is_fresh() {
         return Ok((fresh(py)?, None));
     }
-    if clears::take() {
+    if clears::take() | resets::take(py) {
         reset();
         loaded::release();
     }

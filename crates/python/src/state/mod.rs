@@ -7,6 +7,7 @@ mod clears;
 mod code;
 mod counters;
 mod digest;
+mod doubles;
 mod graphs;
 mod insides;
 mod latest;
@@ -17,6 +18,7 @@ mod origins;
 mod part;
 mod patches;
 mod reach;
+mod resets;
 mod rule;
 mod scope;
 mod settings;
@@ -119,6 +121,7 @@ pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
         wrap_pyfunction!(note_reset, module),
         wrap_pyfunction!(reach::name_of_global, module),
         wrap_pyfunction!(part::hidden_items, module),
+        wrap_pyfunction!(origins::is_from_before_reload, module),
         wrap_pyfunction!(origins::is_untouched, module),
         wrap_pyfunction!(origins::library_objects, module),
         wrap_pyfunction!(origins::origin_of, module),

@@ -20,14 +20,14 @@ use super::clears::Watched;
 use super::code::{Mentions, home, importable_as, is_function};
 use super::graphs::Graphs;
 use super::loaded::inner_containers;
-use super::origins;
-use super::part::{Kind, Part, hidden_items, is_program_global, parts};
+use super::part::{Kind, Part, dict_of, hidden_items, is_program_global, parts};
 use super::patches::{self, BUILTINS, is_patch};
 use super::scope::Objects;
 use super::shape::{Shape, is_constant, is_own, owner_of_globals, shape_of};
 use super::unreached::{self, Unchanged};
 use super::verdict::Left;
 use super::watch::Watch;
+use super::{doubles, origins};
 use crate::bundle::{self, MAIN};
 use crate::function::RemoteFunction;
 use crate::imported;
@@ -355,11 +355,13 @@ impl<'py> Reached<'py> {
         let modules: Vec<_> =
             all.map(|((name, module), (changed, _))| (name, module, names(name), changed)).collect();
         let objects = PyList::new(py, self.objects.iter().map(|(object, _)| object))?;
-        let mut patches = Vec::new();
+        let mut patches = doubles::stand_ins(py, self.globals.keys().map(|it| &**it))?;
         for (module, part) in &self.libraries {
             let patched = zip(&part.keys, &part.values)
                 .filter(|(name, it)| is_patch(module, name.bind(py), it.bind(py)));
-            patches.extend(patched.map(|(name, value)| (module, name, value)));
+            patches.extend(
+                patched.map(|(name, value)| (module.clone(), name.clone_ref(py), value.clone_ref(py))),
+            );
         }
         (modules, patches, objects, &self.reach.names, &self.named, generation, verdict).into_pyobject(py)
     }
@@ -431,6 +433,9 @@ pub fn explore<'py>(py: Python<'py>, left: &Left<'py>) -> PyResult<Reached<'py>>
             Part::vars(&store)
         });
     }
+    let doubled =
+        doubles::places(py).filter_map(|(it, name)| Some(Part::named(&dict_of(&it)?, &[name.to_owned()])));
+    found.settings.extend(doubled);
     found.sort_unreached(left)?;
     bundle::note_in_use(found.named.iter().flatten());
     Ok(found)

@@ -6,6 +6,7 @@ mod bytecode;
 mod calls;
 mod conflicts;
 mod differences;
+mod drops;
 mod handed;
 mod library_calls;
 mod loads;
@@ -29,6 +30,7 @@ use self::things::{Key, Things};
 pub use self::uses::Uses;
 use self::walk::{Facts, Walk, Write};
 use super::shape::Shape;
+use super::{doubles, resets};
 
 /// A holder, and the name of an attribute, or `None` for all that it has.
 type Place<'py> = (Bound<'py, PyAny>, Option<String>);
@@ -126,12 +128,25 @@ pub fn find_own<'py>(
             .errors(&set_ups)?,
     );
 
+    let mut loaded = FxHashSet::default();
     for (place, growth) in conflicts.loaded(&own, &set_ups) {
+        loaded.insert(place);
         found.reloaded.extend(place_of(conflicts.things, place).map(|it| (it.0, it.1, growth)));
     }
     found.lent = conflicts.lent(&left, &set_ups);
     let watched: FxHashSet<_> = conflicts.watched.into_iter().collect();
     found.watched = watched.into_iter().filter_map(|it| place_of(&things, it)).collect();
+    own.retain(|it| task.finds_earlier(*it, task.writes_to(*it)));
+    own.extend(&loaded);
+    if drops::may_drop(&things, &own) {
+        let client = if may_conflict { client } else { Client::walk(&mut things, &task)? };
+        let lines = drops::lines(py, [&task, &client.facts], &own, &loaded);
+        lines.into_iter().try_for_each(|it| resets::watch(py, it))?;
+    }
+    let (first, homes) =
+        (first.iter().filter_map(|it| things.object(*it)), task.homes.iter().map(|it| &**it));
+    let calls = |name: &str| task.runs.iter().any(|it| it.code.calls(name));
+    found.errors.extend(doubles::frozen_clock(py, &Vec::from_iter(first), homes, calls));
     found.left = changed.iter().filter_map(|(it, _)| place_of(&things, *it)).collect();
     let in_libraries = task.writes.iter().map(|it| it.place).filter(|(holder, name)| {
         name.is_some() && things.is_class(*holder) && things.shape(*holder) == Some(Shape::Value)

@@ -230,6 +230,12 @@ impl Code {
         step.inputs.get(index).into_iter().flatten().map(|it| &self.steps[*it])
     }
 
+    pub fn calls(&self, name: &str) -> bool {
+        let calls = self.steps.iter().filter(|it| matches!(it.verb, Verb::Call(_)));
+        let mut callees = calls.flat_map(|it| self.input(it, 0));
+        callees.any(|it| matches!(&it.verb, Verb::Global(it) | Verb::Attribute(it) if &**it == name))
+    }
+
     /// Whether that step depends on a branch, and the code has first read by name something that it sets.
     pub fn tests_before(&self, index: usize) -> bool {
         let sets = |name| {
