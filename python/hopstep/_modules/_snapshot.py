@@ -234,9 +234,9 @@ class Snapshot:
             home, name = value.__module__, value.__qualname__
             parents = type(value), *value.__bases__
             own = [it for it in parents if _core.shape_of(it) == Shape.CLASS]
-            names = [it.__qualname__ for it in parents]
+            labels = [it.__qualname__ for it in parents]
             old = [it for it in own if _core.is_from_before_reload(it)]
-            return Call(_restore.own_class, path, home, name, names, own, *old)
+            return Call(_restore.own_class, path, home, name, labels, own, *old)
         if shape == Shape.MEMBER:
             return Call(_restore.member, path, type(value), value._name_)
         if shape == Shape.FUNCTION:

@@ -10,6 +10,9 @@ use crate::{bundle, imported};
 /// A module, the steps to what is replaced, and the library that does so.
 type Double = (&'static str, &'static [&'static str], &'static str);
 
+/// A class, a name, and what a worker puts there.
+type Patch = (String, Py<PyAny>, Py<PyAny>);
+
 const OF_NETWORK: [Double; 4] = [
     ("requests.adapters", &["HTTPAdapter", "send"], "responses"),
     ("requests.sessions", &["Session", "send"], "requests_mock"),
@@ -53,10 +56,7 @@ pub fn places(py: Python<'_>) -> impl Iterator<Item = (Bound<'_, PyAny>, &'stati
 }
 
 /// As patches: stand-ins that raise in place of each real request.
-pub fn stand_ins<'a>(
-    py: Python<'_>,
-    homes: impl Iterator<Item = &'a str> + Clone,
-) -> PyResult<Vec<(String, Py<PyAny>, Py<PyAny>)>> {
+pub fn stand_ins<'a>(py: Python<'_>, homes: impl Iterator<Item = &'a str> + Clone) -> PyResult<Vec<Patch>> {
     let stand_in = |(module, steps, library): Double| {
         let problem = format!(
             "{library} answers the client's requests, and cannot be sent to a task, which would make a real one. \
