@@ -56,6 +56,15 @@ def submits(folder):
     return hopstep.submit(fare, folder, "Oslo").result
 
 
+def submits_through_a_child(folder):
+    return hopstep.remote(num_cpus=0)(lambda: submits(folder)()).remote().future().result
+
+
+def submits_a_caller_with_a_time(folder):
+    caller = hopstep.remote(num_cpus=0)(lambda _time: calls(folder)())
+    return hopstep.submit(caller, time.time()).result
+
+
 def both(folder, city="Oslo"):
     """The task and the job of each attempt's call."""
     eventually(lambda: len(lines(folder / city)) == 2, PATIENCE, "both calls to start")
@@ -93,6 +102,43 @@ def test_a_running_copy_stands_still_until_the_resume(s, tmp_path, start, is_mar
     await_turns(tmp_path, copy)
     note(tmp_path / "over")
     assert result(ref) == "Oslo"
+
+
+@pytest.mark.parametrize("start", [submits_through_a_child, submits_a_caller_with_a_time])
+def test_a_copy_in_a_second_job_stands_still_below_a_retry_in_the_middle(s, tmp_path, start):
+    ref = hopstep.remote(num_cpus=0)(lambda: hopstep.get(route.remote(tmp_path, start))).remote()
+    (copy, _), (own, _) = both(tmp_path)
+    stop = s.pause(own, timeout=PATIENCE)
+    assert_still(tmp_path, copy)
+    stop.resume()
+    await_turns(tmp_path, copy)
+    note(tmp_path / "over")
+    assert result(ref) == "Oslo"
+
+
+def test_a_task_whose_parent_has_ended_stops_beside_another_branchs_retry(s, tmp_path):
+    @hopstep.remote(retry_exceptions=True)
+    def fires(city):
+        assert city == "Oslo" or hopstep.current().attempt > 1
+        fare.remote(tmp_path, city)
+
+    @hopstep.remote
+    def top():
+        hopstep.get([fires.remote("Oslo"), fires.remote("Bergen")])
+        until((tmp_path / "over").exists, PATIENCE)
+
+    ref = top.remote()
+    first, retried = (
+        eventually(lambda city=city: lines(tmp_path / city), PATIENCE)[0].split()[0]
+        for city in ("Oslo", "Bergen")
+    )
+    for own, other in (first, retried), (retried, first):
+        stop = s.pause(own, timeout=PATIENCE)
+        assert stop.task_id == own
+        await_turns(tmp_path, other)
+        stop.resume()
+    note(tmp_path / "over")
+    result(ref)
 
 
 def test_a_caught_tasks_copy_stands_still_and_its_sibling_runs_on(s, tmp_path):

@@ -40,35 +40,6 @@ def test_a_returned_ref_that_nobody_has_read_can_be_followed_after_an_attach(clu
     expect(said, "follow")
 
 
-@known("a retry in another branch, by way of the same functions, looks like this task's")
-def test_a_task_whose_parent_has_ended_stops_beside_another_branchs_retry(cluster, tmp_path):
-    from hopstep.debug import TaskFinished
-
-    @hopstep.remote(num_cpus=0)
-    def lingers(name):
-        note(tmp_path / name, hopstep.current().task_id)
-        until((tmp_path / "go").exists, PATIENCE)
-
-    @hopstep.remote(retry_exceptions=True)
-    def fires(name):
-        assert name == "first" or hopstep.current().attempt > 1
-        lingers.remote(name)
-
-    @hopstep.remote
-    def top():
-        hopstep.get([fires.remote("first"), fires.remote("retried")])
-        until((tmp_path / "go").exists, PATIENCE)
-
-    ref = top.remote()
-    first_line(tmp_path / "retried")
-    task = first_line(tmp_path / "first")
-    with new_session() as s:
-        said = outcome(lambda: s.pause(task, timeout=PATIENCE).task_id, TaskFinished)
-    (tmp_path / "go").touch()
-    result(ref)
-    expect(said, task)
-
-
 @known("in a worker that also runs production, a thread of no task is not watched")
 def test_an_attached_shared_worker_says_that_a_thread_has_passed_a_breakpoint(cluster, tmp_path):
     def rate():

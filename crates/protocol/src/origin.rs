@@ -69,6 +69,12 @@ impl Origin {
         self.0.iter().filter(|it| it.number > 1)
     }
 
+    /// The retries in the call's own job, unless some may have been left out.
+    pub fn all_retries_in_job(&self) -> Option<impl Iterator<Item = &Ancestor>> {
+        let retries = || self.in_job().filter(|it| it.number > 1);
+        (retries().count() < MAX_ANCESTORS).then(retries)
+    }
+
     /// Innermost first. The first submitted the call's own job.
     pub fn submitters(&self) -> impl Iterator<Item = &Ancestor> {
         self.0.iter().rev().filter(|it| it.submitted.is_some())
@@ -100,6 +106,16 @@ impl Origin {
         let is_top_retried = later.retries().any(|it| it.job == other.job && it.depth == 0)
             && !self.0.iter().any(|it| it.depth == 0 && later.0.contains(it) && it.job == other.job);
         (own.task == other.task || own.depth == other.depth && is_top_retried) && later.may_repeat(self)
+    }
+
+    /// For the origins of two jobs: their submitters in the job that they share, if those are as deep as each other and
+    /// below different retries. They are then copies of one call, or in different branches.
+    pub fn rival_submitters(&self, other: &Self) -> Option<[TaskId; 2]> {
+        fn retries(line: &[Ancestor]) -> impl Iterator<Item = (PeerId, Ticket)> {
+            line.iter().filter(|it| it.number > 1).map(|it| it.attempt)
+        }
+        let (ours @ [.., own], theirs @ [.., other]) = self.parting(other)? else { return None };
+        (own.depth == other.depth && retries(ours).ne(retries(theirs))).then_some([own.task, other.task])
     }
 
     /// The two lines in the innermost job that they share, if they submit the same functions from there down.

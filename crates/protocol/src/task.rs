@@ -153,6 +153,18 @@ pub struct Lineage(SmallVec<[TaskDigest; 2]>);
 impl Lineage {
     const OUTERMOST: u32 = 16;
     const NEAREST: u32 = 48;
+
+    /// For a task of the same job at that depth. It is true of any at a depth where no ancestor is named.
+    pub fn may_have(&self, own_depth: u32, task: TaskId, depth: u32) -> bool {
+        let is_unnamed = depth > Self::OUTERMOST && depth.saturating_add(Self::NEAREST) < own_depth;
+        is_unnamed || self.0.contains(&task.into())
+    }
+}
+
+impl FromIterator<TaskId> for Lineage {
+    fn from_iter<T: IntoIterator<Item = TaskId>>(tasks: T) -> Self {
+        Self(tasks.into_iter().map(TaskDigest::from).collect())
+    }
 }
 
 impl Spec {
@@ -170,10 +182,8 @@ impl Spec {
         (self.depth > 0).then(|| self.job.0.into()).into_iter().chain(self.lineage.0.iter().copied())
     }
 
-    /// For a task of its job at that depth. It is true of any at a depth where no ancestor is named.
     pub fn may_be_below(&self, task: TaskId, depth: u32) -> bool {
-        let is_unnamed = depth > Lineage::OUTERMOST && depth + Lineage::NEAREST < self.depth;
-        is_unnamed || self.ancestors().any(|ancestor| ancestor == task.into())
+        self.depth > 0 && task == self.job.0 || self.lineage.may_have(self.depth, task, depth)
     }
 }
 

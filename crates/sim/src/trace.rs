@@ -35,8 +35,8 @@ pub fn message(message: &Message) -> String {
             }
             Debug::Notice(Notice::Launch(notice)) => launch_notice(notice),
             Debug::Notice(notice) => format!("{notice:?}"),
-            Debug::Command(Command::Configure(Config { version, replaying, above_stops, .. })) => {
-                format!("Configure {version}, replaying {replaying:?}, above {above_stops:?}")
+            Debug::Command(Command::Configure(Config { version, replaying, above_stops, sole, .. })) => {
+                format!("Configure {version}, replaying {replaying:?}, above {above_stops:?}, sole {sole:?}")
             }
             Debug::Command(command) => format!("{command:?}"),
             Debug::Agent(message) => format!("{message:?}"),
@@ -51,11 +51,13 @@ fn launch_notice(notice: &LaunchNotice) -> String {
         let known = key.values.iter().map(|(id, it)| (id, *it != hopstep_protocol::debug::RefValue::Unknown));
         format!("{:x?} {:?} {:?}", &key.digest[..2], key.refs, known.collect::<Vec<_>>())
     };
+    let chain = |question: &hopstep_protocol::debug::Question| {
+        let chain = question.chain.iter().map(|who| (who.task, who.attempt, &who.fingerprint));
+        format!("{:?}", chain.rev().collect::<Vec<_>>())
+    };
     match notice {
-        LaunchNotice::Asks(question) => {
-            let chain = question.chain.iter().map(|who| (who.task, who.attempt, &who.fingerprint));
-            format!("Asks {:?}", chain.rev().collect::<Vec<_>>())
-        }
+        LaunchNotice::Asks(question) => format!("Asks {}", chain(question)),
+        LaunchNotice::MayBeCopy(ticket, question, _) => format!("MayBeCopy {ticket:?} {}", chain(question)),
         LaunchNotice::LaunchKey(task, it) => format!("LaunchKey {task} {}", key(it)),
         LaunchNotice::OrphanKey { ticket, version, key: it, is_running } => {
             format!("OrphanKey {ticket:?} {version} {} running: {is_running}", key(it))

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hopstep_protocol::debug::{AttemptAt, LaunchNotice, Question, ToTracer};
+use hopstep_protocol::debug::{AttemptAt, Descent, LaunchNotice, Question, ToTracer};
 use hopstep_protocol::{PeerId, Ticket};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::executor;
@@ -37,7 +37,8 @@ fn round_of(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<u64> {
     let config = rt.agent.sessions.get(&session)?.config.as_ref()?;
     let alike = config.sole.iter().filter(|(it, _)| {
         (it.job, it.depth, it.callers) == (spec.job, spec.depth, spec.callers)
-            && it.retry_above != marking::retry_above(spec)
+            && (it.retry_above != marking::retry_above(spec)
+                || it.retry.is_some_and(|(task, number)| task == spec.call.task && number > attempt.number))
             && it.function == rt.blobs.function_name(&spec.call)
     });
     alike.map(|(_, round)| *round).max().filter(|_| !rt.agent.leases.is_released(session))
@@ -54,8 +55,11 @@ pub(super) fn awaits_word(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
     }
     if let Some((marker, own)) = state.marker.as_ref().zip(marking::who(rt, ticket)).filter(|_| is_asking) {
         let chain = marker.lineage.iter().map(|hop| hop.who.clone()).chain([own]).collect();
-        let (job, submitters) = (rt.executor[&ticket].spec.job, Arc::clone(&marker.submitters));
-        let question = LaunchNotice::MayBeCopy(ticket, Question { job, chain, submitters });
+        let (spec, submitters) = (&rt.executor[&ticket].spec, Arc::clone(&marker.submitters));
+        let (launchers, origin) = (spec.lineage.clone(), spec.call.options.origin.clone());
+        let descent = Descent { depth: spec.depth, launchers, origin };
+        let question =
+            LaunchNotice::MayBeCopy(ticket, Question { job: spec.job, chain, submitters }, descent);
         launches::tell_launch(rt, marker.route.session, question);
     }
     change_attempt(rt, ticket, |state| state.copy.is_asking = is_asking);

@@ -14,7 +14,7 @@ use hopstep_runtime::view::timers::Alarm;
 use hopstep_runtime::view::{executor, requests};
 use hopstep_runtime::{DebugAttempt, Runtime};
 
-use crate::adoption::{copies, keys, newcomers};
+use crate::adoption::{copies, keys, newcomers, siblings};
 use crate::runtime::{Host, Owned};
 use crate::send::notify;
 use crate::state::{attempt_state, change_attempt, change_task, tasks_where};
@@ -171,12 +171,21 @@ fn consider_job(
     has_started: bool,
 ) -> bool {
     let Some(origin) = spec.call.options.origin.as_deref().and_then(Origin::of_job) else { return false };
-    let is_concerned = |key: &&(PeerId, JobId)| {
-        let guarded = &rt.agent.guards.0[*key].guard.origin;
-        (origin.may_repeat(guarded) || origin.is_repeated_by(guarded)) && listing::may_see(rt, key.0, spec)
-    };
-    let concerned: Vec<_> = guards.iter().filter(is_concerned).collect();
-    let leaves = concerned.first().and_then(|_| leaves_of(rt, spec.job.0));
+    let (mut concerned, mut leaves) = (Vec::new(), None);
+    for key in guards {
+        let guarded = &rt.agent.guards.0[key].guard.origin;
+        let rivals = origin.rival_submitters(guarded);
+        let is_kin = origin.may_repeat(guarded)
+            || origin.is_repeated_by(guarded)
+            || rivals.is_some_and(|[own, other]| own.place() == other.place());
+        if (is_kin || rivals.is_some()) && listing::may_see(rt, key.0, spec) {
+            leaves = leaves.or_else(|| leaves_of(rt, spec.job.0));
+            // A retry that launches in another order gives the submitter another place.
+            if is_kin || leaves.as_ref() == Some(&rt.agent.guards.0[key].guard.leaves) {
+                concerned.push(key);
+            }
+        }
+    }
     for key in &concerned {
         let guarded = rt.agent.guards.0.get_mut(key);
         guarded.into_iter().for_each(|it| it.consider(spec.job, &origin, leaves.as_ref(), has_started));
@@ -274,13 +283,19 @@ fn is_barred_by(rt: &Runtime<impl Host>, session: PeerId, guard: &Guard, spec: &
 /// The paused tasks of guarded jobs that the attempt is a copy of.
 pub(super) fn pauses_repeated_by(rt: &Runtime<impl Host>, ticket: Ticket) -> BTreeSet<AttemptAt> {
     let (spec, lane) = (&rt.executor[&ticket].spec, rt.executor[&ticket].debug.lane());
-    let guards = rt.agent.guards.0.iter().filter(|((session, _), Guarded { guard, .. })| {
-        is_barred_by(rt, *session, guard, spec)
-            && (guard.standstill.equal.contains(&spec.job) || lane == Some(*session))
-            && !rt.agent.leases.is_released(*session)
-    });
-    let paused = guards.flat_map(|(_, it)| &it.guard.standstill.paused);
-    paused.filter(|(_, task)| is_task(rt, spec, task)).map(|(at, _)| *at).collect()
+    let mut pauses = BTreeSet::new();
+    for (&(session, _), Guarded { guard, .. }) in &rt.agent.guards.0 {
+        if is_barred_by(rt, session, guard, spec) && !rt.agent.leases.is_released(session) {
+            let is_twin = guard.standstill.equal.contains(&spec.job) || lane == Some(session);
+            let is_same_call =
+                |digest| spec.depth > 0 && digest == siblings::bare_fingerprint(rt, &spec.call, 0).digest;
+            let paused = guard.standstill.paused.iter();
+            let alike = paused
+                .filter(|(_, (task, digest))| is_task(rt, spec, task) && (is_twin || is_same_call(*digest)));
+            pauses.extend(alike.map(|(at, _)| *at));
+        }
+    }
+    pauses
 }
 
 /// Says whether the attempt waits to start.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::{
     AgentMessage, AttemptAt, Due, Fingerprint, HeldBelow, Hop, LaunchNotice, Marker, Notice, Pace, Refusal,
-    Rival, SessionRoute, SweepTarget,
+    Rival, SessionRoute, SweepTarget, retries_above,
 };
 use hopstep_protocol::{JobId, PeerId, Spec, TaskId, Ticket};
 use hopstep_runtime::{DebugAttempt, Runtime};
@@ -94,13 +94,11 @@ pub(crate) fn sweep(rt: &mut Runtime<impl Host>, session: PeerId, id: u64, jobs:
 /// Tells the session which of these tasks are retries or below one, and so may repeat a parentless task.
 pub(crate) fn report_rivals(rt: &mut Runtime<impl Host>, session: PeerId, tasks: &[TaskId]) {
     let rival = |task| {
-        let Owned { spec, launcher, attempt, .. } = &*rt.owner[task];
+        let Owned { spec, attempt, .. } = &*rt.owner[task];
         let retry_above = retry_above(spec);
         if *attempt == 1 && retry_above.is_none() || !listing::may_see(rt, session, spec) {
             return None;
         }
-        let parent = launcher.and_then(|it| rt.executor.get(&it)).filter(|it| !it.given_up);
-        let has_known_parent = parent.is_some_and(|it| it.spec.depth + 1 == spec.depth);
         let function = rt.blobs.function_name(&spec.call).into();
         Some(Rival {
             job: spec.job,
@@ -108,7 +106,7 @@ pub(crate) fn report_rivals(rt: &mut Runtime<impl Host>, session: PeerId, tasks:
             function,
             callers: spec.callers,
             retry_above,
-            has_known_parent,
+            retries: retries_above(spec.call.options.origin.as_deref()),
             retry: (*attempt > 1).then_some((spec.call.task, *attempt)),
         })
     };

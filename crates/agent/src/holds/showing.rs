@@ -125,13 +125,23 @@ fn tell_of_pause(rt: &mut Runtime<impl Host>, id: u64) {
     }
     let (Some(attempt), Some(who)) = (rt.executor.get(&ticket), marking::who(rt, ticket)) else { return };
     let (job, marker) = (attempt.spec.job, attempt.debug.marker());
-    let origin = attempt.spec.call.options.origin.clone();
+    let (origin, launchers) = (attempt.spec.call.options.origin.clone(), attempt.spec.lineage.clone());
     let (lineage, submitters, unattached) =
         marker.map(|it| (it.lineage.to_vec(), it.submitters.clone(), it.unattached)).unwrap_or_default();
     let has_more = rt.agent.unshown.values().any(|it| it.stop == paused.stop);
     route_of(rt, ticket).into_iter().for_each(|route| permits::tell_time(rt, route.session));
     let is_over_budget = attempt_state(rt, ticket).is_some_and(|state| state.is_over_budget);
-    let stopped =
-        Stopped { paused, who, job, lineage, submitters, origin, unattached, is_over_budget, has_more };
+    let stopped = Stopped {
+        paused,
+        who,
+        job,
+        lineage,
+        submitters,
+        origin,
+        launchers,
+        unattached,
+        is_over_budget,
+        has_more,
+    };
     relay(rt, ticket, Notice::Paused(Box::new(stopped)));
 }

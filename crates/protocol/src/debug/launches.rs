@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{AttemptAt, StepId, Who};
 use crate::peer::Loan;
-use crate::{JobId, ObjectId, PeerId, Series, TaskId, Ticket};
+use crate::{JobId, ObjectId, Origin, PeerId, Series, TaskId, Ticket};
 
 /// How a launch differs from its siblings. It decides who waits, and never who gets a result.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -120,6 +120,34 @@ impl CallKey {
 /// before those the same for that job.
 pub type Submitters = Arc<[Vec<Who>]>;
 
+/// Every retry above a call in its job, with its task and depth. Empty if some are not known.
+pub type RetriesAbove = Vec<(AttemptAt, TaskId, u32)>;
+
+pub fn retries_above(origin: Option<&Origin>) -> RetriesAbove {
+    let retries = origin.and_then(Origin::all_retries_in_job).into_iter().flatten();
+    retries.map(|it| (AttemptAt { peer: it.attempt.0, ticket: it.attempt.1 }, it.task, it.depth)).collect()
+}
+
+/// What every call carries of the tasks above it, so that it is known of those that had ended before an attach.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Descent {
+    pub depth: u32,
+    pub launchers: crate::Lineage,
+    pub origin: Option<Arc<Origin>>,
+}
+
+impl Descent {
+    /// Whether one of the retries above another call of the job may have replaced an attempt above this one.
+    pub fn may_be_replaced_by(&self, retries: &RetriesAbove) -> bool {
+        let own = || self.origin.iter().flat_map(|it| it.retries());
+        let replaces = |&(at, task, depth): &(AttemptAt, TaskId, u32)| {
+            (depth == 0 || self.launchers.may_have(self.depth, task, depth))
+                && own().all(|it| it.attempt != (at.peer, at.ticket))
+        };
+        retries.is_empty() || retries.iter().any(replaces)
+    }
+}
+
 /// A retry or work below one, by as much as shows whether it may repeat a task whose ancestors are not known.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Rival {
@@ -130,21 +158,22 @@ pub struct Rival {
     pub callers: u32,
     /// As `Who::retry_above`.
     pub retry_above: Option<AttemptAt>,
-    /// Its parent has been reported too, if that is below a retry.
-    pub has_known_parent: bool,
+    pub retries: RetriesAbove,
     /// Its task and attempt, if it is itself a retry that did not ask the session.
     pub retry: Option<(TaskId, u32)>,
 }
 
-/// A paused task below a retry, by as much as a node can tell of what may repeat it. The fields are as in `Who`.
+/// A paused task at or below a retry, by as much as a node can tell of what may repeat it. The fields are as in `Who`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Sole {
     pub job: JobId,
     pub depth: u32,
     pub callers: u32,
     pub function: String,
-    /// A copy has another.
+    /// A copy has another, unless it is an earlier attempt of `retry`.
     pub retry_above: Option<AttemptAt>,
+    /// Its task and attempt, if an earlier one may still be running.
+    pub retry: Option<(TaskId, u32)>,
 }
 
 /// A task that waits at its owner for a `Clearance`, or an attempt that waits for `RunOn`.
@@ -252,7 +281,7 @@ pub enum LaunchNotice {
     /// An attempt cannot stop again, which was adopted, or was paused in a guarded job.
     Ended(Ticket),
     /// The attempt is like one of `Config::sole`, and stands still until `RunOn`.
-    MayBeCopy(Ticket, Question),
+    MayBeCopy(Ticket, Question, Descent),
 }
 
 #[cfg(test)]

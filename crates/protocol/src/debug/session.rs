@@ -276,12 +276,24 @@ pub struct Stopped {
     pub lineage: Vec<Arc<Hop>>,
     pub submitters: Submitters,
     pub origin: Option<Arc<Origin>>,
+    /// As `Spec::lineage`, which names the tasks that had ended before an attach too.
+    pub launchers: crate::Lineage,
     /// The job was not marked before this stop. The session must attach to it.
     pub unattached: bool,
     /// Paused work would keep too much of the node's memory. The session must let the task run on.
     pub is_over_budget: bool,
     /// Another report of this pause follows, for another step that has come to it.
     pub has_more: bool,
+}
+
+impl Stopped {
+    pub fn descent(&self) -> super::Descent {
+        super::Descent {
+            depth: self.who.depth,
+            launchers: self.launchers.clone(),
+            origin: self.origin.clone(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

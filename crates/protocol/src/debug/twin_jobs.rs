@@ -24,9 +24,9 @@ pub struct Guard {
 /// Which of the twins' running tasks stand still.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standstill {
-    /// The depth and function of each task that is paused now.
-    pub paused: BTreeMap<AttemptAt, (u32, String)>,
-    /// As `Twins::equal`. Any other twin may be unrelated production, and runs on unless the session has marked it.
+    /// The depth and function of each task that is paused now, and its `Fingerprint::digest`.
+    pub paused: BTreeMap<AttemptAt, ((u32, String), u64)>,
+    /// As `Twins::equal`. Any other twin may be unrelated production, so unless it is marked, only its equal calls do.
     pub equal: BTreeSet<JobId>,
 }
 

@@ -54,6 +54,7 @@ pub fn paused(chain: &[Who], serial: u32, reason: Reason, step: Option<StepId>) 
         lineage: ancestors.iter().map(|who| Arc::new(Hop { who: who.clone(), frames: Vec::new() })).collect(),
         submitters: Default::default(),
         origin: None,
+        launchers: ancestors.iter().map(|who| who.task).collect(),
         unattached: false,
         is_over_budget: false,
         has_more: false,

@@ -197,7 +197,7 @@ fn a_match_that_is_passed_for_what_the_sweep_finds_does_not_spend_its_catch() {
                 function: own.function,
                 callers: 0,
                 retry_above,
-                has_known_parent: false,
+                retries: Vec::new(),
                 retry: None,
             };
             bench.tell(N2, Notice::Launch(Box::new(LaunchNotice::Found(rival))));

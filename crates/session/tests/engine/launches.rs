@@ -170,7 +170,7 @@ fn a_parentless_task_stops_unless_another_retry_has_launched_its_function() {
             function: function.into(),
             callers: 0,
             retry_above: retry,
-            has_known_parent: true,
+            retries: Vec::new(),
             retry: None,
         };
         tell(&mut bench, &top, LaunchNotice::Found(rival));
@@ -191,7 +191,7 @@ fn a_parentless_task_does_not_stop_if_another_session_may_have_its_retry() {
                 function,
                 callers: 0,
                 retry_above: None,
-                has_known_parent: false,
+                retries: Vec::new(),
                 retry: None,
             };
             tell(&mut bench, &top, LaunchNotice::Found(retry));
@@ -445,13 +445,13 @@ fn a_parentless_task_does_not_stop_while_a_node_has_not_answered_the_sweep() {
 #[test]
 fn a_task_does_not_stop_beside_its_copy_below_a_retry_that_did_not_ask() {
     for (attempt, stops) in [(1, false), (2, true)] {
-        let (mut bench, [_, mut parent, own]) = (Bench::new(), family());
-        parent.attempt = attempt;
+        let (mut bench, [_, mut parent, mut own]) = (Bench::new(), family());
+        (parent.attempt, own.retry_above) = (attempt, (attempt > 1).then(|| who(5, N2).at));
         for (who, retry_above, retry) in
             [(&parent, None, Some((parent.task, 2))), (&own, Some(who(5, N2).at), None)]
         {
-            let (depth, function, has_known_parent) = (who.depth, who.function.clone(), retry.is_none());
-            let rival = Rival { job: JOB, depth, function, callers: 0, retry_above, has_known_parent, retry };
+            let (depth, function, retries) = (who.depth, who.function.clone(), Vec::new());
+            let rival = Rival { job: JOB, depth, function, callers: 0, retry_above, retries, retry };
             tell(&mut bench, who, LaunchNotice::Found(rival));
         }
         assert_eq!(is_shown(&mut bench, &[parent, own]), stops);
@@ -697,7 +697,7 @@ fn a_task_does_not_stop_beside_a_copy_whose_parent_ended_during_the_sweep() {
     let (mut bench, [_, parent, own]) = (Bench::new(), family());
     let (depth, function, retry_above) = (own.depth, own.function.clone(), Some(who(5, N2).at));
     let rival =
-        Rival { job: JOB, depth, function, callers: 0, retry_above, has_known_parent: true, retry: None };
+        Rival { job: JOB, depth, function, callers: 0, retry_above, retries: Vec::new(), retry: None };
     tell(&mut bench, &own, LaunchNotice::Found(rival));
     assert!(!is_shown(&mut bench, &[parent, own]));
 }
@@ -744,5 +744,38 @@ fn what_a_raise_has_left_running_repeats_an_orphans_call_only_once_that_has_ende
             tell(&mut bench, &chain[2], ended);
         }
         assert_eq!(cleared(&mut bench), [(leftover, None)]);
+    }
+}
+
+#[test]
+fn a_parentless_task_is_refused_only_for_a_retry_of_a_task_that_launched_it() {
+    for is_own_branch in [false, true] {
+        let (mut bench, [_, parent, own]) = (Bench::new(), family());
+        // The parent's copy has ended, and another task of its function is being retried.
+        let (other, retry) = (who(5, N2), who(6, N2).at);
+        let retries = vec![(retry, if is_own_branch { parent.task } else { other.task }, 1)];
+        for (who, retry_above, retries, retry) in
+            [(&parent, None, Vec::new(), Some((other.task, 2))), (&own, Some(retry), retries, None)]
+        {
+            let (depth, function) = (who.depth, who.function.clone());
+            let rival = Rival { job: JOB, depth, function, callers: 0, retry_above, retries, retry };
+            tell(&mut bench, who, LaunchNotice::Found(rival));
+        }
+        assert_eq!(is_shown(&mut bench, &[parent, own]), !is_own_branch);
+    }
+}
+
+#[test]
+fn a_launch_out_of_turn_does_not_wait_for_ever_for_an_orphans_step() {
+    for turn in [1, 2] {
+        let (mut bench, chain) = orphaned(&[1], at_turn(1));
+        let stop = bench.engine.stops().remove(0);
+        ask(&mut bench, &chain, at_turn(turn), key(&[2]));
+        bench.step(&stop, Motion::Next);
+        bench.tell(N3, Notice::Resumed(stop.id()));
+        bench.pass(29 * SECOND);
+        assert_eq!(cleared(&mut bench), []);
+        bench.pass(2 * SECOND);
+        assert_eq!(cleared(&mut bench).len(), usize::from(turn == 2));
     }
 }

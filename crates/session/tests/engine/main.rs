@@ -2,6 +2,7 @@
 
 mod bench;
 mod catches;
+mod copies;
 mod guards;
 mod launches;
 mod leases;

@@ -120,7 +120,9 @@ fn late_word_from_a_jobs_earlier_owner_does_not_replace_its_successors_attempt()
             Notice::Retrying { passive: false, task, failed, on: None, fate: Fate::Ownerless, why },
         );
     }
-    bench.stop_at(&[Who { attempt: 3, ..top }]);
+    bench.tell(N1, paused(&[Who { attempt: 3, ..top }], 1, Reason::Hardcoded, None));
+    bench.acknowledge(&[N1, N2, N3]);
+    assert!(matches!(bench.collect(), Some(Ok(hopstep_session::Reply::Stop(_)))));
 }
 
 #[test]

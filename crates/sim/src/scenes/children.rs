@@ -4,8 +4,8 @@ use std::num::Saturating;
 use std::sync::Arc;
 
 use hopstep_protocol::debug::{
-    AgentMessage, Command, Debug, Elapsed, Guard, GuardNotice, Hold, Marker, Notice, Pace, ProbeId, Refusal,
-    SessionRoute, StepId, SweepTarget, Token,
+    AgentMessage, Command, Config, Debug, Elapsed, Guard, GuardNotice, Hold, Marker, Notice, Pace, ProbeId,
+    Refusal, SessionRoute, Sole, StepId, SweepTarget, Token,
 };
 use hopstep_protocol::peer::{
     Leeway, Loan, Message, Provenance, Resolved, ReturnedRef, ReturnedRefState, Run, TrailMessage, Transfer,
@@ -15,7 +15,7 @@ use hopstep_protocol::saved::{Assigned, SavedJob};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, Reply, ToWorker, Waiting};
 use hopstep_protocol::{
     Ancestor, Blob, Call, JobId, Member, Mint, ObjectId, Origin, Outcome, PeerId, Spec, Submission, TaskId,
-    Ticket, WorkerId,
+    Ticket, WorkerId, wire,
 };
 use hopstep_runtime::{Runtime, Settings};
 
@@ -550,4 +550,86 @@ fn a_node_that_takes_over_a_twin_job_as_it_joins_holds_it_on_the_leaders_briefin
         });
         assert_eq!(starts, has_ended);
     }
+}
+
+#[test]
+fn a_job_from_below_an_earlier_attempt_in_the_middle_waits_and_another_branchs_does_not() {
+    // The parent of each submitter, how many launches came before it, and whether the jobs' calls are equal.
+    for (branch, turn, is_equal, waits) in [(0, 0, false, true), (0, 1, true, true), (1, 0, false, false)] {
+        let mut scene = Scene::new();
+        let (job, parents) = (JobId(scene.mint.task(1)), [(); 2].map(|()| scene.mint.task(1)));
+        let submitter = |parent: TaskId, number: u64, turn: usize| {
+            let mut mint = Mint::new(OTHER, WorkerId(1)).for_attempt(Ticket(number), parent, 1, None);
+            let task = std::iter::repeat_with(|| mint.task(1)).nth(turn).unwrap();
+            let submitted = Some(Submission { function: "f".into(), turn: 1 });
+            Ancestor { job, task, depth: 2, attempt: (OTHER, Ticket(10 + number)), number: 1, submitted }
+        };
+        let retry = Ancestor {
+            job,
+            task: parents[0],
+            depth: 1,
+            attempt: (OTHER, Ticket(2)),
+            number: 2,
+            submitted: None,
+        };
+        let paused = Origin::below(Some(&Origin::below(None, retry)), submitter(parents[0], 2, 0));
+        let mut assign = |key: &[u8], origin, marker| {
+            let (mut call, (user, blobs, objects)) = (call(JobId::saved(key).0), Default::default());
+            (call.options.node, call.options.origin) = (Some("other".into()), Some(origin));
+            call.options.tenant.client = CLIENT.0;
+            let job = SavedJob { call, user, blobs, objects, marker };
+            scene.node.host.sent.clear();
+            scene.node.on_job_assigned(Assigned { job, takeovers: 0 });
+            scene.node.settle();
+            let leaves = scene.sent_to(SESSION).find_map(|it| match it {
+                Debug::Notice(Notice::Guard(GuardNotice::Leaves(job, leaves))) => {
+                    Some((*job, leaves.clone()))
+                }
+                _ => None,
+            });
+            if let Some((job, mut leaves)) = leaves {
+                leaves.extend((!is_equal).then_some(0));
+                let (origin, (started, tasks, standstill)) = (Origin::clone(&paused), Default::default());
+                let guards = vec![Guard { job, origin, leaves, started, tasks, standstill }];
+                let command = Debug::Command(Command::Guard { id: 0, guards });
+                scene.node.on_message(SESSION, Message::Debug(Box::new(command)));
+            }
+            scene.node.host.sent.iter().any(|(_, it)| matches!(it, Message::Run(_)))
+        };
+        let marker = wire::encode_one(&Marker::new(SessionRoute { session: SESSION, via: NODE }));
+        assign(b"paused", paused.clone(), Some(marker.into()));
+        let starts = assign(b"old", Origin::below(None, submitter(parents[branch], 1, turn)), None);
+        assert_eq!(starts, !waits, "{branch}, {turn}, {is_equal}");
+    }
+}
+
+/// Whether the first attempt of a task starts while `SESSION` has its second paused.
+fn starts_beside_its_paused_retry(session: PeerId) -> bool {
+    let mut scene = Scene::new();
+    let (task, route) = (scene.mint.clone().task(1), SessionRoute { session, via: NODE });
+    let (function, retry) = ("f".into(), Some((task, 2)));
+    let sole = Sole { job: JobId(task), depth: 2, callers: 0, function, retry_above: None, retry };
+    let mut tell =
+        |from, command| scene.node.on_message(from, Message::Debug(Box::new(Debug::Command(command))));
+    for (from, sole) in [(session, [].into()), (SESSION, [(sole, 1)].into())] {
+        let (job, (origin, leaves, started, tasks, standstill)) = (JobId::saved(b"any"), Default::default());
+        tell(
+            from,
+            Command::Guard { id: 0, guards: vec![Guard { job, origin, leaves, started, tasks, standstill }] },
+        );
+        tell(from, Command::Configure(Config { version: 1, sole, ..Config::default() }));
+    }
+    scene.send(Vec::new(), Some(Marker::new(route)));
+    scene.node.host.told.iter().any(|(_, it)| matches!(it, ToWorker::Run(_)))
+}
+
+#[test]
+fn an_earlier_attempt_of_the_paused_task_itself_waits() {
+    assert!(!starts_beside_its_paused_retry(SESSION));
+}
+
+/// An expected failure. Two sessions can each have a part of a job, and a node goes only by the copy's own.
+#[test]
+fn a_copy_that_another_session_has_marked_still_runs_beside_a_stop() {
+    assert!(starts_beside_its_paused_retry(PeerId::guest(77)));
 }

@@ -57,7 +57,7 @@ impl Turn<'_> {
         let plan = self.cx.plan.clone();
         let Script { function, options, audience, noise, is_keyless, .. } = &plan.scripts[script];
         let task = match (saved, is_keyless) {
-            (false, _) => self.process.mint.task(options.returns),
+            (false, _) => self.mint().task(options.returns),
             (true, false) => JobId::saved(&script.to_le_bytes()).0,
             (true, true) => JobId::saved(&self.cx.rng.random::<[u8; 32]>()).0,
         };

@@ -73,7 +73,7 @@ impl Worker {
         client.process.output.extend([CODE, GROUP].map(blob).map(FromWorker::Define));
         for &script in &cx.plan.clone().clients[index] {
             let run = cx.oracle.begin_run(script, None, peer, WorkerId::CLIENT, None);
-            client.threads.push(Thread::new(run, script, Ticket::CLIENT, 1, Vec::new()));
+            client.threads.push(Thread::new(run, script, Ticket::CLIENT, 1, None, Vec::new()));
         }
         client
     }
@@ -251,7 +251,8 @@ impl Worker {
         let Process { peer, id, .. } = self.process;
         let run = cx.oracle.begin_run(script, Some(&offer), peer, id, session);
         trace!(cx, "{peer} w{} starts run {run}: s{script} {} {ticket:?}", id.0, call.task);
-        let mut thread = Thread::new(run, script, ticket, offer.attempt, grants_in(&offer));
+        let mint = self.process.mint.for_attempt(ticket, call.task, offer.spec.depth, offer.repeats);
+        let mut thread = Thread::new(run, script, ticket, offer.attempt, Some(mint), grants_in(&offer));
         let mut turn = Turn { thread: &mut thread, process: &mut self.process, cx };
         turn.enter(session, entry);
         turn.read_arguments(&offer);

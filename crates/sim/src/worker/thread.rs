@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::{Renames, StepId};
 use hopstep_protocol::worker::{Ending, FromWorker, Offer, Reply, Waiting};
-use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, Payload, Ticket};
+use hopstep_protocol::{Failure, JobId, Mint, ObjectId, Outcome, Payload, Ticket};
 
 use super::Process;
 use super::launches::Launches;
@@ -20,6 +20,8 @@ pub struct Thread {
     pub script: ScriptId,
     pub ticket: Ticket,
     attempt: u32,
+    /// A client's threads use their process's.
+    mint: Option<Mint>,
     pub vars: Vec<ObjectId>,
     pub grants: Vec<ObjectId>,
     pub line: usize,
@@ -46,13 +48,21 @@ pub enum State {
 }
 
 impl Thread {
-    pub fn new(run: RunId, script: ScriptId, ticket: Ticket, attempt: u32, grants: Vec<ObjectId>) -> Self {
+    pub fn new(
+        run: RunId,
+        script: ScriptId,
+        ticket: Ticket,
+        attempt: u32,
+        mint: Option<Mint>,
+        grants: Vec<ObjectId>,
+    ) -> Self {
         let (vars, state, trace) = (grants.clone(), State::Ready, Trace::default());
         Self {
             run,
             script,
             ticket,
             attempt,
+            mint,
             vars,
             grants,
             line: 0,
@@ -102,6 +112,10 @@ pub(super) struct Turn<'a> {
 impl Turn<'_> {
     pub fn script(&self) -> &Script {
         &self.cx.plan.scripts[self.thread.script]
+    }
+
+    pub fn mint(&mut self) -> &mut Mint {
+        self.thread.mint.as_mut().unwrap_or(&mut self.process.mint)
     }
 
     pub fn objects(&self, vars: &[Var]) -> Vec<ObjectId> {
@@ -164,7 +178,7 @@ impl Turn<'_> {
                 let Thing { is_repeatable, large, .. } = self.cx.plan.things[thing];
                 let nonce = if is_repeatable { 0 } else { self.thread.run };
                 let value = Value { number: thing, nonce }.pickle(self.objects(&nested), large);
-                let object = self.process.mint.object();
+                let object = self.mint().object();
                 self.process.output.push(FromWorker::Put { by: self.thread.ticket, object, value });
                 self.keep([object]);
             }

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AttemptAt, LaunchCommand, Question, Sole, Who};
+use hopstep_protocol::JobId;
+use hopstep_protocol::debug::{AttemptAt, Descent, LaunchCommand, Question, Sole, Who, retries_above};
 use hopstep_protocol::timing::ACK_WITHIN;
 
 use crate::engine::Engine;
@@ -26,24 +27,31 @@ pub(crate) struct Copies {
     /// Those for which they have yet to answer. The next round waits, so a thousand stops do not make a thousand.
     unanswered: BTreeSet<AttemptAt>,
     /// The attempts that stand still, and whether the user has heard of each.
-    waiting: BTreeMap<AttemptAt, (Question, bool)>,
+    waiting: BTreeMap<AttemptAt, (Question, Descent, bool)>,
     unshown: Vec<(StopKey, Option<Landing>)>,
     /// When a step has lasted too long to keep a copy still.
     pub next_review: Option<Duration>,
 }
 
 impl Copies {
-    pub fn note_question(&mut self, at: AttemptAt, question: Question) {
-        self.waiting.insert(at, (question, false));
+    pub fn note_question(&mut self, at: AttemptAt, question: Question, descent: Descent) {
+        self.waiting.insert(at, (question, descent, false));
     }
 }
 
-fn sole(stop: &Stop) -> Sole {
-    let Who { depth, callers, retry_above, ref function, .. } = stop.raw.who;
-    Sole { job: stop.job, depth, callers, function: function.clone(), retry_above }
-}
-
 impl Engine {
+    fn sole(&self, stop: &Stop) -> Sole {
+        let Who { depth, callers, retry_above, ref function, task, attempt, .. } = stop.raw.who;
+        let retry = self.may_have_earlier_attempt(&stop.raw.who).then_some((task, attempt));
+        Sole { job: stop.job, depth, callers, function: function.clone(), retry_above, retry }
+    }
+
+    /// A node keeps an attempt whose owner it has lost, if that was waiting for a pause.
+    fn may_have_earlier_attempt(&self, who: &Who) -> bool {
+        who.fingerprint.strays.iter().any(|it| it.attempt < who.attempt)
+            || self.retries.fates.may_run_before(who)
+    }
+
     /// The stops whose running copies stand still, and until when that holds if it runs out.
     ///
     /// Such a copy may have a lock that the task needs, so it does not wait for long while the task runs.
@@ -59,13 +67,25 @@ impl Engine {
 
     /// A node answers a guard before its tracers have acted on it, so a round follows the guard.
     fn may_have_copies(&self, stop: &Stop) -> bool {
-        self.is_in_retry(stop) || self.guards.keeps_copies_still(stop)
+        self.is_in_retry(stop)
+            || self.may_have_earlier_attempt(&stop.raw.who)
+            || self.guards.keeps_copies_still(stop)
+    }
+
+    /// A sweep has marked more of these jobs' work, for whose nodes and tracers no earlier round has waited.
+    pub(crate) fn name_unshown_stops_again(&mut self, jobs: &[JobId]) {
+        for held in self.stops.held.values().filter(|held| !held.shown && jobs.contains(&held.stop.job)) {
+            self.retries.copies.named.remove(&held.stop.at());
+        }
     }
 
     pub(crate) fn show_when_sole(&mut self, key: StopKey, landing: Option<Landing>) {
         let Copies { named, unanswered, .. } = &self.retries.copies;
         let is_early = |stop: &Stop| {
-            self.may_have_copies(stop) && (!named.contains(&stop.at()) || unanswered.contains(&stop.at()))
+            self.may_have_copies(stop)
+                && (!named.contains(&stop.at())
+                    || unanswered.contains(&stop.at())
+                    || self.is_sweep_due(stop.job))
         };
         if self.stops.held.get(&key).is_some_and(|held| is_early(&held.stop)) {
             self.retries.copies.unshown.push((key, landing));
@@ -97,14 +117,15 @@ impl Engine {
 
     fn publish_sole(&mut self, stops: &[Arc<Stop>], paused: &BTreeSet<AttemptAt>) {
         let round = self.config_version() + 1;
+        let soles: Vec<_> = stops.iter().map(|stop| (stop.at(), self.sole(stop))).collect();
         let Copies { sole: told, named, unanswered, .. } = &mut self.retries.copies;
-        let (before, needed) = (told.len(), stops.iter().map(|stop| sole(stop)).collect::<BTreeSet<_>>());
+        let (before, needed) = (told.len(), soles.iter().map(|(_, sole)| sole).collect::<BTreeSet<_>>());
         told.retain(|it, _| needed.contains(it));
         named.retain(|at| paused.contains(at));
         if unanswered.is_empty() && named != paused {
-            for stop in stops.iter().filter(|stop| named.insert(stop.at())) {
-                told.insert(sole(stop), round);
-                unanswered.insert(stop.at());
+            for (at, sole) in soles.iter().filter(|(at, _)| named.insert(*at)) {
+                told.insert(sole.clone(), round);
+                unanswered.insert(*at);
             }
             let nodes = self.send_config().into_iter().filter(|peer| !peer.is_guest());
             self.gather(nodes, Expect::Configured(round), ACK_WITHIN, |engine, _| {
@@ -118,8 +139,9 @@ impl Engine {
 
     fn answer_copies(&mut self, stops: &[Arc<Stop>]) {
         let in_hand: BTreeSet<_> = self.stops_in_hand().map(|stop| stop.at()).collect();
-        for (at, (question, is_reported)) in std::mem::take(&mut self.retries.copies.waiting) {
-            let original = stops.iter().find(|stop| !in_hand.contains(&at) && self.is_copy(stop, &question));
+        for (at, (question, descent, is_reported)) in std::mem::take(&mut self.retries.copies.waiting) {
+            let original =
+                stops.iter().find(|stop| !in_hand.contains(&at) && self.is_copy(stop, &question, &descent));
             let Some((stop, own)) = original.zip(question.chain.last()) else {
                 self.tell_launch(at.peer, LaunchCommand::RunOn(at.ticket));
                 continue;
@@ -131,21 +153,22 @@ impl Engine {
                 );
                 self.report_orphan(stop, EventKind::Relaunched, &what);
             }
-            self.retries.copies.waiting.insert(at, (question, true));
+            self.retries.copies.waiting.insert(at, (question, descent, true));
         }
     }
 
-    fn is_copy(&self, stop: &Stop, question: &Question) -> bool {
+    fn is_copy(&self, stop: &Stop, question: &Question, descent: &Descent) -> bool {
         let (fates, siblings, own) = (&self.retries.fates, &self.retries.siblings, &stop.raw.who);
         let is_alike =
             |it: &&Who| (question.job, it.depth, &it.function) == (stop.job, own.depth, &own.function);
         let Some(other) = question.chain.last().filter(is_alike) else { return false };
         let (ours, theirs) = (fates.chain(stop.chain()), fates.chain(&question.chain));
-        // With no ancestors to go by, it may as well be of another branch of the job.
-        let is_like_leftover = is_unconfirmed(&theirs)
-            && (own.fingerprint.digest == other.fingerprint.digest
-                || own.fingerprint.turn == other.fingerprint.turn);
-        own.retry_above != other.retry_above
+        let replaces = |who: &Who, new: &Descent, old: &Descent| {
+            who.retry_above.is_some() && old.may_be_replaced_by(&retries_above(new.origin.as_deref()))
+        };
+        let is_like_leftover = (is_unconfirmed(&ours) || is_unconfirmed(&theirs))
+            && (replaces(own, &stop.raw.descent(), descent) || replaces(other, descent, &stop.raw.descent()));
+        (own.retry_above != other.retry_above || own.task == other.task)
             && (fates.is_retry_of(&ours, &theirs) || fates.is_retry_of(&theirs, &ours) || is_like_leftover)
             && !(siblings.are_apart(&ours, &theirs) || siblings.are_apart(&theirs, &ours))
     }

@@ -118,6 +118,10 @@ impl Fates {
         self.failures.range((who.task, who.attempt)..=(who.task, u32::MAX)).next().map(|(_, it)| it.fate)
     }
 
+    pub fn may_run_before(&self, who: &Who) -> bool {
+        self.failures.range((who.task, 0)..(who.task, who.attempt)).any(|(_, it)| it.fate.may_run())
+    }
+
     /// A chain of attempts, innermost first, as it stands after all adoptions. A debugged script is left out.
     pub fn ancestry<'a>(&'a self, launched: impl Chain<'a>) -> impl Iterator<Item = &'a Who> {
         let (mut launched, mut adopted) = (launched.into_iter(), None::<std::slice::Iter<Who>>);

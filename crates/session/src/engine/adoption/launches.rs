@@ -18,7 +18,7 @@ use hopstep_protocol::{JobId, PeerId, Series, TaskId};
 use crate::engine::Engine;
 use crate::engine::adoption::orphans::{Disposition, Orphan, Promise};
 use crate::engine::peer_waits::Heard;
-use crate::limits::{REPORT_TWIN_AFTER, TWIN_PATIENCE};
+use crate::limits::{REPORT_TWIN_AFTER, STEPPING_TWIN_PATIENCE, TWIN_PATIENCE};
 use crate::{EventKind, Stop, StopKey};
 
 #[derive(Default)]
@@ -109,8 +109,8 @@ impl Engine {
                     .into_iter()
                     .for_each(|it| it.key = Some(key.clone()));
             }
-            LaunchNotice::MayBeCopy(ticket, question) => {
-                self.retries.copies.note_question(at(ticket), question)
+            LaunchNotice::MayBeCopy(ticket, question, descent) => {
+                self.retries.copies.note_question(at(ticket), question, descent)
             }
             LaunchNotice::NewJob(job) => self.retries.fates.forget(job.0),
             LaunchNotice::Found(rival) => self.retries.rivals.note_found(rival),
@@ -306,12 +306,22 @@ impl Engine {
             }
             // Once resumed it may finish, in case the launch was a sibling and its own call is yet to come.
             let until = orphan.in_hand_at.map(|at| at.saturating_add(TWIN_PATIENCE));
+            // A step may be waiting for a launch that does not stand in the orphan's place.
+            let is_in_place = || self.retries.siblings.is_in_place(old, &chain);
+            let until = self.step_runs_out(*at).filter(|_| !is_in_place()).or(until);
             let is_between = in_hand.above.contains(at) && !in_hand.own.contains(at);
             if orphan.is_running && !is_between && until.is_some_and(|until| self.now < until) {
                 twin = twin.or(Some(Decision::Twin(*at, until.filter(|until| *until < Duration::MAX))));
             }
         }
         wait.map(Decision::Wait).or(twin).or(promised).unwrap_or_else(run)
+    }
+
+    /// For an attempt that is in a step, and is not paused.
+    fn step_runs_out(&self, at: AttemptAt) -> Option<Duration> {
+        let steps = self.steps.values().filter(|step| step.origin().is_some_and(|stop| stop.at() == at));
+        let until = steps.map(|step| step.began + STEPPING_TWIN_PATIENCE).max();
+        until.filter(|_| self.stops.held().all(|stop| stop.at() != at))
     }
 
     fn is_kept_whole(&self, at: AttemptAt, in_hand: &InHand) -> bool {

@@ -20,16 +20,11 @@ pub(crate) type ErrorKind = fn(String) -> Error;
 #[derive(Default)]
 pub(crate) struct Rivals(Recent<Rival, MAX_RIVALS>);
 
-fn rival(job: JobId, who: &Who, retry_above: Option<AttemptAt>, has_known_parent: bool) -> Rival {
-    Rival {
-        job,
-        depth: who.depth,
-        function: who.function.clone(),
-        callers: who.callers,
-        retry_above,
-        has_known_parent,
-        retry: None,
-    }
+/// The first in order of those that are like it.
+fn rival(job: JobId, who: &Who) -> Rival {
+    let Who { depth, callers, ref function, .. } = *who;
+    let (retry_above, retries, retry) = Default::default();
+    Rival { job, depth, function: function.clone(), callers, retry_above, retries, retry }
 }
 
 impl Rivals {
@@ -42,9 +37,11 @@ impl Rivals {
         if let Some((own, above)) =
             chain.split_last().filter(|(own, _)| own.attempt > 1 || own.retry_above.is_some())
         {
-            let has_known_parent =
-                above.last().is_some_and(|parent| parent.depth.saturating_add(1) == own.depth);
-            self.0.insert(rival(job, own, own.retry_above, has_known_parent));
+            let is_known = |at: AttemptAt| above.iter().any(|who| who.at == at);
+            let is_whole = chain.iter().filter_map(|who| who.retry_above).all(is_known);
+            let retries = above.iter().filter(|who| is_whole && who.attempt > 1);
+            let retries = retries.map(|who| (who.at, who.task, who.depth)).collect();
+            self.0.insert(Rival { retry_above: own.retry_above, retries, ..rival(job, own) });
         }
     }
 
@@ -55,36 +52,24 @@ impl Rivals {
             function: String::new(),
             callers: 0,
             retry_above: None,
-            has_known_parent: false,
+            retries: Vec::new(),
             retry: None,
         };
         self.0.all().range(least..).next().is_some_and(|it| it.job == job && it.depth < depth)
     }
 
-    /// A copy of the last of the chain has ancestors that are copies of its own, as far up as both are known.
-    fn may_repeat(&self, job: JobId, chain: &[&Who]) -> bool {
-        for (height, who) in chain.iter().rev().enumerate() {
-            let later = self.0.all().range(rival(job, who, None, false)..);
-            let alike = later.take_while(|it| {
-                (it.job, it.depth, &it.function, it.callers) == (job, who.depth, &who.function, who.callers)
-            });
-            let replaces = |(task, attempt)| task == who.task && attempt > who.attempt;
-            // The parent of work below a retry is reported too, unless it has ended before the sweep came to its owner.
-            let has_ended = height > 0 && alike.clone().next().is_none();
-            if has_ended || alike.clone().any(|it| it.retry.is_some_and(replaces)) {
-                break;
-            }
-            match alike
-                .filter(|it| it.retry_above.is_some() && it.retry_above != who.retry_above)
-                .map(|it| it.has_known_parent)
-                .min()
-            {
-                None => return false,
-                Some(true) if !who.fingerprint.is_parentless => {}
-                Some(_) => break,
-            }
-        }
-        true
+    /// A copy is a later attempt of the stop's task, or is below another attempt of a task that launched it.
+    fn may_repeat(&self, stop: &Stop, chain: &[&Who]) -> bool {
+        let (job, descent, Some(who)) = (stop.job, stop.raw.descent(), chain.last()) else { return false };
+        let mut alike = self.0.all().range(rival(job, who)..).take_while(|it| {
+            (it.job, it.depth, &it.function, it.callers) == (job, who.depth, &who.function, who.callers)
+        });
+        alike.any(|it| {
+            it.retry.is_some_and(|(task, attempt)| task == who.task && attempt > who.attempt)
+                || it.retry_above.is_some()
+                    && it.retry_above != who.retry_above
+                    && descent.may_be_replaced_by(&it.retries)
+        })
     }
 }
 
@@ -96,9 +81,9 @@ pub(crate) fn is_unconfirmed(chain: &[&Who]) -> bool {
 impl Engine {
     /// Whether only a node's silence speaks against the stop, so that its answer or its eviction would settle it.
     pub(crate) fn is_doubted(&self, stop: &Stop) -> bool {
-        let (chain, job) = (self.retries.fates.chain(stop.chain()), stop.job);
+        let chain = self.retries.fates.chain(stop.chain());
         is_unconfirmed(&chain)
-            && !self.retries.rivals.may_repeat(job, &chain)
+            && !self.retries.rivals.may_repeat(stop, &chain)
             && self.silent_beside(stop).is_some_and(|peer| !peer.is_guest())
     }
 
@@ -128,7 +113,7 @@ impl Engine {
         let is_retried = || self.retries.rivals.has_any_above(job, stop.raw.who.depth);
         let (error, what): (ErrorKind, _) = if !is_unconfirmed(&chain) {
             return None;
-        } else if self.retries.rivals.may_repeat(job, &chain) {
+        } else if self.retries.rivals.may_repeat(stop, &chain) {
             (Error::TaskFinished, "a retry may have made the same call".into())
         } else if let Some(peer) = self.silent_beside(stop) {
             (

@@ -130,10 +130,11 @@ impl Engine {
         }
         for (stop, until) in self.stops_at_rest() {
             if let Some(guard) = guards.get_mut(&stop.job).filter(|guard| !guard.started.is_empty()) {
+                let who = &stop.raw.who;
                 guard
                     .standstill
                     .paused
-                    .insert(stop.at(), (stop.raw.who.depth, stop.raw.who.function.clone()));
+                    .insert(who.at, ((who.depth, who.function.clone()), who.fingerprint.digest));
                 runs_out = runs_out.into_iter().chain(until).min();
             }
         }

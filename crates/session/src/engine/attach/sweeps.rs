@@ -97,6 +97,13 @@ impl Engine {
         self.sweeps.jobs.contains(&job)
     }
 
+    /// An attach has yet to find the job's tasks whose parents have ended.
+    pub(crate) fn is_sweep_due(&self, job: JobId) -> bool {
+        self.attaching.contains(&job)
+            || self.is_being_swept(job)
+            || self.sweeps.next.iter().any(|it| it.0.job == job)
+    }
+
     /// At once, unless the job is being swept.
     pub(crate) fn after_sweep(&mut self, job: JobId, then: impl FnOnce(&mut Self) + Send + 'static) {
         if self.is_being_swept(job) { self.sweeps.waiting.push(Box::new(then)) } else { then(self) }
@@ -126,6 +133,7 @@ impl Engine {
             let silent = nodes.iter().filter(|node| !answered.contains(node));
             engine.sweeps.overdue.retain(|(node, _), _| !engine.peers.is_evicted(*node));
             engine.sweeps.overdue.extend(silent.map(|node| ((*node, id), jobs.clone())));
+            engine.name_unshown_stops_again(&jobs);
             std::mem::take(&mut engine.sweeps.waiting).into_iter().for_each(|then| then(engine));
             engine.begin_sweep();
             // A node has reported before its tracers have acted. They answer an edit only after that.
