@@ -81,14 +81,6 @@ def test_a_clean_up_that_a_task_registers_waits_for_the_client(run):
     expect(run("def f(): put('task'), atexit.register(os.remove, PATH)", "m.load()"), "task")
 
 
-@known("a logger with no level sends its handlers only if all of them can travel")
-def test_the_file_of_a_logger_with_no_level_and_another_kind_of_handler_has_a_record(run):
-    module = "import logging.handlers\ndef f(): logging.getLogger('audit').error('paid')"
-    before = "for it in m.logging.FileHandler(m.PATH), m.logging.handlers.BufferingHandler(9):\n"
-    before += "    m.logging.getLogger('audit').addHandler(it)"
-    expect(run(module, "m.load()", before), "paid")
-
-
 @known("a comparison beside a memo looks like a merge, so the client's version goes aside")
 def test_a_handler_that_compares_an_old_copy_leaves_the_clients_rows_in_place(run):
     module = "OLD, MEMO = load(), []\ndef f(): MEMO.append(1)\n"

@@ -315,6 +315,8 @@ logging.basicConfig(level='INFO', handlers=[handler])
 ROWS = 'private', 'card secret'
 def pool():
     with multiprocessing.get_context('fork').Pool(1) as it: it.map(logging.error, ROWS)
+def timer():
+    threading.Timer(0.05, lambda: [*map(logging.error, ROWS)]).start()
 def at_exit():
     for it in ROWS: atexit.register(logging.error, it)
 def fails():
@@ -354,12 +356,140 @@ def test_a_formatter_in_the_client_gets_the_exception_and_its_frames(shown):
     assert "ZeroDivisionError: division by zero" in text and ", in fails" in text
 
 
-@known("only the client can run such a filter, and only a live task can send it a record")
+@pytest.mark.parametrize("task", ["pool", "timer", "at_exit"])
 @pytest.mark.parametrize(("on", "held"), [("handler", "REQUEST.get()"), ("logging.root", "LOCK")])
-def test_a_pools_record_passes_a_filter_that_only_the_client_has(shown, on, held):
-    expect(shown("LOCK", on, held, "pool").count("card ****"), 1)
+def test_a_late_or_forked_record_passes_a_filter_with_no_pickle(shown, on, held, task):
+    assert shown("LOCK", on, held, task).count("card ****") == 1
 
 
-@known("an exception's pickle leaves out its cause")
-def test_a_formatter_in_the_client_gets_an_exceptions_cause(shown):
-    expect("ValueError" in shown("LOCK", "handler", "LOCK", "fails"), True)
+@pytest.mark.parametrize("holder", ["logger", "file", "terminal"])
+def test_a_pools_record_is_filtered_in_the_context_of_its_launch(check, holder):
+    start, holder, _ = HOLDERS[holder]
+    module = "import multiprocessing\ndef fork():\n"
+    module += "    with multiprocessing.get_context('fork').Pool(1) as it: it.apply(add)"
+    script = f"{start}{HIDES.format('REQUEST.get()')}{holder}.addFilter(hide)\n"
+    script += "for it in 'ab': REQUEST.set(it), call(m.fork), sys.stdout.flush()\n"
+    script += "print(os.path.exists(m.PATH) and open(m.PATH).read())"
+    check(script, CLEAN, {"m": HEAD + CHARGES + module}, None)
+
+
+CONTEXT = known("only the client has the context of the launch")
+
+
+@pytest.mark.parametrize("held", ["LOCK", pytest.param("REQUEST.get(1)", marks=CONTEXT)])
+def test_a_log_file_has_the_filtered_record_of_a_job_with_no_client(
+    shared_cluster, write_script, held
+):
+    script = write_script(f"""
+        import contextvars, hopstep, logging, os, threading, time
+        LOCK, REQUEST = threading.Lock(), contextvars.ContextVar('request')
+        logging.basicConfig(filename=__file__ + ".log", format="%(msg)s")
+        logging.root.addFilter(lambda it: {held} and it.msg != "secret")
+        def job(path=__file__):
+            while not os.path.exists(path + ".go"): time.sleep(0.01)
+            logging.error("secret"), logging.error("paid"), os.mkdir(path + ".done")
+        hopstep.submit(job)
+    """)
+    run_script(script, cluster=shared_cluster)
+    script.with_suffix(".py.go").touch()
+    eventually(script.with_suffix(".py.done").exists, what="the job's end")
+    expect(script.with_suffix(".py.log").read_text(), "paid\n")
+
+
+FAILS = """
+def fail(error, cause=None):
+    try: int('x') + (1 /
+                     0)
+    except ValueError as it:
+        if cause is None: raise error
+        raise error from (it if cause else None)
+def caught(*args):
+    try: fail(*args)
+    except Exception as it: return it
+class Odd(Exception):
+    def __init__(self, a, b): super().__init__(a + b)
+def add():
+    try: {}
+    except Exception: logging.exception('failed')
+"""
+OF_ERRORS = """
+import contextvars, logging, m
+REQUEST = contextvars.ContextVar('request', default='-')
+class Formatter(logging.Formatter):
+    def formatException(self, info): return REQUEST.get() + super().formatException(info).upper()
+logging.basicConfig(stream=sys.stdout), logging.root.handlers[0].setFormatter(Formatter())
+call(m.add)
+"""
+
+
+@pytest.mark.parametrize(
+    "error",
+    [
+        "fail(KeyError(1))",
+        "fail(Odd(1, 2), True)",
+        "fail(OSError(2, 'gone', 'a.txt'), False)",
+        "raise ExceptionGroup('all', [caught(Odd(1, 2)), caught(KeyError())])",
+        "logging.exception('none')",
+    ],
+)
+def test_a_formatter_in_the_client_gets_the_plain_calls_traceback(check, error):
+    check(OF_ERRORS, "", {"m": HEAD + FAILS.format(error)}, None)
+
+
+STAGED = """
+import logging, m, types
+STAGE, STATE, ARGS = 'load', {{'stages': ['load']}}, types.SimpleNamespace(stage='load')
+COUNT, SEEN = 0, {{}}
+def stage(): return STAGE
+class Formatter(logging.Formatter):
+    stage, last = 'load', 0
+    def format(self, record):
+        global COUNT
+        COUNT += 1
+        SEEN[COUNT], self.last = self.last, record.created
+        self.all.append(record.msg)
+        record.stage = {}
+        return f'{{record.stage}} {{record.msg}}'
+logging.basicConfig(stream=sys.stdout), logging.root.handlers[0].setFormatter(it := Formatter())
+it.all, it.own = [], 'load'
+"""
+
+
+@pytest.mark.parametrize(
+    ("read", "change"),
+    [
+        ("STAGE", "STAGE"),
+        ("stage()", "STAGE"),
+        ("STATE['stages'][0]", "STATE['stages'][0]"),
+        ("ARGS.stage", "ARGS.stage"),
+        ("self.own", "it.own"),
+        ("self.stage", "it.stage"),
+        ("self.stage", "Formatter.stage"),
+    ],
+)
+def test_a_formatter_sees_a_value_that_has_changed(check, read, change):
+    script = f"{STAGED.format(read)}call(m.add)\n{change} = 'save'\ncall(m.add)"
+    check(script, "", {"m": HEAD + KEPT + WARNS}, None)
+
+
+def test_what_a_formatter_writes_needs_no_new_worker(make_cluster, write_script):
+    write_script("", "m.py")
+    script = f"import hopstep, os, sys{STAGED.format('STAGE')}f = hopstep.remote(os.getpid)\n"
+    script += "print(len({logging.error('a') or hopstep.get(f.remote()) for _ in range(4)}))"
+    done = run_script(write_script(script), cluster=make_cluster(1, 1, connect=False))
+    assert done.stdout.endswith("\n1\n")
+
+
+def test_a_record_that_a_task_collects_is_printed_too(check):
+    module = (
+        "import io\ndef add():\n    log.addHandler(it := logging.StreamHandler(io.StringIO()))\n"
+    )
+    module += "    log.error('a'), log.removeHandler(it)\n    return it.stream.getvalue()"
+    script = "import logging, m\nm.log.addHandler(logging.StreamHandler(sys.stdout))\n"
+    check(script + "print(call(m.add))", "", {"m": HEAD + KEPT + module}, None)
+
+
+def test_the_file_of_a_logger_with_no_level_and_another_kind_of_handler_has_a_record(check):
+    script = "import logging, m\nm.log.addHandler(logging.FileHandler(m.PATH))\n"
+    script += "m.log.addHandler(logging.handlers.BufferingHandler(9))"
+    check(script + SHOW, CLEAN, {"m": HEAD + KEPT + WARNS}, None)

@@ -114,7 +114,9 @@ mod _core {
         },
         function::{_function, _with_options, RemoteFunction, WithOptions, remote},
         launch::{Job, job, submit},
-        log_records::{note_log_filters, send_record},
+        log_records::{
+            inputs::LogInputs, needs_spare, note_log_filters, send_record, spool::expect_forked_records,
+        },
         main,
         pickling::{_dump_plain, _load_plain},
         refs::{_ref, ObjectRef},

@@ -2,6 +2,10 @@
 //!
 //! It takes the way of printing, but nothing else may show it. See journal/1558-records-go-to-the-clients-filters.md.
 
+mod errors;
+pub mod inputs;
+pub mod spool;
+
 use std::collections::VecDeque;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -61,6 +65,15 @@ fn context_of(py: Python<'_>, task: TaskId) -> PyResult<Bound<'_, PyAny>> {
     }
 }
 
+/// In a worker: whether a record might not reach the client. If it can, only an exact copy of a filter will do.
+#[pyfunction]
+pub fn needs_spare(is_exact: bool) -> bool {
+    match output::live_attempt() {
+        Some((_, attempt)) => is_exact && attempt.job.client().is_none(),
+        None => is_exact || spool::of_parent().is_none(),
+    }
+}
+
 /// In a worker. `place` says which of the client's loggers or handlers is to have a record with these fields.
 #[pyfunction]
 pub fn send_record<'py>(place: &Bound<'py, PyAny>, fields: &Bound<'py, PyDict>) -> PyResult<()> {
@@ -69,13 +82,17 @@ pub fn send_record<'py>(place: &Bound<'py, PyAny>, fields: &Bound<'py, PyDict>) 
     let record = imported!(py, "logging", "makeLogRecord")?.call1((&fields,))?;
     if let Some(error) = fields.get_item("exc_info")?.filter(|it| it.is_truthy().unwrap_or(false)) {
         let formatter = imported!(py, "logging", "Formatter")?.call0()?;
-        fields.set_item("exc_text", formatter.call_method1("formatException", (error,))?)?;
-        fields.set_item("exc_info", py.None())?;
+        fields.set_item("exc_text", formatter.call_method1("formatException", (&error,))?)?;
+        fields.set_item("exc_info", errors::pack(error.get_item(1)?, error.get_item(2)?).ok())?;
     }
     // Each has its text too, in case it has no pickle or that does not load.
     let fields = fields.iter().map(|(name, it)| (name, dump(&it).ok(), it.str().ok()));
     let all = (place, record.call_method0("getMessage").ok(), Vec::from_iter(fields)).into_pyobject(py)?;
-    output::send_record(dump(&all)?.call_method0("hex")?.extract()?);
+    let text = dump(&all)?.call_method0("hex")?.extract()?;
+    match spool::of_parent() {
+        Some(spool) => spool::add(spool, text)?,
+        None => output::send_record(text),
+    }
     Ok(())
 }
 
@@ -90,6 +107,12 @@ pub fn take<'py>(py: Python<'py>, printed: &Printed) -> PyResult<Option<String>>
         is_whole &= value.is_ok() || !(name.eq("msg")? || name.eq("args")?);
         fields.set_item(name, value.unwrap_or(text))?;
     }
+    let error = fields.get_item("exc_info")?.and_then(|it| errors::unpack(&it).ok());
+    // A formatter would take that text in place of its own.
+    if error.is_some() {
+        fields.set_item("exc_text", py.None())?;
+    }
+    fields.set_item("exc_info", error)?;
     if !is_whole {
         fields.set_item("msg", message)?;
         fields.set_item("args", ())?;

@@ -1,31 +1,60 @@
-"""Copies of filters and formatters with no pickle, for records that cannot reach the client."""
+"""The pickles of filters and formatters.
+
+One that holds a lock or a context variable has only a spare, with new ones. That serves for records
+which may not reach the client.
+"""
 
 import contextlib
 import contextvars
 import functools
 import io
+import logging
+import pickle
 import threading
 from typing import Any
 
 import cloudpickle
 
+from hopstep import _core
+
+FIELDS = {"asctime", "message", *vars(logging.LogRecord("", 0, "", 0, "", None, None))}
+# A spare begins with one of these.
+NEW_LOCKS, NEW_VARIABLES = b"L", b"V"
 _LOCKS = type(threading.Lock()), type(threading.RLock())
 
 
-def pickled(filters: list[Any], defaults: dict[str, Any], *formatter: object) -> bytes:
-    """Empty if a filter holds a context variable, as a new one could change its verdict."""
+def pickled(thing: object) -> bytes:
+    """Empty if it has not even a spare."""
     locks = dict.fromkeys(_LOCKS, _new_lock)
-    both = {**locks, contextvars.ContextVar: _new_variable}
-    return _dump(filters, locks) and _dump((filters, defaults, *formatter), both)
+    both = {**locks, contextvars.ContextVar: _new_variable, threading.local: _new_local}
+    return whole(thing) or _dump(thing, locks, NEW_LOCKS) or _dump(thing, both, NEW_VARIABLES)
 
 
-def _dump(thing: object, reducers: dict[Any, Any]) -> bytes:
+def whole(thing: object) -> bytes:
+    return _dump(thing, {}, b"")
+
+
+def load(data: bytes) -> Any:
+    return pickle.loads(data.lstrip(NEW_LOCKS + NEW_VARIABLES))
+
+
+def check(data: bytes, record: logging.LogRecord) -> None:
+    """It raises if the client's own should have the record."""
+    if data.startswith(pickle.PROTO):
+        return
+    is_exact, extra = data.startswith(NEW_LOCKS), vars(record).keys() - FIELDS
+    is_unsendable = is_exact and extra and not whole([vars(record)[it] for it in extra])
+    if not (data and (is_unsendable or _core.needs_spare(is_exact))):
+        raise LookupError("only the client has it")
+
+
+def _dump(thing: object, reducers: dict[Any, Any], mark: bytes) -> bytes:
     class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         dispatch_table = cloudpickle.Pickler.dispatch_table.new_child(reducers)
 
     with contextlib.suppress(Exception):
         Pickler(file := io.BytesIO()).dump(thing)
-        return file.getvalue()
+        return mark + file.getvalue()
     return b""
 
 
@@ -35,6 +64,10 @@ def _new_lock(lock: object) -> object:
 
 def _lock(is_reentrant: bool) -> object:
     return threading.RLock() if is_reentrant else threading.Lock()
+
+
+def _new_local(_: object) -> object:
+    return threading.local, ()
 
 
 def _new_variable(variable: contextvars.ContextVar[Any]) -> object:

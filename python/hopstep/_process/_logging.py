@@ -6,31 +6,29 @@ A record that a worker cannot filter or write goes to the client. What else they
 import contextlib
 import fcntl
 import functools
+import io
 import logging
 import os
 import pickle
 import re
 import sys
-import traceback
 from collections import Counter
+from collections.abc import Callable
 from types import FunctionType
 from typing import Any, NamedTuple
-
-import cloudpickle
 
 from hopstep import _core
 from hopstep._process import _log_spares, _variables
 
-# A handler's level, whether it writes to stdout, and its format, date format and style. If the
-# format has fields of the program's, a pickle of the filters and the defaults that may give them,
-# and of the formatter if that is of another class. If that pickle is empty, a spare follows.
+# A handler's level, whether it writes to stdout (`None` if to no terminal), and its format, date
+# format and style. If the format has fields of the program's, a pickle of the filters and the
+# defaults that may give them, and of the formatter if that is of another class.
 Handler = tuple[Any, ...]
 # What `logging.disable` was given, and each logger's level, `propagate` and handlers.
 Settings = tuple[int, dict[str, tuple[int, bool, list[Handler]]]]
 # A logger, and unless it is that itself, a handler's path or its number among the printed ones.
 Place = tuple[str, str | None]
 
-_FIELDS = {"asctime", "message", *vars(logging.LogRecord("", 0, "", 0, "", None, None))}
 _STYLES = {logging.StrFormatStyle: "{", logging.StringTemplateStyle: "$"}
 
 
@@ -70,6 +68,10 @@ class Factory(NamedTuple):
     pickled: bytes
 
 
+class Others(NamedTuple):
+    """Among the handlers of a logger with no level: it has more, which cannot travel."""
+
+
 class Found(NamedTuple):
     """A logger, before a worker's import."""
 
@@ -96,13 +98,21 @@ def watched() -> list[object]:
     return [cache, *(it.handlers for it in loggers), *(it for it in loggers if it.handlers)]
 
 
-def callbacks() -> list[object]:
-    """The code of its modules' own filters and formatters, which any task that logs may run."""
+def _callables() -> list[Any]:
     loggers = list(_loggers().values())
     handlers = [it for logger in loggers for it in logger.handlers]
-    found: list[Any] = [it for each in loggers + handlers for it in each.filters]
-    found += [logging.getLogRecordFactory(), *(it.formatter for it in handlers)]
-    code = [it if isinstance(it, type | FunctionType) else type(it) for it in found]
+    filters = [it for each in loggers + handlers for it in each.filters]
+    return [*filters, logging.getLogRecordFactory(), *(it.formatter for it in handlers)]
+
+
+def inputs() -> Callable[[], int]:
+    """What it gives differs after a change to what the script's filters and formatters read."""
+    return _core.LogInputs(_callables()).digest
+
+
+def callbacks() -> list[object]:
+    """The code of its modules' own filters and formatters, which any task that logs may run."""
+    code = [it if isinstance(it, type | FunctionType) else type(it) for it in _callables()]
     return [it for it in code if _core.origin_of(it)]
 
 
@@ -135,21 +145,9 @@ def _path_of(handler: logging.Handler) -> str:
     return getattr(handler, "baseFilename", "")
 
 
-def _send(place: Place, fields: dict[str, Any]) -> None:
-    if type(info := fields.get("exc_info")) is tuple and info[1] is not None:
-        fields |= {"_error": info[1], "_frames": "".join(traceback.format_tb(info[2]))}
-    _core.send_record(place, fields)
-
-
 def take(place: Place, record: logging.LogRecord) -> None:
     """In a client. One that only awaits another's saved job may lack its filters."""
     logger, path = logging.getLogger(place[0]), place[1]
-    if "_frames" in vars(record):
-        # A traceback has no pickle, and an exception that has none comes as its text.
-        error = vars(record).pop("_error")
-        error = error if isinstance(error, BaseException) else Exception(error)
-        vars(error).setdefault("__notes__", []).append(vars(record).pop("_frames").rstrip())
-        record.exc_info = type(error), error, None
     takers: list[Any] = [it for it in logger.handlers if _path_of(it) == path]
     if path is None and logger.filters:
         takers = [logger]
@@ -173,25 +171,19 @@ def _marks(logger: logging.Logger) -> list[Handler]:
         }
         marks += [Files(os.uname().nodename, paths)] if logger.handlers or paths else []
         if (factory := logging.getLogRecordFactory()) is not logging.LogRecord:
-            marks.append(Factory(_pickled(factory)))
+            marks.append(Factory(_log_spares.whole(factory)))
     return marks
 
 
 def _described(filters: list[Any]) -> list[tuple[str, bytes]]:
     if filters:
         _core.note_log_filters()
-    return [(_kind(it), _pickled(it)) for it in filters]
+    return [(_kind(it), _log_spares.pickled(it)) for it in filters]
 
 
 def _kind(thing: Any) -> str:
     named = thing if hasattr(thing, "__qualname__") else type(thing)
     return f"{named.__module__}.{named.__qualname__}"
-
-
-def _pickled(thing: object) -> bytes:
-    with contextlib.suppress(Exception):
-        return bytes(cloudpickle.dumps(thing))
-    return b""
 
 
 def _printed(logger: logging.Logger) -> list[logging.Handler]:
@@ -215,13 +207,11 @@ def _has_own_formatter(handler: logging.Handler) -> bool:
 
 def _handlers(logger: logging.Logger) -> list[Handler]:
     files = [_file(it, it in _printed(logger)) for it in logger.handlers]
+    sent = [*filter(None, files), *map(_handler, _printed(logger))]
     kept = [it for it, file in zip(logger.handlers, files, strict=False) if not file]
     is_whole = all(_is_terminals(it) or type(it) is logging.NullHandler for it in kept)
     is_bare = logger is not logging.root and logger.propagate and not logger.level
-    # Stand-ins for only some would stop a set-up that adds them all if there are none.
-    if is_bare and not (is_whole or any(it.filters for it in logger.handlers)):
-        return []
-    return [*filter(None, files), *map(_handler, _printed(logger))]
+    return [*sent, Others()] if sent and is_bare and not is_whole else sent
 
 
 def _file(handler: Any, is_printed: bool) -> File | None:
@@ -234,14 +224,15 @@ def _file(handler: Any, is_printed: bool) -> File | None:
             appends = flags & os.O_APPEND or (not stream and "a" in handler.mode)
             is_plain = os.path.isfile(path) or not (stream or os.path.exists(path))
             if appends and is_plain and not re.match("/proc/|/dev/(std|fd)", path):
-                pickled = _pickled((handler.filters, handler.formatter))
+                pickled = _log_spares.pickled((handler.filters, handler.formatter))
                 host = os.uname().nodename if pickled else ""
                 return File(host, path, handler.encoding, handler.level, pickled, is_printed)
     return None
 
 
 def _handler(handler: logging.Handler) -> Handler:
-    to_stdout = getattr(handler, "stream", None) is sys.stdout
+    stream = getattr(handler, "stream", None)
+    to_stdout = stream is sys.stdout if stream in (sys.stdout, sys.stderr) else None
     formatter = handler.formatter
     if formatter is None or type(formatter) is not logging.Formatter:
         formatter = logging.Formatter()
@@ -249,19 +240,15 @@ def _handler(handler: logging.Handler) -> Handler:
     described = handler.level, to_stdout, formatter._fmt, formatter.datefmt, style
     if _has_own_formatter(handler):
         _core.note_log_filters()
-        return *described, *_with_spare(handler.filters, {}, handler.formatter)
+        return *described, _log_spares.pickled((handler.filters, {}, handler.formatter))
     if _own_fields(formatter._fmt) or handler.filters:
         defaults = getattr(formatter._style, "_defaults", None) or {}
-        return *described, *_with_spare(handler.filters, defaults)
+        return *described, _log_spares.pickled((handler.filters, defaults))
     return described
 
 
-def _with_spare(*parts: Any) -> list[bytes]:
-    return [whole] if (whole := _pickled(parts)) else [b"", _log_spares.pickled(*parts)]
-
-
 def _own_fields(text: str | None) -> set[str]:
-    return set(re.findall(r"(?:%\(|\{|\$)(\w+)", text or "")) - _FIELDS
+    return set(re.findall(r"(?:%\(|\{|\$)(\w+)", text or "")) - _log_spares.FIELDS
 
 
 class _StandIn(logging.StreamHandler[Any]):
@@ -273,9 +260,10 @@ class _StandIn(logging.StreamHandler[Any]):
         self.setLevel(level)
         self._logger, self._number, self._theirs = logger, number, logging.Filterer()
         self._path = "<stdout>" if to_stdout else "<stderr>"
-        spare = (*described[:5], *pickles[1:])
-        self._spare = _StandIn(logger, spare, number) if any(pickles[1:]) else None
-        self._pickles, self._defaults = pickles, dict.fromkeys(_own_fields(text), "-")
+        self._is_terminals = to_stdout is not None
+        # A job of format 6 has an empty one, and then a spare with no mark.
+        self._pickles = [_log_spares.NEW_VARIABLES + it for it in pickles[1:]] or pickles
+        self._is_loaded, self._defaults = not pickles, dict.fromkeys(_own_fields(text), "-")
         self.setFormatter(
             logging.Formatter(text, date_format, style, validate=False, defaults=self._defaults)
         )
@@ -283,18 +271,17 @@ class _StandIn(logging.StreamHandler[Any]):
     def handle(self, record: logging.LogRecord) -> Any:
         if self._own():
             return False
-        # Only a thread of a live task can send a record.
-        if self._spare and not _core.print_for_task(False, "", False):
-            return self._spare.handle(record)
         fields = vars(record).copy()
         # A filter or a formatter may need the client's web request.
         try:
+            for it in self._pickles:
+                _log_spares.check(it, record)
             self._load()
             if not (passed := self._theirs.filter(record)):
                 return False
             return super().handle(passed if isinstance(passed, logging.LogRecord) else record)
         except Exception:
-            return _send((self._logger.name, str(self._number)), fields)
+            return _core.send_record((self._logger.name, str(self._number)), fields)
 
     def handleError(self, record: logging.LogRecord) -> None:
         if _has_own_formatter(self):
@@ -303,11 +290,11 @@ class _StandIn(logging.StreamHandler[Any]):
 
     def _load(self) -> None:
         """It imports the program's modules."""
-        if self._pickles:
-            self._theirs.filters, defaults, *formatter = pickle.loads(self._pickles[0])
+        if not self._is_loaded:
+            self._theirs.filters, defaults, *formatter = _log_spares.load(self._pickles[0])
             self._defaults |= defaults
             self.formatter = formatter[0] if formatter else self.formatter
-            self._pickles = []
+            self._is_loaded = True
 
     def _own(self) -> logging.Handler | None:
         """The handler that the program has made here for the client's."""
@@ -315,6 +302,8 @@ class _StandIn(logging.StreamHandler[Any]):
         ours = [it for it in self._logger.handlers if type(it) is _StandIn]
         at = sum(it._path == self._path and it._number < self._number for it in ours)
         twins = [it for it in own if _path_of(it) == self._path][at:]
+        # One that only collects a task's records stands for none that prints.
+        own = [it for it in own if not (self._is_terminals and isinstance(it.stream, io.StringIO))]
         return next(iter(twins or (own if len(own) >= len(ours) else ())), None)
 
     def pass_on_settings(self, new: list[logging.Handler]) -> None:
@@ -332,7 +321,7 @@ class _Appender(logging.FileHandler):
         self.setLevel(file.level)
         self._level, self._is_near = file.level, _is_near(file)
         self._logger, self._pickled = logger, file.pickled
-        self._has_passed_on = False
+        self._is_loaded = self._has_passed_on = False
 
     def handle(self, record: logging.LogRecord) -> Any:
         if own := self._own():
@@ -343,13 +332,14 @@ class _Appender(logging.FileHandler):
         # A filter may need the client's web request.
         with contextlib.suppress(Exception):
             if self._is_near:
+                _log_spares.check(self._pickled, record)
                 self._load()
                 return super().handle(record)
-        return _send((self._logger.name, self.baseFilename), fields)
+        return _core.send_record((self._logger.name, self.baseFilename), fields)
 
     def _load(self) -> None:
-        if self._pickled:
-            (self.filters, self.formatter), self._pickled = pickle.loads(self._pickled), b""
+        if self._pickled and not self._is_loaded:
+            (self.filters, self.formatter), self._is_loaded = _log_spares.load(self._pickled), True
 
     def _own(self) -> logging.Handler | None:
         """The handler that the program has made here for the client's."""
@@ -391,7 +381,7 @@ class _Filters:
     ) -> None:
         self._holder, self._described = handler or logger, described
         self._place = logger.name, handler and _path_of(handler)
-        self._own: list[Any] = []
+        self._own, self._pickles = list[Any](), list[bytes]()
         self._theirs = logging.Filterer()
 
     def filter(self, record: logging.LogRecord) -> Any:
@@ -399,22 +389,33 @@ class _Filters:
         try:
             if self._own != self._holder.filters:
                 self._load()
+            for it in self._pickles:
+                _log_spares.check(it, record)
             return self._theirs.filter(record)
         except Exception:
-            return _send(self._place, fields)
+            return _core.send_record(self._place, fields)
 
     def _load(self) -> None:
         # Loading may import the module that adds one here.
-        loaded = [(kind, it and pickle.loads(it)) for kind, it in self._described]
+        loaded = [(kind, it, it and _log_spares.load(it)) for kind, it in self._described]
         own, theirs = self._holder.filters[:], list[Any]()
         # One that has state differs from its twin, so only their kinds are compared.
         twins = Counter(map(_kind, own))
-        for kind, it in loaded:
+        for kind, *it in loaded:
             twins[kind] -= 1
             theirs += [it] if twins[kind] < 0 else []
-        if any(type(it) is bytes for it in theirs):
-            raise LookupError("a filter has no pickle")
-        self._theirs.filters, self._own = theirs, own
+        self._pickles, self._theirs.filters = [it[0] for it in theirs], [it[1] for it in theirs]
+        self._own = own
+
+
+class _Hidden(list[logging.Handler]):
+    """A set-up that adds handlers only if there are none must add those that could not travel."""
+
+    def __len__(self) -> int:
+        return sum(type(it) not in (_Appender, _StandIn) for it in self)
+
+    def copy(self) -> "_Hidden":
+        return _Hidden(self)
 
 
 class _Factory:
@@ -448,6 +449,7 @@ def apply(settings: Settings, undo: contextlib.ExitStack) -> None:
     disabled, loggers = settings
     undo.callback(logging.disable, logging.root.manager.disable)
     logging.disable(disabled)
+    _core.expect_forked_records()
     for name, (level, propagate, handlers) in loggers.items():
         logger = logging.getLogger(name)
         undo.callback(logger.setLevel, logger.level)
@@ -457,6 +459,8 @@ def apply(settings: Settings, undo: contextlib.ExitStack) -> None:
         for it in handlers:
             if type(it) is Factory:
                 logging.setLogRecordFactory(_Factory(it.pickled))
+            elif type(it) is Others:
+                logger.handlers = _Hidden(logger.handlers)
             elif type(it) is Gate:
                 logger.disabled = it.is_disabled
                 logger.filters += [_Filters(logger, None, it.filters)] if it.filters else []
@@ -469,7 +473,8 @@ def before_import() -> dict[logging.Logger, Found]:
     found = {it: Found(it.level, it.disabled, it.handlers[:]) for it in _loggers().values()}
     # An import that adds handlers only if there are none must add its own.
     for logger in [it for it in found if not it.level]:
-        logger.handlers = [it for it in logger.handlers if type(it) not in (_Appender, _StandIn)]
+        own = [it for it in logger.handlers if type(it) not in (_Appender, _StandIn)]
+        logger.handlers = type(logger.handlers)(own)
     return found
 
 
@@ -497,7 +502,8 @@ def _mend_handlers(name: str, logger: logging.Logger, found: Found, files: Files
     extra = [it for it in new if (name, _path_of(it)) not in paths]
     kinds = (_Appender, _StandIn) if extra or not found.level else (_Appender,) if files else ()
     lost = [it for it in found.handlers if type(it) in kinds and it not in logger.handlers]
-    logger.handlers = lost + [it for it in logger.handlers if it not in extra]
+    kept = [it for it in logger.handlers if it not in extra]
+    logger.handlers = type(logger.handlers)(lost + kept)
     added = [it for it in logger.handlers if it not in found.handlers]
     for it in added:
         if filters := paths.get((name, _path_of(it))):

@@ -124,12 +124,12 @@ def glance() -> tuple[object, ...]:
     limit, registrations = sys.getrecursionlimit(), abc.get_cache_token()
     of_libraries = _decimal(), _numpy_errors(), _locales.glance(), _options.glance()
     folder = _core.has_changed_folder() and _folder()
-    return folder, limit, registrations, warnings.filters[:], of_libraries
+    return folder, limit, registrations, warnings.filters[:], of_libraries, _logging.inputs()()
 
 
 def probes() -> list[_options.Probe]:
     """While these and Rust's own checks hold, so would `glance`. They run none of our Python."""
-    found = [_options.probe(abc.get_cache_token)]
+    found = [_options.probe(abc.get_cache_token), _options.probe(_logging.inputs())]
     if _numpy_errors():
         # numpy 2 puts a new object there for each change.
         variable = getattr(sys.modules.get("numpy._core.umath"), "_extobj_contextvar", None)

@@ -35,7 +35,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-pub use code::{importable_as, is_function};
+pub use code::{importable_as, is_from_script, is_function};
 use hopstep_protocol::ObjectId;
 pub use latest::{code, release_state};
 pub use origins::{note_import_began, record, record_late, reloads};
@@ -44,6 +44,7 @@ use pyo3::intern;
 use pyo3::prelude::*;
 pub use reach::{Scope, note_pickled, watch_by_value};
 pub use settings::note_chdir;
+pub use shape::{Shape, fixed_fields, is_constant, shape_of};
 pub use version::list_holds;
 pub use watch::Watch;
 

@@ -10,6 +10,7 @@ use pyo3::types::PyString;
 
 use super::{Attempt, Worker, attempts};
 use crate::imported;
+use crate::log_records::spool;
 
 /// The most text in one message. A longer line goes in pieces.
 const PIECE_BYTES: usize = 64 << 10;
@@ -27,7 +28,7 @@ pub fn print_for_task(is_stderr: bool, text: &Bound<'_, PyString>, flush: bool) 
     true
 }
 
-fn live_attempt() -> Option<(&'static Worker, Arc<Attempt>)> {
+pub fn live_attempt() -> Option<(&'static Worker, Arc<Attempt>)> {
     let worker = Worker::get().filter(|worker| worker.link().is_open())?;
     Some((worker, attempts::of_this_thread().filter(|it| !it.has_ended())?))
 }
@@ -54,6 +55,9 @@ pub fn flush_wrappers(py: Python<'_>) {
 }
 
 pub fn flush(worker: &Worker, attempt: &Attempt) {
+    for record in spool::take().unwrap_or_default().lines() {
+        worker.send(&FromWorker::Output { by: attempt.ticket, stream: Stream::Record, text: record.into() });
+    }
     if attempt.unsent.lock().0.iter().all(String::is_empty) {
         return;
     }
