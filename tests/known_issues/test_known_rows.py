@@ -29,7 +29,6 @@ os.mkdir(m.PATH + '.go')
 while os.path.exists(f'/proc/{{pid}}'): time.sleep(0.01)
 print({})
 """
-ROWS = "m.run('select * from t')"
 
 
 @pytest.fixture
@@ -40,33 +39,6 @@ def run(shared_cluster, write_script):
         return run_script(script, cluster=shared_cluster).stdout.strip()
 
     return run
-
-
-SEED = "run('create table if not exists t (a {})'), run('insert or ignore into t values (1)')"
-
-
-@known("INSERT OR IGNORE is taken to be harmless")
-def test_an_imports_seed_is_not_doubled_in_a_table_with_no_key(run):
-    expect(run(SEED.format(""), ROWS), "[(1,)]")
-
-
-@known("INSERT OR IGNORE is taken to be harmless")
-def test_a_seed_that_the_client_has_deleted_stays_deleted(run):
-    expect(run(SEED.format("primary key"), ROWS, "m.run('delete from t')"), "[]")
-
-
-@known("a PRAGMA is taken to be harmless")
-def test_an_import_leaves_the_version_that_the_client_has_set(run):
-    pragma = "run('pragma user_version{}')".format
-    expect(run(pragma("=1"), "m." + pragma(""), "m." + pragma("=2")), "[(2,)]")
-
-
-@known("with nothing from tasks to save, a handler's DELETE is refused")
-def test_a_handler_deletes_the_row_that_its_import_added(run):
-    module = "run('create table if not exists t (a primary key)')\n"
-    module += "run('insert or ignore into t values (?)', [os.getpid()])\n"
-    module += "atexit.register(lambda: run('delete from t where a = ?', [os.getpid()]))"
-    expect(run(module, f"len({ROWS})"), "1")
 
 
 @known("a handler that has read the file is taken to merge, so the client's version goes aside")

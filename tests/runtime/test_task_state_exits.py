@@ -87,6 +87,12 @@ def test_a_workers_end_leaves_the_clients_table(end):
     assert end(TABLE, add, look) == "(1,)"
 
 
+def test_a_handler_deletes_the_row_that_its_import_added(end):
+    module = TABLE.replace("from t'", "from t where a = ?', [os.getpid()]")
+    module += "db().execute('insert or ignore into t values (?)', [os.getpid()])"
+    assert end(module, "", "[*m.db().execute('select a from t')] == [(os.getpid(),)]") == "True"
+
+
 COUNTS = """
 def db(): return sqlite3.connect(PATH)
 def rows(): return dict(db().execute('select * from t order by k'))

@@ -2,6 +2,7 @@
 //!
 //! The hooks are native, so they add no frame to a traceback, and a launch that follows no write runs no Python.
 
+pub mod drivers;
 mod shelves;
 mod sqlite;
 mod unseen;
@@ -22,7 +23,7 @@ use pyo3::types::{PyBytes, PyDict, PyInt, PyTuple};
 use pyo3::{ffi, intern};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 pub use shelves::guard_shelves;
-pub use sqlite::database_of;
+pub use sqlite::{database_of, sows};
 pub use unseen::BeforeImport;
 
 use crate::bundle::{self, stray_writes};

@@ -109,8 +109,9 @@ mod _core {
         client::{Connection, disown, init, is_initialized, shutdown},
         definitions::note_definition,
         files::{
-            BeforeImport, database_of, guard_shelves, move_file, open, program_id, settle_files_soon,
-            watch_files,
+            BeforeImport, database_of,
+            drivers::{replace_method, statement_of},
+            guard_shelves, move_file, open, program_id, settle_files_soon, sows, watch_files,
         },
         function::{_function, _with_options, RemoteFunction, WithOptions, remote},
         launch::{Job, job, submit},

@@ -119,6 +119,7 @@ def describe() -> bytes:
         imported if shared else [],
         os.getpid(),
         (*sorted(_natively_made),),
+        checks_seeds=True,
     )
     # Later versions' bytes depend on counts of references.
     return marshal.dumps(tuple(written), 2)

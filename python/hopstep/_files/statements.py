@@ -14,6 +14,11 @@ _ROUTINE = re.compile(
 _CHANGE = r"\b(?:insert|(?<!for )(?<!key )update|delete|into|setval)\b"
 # In quotes, these are names.
 _KEYWORD = re.compile(r"(?i)insert|update|delete|into|add|drop|rename|cascade|begin|end")
+# MySQL's way is to set a column to itself.
+_SEED = (
+    r"insert (?:or )?ignore\b|"
+    r"insert into(?!.*\bdo update).*(?:not exists|do nothing|key update (\S+) ?= ?\1$)"
+)
 _HARMLESS = re.compile(
     "|".join(
         [
@@ -24,9 +29,7 @@ _HARMLESS = re.compile(
             r"create (?!or replace (?:table|database|schema))",
             r"drop (?:index|view|trigger|function|procedure)\b(?!.*\bcascade\b)",
             r"alter table (?!.*\b(?:drop|rename)\b).*?\badd\b",
-            r"insert (?:or )?ignore\b",
-            # MySQL's way is to set a column to itself.
-            r"insert into(?!.*\bdo update).*(?:not exists|do nothing|key update (\S+) ?= ?\1$)",
+            _SEED,
         ]
     )
 )
@@ -62,6 +65,12 @@ def doubtful(text: str) -> Iterator[str]:
         target = _TARGET.match(statement)
         if not (_HARMLESS.match(statement) or (target and target[1] in _own)):
             yield statement
+
+
+def seeds(text: str) -> list[str]:
+    """Those that are harmless only while the database is as they first left it."""
+    found = [it for it in _split(text) if re.match(rf"{_SEED}|pragma \S*user_version ?[=(]", it)]
+    return [it for it in found if table_of(it) not in _own]
 
 
 def note_failure(text: str) -> None:

@@ -19,11 +19,13 @@ from hopstep._files.rehearsal import Rehearsal
 from hopstep._process import _variables
 from hopstep.exceptions import StateError
 
-# By library: a module, a class, and its methods that are given a statement.
+# By library: a module, a class, and its methods that are given a statement or empty a store.
 _DRIVERS = {
     "django": ("django.db.backends.utils", "CursorWrapper", "execute executemany"),
     "psycopg": ("psycopg", "Cursor", "execute executemany"),
+    "psycopg2": ("psycopg2.extensions", "cursor", "execute executemany copy_expert"),
     "pymysql": ("pymysql.cursors", "Cursor", "execute"),
+    "redis": ("redis.client", "Redis", "flushall flushdb"),
     "sqlalchemy": ("sqlalchemy", "Connection", "_exec_single_context _exec_insertmany_context"),
 }
 LIBRARIES = frozenset({"shelve", "sqlite3", *(module for module, _, _ in _DRIVERS.values())})
@@ -35,6 +37,8 @@ _LOCK_WAIT_MS = 60_000
 
 _wrapped: set[str] = set()
 _used_by_tasks: set[str] = set()
+# The files and tables in which this worker's imports have rows of their own.
+_entered: set[tuple[str, str]] = set()
 # Whether the client has run a set-up that tasks may run again.
 _has_set_ups = False
 # SQLite's connections that are traced only during imports and the exit, as that slows each row.
@@ -91,7 +95,7 @@ def wrap(name: str) -> None:
         for _, kind, methods in [it for it in _DRIVERS.values() if it[0] == name]:
             cls = getattr(module, kind)
             for it in methods.split():
-                setattr(cls, it, _checking(getattr(cls, it)))
+                _core.replace_method(cls, it, _checking(getattr(cls, it), name))
         _wrapped.add(name)
 
 
@@ -99,7 +103,9 @@ def _is_watching() -> bool:
     return _has_set_ups or leaving.is_exiting or worker.is_importing()
 
 
-def _judge(text: str, rehearsal: Rehearsal | None = None) -> StateError | None:
+def _judge(
+    text: str, rehearsal: Rehearsal | None = None, sows: Callable[[], bool] = bool
+) -> StateError | None:
     """It also sees to it that the error is not lost. Only SQLite has a rehearsal."""
     if leaving.is_exiting:
         return _judge_at_exit(text, rehearsal.path) if rehearsal else None
@@ -109,11 +115,18 @@ def _judge(text: str, rehearsal: Rehearsal | None = None) -> StateError | None:
             rehearsal.close()
         return None
     doubtful = list(statements.doubtful(text))
-    if not doubtful or (rehearsal and rehearsal.changes_nothing(text, doubtful[0])):
+    if doubtful and rehearsal and rehearsal.changes_nothing(text, doubtful[0]):
         return None
-    if not ((frame := worker.repeated_import()) or set_up):
+    if not (due := doubtful or (statements.seeds(text) if rehearsal else [])):
         return None
-    again = f"a worker would run {statements.summary(doubtful[0])} again"
+    is_repeated = (frame := worker.repeated_import()) or set_up
+    if not is_repeated or (not doubtful and versions.has_pid(text)):
+        if rehearsal and due[0].startswith("insert"):
+            _entered.add((rehearsal.path, statements.table_of(text)))
+        return None
+    if not (doubtful or sows()):
+        return None
+    again = f"a worker would run {statements.summary(due[0])} again"
     if frame:
         error = StateError(
             f"the client has imported {frame.f_globals['__name__']}, and {again}, at "
@@ -138,22 +151,21 @@ def _judge_at_exit(text: str, path: str) -> StateError | None:
     if leaving.has_news(path) or path in _used_by_tasks:
         return None
     for it in statements.doubtful(text):
-        if not statements.only_adds(it):
+        is_own = re.match("delete .* where ", it) and (path, statements.table_of(it)) in _entered
+        if not (is_own or statements.only_adds(it)):
             error = leaving.Spared(path)
             leaving.report(f"{error}: {statements.summary(it)} is not run")
             return error
     return None
 
 
-def _checking(execute: Callable[..., Any]) -> Callable[..., Any]:
+def _checking(execute: Callable[..., Any], library: str) -> Callable[..., Any]:
+    is_new = library.startswith(("psycopg2", "redis"))
+
     @functools.wraps(execute)
     def checked(self: Any, /, *args: Any, **keywords: Any) -> Any:
-        if not (args and _is_watching()):
-            return execute(self, *args, **keywords)
-        # SQLAlchemy gives its dialect and a context. SQLite's file is not known here.
-        kind = getattr(args[0], "name", None) or getattr(getattr(self, "db", None), "vendor", None)
-        text = getattr(args[1], "statement", args[0]) if args[1:] else args[0]
-        if kind == "sqlite" or type(text) is not str:
+        is_checked = _is_watching() and (worker.checks_seeds() or not is_new)
+        if not (text := is_checked and _core.statement_of(self, execute.__name__, args)):
             return execute(self, *args, **keywords)
         if error := _judge(text):
             raise error
@@ -210,7 +222,7 @@ def _tracing(sqlite3: Any) -> Callable[..., Any]:
 
 def _trace_both(programs: Callable[[str], object], ours: "_Tracer", statement: str) -> None:
     try:
-        if not statement.endswith(_OURS):
+        if _OURS not in statement:
             programs(statement)
     finally:
         ours(statement)
@@ -246,6 +258,7 @@ class _Tracer:
 
     def __init__(self, connection: Any, main: Rehearsal | None) -> None:
         self._connection, self.main = weakref.ref(connection), main
+        self._is_clients = functools.cache(worker.checks_seeds)
         # By path, once it has attached any. `None` for one that is this worker's own.
         self._attached: dict[str, Rehearsal | None] | None = None
 
@@ -257,6 +270,9 @@ class _Tracer:
 
     def __call__(self, statement: str) -> None:
         connection: Any = self._connection()
+        if statement.startswith(_OURS):
+            return
+        trial = functools.partial(_core.sows, connection, _OURS, statement)
         name, rehearsal, statement = self._of_table(statement)
         if rehearsal:
             rehearsal.follow(
@@ -266,7 +282,7 @@ class _Tracer:
             )
             if worker.is_importing():
                 vars(_this_thread).setdefault("rehearsals", set()).add(rehearsal)
-            if _judge(statement, rehearsal):
+            if _judge(statement, rehearsal, lambda: self._is_clients(rehearsal.path) and trial()):
                 connection.interrupt()
 
     def _of_table(self, text: str) -> tuple[str, Rehearsal | None, str]:

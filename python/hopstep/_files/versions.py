@@ -139,9 +139,12 @@ def note_private(path: str) -> None:
         _private.add(path)
 
 
+def has_pid(text: str) -> bool:
+    return bool(re.search(rf"(?<!\d){os.getpid()}(?!\d)", text))
+
+
 def is_private(path: str) -> bool:
-    is_named = re.search(rf"(?<!\d){os.getpid()}(?!\d)", path)
-    return bool(is_named) or not _private.isdisjoint([path, *map(str, PurePath(path).parents)])
+    return has_pid(path) or not _private.isdisjoint([path, *map(str, PurePath(path).parents)])
 
 
 def settle() -> None:

@@ -137,6 +137,14 @@ def is_clients(file: Any) -> bool:
     return is_listed or _is_open_in_client(file)
 
 
+def checks_seeds(path: str = "") -> bool:
+    """A file of that name on another machine needs its own."""
+    if not (path and _written.checks_seeds):
+        return _written.checks_seeds
+    inode, found = _written.files.get(writers.key(path), (0, []))[0], versions.stamp(path)
+    return bool(found and found[2] == inode) or _is_open_in_client(path)
+
+
 def _is_open_in_client(file: str) -> bool:
     """For writing. It may have opened it only after the launch."""
     if not (_written.pid and _written.host == os.uname().nodename and os.path.isfile(file)):

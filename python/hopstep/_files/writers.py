@@ -26,6 +26,8 @@ class Written(NamedTuple):
     pid: int = 0
     # The few that native code or a subprocess had made before the first launch, by name.
     natively_made: tuple[str, ...] = ()
+    # Nobody can edit a saved job's code, so the checks that came later pass over it.
+    checks_seeds: bool = False
 
 
 def key(text: str) -> int:
