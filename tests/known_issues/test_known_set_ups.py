@@ -30,18 +30,6 @@ def run(shared_cluster, write_script):
     return run
 
 
-@known("the file is marked by an extended attribute")
-def test_a_second_workers_set_up_leaves_the_first_ones_rows_on_any_file_system(run):
-    module = """
-def refuse(*_): raise OSError(95, "Operation not supported")
-os.getxattr = os.setxattr = refuse
-@functools.cache
-def file(): return open(PATH, "w", buffering=1)
-"""
-    script = "for row in 'ab': call(lambda: print(row, file=m.file()))\n"
-    expect(run(module, script + "print('a' in open(m.PATH).read())").stdout, "True\n")
-
-
 @known("a set-up repeats its effects in each worker")
 def test_a_set_up_that_the_client_has_run_appends_only_once(run):
     module = "@functools.cache\ndef begin():\n    with open(PATH, 'a') as it: it.write('head')"

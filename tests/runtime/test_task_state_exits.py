@@ -9,7 +9,7 @@ from state_scripts import runner
 from known_issues.open_bugs import expect, known
 
 run = pytest.fixture(runner)
-UNCHECKED = known("once tasks have changed any data, an exit handler's statements run unchecked")
+UNCHECKED = known("a handler's SQL runs unchecked if tasks have used its data or its database")
 
 HEAD = """
 import atexit, glob, json, os, pathlib, shelve, sqlite3, tempfile, weakref
@@ -181,10 +181,13 @@ def test_a_handler_with_nothing_to_save_gains_nothing_by_reading_the_file(end):
 
 @pytest.mark.parametrize(
     "more",
-    ["import array\nN = array.array('b')\ndef f(): N.append(1)", "def f(): db()"],
-    ids=["native object", "connection"],
+    [
+        "import array\nN = array.array('b')\ndef f(): N.append(1)",
+        "MEMO = {}\ndef f(): MEMO[1] = 2",
+        pytest.param("def f(): db()", marks=UNCHECKED),
+    ],
+    ids=["native object", "memo", "connection"],
 )
-@UNCHECKED
 def test_it_does_so_though_tasks_may_have_left_the_handler_work(end, more):
     add, look = "m.db().execute('insert into t values (1)')", "*m.db().execute('select a from t')"
     expect(end(TABLE + more, add, look), "(1,)")
@@ -347,9 +350,7 @@ OLD_COPIES = {
 def test_an_old_copy_replaces_nothing(end, tmp_path, name):
     if name != "moved first":
         (tmp_path / "m.py.out").write_text('{"old": 1}')
-    # Beside a memo, a comparison passes for a merge. That is a known issue.
-    idle = "\ndef f(): pass" if name.startswith("compared") else ""
-    assert end(MEMO + OLD_COPIES[name] + idle) == "{'client': 1}"
+    assert end(MEMO + OLD_COPIES[name]) == "{'client': 1}"
 
 
 def test_a_version_that_a_handler_has_read_and_not_merged_is_kept_aside(end):
@@ -363,7 +364,10 @@ def test_a_version_that_a_handler_has_read_and_not_merged_is_kept_aside(end):
     ("change", "rows"),
     [
         ("it.seek(11), it.write('2')", "{'client': 2}"),
-        ("rows = json.load(it); it.seek(0), json.dump([*rows], it), it.truncate()", "['client']"),
+        (
+            "rows = json.load(it); it.seek(0), json.dump([*rows, *MEMO], it), it.truncate()",
+            "['client', 1]",
+        ),
     ],
     ids=["one place", "merged"],
 )

@@ -263,3 +263,72 @@ def test_an_import_may_touch_and_remove_a_file_that_another_has_just_made(run):
     module = "import pathlib\npathlib.Path(PATH).touch(), os.remove(PATH)"
     script = "call(int), os.system(f': > {m.PATH}')\ncall(lambda: print(bool(m.PATH)))"
     assert run(module, script) == "True\n"
+
+
+PARTS = """
+import glob, pathlib
+MADE = []
+def write(name='a.part', mode='w'):
+    os.makedirs(PATH, exist_ok=True), MADE.append(name)
+    with open(f'{PATH}/{name}', mode) as it: it.write('row')
+def left(): return {it.name: it.read_text() for it in pathlib.Path(PATH).glob('*')}
+"""
+CLEAN_UPS = {
+    "a task's": "def add(): write(), atexit.register(os.remove, PATH + '/a.part')",
+    "a task's tree": "def add(): write(), atexit.register(shutil.rmtree, PATH)",
+    "by name": "add = write\natexit.register(lambda: MADE and os.remove(PATH + '/a.part'))",
+    "by pattern": "add = write\n"
+    "atexit.register(lambda: [it.unlink() for it in pathlib.Path(PATH).glob('*.part')])",
+}
+
+
+@pytest.mark.parametrize("name", CLEAN_UPS)
+def test_a_clean_up_waits_for_the_clients_end(run, tmp_path, name):
+    assert run(PARTS + CLEAN_UPS[name], "call(m.add), print(m.left())") == "{'a.part': 'row'}\n"
+    assert not [*tmp_path.glob("m.py.out" if "tree" in name else "m.py.out/*")]
+
+
+def test_a_clean_up_that_has_waited_leaves_a_newer_file(run, tmp_path):
+    run(PARTS + CLEAN_UPS["a task's tree"], "call(m.add), m.write(mode='a')")
+    assert (tmp_path / "m.py.out/a.part").read_text() == "rowrow"
+
+
+@pytest.mark.parametrize(
+    "then",
+    [
+        "write(mode='a')",
+        "write(mode='x')",
+        "os.mkdir(PATH), write(mode='a')",
+        "os.system(f'mkdir -p {PATH}; printf row >> {PATH}/a.part')",
+        "shutil.move(PATH + '.new', PATH)",
+    ],
+)
+def test_a_handler_that_uses_a_path_again_finds_it_removed(run, then):
+    module = "def add():\n    write(), shutil.copytree(PATH, PATH + '.new'), write('b.part')\n"
+    module += f"    atexit.register(lambda: (shutil.rmtree(PATH), {then}))"
+    assert run(PARTS + module, "call(m.add), print(m.left())") == "{'a.part': 'row'}\n"
+
+
+def test_a_clean_up_of_a_link_leaves_its_target(run, tmp_path):
+    module = "def add():\n    write(), os.symlink(PATH + '/a.part', PATH + '/latest')\n"
+    run(PARTS + module + "    atexit.register(os.remove, PATH + '/latest')", "call(m.add)")
+    assert [it.name for it in tmp_path.glob("m.py.out/*")] == ["a.part"]
+
+
+def test_an_import_that_sweeps_a_folder_leaves_a_tasks_empty_file(run):
+    module = "for it in glob.glob(PATH + '.*.done'): os.remove(it)\n"
+    module += "def add(): open(PATH + '.1.done', 'x').close()"
+    script = "call(m.add), call(lambda: m.PATH), print(os.path.exists(m.PATH + '.1.done'))"
+    assert run(PARTS + module, script) == "True\n"
+
+
+def test_a_second_workers_set_up_leaves_the_first_ones_rows_on_any_file_system(run):
+    module = """
+import functools
+def refuse(*_): raise OSError(95, "Operation not supported")
+os.getxattr = os.setxattr = refuse
+@functools.cache
+def file(): return open(PATH, "w", buffering=1)
+"""
+    script = "for row in 'ab': call(lambda: print(row, file=m.file()))\n"
+    assert run(module, script + "print(open(m.PATH).read())") == "a\n\n"

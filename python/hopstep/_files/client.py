@@ -7,6 +7,7 @@ import logging
 import marshal
 import os
 import stat
+import sys
 import time
 import weakref
 from collections import defaultdict
@@ -48,8 +49,7 @@ def begin() -> None:
     early, handlers = _imported(), [it() for it in vars(logging)["_handlerList"]]
     logs = {os.path.realpath(it.baseFilename) for it in handlers if hasattr(it, "baseFilename")}
     _new.update((path, (*early,), True) for _, path in _open_files() if early or path in logs)
-    if early or _new:
-        _core.settle_files_soon()
+    _core.settle_files_soon()
 
 
 def _imported() -> list[int]:
@@ -108,7 +108,7 @@ def describe() -> bytes:
     appending.settle()
     # A worker's import can come after what the client writes next.
     unlisted = sorted({*_unlisted, *(imported := _imported())})
-    if not (_files or unlisted):
+    if not (_files or unlisted or "atexit" in _core.variables_of(sys.modules.get("__main__"))):
         return b""
     host = os.uname().nodename
     written = writers.Written(

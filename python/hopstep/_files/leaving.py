@@ -31,11 +31,15 @@ _BLANK = re.compile(rb"\s*(\{\}|\[\])?\s*|\x80.[}\]](\x94|q\x00)\.")
 
 
 class Spared(StateError):
-    def __init__(self, path: str) -> None:
-        super().__init__(f"another process has written {path}, so a worker's end leaves it alone")
+    def __init__(self, path: str, why: str = "another process has written") -> None:
+        super().__init__(f"{why} {path}, so a worker's end leaves it alone")
 
 
 is_exiting = False
+# That of a client on this machine, to which removals have been left.
+_client_pid = 0
+# A command or SQLite may have merged any file unseen, and another worker would do so again.
+may_have_merged = False
 # Whether tasks have changed their modules' data, or registered a handler.
 _has_work = True
 # The files to which this worker's tasks have appended.
@@ -51,7 +55,7 @@ _this_thread = threading.local()
 def exiting() -> Iterator[None]:
     global is_exiting, _has_work
     with contextlib.suppress(Exception):
-        _has_work = news.has_data() or news.has_handlers()
+        _has_work = _core.has_new_data() or news.has_handlers()
         versions.settle()
         _left_open.update(versions.keep_open_files())
     is_exiting = versions.has_begun()
@@ -60,6 +64,7 @@ def exiting() -> Iterator[None]:
     finally:
         for it in _unsettled[:]:
             it.settle()
+        _core.hand_over_removals(_client_pid)
 
 
 @contextlib.contextmanager
@@ -106,7 +111,11 @@ def _has_written(path: str) -> bool:
 
 def has_news(path: str) -> bool:
     """Whether a handler is seen to have anything for this file but an old copy."""
-    return _has_work or path in _added_to or bool(_read_again.keys() - {path})
+    if path in _added_to or _read_again.keys() - {path}:
+        return True
+    # If it reaches no change, the client's own call of it does all that there is to do.
+    frames = writers.running() if getattr(_this_thread, "is_repeated", False) else []
+    return _has_work and (not frames or _core.may_reach_new_data(frames[-1]))
 
 
 def may_empty(path: str) -> bool:
@@ -142,6 +151,24 @@ def check_clean_up(path: str) -> None:
     is_shared = os.path.exists(path) and not (versions.is_private(path) or path in _read_again)
     if is_shared and getattr(_this_thread, "is_repeated", False) and path not in _left_open:
         raise Spared(path)
+
+
+def put_off_clean_up(path: str, client_pid: int) -> None:
+    """The plain program's handler would run only as the client ends."""
+    global _client_pid
+    # An error would cut the handler short, unless `passing_over` catches it.
+    is_caught = getattr(_this_thread, "is_passing_over", None) is not None
+    if may_have_merged or (writers.running() and not is_caught):
+        return
+    if versions.is_private(path) or path in _read_again:
+        return
+    if found := versions.stamp(path):
+        is_lock = not found[1] or (found[1] < 64 and versions.has_pid(repr(_contents(path))))
+        if is_lock or not versions.is_of_this_run(path):
+            return
+    if _core.put_off_removal(path):
+        _client_pid = client_pid
+        raise Spared(path, "the client may yet read")
 
 
 def check_replacement(path: str, source: str) -> None:
@@ -180,7 +207,7 @@ def _replace_version(path: str, source: str, judged: versions.Stamp | None) -> b
 @contextlib.contextmanager
 def passing_over(paths: tuple[Any, ...]) -> Iterator[None]:
     """Around a removal or a move, so that the handler goes on if that is not to be made."""
-    outer = getattr(_this_thread, "is_passing_over", False)
+    outer = getattr(_this_thread, "is_passing_over", None)
     _this_thread.is_passing_over = bool(paths) and not any(map(os.path.islink, paths))
     try:
         with contextlib.suppress(Spared):

@@ -204,6 +204,7 @@ def _tracing(sqlite3: Any) -> Callable[..., Any]:
         path = _path_of(os.fsdecode(database))
         if leaving.is_exiting and os.path.realpath(path) in _used_by_tasks:
             leaving.note_read(path)
+        leaving.may_have_merged |= leaving.is_exiting
         is_tasks = not (leaving.is_exiting or worker.is_importing())
         if is_tasks and len(_used_by_tasks) < _MOST_REMEMBERED:
             _used_by_tasks.add(os.path.realpath(path))
@@ -288,6 +289,7 @@ class _Tracer:
     def _of_table(self, text: str) -> tuple[str, Rehearsal | None, str]:
         if named := re.match(r"(?i)\s*attach\b[^']*'([^']*)", text):
             self._attached = self._attached or {}
+            leaving.may_have_merged |= leaving.is_exiting
             worker.note_if_new(named[1])
             if not (leaving.is_exiting or worker.is_importing()):
                 _used_by_tasks.add(os.path.realpath(named[1]))

@@ -42,6 +42,7 @@ _ARCHIVE = "Processes cannot share an archive: open it in a function that only t
 _OFFSETS = 'To write at offsets, make the file in the client, and open it with "r+b"'
 _COMMAND = "Run that command only in the client, or give it the file by <, >> or stdin="
 _MOST_REMEMBERED = 1024
+_LISTERS = {"glob", "iglob", "iterdir", "listdir", "rglob", "scandir", "walk"}
 _STORES = "STORE_GLOBAL", "STORE_ATTR"
 
 
@@ -290,6 +291,8 @@ def check_removal(file: Any, folder: int) -> None:
     _check_departure(path := _real(file, folder))
     if leaving.is_exiting and _is_beside_client():
         leaving.check_clean_up(path)
+        if not stat.S_ISLNK(os.lstat(file, dir_fd=folder if folder >= 0 else None).st_mode):
+            leaving.put_off_clean_up(path, _written.pid)
 
 
 def _is_beside_client() -> bool:
@@ -306,7 +309,9 @@ def _check_departure(path: str) -> None:
             writers.of_frame(it) in makers for it in writers.running()
         )
         # A `touch` of one that another worker has just made is not heard.
-        is_its_own |= not (makers or any(it.f_code.co_name == "rmtree" for it in writers.callers()))
+        is_swept = any(it.f_code.co_name == "rmtree" for it in writers.callers())
+        is_swept |= any(_LISTERS.intersection(it.f_code.co_names) for it in writers.running()[:2])
+        is_its_own |= not (makers or is_swept)
         is_lock = is_its_own and not (os.path.getsize(path) or _is_open_in_client(path))
         if not is_lock:
             raise _error(path)
@@ -341,6 +346,7 @@ def _is_rolled(file: str) -> bool:
 
 def check_command(command: Any, folder: Any) -> None:
     """Nothing shows what a subprocess does, so one that is repeated may not name such a file."""
+    leaving.may_have_merged |= leaving.is_exiting
     frames = writers.running() if _written.files else []
     codes = [it.f_code for it in frames if it.f_code.co_argcount == ("." in it.f_code.co_qualname)]
     if not (any(map(writers.is_import, frames)) or any(map(_is_set_up, codes))):

@@ -44,7 +44,7 @@ use pyo3::intern;
 use pyo3::prelude::*;
 pub use reach::{Scope, note_pickled, watch_by_value};
 pub use settings::note_chdir;
-pub use shape::{Shape, fixed_fields, is_constant, shape_of};
+pub use shape::{Shape, fixed_fields, is_constant, is_own, shape_of};
 pub use version::list_holds;
 pub use watch::Watch;
 
