@@ -270,6 +270,7 @@ unsafe extern "C" fn audit(event: *const c_char, args: *mut ffi::PyObject, _: *m
                 | b"os.rmdir"
                 | b"socket.connect"
                 | b"os.truncate"
+                | b"os.utime"
                 | b"sqlite3.connect"
                 | b"tempfile.mkdtemp"
                 | b"os.system"
@@ -318,6 +319,9 @@ fn hear_in_worker(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
     }
     if event == b"open" && flags & (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) == libc::O_RDONLY {
         return of_worker!(py, "note_read")?.call1((file,)).map(drop);
+    }
+    if event == b"os.utime" {
+        return of_worker!(py, "note_touch")?.call1((file,)).map(drop);
     }
     imports::note_effect(py)?;
     match event {

@@ -42,7 +42,6 @@ _ARCHIVE = "Processes cannot share an archive: open it in a function that only t
 _OFFSETS = 'To write at offsets, make the file in the client, and open it with "r+b"'
 _COMMAND = "Run that command only in the client, or give it the file by <, >> or stdin="
 _MOST_REMEMBERED = 1024
-_LISTERS = {"glob", "iglob", "iterdir", "listdir", "rglob", "scandir", "walk"}
 _STORES = "STORE_GLOBAL", "STORE_ATTR"
 
 
@@ -86,6 +85,8 @@ _all_writers: set[int] = set()
 _own: set[str] = set()
 # Those that its imports and set-ups have opened to write.
 _opened: set[str] = set()
+# The empty files of unknown makers that those have removed, and not yet been judged for.
+_removed: dict[str, StateError] = {}
 _repeats: list[_Repeat] = []
 # By path; and those whose tasks have yet to end.
 _firsts: dict[str, _First] = {}
@@ -264,6 +265,10 @@ def note_if_new(file: Any, is_emptied: bool = False) -> None:
         _own.add(path)
 
 
+def note_touch(file: Any) -> None:
+    _note_opening(_real(file))
+
+
 def _note_opening(path: str) -> None:
     if len(_opened) < _MOST_REMEMBERED and _may_repeat():
         _opened.add(path)
@@ -308,13 +313,22 @@ def _check_departure(path: str) -> None:
         is_its_own = path in _opened or any(
             writers.of_frame(it) in makers for it in writers.running()
         )
-        # A `touch` of one that another worker has just made is not heard.
-        is_swept = any(it.f_code.co_name == "rmtree" for it in writers.callers())
-        is_swept |= any(_LISTERS.intersection(it.f_code.co_names) for it in writers.running()[:2])
-        is_its_own |= not (makers or is_swept)
-        is_lock = is_its_own and not (os.path.getsize(path) or _is_open_in_client(path))
-        if not is_lock:
+        is_theirs = makers or any(it.f_code.co_name == "rmtree" for it in writers.callers())
+        if os.path.getsize(path) or _is_open_in_client(path) or (is_theirs and not is_its_own):
             raise _error(path)
+        if not is_its_own:
+            _removed[path] = _error(path)
+            _core.settle_files_soon()
+
+
+def _put_back_removed() -> list[StateError]:
+    """One that the same code has made again was its own flag."""
+    due, errors = {it: _removed.pop(it) for it in [*_removed]}, []
+    for path in due.keys() - _opened:
+        with contextlib.suppress(OSError):
+            os.mknod(path, 0o666)
+            errors.append(due[path])
+    return errors
 
 
 def check_move(file: Any, to: Any, folder: int, to_folder: int) -> None:
@@ -525,6 +539,8 @@ def importing(name: str) -> Iterator[None]:
     finally:
         rollovers.share()
         _this_thread.is_importing = not is_outermost
+        for error in _put_back_removed() if is_outermost else ():
+            refuse_import(error)
         before.check(name)
         # A library may have turned it into an error of its own, or the module have caught it.
         if refusal := vars(_this_thread).pop("refusal", None):
@@ -586,7 +602,7 @@ def end_task(has_returned: bool) -> None:
     _settle_firsts(has_returned)
     due, _repeats[:] = _repeats[:], []
     errors = [_refusals.pop(it) for it in {RuntimeContext().get_task_id(), None} & {*_refusals}]
-    errors += [it.error for it in due if not _is_harmless(it)]
+    errors += [it.error for it in due if not _is_harmless(it)] + _put_back_removed()
     if _refusals:
         _core.settle_files_soon()
     if errors:
