@@ -193,6 +193,26 @@ def test_it_does_so_though_tasks_may_have_left_the_handler_work(end, more):
     expect(end(TABLE + more, add, look), "(1,)")
 
 
+# Each handler gets its task's row by no global that it names.
+REACHED = {
+    "method": "class Rows(list):\n    def flush(self): save(self)\n"
+    "atexit.register((ROWS := Rows()).flush)",
+    "argument": "atexit.register(save, ROWS)",
+    "wrapped": "import contextlib\n@contextlib.contextmanager\ndef rows(): yield ROWS\n"
+    "atexit.register(lambda: save(rows().__enter__()))",
+    "passed on": "NEXT = []\natexit.register(lambda: NEXT and save([NEXT.pop()]))\n"
+    "atexit.register(NEXT.extend, ROWS)",
+    "computed": "atexit.register(lambda: save(globals()['rows'.upper()]))",
+}
+
+
+@pytest.mark.parametrize("name", REACHED)
+def test_a_handler_saves_the_rows_that_it_reaches_in_any_way(end, name):
+    module = TABLE.partition("atexit")[0] + "ROWS = []\ndef f(): ROWS.append([2])\n"
+    module += "def save(rows): db().executemany('replace into t values (?)', rows)\n"
+    assert end(module + REACHED[name], "", "*m.db().execute('select a from t')") == "(2,)"
+
+
 LOCKED = """
 import fcntl
 @atexit.register

@@ -175,32 +175,34 @@ def test_the_import_of_an_earlier_releases_job_runs_its_statements(run, release,
 
 SEEDED = """
 import sqlite3
-def run(*args):
-    with sqlite3.connect(PATH, isolation_level={!r}) as db: return db.execute(*args).fetchall()
+def run(text):
+    with sqlite3.connect(PATH) as db: return db.execute(text).fetchall()
 def rows(): return run('select * from t'), run('pragma user_version')
 run('create table if not exists t (a {})')
-run({})
+db = sqlite3.connect(PATH)
+{}
 """
-IGNORE = "'insert or ignore into t values (?)', [1]"
+WAYS = {"autocommit": "db.executescript({!r})", "transaction": "db.execute({!r}), db.commit()"}
+IGNORE = "insert or ignore into t values (1)"
 # The table's key, the import's statement, and the client's.
 SEEDS = {
     "no key": ("", IGNORE, "select 1"),
     "deleted": ("unique", IGNORE, "delete from t"),
     "renamed": (
         "unique",
-        "'insert into t values (1) on conflict do nothing'",
+        "insert into t values (1) on conflict do nothing",
         "update t set a = 2",
     ),
-    "version": ("", "'PRAGMA user_version = 1;'", "pragma user_version = 2"),
+    "version": ("", "PRAGMA user_version = 1;", "pragma user_version = 2"),
 }
 
 
-@pytest.mark.parametrize("level", [None, ""], ids=["autocommit", "transaction"])
+@pytest.mark.parametrize("way", WAYS)
 @pytest.mark.parametrize("name", SEEDS)
-def test_a_seed_that_would_change_the_clients_database_raises(run, name, level):
+def test_a_seed_that_would_change_the_clients_database_raises(run, name, way):
     key, seed, change = SEEDS[name]
     script = f"m.run({change!r})\nbefore = m.rows()\nprint(tried(m.rows), m.rows() == before)"
-    module = HEAD + SEEDED.format(level, key, seed)
+    module = HEAD + SEEDED.format(key, WAYS[way].format(seed))
     assert run(TRIED + script, "", {"m": module}) == "StateError True\n"
 
 
@@ -209,7 +211,8 @@ def test_a_seed_that_would_change_the_clients_database_raises(run, name, level):
     ["", "os.rename(m.PATH, m.PATH + '~')", OLDER.replace("6", "7") + "m.run('delete from t')"],
     ids=["unchanged", "another file", "an earlier release's job"],
 )
-@pytest.mark.parametrize("name", ["deleted", "renamed", "version"])
-def test_any_other_seed_runs(run, name, change):
-    script = f"before = m.rows()\n{change}\nprint(tried(m.rows) == before)"
-    assert run(TRIED + script, "", {"m": HEAD + SEEDED.format("", *SEEDS[name])}) == "True\n"
+@pytest.mark.parametrize("way", WAYS)
+def test_any_other_seed_runs(run, way, change):
+    seeds = "\n".join(WAYS[way].format(it[1]) for it in SEEDS.values())
+    script = f"before = m.rows()\n{change}\nprint(tried(m.rows) == before)\nm.run('delete from t')"
+    assert run(TRIED + script, "", {"m": HEAD + SEEDED.format("unique", seeds)}) == "True\n"

@@ -12,6 +12,7 @@ import io
 import os
 import re
 import shutil
+import sys
 import threading
 import zlib
 from collections.abc import Callable, Iterator
@@ -23,6 +24,7 @@ from hopstep.exceptions import StateError
 
 _MOST_REMEMBERED = 1024
 _LARGEST_SEARCHED = 4 << 20
+_LARGEST_LOCK = 128
 _WORD = re.compile(rb"[\w.\x80-\xff-]+")
 # The one in `os` may have a wrapper that spares files.
 _remove = os.remove
@@ -31,8 +33,12 @@ _BLANK = re.compile(rb"\s*(\{\}|\[\])?\s*|\x80.[}\]](\x94|q\x00)\.")
 
 
 class Spared(StateError):
-    def __init__(self, path: str, why: str = "another process has written") -> None:
-        super().__init__(f"{why} {path}, so a worker's end leaves it alone")
+    def __init__(self, path: str) -> None:
+        super().__init__(f"another process has written {path}, so a worker's end leaves it alone")
+
+
+class _PutOff(Spared):
+    """The client will remove it."""
 
 
 is_exiting = False
@@ -42,6 +48,8 @@ _client_pid = 0
 may_have_merged = False
 # Whether tasks have changed their modules' data, or registered a handler.
 _has_work = True
+# The frame of a handler that reaches no change. The client's own call does all that it could.
+_idle: object = None
 # The files to which this worker's tasks have appended.
 _added_to: set[str] = set()
 _left_open: set[str] = set()
@@ -65,6 +73,22 @@ def exiting() -> Iterator[None]:
         for it in _unsettled[:]:
             it.settle()
         _core.hand_over_removals(_client_pid)
+
+
+def run_handlers() -> None:
+    ours, complain = sys._getframe(), sys.unraisablehook
+
+    def note_handler(frame: Any, event: str, _: object) -> None:
+        global _idle
+        if event == "call" and frame.f_back is ours and getattr(_this_thread, "is_repeated", False):
+            with contextlib.suppress(Exception):
+                _idle = None if _core.may_reach_new_data(frame) else frame
+
+    sys.unraisablehook = lambda it: it.exc_type is _PutOff or complain(it)
+    if _has_work and not sys.getprofile():
+        sys.setprofile(note_handler)
+    atexit._run_exitfuncs()
+    sys.setprofile(None)
 
 
 @contextlib.contextmanager
@@ -111,11 +135,8 @@ def _has_written(path: str) -> bool:
 
 def has_news(path: str) -> bool:
     """Whether a handler is seen to have anything for this file but an old copy."""
-    if path in _added_to or _read_again.keys() - {path}:
-        return True
-    # If it reaches no change, the client's own call of it does all that there is to do.
-    frames = writers.running() if getattr(_this_thread, "is_repeated", False) else []
-    return _has_work and (not frames or _core.may_reach_new_data(frames[-1]))
+    has_work = _has_work and not (_idle and _idle in writers.callers())
+    return has_work or path in _added_to or bool(_read_again.keys() - {path})
 
 
 def may_empty(path: str) -> bool:
@@ -163,12 +184,13 @@ def put_off_clean_up(path: str, client_pid: int) -> None:
     if versions.is_private(path) or path in _read_again:
         return
     if found := versions.stamp(path):
-        is_lock = not found[1] or (found[1] < 64 and versions.has_pid(repr(_contents(path))))
+        text = os.fsdecode(_contents(path)) if found[1] < _LARGEST_LOCK else None
+        is_lock = text == "" or (text and (versions.has_pid(text) or path.endswith("lock")))
         if is_lock or not versions.is_of_this_run(path):
             return
     if _core.put_off_removal(path):
         _client_pid = client_pid
-        raise Spared(path, "the client may yet read")
+        raise _PutOff(path)
 
 
 def check_replacement(path: str, source: str) -> None:

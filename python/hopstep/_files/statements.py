@@ -67,6 +67,10 @@ def doubtful(text: str) -> Iterator[str]:
             yield statement
 
 
+def is_careful(text: str) -> bool:
+    return any(re.match(_SEED, it) for it in _split(text))
+
+
 def seeds(text: str) -> list[str]:
     """Those that are harmless only while the database is as they first left it."""
     found = [it for it in _split(text) if re.match(rf"{_SEED}|pragma \S*user_version ?[=(]", it)]

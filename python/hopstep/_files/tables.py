@@ -260,6 +260,8 @@ class _Tracer:
     def __init__(self, connection: Any, main: Rehearsal | None) -> None:
         self._connection, self.main = weakref.ref(connection), main
         self._is_clients = functools.cache(worker.checks_seeds)
+        # The latest statement if it was a careful insert, and the count of changes before it.
+        self._seed: tuple[str, int] | None = None
         # By path, once it has attached any. `None` for one that is this worker's own.
         self._attached: dict[str, Rehearsal | None] | None = None
 
@@ -271,20 +273,33 @@ class _Tracer:
 
     def __call__(self, statement: str) -> None:
         connection: Any = self._connection()
-        if statement.startswith(_OURS):
-            return
-        trial = functools.partial(_core.sows, connection, _OURS, statement)
-        name, rehearsal, statement = self._of_table(statement)
-        if rehearsal:
-            rehearsal.follow(
-                statement,
-                connection.in_transaction,
-                functools.partial(_lock, self._connection, name),
-            )
-            if worker.is_importing():
-                vars(_this_thread).setdefault("rehearsals", set()).add(rehearsal)
-            if _judge(statement, rehearsal, lambda: self._is_clients(rehearsal.path) and trial()):
-                connection.interrupt()
+        seed, self._seed = self._seed, None
+        if seed and seed[1] != connection.total_changes and self._is_refused(seed[0], True):
+            connection.rollback()
+            connection.interrupt()
+        # Until its commit, what it has done can be undone. That spares each row a trial.
+        elif (
+            connection.in_transaction and worker.is_importing() and statements.is_careful(statement)
+        ):
+            self._seed = statement, connection.total_changes
+        elif self._is_refused(statement, False):
+            connection.interrupt()
+
+    def _is_refused(self, text: str, has_added: bool) -> bool:
+        connection: Any = self._connection()
+        name, rehearsal, statement = self._of_table(text)
+        if not rehearsal:
+            return False
+        lock = functools.partial(_lock, self._connection, name)
+        rehearsal.follow(statement, connection.in_transaction, lock)
+        if worker.is_importing():
+            vars(_this_thread).setdefault("rehearsals", set()).add(rehearsal)
+
+        def sows() -> bool:
+            is_checked = self._is_clients(rehearsal.path)
+            return is_checked and (has_added or _core.sows(connection, _OURS, text, lock))
+
+        return bool(_judge(statement, rehearsal, sows))
 
     def _of_table(self, text: str) -> tuple[str, Rehearsal | None, str]:
         if named := re.match(r"(?i)\s*attach\b[^']*'([^']*)", text):

@@ -1,6 +1,5 @@
 """What the end of a script would do for a worker's threads, exit handlers and open files."""
 
-import atexit
 import contextlib
 import gc
 import io
@@ -30,7 +29,7 @@ def clean_up() -> None:
         # The tasks' own rows must be written, whatever becomes of the client's.
         with contextlib.suppress(Exception):
             _finalised.extend(_restore.leave())
-        atexit._run_exitfuncs()
+        leaving.run_handlers()
         _finalise()
         # A thread that still runs must not find its globals gone.
         if threading.active_count() == 1:

@@ -22,9 +22,8 @@ const MOST_OF_ONE: usize = 20_000;
 /// Packages whose objects hold no unsaved rows, and those whose objects show all that they hold.
 const INERT: [&str; 4] = ["__future__", "re", "shelve", "typing"];
 const TRANSPARENT: [&str; 5] = ["_thread", "logging", "tempfile", "threading", "weakref"];
-/// Code with one of these may get data by no global's name, or have emptied what another handler gave it.
-const BYWAYS: &str = "__dict__ __import__ clear environ eval exec gc get_nowait getLogger getattr getenv getpid \
-                      globals import_module modules pop popitem popleft vars";
+/// Code with one of these may get data by no global's name.
+const BYWAYS: &str = "__dict__ __import__ environ eval exec gc getLogger getattr getenv getpid globals import_module modules vars";
 
 type Object<'py> = Bound<'py, PyAny>;
 /// By global. `None` if it holds too much, or hides some.
@@ -54,10 +53,13 @@ pub fn has_new_data(py: Python<'_>) -> PyResult<bool> {
     Ok(imported.is_empty() || !CHANGED.lock().is_empty())
 }
 
-/// False only if all that the handler in this frame can reach is as the imports left it.
+/// False only if all that the handler which begins in this frame can reach is as the imports left it.
 #[pyfunction]
 pub fn may_reach_new_data(frame: &Object<'_>) -> PyResult<bool> {
     let (py, imported, code) = (frame.py(), IMPORTED.lock().clone(), frame.getattr("f_code")?);
+    if !imported.contains_key(frame.getattr("f_globals")?.get_item("__name__")?.extract::<&str>()?) {
+        return Ok(true);
+    }
     let mut all = Vec::new();
     for (module, digests) in &imported {
         all.extend(
@@ -71,12 +73,11 @@ pub fn may_reach_new_data(frame: &Object<'_>) -> PyResult<bool> {
     given.extend(code.getattr("co_freevars")?.extract::<Vec<String>>()?);
     let mut due = names(&code)?;
     for name in given {
-        // The handler may have put a number in its argument's place.
-        let value = frame.getattr("f_locals")?.get_item(name).ok();
-        let value = value.filter(|it| !is_constant(it) || it.len().is_ok_and(|length| length > 1));
-        let Some(global) = value.and_then(|it| all.iter().find(|global| global.2.is(&it))) else {
-            return Ok(true);
-        };
+        let value = frame.getattr("f_locals")?.get_item(name)?;
+        if is_constant(&value) {
+            continue;
+        }
+        let Some(global) = all.iter().find(|it| it.2.is(&value)) else { return Ok(true) };
         due.push(global.1.clone());
     }
     let (modules, standard) =
@@ -97,19 +98,22 @@ pub fn may_reach_new_data(frame: &Object<'_>) -> PyResult<bool> {
         for (before, _, value) in all.iter().filter(|it| it.1 == name) {
             let found = walk(value, &mut { MOST_OF_ONE }).filter(|it| Some(digest(it)) == *before);
             let Some(found) = found else { return Ok(true) };
-            for it in found.iter().filter(|it| it.is_callable() || it.is_instance_of::<PyModule>()) {
-                // A library may keep tasks' rows in its own globals.
-                let home = it.getattr(if it.is_callable() { "__module__" } else { "__name__" });
-                if home.is_ok_and(|it| it.extract().is_ok_and(is_unknown)) {
+            for it in found.iter().filter(|it| !is_constant(it)) {
+                // A library may keep tasks' rows in its own globals, or the program's code in a closure.
+                let home =
+                    it.getattr(if it.is_instance_of::<PyModule>() { "__name__" } else { "__module__" });
+                if home.is_ok_and(|it| it.extract().is_ok_and(|it| it == "shelve" || is_unknown(it))) {
                     return Ok(true);
                 }
                 if is_function(it) && is_own(it) {
                     due.extend(names(&it.getattr("__code__")?)?);
+                } else if is_function(it) && it.getattr("__closure__")?.is_truthy()? {
+                    return Ok(true);
                 }
             }
         }
     }
-    Ok(is_unknown(frame.getattr("f_globals")?.get_item("__name__")?.extract()?))
+    Ok(false)
 }
 
 /// Its globals, attributes and strings, and those of the functions in it.

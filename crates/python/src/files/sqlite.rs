@@ -42,7 +42,7 @@ pub fn database_of(connection: &Bound<'_, PyAny>, table: &str) -> PyResult<Optio
 /// An insert is tried within the program's own, which commits nothing until it ends. If it has added a row, that
 /// one must be interrupted, which undoes both. `mark` shows the tracer that the trial is ours.
 #[pyfunction]
-pub fn sows(connection: &Bound<'_, PyAny>, mark: &str, statement: &str) -> bool {
+pub fn sows(connection: &Bound<'_, PyAny>, mark: &str, statement: &str, lock: &Bound<'_, PyAny>) -> bool {
     let pragma = statement.to_lowercase();
     let trial = || match pragma.split_once("user_version").filter(|it| it.0.contains("pragma")) {
         Some((start, value)) => {
@@ -51,8 +51,10 @@ pub fn sows(connection: &Bound<'_, PyAny>, mark: &str, statement: &str) -> bool 
             PyResult::Ok(![0, new].contains(&row.get_item(0)?.get_item(0)?.extract()?))
         }
         None => {
+            lock.call0()?;
             let before = connection.getattr("total_changes")?;
-            query(connection, &format!("{mark}{statement}"))?.call_method0("fetchall")?;
+            // But for the semicolon, Python would begin a transaction.
+            query(connection, &format!(";{mark}{statement}"))?.call_method0("fetchall")?;
             connection.getattr("total_changes")?.ne(before)
         }
     };
