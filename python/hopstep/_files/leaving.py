@@ -49,7 +49,7 @@ may_have_merged = False
 # Whether tasks have changed their modules' data, or registered a handler.
 _has_work = True
 # The frame of a handler that reaches no change. The client's own call does all that it could.
-_idle: object = None
+_idle: Any = None
 # The files to which this worker's tasks have appended.
 _added_to: set[str] = set()
 _left_open: set[str] = set()
