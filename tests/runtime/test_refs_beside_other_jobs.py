@@ -41,6 +41,28 @@ def test_a_wait_gives_no_running_tasks_ref_as_ready(make_cluster, tmp_path):
     assert hopstep.get(ref, timeout=PATIENCE) == 1
 
 
+@hopstep.remote(max_retries=0)
+def relay(folder, writers, *nodes):
+    if nodes:
+        return hopstep.get(relay.options(node=nodes[0]).remote(folder, writers, *nodes[1:]))
+    note(folder / "relayed")
+    return hopstep.get(writers)
+
+
+@pytest.mark.parametrize("way", [["n2", "n0"], ["n3", "n2", "n0", "n0"]], ids=["near", "far"])
+def test_a_task_with_no_retries_keeps_its_ref(make_cluster, tmp_path, way):
+    cluster = make_cluster(4, 2, node="n0")
+    writer = write.remote(tmp_path)
+    _other = report.options(node="n1", max_retries=0).remote(tmp_path, [writer], "n2")
+    assert until((tmp_path / "waits on n2").exists)
+    ref = relay.options(node=way[0]).remote(tmp_path, [writer], *way[1:])
+    assert until((tmp_path / "relayed").exists)
+    cluster.kill("n1")
+    cluster.wait_for_state("n1", "lost")
+    note(tmp_path / "go")
+    assert hopstep.get(ref, timeout=PATIENCE) == [None]
+
+
 def test_a_tasks_cancel_arrives(make_cluster, tmp_path):
     cluster = make_cluster(3, 2, node="n0")
     writer = write.remote(tmp_path)

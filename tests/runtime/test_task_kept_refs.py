@@ -86,8 +86,6 @@ def test_a_kept_ref_that_another_caller_had_first_outlives_its_node(make_cluster
     ref = hopstep.get(current_rates.remote(gate))
     assert ref.hex() == (tmp_path / "held").read_text()
     if other == "has dropped it since":
-        # This follows the client's word to that node that it has the ref too.
-        hopstep.get(hopstep.remote(node="n2", num_cpus=0)(abs).remote(0))
         (tmp_path / "drop").touch()
         hopstep.get(holder)
     cluster.kill("n1")

@@ -110,6 +110,8 @@ pub enum Message {
         object: ObjectId,
         why: Abort,
         mode: CancelMode,
+        /// A user has named this very ref, and not its job or an ancestor.
+        is_by_ref: bool,
     },
     /// Ahead of an `Abort`, if the cancel has other keywords than the defaults.
     CancelMode(TaskId, CancelMode),
@@ -142,6 +144,7 @@ pub enum Message {
         total: u64,
         lent: Vec<ObjectId>,
     },
+    Title(ObjectId, TitleMessage),
     #[cfg(feature = "debugger")]
     Debug(Box<debug::Debug>),
 }
@@ -300,6 +303,23 @@ pub enum SurvivorMessage {
     TakeOver { job: JobId, ticket: Ticket, attempt: u32, loans: Vec<Loan> },
     /// It is not wanted.
     Forget(Ticket),
+}
+
+/// Between a client that has been lent a pending ref, and one of the ref's owners.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum TitleMessage {
+    /// Make me its last owner. There is no answer if the value is on its way.
+    Ask,
+    Grant(Box<Transfer>),
+    AskNext(PeerId),
+    /// The sender has yet to hear of the ref, or has dropped it.
+    Unknown,
+    /// The next owner is gone, and may have passed the ref on.
+    Broken,
+    /// It can only be lent.
+    Refuse,
+    /// From a client that is closing, and so will never run the call.
+    GiveUp,
 }
 
 /// About tasks that have long waited on one node, and may start sooner on another.

@@ -78,7 +78,10 @@ impl<H: Host> Runtime<H> {
                 agent::read_by_borrower(self, object);
                 objects::take_repayment(self, from, object);
             }
-            Message::Cancel { object, why, mode } => owner::take_cancel(self, object, why, mode),
+            Message::Cancel { object, why, mode, is_by_ref } => {
+                owner::take_cancel(self, object, why, mode, is_by_ref)
+            }
+            Message::Title(object, message) => objects::on_title_message(self, from, object, message),
             Message::CancelMode(task, mode) => self.executor.set_cancel_mode(from, task, mode),
             Message::Trail(message) => executor::on_trail_message(self, from, message),
             Message::CancelBelow(tasks) => executor::cancel_below(self, from, tasks),
@@ -144,6 +147,7 @@ impl<H: Host> Runtime<H> {
             }
             FromWorker::Leave => {
                 executor::announce_departure(self);
+                objects::give_up_titles(self);
                 objects::report_what_is_left(self);
             }
             FromWorker::Loading(ticket, grace) => executor::limit_loading(self, ticket, grace),
@@ -181,6 +185,7 @@ impl<H: Host> Runtime<H> {
         objects::settle_loans_with(self, peer);
         owner::reclaim_returned_refs_from(self, peer);
         objects::ask_again_for_receipts(self, peer);
+        objects::titles_lost_peer(self, peer);
         blobs::blobs_lost_peer(self, peer);
         objects::copies_lost_peer(self, peer);
         saved::jobs_lost_peer(self, peer);

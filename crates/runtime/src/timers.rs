@@ -42,6 +42,7 @@ pub enum Alarm<A> {
     Contents(ObjectId),
     Unclaimed(PeerId),
     NoRoom(ObjectId),
+    Titles,
     Unplaceable(TaskId),
     Executors,
     Room,

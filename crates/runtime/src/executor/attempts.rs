@@ -51,7 +51,7 @@ pub struct Attempt<A: Records> {
     /// The values of its ref arguments. A lent one is `None` until it has been fetched.
     pub deps: Vec<Option<Resolved>>,
     pub(super) borrowed: Vec<ObjectId>,
-    /// As its owner sent them. Each names a peer that keeps the ref for as long as this attempt is wanted.
+    /// In the order of their refs. Each names a peer that keeps the ref for as long as this attempt is wanted.
     pub loans: Vec<Loan>,
     /// How many of its threads are blocked or paused. It has a slot only while none is.
     pub waits: u32,
@@ -224,6 +224,7 @@ pub fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run, has_argu
     (attempt.sharing, attempt.deps, attempt.borrowed) = (run.sharing, deps, borrowed);
     (attempt.state, attempt.leeway, attempt.loans) =
         (AttemptState::Preparing(missing), run.leeway, run.loans);
+    attempt.loans.sort_by_key(|loan| loan.object);
     (attempt.awaits_start, attempt.coming_arguments) = (awaits_start, (!has_arguments).then(Box::default));
     (attempt.due, attempt.is_rushed) =
         (run.haste.left.map(|left| rt.now.saturating_add(left)), run.haste.is_rushed);
@@ -408,7 +409,7 @@ pub fn send_verdict(
     verdict: Verdict,
 ) {
     let verdict = if objects::leads_to_lost_ref(rt, refs_in(&verdict)) { Verdict::LostRef } else { verdict };
-    let (verdict, transfer) = match objects::transfer_refs(rt, owner, Some(by), outcomes_of(&verdict)) {
+    let (verdict, transfer) = match objects::transfer_refs(rt, owner, Some(by), None, outcomes_of(&verdict)) {
         Ok(transfer) => (verdict, transfer),
         Err(why) => (Verdict::Failed(Failure::Refused, why), Transfer::default()),
     };

@@ -331,7 +331,8 @@ pub(super) fn offer_to(
     is_aside: bool,
 ) {
     let Some(attempt) = rt.executor.attempts.get_mut(&ticket) else { return };
-    let turn = Turn { may_block: history.may_block(), is_aside, only_job: attempt.only_job(), now: rt.now };
+    let (job, only_job) = (attempt.spec.job, attempt.only_job());
+    let turn = Turn { may_block: history.may_block(), is_aside, job, only_job, now: rt.now };
     let (cell, worker) = rt.workers.note_offer(id, ticket, &attempt.spec.call, turn, &mut rt.lanes);
     rt.executor.admission.reservations.reserve(ticket, &attempt.spec);
     attempt.state = AttemptState::Offered { worker: id, cell };

@@ -8,7 +8,7 @@
 //! that becomes a ref's owner repays its lender, and a borrower changes owner only for a better `Provenance`.
 
 use hopstep_protocol::peer::{Loan, Message, Provenance};
-use hopstep_protocol::{ObjectId, Outcome, PeerId};
+use hopstep_protocol::{ObjectId, Outcome, PeerId, Ticket};
 use rustc_hash::FxHashMap;
 
 use super::{Object, contents, is_lost, lost, transfer, values};
@@ -26,6 +26,24 @@ pub fn lend(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) -> Loan {
         object.owner
     });
     Loan { object: id, owner: owner.unwrap_or(rt.me), provenance: provenance_of(rt, id) }
+}
+
+/// A ref's owner here is whoever first brought it, perhaps for another job. So the child is also told of its launcher's.
+pub fn lend_to_child<H: Host>(
+    rt: &mut Runtime<H>,
+    to: PeerId,
+    launcher: Option<Ticket>,
+    id: ObjectId,
+) -> impl Iterator<Item = Loan> + use<H> {
+    let first = lend(rt, to, id);
+    let is_second_hand = first.owner != rt.me && rt.objects.other_owner(id).is_some();
+    let loans = launcher.filter(|_| is_second_hand).and_then(|it| rt.executor.get(&it)).map(|it| &it.loans);
+    let own = loans.and_then(|loans| loans[..loans.partition_point(|it| it.object <= id)].last().copied());
+    let own = own.filter(|it| it.object == id && it.owner != first.owner).map(|loan| {
+        lend(rt, to, id);
+        Loan { owner: if loan.owner.is_guest() { rt.me } else { loan.owner }, ..loan }
+    });
+    [Some(first), own].into_iter().flatten()
 }
 
 /// Whether this earlier owner's copy of the value contains a lost ref. The later owner may have a working one.
@@ -128,24 +146,7 @@ pub fn lend_directly(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) {
     rt.send(to, Message::Lent(id));
 }
 
-/// A client has no retry that could repair a ref. So it fetches a lent value at once, and meanwhile has the ref's other
-/// owner keep it too.
-pub(super) fn secure_in_client(rt: &mut Runtime<impl Host>, Loan { object: id, owner, .. }: Loan) {
-    values::fetch(rt, id, None);
-    if rt.objects.table.get(&id).is_some_and(|it| it.other_owner == Some(owner) && it.outcome.is_none()) {
-        rt.send(owner, Message::Borrow(id));
-    }
-}
-
 pub fn switch_lender(rt: &mut Runtime<impl Host>, owner: PeerId, id: ObjectId) {
-    let is_second =
-        |it: &&mut Object<_>| rt.me.is_guest() && it.other_owner == Some(owner) && it.outcome.is_none();
-    if let Some(object) = rt.objects.table.get_mut(&id).filter(is_second)
-        && let none @ None = &mut object.receipts.get_or_insert_default().second_lender
-    {
-        *none = Some(owner);
-        return;
-    }
     let object = rt.objects.table.get_mut(&id).filter(|object| object.owner == owner);
     if let Some(redundant) = object.map_or(Some(owner), |object| object.lender.replace(owner)) {
         rt.send(redundant, Message::Repay(id));
@@ -166,7 +167,6 @@ pub fn settle_loans_with(rt: &mut Runtime<impl Host>, peer: PeerId) {
     let (mut ownerless, mut unanswered) = (Vec::new(), Vec::new());
     for (id, object) in rt.objects.table.unshelved_mut() {
         object.lender.take_if(|lender| *lender == peer);
-        object.receipts.iter_mut().for_each(|it| _ = it.second_lender.take_if(|lender| *lender == peer));
         object.waiters.retain(|waiter| waiter.peer() != Some(peer));
         let asked = object.asked.take_if(|asked| *asked == peer).is_some();
         if object.owner == peer {

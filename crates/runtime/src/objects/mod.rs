@@ -8,6 +8,7 @@ mod loans;
 mod owner_chain;
 mod receipts;
 mod table;
+mod titles;
 mod transfer;
 mod unread;
 mod values;
@@ -23,15 +24,19 @@ pub use self::copies::{
 pub use self::held::Replacer;
 pub use self::invariants::assert_invariants;
 pub use self::loans::{
-    become_owner, borrow, lend, lend_directly, prefer_to_draining, repay_lender, settle_loans_with,
-    switch_lender, take_loan, take_repayment, turn_from_draining,
+    become_owner, borrow, lend, lend_directly, lend_to_child, prefer_to_draining, repay_lender,
+    settle_loans_with, switch_lender, take_loan, take_repayment, turn_from_draining,
 };
 pub use self::owner_chain::{
     ask_again_for_value, ask_earlier_owner_for, keep_returned_refs_of, lack_room_for,
     release_returned_refs_of, serve_later_owner,
 };
-pub use self::receipts::{ask_again_for_receipts, take_ask_for_receipt, take_receipt};
+pub use self::receipts::{ask_again_for_receipts, take_ask_for_receipt, take_receipt, tell_later_owners};
 use self::table::Table;
+pub use self::titles::{
+    ask_again_for_titles, give_up_titles, on_title_message, release_secured_results, titles_lost_peer,
+    unless_only_lent,
+};
 pub use self::transfer::{
     MAX_CARGO_BYTES, accept_transfer, decline_transfer, leads_to_lost_ref, too_large, transfer_refs,
 };
@@ -64,6 +69,7 @@ pub struct Objects<A: Records> {
     /// How often an object has been given a lost outcome.
     losses: u64,
     copies: copies::Copies,
+    titles: titles::Titles,
     unread: unread::Unread,
 }
 
@@ -72,6 +78,11 @@ read_only!(Objects<A>.table: Table<A>);
 impl<A: Records> Objects<A> {
     pub fn outcome(&self, id: ObjectId) -> Option<&Outcome> {
         self.table.get(&id)?.outcome.as_ref()
+    }
+
+    /// Another owner than the one that it has here, if a loan of it has named one.
+    pub fn other_owner(&self, id: ObjectId) -> Option<PeerId> {
+        self.table.get(&id)?.other_owner
     }
 
     /// While this stays the same, no further object is lost.

@@ -3,8 +3,8 @@
 //! Until then a later owner may run the call again. So each earlier owner withholds the value from all but its later owners, and
 //! waits for their receipts. A value that is lost on its way has then been read by nobody.
 
-use hopstep_protocol::peer::Message;
-use hopstep_protocol::{ObjectId, PeerId};
+use hopstep_protocol::peer::{Message, Resolved};
+use hopstep_protocol::{ObjectId, Outcome, PeerId};
 use smallvec::SmallVec;
 
 use super::{Object, Waiter, is_lost, loans, lost, values};
@@ -18,8 +18,6 @@ pub struct Receipts {
     is_delivered: bool,
     /// The earlier owner that waits for ours.
     owed: Option<PeerId>,
-    /// In a client that has only borrowed the ref: its later owner, which keeps it for us too until it has an outcome.
-    pub(super) second_lender: Option<PeerId>,
 }
 
 impl<A: Records> Object<A> {
@@ -72,13 +70,45 @@ pub(super) fn heir_of(rt: &Runtime<impl Host>, id: ObjectId) -> Option<PeerId> {
     later_owners.find(|owner| rt.peers.live.contains_key(owner) && !has_let_go(rt, id, *owner))
 }
 
+/// The same for a ref that its maker returns. One inside `outer` follows that, round an owner that `next` has given up.
+pub(super) fn would_fork(
+    rt: &Runtime<impl Host>,
+    id: ObjectId,
+    next: PeerId,
+    outer: Option<ObjectId>,
+) -> bool {
+    let outer = outer.and_then(|outer| rt.objects.table.get(&outer));
+    let is_passed = |owner| outer.is_some_and(|it| it.awaits_receipt_from(owner) || rt.peers.is_gone(owner));
+    let mut later_owners = rt.objects.table[&id].receipts.iter().flat_map(|it| &it.awaited).copied();
+    later_owners.any(|owner| owner != next && !is_passed(owner) && !has_let_go(rt, id, owner))
+}
+
 /// Their receipts would count for the next later owner's.
 pub(super) fn forget_former_owners(rt: &mut Runtime<impl Host>, id: ObjectId) {
     let later_owners = rt.objects.table[&id].receipts.iter().flat_map(|it| &it.awaited).copied();
     for former in later_owners.filter(|owner| has_let_go(rt, id, *owner)).collect::<Vec<_>>() {
+        forget_later_owner(rt, former, id);
+    }
+}
+
+/// For one that will never run the call, nor has passed the ref on.
+pub(super) fn forget_later_owner(rt: &mut Runtime<impl Host>, former: PeerId, id: ObjectId) {
+    if rt.objects.table.get(&id).is_some_and(|it| it.awaits_receipt_from(former)) {
         values::stop_waiting(rt, id, Waiter::LaterOwner(former));
         let receipts = rt.objects.table.get_mut(&id).and_then(|object| object.receipts.as_mut());
         receipts.into_iter().for_each(|it| it.awaited.retain(|owner| *owner != former));
+        wake_readers(rt, id);
+    }
+}
+
+/// Gives them an outcome with no refs in it, though the object is about to be lost here.
+pub fn tell_later_owners(rt: &mut Runtime<impl Host>, id: ObjectId, outcome: &Outcome) {
+    let Some(object) = rt.objects.table.get(&id) else { return };
+    let waiters = object.waiters.iter().filter(|it| matches!(it, Waiter::LaterOwner(_)));
+    for owner in Vec::from_iter(waiters.filter_map(|it| it.peer())) {
+        values::stop_waiting(rt, id, Waiter::LaterOwner(owner));
+        let value = Resolved::new(outcome.clone(), None);
+        rt.send(owner, Message::Value { object: id, value, transfer: Default::default() });
     }
 }
 
@@ -170,9 +200,6 @@ fn give_receipt(rt: &mut Runtime<impl Host>, id: ObjectId) {
 fn close(rt: &mut Runtime<impl Host>, id: ObjectId, receipts: &Receipts, is_lost: bool) {
     if let Some(owner) = receipts.owed {
         send_receipt(rt, owner, id, is_lost);
-    }
-    if let Some(lender) = receipts.second_lender {
-        rt.send(lender, Message::Repay(id));
     }
 }
 

@@ -4,11 +4,11 @@
 //! `owner_chain` says what happens if that fails.
 
 use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
-use hopstep_protocol::peer::{Loan, Message, Provenance, ReturnedRef, ReturnedRefState, Transfer};
-use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, TaskId, Ticket};
+use hopstep_protocol::peer::{Message, Provenance, ReturnedRef, ReturnedRefState, Transfer};
+use hopstep_protocol::{JobId, ObjectId, Outcome, Payload, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashSet;
 
-use super::{Object, is_lost, loans, receipts, values};
+use super::{Object, is_lost, loans, receipts, titles, values};
 use crate::agent::Records;
 use crate::{Host, Runtime, agent, blobs, owner};
 
@@ -20,10 +20,13 @@ pub fn too_large(what: &str, bytes: usize) -> String {
 }
 
 /// Lends every ref in `outcomes`. Those that `maker` made, and all that they need, go as returned refs.
+///
+/// `outer` is the returned ref whose outcome this is.
 pub fn transfer_refs(
     rt: &mut Runtime<impl Host>,
     later_owner: PeerId,
     maker: Option<Ticket>,
+    outer: Option<ObjectId>,
     outcomes: &[Outcome],
 ) -> Result<Transfer, String> {
     let mut bytes = outcomes.iter().map(Outcome::size).sum();
@@ -47,14 +50,11 @@ pub fn transfer_refs(
             let is_left_over = object.outcome.is_none()
                 && object.maker.is_some_and(|maker| !rt.executor.is_working(maker))
                 && !receipts::has_other_line(rt, id, later_owner);
-            // An adopted task has two callers. If the first is silent, its eviction would take a mere loan's value along.
-            let has_heir = || {
-                receipts::heir_of(rt, id)
-                    .is_some_and(|heir| heir != later_owner && !rt.peers.live[&heir].quiet)
-            };
             maker.is_some()
                 && object.owner == rt.me
-                && (is_anyones || is_left_over || object.maker == maker && !has_heir())
+                && (is_anyones
+                    || is_left_over
+                    || object.maker == maker && !receipts::would_fork(rt, id, later_owner, outer))
         });
         let pending = ours.and_then(|object| rt.owner.get(&object.task?));
         if let Some(outcome) = ours.and_then(|object| object.outcome.as_ref()) {
@@ -72,14 +72,23 @@ pub fn transfer_refs(
     if bytes > MAX_CARGO_BYTES {
         return Err(too_large("a task's results and the values that they refer to", bytes));
     }
-    let mut transfer = Transfer::default();
-    for id in foreign {
-        transfer.loans.push(loans::lend(rt, later_owner, id));
-        if let Some(owner) = receipts::heir_of(rt, id).filter(|_| later_owner.is_guest()) {
-            transfer.loans.push(Loan { owner, ..loans::lend(rt, later_owner, id) });
-        }
-    }
+    let loans = foreign.into_iter().map(|id| loans::lend(rt, later_owner, id)).collect();
+    let mut transfer = Transfer { loans, ..Transfer::default() };
     made.into_iter().for_each(|id| add_returned_ref(rt, later_owner, id, &mut transfer));
+    Ok(transfer)
+}
+
+/// Passes one pending result of an owned task on, whoever made it.
+pub(super) fn transfer_title(
+    rt: &mut Runtime<impl Host>,
+    client: PeerId,
+    id: ObjectId,
+    task: TaskId,
+) -> Result<Transfer, String> {
+    let call = &rt.owner[&task].spec.call;
+    let arguments = Outcome::Value(Payload { bytes: call.args.bytes.clone(), refs: call.refs().collect() });
+    let mut transfer = transfer_refs(rt, client, Some(Ticket::NONE), None, &[arguments])?;
+    add_returned_ref(rt, client, id, &mut transfer);
     Ok(transfer)
 }
 
@@ -94,11 +103,19 @@ fn is_lost_here<H: Host>(rt: &Runtime<H>, object: &Object<H::Agent>) -> bool {
 
 /// Whether these refs, or any that they need, have lost their owner and have no value here.
 pub fn leads_to_lost_ref(rt: &Runtime<impl Host>, refs: impl Iterator<Item = ObjectId>) -> bool {
+    leads_to(rt, refs, |_, object| is_lost_here(rt, object))
+}
+
+pub(super) fn leads_to<H: Host>(
+    rt: &Runtime<H>,
+    refs: impl Iterator<Item = ObjectId>,
+    is_sought: impl Fn(ObjectId, &Object<H::Agent>) -> bool,
+) -> bool {
     let mut unvisited: Vec<_> = refs.collect();
     let mut seen = FxHashSet::default();
     while let Some(id) = unvisited.pop() {
         let Some(object) = rt.objects.table.get(&id).filter(|_| seen.insert(id)) else { continue };
-        if is_lost_here(rt, object) {
+        if is_sought(id, object) {
             return true;
         }
         match (&object.outcome, object.task.and_then(|task| rt.owner.get(&task))) {
@@ -155,10 +172,11 @@ pub fn accept_transfer(
     maker: Option<Ticket>,
     transfer: Transfer,
 ) {
+    let lent = Vec::from_iter(transfer.lent());
     for loan in transfer.loans {
         loans::borrow(rt, from, loan);
         if rt.me.is_guest() {
-            loans::secure_in_client(rt, loan);
+            titles::want_title(rt, loan.object);
         }
     }
     // Returned refs refer to each other, so all must exist before any is filled in.
@@ -179,6 +197,9 @@ pub fn accept_transfer(
     for mut returned_ref in new {
         agent::taking_ref(rt, from, &mut returned_ref);
         fill_returned_ref(rt, from, maker, returned_ref.object, returned_ref.state);
+    }
+    for task in lent.iter().filter_map(|id| rt.objects.table.get(id)?.task) {
+        rt.owner.note_returned_by(task, source);
     }
     transfer.blobs.into_iter().for_each(|blob| blobs::store_blob(rt, blob));
     back.into_iter().for_each(|id| receipts::take_ref_back(rt, id));

@@ -7,7 +7,7 @@ use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, Payload, PeerId, TaskI
 use smallvec::SmallVec;
 
 use super::receipts::Receipts;
-use super::{copies, loans, receipts, transfer, unread};
+use super::{copies, loans, receipts, titles, transfer, unread};
 use crate::agent::{DebugObject, Recipient, Records};
 use crate::ref_map::Holds;
 use crate::timers::Alarm;
@@ -216,6 +216,7 @@ pub fn free_unheld(rt: &mut Runtime<impl Host>) {
     while let Some(id) = rt.objects.unheld.pop() {
         let Some(object) = rt.objects.table.remove_if_unheld(id) else { continue };
         copies::drop_own_copy(rt, id);
+        titles::stop_wanting(rt, id);
         agent::freed(rt, &object);
         unread::report_if_unread(rt, id, &object);
         if let Some(receipts) = &object.receipts {
@@ -311,6 +312,7 @@ pub fn resolve(rt: &mut Runtime<impl Host>, id: ObjectId, mut outcome: Outcome) 
         agent::resolved(rt, id, &waiters);
     }
     rt.objects.table.note_resolved(id);
+    titles::stop_wanting(rt, id);
     inner.into_iter().for_each(|inner| retain(rt, inner));
     if is_error {
         unread::expect_reader_of_ref(rt, id);
@@ -369,7 +371,7 @@ pub(super) fn send_value(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId, 
     let speaks_for_it = |object: &Object<_>| object.owner == rt.me || object.owner.is_guest();
     let is_copy = !is_later_owner && rt.objects.table.get(&id).is_some_and(speaks_for_it);
     let mut value = resolved(rt, id, if is_copy { Recipient::Borrower } else { Recipient::Reader });
-    let transfer = transfer::transfer_refs(rt, to, maker, std::slice::from_ref(&value.outcome))
+    let transfer = transfer::transfer_refs(rt, to, maker, Some(id), std::slice::from_ref(&value.outcome))
         .unwrap_or_else(|why| {
             value.outcome = Outcome::Failed(Failure::Refused, why);
             Transfer::default()

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use hopstep_protocol::peer::{Abort, CancelMode, Message};
-use hopstep_protocol::{Call, Failure, ObjectId, Outcome, PeerId, TaskId, WorkerId};
+use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, TaskId};
 
+use super::kept_refs::{is_keeper, retire_keepers};
 use super::{OwnedState, cancelled, fail, rushes};
 use crate::objects::lost;
-use crate::workers::Life;
-use crate::{Host, Runtime, executor, saved, workers};
+use crate::{Host, Runtime, executor};
 
 /// For a task's or a client's `cancel`. The ref's owner here is whoever first brought it, perhaps for another job.
 /// So the cancel also goes the way that each attempt's own loan came, whose loss would retry that attempt.
@@ -18,21 +18,21 @@ pub fn cancel_producer(rt: &mut Runtime<impl Host>, id: ObjectId, mode: CancelMo
         let loans = rt.executor.values().flat_map(|it| it.loans.iter()).filter(|it| it.object == id);
         for owner in BTreeSet::from_iter(loans.map(|it| it.owner)) {
             if ![first, rt.me].contains(&owner) && !rt.peers.is_gone(owner) {
-                rt.send(owner, Message::Cancel { object: id, why: Abort::Cancelled, mode });
+                rt.send(owner, Message::Cancel { object: id, why: Abort::Cancelled, mode, is_by_ref: true });
             }
         }
     }
-    abort_producer(rt, id, Abort::Cancelled, mode);
+    abort_producer(rt, id, Abort::Cancelled, mode, true);
 }
 
 /// For another peer's wish, of which no process here knows.
-pub fn take_cancel(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort, mode: CancelMode) {
+pub fn take_cancel(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort, mode: CancelMode, is_by_ref: bool) {
     let task = rt.objects.get(&id).and_then(|object| object.task).filter(|_| why == Abort::Cancelled);
     task.into_iter().for_each(|task| retire_keepers(rt, task));
-    abort_producer(rt, id, why, mode);
+    abort_producer(rt, id, why, mode, is_by_ref);
 }
 
-fn abort_producer(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort, mode: CancelMode) {
+fn abort_producer(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort, mode: CancelMode, is_by_ref: bool) {
     let Some(object) = rt.objects.get(&id) else { return };
     // A late task may still be running, and so may those below it.
     let is_late = matches!(object.outcome, Some(Outcome::Failed(Failure::Late, _)));
@@ -40,12 +40,17 @@ fn abort_producer(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort, mode: C
         return;
     }
     if object.task.is_none() && object.owner != rt.me {
-        return rt.send(object.owner, Message::Cancel { object: id, why, mode });
+        return rt.send(object.owner, Message::Cancel { object: id, why, mode, is_by_ref });
     }
     let task = object.task.unwrap_or(id.0);
     if why == Abort::Abandoned {
-        return abandon_unless_kept(rt, task);
+        // A client may have joined the line of a ref that a task or a saved job here still has.
+        if object.maker.is_some_and(|maker| !rt.executor.is_working(maker)) {
+            abandon_unless_kept(rt, task);
+        }
+        return;
     }
+    rt.owner.tasks.entry(task).and_modify(|owned| owned.is_cancelled_by_ref |= is_by_ref);
     if is_late {
         executor::cancel_everywhere(rt, task, mode);
     }
@@ -62,30 +67,6 @@ fn cancel_task(rt: &mut Runtime<impl Host>, task: TaskId, mode: CancelMode) {
 pub fn cancel_descendant(rt: &mut Runtime<impl Host>, task: TaskId, mode: CancelMode) {
     retire_keepers(rt, task);
     cancel_task(rt, task, mode);
-}
-
-/// Whether the process has a ref of the task's, which later tasks there may read.
-fn is_keeper(rt: &Runtime<impl Host>, worker: WorkerId, call: &Call) -> bool {
-    // A process whose task has been given up serves on only if it lets go of such refs.
-    let serving = rt.workers.get(&worker).filter(|it| it.life == Life::Serving && it.interrupted == 0);
-    serving.is_some_and(|it| call.results().any(|id| it.grants.contains_key(&id)))
-}
-
-/// For a task that is about to fail for an ancestor's sake. Later tasks must not find that error in a module.
-pub fn retire_keepers(rt: &mut Runtime<impl Host>, task: TaskId) {
-    let Some(owned) = rt.owner.tasks.get(&task) else { return };
-    let keepers =
-        owned.launched_in.iter().chain(&owned.returned_to).filter(|it| is_keeper(rt, **it, &owned.spec.call));
-    Vec::from_iter(keepers.copied()).into_iter().for_each(|id| workers::drain(rt, id));
-}
-
-/// A job's cancel may reach the task's node, or those of the tasks that it needs, before it comes here.
-pub(super) fn retire_keepers_if_cancelled(rt: &mut Runtime<impl Host>, task: TaskId, outcome: &Outcome) {
-    if saved::condition_behind(outcome).is_some_and(|name| name == Failure::Cancelled.exception_name())
-        && rt.owner.tasks.get(&task).is_some_and(|owned| owned.cancel.is_none())
-    {
-        retire_keepers(rt, task);
-    }
 }
 
 /// Without a mode, the attempt is abandoned.
@@ -121,7 +102,8 @@ pub fn abort_task(rt: &mut Runtime<impl Host>, task: TaskId, why: Abort) {
         }
         OwnedState::Inherited(maker) => {
             if let Some(object) = owned.spec.call.results().find(|id| rt.objects.is_pending(*id)) {
-                rt.send(maker, Message::Cancel { object, why, mode });
+                let is_by_ref = owned.is_cancelled_by_ref;
+                rt.send(maker, Message::Cancel { object, why, mode, is_by_ref });
             }
         }
         OwnedState::Needs(_) | OwnedState::Ready => {}

@@ -7,7 +7,7 @@ use std::time::Duration;
 use hopstep_protocol::peer::{Message, TrailMessage};
 use hopstep_protocol::{Call, Failure, Outcome, PeerId, TaskId};
 
-use super::{OwnedState, aborts, inherited, rushes, tasks};
+use super::{OwnedState, inherited, kept_refs, rushes, tasks};
 use crate::agent::DebugTask;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, agent, objects};
@@ -113,6 +113,7 @@ fn miss_deadline(rt: &mut Runtime<impl Host>, task: TaskId) {
     // It is owned until its attempt ends, so that a cancel or its client's end still reaches that.
     rt.owner.tasks.entry(task).and_modify(|owned| owned.cancelled = true);
     rt.send(executor, Message::Late(task));
+    let error = kept_refs::outcome_for_readers(rt, task, error);
     results.for_each(|id| objects::resolve_result(rt, id, task, error.clone()));
 }
 
@@ -125,7 +126,7 @@ pub(super) fn note_late(rt: &mut Runtime<impl Host>, task: TaskId) {
         // Only the task whose deadline it was is reported if nobody reads its error.
         _ => {
             owned.cancelled = true;
-            aborts::retire_keepers(rt, task);
+            kept_refs::retire_keepers(rt, task);
         }
     }
     rt.timers.cancel(Alarm::Deadline(task));

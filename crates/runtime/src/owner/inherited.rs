@@ -8,7 +8,7 @@ use std::time::Duration;
 use hopstep_protocol::peer::{Abort, Resolved, ReturnedRefState};
 use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket};
 
-use super::{AttemptEnd, Deadline, Owned, OwnedState, aborts, tasks};
+use super::{AttemptEnd, Deadline, Owned, OwnedState, aborts, kept_refs, tasks};
 use crate::agent::Records;
 use crate::{Host, Runtime, objects};
 
@@ -102,15 +102,17 @@ pub fn unless_early(
     rt: &mut Runtime<impl Host>,
     from: PeerId,
     id: ObjectId,
-    value: Resolved,
+    mut value: Resolved,
 ) -> Option<Resolved> {
     let has_more =
         |it: &&mut Box<Owned<_>>| it.state == OwnedState::Inherited(from) && it.spec.call.options.returns > 1;
     let task = rt.objects.get(&id).and_then(|object| object.task);
     if matches!(value.outcome, Outcome::Failed(Failure::Late, _)) {
-        task.into_iter().for_each(|task| aborts::retire_keepers(rt, task));
+        task.into_iter().for_each(|task| kept_refs::retire_keepers(rt, task));
     }
-    task.into_iter().for_each(|task| aborts::retire_keepers_if_cancelled(rt, task, &value.outcome));
+    if let Some(task) = task {
+        value.outcome = kept_refs::outcome_for_readers(rt, task, value.outcome);
+    }
     let Some(owned) = task.and_then(|task| rt.owner.tasks.get_mut(&task)).filter(has_more) else {
         return Some(value);
     };
@@ -139,7 +141,7 @@ fn take_early_results(rt: &mut Runtime<impl Host>, task: TaskId) {
 
 /// Fails an inherited task without its earlier owner's word.
 pub fn overrule(rt: &mut Runtime<impl Host>, task: TaskId, error: Outcome) {
-    aborts::retire_keepers(rt, task);
+    kept_refs::retire_keepers(rt, task);
     let Some(owned) = tasks::disown(rt, task) else { return };
     for id in owned.spec.call.results() {
         if rt.objects.get(&id).is_some_and(|it| it.task == Some(task) && it.outcome.is_none()) {

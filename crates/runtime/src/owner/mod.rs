@@ -7,6 +7,7 @@ mod choice;
 mod deadlines;
 mod inherited;
 mod invariants;
+mod kept_refs;
 mod large_arguments;
 mod large_results;
 mod placement;
@@ -22,7 +23,7 @@ use rustc_hash::FxHashMap;
 
 pub use self::aborts::{
     abandon_namesake, abandon_owned, abandon_unless_kept, abort_task, cancel_descendant, cancel_producer,
-    retire_keepers, take_cancel,
+    take_cancel,
 };
 pub use self::backups::{
     backups_lost_peer, keep_only_attempt, look_at_executors, start_backups, take_over_attempt,
@@ -36,6 +37,7 @@ pub use self::inherited::{
     unless_early,
 };
 pub use self::invariants::assert_invariants;
+pub use self::kept_refs::retire_keepers;
 pub use self::large_arguments::{LARGE_BYTES, send_arguments};
 pub use self::large_results::{Cargo, drop_download_from, expect_pieces, take_piece};
 pub use self::placement::{place_for_the_last_time, place_tasks};
@@ -43,7 +45,7 @@ pub use self::slow_start::{note_transfer, refill_window};
 pub use self::tasks::{
     AttemptEnd, Owned, OwnedMut, OwnedState, allow_start, argument_ready, await_arguments,
     await_other_arguments, cancelled, change_launcher, fail, inherit_options, judge_lost_ref, launch,
-    note_needed, own_job, replace_call, retry_ended, retry_tasks_on, take_verdict,
+    may_mend_refs, note_needed, own_job, replace_call, retry_ended, retry_tasks_on, take_verdict,
 };
 pub use self::unfit::note_unfit;
 use crate::agent::Records;
@@ -112,6 +114,14 @@ impl<A: Records> Owner<A> {
 
     pub fn note_trail(&mut self, task: TaskId, place: (PeerId, Ticket)) {
         self.tasks.entry(task).and_modify(|owned| owned.trails.push(place));
+    }
+
+    /// The task's ref is in the result of `source`.
+    pub fn note_returned_by(&mut self, task: TaskId, source: Option<TaskId>) {
+        let job = source.and_then(|source| Some(self.tasks.get(&source)?.spec.job));
+        if let Some((owned, job)) = self.tasks.get_mut(&task).zip(job) {
+            owned.came_by_other_job |= job != owned.spec.job;
+        }
     }
 
     /// Uses up one of the task's retries. False if none is left.

@@ -260,6 +260,7 @@ fn dispatch(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
         #[cfg(feature = "debugger")]
         marker: None,
     };
+    let launcher = owned.launcher;
     let mut lent = run.spec.call.args.refs.clone();
     let mut room = INLINE_TOTAL_BYTES;
     for &id in &run.spec.call.deps {
@@ -275,7 +276,7 @@ fn dispatch(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
             run.deps.push(Dep::Lent);
         }
     }
-    run.loans = lent.into_iter().map(|id| objects::lend(rt, node, id)).collect();
+    run.loans = lent.into_iter().flat_map(|id| objects::lend_to_child(rt, node, launcher, id)).collect();
     backups::watch_executors(rt);
     rt.balance.note_sent(node, rt.now);
     if rt.me.is_guest() {

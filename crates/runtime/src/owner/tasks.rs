@@ -11,7 +11,7 @@ use hopstep_protocol::{Call, Failure, JobId, ObjectId, Outcome, PeerId, Spec, Ta
 use rustc_hash::FxBuildHasher;
 
 use super::choice::Avoided;
-use super::{Deadline, aborts, backups, deadlines, inherited, placement, rushes, unfit};
+use super::{Deadline, aborts, backups, deadlines, inherited, kept_refs, placement, rushes, unfit};
 use crate::agent::{DebugTask, Records};
 use crate::executor::{Attempt, Executor};
 use crate::objects::Waiter;
@@ -30,6 +30,8 @@ pub struct Owned<A: Records> {
     pub(super) launched_in: Option<WorkerId>,
     /// Those to which its refs were returned, and which may do the same.
     pub(super) returned_to: Vec<WorkerId>,
+    /// Another job has returned its ref, which a process had kept.
+    pub(super) came_by_other_job: bool,
     /// Its arguments' size, and its closure's if a task has made that for it.
     pub bytes: usize,
     pub state: OwnedState,
@@ -60,6 +62,8 @@ pub struct Owned<A: Records> {
     pub cancelled: bool,
     /// How a user has cancelled it.
     pub(super) cancel: Option<CancelMode>,
+    /// That user named its ref, and not its job or an ancestor.
+    pub(super) is_cancelled_by_ref: bool,
     /// Those of its attempts that have ended before their descendants.
     pub(super) trails: Vec<(PeerId, Ticket)>,
     /// An earlier attempt may have left descendants, which no cancel of the current one reaches.
@@ -133,6 +137,7 @@ impl<A: Records> Owned<A> {
             launcher,
             launched_in: None,
             returned_to: Vec::new(),
+            came_by_other_job: false,
             state: OwnedState::Ready,
             owners: Vec::new(),
             early: Vec::new(),
@@ -149,6 +154,7 @@ impl<A: Records> Owned<A> {
             is_rushed: false,
             cancelled: false,
             cancel: None,
+            is_cancelled_by_ref: false,
             trails: Vec::new(),
             has_strays: false,
             excused: None,
@@ -393,6 +399,7 @@ pub fn take_verdict(
     };
     let (launcher, is_excused) = (owned.launcher, owned.excused.take() == Some(from) && !owned.cancelled);
     objects::accept_transfer(rt, from, Some(task), launcher, transfer);
+    let Some(verdict) = objects::unless_only_lent(rt, from, (task, attempt), verdict) else { return };
     agent::verdict_received(rt, task, attempt);
     match verdict {
         Verdict::Raised { .. } if is_excused => unfit::wait_for_fit(rt, task),
@@ -473,6 +480,11 @@ pub(super) fn was_given_lost_ref(rt: &Runtime<impl Host>, task: TaskId) -> bool 
     rt.owner.tasks.get(&task).is_some_and(|owned| objects::leads_to_lost_ref(rt, owned.spec.call.refs()))
 }
 
+/// Whether another attempt could return refs that work.
+pub fn may_mend_refs(rt: &Runtime<impl Host>, task: TaskId) -> bool {
+    rt.owner.tasks.get(&task).is_some_and(|it| it.may_retry_lost_ref()) && !was_given_lost_ref(rt, task)
+}
+
 fn complete(rt: &mut Runtime<impl Host>, task: TaskId, outcomes: impl IntoIterator<Item = Outcome>) {
     let Some(owned) = disown(rt, task) else { return };
     // Fewer outcomes than results must not leave a reader hanging.
@@ -496,8 +508,8 @@ pub fn fail(rt: &mut Runtime<impl Host>, task: TaskId, error: Outcome) {
     if let Some(mode) = rt.owner.tasks.get(&task).filter(|it| it.has_strays).and_then(|it| it.cancel) {
         executor::cancel_everywhere(rt, task, mode);
     }
-    aborts::retire_keepers_if_cancelled(rt, task, &error);
     objects::expect_reader_of_task(rt, task, &error);
+    let error = kept_refs::outcome_for_readers(rt, task, error);
     complete(rt, task, std::iter::repeat(error));
 }
 

@@ -14,6 +14,7 @@ pub struct Turn {
     pub may_block: bool,
     /// It takes no slot.
     pub is_aside: bool,
+    pub job: JobId,
     pub only_job: Option<JobId>,
     pub now: Duration,
 }
@@ -53,6 +54,7 @@ impl Workers {
         let worker = self.with_attempt(id);
         let cell = worker.cell(ticket, call, turn.now);
         worker.only_job = turn.only_job;
+        worker.last_job = worker.last_job.filter(|(job, _)| *job == turn.job).or(Some((turn.job, turn.now)));
         (worker.may_block, worker.is_aside) = (turn.may_block && !worker.profile.is_shared, turn.is_aside);
         worker.relist(id, lanes);
         (cell, worker)

@@ -75,6 +75,8 @@ pub struct Worker {
     pub is_cleaning_up: bool,
     /// Its attempts share it only with others of this job that are as wary.
     pub only_job: Option<JobId>,
+    /// That of its latest attempt, and since when it has been offered no other's.
+    pub(super) last_job: Option<(JobId, Duration)>,
 }
 
 impl Worker {
@@ -113,6 +115,7 @@ impl Worker {
             idle_since: now,
             is_cleaning_up: false,
             only_job: None,
+            last_job: None,
         }
     }
 
@@ -127,6 +130,12 @@ impl Worker {
         self.life == Life::Serving
             && self.offers.len() < MAX_OFFERS
             && (self.profile.is_shared || self.runnable == self.alive)
+    }
+
+    /// Whether a task of another job may have run in it since then.
+    pub fn has_served_others(&self, job: JobId, since: Duration) -> bool {
+        self.last_job.is_some_and(|(last, from)| last != job || from > since)
+            || self.profile.is_shared && self.only_job.is_none() && self.alive > self.interrupted
     }
 
     pub(super) fn drain(&mut self) {

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use hopstep_protocol::peer::{
-    Abort, Leeway, Loan, Message, Provenance, Resolved, ReturnedRef, ReturnedRefState, Run, Transfer, Verdict,
+    Abort, Leeway, Loan, Message, Provenance, Resolved, ReturnedRef, ReturnedRefState, Run, TitleMessage,
+    Transfer, Verdict,
 };
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, Waiting};
 use hopstep_protocol::{
@@ -388,9 +389,8 @@ fn a_client_is_not_given_a_kept_refs_value_before_its_later_owner_has_that() {
     assert!(scene.returns_again_to(CLIENT, Some(by)));
 }
 
-/// An open bug: the evicted caller may have passed the ref on to a peer that runs its call again.
+/// The evicted caller could have passed the ref on, to a peer that runs its call again.
 #[test]
-#[should_panic = "read early"]
 fn a_ref_that_an_adopted_task_returns_to_two_callers_is_not_read_on_the_doomed_ones_receipt() {
     let (mut scene, adopter) = (Scene::new(), PeerId::node(5));
     scene.node.on_member(&member(LATER_OWNER));
@@ -401,6 +401,42 @@ fn a_ref_that_an_adopted_task_returns_to_two_callers_is_not_read_on_the_doomed_o
     scene.receipt_from(LATER_OWNER);
     scene.node.on_member(&Member { up: false, ..member(adopter) });
     assert!(!is_owner || scene.has_value(READER) != Some(true), "read early");
+}
+
+#[test]
+fn a_ref_passes_to_no_second_caller_though_the_first_is_silent_or_evicted() {
+    for is_evicted in [false, true] {
+        let mut scene = Scene::new();
+        scene.node.on_member(&Member { up: !is_evicted, ..member(LATER_OWNER) });
+        scene.node.on_peer_quiet(LATER_OWNER, true);
+        assert!(!scene.returns_again_to(PeerId::node(5), None), "both could run its call again");
+    }
+}
+
+#[test]
+fn a_ref_inside_a_value_passes_with_that_round_an_owner_whose_eviction_is_not_yet_known() {
+    let mut scene = Scene::new();
+    scene.node.on_member(&member(LATER_OWNER));
+    let (outer, inner) = (scene.returned, Mint::new(EXECUTOR, WorkerId(1)).task(1).result(0));
+    scene.executor_returns(outer.0, inner, vec![EXECUTOR], None);
+    scene.hear(CLIENT, Message::Inherit(outer));
+    let passes =
+        |it: &_| matches!(it, (CLIENT, Message::Value { transfer, .. }) if transfer.returned_refs.len() == 1);
+    assert!(scene.node.host.sent.iter().any(passes));
+}
+
+#[test]
+fn a_ref_whose_line_a_client_has_joined_is_only_lent_to_its_makers_caller() {
+    let mut scene = Scene { node: node(), returned: Mint::new(NODE, WorkerId(9)).task(1).result(0) };
+    scene.node.on_member(&member(EXECUTOR));
+    scene.start_for(LATER_OWNER, scene.returned.0);
+    scene.hear(CLIENT, Message::Title(scene.returned, TitleMessage::Ask));
+    assert!(!scene.returns_again_to(LATER_OWNER, None), "both could run its call again");
+    scene.hear(LATER_OWNER, Message::Fetch(scene.returned));
+    scene.child_ends();
+    assert_eq!([CLIENT, LATER_OWNER].map(|peer| scene.has_value(peer)), [Some(true), None]);
+    scene.receipt_from(CLIENT);
+    assert_eq!(scene.has_value(LATER_OWNER), Some(true));
 }
 
 #[test]

@@ -1,0 +1,131 @@
+"""A pending ref that a module keeps serves a second caller, whatever befalls the first."""
+
+import functools
+
+import pytest
+
+import hopstep
+from hopstep.exceptions import DeadlineExceededError, TaskCancelledError
+from support import PATIENCE, run_hopstep
+from traces import lines, note, until
+
+
+@hopstep.remote(node="n0", num_cpus=0)
+def load(folder):
+    note(folder / "loading")
+    until((folder / "go").exists)
+    return 120
+
+
+@hopstep.remote(node="n0", num_cpus=0)
+def times(km, rate):
+    return km * rate
+
+
+@functools.cache
+def kept_rate(folder):
+    return times.remote(1, load.remote(folder))
+
+
+@hopstep.remote(node="n1")
+def price(folder, way="returns it"):
+    ref = kept_rate(folder)
+    if way == "passes it down":
+        ref = times.remote(1, ref)
+    note(folder / "callers", hopstep.get_runtime_context().get_job_id())
+    if way == "reads it later":
+        until((folder / "go").exists)
+    return ref if way == "returns it" else hopstep.get(ref)
+
+
+@hopstep.remote(node="n2", max_retries=0)
+def hold(folder):
+    ref = hopstep.get(price.remote(folder))
+    note(folder / "held", ref.hex())
+    return hopstep.get(ref)
+
+
+def value_of(result):
+    while isinstance(result, hopstep.ObjectRef):
+        result = hopstep.get(result, timeout=PATIENCE)
+    return result
+
+
+@pytest.fixture
+def nodes(make_cluster):
+    cluster = make_cluster(3, 1, node="n0")
+    # With all in reach from the start, they have one state, and so one process.
+    hopstep.put((price, hold))
+    return cluster
+
+
+@pytest.mark.parametrize("when", ["afterwards", "before", "meanwhile"])
+def test_a_kept_ref_outlives_the_node_of_another_caller_that_had_it_first(nodes, tmp_path, when):
+    _first = hold.remote(tmp_path)
+    assert until(lambda: lines(tmp_path / "held"))
+    if when == "before":
+        nodes.kill("n2")
+        nodes.wait_for_state("n2", "lost")
+    elif when == "meanwhile":
+        nodes.freeze("n2")
+    ref = hopstep.get(price.remote(tmp_path), timeout=PATIENCE)
+    if when == "afterwards":
+        assert [ref.hex()] == lines(tmp_path / "held")
+        nodes.kill("n2")
+    note(tmp_path / "go")
+    assert value_of(ref) == 120
+
+
+def test_a_saved_job_does_not_wait_for_a_second_caller_that_has_left(nodes, tmp_path):
+    job = hopstep.submit(hold, tmp_path).id
+    assert until(lambda: lines(tmp_path / "held"))
+    ref = hopstep.get(price.remote(tmp_path), timeout=PATIENCE)
+    assert [ref.hex()] == lines(tmp_path / "held")
+    hopstep.shutdown()
+    note(tmp_path / "go")
+    hopstep.init(nodes.file)
+    assert hopstep.job(job).result(PATIENCE) == 120
+
+
+@pytest.mark.parametrize("way", ["waits", "passes it down", "reads it later", "returns it"])
+def test_a_cancel_spares_a_job_that_already_waits_for_a_kept_ref(nodes, tmp_path, way):
+    first = hopstep.submit(price, tmp_path)
+    assert until((tmp_path / "loading").exists)
+    second = hopstep.submit(price, tmp_path, way)
+    assert until(lambda: len(lines(tmp_path / "callers")) == 2)
+    assert first.cancel()
+    note(tmp_path / "go")
+    assert value_of(second.result(PATIENCE)) == 120
+
+
+def test_a_deadline_spares_a_job_that_already_waits_for_a_kept_ref(nodes, tmp_path):
+    first = price.options(deadline=3).remote(tmp_path)
+    hopstep.wait([first])
+    second = price.remote(tmp_path, "waits")
+    with pytest.raises(DeadlineExceededError):
+        value_of(first)
+    note(tmp_path / "go")
+    assert value_of(second) == 120
+
+
+def test_a_cancel_of_the_kept_ref_itself_reaches_its_readers(nodes, tmp_path):
+    ref = hopstep.get(price.remote(tmp_path), timeout=PATIENCE)
+    second = price.remote(tmp_path, "waits")
+    assert until(lambda: len(lines(tmp_path / "callers")) == 2)
+    hopstep.cancel(ref)
+    with pytest.raises(TaskCancelledError):
+        value_of(second)
+
+
+def test_a_job_that_was_given_a_cancelled_jobs_ref_reads_that_cancel(nodes, tmp_path):
+    @hopstep.remote(node="n1", max_retries=0)
+    def read(box):
+        note(tmp_path / "reads")
+        return hopstep.get(box[0])
+
+    first = price.remote(tmp_path)
+    second = read.remote([hopstep.get(first, timeout=PATIENCE)])
+    assert until((tmp_path / "reads").exists)
+    run_hopstep("cancel", lines(tmp_path / "callers")[0], cluster=nodes)
+    with pytest.raises(TaskCancelledError):
+        value_of(second)
