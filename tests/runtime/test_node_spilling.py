@@ -30,10 +30,10 @@ def filled(mebibytes, flags=mmap.MAP_PRIVATE):
     return pages
 
 
-def fill_reservation(mebibytes):
+def fill_reservation(mebibytes, spare=50, seconds=1.5):
     """It keeps the memory for several of the node's measurements."""
-    hold = hopstep.remote(lambda: len((filled(mebibytes), time.sleep(1.5))[0]))
-    ref = hold.options(max_retries=0, memory=(mebibytes + 50) * MIB).remote()
+    hold = hopstep.remote(lambda: len((filled(mebibytes), time.sleep(seconds))[0]))
+    ref = hold.options(max_retries=0, memory=(mebibytes + spare) * MIB).remote()
     assert result(ref) == mebibytes * MIB
 
 
@@ -51,21 +51,21 @@ def start_node(tmp_path):
 
 @pytest.mark.parametrize("disk", [None, "16m"])
 def test_records_of_failures_leave_a_task_its_reservation(start_node, disk):
-    start_node("400MiB", disk)
+    start_node("512MiB", disk)
     parse = hopstep.remote(lambda rows: 1 / 0)
-    for _ in range(50):
+    for _ in range(80):
         with pytest.raises(ZeroDivisionError):
             result(parse.remote(os.urandom(3 * MIB)))
-    fill_reservation(280)
+    fill_reservation(300, seconds=4)
 
 
 @pytest.mark.parametrize("disk", [None, "16m"])
 def test_unused_copies_leave_a_task_its_reservation(start_node, disk):
-    start_node("512MiB", disk)
-    tables, check = [os.urandom(40 * MIB) for _ in range(4)], hopstep.remote(zlib.crc32)
+    start_node("1GiB", disk)
+    tables, check = [os.urandom(100 * MIB) for _ in range(4)], hopstep.remote(zlib.crc32)
     refs, right = list(map(hopstep.put, tables)), list(map(zlib.crc32, tables))
     assert [result(check.remote(ref)) for ref in refs] == right
-    fill_reservation(380)
+    fill_reservation(700, spare=100, seconds=4)
     assert [result(check.remote(ref)) for ref in refs] == right
 
 
@@ -104,16 +104,17 @@ def test_queued_arguments_leave_a_task_its_reservation(start_node, tmp_path):
 
 
 @hopstep.remote(max_retries=0, num_cpus=0.1)
-def keep_until(gate, mebibytes, flags=mmap.MAP_PRIVATE):
-    pages = filled(mebibytes, flags)
+def keep_until(gate, mebibytes):
+    pages = filled(mebibytes)
     until(gate.exists, 4 * PATIENCE)
     return len(pages)
 
 
-def test_shared_pages_count_towards_a_nodes_memory(start_node, tmp_path):
-    start_node("256MiB")
+def test_shared_pages_count_towards_a_nodes_memory(start_node):
+    hold = hopstep.remote(lambda: len((filled(700, mmap.MAP_SHARED), time.sleep(4))[0]))
+    start_node("512MiB")
     with pytest.raises(OutOfMemoryError):
-        result(keep_until.remote(tmp_path / "never", 300, mmap.MAP_SHARED))
+        result(hold.options(max_retries=0).remote())
 
 
 def test_shared_pages_that_a_task_only_reads_are_not_its_own(start_node):

@@ -3,18 +3,18 @@
 import contextlib
 import subprocess
 import sys
+import time
 
 import pytest
 
 import hopstep
-from support import PATIENCE, environment
+from support import environment
 
 MIB = 1 << 20
-# Its queue on a node alone takes longer than a test waits.
 BATCH = """
     import sys, time, hopstep
     nap = hopstep.remote(time.sleep).options(**eval(sys.argv[1]))
-    refs = [nap.remote(0.4) for _ in range(2000)]
+    refs = [nap.remote(0.2) for _ in range(2000)]
     print(flush=True)
     hopstep.get(refs)
 """
@@ -33,17 +33,21 @@ def start_batch(write_script):
         yield start
 
 
+def call_now_and_then(**options):
+    for number in range(10):
+        # Its nodes report again between its calls.
+        time.sleep(0.5)
+        ref = hopstep.remote(abs).options(**options).remote(-number)
+        assert hopstep.get(ref, timeout=5) == number
+
+
 def test_a_light_client_is_served_beside_sixteen_batches(make_cluster, start_batch):
-    cluster = make_cluster(1, 2)
+    cluster = make_cluster(2)
     for _ in range(16):
         start_batch(cluster)
-    # Each result brings the node's load, by which the next call is sent or held back.
-    for number in range(10):
-        assert hopstep.get(hopstep.remote(abs).remote(-number), timeout=PATIENCE) == number
+    call_now_and_then()
 
 
 def test_a_reservation_passes_another_clients_batch(make_cluster, start_batch):
-    start_batch(make_cluster(1, 4, memory="2GiB"), memory=1200 * MIB)
-    call = hopstep.remote(abs).options(memory=1200 * MIB)
-    for number in range(4):
-        assert hopstep.get(call.remote(-number), timeout=PATIENCE) == number
+    start_batch(make_cluster(2, memory="2GiB"), memory=1200 * MIB)
+    call_now_and_then(memory=1200 * MIB)

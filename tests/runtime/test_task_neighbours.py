@@ -53,12 +53,36 @@ def test_crashes_on_a_crowded_node_cost_neighbours_no_retry(make_cluster, tmp_pa
         note(tmp_path / "go")
         return result(total)
 
-    # The last quarter has room for a process for each bystander.
-    cluster = make_cluster(1, 1, memory="3GiB")
-    box = [keep_until.remote(tmp_path / "go", 2310)]
-    await_use_of(cluster, 2310)
+    cluster = make_cluster(1, 1, memory="1GiB")
+    box = [keep_until.remote(tmp_path / "go", 770)]
+    await_use_of(cluster, 770)
     in_task = hopstep.remote(run).options(max_retries=0, num_cpus=0)
-    assert (result(in_task.remote(box)) if is_one_job else run(box)) == 20 * 2310
+    assert (result(in_task.remote(box)) if is_one_job else run(box)) == 20 * 770
+
+
+def test_bystanders_processes_leave_another_task_its_memory(make_cluster, tmp_path):
+    @hopstep.remote(shares_process=True, max_retries=1)
+    def wait(box):
+        note(tmp_path / "began")
+        return hopstep.get(box[0])
+
+    @hopstep.remote(num_cpus=0, max_retries=0)
+    def run(box):
+        refs = [wait.remote(box) for _ in range(20)]
+        total = hopstep.remote(lambda refs: sum(hopstep.get(refs))).remote(refs)
+        until(lambda: len(lines(tmp_path / "began")) >= 20)
+        hopstep.wait([hopstep.remote(os._exit).options(shares_process=True).remote(1)])
+        return hopstep.get(total)
+
+    cluster = make_cluster(1, 1, memory="512MiB")
+    kept = keep_until.remote(tmp_path / "go", 385)
+    await_use_of(cluster, 385)
+    job = run.remote([kept])
+    assert until(lambda: len(lines(tmp_path / "began")) >= 40 or hopstep.wait([kept], timeout=0)[0])
+    # For the node to measure them.
+    hopstep.wait([kept], timeout=3)
+    note(tmp_path / "go")
+    assert result([kept, job]) == [385, 20 * 385]
 
 
 @pytest.fixture

@@ -189,7 +189,7 @@ pub struct Sharing {
 pub enum Company {
     #[default]
     Any,
-    /// And only when processes are scarce. A neighbour has crashed it before, or it may run only once.
+    /// Only when processes are scarce, and with its like. A neighbour has crashed it before, or it may run only once.
     OwnJob,
     /// It has crashed a process itself.
     Nobody,

@@ -135,7 +135,11 @@ impl Admission {
     }
 
     pub fn is_crowded(&self) -> bool {
-        self.waiting >= self.allowance() || self.sixteenths >= 12
+        self.waiting >= self.allowance() || self.is_short_of_memory()
+    }
+
+    pub(super) fn is_short_of_memory(&self) -> bool {
+        self.sixteenths >= 12
     }
 
     /// Whether the node is crowded, and many of the tasks that wait are the job's: `least` of them, or more.

@@ -23,6 +23,7 @@ use crate::lanes::LaneId;
 use crate::objects::{MAX_CARGO_BYTES, Waiter, too_large};
 use crate::owner::cancelled;
 use crate::timers::Alarm;
+use crate::workers::Circle;
 use crate::{Host, Runtime, agent, blobs, failures, objects, owner, workers};
 
 pub struct Attempt<A: Records> {
@@ -175,8 +176,12 @@ impl<A: Records> Attempt<A> {
         self.spec.call.args.refs.iter().chain(in_values).copied()
     }
 
-    pub(super) fn only_job(&self) -> Option<JobId> {
-        (self.sharing.process != Company::Any).then_some(self.spec.job)
+    pub(super) fn circle(&self) -> Circle {
+        match self.sharing.process {
+            Company::Any => Circle::Any,
+            _ if self.spec.call.options.max_retries > 0 => Circle::Bystanders,
+            _ => Circle::Job(self.spec.job),
+        }
     }
 
     pub fn may_hold_up_reservation(&self) -> bool {

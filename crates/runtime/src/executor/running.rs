@@ -13,14 +13,15 @@ use crate::timers::Alarm;
 use crate::workers::{Leaving, Life, Waking, Worker};
 use crate::{Host, Runtime, agent, requests, saved, workers};
 
-/// A task that a neighbour may have crashed shares only if its own job helps to make processes scarce. One that may
-/// run only once would fail with a neighbour, so its job must have a large part in that.
+/// A task that a neighbour may have crashed shares only if memory is short, or its own job helps to make processes
+/// scarce. One that may run only once would fail with a neighbour, so its job must have a large part in that.
 pub(super) fn is_shared<H: Host>(rt: &Runtime<H>, attempt: &Attempt<H::Agent>) -> bool {
     let (options, job) = (&attempt.spec.call.options, attempt.spec.job);
     let least = if options.max_retries > 0 { 0 } else { rt.workers.len() / 8 };
     options.process().shared
         && match attempt.sharing.process {
             Company::Any => true,
+            Company::OwnJob if options.max_retries > 0 && rt.executor.admission.is_short_of_memory() => true,
             Company::OwnJob => rt.executor.admission.is_crowded_by(job, least),
             Company::Nobody => false,
         }
@@ -145,8 +146,6 @@ pub fn on_worker_exit(rt: &mut Runtime<impl Host>, id: WorkerId, how: &str) {
     rt.balance.note_input();
     agent::worker_lost(rt, id);
     let tickets = attempts_on(rt, id);
-    requests::drop_requests(rt, |request| request.worker == id);
-    saved::withdraw_submits(rt, Submits::In(id));
     // With no task to blame, the first offer takes it: a worker that cannot start must not loop for ever.
     let first_offer = tickets
         .iter()
@@ -163,6 +162,9 @@ pub fn on_worker_exit(rt: &mut Runtime<impl Host>, id: WorkerId, how: &str) {
     let has_rival =
         |culprit| tickets.iter().any(|it| *it != culprit && is_running(&rt.executor.attempts[it]));
     let culprit = culprit.filter(|culprit| !has_rival(*culprit));
+    // Only now, as it makes every task that waited seem to run.
+    requests::drop_requests(rt, |request| request.worker == id);
+    saved::withdraw_submits(rt, Submits::In(id));
     for ticket in tickets {
         if culprit == Some(ticket) {
             let call = &rt.executor.attempts[&ticket].spec.call;

@@ -272,7 +272,7 @@ fn find_spot<H: Host>(
     let (milli_cpus, capacity) = (call.options.milli_cpus, u64::from(rt.slots) * 1000);
     let fits = |(_, worker): &(WorkerId, &Worker)| {
         worker.profile.fits(call, is_shared)
-            && (!is_shared || worker.alive == 0 || worker.only_job == attempt.only_job())
+            && (!is_shared || worker.alive == 0 || worker.circle == attempt.circle())
     };
     let mut idle = rt.lanes.idle(lane).map(|id| (id, &rt.workers[&id])).filter(fits);
     let is_over_share = share.is_low || usage.own_lasting_milli_cpus > u64::from(share.whole_slots()) * 1000;
@@ -331,8 +331,8 @@ pub(super) fn offer_to(
     is_aside: bool,
 ) {
     let Some(attempt) = rt.executor.attempts.get_mut(&ticket) else { return };
-    let (job, only_job) = (attempt.spec.job, attempt.only_job());
-    let turn = Turn { may_block: history.may_block(), is_aside, job, only_job, now: rt.now };
+    let (job, circle) = (attempt.spec.job, attempt.circle());
+    let turn = Turn { may_block: history.may_block(), is_aside, job, circle, now: rt.now };
     let (cell, worker) = rt.workers.note_offer(id, ticket, &attempt.spec.call, turn, &mut rt.lanes);
     rt.executor.admission.reservations.reserve(ticket, &attempt.spec);
     attempt.state = AttemptState::Offered { worker: id, cell };

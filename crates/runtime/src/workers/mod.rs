@@ -17,7 +17,7 @@ pub use self::life::{
     ship_functions, workers_where,
 };
 pub use self::turns::{Leaving, Turn, Waking};
-pub use self::worker::{Life, Worker};
+pub use self::worker::{Circle, Life, Worker};
 
 pub struct Workers {
     /// A worker is here from its fork until its exit has been dealt with.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hopstep_protocol::worker::OfferCell;
 use hopstep_protocol::{Call, JobId, Ticket, WorkerId};
 
-use super::{Worker, Workers};
+use super::{Circle, Worker, Workers};
 use crate::lanes::Lanes;
 
 /// How an offered attempt is to run.
@@ -15,7 +15,7 @@ pub struct Turn {
     /// It takes no slot.
     pub is_aside: bool,
     pub job: JobId,
-    pub only_job: Option<JobId>,
+    pub circle: Circle,
     pub now: Duration,
 }
 
@@ -53,7 +53,7 @@ impl Workers {
     ) -> (OfferCell, &Worker) {
         let worker = self.with_attempt(id);
         let cell = worker.cell(ticket, call, turn.now);
-        worker.only_job = turn.only_job;
+        worker.circle = turn.circle;
         worker.last_job = worker.last_job.filter(|(job, _)| *job == turn.job).or(Some((turn.job, turn.now)));
         (worker.may_block, worker.is_aside) = (turn.may_block && !worker.profile.is_shared, turn.is_aside);
         worker.relist(id, lanes);

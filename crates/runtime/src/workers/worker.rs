@@ -26,6 +26,16 @@ pub enum Life {
     Exited,
 }
 
+/// Attempts share a process only within one of these.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Circle {
+    Any,
+    /// Those that a neighbour has crashed, and that can bear that again.
+    Bystanders,
+    /// Those of one job that may run only once.
+    Job(JobId),
+}
+
 pub struct Worker {
     pub lane: LaneId,
     pub profile: Profile,
@@ -73,8 +83,7 @@ pub struct Worker {
     pub idle_since: Duration,
     /// It is running its exit handlers, so a kill could lose what its tasks wrote.
     pub is_cleaning_up: bool,
-    /// Its attempts share it only with others of this job that are as wary.
-    pub only_job: Option<JobId>,
+    pub circle: Circle,
     /// That of its latest attempt, and since when it has been offered no other's.
     pub(super) last_job: Option<(JobId, Duration)>,
 }
@@ -114,7 +123,7 @@ impl Worker {
             is_unresponsive: false,
             idle_since: now,
             is_cleaning_up: false,
-            only_job: None,
+            circle: Circle::Any,
             last_job: None,
         }
     }
@@ -135,7 +144,7 @@ impl Worker {
     /// Whether a task of another job may have run in it since then.
     pub fn has_served_others(&self, job: JobId, since: Duration) -> bool {
         self.last_job.is_some_and(|(last, from)| last != job || from > since)
-            || self.profile.is_shared && self.only_job.is_none() && self.alive > self.interrupted
+            || self.profile.is_shared && self.circle != Circle::Job(job) && self.alive > self.interrupted
     }
 
     pub(super) fn drain(&mut self) {
