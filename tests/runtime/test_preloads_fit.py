@@ -145,14 +145,9 @@ BEFORE = {
     "folder": "os.chdir(HERE + '/vendor')",
     "container": "import engine_options\nengine_options.ALL.append(1)",
 }
-OPEN = {
-    "container": known(
-        "only a library's globals are compared, and not what they hold", always=False
-    )
-}
 
 
-@pytest.mark.parametrize("name", [pytest.param(it, marks=OPEN.get(it, ())) for it in BEFORE])
+@pytest.mark.parametrize("name", BEFORE)
 def test_what_precedes_an_import_counts_though_another_client_had_it_preloaded(
     install, wrong_answers, name
 ):
@@ -162,7 +157,7 @@ def test_what_precedes_an_import_counts_though_another_client_had_it_preloaded(
     module += "import engine\ndef f(): return engine.FOUND"
     files = {"vendor/site-packages/turbo.py": "SPEED = 2", "vendor/enginerc": ""}
     assert wrong_answers(module.format(""), files) == "[]"
-    expect(wrong_answers(module.format(BEFORE[name])), "[]")
+    assert wrong_answers(module.format(BEFORE[name])) == "[]"
 
 
 @known("a server is chosen by the set of its modules", always=False)

@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::hash::BuildHasher;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
@@ -13,11 +14,14 @@ use std::sync::{LazyLock, OnceLock};
 use hopstep_protocol::worker::Misfit;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
-use pyo3::types::{PyCFunction, PyDict, PyModule};
+use pyo3::types::{PyCFunction, PyDict, PyList, PyModule, PySet};
 use pyo3::{ffi, intern};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use crate::{bundle, imported};
+
+/// A larger container holds no settings.
+const MOST_ITEMS: usize = 1000;
 
 static IS_IMPORTING: AtomicBool = AtomicBool::new(false);
 static STAT: OnceLock<ffi::PyCFunctionFastWithKeywords> = OnceLock::new();
@@ -46,7 +50,7 @@ struct Basis {
 struct Module {
     name: String,
     file: PathBuf,
-    /// The addresses of its globals' names and values.
+    /// The addresses of its globals' names, and digests of those of their values and items.
     globals: Vec<[usize; 2]>,
 }
 
@@ -69,7 +73,13 @@ fn module<'py>(py: Python<'py>, name: &str) -> Option<Bound<'py, PyAny>> {
 }
 
 fn addresses((name, value): &(Bound<'_, PyAny>, Bound<'_, PyAny>)) -> [usize; 2] {
-    [name.as_ptr().addr(), value.as_ptr().addr()]
+    let held: Vec<_> = match (value.cast::<PyDict>(), value.cast::<PyList>(), value.cast_exact::<PySet>()) {
+        (Ok(dict), ..) if dict.len() <= MOST_ITEMS => dict.iter().map(|(_, it)| it.as_ptr()).collect(),
+        (_, Ok(list), _) if list.len() <= MOST_ITEMS => list.iter().map(|it| it.as_ptr()).collect(),
+        (.., Ok(set)) if set.len() <= MOST_ITEMS => set.iter().map(|it| it.as_ptr()).collect(),
+        _ => Vec::new(),
+    };
+    [name.as_ptr().addr(), FxBuildHasher.hash_one((value.as_ptr(), held)) as usize]
 }
 
 /// It comes first in `sys.meta_path`, and finds nothing.
