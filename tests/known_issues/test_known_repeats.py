@@ -27,8 +27,13 @@ TEXTS = Path(__file__).with_name("known_repeats.txt").read_text().split("\n=== "
 PROGRAMS = dict(it.split("\n", 1) for it in TEXTS)
 
 
-@known("tasks differ from plain calls, some only in a worker that is used again", always=False)
-@pytest.mark.parametrize("name", PROGRAMS)
+REASONS = {
+    "pragma dropped (or raises)": "what SQLite keeps inside a connection stays at home",
+    "traced method fails tasks": "a patch with no pickle raises, though it changes no answer",
+}
+
+
+@pytest.mark.parametrize("name", [pytest.param(it, marks=known(REASONS[it])) for it in PROGRAMS])
 def test_tasks_leave_what_plain_calls_leave(shared_cluster, tmp_path, name):
     def printed(mode):
         (folder := tmp_path / mode).mkdir()

@@ -79,7 +79,8 @@ def test_an_early_generator_keeps_a_computed_seed(shared_cluster, write_script):
 @known("an import that makes it too would add its arguments twice")
 def test_a_partial_with_arguments_by_position_can_be_a_patch(compare):
     script = "import functools, m\nm.math.gcd = functools.partial(m.math.gcd, 2)\nprint(call(m.f))"
-    compare(script, {"m.py": "import math\ndef f(): return math.gcd(8, 12)"})
+    module = "import functools, math\ndef f(): return functools.partial(math.gcd, 8)(12)"
+    compare(script, {"m.py": module})
 
 
 STALE = """

@@ -60,10 +60,24 @@ def f(is_imported):
     compare(script + "print(call(m.f, PLAIN))", module)
 
 
-@known("only a mock or the program's own code is taken for a patch")
-def test_a_librarys_function_can_be_a_patch(compare):
-    script = "m.shlex.quote = m.shlex.split\nprint(call(m.f))"
+@known("a library's function is a patch only where the program's text assigns")
+def test_a_patch_that_a_library_makes_travels(compare):
+    script = "vars(m.shlex).update(quote=m.shlex.split)\nprint(call(m.f))"
     compare(script, "import shlex\ndef f(): return shlex.quote('a')")
+
+
+@known("a counter raises only if its numbers are returned")
+def test_no_worker_gives_a_database_an_id_that_the_client_has(compare):
+    module = """
+import sqlite3
+PATH, last = __file__ + '.db', 0
+def add():
+    global last
+    last += 1
+    with sqlite3.connect(PATH) as db: db.execute('insert into t values (?)', [last])"""
+    script = "db = m.sqlite3.connect(m.PATH)\n"
+    script += "db.executescript('drop table if exists t; create table t (id)')\n"
+    compare(script + "m.add(), call(m.add), print(*db.execute('select id from t'))", module)
 
 
 @known("a stand-in raises only when it is used")

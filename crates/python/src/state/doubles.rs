@@ -5,13 +5,11 @@ use pyo3::prelude::*;
 use pyo3::types::PyString;
 
 use super::part::dict_of;
+use super::patches::Patch;
 use crate::{bundle, imported};
 
 /// A module, the steps to what is replaced, and the library that does so.
 type Double = (&'static str, &'static [&'static str], &'static str);
-
-/// A class, a name, and what a worker puts there.
-type Patch = (String, Py<PyAny>, Py<PyAny>);
 
 const OF_NETWORK: [Double; 4] = [
     ("requests.adapters", &["HTTPAdapter", "send"], "responses"),

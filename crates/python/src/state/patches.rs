@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use pyo3::prelude::*;
-use pyo3::types::{PyModule, PyType};
+use pyo3::types::{PyCFunction, PyModule, PyType};
 use rustc_hash::FxHashSet;
 
 use super::code::{home, importable_as, is_function};
@@ -11,6 +11,9 @@ use super::part::{Part, dict_of, is_program_global};
 use super::shape::{fixed_fields, is_constant, is_own};
 use super::verdict::Left;
 use crate::{bundle, imported};
+
+/// A module or a class, a name, and what a worker puts there.
+pub type Patch = (String, Py<PyAny>, Py<PyAny>);
 
 pub const BUILTINS: &str = "builtins";
 /// A worker needs these itself, so it gets a patch of one only if some task's code has that name.
@@ -59,7 +62,46 @@ fn under_keywords<'py>(value: &Bound<'py, PyAny>) -> Option<Bound<'py, PyAny>> {
     let (py, kind) = (value.py(), value.get_type());
     let is_partial = kind.is(imported!(py, "functools", "partial").ok()?)
         || kind.is(imported!(py, "functools", "partialmethod").ok()?);
-    (is_partial && value.getattr("args").ok()?.is_empty().ok()?).then(|| value.getattr("func").ok())?
+    let is_scripts =
+        || bundle::imported_texts().iter().all(|(name, it)| name == bundle::MAIN || !it.contains("partial"));
+    (is_partial && (value.getattr("args").ok()?.is_empty().ok()? || is_scripts()))
+        .then(|| value.getattr("func").ok())?
+}
+
+/// Where the program's text assigns in a library, and another library's function now is. Each goes by its name.
+pub fn of_libraries(py: Python<'_>, reached: &BTreeMap<String, Part>) -> PyResult<Vec<Patch>> {
+    let mut found = Vec::new();
+    // A worker's import makes its own choice, as of a faster parser that it may lack.
+    let is_imports = |label: &str, name: &str| {
+        let modules = FxHashSet::from_iter(bundle::imported_texts().into_keys());
+        imported!(py, "hopstep._process._options", "of_imports")?.call1((modules,))?.contains((label, name))
+    };
+    for (holder, name) in places(py)? {
+        let Ok(module) = holder.cast::<PyModule>() else { continue };
+        let (label, value) = (module.name()?.to_string(), module.dict().get_item(&name)?);
+        let key = reached
+            .get(&label)
+            .and_then(|it| it.keys.iter().find(|it| it.bind(py).eq(&name).unwrap_or(false)));
+        let value = value.filter(|it| is_function(it) || it.is_instance_of::<PyCFunction>());
+        let Some((key, (home, path))) = key.zip(value.as_ref().and_then(importable_as)) else { continue };
+        let top = bundle::top_level(&home);
+        let is_foreign = top != bundle::top_level(&label)
+            && !imported!(py, "sys", "stdlib_module_names")?.contains(top)?;
+        if bundle::is_library(&home)
+            && top != "hopstep"
+            && (path != name || is_foreign)
+            && !is_imports(&label, &name)?
+        {
+            let by_name = (imported!(py, "pkgutil", "resolve_name")?, format!("{home}:{path}"));
+            let value = imported!(py, "hopstep._modules._sections", "Call")?.call1(by_name)?;
+            found.push((label, key.clone_ref(py), value.unbind()));
+        }
+    }
+    Ok(found)
+}
+
+fn places(py: Python<'_>) -> PyResult<Vec<(Bound<'_, PyAny>, String)>> {
+    imported!(py, "hopstep._process._options", "places")?.call0()?.extract()
 }
 
 fn is_mock(value: &Bound<'_, PyAny>) -> bool {
@@ -75,8 +117,7 @@ pub fn watch<'py>(
     names: &FxHashSet<String>,
     left: &Left<'py>,
 ) -> PyResult<BTreeMap<String, Part>> {
-    let places: Vec<(Bound<'py, PyAny>, String)> =
-        imported!(py, "hopstep._process._options", "places")?.call0()?.extract()?;
+    let places = places(py)?;
     let (mut found, mut seen) = (BTreeMap::new(), FxHashSet::default());
     let mut holders: Vec<_> = places.iter().map(|(it, _)| it.clone()).collect();
     holders.extend(met.map(|it| if it.is_instance_of::<PyType>() { it } else { it.get_type().into_any() }));

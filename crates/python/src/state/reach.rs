@@ -356,6 +356,7 @@ impl<'py> Reached<'py> {
             all.map(|((name, module), (changed, _))| (name, module, names(name), changed)).collect();
         let objects = PyList::new(py, self.objects.iter().map(|(object, _)| object))?;
         let mut patches = doubles::stand_ins(py, self.globals.keys().map(|it| &**it))?;
+        patches.extend(patches::of_libraries(py, &self.libraries)?);
         for (module, part) in &self.libraries {
             let patched = zip(&part.keys, &part.values)
                 .filter(|(name, it)| is_patch(module, name.bind(py), it.bind(py)));
