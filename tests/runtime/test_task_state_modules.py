@@ -627,7 +627,6 @@ OTHERWISE = {
     "database in memory that a cached function opens": Refused("the client has set m.db"),
     "database in memory that a method opens": Refused("the client has set m.ONE.it"),
     "connection that is opened with str()": needs("per_worker", "m._db"),
-    "cached logger": DIFFERS,
     "cached number of numpy's": needs("share", "m.rate"),
     "setting that is set like such a flag": DIFFERS,
     "set-up with a flag that also sets defaults": needs("share", "m.ALL", "m.done"),

@@ -106,6 +106,24 @@ def rate(zone, refresh=False):
 """
 DEFAULT = "RATES = {}\ndef rate(zone): return RATES.setdefault(zone, read())"
 OF_CACHETOOLS = CACHED % ("cachetools.TTLCache(9, 600)", "cachetools.cached(CACHE)")
+IN_A_DICT = """
+ALL = {"rate": None}
+def rate(zone):
+    if ALL["rate"] is None:
+        ALL["rate"] = read()
+    return ALL["rate"]
+"""
+RESETS = """
+class Rates:
+    def __init__(self): self.reset()
+    def reset(self): self.price = None
+    def get(self):
+        if self.price is None:
+            self.price = read()
+        return self.price
+ONE = Rates()
+def rate(zone): return ONE.get()
+"""
 DROPS = LAZY + "def drop(is_due=True):\n    global _table\n    %s"
 PROGRAMS = {
     "None": (LAZY, "m._table = None"),
@@ -114,6 +132,9 @@ PROGRAMS = {
     "None, in a hot loop": (LAZY, "for _ in range(40_000): m._table = None"),
     "None, if it is there": (DROPS % "if _table is not None: _table = None", "m.drop()"),
     "None, in a branch": (DROPS % "if is_due: _table = None; read()", "m.drop()"),
+    "None, by setattr": (LAZY, "setattr(m, '_table', None)"),
+    "None in a dict": (IN_A_DICT, "m.ALL['rate'] = None"),
+    "method that others run": (RESETS, "m.Rates(), m.ONE.reset()"),
     "flag": (FLAGGED, "m._is_loaded = False"),
     "attribute": (SERVICE + "ONE = service()", "m.ONE.price = None"),
     "del, if it is there": (MEMO % "{}", "m.forget('north')"),
@@ -155,6 +176,17 @@ def test_tasks_have_what_the_client_has_loaded_again(rates, name):
     module, change = PROGRAMS[name]
     script = f"for it in '123456':\n    m.FILE.write_text(it)\n    {change}\n"
     assert rates(module, script + "    print(call(m.rate, 'north'))") == [*"123456"]
+
+
+def test_a_reset_in_the_function_that_launches_counts(rates):
+    script = """
+def main(turns):
+    for it in turns:
+        m.FILE.write_text(it)
+        m._table = None
+        print(call(m.rate, 'north'))
+main('123456')"""
+    assert rates(LAZY, script) == [*"123456"]
 
 
 def test_a_function_that_is_new_has_it_too(rates):
@@ -248,8 +280,10 @@ print(len(pids))"""
         (DROPS % "if _table and is_due: _table = None", "m.drop(False)"),
         (LAZY, "if len(pids) > 99: m._table = None"),
         (MEMO % "{}", "if len(m.RATES) > 99: m.RATES.clear()"),
+        (RESETS, "m.Rates().reset(), len(pids) > 99 and m.ONE.reset()"),
+        (DROPS % "FILE.open().close(); _table = None", "m.drop()"),
     ],
-    ids=["argument", "call", "return", "two tests", "script", "size"],
+    ids=["argument", "call", "return", "two tests", "script", "size", "other object", "closes"],
 )
 def test_a_reset_that_the_client_passes_by_costs_no_process(rates, module, line):
     assert int(*rates(module, PIDS % line)) < 20

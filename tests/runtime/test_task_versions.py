@@ -103,14 +103,17 @@ import tariffs
 print(call(at_once, node="n1"))
 # The error is that of the last node tried, which may be the one with no such package.
 errors = [call(it, max_retries=-1) for it in [at_once, by_helper] * 3]
-print({isinstance(it, VersionMismatchError) for it in errors}, call(abs, 0))
+of_nodes = {repr(call(at_once, node=f"n{it}")) for it in range(6)}
+print([it for it in map(repr, errors) if it not in of_nodes], call(abs, 0))
+print(*sorted(it.partition("(")[0] for it in of_nodes if "freight-tariffs 2.2.0" in it))
 print(isinstance(call(at_once, node="n5"), ModuleNotFoundError))
 """
     assert run(script, "2.2.0").stdout.splitlines() == [
         "the client has freight-tariffs 2.2.0, and node n1 has 1.0.0. Install"
         " freight-tariffs==2.2.0 on the nodes,"
         ' or call hopstep.init(allow_versions=["freight-tariffs"])',
-        "{True} 0",
+        "[] 0",
+        "PackageMissingError" + " VersionMismatchError" * 5,
         "True",
     ]
 

@@ -180,6 +180,7 @@ def _prepare() -> None:
         if _state.settings:
             _settings.apply_to_process(_state.settings)
         tables.guard(_state.databases)
+        _variables.keep_levels()
 
 
 def begin_task() -> Callable[[str, bool], None] | None:

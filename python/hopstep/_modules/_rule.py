@@ -105,7 +105,7 @@ def judge(function: object, passed: list[Any], reach: Reach) -> Verdict:
     errors += _variables.changed_since(set_ups, _sources.variables()) if set_ups else []
     # Only a worker can tell that one reads a variable which differs there, or changes a table.
     if set_ups and not _variables.checks(_sources.variables() & _settings.inherited()):
-        set_ups = [it for it in set_ups if it.may_seed and tables.libraries()]
+        set_ups = [it for it in set_ups if it.sets_level or (it.may_seed and tables.libraries())]
     origins = [(_core.origin_of(it.holder), it.name) for it in own if not it.is_cache]
     of_threads = [(it.path, name) for it, name in origins if it]
     of_threads = sorted(of_threads, key=repr) if of_threads and _sources.imports_late() else []

@@ -5,6 +5,8 @@ elsewhere than the client's.
 """
 
 import contextlib
+import logging
+import operator
 import os
 import sys
 import threading
@@ -40,6 +42,7 @@ class SetUp(NamedTuple):
     label: str
     # It runs only once, so any rows that it adds in a worker are there already.
     may_seed: bool = False
+    sets_level: bool = False
 
     def has(self, code: CodeType, offset: int) -> bool:
         return self[:2] == (code.co_filename, code.co_qualname) and self.start <= offset < self.end
@@ -92,6 +95,14 @@ def running_set_up(counts: Callable[[SetUp], bool], reader: str = "") -> SetUp |
             if it.has(frame.f_code, frame.f_lasti):
                 return it
     return None
+
+
+def keep_levels() -> None:
+    """The client may have chosen a logger's after a set-up that a worker repeats."""
+    counts = operator.attrgetter("sets_level")
+    named: list[Any] = [*logging.root.manager.loggerDict.values()]
+    for it in [it for it in named if getattr(it, "level", 0) and any(map(counts, _set_ups))]:
+        it.setLevel = lambda level, put=it.setLevel: None if running_set_up(counts) else put(level)
 
 
 def _refuse_in_set_up(names: str, reader: str) -> None:

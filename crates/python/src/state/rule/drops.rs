@@ -3,6 +3,7 @@
 use pyo3::prelude::*;
 use rustc_hash::FxHashSet;
 
+use super::loads::parameters_behind;
 use super::steps::{Code, How, Step, Verb};
 use super::things::{Key, Things};
 use super::walk::{Facts, Write};
@@ -24,21 +25,25 @@ pub fn may_drop(things: &Things<'_>, places: &FxHashSet<Key>) -> bool {
     places.iter().any(|place| {
         let label = things.label(*place);
         let name = label.rsplit('.').next().unwrap_or_default();
-        let sets = |line: &&&str| line.rsplit_once('=').is_some_and(|it| it.0.contains(name));
-        // One gives it its first value.
+        let sets = |line: &&&str| line.rsplit_once(['=', ',']).is_some_and(|it| it.0.contains(name));
+        // One gives a global its first value.
         removals.iter().any(|it| it.contains(name))
-            || place.1.is_some() && blanks.iter().filter(sets).count() > 1
+            || blanks.iter().filter(sets).count() > usize::from(things.is_module(place.0))
     })
 }
 
 /// `loaded` are those of `places` in which a worker keeps what it has loaded.
 pub fn lines(
-    py: Python<'_>,
+    things: &Things<'_>,
     [task, client]: [&Facts; 2],
     places: &FxHashSet<Key>,
     loaded: &FxHashSet<Key>,
 ) -> Vec<Line> {
-    let drops = |it: &Write| it.how == How::Removes || it.place.1.is_some() && assigns_blank(py, it);
+    let py = things.py;
+    let is_blank = |it: &Write| {
+        things.constants(&it.value).is_some_and(|all| all.iter().all(|it| it.is_truthy().is_ok_and(|it| !it)))
+    };
+    let drops = |it: &Write| it.how == How::Removes || it.how == How::Assigns && is_blank(it);
     // What tasks run too counts only if the client calls it for nothing else.
     let is_clients = |write: &Write| {
         !task.runs(write.code.id())
@@ -47,15 +52,29 @@ pub fn lines(
                 && client.runs[write.frame].writes.iter().all(|it| drops(&client.writes[*it]))
     };
     let writes = places.iter().flat_map(|it| client.writes_to(*it));
-    writes
-        .filter(|it| drops(it) && (it.how != How::Removes || loaded.contains(&it.place)) && is_clients(it))
-        .map(|it| line(py, &it.code, test_for_presence(py, it).unwrap_or(it.index)))
-        .collect()
+    let is_kept = |it: &Write| loaded.contains(&it.place) || it.how == How::Assigns && it.place.1.is_some();
+    let mut found = Vec::new();
+    for write in writes.filter(|it| drops(it) && is_kept(it) && is_clients(it) && !follows_a_close(it)) {
+        let writes_here = |frame: &usize| {
+            client.runs[*frame].writes.iter().any(|it| client.writes[*it].site() == write.site())
+        };
+        if parameters_behind(write, 1).is_empty()
+            || client.runs_of.get(&write.code.id()).into_iter().flatten().all(writes_here)
+        {
+            found.push(line(py, &write.code, test_for_presence(py, write).unwrap_or(write.index)));
+        } else {
+            // It is a method that other objects run too.
+            let callers = client.runs[write.frame].callers.iter().flatten();
+            found.extend(callers.map(|(frame, step)| line(py, &client.runs[*frame].code, *step)));
+        }
+    }
+    found
 }
 
-fn assigns_blank(py: Python<'_>, write: &Write) -> bool {
-    let is_blank = |it: &Step| matches!(&it.verb, Verb::Constant(it) if it.is_truthy(py).is_ok_and(|it| !it));
-    write.how == How::Assigns && write.code.input(write.step(), 0).all(is_blank)
+/// A client that closes its connection after each request does not mean the workers' too.
+fn follows_a_close(write: &Write) -> bool {
+    let mut before = write.code.steps[..write.index].iter().rev().take(NEAREST);
+    before.any(|it| matches!(&it.verb, Verb::Attribute(name) if &**name == "close"))
 }
 
 /// The step that passes the write by if there is nothing to drop, as is so in the client.

@@ -47,8 +47,9 @@ pub struct Findings<'py> {
     reloaded: Vec<super::loaded::Place<'py>>,
     /// The connections in which the task's code stores something.
     connections: Vec<Bound<'py, PyAny>>,
-    /// Those that a worker repeats: a file, a function, two offsets, a label, and whether it must add no rows.
-    set_ups: Vec<(String, String, usize, usize, String, bool)>,
+    /// Those that a worker repeats: a file, a function, two offsets, a label, whether it must add no rows, and whether
+    /// it sets a level.
+    set_ups: Vec<(String, String, usize, usize, String, bool, bool)>,
     errors: Vec<String>,
     lent: Vec<differences::Lent<'py>>,
     /// What the task's code assigns in libraries' classes.
@@ -140,7 +141,7 @@ pub fn find_own<'py>(
     own.extend(&loaded);
     if drops::may_drop(&things, &own) {
         let client = if may_conflict { client } else { Client::walk(&mut things, &task)? };
-        let lines = drops::lines(py, [&task, &client.facts], &own, &loaded);
+        let lines = drops::lines(&things, [&task, &client.facts], &own, &loaded);
         lines.into_iter().try_for_each(|it| resets::watch(py, it))?;
     }
     let (first, homes) =
@@ -159,7 +160,15 @@ pub fn find_own<'py>(
         let code = &task.runs[*frame].code;
         let file = code.object.getattr(py, "co_filename")?.bind(py).str()?.to_string_lossy().into_owned();
         let (label, may_seed) = (things.label(*guard), set_up.may_seed(&task));
-        found.set_ups.push((file, code.path.clone(), block.start, block.end, label, may_seed));
+        found.set_ups.push((
+            file,
+            code.path.clone(),
+            block.start,
+            block.end,
+            label,
+            may_seed,
+            set_up.sets_level(&task),
+        ));
     }
     Ok(found)
 }

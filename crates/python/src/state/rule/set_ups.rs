@@ -33,6 +33,19 @@ pub struct SetUp {
 }
 
 impl SetUp {
+    /// Whether it gives a logger the level that it gave in the client, whatever the task is given.
+    pub fn sets_level(&self, task: &Facts) -> bool {
+        let code = &task.runs[self.frame].code;
+        let sets = |at: &usize| {
+            matches!(code.steps[*at].verb, Verb::Call(_))
+                && names_any(code.input(&code.steps[*at], 0), "setLevel")
+        };
+        let mut levels = (0..code.steps.len()).filter(sets).flat_map(|it| code.behind(it, 1)).peekable();
+        levels.peek().is_some()
+            && levels.all(|it| !matches!(it.verb, Verb::Parameter(_)))
+            && (self.guard.1.is_none() || self.may_seed(task))
+    }
+
     /// Whether rows that it adds in a worker would be those that it has added in the client.
     pub fn may_seed(&self, task: &Facts) -> bool {
         let code = &task.runs[self.frame].code;
