@@ -1,9 +1,10 @@
-"""An open bug: a script differs under a debugger."""
+"""Open bugs: a script differs under a debugger, or a stop shows too little."""
 
+import pexpect
 import pytest
 from open_bugs import expect, known
 
-from support import run_hopstep
+from support import HOPSTEP, PATIENCE, environment, run_hopstep
 
 pytestmark = pytest.mark.debugger
 
@@ -42,16 +43,39 @@ def test_the_frames_of_a_wrapped_error_are_in_reach(shared_cluster, write_script
     expect("{'north': 3}" in done.stdout, True)
 
 
-@known("a file's text is kept for the whole of a job")
-def test_a_stop_after_a_reload_shows_the_new_line(shared_cluster, write_script):
-    write_script("def rate():\n    return 1\n", "m.py")
-    script = """
-        import importlib, pathlib, m
-        m.rate()
-        pathlib.Path(m.__file__).write_text("def rate():\\n    return 200")
-        importlib.reload(m).rate()
-    """
-    typed = "break rate\ncontinue\ncontinue\ncontinue\n"
-    shown = run_hopstep("debug", write_script(script), cluster=shared_cluster, input=typed).stdout
-    assert shown.count("in rate") == 2
-    expect("return 200" in shown, True)
+@known("the debugger has imported the standard module before the script begins")
+def test_a_debugged_script_gets_its_own_module_of_a_standard_name(shared_cluster, write_script):
+    write_script("OURS = True\n", "queue.py")
+    script = write_script("import queue\nprint('=', hasattr(queue, 'OURS'))\n")
+    expect(debugged(script, shared_cluster), ["True"])
+
+
+@known("a live frame's expressions run on a thread of the debugger's")
+def test_an_expression_in_a_live_frame_has_the_tasks_thread(shared_cluster, write_script):
+    script = write_script("""
+        import hopstep, threading
+        @hopstep.remote
+        def leg():
+            return 1
+        @hopstep.remote
+        def route():
+            own = threading.get_ident()
+            return hopstep.get(leg.remote())
+        hopstep.get(route.remote())
+    """)
+    typed = "break leg\ncontinue\nup\np own == threading.get_ident()\ncontinue\n"
+    shown = run_hopstep("debug", script, cluster=shared_cluster, input=typed).stdout
+    [answer] = {"True", "False"} & set(shown.splitlines())
+    expect(answer, "True")
+
+
+@known("the prompt and the script read one terminal", always=False)
+def test_what_is_typed_at_the_prompt_is_not_the_scripts_input(shared_cluster, write_script):
+    script = write_script("print('got', repr(input('name? ')), 'in all')\n")
+    env = environment(shared_cluster) | {"TERM": "xterm", "XDG_STATE_HOME": str(script.parent)}
+    command, *words = map(str, [*HOPSTEP, "debug", script])
+    with pexpect.spawn(command, words, env=env, encoding="utf8", timeout=PATIENCE) as terminal:
+        for shown, typed in [("(hopstep) ", "c\r"), ("name? ", "\x03"), ("(hopstep) ", "help\n")]:
+            terminal.expect_exact(shown)
+            terminal.send(typed)
+        expect(terminal.expect(["logpoint", "in all", pexpect.TIMEOUT, pexpect.EOF]), 0)

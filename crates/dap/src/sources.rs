@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use hopstep_frontend::printable;
 use hopstep_frontend::python::normalized;
-use hopstep_session::{JobId, Session, Stop};
+use hopstep_session::{Session, Stop, StopKey};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
@@ -28,7 +28,8 @@ struct Known {
     script: Option<PathBuf>,
     /// Each version of each file. A `sourceReference` is an index here, from 1.
     versions: Vec<(String, Arc<str>)>,
-    references: HashMap<(JobId, String), usize>,
+    /// By stop, as a job can reload a file.
+    references: HashMap<(StopKey, String), usize>,
 }
 
 impl Sources {
@@ -86,9 +87,9 @@ impl Sources {
         version.with_context(|| format!("there is no source {reference}"))
     }
 
-    /// The reference and text of `file` as the stop's job runs it.
+    /// The reference and text of `file` as the stop's task runs it.
     pub fn fetch(&self, session: &Session, stop: &Stop, file: &str) -> Result<(usize, Arc<str>)> {
-        let key = (stop.job, file.to_owned());
+        let key = (stop.key, file.to_owned());
         let known = self.known.lock().references.get(&key).copied();
         if let Some(reference) = known {
             return Ok((reference, self.version(reference)?.1));

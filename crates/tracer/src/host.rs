@@ -29,6 +29,9 @@ pub trait Host: Send + Sync {
 
     /// Whether this is a worker that has one task at a time.
     fn runs_one_task(&self) -> bool;
+
+    /// The bytes of a client's own file, as the import that had this spec found them.
+    fn imported_bytes(&self, file: &str, spec: &Bound<'_, PyAny>) -> Option<Vec<u8>>;
 }
 
 static HOST: RwLock<Option<Arc<dyn Host>>> = RwLock::new(None);

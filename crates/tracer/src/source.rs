@@ -10,16 +10,39 @@ use pyo3::types::{PyDict, PyList};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::guard::unseen;
+use crate::host::host;
 use crate::inspect::known::import;
 
-/// A process runs one version of the code, so a file is parsed once.
-static PARSED: Mutex<FxHashMap<String, Arc<Statements>>> = Mutex::new(FxHashMap::with_hasher(FxBuildHasher));
+/// A file is parsed once for each `__spec__`, which a reload replaces.
+static PARSED: Mutex<FxHashMap<String, Parsed>> = Mutex::new(FxHashMap::with_hasher(FxBuildHasher));
+
+type Parsed = (Py<PyAny>, Arc<Statements>);
+
+fn spec_of<'py>(py: Python<'py>, globals: Option<&Bound<'py, PyDict>>) -> Bound<'py, PyAny> {
+    globals.and_then(|it| it.get_item("__spec__").ok()?).unwrap_or_else(|| py.None().into_bound(py))
+}
 
 /// The text that `file` was loaded from. It is empty if there is none.
-pub(crate) fn text(py: Python<'_>, file: &str, globals: Option<&Bound<'_, PyDict>>) -> PyResult<String> {
+pub(crate) fn text<'py>(
+    py: Python<'py>,
+    file: &str,
+    globals: Option<&Bound<'py, PyDict>>,
+) -> PyResult<String> {
     let _unseen = unseen();
-    let lines: Vec<String> = import(py, "linecache")?.call_method1("getlines", (file, globals))?.extract()?;
+    if let Some(bytes) = host().and_then(|it| it.imported_bytes(file, &spec_of(py, globals))) {
+        return import(py, "importlib.util")?.call_method1("decode_source", (bytes,))?.extract();
+    }
+    let cache = import(py, "linecache")?;
+    // A reload may be under way. What was shipped has no time of change, and so stays.
+    if spec_of(py, globals).getattr("name").is_ok_and(|name| is_reloading(&name).unwrap_or(false)) {
+        cache.call_method1("checkcache", (file,))?;
+    }
+    let lines: Vec<String> = cache.call_method1("getlines", (file, globals))?.extract()?;
     Ok(lines.concat().trim_start_matches('\u{feff}').to_owned())
+}
+
+fn is_reloading(name: &Bound<'_, PyAny>) -> PyResult<bool> {
+    import(name.py(), "importlib")?.getattr("_RELOADING")?.contains(name)
 }
 
 /// What the engineer calls "the line": simple statements that share lines, or a compound statement's header.
@@ -45,16 +68,16 @@ pub(crate) struct Statements(Vec<Statement>);
 impl Statements {
     /// Empty if the source is missing or no longer parses.
     pub fn of(file: &str, globals: &Bound<'_, PyDict>) -> PyResult<Arc<Self>> {
-        if let Some(known) = PARSED.lock().get(file) {
+        let (py, spec) = (globals.py(), spec_of(globals.py(), Some(globals)));
+        if let Some((_, known)) = PARSED.lock().get(file).filter(|(its, _)| its.is(&spec)) {
             return Ok(known.clone());
         }
-        let py = globals.py();
         let mut found = Vec::new();
         if let Ok(tree) = parse(py, &text(py, file, Some(globals))?, "exec") {
             collect_blocks(&tree, &mut found)?;
         }
         let statements = Arc::new(Self::merged(found));
-        PARSED.lock().insert(file.to_owned(), statements.clone());
+        let _earlier = PARSED.lock().insert(file.to_owned(), (spec.unbind(), statements.clone()));
         Ok(statements)
     }
 

@@ -174,6 +174,15 @@ pub fn imported_text(name: &str) -> String {
     String::from_utf8_lossy(text.unwrap_or_default()).into_owned()
 }
 
+/// `None` until the import with this spec has ended.
+#[cfg(feature = "debugger")]
+pub fn imported_bytes(file: &str, spec: &Bound<'_, PyAny>) -> Option<Vec<u8>> {
+    let collector = COLLECTOR.lock();
+    let is_its = |name: &str| name != MAIN && collector.seen.get(name).is_some_and(|it| it.is(spec));
+    let (_, source) = collector.imported.iter().find(|(name, it)| it.path == file && is_its(name))?;
+    source.text.as_deref().map(Vec::from)
+}
+
 /// Notes what a script's function imports or uses, as a cell or a prompt has no file to search.
 pub fn name_imports(names: &[String]) {
     let mut collector = COLLECTOR.lock();

@@ -19,6 +19,8 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+#[cfg(feature = "debugger")]
+pub use collect::imported_bytes;
 pub use collect::{
     configure, current, has_moved_since_init, imported_text, imported_texts, is_installed, is_library,
     is_shipped, name_imports, note_in_use, note_new_files, notice_definition, notice_imports,

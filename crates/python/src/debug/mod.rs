@@ -146,6 +146,10 @@ impl tracer::Host for Host {
     fn runs_one_task(&self) -> bool {
         matches!(&self.0.port, Port::Worker(worker) if worker.runs_one_task())
     }
+
+    fn imported_bytes(&self, file: &str, spec: &Bound<'_, PyAny>) -> Option<Vec<u8>> {
+        crate::bundle::imported_bytes(file, spec)
+    }
 }
 
 /// An attempt's threads, as the tracer sees them.

@@ -100,7 +100,7 @@ impl Debugger {
     fn source(&mut self) -> Result<Rc<Source>> {
         let (stop, file) = (&self.focus()?.stop, self.frame()?.file);
         ensure!(!file.is_empty(), "this frame's line is not known: it launched its child before the attach");
-        let key = (stop.job, file);
+        let key = (stop.key, file);
         if let Some(source) = self.sources.get(&key) {
             return Ok(source.clone());
         }

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use hopstep_frontend::{Debuggee, Happening, Script, Streams};
-use hopstep_session::{JobId, Pending, Session, Stop};
+use hopstep_session::{JobId, Pending, Session, Stop, StopKey};
 
 use crate::command::Command;
 use crate::complete::Surroundings;
@@ -90,7 +90,8 @@ struct Debugger {
     replays: replays::Replays,
     displays: Vec<String>,
     /// Two jobs may run different versions of one file.
-    sources: HashMap<(JobId, String), Rc<Source>>,
+    /// By stop, as a job can reload a file.
+    sources: HashMap<(StopKey, String), Rc<Source>>,
     leaving: bool,
 }
 
