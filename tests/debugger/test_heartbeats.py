@@ -110,6 +110,24 @@ def test_a_heartbeat_in_the_awaiting_loop_goes_on_through_a_pause(s, tmp_path):
     assert_they_grow_in_a_pause(s, holds_leases, paths)
 
 
+def test_a_coroutine_that_counts_its_sleeps_does_not_give_up_in_a_pause(s, gate):
+    @hopstep.remote
+    async def watchdog():
+        awaited, turns = asyncio.ensure_future(child.remote()), 0
+        while not awaited.done():
+            await asyncio.sleep(0.1)
+            turns += gate.exists()
+            if turns > 30:
+                awaited.cancel()
+        return awaited.cancelled()
+
+    ref, stop = stop_in(s, "child", watchdog)
+    gate.touch()
+    time.sleep(5)
+    stop.resume()
+    assert result(ref) is False
+
+
 def test_a_threads_timeout_on_what_the_task_will_do_outlasts_a_pause(s, gate, log):
     @hopstep.remote
     def feeds():

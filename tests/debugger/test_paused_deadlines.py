@@ -139,12 +139,13 @@ def test_a_wait_for_a_deadline_that_a_pause_puts_off_does_not_time_out(s, gate, 
 
 
 @pytest.mark.parametrize("limit", ["deadline", "timeout"])
-def test_a_child_that_polls_for_its_paused_parent_uses_up_no_limit(cluster, tmp_path, limit):
+@pytest.mark.parametrize("own", [None, 600], ids=["no limit", "a longer limit"])
+def test_a_child_that_polls_for_its_paused_parent_uses_up_no_limit(cluster, tmp_path, limit, own):
     rows = tmp_path / "rows"
 
     @hopstep.remote(num_cpus=0, max_retries=0, **{limit: 2})
     def producer():
-        consumer = light(lambda: until(rows.exists)).remote()
+        consumer = light(lambda: until(rows.exists)).options(timeout=own).remote()
         breakpoint()
         note(rows)
         return hopstep.get(consumer)
@@ -155,6 +156,30 @@ def test_a_child_that_polls_for_its_paused_parent_uses_up_no_limit(cluster, tmp_
         time.sleep(3)
         stop.resume()
         assert verdict(ref) is True
+
+
+def test_a_task_that_catches_its_own_deadlines_error_after_a_pause_is_late(cluster, gate, log):
+    def waits_out_the_deadline():
+        time.sleep(3)
+        note(log)
+        until(gate.exists)
+
+    @hopstep.remote(num_cpus=0, deadline=2)
+    def price():
+        ref = light(waits_out_the_deadline).remote()
+        breakpoint()
+        try:
+            return hopstep.get(ref)
+        except DeadlineExceededError:
+            return "fallback"
+
+    with Session() as s:
+        ref = launch(s, price)
+        (stop,) = unless_late(s.stops, ref)
+        unless_late(log.exists, ref)
+        stop.resume()
+        assert verdict(ref) == "late"
+        gate.touch()
 
 
 def test_a_caught_task_whose_parent_has_ended_stops_a_deadline_above(make_cluster, tmp_path):

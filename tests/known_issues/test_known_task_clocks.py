@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import itertools
 import marshal
+import sched
 import socket
 import threading
 import time
@@ -105,6 +106,19 @@ def a_thread_that_polls(up):
     return polled.result()
 
 
+def a_scheduler_that_polls(up):
+    began, events = time.monotonic(), sched.scheduler()
+
+    def look():
+        if not up.exists():
+            events.enter(0.1, 1, look)
+
+    child.remote(up)
+    look()
+    events.run()
+    return time.monotonic() - began < TIMEOUT
+
+
 def is_in_time(up, clock):
     began = clock()
     hopstep.get(child.remote(up))
@@ -183,7 +197,9 @@ def test_a_heartbeat_that_waits_for_futures_goes_on_through_a_pause(cluster, tmp
 
 
 @known("only some shapes of loop are taken for polls")
-@pytest.mark.parametrize("program", [a_coroutine_that_polls, a_thread_that_polls])
+@pytest.mark.parametrize(
+    "program", [a_coroutine_that_polls, a_thread_that_polls, a_scheduler_that_polls]
+)
 def test_a_poll_of_any_shape_outlasts_a_pause(cluster, tmp_path, program):
     expect_true_after_a_pause(tmp_path, program)
 

@@ -392,6 +392,7 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     #[inline]
     fn reading(rt: &mut Runtime<H>, by: Ticket, objects: &[ObjectId]) {
         if !rt.agent.is_dormant() {
+            holds::deadlines::note_reading(rt, by, objects);
             renaming::on_reading(rt, by, objects)
         }
     }

@@ -99,7 +99,7 @@ fn on_agent_message(rt: &mut Runtime<impl Host>, from: PeerId, message: AgentMes
             leases::relay_silence(rt, from, session, wants_release)
         }
         AgentMessage::KeepTime { task, attempt, start } => race::keep_time(rt, from, (task, attempt), start),
-        AgentMessage::PausedAbove { task, is_paused } => race::hear_of_pause_above(rt, from, task, is_paused),
+        AgentMessage::PausedAbove { task, limit } => race::hear_of_pause_above(rt, from, task, limit),
         AgentMessage::Renewed { task, by } => race::take_renewed(rt, from, task, by),
         AgentMessage::RenewedBelow { ticket, by } => race::renew_work_of(rt, ticket, by),
         AgentMessage::LateJob { job, lag, lasts } => {
@@ -211,8 +211,8 @@ pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
         Alarm::Unheard(job) => _ = rt.agent.unheard.remove(&job),
         Alarm::PutOff(ticket) => holds::deadlines::report_put_off(rt, ticket),
         Alarm::PausedAbove(ticket) => {
-            let is_paused = race::watch_polls_below(rt, ticket);
-            race::tell_children_of_pause(rt, ticket, is_paused)
+            let limit = race::watch_polls_below(rt, ticket);
+            race::tell_children_of_pause(rt, ticket, limit)
         }
         Alarm::LateAwait(key) => race::end_late_await(rt, key),
         Alarm::Linger(ticket) => reports::end_lingering(rt, ticket),

@@ -271,6 +271,8 @@ pub struct AttemptRecord {
     pub timer: PacedTimer,
     /// What its deadline goes by.
     pub deadline: Clock,
+    /// One of its waits has raised for a deadline.
+    pub has_read_late: bool,
     pub time: AttemptTime,
     /// When it or a descendant was last paused.
     pub paused_at: Option<Duration>,

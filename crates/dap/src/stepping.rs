@@ -16,7 +16,8 @@ const CONSOLE_COMMANDS: &str = ":into [TARGET], :follow [EXPR], :until [LINE], :
 
 impl Inspector {
     /// The ways to step in at this stop, each with its label. Step Into takes the first.
-    fn ways_in(&self, stop: &Stop) -> Vec<(String, Motion)> {
+    /// One that `is_chosen` by its label must not land in a helper's launch.
+    fn ways_in(&self, stop: &Stop, is_chosen: bool) -> Vec<(String, Motion)> {
         if let Reason::Ambiguous(held) = &stop.reason
             && !held.is_empty()
         {
@@ -39,7 +40,7 @@ impl Inspector {
                 ("the first call or launch".into(), Motion::StepOrInto),
                 any("a task that this line launches".into()),
             ],
-            [name] => vec![any(format!("{name} (remote)")), local],
+            [name] if !is_chosen => vec![any(format!("{name} (remote)")), local],
             several => several.iter().enumerate().filter(is_first).map(named).chain([local]).collect(),
         }
     }
@@ -47,7 +48,7 @@ impl Inspector {
     pub fn step_in_targets(&self, request: &Request) -> Result<Value> {
         let OnFrame { frame_id } = request.arguments()?;
         let handle = self.handle(frame_id)?;
-        let ways = if handle.frame == 0 { self.ways_in(&handle.stop) } else { Vec::new() };
+        let ways = if handle.frame == 0 { self.ways_in(&handle.stop, true) } else { Vec::new() };
         let targets: Vec<_> = ways
             .iter()
             .zip(1..)
@@ -81,7 +82,8 @@ impl Adapter {
             "stepOut" => Motion::Finish,
             _ => {
                 let id = target_id.unwrap_or(1);
-                let way = self.inspector()?.ways_in(&stop).into_iter().nth(id.wrapping_sub(1));
+                let way =
+                    self.inspector()?.ways_in(&stop, target_id.is_some()).into_iter().nth(id.wrapping_sub(1));
                 way.with_context(|| format!("there is no target {id}"))?.1
             }
         };

@@ -121,10 +121,8 @@ def _ends_a_rest(asyncio: Any, timer: Any) -> bool:
     for wake, _ in timer._args[0]._callbacks or ():
         coroutine = wake.__self__.get_coro()
         while frame := getattr(coroutine, "cr_frame", None):
-            kind, looks, _, is_endless = _around(frame.f_code, frame.f_lasti)
-            is_rest = (
-                is_rest if kind == Loop.NONE else kind == Loop.PATIENT and (looks or is_endless)
-            )
+            kind, _, _, only_beats = _around(frame.f_code, frame.f_lasti)
+            is_rest = is_rest if kind == Loop.NONE else only_beats
             coroutine = coroutine.cr_await
     return is_rest
 
@@ -167,7 +165,7 @@ def around_caller() -> tuple[Loop, bool, int]:
 
 @functools.lru_cache(1024)
 def _around(code: CodeType, offset: int) -> tuple[Loop, bool, int, bool]:
-    """The loop, whether it looks outside, where it begins, and whether no test can leave it."""
+    """The loop, whether it looks outside, where it begins, and whether more turns do no harm."""
     bytecode = dis.Bytecode(code)
     steps = {it.offset: it for it in bytecode}
     offsets = list(steps)
@@ -209,7 +207,9 @@ def _around(code: CodeType, offset: int) -> tuple[Loop, bool, int, bool]:
         else:
             is_innermost &= not body
             continue
-        return kind, is_innermost and any(_looks_outside(inside, at) for at in ways), top, not ways
+        looks = is_innermost and any(_looks_outside(inside, at) for at in ways)
+        only_beats = kind == Loop.PATIENT and (looks or not ways) and not _acts_at_count(inside)
+        return kind, looks, top, only_beats
     return Loop.FIXED if _cycle(call, edges) else Loop.NONE, False, 0, False
 
 
@@ -227,6 +227,12 @@ def _is_by_counter(body: list[dis.Instruction], way_out: int) -> bool:
     }
     read = (it for it in _test_at(body, way_out) if it.opcode in dis.haslocal)
     return any(counters.intersection(_names(it)) for it in read)
+
+
+def _acts_at_count(body: list[dis.Instruction]) -> bool:
+    """As a watchdog does. A heartbeat may do something at every tenth turn."""
+    tests = (it.offset for it in body if "_IF_" in it.opname and _is_by_counter(body, it.offset))
+    return any("%" not in {it.argrepr for it in _test_at(body, at)} for at in tests)
 
 
 def _looks_outside(body: list[dis.Instruction], way_out: int) -> bool:

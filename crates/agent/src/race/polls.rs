@@ -74,38 +74,41 @@ pub(crate) fn note_poll(rt: &mut Runtime<impl Host>, by: Ticket, id: ObjectId) {
 }
 
 /// A paused attempt's timeout and deadline stand still. A descendant that polls for what it will do must not use them up.
-pub(crate) fn watch_polls_below(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
-    let is_paused = attempt_state(rt, ticket).is_some_and(|state| !state.pauses.is_empty());
-    let matters = is_paused
-        && !rt.executor[&ticket].children.is_empty()
-        && rt.executor[&ticket].spec.call.options.timeout.or(executor::time_left(rt, ticket)).is_some();
-    if matters {
-        set_alarm(rt, Alarm::PausedAbove(ticket), REPEAT_ABOVE);
-    }
-    matters
+pub(crate) fn watch_polls_below(rt: &mut Runtime<impl Host>, ticket: Ticket) -> Option<Duration> {
+    attempt_state(rt, ticket)
+        .filter(|it| !it.pauses.is_empty() && !rt.executor[&ticket].children.is_empty())?;
+    let timeout = rt.executor[&ticket].spec.call.options.timeout;
+    let limit = timeout.into_iter().chain(executor::time_left(rt, ticket)).min()?;
+    set_alarm(rt, Alarm::PausedAbove(ticket), REPEAT_ABOVE);
+    Some(limit)
 }
 
-pub(crate) fn tell_children_of_pause(rt: &mut Runtime<impl Host>, ticket: Ticket, is_paused: bool) {
+pub(crate) fn tell_children_of_pause(rt: &mut Runtime<impl Host>, ticket: Ticket, limit: Option<Duration>) {
     let sent = |task: &TaskId| match rt.owner.get(task)?.state {
         OwnedState::Sent(executor) => Some((executor, *task)),
         _ => None,
     };
     let children = rt.executor.get(&ticket).into_iter().flat_map(|it| it.children.iter().take(MOST_CHILDREN));
     for (executor, task) in children.filter_map(sent).collect::<Vec<_>>() {
-        tell_agent(rt, executor, AgentMessage::PausedAbove { task, is_paused });
+        tell_agent(rt, executor, AgentMessage::PausedAbove { task, limit });
     }
 }
 
-/// A task with a limit of its own keeps to that.
-pub(crate) fn hear_of_pause_above(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId, is_paused: bool) {
+/// A task keeps to a limit of its own, unless the ancestor's would pass first.
+pub(crate) fn hear_of_pause_above(
+    rt: &mut Runtime<impl Host>,
+    owner: PeerId,
+    task: TaskId,
+    limit: Option<Duration>,
+) {
     let Some(ticket) = rt.executor.ticket_of(owner, task).filter(|it| clock_of(rt, *it).is_some()) else {
         return;
     };
     let (options, until) =
-        (&rt.executor[&ticket].spec.call.options, rt.now + ABOVE_LASTS * u32::from(is_paused));
-    if options.timeout.or(options.deadline).is_none() {
+        (&rt.executor[&ticket].spec.call.options, rt.now + ABOVE_LASTS * u32::from(limit.is_some()));
+    if options.timeout.into_iter().chain(options.deadline).all(|own| Some(own) > limit) {
         change_attempt(rt, ticket, |state| state.time.come_near_pause().below_until = until);
-        tell_children_of_pause(rt, ticket, is_paused);
+        tell_children_of_pause(rt, ticket, limit);
     }
 }
 

@@ -188,10 +188,10 @@ pub enum AgentMessage {
         attempt: u32,
         start: Start,
     },
-    /// From a task's owner: whether an ancestor that has a timeout or a deadline is paused.
+    /// From a task's owner: the timeout of a paused ancestor, or what is left of its deadline. `None` after the resume.
     PausedAbove {
         task: TaskId,
-        is_paused: bool,
+        limit: Option<Duration>,
     },
     /// Owner to executor: an ancestor has been adopted by a launch that comes later `by` this much.
     Renewed {

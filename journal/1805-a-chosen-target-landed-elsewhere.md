@@ -1,0 +1,9 @@
+# An editor's chosen target landed in another task
+
+**Found by** a model as a tester. On `price.remote(rate())`, the target "price (remote)" landed in a task that `rate` launched.
+
+**Cause.** With one launch in the statement's text, the label had its name, but the step was an `into` with no target.
+
+**Fix.** A target that is chosen goes by its name. Plain Step Into is still `into`, which takes a helper's launches too.
+
+**Test.** `test_step_into_target_passes_a_launch_in_a_helper`.
