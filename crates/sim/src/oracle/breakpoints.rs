@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopstep_protocol::{Outcome, PeerId, TaskId};
+use hopstep_protocol::{Outcome, TaskId};
 
 use super::pauses::HEARD_WITHIN;
 use super::{Oracle, RunId};
@@ -80,22 +80,16 @@ impl Oracle {
     pub fn check_entry(&mut self, id: RunId) {
         let Some(session) = self.marking_session(self.runs[id].script) else { return };
         if self.sessions[&session]
-            && !excuse!(self, "starts of marked tasks", self.has_lost_session(id, session))
+            && !excuse!(self, "starts of marked tasks", self.has_lost_session(id))
             && self.runs[id].traced.is_none()
         {
             self.broken("all of a debugged job is traced", self.name(id));
         }
     }
 
-    /// A peer that has given up on the session runs its work as if undebugged, and all that this launches.
-    fn has_lost_session(&self, id: RunId, session: PeerId) -> bool {
-        let line = self.hosts(self.line_of(self.runs[id].script));
-        line.peers().any(|peer| self.lost_touch(session, peer).is_some())
-            || self
-                .ancestry(id)
-                .map(|it| it.by)
-                .chain([id])
-                .any(|it| self.evicted.contains(&self.runs[it].peer))
+    /// An evicted node runs its work as if undebugged, and all that this launches.
+    fn has_lost_session(&self, id: RunId) -> bool {
+        self.line_of_runs(id).iter().any(|it| self.evicted.contains(&self.runs[*it].peer))
     }
 
     fn is_marked(&self, id: RunId) -> bool {
@@ -113,6 +107,6 @@ impl Oracle {
             }
             _ => return false,
         };
-        self.sessions[&session] && self.now > since + HEARD_WITHIN && !self.has_lost_session(id, session)
+        self.sessions[&session] && self.now > since + HEARD_WITHIN && !self.has_lost_session(id)
     }
 }

@@ -425,7 +425,10 @@ impl Oracle {
             } else {
                 self.reliance_of_line(id)
             };
-            if !excuse!(self, "counts of runs", self.was_harmed(&on)) && done != planned as usize {
+            // A fault that came after the last run began did not cause it.
+            let last = self.runs.iter().rfind(|run| run.script == id).filter(|_| done >= planned as usize);
+            let is_excused = self.first_harm(&on).is_some_and(|at| last.is_none_or(|run| at <= run.started));
+            if !excuse!(self, "counts of runs", is_excused) && done != planned as usize {
                 self.broken("a task that no fault touches runs once", format!("s{id} ended {done} times"));
             }
         }

@@ -350,7 +350,7 @@ impl Oracle {
     }
 
     /// It has ended with no result, or its owner has sent a later attempt.
-    fn has_failed(&self, id: RunId) -> bool {
+    pub(super) fn has_failed(&self, id: RunId) -> bool {
         let Run { ended, script, task, attempt, .. } = self.runs[id];
         ended.is_some() && self.completions.get(&script).is_none_or(|runs| !runs.contains(&id))
             || self.runs.iter().any(|it| it.task == task && it.attempt > attempt)

@@ -251,6 +251,12 @@ impl Oracle {
         let since = step.and_then(|it| it.first_armed).unwrap_or(self.now).saturating_sub(DEADLINE);
         let was_harmed = self.was_harmed(&self.reliance_of(way.clone()).and([session]));
         let is_flaky = !self.kin_of(way.clone()).is_disjoint(&self.flaked);
+        let is_left_over = step.is_some_and(|step| {
+            let Goal::Child { task, fresh: true } = step.goal else { return false };
+            let Launch { by, script, .. } = self.launches[&task];
+            self.line_of_runs(by).into_iter().any(|run| self.has_failed(run))
+                || self.may_be_taken_for_a_leftover(script)
+        });
         let has_reason = match error {
             Error::MachineLost(why) => {
                 let may_be_leftover = way.iter().any(|it| self.may_be_taken_for_a_leftover(*it));
@@ -272,7 +278,14 @@ impl Oracle {
                         may_be_leftover && blame == Some(true)
                     )
             }
-            Error::TaskFinished(_) => was_harmed || is_flaky || !had_to_land,
+            Error::TaskFinished(_) => {
+                !had_to_land
+                    || excuse!(
+                        self,
+                        "steps whose child does not stop",
+                        was_harmed || is_flaky && is_left_over
+                    )
+            }
             _ => true,
         };
         if !has_reason {

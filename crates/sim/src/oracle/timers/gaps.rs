@@ -13,7 +13,6 @@ use hopstep_runtime::Runtime;
 use super::LATENESS;
 use crate::host::SimHost;
 use crate::oracle::{Oracle, Run, RunId};
-use crate::plan::Fate;
 
 pub type RequestKey = (PeerId, WorkerId, RequestId);
 
@@ -134,18 +133,12 @@ impl Oracle {
         self.pauses.gaps.stopped = stopped;
     }
 
-    /// It has been replaced, or a task between the two has ended and left no way up: it was cancelled, it was not
-    /// debugged, or its machine has been lost.
+    /// It has been replaced, or a task between the two has ended and left no way up: its machine has been lost, or
+    /// it was not debugged and the ancestor has no timeout to stop.
     fn is_no_longer_above(&self, ancestor: RunId, paused: RunId) -> bool {
         let is_lost = |id: RunId| self.evicted.contains(&self.runs[id].peer);
         let is_retried = |id: RunId| self.runs[id + 1..].iter().any(|it| it.script == self.runs[id].script);
         let has_ended = |id: RunId| self.runs[id].ended.is_some() && !self.runs[id].crashed;
-        let is_cancelled = |id: RunId| {
-            self.plan
-                .things
-                .iter()
-                .any(|it| it.maker == self.runs[id].script && matches!(it.fate, Fate::Unsure))
-        };
         // A hold that passes over an ended task is sent again when its channel is lost.
         let is_cut_off =
             self.severed.get(&self.runs[ancestor].peer).is_some_and(|at| self.now < *at + LATENESS);
@@ -155,9 +148,9 @@ impl Oracle {
         // A retry may have taken an attempt's place between the two.
         let mut between = (0..self.runs.len()).filter(|id| scripts.contains(&self.runs[*id].script));
         let is_attached = self.ancestry(paused).any(|it| it.marked_by != self.runs[paused].seen_by);
+        let has_timeout = self.plan.scripts[self.runs[ancestor].script].options.timeout.is_some();
         self.line_of_runs(ancestor).into_iter().any(|id| is_lost(id) || is_retried(id))
-            || between
-                .any(|id| is_cancelled(id) || has_ended(id) && (is_lost(id) || is_attached || is_cut_off))
+            || between.any(|id| has_ended(id) && (is_lost(id) || is_attached && !has_timeout || is_cut_off))
     }
 
     /// At the end of each of a runtime's turns.
