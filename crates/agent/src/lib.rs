@@ -77,6 +77,8 @@ pub struct Agent {
     guards: adoption::twin_jobs::Guards,
     /// The nodes that have been sent those since they last changed.
     lent_guards: FxHashSet<PeerId>,
+    /// The sessions that have a `Config::sole`.
+    naming_stops: Vec<PeerId>,
     reservations: attach::reservations::Reservations,
     /// Each record on an attempt or a task holds a clone.
     records: Arc<()>,

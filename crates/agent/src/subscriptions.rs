@@ -161,6 +161,7 @@ pub(crate) fn start_configured(rt: &mut Runtime<impl Host>, session: PeerId) {
 pub(crate) fn has_work_of(rt: &Runtime<impl Host>, session: PeerId) -> bool {
     rt.agent.catches.iter().any(|catching| catching.session == session)
         || rt.agent.guards.has_any_of(session)
+        || rt.agent.naming_stops.contains(&session)
         || rt.agent.reservations.has_any_of(session)
         || rt.agent.adoptions.is_watched_by(session)
         || rt.executor.values().any(|attempt| attempt.debug.session() == Some(session))
@@ -259,6 +260,9 @@ pub(crate) fn drop_subscription(rt: &mut Runtime<impl Host>, session: PeerId) {
     rt.host.hold_open(session, false);
     for ticket in attempts_where(rt, |state| state.is_marked_by(session)) {
         unmark_attempt(rt, ticket);
+    }
+    if rt.agent.naming_stops.contains(&session) {
+        copies::review_attempts_of(rt, session);
     }
     unmark_tasks(rt, session, subscription.unmarking.map(|it| it.executors).unwrap_or_default());
     stepping::refresh(rt);

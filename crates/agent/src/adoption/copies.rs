@@ -15,7 +15,7 @@ use crate::adoption::{launches, twin_jobs};
 use crate::runtime::Host;
 use crate::send::tell_tracer;
 use crate::state::{attempt_state, attempts_where, change_attempt};
-use crate::{marking, subscriptions};
+use crate::{listing, marking, subscriptions};
 
 #[derive(Default)]
 pub struct Copy {
@@ -30,11 +30,10 @@ pub struct Copy {
     pub is_still: bool,
 }
 
-/// The latest round in which its session has named a stop that the attempt may repeat.
-fn round_of(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<u64> {
+/// The latest round in which the session has named a stop that the attempt may repeat.
+fn round_for(rt: &Runtime<impl Host>, session: PeerId, ticket: Ticket) -> Option<u64> {
     let attempt = rt.executor.get(&ticket)?;
-    let (spec, session) = (&attempt.spec, attempt.debug.session()?);
-    let config = rt.agent.sessions.get(&session)?.config.as_ref()?;
+    let (spec, config) = (&attempt.spec, rt.agent.sessions.get(&session)?.config.as_ref()?);
     let alike = config.sole.iter().filter(|(it, _)| {
         (it.job, it.depth, it.callers) == (spec.job, spec.depth, spec.callers)
             && (it.retry_above != marking::retry_above(spec)
@@ -42,6 +41,22 @@ fn round_of(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<u64> {
             && it.function == rt.blobs.function_name(&spec.call)
     });
     alike.map(|(_, round)| *round).max().filter(|_| !rt.agent.leases.is_released(session))
+}
+
+fn round_of(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<u64> {
+    round_for(rt, rt.executor.get(&ticket)?.debug.session()?, ticket)
+}
+
+/// The sessions that have a stop which it is like, and that have not marked it. Nothing tells it from a copy.
+pub(super) fn others_holding(rt: &Runtime<impl Host>, ticket: Ticket) -> Vec<PeerId> {
+    let (attempt, step) = (&rt.executor[&ticket], attempt_state(rt, ticket).and_then(|it| it.step));
+    let holds = |session: &PeerId| {
+        step.is_none()
+            && Some(*session) != attempt.debug.session()
+            && round_for(rt, *session, ticket).is_some()
+            && listing::may_see(rt, *session, &attempt.spec)
+    };
+    rt.agent.naming_stops.iter().copied().filter(holds).collect()
 }
 
 /// Asks the session if that is due, and says whether the attempt waits for the answer. A step's target does not.
@@ -73,7 +88,9 @@ pub(super) fn review_standstill(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let repeats_pause =
         |at| state.is_none_or(|state| state.step.is_none() && !state.copy.cleared_pauses.contains(at));
     let is_asking = state.is_some_and(|state| state.copy.is_asking);
-    let is_due = attempt.worker().is_some() && (is_asking || pauses.iter().any(repeats_pause));
+    let others = others_holding(rt, ticket);
+    let is_due =
+        attempt.worker().is_some() && (is_asking || !others.is_empty() || pauses.iter().any(repeats_pause));
     let has_stale = state.is_some_and(|state| !state.copy.cleared_pauses.is_subset(&pauses));
     let is_news = is_due != state.is_some_and(|state| state.copy.is_ordered);
     let (worker, asked) = (attempt.worker(), attempt.debug.session().filter(|_| is_asking));
@@ -87,7 +104,11 @@ pub(super) fn review_standstill(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         tell_tracer(rt, worker, ToTracer::Still { ticket, is_still: is_due });
         // The stop is shown once the session's tracers have its config, so this one is to be among them.
         let guarding = rt.agent.guards.by_session().into_keys().filter(|_| !pauses.is_empty());
-        asked.into_iter().chain(guarding).for_each(|session| subscriptions::introduce(rt, session, worker));
+        asked
+            .into_iter()
+            .chain(guarding)
+            .chain(others)
+            .for_each(|session| subscriptions::introduce(rt, session, worker));
     }
 }
 
@@ -120,8 +141,17 @@ pub(crate) fn note_moved_by_engineer(rt: &mut Runtime<impl Host>, session: PeerI
     }
 }
 
+/// For a session whose `Config::sole` has changed, or that has ended.
 pub(crate) fn review_attempts_of(rt: &mut Runtime<impl Host>, session: PeerId) {
-    for ticket in attempts_where(rt, |state| state.is_marked_by(session) || state.copy.is_ordered) {
+    let config = rt.agent.sessions.get(&session).and_then(|it| it.config.as_ref());
+    let jobs: BTreeSet<_> = config.iter().flat_map(|it| it.sole.keys()).map(|it| it.job).collect();
+    rt.agent.naming_stops.retain(|it| *it != session);
+    rt.agent.naming_stops.extend((!jobs.is_empty()).then_some(session));
+    let held =
+        attempts_where(rt, |state| state.is_marked_by(session) || state.copy.is_ordered || state.is_twin);
+    let alike =
+        rt.executor.iter().filter(|(ticket, it)| **ticket != Ticket::CLIENT && jobs.contains(&it.spec.job));
+    for ticket in alike.map(|(ticket, _)| *ticket).chain(held).collect::<BTreeSet<_>>() {
         twin_jobs::review_attempt(rt, ticket);
     }
 }

@@ -238,7 +238,8 @@ pub(crate) fn note_submit(rt: &mut Runtime<impl Host>, call: &Call) {
 #[inline]
 pub(crate) fn hold_attempt_if_twin(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
     let has_guards = !rt.agent.guards.is_empty();
-    let waits = (has_guards || attempt_state(rt, ticket).is_some()) && review_attempt(rt, ticket);
+    let may_wait = has_guards || !rt.agent.naming_stops.is_empty() || attempt_state(rt, ticket).is_some();
+    let waits = may_wait && review_attempt(rt, ticket);
     if waits && has_guards {
         review_twins(rt);
     }
@@ -308,7 +309,9 @@ pub(crate) fn review_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) -> boo
 fn review_start(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
     let is_asking = copies::awaits_word(rt, ticket);
     let Some(attempt) = rt.executor.get(&ticket) else { return false };
-    let (is_barred, worker) = (is_asking || is_barred(rt, &attempt.spec), attempt.worker());
+    let is_barred =
+        is_asking || is_barred(rt, &attempt.spec) || !copies::others_holding(rt, ticket).is_empty();
+    let worker = attempt.worker();
     let waits = attempt_state(rt, ticket).is_some_and(|state| state.is_twin);
     if is_barred == waits || is_barred && !executor::unschedule(rt, ticket) {
         return waits;

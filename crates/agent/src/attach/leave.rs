@@ -26,6 +26,7 @@ pub(crate) fn leave_job(rt: &mut Runtime<impl Host>, session: PeerId, job: JobId
         owned.spec.job == job && is_passive(owned.debug.marker(), session) && !has_parent(owned)
     });
     let was_saved = rt.agent.reservations.remove(session, job, true)
+        || roots.is_empty() && reservations::saved_session(rt, job) == Some((session, true))
         || roots.iter().any(|task| rt.owner[task].launcher.is_none());
     let is_wanted = rt.agent.reservations.has(job)
         || rt.owner.get(&job.0).and_then(|top| top.debug.marker()).is_some_and(|it| !it.passive);

@@ -75,7 +75,8 @@ pub(crate) fn attach(rt: &mut Runtime<impl Host>, session: PeerId, job: JobId, p
     }
     // Until the marker is saved, the job's next owner would run it unmarked, and so run a paused task again.
     let is_whole = tops.iter().filter_map(|task| rt.owner[task].debug.marker()).any(|it| !it.passive)
-        || rt.agent.reservations.on(job).any(|it| !it.passive);
+        || rt.agent.reservations.on(job).any(|it| !it.passive)
+        || tops.is_empty() && saved_session(rt, job) == Some((session, false));
     save_marker(rt, job.0, Some((reservation.route, passive && !is_whole)));
     rt.agent.reservations.unsaved.push(reservation);
 }
@@ -123,9 +124,12 @@ fn refuse_attach(
     if !rt.host.identity(session).is_some_and(|asker| permits(&asker, &user)) {
         return Some(Refusal::Forbidden { user });
     }
-    match rt.agent.reservations.on(job).find(|it| it.route.session != session) {
-        _ if tops.is_empty() => Some(Refusal::Finished),
-        Some(other) => Some(taken_by(rt, other.route.session)),
+    // Its result can wait for another job's ref, while tasks that it has left run on.
+    let is_unfinished = rt.saved.running(job).is_some_and(|it| !it.has_result());
+    let saved = saved_session(rt, job).map(|it| it.0).filter(|_| tops.is_empty());
+    match rt.agent.reservations.on(job).map(|it| it.route.session).chain(saved).find(|it| *it != session) {
+        _ if tops.is_empty() && !is_unfinished => Some(Refusal::Finished),
+        Some(other) => Some(taken_by(rt, other)),
         None => taken_by_another(rt, session, tops),
     }
 }
@@ -144,9 +148,16 @@ pub(crate) fn taken_by(rt: &Runtime<impl Host>, other: PeerId) -> Refusal {
     Refusal::Taken { session: other, user }
 }
 
+/// The live session that is recorded with a saved job, and whether its marker is passive.
+pub(crate) fn saved_session(rt: &Runtime<impl Host>, job: JobId) -> Option<(PeerId, bool)> {
+    let (SessionRoute { session, .. }, passive) = rt.saved.running(job)?.debug.marker?;
+    rt.agent.sessions.contains_key(&session).then_some((session, passive))
+}
+
 /// Records a saved job's session with the job, for whichever node owns it next.
 pub(crate) fn save_marker(rt: &mut Runtime<impl Host>, task: TaskId, marker: Option<SavedMarker>) {
-    if rt.saved.running(JobId(task)).is_some() {
+    if let Some(record) = rt.saved.debug_mut(JobId(task)) {
+        record.marker = marker;
         rt.host.ask_control(JobRequest::Mark(JobId(task), marker.as_ref().map(encode)));
     }
 }
@@ -162,6 +173,10 @@ pub(crate) fn marker_to_save(rt: &mut Runtime<impl Host>, launch: &Launch) -> Op
 pub(crate) fn mark_saved_job(rt: &mut Runtime<impl Host>, task: TaskId, saved: Option<Bytes>) {
     let saved = saved.and_then(|bytes| wire::decode_one::<Marker>(&bytes).ok());
     let Some(marker) = saved.filter(|marker| subscriptions::subscribe(rt, marker.route)) else { return };
+    rt.saved
+        .debug_mut(JobId(task))
+        .into_iter()
+        .for_each(|it| it.marker = Some((marker.route, marker.passive)));
     let earlier = rt.owner[&task].attempt - 1;
     if earlier == 0 {
         launches::tell_launch(rt, marker.route.session, LaunchNotice::NewJob(JobId(task)));

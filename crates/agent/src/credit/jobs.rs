@@ -9,6 +9,7 @@ use hopstep_protocol::{JobId, ObjectId, Outcome, Ticket};
 use hopstep_runtime::Runtime;
 
 use super::{earliest_pending, history_of, time_result};
+use crate::attach::reservations::SavedMarker;
 use crate::holds::pace::{Clock, NEGLIGIBLE, Tally, Time, ZERO, time};
 use crate::race::Reader;
 use crate::runtime::Host;
@@ -31,6 +32,8 @@ pub struct JobRecord {
     /// What its watchers have been told.
     pub told: Paced,
     pub submitter: Option<Ticket>,
+    /// As the store has it. It says whose the job is once this node has none of its tasks.
+    pub marker: Option<SavedMarker>,
     is_taken_over: bool,
     /// Once its top-level task has ended.
     gathering: Option<Box<Gathering>>,
@@ -93,19 +96,28 @@ pub(crate) fn begin_gathering(rt: &mut Runtime<impl Host>, job: JobId) {
     }
 }
 
-/// Its clock is about to fall behind, so the ends of all that it still waits for are noted.
-fn begin_timing(rt: &mut Runtime<impl Host>, job: JobId) {
+/// Its clock is about to fall behind, so the ends of all that it still waits for are noted. Gives those.
+fn begin_timing(rt: &mut Runtime<impl Host>, job: JobId) -> Vec<ObjectId> {
     let now = rt.now;
-    let Some(gathering) = gathering_of(rt, job).filter(|it| it.latest.is_none()) else { return };
+    let Some(gathering) = gathering_of(rt, job).filter(|it| it.latest.is_none()) else { return Vec::new() };
     gathering.latest = Some(time(now));
     let its = rt.gatherings.values().filter(|it| it.finishes() == Some(job));
-    for id in its.flat_map(|it| it.awaited()).collect::<Vec<_>>() {
-        time_result(rt, id);
-    }
+    let awaited: Vec<_> = its.flat_map(|it| it.awaited()).collect();
+    awaited.iter().for_each(|id| time_result(rt, *id));
+    awaited
 }
 
 pub(crate) fn shift_gathered(rt: &mut Runtime<impl Host>, job: JobId, from: Paced, to: Paced) {
-    begin_timing(rt, job);
+    // The job has no lag so far. So whichever of its own tasks this hold delays will be held too.
+    for id in begin_timing(rt, job) {
+        let task = rt.objects.get(&id).and_then(|it| rt.owner.get(&it.task?));
+        if task.is_some_and(|owned| owned.spec.job == job) && rt.objects.is_pending(id) {
+            rt.objects.change_debug(id, |object| {
+                let result = &mut object.debug.watch_mut().time;
+                (result.is_known, result.saved_job) = (true, Some(job));
+            });
+        }
+    }
     let (now, Some(gathering)) = (rt.now, gathering_of(rt, job)) else { return };
     let old = gathering.refs.slowest();
     gathering.refs.shift(from, to);

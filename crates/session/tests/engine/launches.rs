@@ -779,3 +779,12 @@ fn a_launch_out_of_turn_does_not_wait_for_ever_for_an_orphans_step() {
         assert_eq!(cleared(&mut bench).len(), usize::from(turn == 2));
     }
 }
+
+/// An expected failure. A hold goes up through the task's owner, and with no retry the session names no ancestor.
+#[test]
+fn the_timeout_above_a_stop_still_runs_once_its_ended_parents_machine_is_lost() {
+    let mut bench = Bench::new();
+    bench.stop_at(&family());
+    bench.engine.on_member(&member(N2, false));
+    assert_eq!(last_above_stops(&mut bench), None);
+}

@@ -199,3 +199,15 @@ fn an_attach_to_a_job_that_has_ended_at_its_owner_waits_until_the_result_is_stor
         assert_eq!(matches!(bench.reply(call), Some(Err(Error::MachineLost(_)))), !is_stored);
     }
 }
+
+#[test]
+fn a_retry_waits_until_an_order_to_its_evicted_node_has_run_out() {
+    let (mut bench, chain) = (Bench::new(), family());
+    let stop = bench.stop_at(&chain);
+    bench.step(&stop, Motion::Next);
+    bench.tell(N2, failed(&chain[2], Fate::Lost));
+    let is_allowed = |bench: &mut Bench| bench.sent().iter().any(|it| matches!(it.1, Command::Retry(..)));
+    assert!(!is_allowed(&mut bench));
+    bench.pass(hopstep_protocol::timing::MOVE_WITHIN);
+    assert!(is_allowed(&mut bench));
+}

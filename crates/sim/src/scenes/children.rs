@@ -469,9 +469,9 @@ fn a_child_that_fails_for_a_lost_ref_does_not_blame_the_owner_of_its_result() {
     assert_eq!(*why, format!("task {task} needs a ref that was lost with its owner"));
 }
 
-/// An expected failure. The job ends with the ref that was never held, so it has no lag at all.
+/// The job ends with the ref that was never held, so it has no lag at all.
 #[test]
-fn a_jobs_ref_that_nobody_timed_is_still_credited_with_the_hold_of_another() {
+fn a_jobs_ref_that_nobody_timed_is_not_credited_with_the_hold_of_another() {
     let (mut scene, job) = (Scene::new(), JobId::saved(b"key"));
     let (mut call, (user, blobs, objects, marker)) = (call(job.0), Default::default());
     call.options.node = Some("n0".into());
@@ -491,7 +491,7 @@ fn a_jobs_ref_that_nobody_timed_is_still_credited_with_the_hold_of_another() {
         Debug::Agent(AgentMessage::Pace { lag, .. }) => Some(lag.as_ref()?.lag),
         _ => None,
     });
-    assert_eq!(lags.last(), Some(Saturating(2_000_000_000)));
+    assert_eq!(lags.last(), Some(Saturating(0)));
 }
 
 fn submitted_by(task: TaskId, number: u32) -> Arc<Origin> {
@@ -604,8 +604,8 @@ fn a_job_from_below_an_earlier_attempt_in_the_middle_waits_and_another_branchs_d
 }
 
 /// Whether the first attempt of a task starts while `SESSION` has its second paused.
-fn starts_beside_its_paused_retry(session: PeerId) -> bool {
-    let mut scene = Scene::new();
+fn starts_beside_its_paused_retry(marked_by: Option<PeerId>, has_ended: bool) -> bool {
+    let (mut scene, session) = (Scene::new(), marked_by.unwrap_or(SESSION));
     let (task, route) = (scene.mint.clone().task(1), SessionRoute { session, via: NODE });
     let (function, retry) = ("f".into(), Some((task, 2)));
     let sole = Sole { job: JobId(task), depth: 2, callers: 0, function, retry_above: None, retry };
@@ -619,17 +619,45 @@ fn starts_beside_its_paused_retry(session: PeerId) -> bool {
         );
         tell(from, Command::Configure(Config { version: 1, sole, ..Config::default() }));
     }
-    scene.send(Vec::new(), Some(Marker::new(route)));
-    scene.node.host.told.iter().any(|(_, it)| matches!(it, ToWorker::Run(_)))
+    scene.send(Vec::new(), marked_by.map(|_| Marker::new(route)));
+    if has_ended {
+        scene.node.on_message(SESSION, Message::Debug(Box::new(Debug::Command(Command::End))));
+    }
+    scene.at(1).node.host.told.iter().any(|(_, it)| matches!(it, ToWorker::Run(_)))
+}
+
+/// An attach misses work whose owner has given it up, and two sessions can each have a part of a job.
+#[test]
+fn an_earlier_attempt_of_the_paused_task_waits_whoever_has_marked_it() {
+    for marked_by in [Some(SESSION), Some(PeerId::guest(77)), None] {
+        for has_ended in [false, true] {
+            assert_eq!(starts_beside_its_paused_retry(marked_by, has_ended), has_ended, "{marked_by:?}");
+        }
+    }
 }
 
 #[test]
-fn an_earlier_attempt_of_the_paused_task_itself_waits() {
-    assert!(!starts_beside_its_paused_retry(SESSION));
-}
-
-/// An expected failure. Two sessions can each have a part of a job, and a node goes only by the copy's own.
-#[test]
-fn a_copy_that_another_session_has_marked_still_runs_beside_a_stop() {
-    assert!(starts_beside_its_paused_retry(PeerId::guest(77)));
+fn a_saved_job_that_waits_only_for_another_jobs_ref_can_be_attached_by_one_session() {
+    let (mut scene, job, second) = (Scene::new(), JobId::saved(b"key"), PeerId::guest(77));
+    let (mut call, (user, blobs, objects, marker)) = (call(job.0), Default::default());
+    call.options.node = Some("other".into());
+    scene
+        .node
+        .on_job_assigned(Assigned { job: SavedJob { call, user, blobs, objects, marker }, takeovers: 0 });
+    let object = scene.at(0).mint.object();
+    let loans = vec![Loan { object, owner: OTHER, provenance: Provenance::Original }];
+    let (verdict, transfer) =
+        (Verdict::Returned([boxed(vec![object])].into()), Transfer { loans, ..Transfer::default() });
+    scene.hear(Message::Done { task: job.0, attempt: 1, verdict, transfer });
+    for session in [SESSION, second] {
+        let attach = Debug::Command(Command::Attach { job, passive: false });
+        scene.node.on_message(session, Message::Debug(Box::new(attach)));
+        scene.node.on_job_status(job, hopstep_protocol::saved::JobStatus::Running { owner: NODE });
+        let confirm = Debug::Command(Command::Confirm { job, is_wanted: true });
+        scene.node.on_message(session, Message::Debug(Box::new(confirm)));
+    }
+    assert!(scene.at(0).sent_to(SESSION).any(|it| matches!(it, Debug::Notice(Notice::Attached { .. }))));
+    let is_refusal =
+        |it: &Debug| matches!(it, Debug::Notice(Notice::AttachRefused(_, Refusal::Taken { .. })));
+    assert!(scene.sent_to(second).any(is_refusal));
 }

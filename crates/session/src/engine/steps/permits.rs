@@ -25,6 +25,7 @@ pub(crate) struct Permits {
 }
 
 struct Permit {
+    peer: PeerId,
     step: StepId,
     until: Duration,
     is_withdrawn: bool,
@@ -41,7 +42,7 @@ impl Permits {
     }
 
     fn grant_until(&mut self, peer: PeerId, from: StopKey, step: StepId, until: Duration) -> Duration {
-        self.orders.insert(from, Permit { step, until, is_withdrawn: false });
+        self.orders.insert(from, Permit { peer, step, until, is_withdrawn: false });
         self.clocks.get(&peer).map_or(Duration::ZERO, |(reading, heard)| {
             let since = until - *heard;
             reading.saturating_add(since - since / DRIFT)
@@ -53,6 +54,11 @@ impl Permits {
         let permit = self.orders.get_mut(&from).filter(|permit| permit.step == step)?;
         permit.is_withdrawn = true;
         Some(permit.until).filter(|until| *until > now)
+    }
+
+    /// Until when each open order can take effect, and on which peer.
+    pub fn ends(&self) -> impl Iterator<Item = (&PeerId, &Duration)> {
+        self.orders.values().map(|permit| (&permit.peer, &permit.until))
     }
 
     /// Whether an order from this stop may have moved its thread.

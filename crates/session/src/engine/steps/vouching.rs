@@ -28,7 +28,8 @@ impl Vouching {
 impl Engine {
     /// When nothing can move any more on an evicted node, nor on `lost_on`.
     pub(crate) fn word_runs_out(&self, lost_on: Option<PeerId>) -> Duration {
-        let assured = self.vouching.assured_until.iter();
+        // A node behind a firewall that resets its connections is evicted at once, and obeys orders for the rest of its lease.
+        let assured = self.vouching.assured_until.iter().chain(self.permits.ends());
         let lost = assured.filter(|(it, _)| self.peers.is_evicted(**it) || Some(**it) == lost_on);
         lost.map(|(_, until)| *until).max().unwrap_or_default()
     }
