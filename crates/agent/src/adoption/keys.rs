@@ -163,7 +163,9 @@ impl Inputs {
     pub fn key(&self, digests: &mut Digests) -> CallKey {
         let call = &self.spec.call;
         let mut hasher = blake3::Hasher::new();
-        let options = Options { origin: None, ..call.options.clone() };
+        let mut options = Options { origin: None, ..call.options.clone() };
+        // It changes with a saved job's owner.
+        options.tenant.began_at = 0;
         hasher.update(&wire::encode_one(&(call.code, self.function_digest(), call.function.index, options)));
         hasher.update(&[self.is_late.into()]);
         hasher.update(&digests.of(Pickle::ArgumentsOf(call.task), &call.args));
