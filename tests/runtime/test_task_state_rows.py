@@ -1,5 +1,7 @@
 """A worker's import, log or exit handler loses no rows: neither its tasks' nor another's."""
 
+import os
+
 import pytest
 
 from support import run_script
@@ -332,3 +334,67 @@ def file(): return open(PATH, "w", buffering=1)
 """
     script = "for row in 'ab': call(lambda: print(row, file=m.file()))\n"
     assert run(module, script + "print(open(m.PATH).read())") == "a\n\n"
+
+
+CLEARS = "shutil.rmtree(PATH, ignore_errors=True), os.mkdir(PATH)"
+# What an import does, and how yesterday's file comes into its way.
+ARRIVALS = {
+    "moved": (CLEARS, "shutil.move(m.PATH + '.in', m.PATH)"),
+    "moved, and added to": (
+        CLEARS,
+        "open(shutil.move(m.PATH + '.in', m.PATH) + '/b', 'w').write('b')",
+    ),
+    "a task's copy": (
+        CLEARS,
+        "call(lambda: shutil.move(m.PATH + '.in/a', m.PATH))",
+    ),
+    "set aside": (
+        "shutil.rmtree(PATH, ignore_errors=True), os.rename(PATH + '.in', PATH)\n"
+        "os.mkdir(PATH + '.in')",
+        "",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", ARRIVALS)
+def test_an_import_leaves_an_old_file_that_this_run_has_moved(run, tmp_path, write_script, name):
+    os.utime(write_script("only", "m.py.out.in/a"), (0, 0))
+    module, script = ARRIVALS[name]
+    run(module, f"import shutil\n{script}\ncall(lambda: m.PATH)")
+    assert [it.read_text() for it in tmp_path.glob("m.py.out/**/a")] == ["only"]
+
+
+@pytest.mark.parametrize("when", ["move()", "atexit.register(move)"])
+def test_a_worker_does_not_move_the_clients_folder(run, when):
+    module = "def move(): os.path.exists(PATH) and os.rename(PATH, PATH + '.old')\n" + when
+    script = "m.write(), call(lambda: m.PATH), print(m.left())"
+    assert run(PARTS + module, script) == "{'a.part': 'row'}\n"
+
+
+@pytest.mark.parametrize("mode", "wa")
+def test_a_shared_files_buffer_writes_only_whole_lines(run, mode):
+    module = f"""
+OUT = open(PATH, '{mode}')
+def add():
+    at = {{print(f'{{it:4}}', 'row x', file=OUT) or os.path.getsize(PATH) for it in range(9000)}}
+    OUT.flush(), print({{it % 11 for it in at}}, os.path.getsize(PATH) / 11)
+"""
+    assert run(module, "call(m.add)") == "{0} 9000.0\n"
+
+
+@pytest.mark.parametrize(
+    ("save", "look"),
+    [
+        ("open(PATH, mode='at').writelines(ROWS)", "open(m.PATH).read()"),
+        ("db().executemany('INSERT INTO t VALUES (?)', ROWS)", "*sum(m.db().execute(m.ALL), ())"),
+    ],
+    ids=["file", "table"],
+)
+def test_a_handler_does_not_add_the_clients_buffered_rows_again(run, save, look):
+    module = f"""
+ROWS, ALL = [], 'select a from t'
+def db(): return sqlite3.connect(PATH + '.db', isolation_level=None)
+db().execute('create table if not exists t (a)'), atexit.register(lambda: {save})
+"""
+    script = "m.ROWS.append('c'), hopstep.share('m.ROWS'), call(lambda: m.ROWS.append('t'))\n"
+    assert run(module, f"{script}print({look})") == "t\n"

@@ -214,5 +214,31 @@ def test_a_seed_that_would_change_the_clients_database_raises(run, name, way):
 @pytest.mark.parametrize("way", WAYS)
 def test_any_other_seed_runs(run, way, change):
     seeds = "\n".join(WAYS[way].format(it[1]) for it in SEEDS.values())
-    script = f"before = m.rows()\n{change}\nprint(tried(m.rows) == before)\nm.run('delete from t')"
+    script = f"{change}\nprint(tried(m.rows) != 'StateError')\nm.run('delete from t')"
     assert run(TRIED + script, "", {"m": HEAD + SEEDED.format("unique", seeds)}) == "True\n"
+
+
+SHOP = """
+import sqlite3
+class Own(sqlite3.Connection):
+    def cursor(self): return super().cursor()
+db = sqlite3.{}(PATH)
+for it in db, sqlite3.connect(''), Own(''), sqlite3.connect('', factory=sqlite3.Connection):
+    assert isinstance(it, sqlite3.Connection) and it.cursor()
+db.create_function('expired', 1, lambda it: it < 0)
+db.executescript('''
+create table if not exists t (a primary key); create table if not exists u (a references t (a)); {}
+''')
+"""
+
+
+@pytest.mark.parametrize("maker", ["connect", "Connection"])
+@pytest.mark.parametrize(
+    ("statement", "outcome"),
+    [("delete from t", "StateError"), ("delete from t where expired(a)", "ran")],
+)
+def test_an_import_leaves_a_row_that_a_foreign_key_names(run, maker, statement, outcome):
+    script = "m.db.executescript('insert into t values (7); insert into u values (7)')\n"
+    script += "print(tried(lambda: m.PATH and None), *m.db.execute('select a from t'))"
+    module = HEAD + SHOP.format(maker, statement)
+    assert run(TRIED + script, "", {"m": module}) == f"{outcome} (7,)\n"

@@ -4,6 +4,8 @@
 
 pub mod clean_ups;
 pub mod drivers;
+pub mod folders;
+pub mod lines;
 pub mod news;
 mod shelves;
 mod sqlite;
@@ -271,6 +273,7 @@ unsafe extern "C" fn audit(event: *const c_char, args: *mut ffi::PyObject, _: *m
                 | b"socket.connect"
                 | b"os.truncate"
                 | b"os.utime"
+                | b"shutil.rmtree"
                 | b"sqlite3.connect"
                 | b"tempfile.mkdtemp"
                 | b"os.system"
@@ -320,6 +323,9 @@ fn hear_in_worker(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
     if event == b"open" && flags & (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) == libc::O_RDONLY {
         return of_worker!(py, "note_read")?.call1((file,)).map(drop);
     }
+    if event == b"shutil.rmtree" {
+        return of_worker!(py, "check_tree")?.call1((file,)).map(drop);
+    }
     if event == b"os.utime" {
         return of_worker!(py, "note_touch")?.call1((file,)).map(drop);
     }
@@ -328,6 +334,10 @@ fn hear_in_worker(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
         b"open" | b"os.truncate" => stray_writes::note_write(&file, false)?,
         b"sqlite3.connect" => stray_writes::note_write(&file, true)?,
         b"os.rename" => stray_writes::note_write(&args.get_item(1)?, false)?,
+        b"os.system" => stray_writes::note_command(&file, None)?,
+        b"subprocess.Popen" => {
+            stray_writes::note_command(&args.get_item(1)?, args.get_item(2)?.extract().ok())?
+        }
         _ => {}
     }
     let check = of_worker!(py, "check")?;

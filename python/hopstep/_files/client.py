@@ -140,6 +140,7 @@ def _share(numbers: list[int]) -> None:
         # Another thread may have closed it, or this one be in the middle of a write.
         with contextlib.suppress(OSError, RuntimeError, ValueError):
             file.flush()
+            _core.keep_lines_whole(file)
     for file in files:
         with contextlib.suppress(OSError, ValueError):
             if type(file) is io.FileIO and not appending.moves_descriptor(file):

@@ -174,6 +174,13 @@ def check_clean_up(path: str) -> None:
         raise Spared(path)
 
 
+def check_folders_move(path: str) -> None:
+    """Beside a client, whose own handler will move it with all that is yet to be written there."""
+    is_own = versions.is_private(path) or (_has_work and versions.has_made(path))
+    if getattr(_this_thread, "is_repeated", False) and not is_own:
+        raise Spared(path)
+
+
 def put_off_clean_up(path: str, client_pid: int) -> None:
     """The plain program's handler would run only as the client ends."""
     global _client_pid
@@ -186,7 +193,7 @@ def put_off_clean_up(path: str, client_pid: int) -> None:
     if found := versions.stamp(path):
         text = os.fsdecode(_contents(path)) if found[1] < _LARGEST_LOCK else None
         is_lock = text == "" or (text and (versions.has_pid(text) or path.endswith("lock")))
-        if is_lock or not versions.is_of_this_run(path):
+        if is_lock or not (versions.is_of_this_run(path) or versions.has_made(path)):
             return
     if _core.put_off_removal(path):
         _client_pid = client_pid

@@ -27,6 +27,8 @@ class Rehearsal:
         self._copy: Any = None
         self._version: object = None
         self._due = 0.0
+        # What the program has given `create_function`.
+        self.functions: dict[str, tuple[Any, ...]] = {}
         # The program's transaction has the lock, so nobody else can write, and we may not read.
         self._is_locked = False
         self._lock: Callable[[], object] = bool
@@ -58,6 +60,8 @@ class Rehearsal:
 
     def _try(self, text: str) -> bool:
         self._balance.clear()
+        for name, rest in self.functions.items():
+            self._copy.create_function(name, *rest)
         before, schema = self._copy.total_changes, self._schema()
         self._copy.execute("begin")
         try:
@@ -65,9 +69,9 @@ class Rehearsal:
             # A virtual table has no triggers.
             is_seen = bool(self._balance) or self._copy.total_changes == before
             return is_seen and not any(self._balance.values()) and self._schema() == schema
-        # The real one will refuse it too.
-        except self._sqlite3.IntegrityError:
-            return True
+        # The real one will refuse it too, but it may not enforce foreign keys.
+        except self._sqlite3.IntegrityError as error:
+            return "FOREIGN KEY" not in str(error) and self._copy.total_changes == before
         finally:
             self._copy.rollback()
 

@@ -91,7 +91,9 @@ def wrap(name: str) -> None:
         if name == "shelve":
             _core.guard_shelves(module)
         if name == "sqlite3":
-            vars(module)["connect"] = module.dbapi2.connect = _tracing(module)
+            ours = _tracing(module.connect, module.Connection)
+            for it in module, module.dbapi2:
+                vars(it).update(ours)
         for _, kind, methods in [it for it in _DRIVERS.values() if it[0] == name]:
             cls = getattr(module, kind)
             for it in methods.split():
@@ -178,13 +180,11 @@ def _checking(execute: Callable[..., Any], library: str) -> Callable[..., Any]:
     return checked
 
 
-def _tracing(sqlite3: Any) -> Callable[..., Any]:
-    connect = sqlite3.connect
-
+def _tracing(connect: Any, plain: Any) -> dict[str, Any]:
     def set_trace_callback(self: Any, trace_callback: Any) -> None:
         ours = _traced.pop(self, None)
         both = ours and trace_callback and functools.partial(_trace_both, trace_callback, ours)
-        sqlite3.Connection.set_trace_callback(self, both or ours or trace_callback)
+        plain.set_trace_callback(self, both or ours or trace_callback)
 
     def backup(self: Any, target: Any, **options: Any) -> None:
         tracer = _traced.get(target) if type(target).__weakrefoffset__ else None
@@ -193,14 +193,20 @@ def _tracing(sqlite3: Any) -> Callable[..., Any]:
                 return
             if error := _judge("backup()", tracer.main):
                 raise error
-        sqlite3.Connection.backup(self, target, **options)
+        plain.backup(self, target, **options)
+
+    def create_function(self: Any, name: str, narg: int, func: Any, **options: Any) -> None:
+        plain.create_function(self, name, narg, func, **options)
+        if (tracer := _traced.get(self)) and tracer.main and worker.is_importing():
+            tracer.main.functions[name] = narg, func
 
     # The plain class has no weak references, and a cycle would keep a connection's locks.
-    body = {"__module__": "sqlite3", "set_trace_callback": set_trace_callback, "backup": backup}
-    referable = type("Connection", (sqlite3.Connection,), body)
+    body = {it.__name__: it for it in (set_trace_callback, backup, create_function)}
+    referable = type("Connection", (plain,), {"__module__": "sqlite3", **body})
 
     @functools.wraps(connect)
     def traced(database: Any, *args: Any, **keywords: Any) -> Any:
+        keywords |= {"factory": plain} if keywords.get("factory") is named else {}
         path = _path_of(os.fsdecode(database))
         if leaving.is_exiting and os.path.realpath(path) in _used_by_tasks:
             leaving.note_read(path)
@@ -211,14 +217,29 @@ def _tracing(sqlite3: Any) -> Callable[..., Any]:
         path, is_shared = os.path.realpath(path), _is_watching() and _is_shared(path)
         if len(args) > 4 or not (is_shared or (_is_watching() and _may_reach_others())):
             return connect(database, *args, **keywords)
-        if keywords.get("factory", sqlite3.Connection) is sqlite3.Connection:
+        if keywords.get("factory", plain) is plain:
             keywords["factory"] = referable
         connection = connect(database, *args, **keywords)
         _traced[connection] = _Tracer(connection, Rehearsal(path) if is_shared else None)
         _traced[connection].switch(_is_watching())
         return connection
 
-    return traced
+    class Named(type):
+        """A call of the class goes through `connect`. Its subclasses are the plain one's."""
+
+        def __new__(cls, name: str, bases: Any, body: Any, **options: Any) -> Any:
+            if plain in bases:
+                return super().__new__(cls, name, bases, body)
+            return type(name, tuple(plain if it is named else it for it in bases), body, **options)
+
+        __call__ = staticmethod(traced)
+        __instancecheck__ = staticmethod(lambda it: isinstance(it, plain))
+        __subclasscheck__ = staticmethod(lambda it: issubclass(it, plain))
+
+    named = Named("Connection", (plain,), {"__module__": "sqlite3"})
+    bundle = _core.installed_bundle()
+    is_called = bundle and any(map(bundle.has_text, ("sqlite3.Connection(", " Connection(")))
+    return {"connect": traced, "Connection": named if is_called else plain}
 
 
 def _trace_both(programs: Callable[[str], object], ours: "_Tracer", statement: str) -> None:

@@ -188,7 +188,7 @@ def _writers_of(path: str, frames: list[FrameType]) -> set[int]:
     if not stat.S_ISREG(found.st_mode):
         return set()
     is_own = not _own.isdisjoint([path, *map(str, PurePath(path).parents)])
-    is_recent = found.st_mtime_ns >= _written.began_ns and not is_own
+    is_recent = not is_own and _core.arrival_ns(path) >= _written.began_ns
     return {*(listed if is_near or found.st_ino == inode else ()), *(unlisted if is_recent else ())}
 
 
@@ -331,8 +331,20 @@ def _put_back_removed() -> list[StateError]:
     return errors
 
 
+def check_tree(folder: Any) -> None:
+    """Before `rmtree` has removed any of it."""
+    for it in _core.files_below(_real(folder)) if repeated_import() else ():
+        if os.path.getsize(it) and not os.path.islink(folder):
+            _check_departure(it)
+
+
 def check_move(file: Any, to: Any, folder: int, to_folder: int) -> None:
     _check_departure(source := _real(file, folder))
+    if os.path.isdir(source) and not os.path.islink(file):
+        if leaving.is_exiting and _is_beside_client():
+            leaving.check_folders_move(source)
+        for it in _core.files_below(source) if leaving.is_under_way() or _may_repeat() else ():
+            _check_departure(it)
     note_if_private(path := _real(to, to_folder))
     leaving.check_replacement(path, source)
     if _is_repeat(path) and (_is_open_in_client(path) or not filecmp.cmp(path, source, False)):
@@ -462,6 +474,8 @@ def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     if "w" not in mode:
         opened = _guard_truncation(plain_open(file, mode, *args, **options), "r" in mode)
         path, raw = os.path.realpath(os.fsdecode(file)), appending.raw_of(opened)
+        if "a" in mode:
+            _core.keep_lines_whole(opened)
         if raw and "r" in mode and _repeater(path) == "import":
             updating.guard(raw, _error(path))
         return opened
@@ -572,6 +586,7 @@ def _standing_in(name: str) -> Iterator[None]:
         del _this_thread.stand_ins
         for file in appending.around(it.raw.fileno() for it in stand_ins):
             file.flush()
+            _core.keep_lines_whole(file)
         for path, raw, error in stand_ins:
             if error:
                 raw.close()

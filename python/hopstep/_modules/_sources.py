@@ -20,6 +20,7 @@ _CONVERTING = {"getenv", "get", "int", "float", "bool", "str", "lower", "upper",
 _JOINING = (ast.BinOp, ast.JoinedStr, ast.FormattedValue, ast.Compare)
 _READING = (ast.Constant, ast.Name, ast.Attribute, ast.Subscript)
 _TAKING = ("clear", "pop", "popleft", "popitem", "get_nowait")
+_INSERT = re.compile(r"(?is)\s*insert\s+into\b(?!.*\bon\s+(conflict|duplicate)\b)")
 _REMOVING = ("os.remove", "os.unlink", "os.rmdir", "shutil.rmtree", "rmtree")
 _OPENS_OUTPUT = re.compile(
     r"""^(?!def |class )\S.*(?:open|File\w*)\(.*["']w[bt+]*["']""", re.MULTILINE
@@ -259,11 +260,13 @@ def buffers() -> set[str]:
 @functools.lru_cache(4096)
 def _buffers(text: str) -> set[str]:
     functions = [it for it in ast.walk(tree(text)) if isinstance(it, ast.FunctionDef | ast.Lambda)]
-    return {name for it in functions for name in _finished_by(it)}
+    # A table that is emptied first is saved whole.
+    adds_rows = not re.search(r"(?i)\b(delete\s+from|drop\s+table|truncate)\b", text)
+    return {name for it in functions for name in _finished_by(it, adds_rows)}
 
 
-def _finished_by(function: ast.AST) -> set[str]:
-    """What it reads, and then empties, or appends to a file, or removes from the disk."""
+def _finished_by(function: ast.AST, adds_rows: bool) -> set[str]:
+    """What it reads, and then empties, or adds to a file or a table, or removes from the disk."""
     read, emptied, is_final = list[object](), list[object](), False
     for node in ast.walk(function):
         match node:
@@ -273,8 +276,10 @@ def _finished_by(function: ast.AST) -> set[str]:
                 emptied.append(it)
             case ast.Call(func=called, args=args) if _last_name(called) != "len":
                 read += args
-                modes = [it.value for it in args if isinstance(it, ast.Constant)]
-                is_final |= _last_name(called) == "open" and ("a" in modes or "ab" in modes)
+                given = [*args, *(it.value for it in node.keywords)]
+                texts = [str(it.value) for it in given if isinstance(it, ast.Constant)]
+                is_final |= _last_name(called) == "open" and bool({"a", "ab", "at"} & {*texts})
+                is_final |= adds_rows and any(map(_INSERT.match, texts))
                 is_final |= ast.unparse(called) in _REMOVING
             case ast.Delete(targets=[ast.Subscript(value=it, slice=ast.Slice())]):
                 emptied.append(it)

@@ -110,6 +110,11 @@ impl Installed {
 
 #[pymethods]
 impl Installed {
+    fn has_text(&self, text: &str) -> bool {
+        let mut texts = self.bundle.modules.values().filter_map(|it| it.text.as_ref());
+        texts.any(|it| memchr::memmem::find(it, text.as_bytes()).is_some())
+    }
+
     #[getter]
     fn env_vars(&self) -> &BTreeMap<String, String> {
         &self.bundle.extras.env_vars

@@ -9,7 +9,7 @@ use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use pyo3::prelude::*;
-use pyo3::types::{PyWeakrefMethods, PyWeakrefReference};
+use pyo3::types::{PyList, PyWeakrefMethods, PyWeakrefReference};
 
 use super::installed_bundle;
 use crate::errors::StateError;
@@ -70,6 +70,24 @@ pub fn note_write(file: &Bound<'_, PyAny>, is_database: bool) -> PyResult<()> {
         OPENED.lock().entry(path).or_insert(new);
     }
     crate::files::settle_files_soon();
+    Ok(())
+}
+
+/// Nothing shows what a command writes, so each file that it names is judged as the task ends.
+pub fn note_command(command: &Bound<'_, PyAny>, folder: Option<PathBuf>) -> PyResult<()> {
+    let py = command.py();
+    let is_checked = || imported!(py, "hopstep._files.worker", "checks_seeds")?.call0()?.is_truthy();
+    if !installed_bundle().is_some_and(|it| it.get().is_written()) || !is_checked()? {
+        return Ok(());
+    }
+    let parts = command.cast::<PyList>().map_or_else(|_| vec![command.clone()], |it| it.iter().collect());
+    for part in parts {
+        let Ok(part) = imported!(py, "os", "fsdecode")?.call1((part,))?.extract::<String>() else { continue };
+        let words = part.split(|it: char| it.is_whitespace() || "<>|;&=()'\"".contains(it));
+        for word in words.chain([&*part]).filter(|it| !it.is_empty()) {
+            note_write(&folder.clone().unwrap_or_default().join(word).into_pyobject(py)?, true)?;
+        }
+    }
     Ok(())
 }
 
