@@ -57,9 +57,10 @@ def test_a_late_import_follows_a_folder_that_only_the_client_has(compare):
     compare("import m\ninit()\nPLAIN or os.rename('v2', 'far')\nprint(call(m.f))", files)
 
 
-@known("only Python's own writes to the node's copy are seen, and SQLite's")
-def test_a_commands_rows_do_not_vanish_in_the_nodes_copy(compare):
-    shop = "import os\ndef add(): return os.system(f'echo row >> {__file__}.csv') == 0"
+@known("what native code writes to the node's copy is not seen")
+def test_native_codes_rows_do_not_vanish_in_the_nodes_copy(compare):
+    shop = "import ctypes\nC = lambda: ctypes.CDLL(None)\n"
+    shop += "def add(): return C().write(C().creat(f'{__file__}.csv'.encode(), 0o666), b'row', 3)"
     script = "import shop\ninit()\nos.rename('shop', 'far')\nprint(call(shop.add))"
     compare(script, {"shop/__init__.py": shop})
 

@@ -212,6 +212,9 @@ LOSSES = {
     "shipped file": "def f(): (BASE / 'shop/rates.txt').write_text('trial')",
     "replaces": "def f(): (BASE / 'a').write_text('row'), os.replace(BASE / 'a', BASE / 'b')",
     "opened by the import": "OUT = open(BASE / 'ledger', 'a')\ndef f(): OUT.write('row')",
+    "command": "import os\ndef f(): os.system(f'echo row >>{BASE}/ledger')",
+    "command's folder": "import subprocess\n"
+    "def f(): subprocess.run(['cp', __file__, 'ledger'], cwd=BASE)",
     "database": "def f(): db().execute('create table t (a)')",
     "import's database": "IT = db()\n"
     "IT.executescript('pragma journal_mode = wal; create table if not exists t (a)')\n"
@@ -219,6 +222,7 @@ LOSSES = {
 }
 HARMLESS = {
     "scratch": "def f():\n    with tempfile.NamedTemporaryFile(dir=BASE) as it: it.write(b'1')",
+    "command": "import os\ndef f(): os.system(f'cat {BASE}/rates.txt > /dev/null')",
     "lock": "def f(): (BASE / 'lock').touch()",
     "log": "logging.basicConfig(filename=BASE / 'log')\ndef f(): logging.error('row')",
     "import's table": "(BASE / 'table').write_text('1')\ndef f(): (BASE / 'table').read_text()",

@@ -13,6 +13,7 @@ import os
 import re
 import stat
 import threading
+import time
 import weakref
 from collections.abc import Iterator
 from pathlib import PurePath
@@ -188,7 +189,10 @@ def _writers_of(path: str, frames: list[FrameType]) -> set[int]:
     if not stat.S_ISREG(found.st_mode):
         return set()
     is_own = not _own.isdisjoint([path, *map(str, PurePath(path).parents)])
-    is_recent = not is_own and _core.arrival_ns(path) >= _written.began_ns
+    # What has come with an old date during an import, that import's command may have unpacked.
+    until_ns = _this_thread.began_ns if is_importing() else 0
+    has_come = _written.began_ns <= _core.arrival_ns(path) < until_ns
+    is_recent = not is_own and (has_come or found.st_mtime_ns >= _written.began_ns)
     return {*(listed if is_near or found.st_ino == inode else ()), *(unlisted if is_recent else ())}
 
 
@@ -340,7 +344,7 @@ def check_tree(folder: Any) -> None:
 
 def check_move(file: Any, to: Any, folder: int, to_folder: int) -> None:
     _check_departure(source := _real(file, folder))
-    if os.path.isdir(source) and not os.path.islink(file):
+    if os.path.isdir(source) and not (os.path.islink(file) or versions.is_private(source)):
         if leaving.is_exiting and _is_beside_client():
             leaving.check_folders_move(source)
         for it in _core.files_below(source) if leaving.is_under_way() or _may_repeat() else ():
@@ -543,6 +547,8 @@ def _open_stand_ins() -> list[_StandIn]:
 def importing(name: str) -> Iterator[None]:
     is_outermost = not is_importing()
     _this_thread.is_importing = True
+    if is_outermost:
+        _this_thread.began_ns = time.time_ns()
     is_checked = is_outermost and _written.host == os.uname().nodename
     before = _core.BeforeImport(_written.natively_made if is_checked else ())
     is_repeated = is_outermost and writers.key(name) in _written.unlisted
