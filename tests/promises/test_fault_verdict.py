@@ -491,6 +491,7 @@ DOCTORINGS = {
         lambda d: copy_after_a_mishap(d, "client"),
     ],
     "callers_of_a_paused_task_wait": [
+        lambda d: start_a_sibling(d, 1),
         lambda d: start_a_sibling(d, 2),
         lambda d: start_a_sibling(d, 1, 1),
         lambda d: start_a_sibling(d, 1, parents_attempt=2),
@@ -603,7 +604,6 @@ ALLOWED = [
     lambda d: restart_after_a_mishap(d, "route"),
     lambda d: restart_after_a_mishap(d, "client"),
     lambda d: retry_long_after_a_failure(d, attempt=2),
-    lambda d: start_a_sibling(d, 1),
     lambda d: leave_a_pinned_node(d, lasts=5),
     lambda d: leave_a_killed_node(d, after=60),
     lambda d: back_up_the_top_task(d, "freeze", 3.5),

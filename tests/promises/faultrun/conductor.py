@@ -64,7 +64,10 @@ class Conductor:
             taken.update(names)
             targets.append((fault, names))
         begun = time.time()
-        cures = [self._harm(fault, names) for fault, names in targets]
+        # On a busy host, signalling a few machines can take seconds.
+        cures, strikes = zip(
+            *[(self._harm(*target), time.time()) for target in targets], strict=True
+        )
         time.sleep(episode.seconds)
         undone = time.time()
         for cure in cures:
@@ -76,9 +79,10 @@ class Conductor:
                     eventually(lambda: not self.machines.network.resending(), BACKOFF)
             self._heal()
         finally:
-            for fault, names in targets:
+            for (fault, names), struck in zip(targets, strikes, strict=True):
+                times = {"begun": begun, "struck": struck, "undone": undone}
                 what = {"how": fault.how, "whom": fault.whom, "disk": fault.disk, "names": names}
-                record.write(self.folder, "fault", begun=begun, undone=undone, **what)
+                record.write(self.folder, "fault", **times, **what)
 
     def _resolve(self, whom: str) -> list[str]:
         engineers = [name for name in self.users.actors if name.startswith("engineer")]

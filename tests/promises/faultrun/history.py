@@ -43,7 +43,7 @@ class History:
         self.skew = max((row.skew for row in self.rows["clocks"]), default=0)
         self.lossy = any(row.device == "links" and row.lost for row in self.rows["relay"])
         """Whether every link lost packets all the time, so that any could stand still a while."""
-        # A fault from outside strikes at some time from `begun` to `struck`.
+        # A fault strikes at some time from `begun` to `struck`.
         self.faults = [Row(**{"struck": row.begun} | vars(row)) for row in self.rows["fault"]]
         self.calls = self._pair()
         for call in self.calls:

@@ -520,17 +520,6 @@ def _follows_a_failure(history: History, start: Row) -> bool:
     return any((row.task, row.attempt + 1) == retry for row in failures)
 
 
-def _is_a_late_sibling(history: History, pause: Pause, start: Row) -> bool:
-    """Whether the paused task's own parent attempt launched it, and no other start in its role."""
-
-    def above(it: Row | Pause) -> list[tuple[str, int]]:
-        return list(history.lineage(pause.label, it.task, it.attempt).items())[1:]
-
-    own, rows = above(pause), history.of("task", pause.label)
-    starts = [r for r in rows if (r.role, r.mark) == (start.role, "start") and above(r) == own]
-    return start.attempt == 1 and bool(own) and starts == [start]
-
-
 @rule
 def callers_of_a_paused_task_wait(history):
     # A lost packet holds up news of a pause as it would the result, and the stop is shown without
@@ -549,8 +538,7 @@ def callers_of_a_paused_task_wait(history):
                 above += ("broker",)
             lately = pause.label, row.at - BOUND, row.at, row.role, *above
             harms = history.job_harms(*lately) or history.mishaps(*lately)
-            is_due = _follows_a_failure(history, row) or _is_a_late_sibling(history, pause, row)
-            if begun < row.at < until and not harms and not is_due:
+            if begun < row.at < until and not harms and not _follows_a_failure(history, row):
                 yield pause, row
         # A retry that starts only after the pause shows its timeout in no other way.
         line = history.lineage(pause.label, pause.task, pause.attempt)
