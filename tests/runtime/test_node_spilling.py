@@ -110,6 +110,16 @@ def keep_until(gate, mebibytes):
     return len(pages)
 
 
+def test_saved_results_leave_a_task_its_reservation(start_node, tmp_path):
+    start_node("1GiB")
+    kept = keep_until.options(memory=400 * MIB).remote(tmp_path / "go", 340)
+    report = hopstep.remote(max_retries=-1)(lambda: os.urandom(100 * MIB))
+    for job in [hopstep.submit(report) for _ in range(4)]:
+        assert len(job.result(4 * PATIENCE)) == 100 * MIB
+    note(tmp_path / "go")
+    assert result(kept) == 340 * MIB
+
+
 def test_shared_pages_count_towards_a_nodes_memory(start_node):
     hold = hopstep.remote(lambda: len((filled(700, mmap.MAP_SHARED), time.sleep(4))[0]))
     start_node("512MiB")

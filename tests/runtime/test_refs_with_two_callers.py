@@ -129,3 +129,46 @@ def test_a_job_that_was_given_a_cancelled_jobs_ref_reads_that_cancel(nodes, tmp_
     run_hopstep("cancel", lines(tmp_path / "callers")[0], cluster=nodes)
     with pytest.raises(TaskCancelledError):
         value_of(second)
+
+
+@functools.cache
+def kept_shards(folder, way):
+    if way == "put":
+        return hopstep.put([load.remote(folder)])
+    return hopstep.remote(node="n0", num_cpus=0)(lambda: [load.remote(folder)]).remote()
+
+
+@pytest.mark.parametrize("way", ["put", "result"])
+def test_a_cancel_leaves_no_ref_inside_a_kept_one_to_later_jobs(nodes, tmp_path, way):
+    @hopstep.remote(node="n0")
+    def add(shards):
+        note(tmp_path / "adding")
+        return sum(hopstep.get(shards))
+
+    total = hopstep.remote(node="n1")(lambda: add.remote(kept_shards(tmp_path, way)))
+    first = hopstep.submit(total)
+    assert until((tmp_path / "adding").exists)
+    assert first.cancel()
+    note(tmp_path / "go")
+    assert value_of(hopstep.submit(total).result(PATIENCE)) == 120
+
+
+def test_a_users_cancel_ends_a_job_that_has_returned_another_jobs_ref(make_cluster, tmp_path):
+    @hopstep.remote(node="n0")
+    def order():
+        refs = [hopstep.get(price.remote(tmp_path))]
+        note(tmp_path / "ordered")
+        return refs
+
+    cluster = make_cluster(2, 1, node="n0")
+    jobs = []
+    for count in 1, 2:
+        jobs.append(hopstep.submit(order))
+        assert until(lambda count=count: len(lines(tmp_path / "ordered")) == count)
+    # This follows the second job's verdict.
+    hopstep.get(hopstep.remote(node="n0")(abs).remote(0), timeout=PATIENCE)
+    run_hopstep("cancel", "--user", "operator", cluster=cluster)
+    note(tmp_path / "go")
+    for job in jobs:
+        with pytest.raises(TaskCancelledError):
+            job.result(PATIENCE)

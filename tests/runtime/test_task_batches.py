@@ -8,7 +8,7 @@ import time
 import pytest
 
 import hopstep
-from support import environment
+from support import PATIENCE, environment, eventually, run_script
 
 MIB = 1 << 20
 BATCH = """
@@ -51,3 +51,22 @@ def test_a_light_client_is_served_beside_sixteen_batches(make_cluster, start_bat
 def test_a_reservation_passes_another_clients_batch(make_cluster, start_batch):
     start_batch(make_cluster(2, memory="2GiB"), memory=1200 * MIB)
     call_now_and_then(memory=1200 * MIB)
+
+
+def test_a_reservation_passes_a_batch_whose_parent_has_one(make_cluster, write_script, tmp_path):
+    cluster = make_cluster(1, 2, memory="2GiB")
+    script = write_script(f"""
+        import pathlib, time, hopstep
+
+        @hopstep.remote(memory=700 << 20)
+        def part(number):
+            pathlib.Path({str(tmp_path)!r}, str(number)).touch()
+            time.sleep(0.4 if number else 0.2)
+
+        batch = hopstep.remote(lambda: hopstep.get(list(map(part.remote, range(1000)))))
+        hopstep.submit(batch.options(memory=64 << 20))
+    """)
+    run_script(script, cluster=cluster)
+    eventually((tmp_path / "2").exists, PATIENCE)
+    call = hopstep.remote(abs).options(memory=1400 * MIB)
+    assert hopstep.get(call.remote(-1), timeout=PATIENCE) == 1

@@ -90,6 +90,39 @@ def test_a_task_submits_nothing_after_its_end(make_cluster, tmp_path, end):
     assert hopstep.submit(book, price, "the new one", key="order").result(PATIENCE) == "the new one"
 
 
+@pytest.mark.parametrize("between", [[], ["n2", "n0"]], ids=["a child", "further down"])
+def test_an_ancestors_cancel_binds_no_key_to_a_cancelled_ref(make_cluster, tmp_path, between):
+    make_cluster(3, 1, node="n0")
+    total = hopstep.remote(lambda refs: sum(hopstep.get(refs)))
+
+    @hopstep.remote
+    def book(refs, *nodes):
+        if nodes:
+            refs = refs or [total.remote(work.remote(tmp_path))]
+            return hopstep.get(book.options(node=nodes[0]).remote(refs, *nodes[1:]))
+        note(tmp_path / "booking", os.getpid())
+        return hopstep.submit(total, refs, key="order").result()
+
+    top = book.options(node="n0").remote([], *between, "n1")
+    assert until(lambda: lines(tmp_path / "booking"))
+    # That node's only slot is free once the `submit` waits.
+    hopstep.get(total.options(node="n1").remote([]), timeout=PATIENCE)
+    hopstep.cancel(top)
+    assert until(lambda: not psutil.pid_exists(int(lines(tmp_path / "booking")[0])))
+    assert hopstep.submit(total, [hopstep.put(120)], key="order").result(PATIENCE) == 120
+
+
+def test_a_task_can_submit_a_ref_that_it_has_cancelled(make_cluster, tmp_path):
+    @hopstep.remote(node="n1")
+    def book():
+        hopstep.cancel(ref := work.remote(tmp_path))
+        return hopstep.submit(hopstep.remote(len), [ref]).result()
+
+    make_cluster(2, 1)
+    top = hopstep.remote(node="n0")(lambda: hopstep.get(book.remote()))
+    assert hopstep.submit(top).result(PATIENCE) == hopstep.get(top.remote(), timeout=PATIENCE) == 1
+
+
 @pytest.mark.parametrize("end", ["cancel", "shutdown"])
 def test_an_end_reaches_below_an_attempt_that_crashed(make_cluster, tmp_path, end):
     make_cluster(2, 4, node="n0")

@@ -145,6 +145,7 @@ pub enum Message {
         lent: Vec<ObjectId>,
     },
     Title(ObjectId, TitleMessage),
+    Echo(Box<Echo>),
     #[cfg(feature = "debugger")]
     Debug(Box<debug::Debug>),
 }
@@ -303,6 +304,16 @@ pub enum SurvivorMessage {
     TakeOver { job: JobId, ticket: Ticket, attempt: u32, loans: Vec<Loan> },
     /// It is not wanted.
     Forget(Ticket),
+}
+
+/// It goes up through a task's ancestors and back, so it follows any cancel that was on its way down.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Echo {
+    /// What waits for it, on the first node of `way_back`.
+    pub gathering: u64,
+    pub way_back: Vec<PeerId>,
+    /// On its way up: the receiver's task that it comes from.
+    pub below: Option<TaskId>,
 }
 
 /// Between a client that has been lent a pending ref, and one of the ref's owners.

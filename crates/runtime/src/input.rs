@@ -81,6 +81,7 @@ impl<H: Host> Runtime<H> {
             Message::Cancel { object, why, mode, is_by_ref } => {
                 owner::take_cancel(self, object, why, mode, is_by_ref)
             }
+            Message::Echo(echo) => saved::take_echo(self, from, *echo),
             Message::Title(object, message) => objects::on_title_message(self, from, object, message),
             Message::CancelMode(task, mode) => self.executor.set_cancel_mode(from, task, mode),
             Message::Trail(message) => executor::on_trail_message(self, from, message),

@@ -43,6 +43,7 @@ pub enum Alarm<A> {
     Unclaimed(PeerId),
     NoRoom(ObjectId),
     Titles,
+    Echo(u64),
     Unplaceable(TaskId),
     Executors,
     Room,

@@ -87,7 +87,8 @@ pub fn on_memory(rt: &mut Runtime<impl Host>, memory: MemoryUse) {
     let coming = if is_over || rt.host.is_machine_full() { freed.saturating_sub(slow) } else { freed };
     if coming < LEAST_VICTIM_BYTES
         && let Some(victim) = greediest(rt, &sizes, memory.used, is_over)
-        && (is_over || !relief::may_yet_help(rt) || rt.host.is_machine_full())
+        // The node's own memory may be another user's large result on its way to the store.
+        && (is_over || !relief::may_yet_help(rt) && (victim.is_unreserved || victim.has_intruded) || rt.host.is_machine_full())
     {
         end_for_memory(rt, victim);
     }

@@ -57,11 +57,11 @@ impl Reservations {
                 false => it.serial >= line.since,
             };
             let later: u128 = self.held.iter().filter(is_later).map(|(_, it)| u128::from(it.bytes)).sum();
-            // An earlier one may be waiting for it.
+            // An earlier one may be waiting for it, and have to end before the first has room.
             let is_of_earlier_job = || self.held.iter().any(|it| !is_later(&it) && it.1.job == spec.job);
             line.client == spec.call.options.tenant.client && ticket <= first
                 || later + bytes + u128::from(its) <= limit
-                || is_of_earlier_job()
+                || self.total - later + u128::from(its) > limit && is_of_earlier_job()
         };
         self.total + bytes <= limit && self.next().is_none_or(leaves_room)
     }

@@ -198,9 +198,7 @@ pub fn accept_transfer(
         agent::taking_ref(rt, from, &mut returned_ref);
         fill_returned_ref(rt, from, maker, returned_ref.object, returned_ref.state);
     }
-    for task in lent.iter().filter_map(|id| rt.objects.table.get(id)?.task) {
-        rt.owner.note_returned_by(task, source);
-    }
+    source.into_iter().for_each(|source| owner::note_returned(rt, source, &lent));
     transfer.blobs.into_iter().for_each(|blob| blobs::store_blob(rt, blob));
     back.into_iter().for_each(|id| receipts::take_ref_back(rt, id));
     if let Some(source) = source.filter(|_| !objects.is_empty()) {

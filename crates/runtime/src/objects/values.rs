@@ -246,6 +246,7 @@ pub fn take_grant_back(rt: &mut Runtime<impl Host>, worker: WorkerId, id: Object
 pub fn put(rt: &mut Runtime<impl Host>, worker: WorkerId, by: Ticket, id: ObjectId, value: Payload) {
     object_or_new(rt, id, rt.me).maker = Some(by);
     grant(rt, worker, id);
+    owner::note_put(rt, worker, id, &value.refs);
     agent::put(rt, by, id);
     resolve(rt, id, Outcome::Value(value));
 }

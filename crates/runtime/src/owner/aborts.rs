@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use hopstep_protocol::peer::{Abort, CancelMode, Message};
 use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, TaskId};
 
-use super::kept_refs::{is_keeper, retire_keepers};
+use super::kept_refs::{keepers, retire_keepers};
 use super::{OwnedState, cancelled, fail, rushes};
 use crate::objects::lost;
 use crate::{Host, Runtime, executor};
@@ -85,7 +85,7 @@ pub(super) fn send_abort(
 
 pub fn abandon_unless_kept(rt: &mut Runtime<impl Host>, task: TaskId) {
     let Some(owned) = rt.owner.tasks.get(&task) else { return };
-    if !owned.launched_in.is_some_and(|worker| is_keeper(rt, worker, &owned.spec.call)) {
+    if !keepers(rt, owned).any(|worker| Some(worker) == owned.launched_in) {
         abort_task(rt, task, Abort::Abandoned);
     }
 }

@@ -1,34 +1,57 @@
 //! A process may keep a task's ref for later tasks. Their jobs must not take the end of its own job for an answer.
 
-use hopstep_protocol::{Call, Failure, Outcome, TaskId, WorkerId};
+use hopstep_protocol::{Failure, ObjectId, Outcome, TaskId, WorkerId};
 
 use super::Owned;
-use crate::agent::Records;
 use crate::workers::Life;
 use crate::{Host, Runtime, objects, saved, workers};
 
-impl<A: Records> Owned<A> {
-    fn processes(&self) -> impl Iterator<Item = WorkerId> {
-        self.launched_in.iter().chain(&self.returned_to).copied()
+/// A loop may put one ref into any number of values. A task remembers the first of those, and the last.
+const MOST_HOLDS: usize = 16;
+
+/// The processes that have a ref of the task's, or one whose value holds that, each with that ref.
+fn holds<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> impl Iterator<Item = (WorkerId, ObjectId)> {
+    let processes = owned.launched_in.iter().chain(&owned.returned_to);
+    let direct = processes.flat_map(|worker| owned.spec.call.results().map(|id| (*worker, id)));
+    let all = direct.chain(owned.kept_inside.iter().copied());
+    all.filter(|(worker, id)| rt.workers.get(worker).is_some_and(|it| it.grants.contains_key(id)))
+}
+
+/// Those of them in which later tasks may read it.
+pub(super) fn keepers<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> impl Iterator<Item = WorkerId> {
+    // A process whose task has been given up serves on only if it lets go of such refs.
+    let serves = |id: &WorkerId| rt.workers[id].life == Life::Serving && rt.workers[id].interrupted == 0;
+    holds(rt, owned).map(|(worker, _)| worker).filter(serves)
+}
+
+/// These refs have come with the result of `source`.
+#[inline]
+pub fn note_returned(rt: &mut Runtime<impl Host>, source: TaskId, refs: &[ObjectId]) {
+    let Some(source) = refs.first().and_then(|_| rt.owner.tasks.get(&source)) else { return };
+    let (job, holds) = (source.spec.job, Vec::from_iter(holds(rt, source).take(MOST_HOLDS)));
+    for task in refs.iter().filter_map(|id| rt.objects.get(id)?.task) {
+        let Some(owned) = rt.owner.tasks.get_mut(&task) else { continue };
+        owned.came_by_other_job |= job != owned.spec.job;
+        holds.iter().for_each(|hold| note_inside(&mut owned.kept_inside, *hold));
     }
 }
 
-fn has_ref(rt: &Runtime<impl Host>, worker: WorkerId, call: &Call) -> bool {
-    rt.workers.get(&worker).is_some_and(|it| call.results().any(|id| it.grants.contains_key(&id)))
+#[inline]
+pub fn note_put(rt: &mut Runtime<impl Host>, worker: WorkerId, id: ObjectId, refs: &[ObjectId]) {
+    for task in refs.iter().filter_map(|id| rt.objects.get(id)?.task) {
+        rt.owner.tasks.entry(task).and_modify(|owned| note_inside(&mut owned.kept_inside, (worker, id)));
+    }
 }
 
-/// Whether the process has a ref of the task's, which later tasks there may read.
-pub(super) fn is_keeper(rt: &Runtime<impl Host>, worker: WorkerId, call: &Call) -> bool {
-    // A process whose task has been given up serves on only if it lets go of such refs.
-    rt.workers.get(&worker).is_some_and(|it| it.life == Life::Serving && it.interrupted == 0)
-        && has_ref(rt, worker, call)
+fn note_inside(holds: &mut Vec<(WorkerId, ObjectId)>, hold: (WorkerId, ObjectId)) {
+    holds.truncate(MOST_HOLDS - 1);
+    holds.push(hold);
 }
 
 /// For a task that is about to fail for an ancestor's sake. Later tasks must not find that error in a module.
 pub fn retire_keepers(rt: &mut Runtime<impl Host>, task: TaskId) {
     let Some(owned) = rt.owner.tasks.get(&task) else { return };
-    let keepers = owned.processes().filter(|it| is_keeper(rt, *it, &owned.spec.call));
-    Vec::from_iter(keepers).into_iter().for_each(|id| workers::drain(rt, id));
+    Vec::from_iter(keepers(rt, owned)).into_iter().for_each(|id| workers::drain(rt, id));
 }
 
 /// What readers here get for a task's outcome. If other jobs have its ref, a job's cancel or deadline reads as a loss,
@@ -61,7 +84,7 @@ fn serves_other_jobs<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> bool 
     // A later owner has given it to a task here, which would get it again in a retry.
     let mut lenders = call.results().filter_map(|id| rt.objects.other_owner(id));
     let is_given = lenders.any(|lender| !owned.earlier_owners(rt.me).contains(&lender));
-    let is_shared = |id| has_ref(rt, id, call) && rt.workers[&id].has_served_others(job, owned.launched_at);
+    let is_shared = |(worker, _)| rt.workers[&worker].has_served_others(job, owned.launched_at);
     !(rt.me.is_guest() || is_its_own || is_given)
-        && (owned.came_by_other_job || owned.processes().any(is_shared))
+        && (owned.came_by_other_job || holds(rt, owned).any(is_shared))
 }

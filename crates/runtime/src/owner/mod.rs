@@ -37,7 +37,7 @@ pub use self::inherited::{
     unless_early,
 };
 pub use self::invariants::assert_invariants;
-pub use self::kept_refs::retire_keepers;
+pub use self::kept_refs::{note_put, note_returned, retire_keepers};
 pub use self::large_arguments::{LARGE_BYTES, send_arguments};
 pub use self::large_results::{Cargo, drop_download_from, expect_pieces, take_piece};
 pub use self::placement::{place_for_the_last_time, place_tasks};
@@ -114,14 +114,6 @@ impl<A: Records> Owner<A> {
 
     pub fn note_trail(&mut self, task: TaskId, place: (PeerId, Ticket)) {
         self.tasks.entry(task).and_modify(|owned| owned.trails.push(place));
-    }
-
-    /// The task's ref is in the result of `source`.
-    pub fn note_returned_by(&mut self, task: TaskId, source: Option<TaskId>) {
-        let job = source.and_then(|source| Some(self.tasks.get(&source)?.spec.job));
-        if let Some((owned, job)) = self.tasks.get_mut(&task).zip(job) {
-            owned.came_by_other_job |= job != owned.spec.job;
-        }
     }
 
     /// Uses up one of the task's retries. False if none is left.

@@ -30,6 +30,8 @@ pub struct Owned<A: Records> {
     pub(super) launched_in: Option<WorkerId>,
     /// Those to which its refs were returned, and which may do the same.
     pub(super) returned_to: Vec<WorkerId>,
+    /// Processes that may keep its refs inside the value of another, each with that.
+    pub(super) kept_inside: Vec<(WorkerId, ObjectId)>,
     /// Another job has returned its ref, which a process had kept.
     pub(super) came_by_other_job: bool,
     /// Its arguments' size, and its closure's if a task has made that for it.
@@ -137,6 +139,7 @@ impl<A: Records> Owned<A> {
             launcher,
             launched_in: None,
             returned_to: Vec::new(),
+            kept_inside: Vec::new(),
             came_by_other_job: false,
             state: OwnedState::Ready,
             owners: Vec::new(),

@@ -6,7 +6,7 @@ use hopstep_protocol::worker::{Reply, RequestId};
 use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, Ticket, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{jobs, reruns};
+use super::{echoes, jobs, reruns};
 use crate::objects::{Waiter, is_lost};
 use crate::{Host, Runtime, agent, executor, objects, owner, requests};
 
@@ -26,6 +26,7 @@ pub struct Gathering {
     awaited: FxHashSet<ObjectId>,
     seen: FxHashSet<ObjectId>,
     gathered: Vec<(ObjectId, Outcome)>,
+    has_echo: bool,
 }
 
 pub enum Purpose {
@@ -65,6 +66,7 @@ pub(super) fn begin_gathering(rt: &mut Runtime<impl Host>, roots: Vec<ObjectId>,
         awaited: FxHashSet::default(),
         seen: FxHashSet::default(),
         gathered: Vec::new(),
+        has_echo: false,
     };
     rt.gatherings.open.insert(key, gathering);
     advance_gathering(rt, key, roots);
@@ -92,6 +94,13 @@ pub fn advance_gathering(rt: &mut Runtime<impl Host>, key: u64, mut unvisited: V
         rt.gatherings.open.insert(key, gathering);
         pending.into_iter().for_each(|id| _ = objects::wait_for(rt, id, Waiter::Gathering(key)));
         return;
+    }
+    if matches!(gathering.purpose, Purpose::Submit { by, .. } if by != Ticket::CLIENT)
+        && !gathering.has_echo
+        && gathering.gathered.iter().any(|(_, it)| echoes::may_come_from_above(it))
+    {
+        rt.gatherings.open.insert(key, gathering);
+        return echoes::send_echo(rt, key);
     }
     objects::release_all(rt, gathering.roots);
     let has_lost_ref = gathering.gathered.iter().any(|(_, it)| is_lost(it));
@@ -128,6 +137,11 @@ pub fn advance_gathering(rt: &mut Runtime<impl Host>, key: u64, mut unvisited: V
             }
         }
     }
+}
+
+pub(super) fn note_echo(rt: &mut Runtime<impl Host>, key: u64) {
+    rt.gatherings.open.entry(key).and_modify(|gathering| gathering.has_echo = true);
+    advance_gathering(rt, key, Vec::new());
 }
 
 /// The name of the cluster's own error, if the outcome is one, or tasks have passed one on.

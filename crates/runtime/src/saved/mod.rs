@@ -1,10 +1,12 @@
 //! Saved jobs, which the control group stores, and the values that go to the store with them.
 
+mod echoes;
 mod gathering;
 mod heirs;
 mod jobs;
 mod reruns;
 
+pub use self::echoes::{send_echo, take_echo};
 pub use self::gathering::{
     Gatherings, Purpose, Submits, advance_gathering, advance_gatherings_with, condition_behind,
     withdraw_submits,

@@ -1,0 +1,56 @@
+//! A cancel or a deadline from above can reach a `submit`'s argument before it reaches the task that submits.
+//!
+//! The job would bind its key to that error. So an *echo* first goes up through the task's ancestors, and comes down
+//! behind any such news.
+
+use std::time::Duration;
+
+use hopstep_protocol::limits::MAX_DEPTH;
+use hopstep_protocol::peer::{Echo, Message};
+use hopstep_protocol::{Failure, Outcome, PeerId, Ticket};
+
+use super::gathering;
+use crate::timers::Alarm;
+use crate::{Host, Runtime};
+
+/// A channel on its way may be lost.
+const SEND_AGAIN_AFTER: Duration = Duration::from_secs(2);
+
+pub(super) fn may_come_from_above(outcome: &Outcome) -> bool {
+    let names = [Failure::Cancelled, Failure::Late].map(Failure::exception_name);
+    gathering::condition_behind(outcome).is_some_and(|name| names.contains(&name.as_str()))
+}
+
+pub fn send_echo(rt: &mut Runtime<impl Host>, gathering: u64) {
+    if let Some(gathering::Purpose::Submit { by, .. }) = rt.gatherings.get(&gathering).map(|it| &it.purpose) {
+        let by = *by;
+        rt.timers.set(Alarm::Echo(gathering), rt.now + SEND_AGAIN_AFTER);
+        pass_on(rt, Some(by), Echo { gathering, way_back: vec![rt.me], below: None });
+    }
+}
+
+pub fn take_echo(rt: &mut Runtime<impl Host>, from: PeerId, mut echo: Echo) {
+    match echo.below.take() {
+        _ if from.is_guest() => {}
+        Some(task) => {
+            echo.way_back.push(from);
+            pass_on(rt, rt.owner.get(&task).and_then(|owned| owned.launcher), echo);
+        }
+        None if echo.way_back.is_empty() => {
+            rt.timers.cancel(Alarm::Echo(echo.gathering));
+            gathering::note_echo(rt, echo.gathering);
+        }
+        None => pass_on(rt, None, echo),
+    }
+}
+
+/// It turns round below a client, whose own word comes before any that it causes.
+fn pass_on(rt: &mut Runtime<impl Host>, ticket: Option<Ticket>, mut echo: Echo) {
+    let attempt = ticket.and_then(|it| rt.executor.get(&it));
+    let above = attempt.filter(|it| !it.given_up && rt.peers.live.contains_key(&it.owner));
+    let above = above.filter(|_| echo.way_back.len() <= MAX_DEPTH as usize + 1);
+    echo.below = above.map(|it| it.known_as.0);
+    if let Some(next) = above.map(|it| it.owner).or_else(|| echo.way_back.pop()) {
+        rt.send(next, Message::Echo(echo.into()));
+    }
+}
