@@ -117,12 +117,11 @@ pub fn take<'py>(py: Python<'py>, printed: &Printed) -> PyResult<Option<String>>
         fields.set_item("msg", message)?;
         fields.set_item("args", ())?;
     }
-    let record = imported!(py, "logging", "makeLogRecord")?.call1((fields,))?;
     let take = imported!(py, "hopstep._process._logging", "take")?;
-    let Err(error) = context_of(py, printed.task)?.call_method1("run", (take, place, &record)) else {
+    let Err(error) = context_of(py, printed.task)?.call_method1("run", (take, place, &fields)) else {
         return Ok(None);
     };
-    let (file, line) = (record.getattr("pathname")?, record.getattr("lineno")?);
+    let (file, line) = (fields.as_any().get_item("pathname")?, fields.as_any().get_item("lineno")?);
     let kind = error.get_type(py).name()?;
     Ok(Some(format!(
         "hopstep: a task's log record from {file}:{line} is left out, as a filter raised {kind}\n"

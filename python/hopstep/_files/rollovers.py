@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import functools
 import importlib
+import math
 import os
 import sys
 import time
@@ -13,7 +14,9 @@ from typing import Any
 from hopstep import _core
 from hopstep._files import writers
 
-_LOCK_TRIES = 500
+_LOCK_TRIES = 5000
+# Those whose lock was not to be had. The program itself may hold it.
+_given_up: set[str] = set()
 
 
 def is_for_a_record() -> bool:
@@ -40,48 +43,75 @@ def _once(roll: Callable[[Any], None], is_repeated: Callable[[str], bool]) -> Ca
 
 def share() -> None:
     """In the client too, as the second to roll a log over would delete the first's archive."""
-    if kind := getattr(sys.modules.get("logging.handlers"), "TimedRotatingFileHandler", None):
-        _share(kind)
+    if hasattr(handlers := sys.modules.get("logging.handlers"), "TimedRotatingFileHandler"):
+        _share(handlers)
 
 
 @functools.cache
-def _share(kind: Any) -> None:
-    roll = kind.doRollover
+def _share(handlers: Any) -> None:
+    emit = handlers.BaseRotatingHandler.emit
 
-    @functools.wraps(roll)
-    def rolled(handler: Any) -> None:
-        with _alone_with(handler.baseFilename):
-            if not (is_for_a_record() and _is_overtaken(handler)):
-                return roll(handler)  # type: ignore[no-any-return]
+    @functools.wraps(emit)
+    def emitted(handler: Any, record: object) -> None:
+        # A record's `__str__` may log too.
+        if handler in busy or "a" not in handler.mode:
+            return emit(handler, record)  # type: ignore[no-any-return]
+        busy.add(handler)
+        try:
+            with alone_with(handler.baseFilename):
+                with contextlib.suppress(OSError, ValueError):
+                    _follow(handler)
+                emit(handler, record)
+        finally:
+            busy.discard(handler)
+
+    busy = set[object]()
+    handlers.BaseRotatingHandler.emit = emitted
+
+
+def _follow(handler: Any) -> None:
+    if _is_overtaken(handler):
         # The record opens the new file.
         stream, handler.stream = handler.stream, None
-        handler.rolloverAt = handler.computeRollover(int(time.time()))
+        if hasattr(handler, "computeRollover"):
+            handler.rolloverAt = handler.computeRollover(int(time.time()))
         if stream:
             stream.close()
 
-    kind.doRollover = rolled
-
 
 def _is_overtaken(handler: Any) -> bool:
+    path, stream = handler.baseFilename, handler.stream
+    if stream and getattr(stream, "name", None) != path:
+        return False
     try:
-        found = os.stat(handler.baseFilename)
+        found = os.stat(path)
     except FileNotFoundError:
-        return True
-    if handler.stream:
-        return not os.path.samestat(found, os.fstat(handler.stream.fileno()))
-    return bool(found.st_mtime >= handler.rolloverAt)
+        return os.path.isdir(os.path.dirname(path))
+    if stream:
+        return not os.path.samestat(found, os.fstat(stream.fileno()))
+    return found.st_mtime >= getattr(handler, "rolloverAt", math.inf)
 
 
 @contextlib.contextmanager
-def _alone_with(log: str) -> Iterator[None]:
-    """The program itself may hold the lock, so the wait has an end."""
-    with contextlib.ExitStack() as stack:
-        # Not every file system has locks.
-        with contextlib.suppress(OSError):
-            stack.callback(os.close, number := os.open(log, os.O_RDONLY))
-            for _ in range(_LOCK_TRIES):
-                with contextlib.suppress(BlockingIOError):
-                    fcntl.flock(number, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                    break
-                time.sleep(0.01)
-        yield
+def alone_with(log: str) -> Iterator[None]:
+    """No record may be added to a log that is being compressed."""
+    for _ in range(1 if log in _given_up else _LOCK_TRIES):
+        with contextlib.ExitStack() as stack:
+            try:
+                stack.callback(os.close, number := os.open(log, os.O_RDONLY | os.O_NONBLOCK))
+                fcntl.flock(number, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                # A child that is forked meanwhile would keep it.
+                stack.callback(fcntl.flock, number, fcntl.LOCK_UN)
+                if not os.path.samestat(os.stat(log), os.fstat(number)):
+                    continue
+            except BlockingIOError:
+                time.sleep(0 if log in _given_up else 0.001)
+                continue
+            # It may not exist yet, and not every file system has locks.
+            except OSError:
+                pass
+            _given_up.discard(log)
+            yield
+            return
+    _given_up.add(log)
+    yield

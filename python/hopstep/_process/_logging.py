@@ -7,17 +7,20 @@ import contextlib
 import fcntl
 import functools
 import io
+import itertools
 import logging
 import os
 import pickle
 import re
 import sys
+import time
 from collections import Counter
 from collections.abc import Callable
 from types import FunctionType
 from typing import Any, NamedTuple
 
 from hopstep import _core
+from hopstep._files import rollovers
 from hopstep._process import _log_spares, _variables
 
 # A handler's level, whether it writes to stdout (`None` if to no terminal), and its format, date
@@ -26,10 +29,16 @@ from hopstep._process import _log_spares, _variables
 Handler = tuple[Any, ...]
 # What `logging.disable` was given, and each logger's level, `propagate` and handlers.
 Settings = tuple[int, dict[str, tuple[int, bool, list[Handler]]]]
-# A logger, and unless it is that itself, a handler's path or its number among the printed ones.
-Place = tuple[str, str | None]
+# A logger, and unless it is that itself, a handler's path, its number among the printed ones,
+# or its kind and its number among those.
+Place = tuple[str, str | tuple[str, int] | None]
 
 _STYLES = {logging.StrFormatStyle: "{", logging.StringTemplateStyle: "$"}
+_FACTORY, _PLAIN = "<factory>", logging.Formatter()
+# In the order in which a factory takes them.
+_GIVEN = "name levelno pathname lineno msg args exc_info funcName stack_info"
+# The worker's pid, and whether it could send records as it last forked.
+_at_fork = 0, False
 
 
 class File(NamedTuple):
@@ -44,6 +53,7 @@ class File(NamedTuple):
     pickled: bytes
     # On another machine, its records are printed too.
     is_printed: bool
+    rotates: bool = False
 
 
 class Gate(NamedTuple):
@@ -66,6 +76,23 @@ class Factory(NamedTuple):
     """Among the root's handlers: what `setLogRecordFactory` was given."""
 
     pickled: bytes
+
+
+class Clock(NamedTuple):
+    """Among the root's handlers: the `converter` of all formatters."""
+
+    pickled: bytes
+
+
+class Other(NamedTuple):
+    """A handler that no worker can make, so that its records go to the client."""
+
+    kind: str
+    # Among its logger's of that kind.
+    number: int
+    level: int
+    # How to print what cannot go there.
+    spare: Handler | None
 
 
 class Others(NamedTuple):
@@ -131,7 +158,13 @@ def describe() -> Settings | None:
 
 def _is_configured() -> bool:
     handlers = (it for logger in _loggers().values() for it in logger.handlers)
-    return any(_is_file(it) or type(it) is logging.StreamHandler for it in handlers)
+    return any(_is_file(it) or _is_chosen(type(it)) for it in handlers)
+
+
+def _is_chosen(kind: type) -> bool:
+    """Unlike those that a test runner adds."""
+    is_known = kind is logging.StreamHandler or kind.__module__ in ("__main__", "logging.handlers")
+    return is_known or bool(_core.origin_of(kind))
 
 
 def _is_file(handler: logging.Handler) -> bool:
@@ -145,17 +178,36 @@ def _path_of(handler: logging.Handler) -> str:
     return getattr(handler, "baseFilename", "")
 
 
-def take(place: Place, record: logging.LogRecord) -> None:
+def take(place: Place, fields: dict[str, Any]) -> None:
     """In a client. One that only awaits another's saved job may lack its filters."""
     logger, path = logging.getLogger(place[0]), place[1]
     takers: list[Any] = [it for it in logger.handlers if _path_of(it) == path]
-    if path is None and logger.filters:
+    if path == _FACTORY or (path is None and logger.filters):
         takers = [logger]
-    if path and path.isdigit():
+    if isinstance(path, tuple):
+        takers = _of_kind(logger, path[0])[path[1] :]
+    elif path and path.isdigit():
         printed = [it for it in _printed(logger)[int(path) :][:1] if not _file(it, True)]
         takers = [it for it in printed if it.filters or _has_own_formatter(it)]
     for it in takers[:1]:
-        it.handle(record)
+        it.handle(_record(fields, path == _FACTORY))
+
+
+def _record(fields: dict[str, Any], is_unmade: bool) -> logging.LogRecord:
+    # The factory may need the thread that launched the task.
+    try:
+        if not is_unmade:
+            return logging.makeLogRecord(fields)
+        rest = fields.copy()
+        record = logging.getLogRecordFactory()(*map(rest.pop, _GIVEN.split()))
+    except Exception:
+        record, rest = logging.LogRecord("", 0, "", 0, "", None, None), fields
+    vars(record).update(rest)
+    return record
+
+
+def _of_kind(logger: logging.Logger, kind: str) -> list[logging.Handler]:
+    return [it for it in logger.handlers if _kind(type(it)) == kind and not _is_terminals(it)]
 
 
 def _marks(logger: logging.Logger) -> list[Handler]:
@@ -171,7 +223,9 @@ def _marks(logger: logging.Logger) -> list[Handler]:
         }
         marks += [Files(os.uname().nodename, paths)] if logger.handlers or paths else []
         if (factory := logging.getLogRecordFactory()) is not logging.LogRecord:
-            marks.append(Factory(_log_spares.whole(factory)))
+            marks.append(Factory(_described([factory])[0][1]))
+        if (clock := vars(logging.Formatter)["converter"]) is not time.localtime:
+            marks.append(Clock(_log_spares.whole(clock)))
     return marks
 
 
@@ -202,14 +256,24 @@ def _is_terminals(handler: logging.Handler) -> bool:
 
 
 def _has_own_formatter(handler: logging.Handler) -> bool:
-    return handler.formatter is not None and type(handler.formatter) is not logging.Formatter
+    """Whether its texts are not all that there is to it."""
+    it = handler.formatter or _PLAIN
+    return type(it) is not logging.Formatter or vars(it).keys() != vars(_PLAIN).keys()
 
 
 def _handlers(logger: logging.Logger) -> list[Handler]:
-    files = [_file(it, it in _printed(logger)) for it in logger.handlers]
-    sent = [*filter(None, files), *map(_handler, _printed(logger))]
-    kept = [it for it, file in zip(logger.handlers, files, strict=False) if not file]
-    is_whole = all(_is_terminals(it) or type(it) is logging.NullHandler for it in kept)
+    sent, printed, is_whole = list[Handler](), _printed(logger), True
+    # In their order, as one's filter may change the record for the next.
+    for it in logger.handlers:
+        file, text = _file(it, it in printed), _handler(it) if it in printed else None
+        is_whole &= bool(file) or _is_terminals(it) or type(it) is logging.NullHandler
+        is_plain = _is_file(it) or (text and type(it) is logging.StreamHandler)
+        if is_plain or isinstance(it, logging.NullHandler) or not (text or _is_configured()):
+            sent += filter(None, [file, text])
+        else:
+            _core.note_log_filters()
+            kind = _kind(type(it))
+            sent.append(Other(kind, _of_kind(logger, kind).index(it), it.level, text))
     is_bare = logger is not logging.root and logger.propagate and not logger.level
     return [*sent, Others()] if sent and is_bare and not is_whole else sent
 
@@ -226,7 +290,8 @@ def _file(handler: Any, is_printed: bool) -> File | None:
             if appends and is_plain and not re.match("/proc/|/dev/(std|fd)", path):
                 pickled = _log_spares.pickled((handler.filters, handler.formatter))
                 host = os.uname().nodename if pickled else ""
-                return File(host, path, handler.encoding, handler.level, pickled, is_printed)
+                file = File(host, path, handler.encoding, handler.level, pickled, is_printed)
+                return file._replace(rotates=hasattr(handler, "doRollover"))
     return None
 
 
@@ -251,6 +316,11 @@ def _own_fields(text: str | None) -> set[str]:
     return set(re.findall(r"(?:%\(|\{|\$)(\w+)", text or "")) - _log_spares.FIELDS
 
 
+def _is_kept(stream: object) -> bool:
+    name = str(getattr(stream, "name", ""))
+    return isinstance(stream, io.StringIO) or (os.path.isfile(name) and name[:5] != "/dev/")
+
+
 class _StandIn(logging.StreamHandler[Any]):
     """It is silent once the logger has its twin, which a shipped module's import may add."""
 
@@ -258,6 +328,7 @@ class _StandIn(logging.StreamHandler[Any]):
         level, to_stdout, text, date_format, style, *pickles = described
         super().__init__(sys.stdout if to_stdout else sys.stderr)
         self.setLevel(level)
+        self._level = level
         self._logger, self._number, self._theirs = logger, number, logging.Filterer()
         self._path = "<stdout>" if to_stdout else "<stderr>"
         self._is_terminals = to_stdout is not None
@@ -303,14 +374,56 @@ class _StandIn(logging.StreamHandler[Any]):
         at = sum(it._path == self._path and it._number < self._number for it in ours)
         twins = [it for it in own if _path_of(it) == self._path][at:]
         # One that only collects a task's records stands for none that prints.
-        own = [it for it in own if not (self._is_terminals and isinstance(it.stream, io.StringIO))]
+        own = [it for it in own if not (self._is_terminals and _is_kept(it.stream))]
         return next(iter(twins or (own if len(own) >= len(ours) else ())), None)
 
     def pass_on_settings(self, new: list[logging.Handler]) -> None:
-        if (own := self._own()) and own in new and not _has_own_formatter(own):
-            self._load()
-            if _has_own_formatter(self):
-                own.setFormatter(self.formatter)
+        if (own := self._own()) and own in new:
+            is_same = _path_of(own) == self._path and not _variables.imports_differ()
+            if is_same := is_same and self._is_terminals:
+                own.setLevel(self._level)
+            if not _has_own_formatter(own):
+                self._load()
+                if is_same or _has_own_formatter(self):
+                    own.setFormatter(self.formatter)
+
+
+def _can_send() -> bool:
+    """Whether a record will reach the client. A forked child's does if its parent's did."""
+    return _at_fork[1] if _at_fork[0] not in (0, os.getpid()) else not _core.needs_spare(True)
+
+
+def _note_fork() -> None:
+    global _at_fork
+    _at_fork = _at_fork if _at_fork[0] not in (0, os.getpid()) else (os.getpid(), _can_send())
+
+
+class _Relay(logging.Handler):
+    """It is silent once the program has made that handler here."""
+
+    def __init__(self, logger: logging.Logger, other: Other) -> None:
+        super().__init__(other.level)
+        self._logger, self._other = logger, other
+        self.spare = _StandIn(logger, other.spare, 0) if other.spare else None
+
+    def handle(self, record: logging.LogRecord) -> Any:
+        kind, number = self._other[:2]
+        if not (own := self._own()) and _can_send():
+            place: Any = self._logger.name, (kind, number)
+            _core.send_record(place, vars(record))
+        # The queue may have no listener here.
+        elif self.spare and (not own or kind == "logging.handlers.QueueHandler"):
+            self.spare.handle(record)
+        elif (last := logging.lastResort) and record.levelno >= last.level:
+            found, logger = list[logging.Handler](), logging.getLogger(record.name)
+            while logger.parent and logger.propagate:
+                found, logger = [*found, *logger.handlers], logger.parent
+            found += logger.handlers
+            if {*map(type, found)} == {_Relay} and found[0] is self:
+                last.handle(record)
+
+    def _own(self) -> logging.Handler | None:
+        return next(iter(_of_kind(self._logger, self._other.kind)[self._other.number :]), None)
 
 
 class _Appender(logging.FileHandler):
@@ -319,7 +432,7 @@ class _Appender(logging.FileHandler):
     def __init__(self, logger: logging.Logger, file: File) -> None:
         super().__init__(file.path, "a", file.encoding, delay=True)
         self.setLevel(file.level)
-        self._level, self._is_near = file.level, _is_near(file)
+        self._level, self._is_near, self._rotates = file.level, _is_near(file), file.rotates
         self._logger, self._pickled = logger, file.pickled
         self._is_loaded = self._has_passed_on = False
 
@@ -368,9 +481,14 @@ class _Appender(logging.FileHandler):
                 own.setFormatter(self.formatter)
 
     def emit(self, record: logging.LogRecord) -> None:
+        text = self.format(record) + self.terminator
+        hold: Any = rollovers.alone_with if self._rotates else contextlib.nullcontext
         # Anew each time, as the client may have rotated it.
-        with self._open() as file:
-            file.write(self.format(record) + self.terminator)
+        with hold(self.baseFilename), self._open() as file:
+            file.write(text)
+
+
+_OURS = _Appender, _StandIn, _Relay
 
 
 class _Filters:
@@ -412,24 +530,44 @@ class _Hidden(list[logging.Handler]):
     """A set-up that adds handlers only if there are none must add those that could not travel."""
 
     def __len__(self) -> int:
-        return sum(type(it) not in (_Appender, _StandIn) for it in self)
+        return sum(type(it) not in _OURS for it in self)
 
     def copy(self) -> "_Hidden":
         return _Hidden(self)
+
+
+class _Unmade(logging.LogRecord):
+    """A record that only the client's factory can make."""
 
 
 class _Factory:
     """The client's, until an import sets its own here, which may call this one."""
 
     def __init__(self, pickled: bytes) -> None:
-        self._load = functools.cache(functools.partial(pickle.loads, pickled))
+        self._pickled, handle = pickled, logging.Logger.handle
+        self._load = functools.cache(functools.partial(_log_spares.load, pickled))
+
+        def handled(logger: logging.Logger, record: logging.LogRecord) -> None:
+            if type(record) is _Unmade:
+                return _core.send_record((logger.name, _FACTORY), vars(record))
+            return handle(logger, record)
+
+        logging.Logger.handle = handled  # type: ignore[method-assign, assignment]
 
     def __call__(self, *args: Any, **keywords: Any) -> Any:
+        is_last = logging.getLogRecordFactory() is self
+        can_send = is_last and _can_send()
         # It may need the client's web request.
         with contextlib.suppress(Exception):
-            if logging.getLogRecordFactory() is self:
+            if is_last and not (can_send and self._pickled.startswith(_log_spares.NEW_VARIABLES)):
                 return self._load()(*args, **keywords)
-        return logging.LogRecord(*args, **keywords)
+        # `makeLogRecord` gives no name.
+        return (_Unmade if can_send and args and args[0] else logging.LogRecord)(*args, **keywords)
+
+
+def _clock(pickled: bytes) -> Any:
+    kind = functools.cache(lambda: type("", (), {"converter": pickle.loads(pickled)}))
+    return staticmethod(lambda seconds: kind()().converter(seconds)) if pickled else time.localtime
 
 
 def _is_near(file: File) -> bool:
@@ -440,9 +578,15 @@ def _is_near(file: File) -> bool:
 def _stand_ins(logger: logging.Logger, handlers: list[Handler]) -> list[logging.Handler]:
     files = [it for it in handlers if type(it) is File]
     is_served = any(it.is_printed and _is_near(it) for it in files)
-    rest = [it for it in handlers if type(it) is tuple and not is_served]
-    printers = [_StandIn(logger, it, number) for number, it in enumerate(rest)]
-    return [*(_Appender(logger, it) for it in files), *printers]
+    made, numbers = list[logging.Handler](), itertools.count()
+    for it in handlers:
+        if type(it) is File:
+            made.append(_Appender(logger, it))
+        elif type(it) is Other:
+            made.append(_Relay(logger, it))
+        elif type(it) is tuple and not is_served:
+            made.append(_StandIn(logger, it, next(numbers)))
+    return made
 
 
 def apply(settings: Settings, undo: contextlib.ExitStack) -> None:
@@ -450,6 +594,8 @@ def apply(settings: Settings, undo: contextlib.ExitStack) -> None:
     undo.callback(logging.disable, logging.root.manager.disable)
     logging.disable(disabled)
     _core.expect_forked_records()
+    if any(type(it) in (Other, Factory) for each in loggers.values() for it in each[2]):
+        os.register_at_fork(before=_note_fork)
     for name, (level, propagate, handlers) in loggers.items():
         logger = logging.getLogger(name)
         undo.callback(logger.setLevel, logger.level)
@@ -459,6 +605,9 @@ def apply(settings: Settings, undo: contextlib.ExitStack) -> None:
         for it in handlers:
             if type(it) is Factory:
                 logging.setLogRecordFactory(_Factory(it.pickled))
+            elif type(it) is Clock:
+                # Loading it may import the program's modules.
+                logging.Formatter.converter = _clock(it.pickled)
             elif type(it) is Others:
                 logger.handlers = _Hidden(logger.handlers)
             elif type(it) is Gate:
@@ -469,11 +618,16 @@ def apply(settings: Settings, undo: contextlib.ExitStack) -> None:
             logger.addHandler(handler)
 
 
+def _gives_way(handler: logging.Handler) -> bool:
+    return type(handler) is _Relay and not handler.spare
+
+
 def before_import() -> dict[logging.Logger, Found]:
     found = {it: Found(it.level, it.disabled, it.handlers[:]) for it in _loggers().values()}
     # An import that adds handlers only if there are none must add its own.
-    for logger in [it for it in found if not it.level]:
-        own = [it for it in logger.handlers if type(it) not in (_Appender, _StandIn)]
+    for logger in [it for it in found if not it.level or any(map(_gives_way, it.handlers))]:
+        own = [it for it in logger.handlers if logger.level or type(it) not in _OURS]
+        own = [it for it in own if not _gives_way(it)]
         logger.handlers = type(logger.handlers)(own)
     return found
 
@@ -500,10 +654,13 @@ def _mend_handlers(name: str, logger: logging.Logger, found: Found, files: Files
     new = [it for it in logger.handlers if files and _is_file(it) and it not in found.handlers]
     paths = files.paths if files else {}
     extra = [it for it in new if (name, _path_of(it)) not in paths]
-    kinds = (_Appender, _StandIn) if extra or not found.level else (_Appender,) if files else ()
-    lost = [it for it in found.handlers if type(it) in kinds and it not in logger.handlers]
-    kept = [it for it in logger.handlers if it not in extra]
+    kinds = _OURS if extra or not found.level else (_Appender,) if files else ()
+    lost = [it for it in found.handlers if type(it) in (*kinds, _Relay)]
+    kept = [it for it in logger.handlers if it not in extra and it not in lost]
     logger.handlers = type(logger.handlers)(lost + kept)
+    # Each comes right after its stand-in, and so in the client's order.
+    order = [at for it in found.handlers for at in (it, isinstance(it, _OURS) and it._own())]
+    logger.handlers = type(logger.handlers)(sorted(lost + kept, key=(order + kept).index))
     added = [it for it in logger.handlers if it not in found.handlers]
     for it in added:
         if filters := paths.get((name, _path_of(it))):

@@ -81,7 +81,10 @@ impl LogInputs {
     #[new]
     fn new(mut found: Vec<Bound<'_, PyAny>>) -> PyResult<Self> {
         let (mut names, mut seen) = (Names::default(), FxHashSet::default());
-        let (mut places, mut holders) = (Vec::new(), Vec::new());
+        let (mut places, mut holders, mut writes) = (Vec::new(), Vec::new(), Vec::new());
+        let given = Vec::from_iter(
+            found.iter().filter_map(|it| it.getattr("__name__").ok()?.extract::<String>().ok()),
+        );
         for at in 0..MOST_OBJECTS {
             let Some(object) = found.get(at).cloned() else { break };
             if !seen.insert(object.as_ptr()) || object.is_instance_of::<PyModule>() {
@@ -93,12 +96,29 @@ impl LogInputs {
                     found.extend(globals.get_item(&name)?);
                     places.push((globals.clone().unbind(), name));
                 }
+                let name: String = object.getattr("__name__")?.extract()?;
+                let is_method = object
+                    .getattr("__qualname__")?
+                    .extract::<String>()?
+                    .rsplit('.')
+                    .nth(1)
+                    .is_some_and(|it| it != "<locals>");
+                writes.push((is_method.then_some(name), std::mem::take(&mut names.written)));
             } else if matches!(shape_of(&object)?, Shape::Class | Shape::Record) {
                 found.extend(object.cast::<PyType>().cloned().unwrap_or_else(|_| object.get_type()).mro());
                 holders.extend(dict_of(&object).inspect(|it| found.extend(it.values())));
             }
             found.extend(fixed_fields(&object)?.iter().filter_map(|it| object.getattr(*it).ok()));
         }
+        // A constructor, or a method such as `add_secret`, does not run for a record.
+        let is_run = |it: &String| {
+            matches!(&**it, "filter" | "__call__")
+                || it.starts_with("format")
+                || given.contains(it)
+                || it != "__init__" && names.read.contains(it)
+        };
+        let written = writes.into_iter().filter(|it| it.0.as_ref().is_none_or(is_run)).flat_map(|it| it.1);
+        names.written = written.collect();
         // An object may yet get its own value in place of its class's.
         names.read.retain(|name| holders.iter().any(|it| it.contains(name).unwrap_or(false)));
         for holder in holders {
