@@ -50,6 +50,21 @@ def test_a_global_may_hold_the_name_of_one_of_our_functions(check):
     check("import m\nprint(call(m.f))", "", {"m": module}, None)
 
 
+def test_a_task_has_the_foreign_keys_that_the_client_has_turned_on(check):
+    module = """
+import sqlite3
+DB = sqlite3.connect(__file__ + ".db")
+def create(): DB.executescript('''
+    pragma foreign_keys = on;
+    create table if not exists orders (id primary key);
+    create table if not exists lines (id references orders on delete cascade);
+    insert into orders values (1); insert into lines values (1)''')
+def cancel():
+    with DB: DB.execute("delete from orders")
+    return DB.execute("select * from lines").fetchall()"""
+    check("import m\nm.create()\nprint(call(m.cancel))", "", {"m": module}, None)
+
+
 @pytest.fixture
 def run_alone(make_cluster, write_script):
     """Its tasks all have one worker."""

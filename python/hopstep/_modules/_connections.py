@@ -47,6 +47,7 @@ class Changes(NamedTuple):
     database: bytes | None
     # What has changed since the import, each with its steps and its last key.
     inside: Sequence[tuple[list[str], Any, Entry]] = ()
+    has_foreign_keys: bool = False
 
 
 def _summary(value: object) -> object:
@@ -99,7 +100,10 @@ def describe(value: Any, origin: _core.Origin, screen: Screen) -> Changes:
         in_memory(connection) if is_a_database(connection) and origin.changes(value) else None
     )
     inside = [it for it in _insides.settings(value, origin) if not it.is_by_library]
-    return Changes(settings, attributes, items, database, _entries(inside, screen))
+    # The first such query looks like a change, and so costs a process.
+    is_named = is_a_database(connection) and "foreign_keys" in str(_sources.texts()).lower()
+    has_keys = is_named and _pragma(connection, "foreign_keys") == 1
+    return Changes(settings, attributes, items, database, _entries(inside, screen), has_keys)
 
 
 def added(value: object, origin: _core.Origin, screen: Screen) -> Changes:
@@ -132,18 +136,23 @@ def _connection_of(value: Any) -> object:
     return value.connection if is_cursor else value
 
 
+def _pragma(connection: Any, name: str) -> object:
+    if is_a_database(connection):
+        # Threads that run one text share its cached statement, and take each other's rows.
+        query, sqlite3 = f"PRAGMA {name} /* {threading.get_ident()} */", sys.modules["sqlite3"]
+        # It may be closed or another thread's.
+        with contextlib.suppress(sqlite3.Error, IndexError):
+            return sqlite3.Cursor(connection).execute(query).fetchall()[0][-1]
+    return None
+
+
 def in_memory(connection: Any) -> bytes | None:
     """Its pages, if it is a SQLite database that has no file."""
-    if not is_a_database(connection):
-        return None
-    sqlite3 = sys.modules["sqlite3"]
-    # Threads that run one text share its cached statement, and take each other's rows.
-    query = f"PRAGMA database_list /* {threading.get_ident()} */"
-    # It may be closed, empty or another thread's.
-    with contextlib.suppress(sqlite3.Error):
-        (_, _, file), *_ = sqlite3.Cursor(connection).execute(query)
-        pages = b"" if file else bytes(connection.serialize())
-        return pages if len(pages) <= _LARGEST_DATABASE else None
+    if (file := _pragma(connection, "database_list")) is not None:
+        # It may be empty.
+        with contextlib.suppress(connection.Error):
+            pages = b"" if file else bytes(connection.serialize())
+            return pages if len(pages) <= _LARGEST_DATABASE else None
     return None
 
 
@@ -167,6 +176,8 @@ def apply(ours: Any, changes: Changes) -> None:
         ours.update(changes.items)
     if changes.database:
         fill_database(_connection_of(ours), changes.database)
+    if changes.has_foreign_keys:
+        _pragma(_connection_of(ours), "foreign_keys = ON")
 
 
 def apply_inside(ours: Any, changes: Changes) -> None:
