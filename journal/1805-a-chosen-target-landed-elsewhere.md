@@ -4,6 +4,8 @@
 
 **Cause.** With one launch in the statement's text, the label had its name, but the step was an `into` with no target.
 
-**Fix.** A target that is chosen goes by its name. Plain Step Into is still `into`, which takes a helper's launches too.
+**Fix.** A target that is chosen matches only a launch that the statement's own lines make. Plain Step Into is still `into`, which takes a helper's launches too.
+
+**What failed.** The first fix went by the label's name. Reading showed that this would refuse an alias or `table[0].remote()`, which had worked.
 
 **Test.** `test_step_into_target_passes_a_launch_in_a_helper`.

@@ -48,20 +48,22 @@ def test_step_into_target_enters_the_function_that_it_names(editor, write_script
     assert (stop["frames"][0]["name"], editor.evaluate(stop, "km")) == ("leg", "200")
 
 
-def test_step_into_target_passes_a_launch_in_a_helper(editor, write_script):
-    script = write_script("""
+@pytest.mark.parametrize("function", ["price", "alias", "table[0]"])
+def test_step_into_target_passes_a_launch_in_a_helper(editor, write_script, function):
+    script = write_script(f"""
         import hopstep
         @hopstep.remote
         def price(rate):
             return rate * 10  # @price
         def rate():
             return hopstep.get(hopstep.remote(lambda: 2).remote())
-        hopstep.get(price.remote(rate()))  # @launch
+        alias, table = price, [price]
+        hopstep.get([{function}.remote(rate()) for _ in table])  # @launch
     """)
     editor.launch(script, (script, "launch"))
     stop = editor.stopped("breakpoint", script, "launch")
     targets = editor.ask("stepInTargets", frameId=stop["frameId"])["targets"]
-    [chosen] = [target["id"] for target in targets if target["label"] == "price (remote)"]
+    [chosen] = [target["id"] for target in targets if target["label"].endswith("(remote)")]
     editor.ask("stepIn", threadId=stop["threadId"], targetId=chosen)
     editor.stopped("step", script, "price")
 

@@ -41,6 +41,7 @@ impl Inspector {
                 any("a task that this line launches".into()),
             ],
             [name] if !is_chosen => vec![any(format!("{name} (remote)")), local],
+            [name] => vec![(format!("{name} (remote)"), Motion::Into(Target::Written)), local],
             several => several.iter().enumerate().filter(is_first).map(named).chain([local]).collect(),
         }
     }

@@ -12,6 +12,7 @@ use crate::search::Search;
 pub(crate) struct Anchor {
     frame: usize,
     code: usize,
+    pub file: String,
     line: u32,
     /// While a coroutine awaits, it is on no thread's stack. Its end is always seen.
     coroutine: Option<Shared>,
@@ -21,7 +22,13 @@ impl Anchor {
     pub fn new(py: Python<'_>, view: &View) -> Self {
         let (frame, code) = (view.live(py), view.live(py).code());
         let coroutine = code.can_await().is_ok_and(|it| it).then(|| view.frame.clone());
-        Self { frame: address(&frame.0), code: address(&code.0), line: view.shown.line, coroutine }
+        Self {
+            frame: address(&frame.0),
+            code: address(&code.0),
+            file: view.shown.file.clone(),
+            line: view.shown.line,
+            coroutine,
+        }
     }
 
     pub fn coroutine<'py>(&self, py: Python<'py>) -> Option<Live<'py>> {

@@ -20,10 +20,17 @@ use crate::{ThreadHandle, alarm, backend};
 /// The longest that a line runs with launches held.
 const ROUND: Duration = Duration::from_secs(1);
 
+/// What a target can know a launch by.
+#[derive(Clone)]
+struct Traits {
+    names: FullNames,
+    is_written: bool,
+}
+
 /// Launches that their owner keeps from starting.
 #[derive(Clone, Default)]
 pub(crate) struct Held {
-    launches: Vec<(Candidate, FullNames)>,
+    launches: Vec<(Candidate, Traits)>,
     /// How many launches the line has made, held or not.
     made: u32,
 }
@@ -34,7 +41,7 @@ impl Held {
     }
 
     pub fn matching(&self, target: &Target) -> Vec<Candidate> {
-        let matching = self.launches.iter().filter(|(launch, names)| matches(target, launch, names));
+        let matching = self.launches.iter().filter(|(launch, traits)| matches(target, launch, traits));
         matching.map(|(launch, _)| launch.clone()).collect()
     }
 
@@ -49,9 +56,10 @@ impl Held {
     }
 }
 
-fn matches(target: &Target, launch: &Candidate, names: &FullNames) -> bool {
+fn matches(target: &Target, launch: &Candidate, Traits { names, is_written }: &Traits) -> bool {
     match target {
         Target::Only => true,
+        Target::Written => *is_written,
         Target::Index(index) => *index == launch.index,
         Target::Name(name) => match names.fullest() {
             Some(_) => *name == launch.function || names.end_with(name),
@@ -103,15 +111,19 @@ impl Search {
         function: &str,
         names: FullNames,
         args: String,
+        from: Option<&View>,
     ) -> bool {
+        let is_written =
+            from.is_some_and(|it| it.shown.file == self.anchor.file && self.lines.contains(&it.shown.line));
+        let traits = Traits { names, is_written };
         let launch = Candidate { index: self.held.made, task, function: function.to_owned(), args };
         self.held.made += 1;
         self.is_launching = true;
-        if self.deadline.is_none() && matches(&self.target, &launch, &names) {
+        if self.deadline.is_none() && matches(&self.target, &launch, &traits) {
             self.deadline = Some(begin_round(thread));
         }
         if self.deadline.is_some() {
-            self.held.launches.push((launch, names));
+            self.held.launches.push((launch, traits));
         }
         self.deadline.is_some()
     }

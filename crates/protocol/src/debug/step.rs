@@ -121,6 +121,8 @@ pub enum Target {
     Index(u32),
     /// A variable that holds a ref, a task id or a function's name, tried in that order.
     Name(String),
+    /// Whichever the statement's own text launches, and no function that it calls.
+    Written,
 }
 
 /// How a step stands. Its landing is a `Paused` that names it.

@@ -157,7 +157,7 @@ impl Engine {
             Motion::Next | Motion::Step | Motion::StepOrInto => "to finish its line",
             Motion::Until(_) => "to get to a later line",
             Motion::Finish => "to return",
-            Motion::Into(Target::Only | Target::Index(_)) => "to launch the child",
+            Motion::Into(Target::Only | Target::Written | Target::Index(_)) => "to launch the child",
             Motion::Into(Target::Name(name)) => {
                 crate::engine::check_length(name).map(|()| "to launch the child")?
             }

@@ -69,7 +69,7 @@ impl Trace {
 
     fn matching(&self, target: &Target) -> Vec<Candidate> {
         let matches = |launch: &&Candidate| match target {
-            Target::Only => true,
+            Target::Only | Target::Written => true,
             Target::Index(index) => *index == launch.index,
             Target::Name(name) => *name == launch.function,
         };
