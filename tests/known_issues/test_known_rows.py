@@ -58,4 +58,10 @@ def test_a_temporary_file_that_a_task_will_remove_waits_for_the_client(run):
 @known("a worker can leave a removal only to a client on its own machine")
 def test_a_clean_up_on_another_machine_with_a_shared_disk_waits_for_the_client(run):
     far = "import types\nos.uname = lambda: types.SimpleNamespace(nodename='laptop')"
-    expect(run("def f(): put('task')\natexit.register(os.remove, PATH)", "m.load()", far), "task")
+    expect(run("def f(): put('task'), atexit.register(os.remove, PATH)", "m.load()", far), "task")
+
+
+@known("nothing tells of what native code writes")
+def test_an_exit_handlers_native_code_leaves_the_clients_rows(run):
+    module = "import ctypes\natexit.register(ctypes.CDLL(None).creat, PATH.encode(), 0o666)"
+    expect(run(module, "m.load()", "m.put('client')"), "client")

@@ -35,21 +35,6 @@ def test_a_ref_that_a_native_object_hides_is_freed(make_cluster, write_script):
     run_script(script, str(cluster.pid("n0")), cluster=cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="only a file that shrinks during an import is noticed")
-def test_a_set_ups_native_code_leaves_the_clients_rows(run, write_script):
-    module = "import ctypes, functools\nPATH = __file__ + '.csv'\n@functools.cache\n"
-    module += "def begin(): ctypes.CDLL(None).creat(PATH.encode(), 0o666)"
-    write_script(module, "report.py")
-    run("""
-        import pathlib, hopstep, report
-
-        report.begin()
-        pathlib.Path(report.PATH).write_text("row")
-        hopstep.wait([hopstep.remote(lambda: report.begin()).remote()])
-        assert pathlib.Path(report.PATH).read_text() == "row"
-    """)
-
-
 @known("the watch holds it until the next launch")
 def test_an_object_that_a_launch_could_reach_ends_when_it_is_dropped(run, write_script):
     write_script("class Lease: pass\nONE = Lease()", "leases.py")

@@ -398,3 +398,30 @@ db().execute('create table if not exists t (a)'), atexit.register(lambda: {save}
 """
     script = "m.ROWS.append('c'), hopstep.share('m.ROWS'), call(lambda: m.ROWS.append('t'))\n"
     assert run(module, f"{script}print({look})") == "t\n"
+
+
+NATIVE = "ctypes.CDLL(None).close(ctypes.CDLL(None).creat(PATH.encode(), 0o666))"
+BEGINS = "import ctypes, functools\n@functools.cache\ndef begin(): {}"
+
+
+@pytest.mark.parametrize("empty", [NATIVE, "os.system(f'P={PATH[:-1]}; : > ${{P}}t')"])
+def test_a_set_ups_native_code_leaves_the_clients_rows(run, empty):
+    script = "m.begin(), put('row'), call(lambda: m.begin()), print(open(m.PATH).read())"
+    assert run(BEGINS.format(empty), script) == "row\n"
+
+
+def test_a_task_with_no_set_up_may_empty_such_a_file(run):
+    script = "m.begin(), put('row'), call(lambda it=m.PATH: os.system(f': > {it}'))\n"
+    module = f"import ctypes\ndef begin(): {NATIVE}"
+    assert run(module, script + "print(os.path.getsize(m.PATH))") == "0\n"
+
+
+def test_an_exit_handlers_command_leaves_the_clients_rows(run):
+    script = "put('row'), call(lambda: m.PATH), print(open(m.PATH).read())"
+    assert run("atexit.register(lambda: os.system(f': > {PATH}'))", script) == "row\n"
+
+
+def test_an_imports_clean_up_on_another_machine_leaves_a_shared_disk_to_the_client(run):
+    script = "import types\nos.uname = lambda: types.SimpleNamespace(nodename='laptop')\n"
+    module = PARTS + "os.makedirs(PATH, exist_ok=True), atexit.register(shutil.rmtree, PATH)"
+    assert run(module, script + "call(m.write), print(m.left())") == "{'a.part': 'row'}\n"

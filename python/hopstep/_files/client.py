@@ -35,7 +35,7 @@ _began_ns = 0
 # From hopstep's import to the first launch, and the paths that the program wrote in that time.
 _start = range(0)
 _early_paths: set[str] = set()
-_natively_made: set[str] = set()
+natively_made: set[str] = set()
 
 
 def begin() -> None:
@@ -82,8 +82,8 @@ def note(file: Any, is_emptied: bool) -> None:
 def _note_maker(path: str) -> None:
     if path in _early_paths or len(_early_paths) >= _MOST_FILES:
         return
-    if len(_natively_made) < _MOST_NAMED and (found := versions.stamp(path)) and found[0] in _start:
-        _natively_made.add(path)
+    if len(natively_made) < _MOST_NAMED and (found := versions.stamp(path)) and found[0] in _start:
+        natively_made.add(path)
     if versions.now_ns() in _start:
         _early_paths.add(path)
 
@@ -108,9 +108,10 @@ def describe() -> bytes:
     appending.settle()
     # A worker's import can come after what the client writes next.
     unlisted = sorted({*_unlisted, *(imported := _imported())})
-    if not (_files or unlisted or "atexit" in _core.variables_of(sys.modules.get("__main__"))):
+    main = _core.variables_of(sys.modules.get("__main__"))
+    if not (_files or unlisted or "atexit" in main):
         return b""
-    host = os.uname().nodename
+    host, stamp = os.uname().nodename, versions.stamp(script := str(main.get("__file__", "")))
     written = writers.Written(
         host,
         _began_ns,
@@ -118,8 +119,9 @@ def describe() -> bytes:
         unlisted,
         imported if shared else [],
         os.getpid(),
-        (*sorted(_natively_made),),
+        (*sorted(natively_made),),
         checks_seeds=True,
+        script=(script, stamp) if stamp else None,
     )
     # Later versions' bytes depend on counts of references.
     return marshal.dumps(tuple(written), 2)

@@ -174,6 +174,12 @@ def check_clean_up(path: str) -> None:
         raise Spared(path)
 
 
+def check_command(path: str) -> None:
+    """It names a file of the client's, whose own handler will run it."""
+    if getattr(_this_thread, "is_repeated", False) and not has_news(path) and os.path.getsize(path):
+        raise Spared(path)
+
+
 def check_folders_move(path: str) -> None:
     """Beside a client, whose own handler will move it with all that is yet to be written there."""
     is_own = versions.is_private(path) or (_has_work and versions.has_made(path))

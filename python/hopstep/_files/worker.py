@@ -33,6 +33,7 @@ from hopstep._files import (
     versions,
     writers,
 )
+from hopstep._process import _variables
 from hopstep.exceptions import StateError
 
 _REPEATED = (
@@ -88,6 +89,7 @@ _own: set[str] = set()
 _opened: set[str] = set()
 # The empty files of unknown makers that those have removed, and not yet been judged for.
 _removed: dict[str, StateError] = {}
+_before_tasks: list[_core.BeforeImport] = []
 _repeats: list[_Repeat] = []
 # By path; and those whose tasks have yet to end.
 _firsts: dict[str, _First] = {}
@@ -103,6 +105,9 @@ def learn(description: bytes) -> None:
     fields = marshal.loads(description)
     is_older_job = "natively_made" not in writers.Written._fields[: len(fields)]
     spare(writers.Written(*fields))
+    if _written.natively_made and _written.checks_seeds and _is_beside_client():
+        _before_tasks.append(_core.BeforeImport(_written.natively_made))
+        _core.settle_files_soon()
 
 
 def spare(new: writers.Written) -> None:
@@ -298,10 +303,19 @@ def check(file: Any) -> None:
 
 def check_removal(file: Any, folder: int) -> None:
     _check_departure(path := _real(file, folder))
-    if leaving.is_exiting and _is_beside_client():
+    if leaving.is_exiting and _is_on_clients_disk(path):
         leaving.check_clean_up(path)
-        if not stat.S_ISLNK(os.lstat(file, dir_fd=folder if folder >= 0 else None).st_mode):
+    if leaving.is_exiting and _is_beside_client():
+        found = os.lstat(file, dir_fd=folder if folder >= 0 else None)
+        if not stat.S_ISLNK(found.st_mode):
             leaving.put_off_clean_up(path, _written.pid)
+
+
+def _is_on_clients_disk(path: str) -> bool:
+    if _written.host == os.uname().nodename or not _written.script:
+        return _is_beside_client()
+    script, stamp = _written.script
+    return versions.stamp(script) == stamp and os.stat(script).st_dev == os.stat(path).st_dev
 
 
 def _is_beside_client() -> bool:
@@ -345,7 +359,7 @@ def check_tree(folder: Any) -> None:
 def check_move(file: Any, to: Any, folder: int, to_folder: int) -> None:
     _check_departure(source := _real(file, folder))
     if os.path.isdir(source) and not (os.path.islink(file) or versions.is_private(source)):
-        if leaving.is_exiting and _is_beside_client():
+        if leaving.is_exiting and _is_on_clients_disk(source):
             leaving.check_folders_move(source)
         for it in _core.files_below(source) if leaving.is_under_way() or _may_repeat() else ():
             _check_departure(it)
@@ -378,8 +392,9 @@ def check_command(command: Any, folder: Any) -> None:
     """Nothing shows what a subprocess does, so one that is repeated may not name such a file."""
     leaving.may_have_merged |= leaving.is_exiting
     frames = writers.running() if _written.files else []
+    is_handlers = leaving.is_exiting and _is_beside_client()
     codes = [it.f_code for it in frames if it.f_code.co_argcount == ("." in it.f_code.co_qualname)]
-    if not (any(map(writers.is_import, frames)) or any(map(_is_set_up, codes))):
+    if not (is_handlers or any(map(writers.is_import, frames)) or any(map(_is_set_up, codes))):
         return
     parts = list(map(os.fsdecode, command if type(command) is list else [command]))
     words = re.findall(r"""(>>|<)?\s*['"]?([^\s<>|;&=()'"]+)""", " ".join(parts))
@@ -388,7 +403,9 @@ def check_command(command: Any, folder: Any) -> None:
     for word in {*parts[1:], *quoted, *(it for spares, it in words if not spares)}:
         path = os.path.realpath(os.path.join(os.fsdecode(folder or ""), word))
         is_listed = path not in rewritten and is_clients(path) and not os.access(path, os.X_OK)
-        if is_listed and _repeater(path) and os.path.getsize(path):
+        if is_listed and is_handlers:
+            leaving.check_command(path)
+        elif is_listed and _repeater(path) and os.path.getsize(path):
             raise _error(path, _COMMAND)
 
 
@@ -561,7 +578,7 @@ def importing(name: str) -> Iterator[None]:
         _this_thread.is_importing = not is_outermost
         for error in _put_back_removed() if is_outermost else ():
             refuse_import(error)
-        before.check(name)
+        before.check(f"imported {name}", lambda *_: True)
         # A library may have turned it into an error of its own, or the module have caught it.
         if refusal := vars(_this_thread).pop("refusal", None):
             raise refusal
@@ -628,6 +645,14 @@ def end_task(has_returned: bool) -> None:
         _core.settle_files_soon()
     if errors:
         raise errors[0]
+    # Nothing tells of a set-up's start or end, so the whole task stands for it.
+    while _before_tasks:
+        _before_tasks.pop().check("ran a set-up", _may_be_set_ups)
+
+
+def _may_be_set_ups(path: str, is_cut: bool) -> bool:
+    has_set_ups = any(it.may_seed for it in _variables._set_ups)
+    return is_cut and has_set_ups and not versions.has_written(_real(path))
 
 
 def _is_harmless(repeat: _Repeat) -> bool:

@@ -28,6 +28,8 @@ class Written(NamedTuple):
     natively_made: tuple[str, ...] = ()
     # Nobody can edit a saved job's code, so the checks that came later pass over it.
     checks_seeds: bool = False
+    # Its path and stamp, by which another machine knows that it has the same disk.
+    script: tuple[str, tuple[int, ...]] | None = None
 
 
 def key(text: str) -> int:
