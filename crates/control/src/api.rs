@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopstep_net::Credential;
+use hopstep_net::{Credential, Descent};
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::saved::{Assigned, JobStatus};
 use hopstep_protocol::survey::CancelOrder;
@@ -90,8 +90,7 @@ pub enum Event {
     /// Why saved jobs wait for voters, or `None` once they no longer do.
     SavingWaits(Option<String>),
     /// Incarnations can be compared only within one era. The first comes before `Joined`.
-    /// With it come the ids of the cluster and of those that it was started again from.
-    Era(u64, Vec<u64>),
+    Era(u64, Descent),
 }
 
 /// What the voters wait for, before they trust their stores.

@@ -133,7 +133,7 @@ impl fmt::Display for Command {
 }
 
 /// The restores that a store's state has been through.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Restores {
     /// The clusters that were backed up.
     pub of: Vec<ClusterId>,

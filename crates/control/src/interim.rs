@@ -10,6 +10,7 @@ use hopstep_protocol::{Member, stored};
 use serde::{Deserialize, Serialize};
 
 use crate::Wait;
+use crate::command::Restores;
 use crate::roster::Roster;
 
 /// The random id of an interim group, or `None` for the real one.
@@ -24,6 +25,8 @@ pub struct Interim {
     pub accepted: Option<u32>,
     /// Its roster is final, and it grants no more leases.
     pub is_closed: bool,
+    /// Those of the real store.
+    pub restores: Restores,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -43,6 +43,8 @@ use wire::{Order, Receipt};
 const STORE: &str = "store";
 /// Holds the stores of interim groups.
 const INTERIM: &str = "interim";
+/// Beside the store, from a `hopstep drain` until its node is back in the group.
+const DRAINED_FILE: &str = "drained";
 const LEAVE_WITHIN: Duration = Duration::from_millis(300);
 const DRAIN_WITHIN: Duration = Duration::from_secs(5);
 const CHECK_COPIES_WITHIN: Duration = Duration::from_secs(15);
@@ -226,6 +228,9 @@ impl Control {
             return;
         }
         let is_needed = replica::needs_leavers(&life.roster.borrow());
+        if is_retired {
+            replica::note_drain(&life).await;
+        }
         // Others wait to hear this. Its lease ends only after, as orders need its heartbeats.
         let _ = self.order(DRAIN_WITHIN, move || Order::Drained { peer, is_retired }).await;
         life.lease.end();

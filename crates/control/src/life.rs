@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use hopstep_net::Descent;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::{Guest, PeerId, Silence};
 use parking_lot::Mutex;
@@ -117,6 +118,11 @@ impl Life {
         let floors = self.supervisors().filter_map(|it| Some(it.floor()?.cluster));
         let known = floors.chain(self.supervisor.store().map(|store| store.cluster));
         known.flat_map(|it| it.origins()).map(|(id, _)| id).chain(self.cluster()).collect()
+    }
+
+    pub fn descent(&self, roster: &Roster) -> Descent {
+        let restores = roster.interim.as_ref().map_or(&roster.restores, |it| &it.restores);
+        Descent { lineage: self.lineage(), restored_from: restores.of.clone(), restored_ms: restores.last_ms }
     }
 
     pub fn set_cluster(&self, cluster: ClusterId) {
@@ -231,7 +237,10 @@ impl Life {
         if roster.version == 0 || news.group() != roster.group() {
             // An interim group that is not taken over takes its count of each name's lives with it.
             let last_interim = news.group().or(news.took_over.and_then(|it| it.from));
-            self.tell(Event::Era(self.cluster().unwrap_or(0) ^ last_interim.unwrap_or(0), self.lineage()));
+            self.tell(Event::Era(
+                self.cluster().unwrap_or(0) ^ last_interim.unwrap_or(0),
+                self.descent(&news),
+            ));
         }
         if news.revoked != roster.revoked {
             self.tell(Event::Revoked(news.revoked.iter().cloned().collect()));

@@ -7,7 +7,7 @@ use hopstep_protocol::survey::CancelOrder;
 use hopstep_protocol::{Lapse, Member, PeerId, stored};
 use serde::{Deserialize, Serialize};
 
-use crate::command::{RaftMembership, StoreId};
+use crate::command::{RaftMembership, Restores, StoreId};
 use crate::interim::{GroupId, Interim, TookOver};
 
 pub const MOST_VOTERS: usize = 5;
@@ -58,6 +58,7 @@ pub struct Roster {
     /// The voters' lives that have caught up.
     pub ready: Vec<PeerId>,
     pub revoked: BTreeSet<String>,
+    pub restores: Restores,
     /// The latest decisions about sessions, oldest first, each with its log index.
     pub lapses: Vec<(u64, Lapse)>,
     /// The latest cancels that a client may have missed, in the same way.
@@ -269,6 +270,7 @@ impl Roster {
             raft_membership: self.raft_membership.clone(),
             ready: self.ready.clone(),
             revoked: self.revoked.clone(),
+            restores: self.restores.clone(),
             lapses: self.lapses_since(version),
             cancels: self.cancels_since(version),
             ..Self::default()

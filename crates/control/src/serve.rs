@@ -45,8 +45,8 @@ async fn serve(life: &Arc<Life>, mut connection: Connection) -> io::Result<()> {
             }
             Box::pin(replica::answer_recovery(life, connection)).await
         }
-        Purpose::Supersede { restores, by, is_relayed } => {
-            Box::pin(replica::hear_of_restore(life, restores, by, is_relayed)).await
+        Purpose::Supersede { old, by, is_relayed } => {
+            Box::pin(replica::hear_of_successor(life, old, by, is_relayed)).await
         }
         Purpose::News(group, _) if let Some((cluster, roster)) = next_group(life, group, is_foreign) => {
             connection.send(News::Moved(cluster, roster)).await

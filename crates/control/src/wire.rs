@@ -42,11 +42,19 @@ pub enum Purpose {
     News(GroupId, u64),
     /// To a member of an interim group, which answers with that group's last `Roster`.
     CloseInterim,
-    /// From the leader of a restored cluster, which is at this address. It has no answer.
+    /// From a cluster that has gone on without another, and is at this address. It has no answer.
     /// A node passes it on to the voters that it knows, unless it `is_relayed`.
-    Supersede { restores: Restores, by: String, is_relayed: bool },
+    Supersede { old: Superseded, by: String, is_relayed: bool },
     /// For the replica with this id in this group, and no other.
     Replica(GroupId, RaftNodeId, Service),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Superseded {
+    /// The clusters that were backed up, any that were started again from those, and any earlier restore.
+    Restored(Restores),
+    /// Only this one, from which the caller's was started again.
+    Restarted(ClusterId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -169,6 +177,8 @@ pub struct Disk {
     pub is_intact: bool,
     /// It is known not to.
     pub is_behind: bool,
+    /// Its node was drained, and the cluster went on.
+    pub is_drained: bool,
     /// The last entry that its machine remembers it to have had.
     pub noted: Option<LogId>,
     /// As of the end of its log, until it has a floor.

@@ -20,7 +20,7 @@ pub struct Cluster {
     /// It is one script's own, and lasts no longer, so no credential but this one can be meant for it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub embedded: bool,
-    /// The ids of the clusters that this one was restored from. Their nodes have the same credentials, and are refused.
+    /// The clusters that this one was restored from, and when. Their nodes have the same credentials, and are refused.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub replaces: Vec<String>,
 }
@@ -30,6 +30,23 @@ pub struct NodeAddress {
     pub name: String,
     /// `host:port`.
     pub address: String,
+}
+
+/// Where a running cluster comes from.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Descent {
+    /// Its id, and those of the clusters that it was started again from.
+    pub lineage: Vec<u64>,
+    /// The clusters whose backups it has been through.
+    pub restored_from: Vec<u64>,
+    /// The wall clock at the last of those restores.
+    pub restored_ms: u64,
+}
+
+impl Descent {
+    pub fn is_replaced_by_restore(&self, of: u64, at_ms: u64) -> bool {
+        self.lineage.contains(&of) || (self.restored_from.contains(&of) && self.restored_ms < at_ms)
+    }
 }
 
 impl Cluster {
@@ -44,11 +61,19 @@ impl Cluster {
         Self::parse(&text).map_err(|why| Error::file(WHAT, path, why))
     }
 
-    pub(crate) fn has_replaced(&self, id: u64) -> bool {
-        self.replaces.contains(&format!("{id:016x}"))
+    /// An entry of `replaces`.
+    pub fn replacement(of: u64, at_ms: u64) -> String {
+        format!("{of:016x}@{at_ms}")
     }
 
-    pub fn note_replaced(path: &Path, id: u64, authority: &str) -> Result<(), Error> {
+    pub(crate) fn has_replaced(&self, other: &Descent) -> bool {
+        self.replaces.iter().map(|it| it.split_once('@').unwrap_or((it, ""))).any(|(of, at_ms)| {
+            u64::from_str_radix(of, 16)
+                .is_ok_and(|of| other.is_replaced_by_restore(of, at_ms.parse().unwrap_or(0)))
+        })
+    }
+
+    pub fn note_replaced(path: &Path, entries: Vec<String>, authority: &str) -> Result<(), Error> {
         let mut cluster = Self::read(path)?;
         // A trial with credentials of its own may have been started in a shell that has another cluster's file.
         let beside = [cluster.credential.as_path(), Path::new("node.pem")]
@@ -57,10 +82,11 @@ impl Cluster {
         {
             return Err(Error::file(WHAT, path, "it leads to no credential of this cluster"));
         }
-        if cluster.has_replaced(id) {
-            return Ok(());
-        }
-        cluster.replaces.push(format!("{id:016x}"));
+        // An earlier restore's clock may have been ahead.
+        cluster
+            .replaces
+            .retain(|old| entries.iter().all(|new| new.split('@').next() != old.split('@').next()));
+        cluster.replaces.extend(entries);
         cluster.save(path)
     }
 

@@ -179,7 +179,7 @@ impl Guest {
             Input::Opened(welcome) if shared.peers.is_gone(welcome.node) => {
                 self.on_failed(link, Error::NoNode("the one that did has been evicted".into()), shared);
             }
-            Input::Opened(welcome) if welcome.lineage.iter().any(|id| self.cluster.has_replaced(*id)) => {
+            Input::Opened(welcome) if self.cluster.has_replaced(&welcome.descent) => {
                 let address =
                     self.search.as_ref().and_then(|it| it.dials.get(&link)).cloned().unwrap_or_default();
                 let why =

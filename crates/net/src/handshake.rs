@@ -52,7 +52,7 @@ pub(crate) struct Welcome {
     pub cancels: Vec<CancelOrder>,
     pub dedicated: Vec<PeerId>,
     pub era: u64,
-    pub lineage: Vec<u64>,
+    pub descent: crate::Descent,
     /// A life up to this `number` that is not listed is over.
     pub lives: u64,
 }

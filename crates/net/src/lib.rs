@@ -48,7 +48,7 @@ mod stream;
 mod task_user;
 mod tcp;
 
-pub use cluster::{Cluster, NodeAddress};
+pub use cluster::{Cluster, Descent, NodeAddress};
 pub use credential::{Authority, Credential};
 pub use error::Error;
 pub use event::{Asker, Counters, Event};

@@ -10,8 +10,8 @@ use rustc_hash::FxHashMap;
 pub(crate) struct Members {
     /// Lives' numbers can be compared only within one.
     pub era: u64,
-    /// On a node: the ids of its cluster, and of those that this was started again from.
-    pub lineage: Vec<u64>,
+    /// On a node: that of its cluster.
+    pub descent: crate::Descent,
     /// On a node: a life up to this `number` that it does not list is over.
     pub lives: u64,
     /// On a node: the latest, oldest first.

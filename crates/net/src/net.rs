@@ -268,8 +268,8 @@ impl Net {
 
     /// For a node: an id by which a guest knows that the cluster has begun to count lives anew, and those by which it
     /// knows a cluster that has been replaced.
-    pub fn set_era(&mut self, era: u64, lineage: Vec<u64>) {
-        (self.shared.members.era, self.shared.members.lineage) = (era, lineage);
+    pub fn set_era(&mut self, era: u64, descent: crate::Descent) {
+        (self.shared.members.era, self.shared.members.descent) = (era, descent);
     }
 
     /// For a node: a change of membership, its own included. Its guests are told.

@@ -112,9 +112,9 @@ impl Node {
             (shared.members.dedicated.clone(), shared.members.era, shared.members.lives);
         let is_client = matches!(hello, Hello::Guest { kind: GuestKind::Client, .. });
         let cancels = if is_client { shared.members.cancels.clone() } else { Vec::new() };
-        let lineage = shared.members.lineage.clone();
+        let descent = shared.members.descent.clone();
         let welcome =
-            |members| Ok(Welcome { node: self.me, members, cancels, dedicated, era, lineage, lives });
+            |members| Ok(Welcome { node: self.me, members, cancels, dedicated, era, descent, lives });
         match hello {
             Hello::Node(node) => {
                 self.mesh.on_accepted(shared.links.accept(socket, &welcome(Vec::new()))?, node)

@@ -10,9 +10,10 @@ use hopstep_net::Cluster;
 use tokio::time::Instant;
 
 use super::Source;
+use super::given_up::note_given_up;
 use super::recovery::{ASKED_AT_ONCE, NOTICES, ask};
 use crate::Error;
-use crate::command::Vote;
+use crate::command::{Restores, Vote};
 use crate::life::Life;
 use crate::store::{Store, blocking};
 use crate::wire::{Backoff, Floor};
@@ -42,10 +43,12 @@ pub async fn found_restored(life: &Arc<Life>, store: &Store) -> Result<(), Error
     if let Some(id) = old.map(|old| old.cluster) {
         let file = life.config.cluster_file.clone().ok_or("this node has no cluster file");
         let authority = life.config.credential.authority();
-        if let Err(why) = blocking(move || Ok(Cluster::note_replaced(&file?, id, &authority)?)).await {
-            tracing::warn!(
-                "{why}. Add \"replaces\": [\"{id:016x}\"] to its clients' files, so that they refuse the old nodes"
-            );
+        let Restores { of, last_ms } = store.machine.roster().restores.clone();
+        let replaced = Vec::from_iter(of.into_iter().map(|id| Cluster::replacement(id, last_ms)));
+        let line = format!("\"replaces\": {replaced:?}");
+        note_given_up(life, id).await;
+        if let Err(why) = blocking(move || Ok(Cluster::note_replaced(&file?, replaced, &authority)?)).await {
+            tracing::warn!("{why}. Add {line} to its clients' files, so that they refuse the old nodes");
         }
     }
     let vote = Vote::new(last.leader_id.term + 1, life.raft_node);

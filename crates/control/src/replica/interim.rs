@@ -31,7 +31,13 @@ pub(super) async fn found_interim(life: &Arc<Life>, wait: Wait) -> io::Result<()
         closed if closed.is_closed() => Handover::of(closed, 0),
         _ => Handover::of(&stored, 0),
     };
-    let interim = Interim { id: rand::random(), wait, accepted: None, is_closed: false };
+    let interim = Interim {
+        id: rand::random(),
+        wait,
+        accepted: None,
+        is_closed: false,
+        restores: stored.restores.clone(),
+    };
     let supervisor = Arc::new(Supervisor::new(Some(interim.id)));
     supervisor.set_first_command(Command::TakeOver(handover.into(), Some(interim.into())));
     let floor = Floor { cluster: store.cluster, vote: Vote::new(0, life.raft_node), log: None };

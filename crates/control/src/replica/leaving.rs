@@ -7,9 +7,11 @@ use hopstep_protocol::{Member, PeerId};
 use tokio::time::{Instant, sleep};
 
 use super::Replica;
+use crate::DRAINED_FILE;
 use crate::command::{Command, RaftNodeId, is_majority, raft_id_of};
+use crate::life::Life;
 use crate::roster::{Record, Roster};
-use crate::store::blocking;
+use crate::store::{blocking, write_whole};
 use crate::wire::{Floor, within};
 
 const CHECK_EVERY: Duration = Duration::from_millis(250);
@@ -42,6 +44,29 @@ pub fn needs_leavers_stores(roster: &Roster) -> bool {
     !is_majority(&roster.raft_membership, |voter| {
         staying(roster).filter(is_ready).any(|it| raft_id_of(&it.member.name) == voter)
     })
+}
+
+/// The others may give a drained node's vote away, and then never wait for it. So its store must take no token.
+pub async fn note_drain(life: &Life) {
+    let (path, me) = (life.path(DRAINED_FILE), life.config.me.peer);
+    let others_stay = staying(&life.roster.borrow()).any(|it| it.member.peer != me);
+    let text = "While this file is here, the store beside it cannot start the cluster again by itself.\n";
+    if others_stay
+        && life.supervisor.store().is_some()
+        && let Err(why) = blocking(move || Ok(write_whole(&path, text)?)).await
+    {
+        tracing::warn!("cannot record the drain, so give this node no token: {why}");
+    }
+}
+
+pub(super) async fn was_drained(life: &Life) -> io::Result<bool> {
+    let path = life.path(DRAINED_FILE);
+    blocking(move || Ok(path.exists())).await
+}
+
+pub(super) async fn forget_drain(life: &Life) -> io::Result<()> {
+    let path = life.path(DRAINED_FILE);
+    blocking(move || Ok(path.exists().then(|| std::fs::remove_file(path)).unwrap_or(Ok(()))?)).await
 }
 
 impl Replica {

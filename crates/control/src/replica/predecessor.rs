@@ -11,29 +11,33 @@ use super::Replica;
 use crate::command::Restores;
 use crate::life::Life;
 use crate::store::{Predecessor, blocking};
-use crate::wire::{Purpose, within};
+use crate::wire::{Purpose, Superseded, within};
 
 pub(super) const CALL_EVERY: Duration = Duration::from_millis(500);
-const CALL_WITHIN: Duration = Duration::from_secs(1);
+pub(super) const CALL_WITHIN: Duration = Duration::from_secs(1);
 /// The votes may move after a backup, so it names other nodes too. Each of those is called for ever.
 const MOST_CALLED: usize = 32;
 
-pub async fn hear_of_restore(
+pub async fn hear_of_successor(
     life: &Arc<Life>,
-    restores: Restores,
+    old: Superseded,
     by: String,
     is_relayed: bool,
 ) -> io::Result<()> {
     let Some(cluster) = life.cluster() else { return Ok(()) };
-    let store = life.supervisor.store();
-    let own = blocking(move || store.map(|it| it.machine.restores()).transpose()).await?;
-    let earlier_restores =
-        own.into_iter().filter(|own| own.last_ms < restores.last_ms).flat_map(|own| own.of);
-    if earlier_restores.chain(life.lineage()).any(|id| restores.of.contains(&id)) {
+    let is_meant = match &old {
+        Superseded::Restarted(id) => *id == cluster,
+        Superseded::Restored(Restores { of, last_ms }) => {
+            let roster = life.supervisor.store().map(|it| it.machine.roster()).unwrap_or_default();
+            let descent = life.descent(&roster);
+            of.iter().any(|id| descent.is_replaced_by_restore(*id, *last_ms))
+        }
+    };
+    if is_meant {
         life.superseded.send_replace(Some((cluster, by.clone())));
     }
     let voters = BTreeSet::from_iter(life.known_addresses().into_iter().filter(|_| !is_relayed));
-    let purpose = || Purpose::Supersede { restores: restores.clone(), by: by.clone(), is_relayed: true };
+    let purpose = || Purpose::Supersede { old: old.clone(), by: by.clone(), is_relayed: true };
     join_all(voters.iter().map(|address| within(CALL_WITHIN, life.dial(address, purpose())))).await;
     Ok(())
 }
@@ -55,9 +59,8 @@ impl Replica {
     pub(super) async fn stop_predecessor(&self) {
         let machine = self.store.machine.clone();
         // A store that cannot be read stops its replica.
-        if let Ok((Some(old), restores)) =
-            blocking(move || Ok((machine.predecessor()?, machine.restores()?))).await
-        {
+        if let Ok(Some(old)) = blocking(move || machine.predecessor()).await {
+            let restores = self.store.machine.roster().restores.clone();
             let addresses =
                 BTreeSet::from_iter(self.life.config.join.iter().take(MOST_CALLED).chain(&old.addresses));
             join_all(addresses.iter().map(|address| self.keep_calling(address, &restores))).await;
@@ -68,7 +71,7 @@ impl Replica {
         loop {
             if !self.store.machine.roster().live().any(|it| it.member.address == address) {
                 let purpose = Purpose::Supersede {
-                    restores: restores.clone(),
+                    old: Superseded::Restored(restores.clone()),
                     by: self.life.config.me.address.clone(),
                     is_relayed: false,
                 };

@@ -146,11 +146,11 @@ async fn recover(life: &Arc<Life>) {
                     let _ = within(ANSWER_WITHIN, connection.send((floor, handover.clone()))).await;
                 }
             }
-            Verdict::Restart { floor, patience, why } if lasted >= patience => {
+            Verdict::Restart { floor, patience, why, source } if lasted >= patience => {
                 if life.group().is_some() && life.supervisor.floor().is_some() {
                     // Its replica is running. Its next life finds the token in the interim group.
                     life.end();
-                } else if take_floor(life, opening, floor, end_interim(life, &answers, floor).await, Source::Alone) {
+                } else if take_floor(life, opening, floor, end_interim(life, &answers, floor).await, source) {
                     let listed = life.config.join.iter().filter_map(|address| answers.get(address));
                     *life.invited.lock() = listed.map(|status| status.peer).collect();
                     tracing::warn!("the control group starts again from this node's store: {why}. {MOVE_OLD_FOLDERS}");

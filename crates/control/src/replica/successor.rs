@@ -2,15 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures_util::future::join_all;
 use rand::seq::IteratorRandom;
 
+use super::predecessor::{CALL_EVERY, CALL_WITHIN};
 use super::recovery::ask;
 use crate::life::Life;
+use crate::wire::{Disk, Purpose, ReplicaStatus, Superseded, within};
 
-const ASK_EVERY: Duration = Duration::from_secs(1);
 const ASKED_AT_ONCE: usize = 4;
 
 /// Ends with the address of a cluster that has gone on without this one, after a token or a restore.
@@ -43,11 +43,29 @@ async fn call_the_absent(life: &Arc<Life>) -> String {
             let absent = absent.into_iter().sample(&mut rand::rng(), ASKED_AT_ONCE);
             let answers = join_all(absent.iter().map(|address| ask(life, address, false))).await;
             for (address, answer) in absent.into_iter().zip(answers) {
-                if answer.is_ok_and(|(status, _)| status.origins.contains(&disk.cluster.id)) {
+                let Ok((status, _)) = answer else { continue };
+                if status.origins.contains(&disk.cluster.id) {
                     return address.clone();
                 }
+                stop_if_given_up(life, &disk, address, &status).await;
             }
         }
-        tokio::time::sleep(ASK_EVERY).await;
+        tokio::time::sleep(CALL_EVERY).await;
+    }
+}
+
+/// The old cluster calls only its own absent nodes, and none is absent if this one began from a store that it had replaced.
+async fn stop_if_given_up(life: &Arc<Life>, own: &Disk, address: &String, theirs: &ReplicaStatus) {
+    // A trial of a copy has its original's nodes for learners, until it has evicted them.
+    let mut voters = own.raft_membership.voter_ids().filter_map(|id| own.raft_membership.get_node(&id));
+    let is_ours = life.config.join.contains(address) || voters.any(|it| it.address == *address);
+    drop(voters);
+    if let Some(old) =
+        theirs.cluster.filter(|id| is_ours && life.has_real_lease() && own.cluster.succeeds(*id, None))
+    {
+        let by = life.config.me.address.clone();
+        let purpose = Purpose::Supersede { old: Superseded::Restarted(old), by, is_relayed: false };
+        // The next round calls again.
+        let _ = within(CALL_WITHIN, life.dial(address, purpose)).await;
     }
 }

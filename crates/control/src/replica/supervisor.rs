@@ -15,6 +15,8 @@ use tokio::task::JoinSet;
 
 use super::Replica;
 use super::detector::Detector;
+use super::given_up::{note_given_up, unseal_if_given_up};
+use super::leaving::{forget_drain, was_drained};
 use super::rpc::Dialer;
 use super::successor::find_successor;
 use crate::command::{Command, LogId, RaftNode, StoreId, Vote};
@@ -72,6 +74,8 @@ pub enum Source {
     Leader,
     /// This node's own: it is to be the only voter of a new cluster.
     Alone,
+    /// The same, on an operator's word.
+    Token,
 }
 
 /// A floor covers what was acknowledged before it was asked for, so it serves one opening of the store.
@@ -174,6 +178,7 @@ impl Supervisor {
                 may_be_restored: true,
                 is_intact: replica.last_log() >= replica.owed,
                 is_behind: false,
+                is_drained: false,
                 noted: None,
                 former_voters: BTreeMap::new(),
                 is_running: self.has_leaders_floor() && !replica.has_slept(),
@@ -229,13 +234,13 @@ impl Supervisor {
         let fits = match source {
             _ if life.cluster() == Some(floor.cluster.id) => true,
             Source::Peers => false,
-            Source::Leader | Source::Alone => {
-                let is_free = !life.has_joined() || (source == Source::Alone && life.group().is_some());
+            Source::Leader | Source::Alone | Source::Token => {
+                let is_free = !life.has_joined() || (source != Source::Leader && life.group().is_some());
                 is_free && now.floor.is_none() && life.supervisor.floor().is_none()
             }
         };
         let is_settled = now.has_leaders_floor()
-            || (source == Source::Peers && matches!(now.floor, Some((_, Source::Alone))));
+            || (source == Source::Peers && matches!(now.floor, Some((_, Source::Alone | Source::Token))));
         if fits && now.number == opening && !is_settled {
             life.set_cluster(floor.cluster.id);
             self.opening.send_modify(|opening| opening.floor = Some((floor, source)));
@@ -329,6 +334,7 @@ async fn serve_term(
             .await?;
     let (mut log, mut is_intact) = (None, false);
     if let Some(store) = &store {
+        unseal_if_given_up(life, store).await;
         let disk = read_disk(life, store.clone()).await?;
         (log, is_intact) = (disk.log, disk.is_intact);
         if disk.seal == Seal::Whole {
@@ -356,6 +362,7 @@ async fn serve_term(
     };
     let owed = floor.log.filter(|_| !is_intact || store.cluster.id != floor.cluster.id);
     if supervisor.group.is_none() {
+        forget_drain(life).await?;
         life.notes.spend_tokens()?;
         store.log.note_in(life.notes.clone(), floor.cluster.id, log.max(owed))?;
     }
@@ -364,9 +371,13 @@ async fn serve_term(
         _ if !floor.cluster.succeeds(store.cluster.id, log) => {
             return Err(io::Error::other("it belongs to another cluster"));
         }
-        Source::Alone => {
+        Source::Alone | Source::Token => {
+            let old = store.cluster.id;
             store.restart_alone(floor.cluster, floor.vote, RaftNode::of(&life.config.me)).await?;
             supervisor.store_id.lock().replace(store.id());
+            if source == Source::Token {
+                note_given_up(life, old).await;
+            }
         }
         Source::Leader | Source::Peers => store.follow(floor.cluster).await?,
     }
@@ -447,6 +458,7 @@ async fn read_disk(life: &Life, store: Store) -> io::Result<Disk> {
         is_running: false,
         is_intact: seal == Seal::Whole && life.notes.vouch_for(cluster.id, last),
         is_behind: last < noted || last.index() < grew_at(life, cluster.id).await?,
+        is_drained: was_drained(life).await?,
         noted,
         former_voters: store.latest_roster().await?.former_voters.clone(),
     })

@@ -15,11 +15,12 @@ use hopstep_protocol::BlobId;
 use openraft::LogIdOptionExt;
 
 use super::predecessor::CALL_EVERY;
+use super::supervisor::Source;
 use crate::command::{RaftNodeId, Vote, is_majority, raft_id_of};
 use crate::roster::MOST_VOTERS;
 use crate::store::{Lineage, Seal};
 use crate::wire::{Disk, Floor, ReplicaStatus};
-use crate::{MOVE_OLD_FOLDERS, NEEDS_OPERATOR, NEEDS_VOTERS, TOKEN_FILE, Wait};
+use crate::{DRAINED_FILE, MOVE_OLD_FOLDERS, NEEDS_OPERATOR, NEEDS_VOTERS, TOKEN_FILE, Wait};
 
 /// How long those who could carry on wait for nodes that they do not know to hold a store.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -33,7 +34,7 @@ pub enum Verdict {
     /// Every acknowledged entry is on a majority of the disks, and a sealed majority has answered.
     CarryOn { floor: Floor, patience: Duration },
     /// This node is to be the only voter of a new cluster with its log.
-    Restart { floor: Floor, patience: Duration, why: &'static str },
+    Restart { floor: Floor, patience: Duration, why: &'static str, source: Source },
     Wait {
         wait: Wait,
         /// This node has the newest log, and so speaks for all.
@@ -111,17 +112,18 @@ impl Answers<'_> {
             || self.ours().any(|it| it.name != holder.name && (it.has_been_member || it.disk.is_some()))
             || !newest.may_be_restored;
         // No fault puts a copy in the place of every store. An operator has moved or restored them all.
-        let why = if newest.raft_membership.voter_ids().all(|voter| is_copied(voter) == Some(Seal::Copied))
-            && is_all_of_it
-            && self.silent_addresses().is_empty()
-            && self.has_all_that_was_seen(newest)
-        {
-            "every voter's store is a copy, and this is the newest"
-        } else if self.is_accepted(holder, newest) {
-            "the operator has accepted the loss of what it lacks"
-        } else {
-            return self.wait(holder, newest, majority);
-        };
+        let (why, source) =
+            if newest.raft_membership.voter_ids().all(|voter| is_copied(voter) == Some(Seal::Copied))
+                && is_all_of_it
+                && self.silent_addresses().is_empty()
+                && self.has_all_that_was_seen(newest)
+            {
+                ("every voter's store is a copy, and this is the newest", Source::Alone)
+            } else if self.is_accepted(holder, newest) && (majority.is_some() || !self.are_all_drained()) {
+                ("the operator has accepted the loss of what it lacks", Source::Token)
+            } else {
+                return self.wait(holder, newest, majority);
+            };
         match newest.log {
             Some(last) if holder.peer == self.me.peer => {
                 let cluster = Lineage {
@@ -131,7 +133,7 @@ impl Answers<'_> {
                 let term = self.newest_vote().leader_id.term.max(last.leader_id.term) + 1;
                 let vote = Vote::new(term, raft_id_of(&holder.name));
                 let floor = Floor { cluster, vote, log: newest.log };
-                Verdict::Restart { floor, patience: PATIENCE, why }
+                Verdict::Restart { floor, patience: PATIENCE, why, source }
             }
             _ => Verdict::NotMine,
         }
@@ -223,6 +225,11 @@ impl Answers<'_> {
             lacks_copies if is_alone && (lacks_copies || !disk.is_intact) => silent,
             _ => Vec::new(),
         }
+    }
+
+    /// The voters may have changed since, and would then wait for none of these nodes.
+    fn are_all_drained(&self) -> bool {
+        self.disks().all(|(_, disk)| disk.is_drained)
     }
 
     fn lacks_copies(&self, disk: &Disk) -> bool {
@@ -331,6 +338,11 @@ impl Answers<'_> {
         let (states, name) = (states.join("; "), &holder.name);
         let how = if newest.is_running {
             format!("restart {name}, which has the newest log and will say how to go on from it")
+        } else if self.are_all_drained() {
+            format!(
+                "and so are those of all nodes that got votes after {name} was drained, delete control/{DRAINED_FILE} \
+                 in its data folder, and restart it for a token"
+            )
         } else {
             format!(
                 "start {name}, which has the newest log, with --accept-data-loss={0:08x} (in a container, leave it \

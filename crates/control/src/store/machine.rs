@@ -180,11 +180,6 @@ impl Machine {
         PREDECESSOR.get(&self.rows.read(), 0)
     }
 
-    /// Call it off the control thread.
-    pub fn restores(&self) -> Fallible<Restores> {
-        restores(&self.rows.read())
-    }
-
     /// For a snapshot that is to replace this state. Call it off the control thread.
     pub fn spool(&self, folder: &Path) -> Fallible<Spool> {
         Spool::new(folder, self.file.read().begin_read()?.open_table(STATE)?)
@@ -207,7 +202,8 @@ impl Machine {
         let (Head { mut tally, .. }, old) = summary(&rows)?;
         let departed = Jobs { rows: &mut rows, tally: &mut tally }.leave_cluster()?;
         HEAD.put(&mut rows, 0, &Head { applied: Some(applied), tally, departed })?;
-        let restores = Restores { last_ms: wall_clock_ms(), ..restores(&rows)? };
+        let restores =
+            Restores { last_ms: wall_clock_ms().max(old.restores.last_ms + 1), ..old.restores.clone() };
         RESTORES.put(&mut rows, 0, &restores)?;
         let mut roster = Roster::default();
         roster.revoked = old.revoked.clone();
@@ -251,7 +247,9 @@ fn restores(rows: &Rows) -> Fallible<Restores> {
 }
 
 fn summary(rows: &Rows) -> Fallible<(Head, Roster)> {
-    Ok((HEAD.get(rows, 0)?.unwrap_or_default(), members::read(rows)?))
+    let mut roster = members::read(rows)?;
+    roster.restores = restores(rows)?;
+    Ok((HEAD.get(rows, 0)?.unwrap_or_default(), roster))
 }
 
 /// The applying of one entry.

@@ -163,8 +163,13 @@ impl Store {
 
     /// It is no witness from now on, until a leader has brought it up to date.
     pub async fn give_up(&self) -> io::Result<()> {
-        self.seal.lock().0 = Seal::GivenUp;
+        self.count_as_given_up();
         self.log.write_all(vec![Change::Fact("given up", Some(Vec::new()))]).await
+    }
+
+    /// The same, until it is opened again.
+    pub fn count_as_given_up(&self) {
+        self.seal.lock().0 = Seal::GivenUp;
     }
 
     /// Moves the store into the cluster that succeeded its own, where it has to catch up before it counts.

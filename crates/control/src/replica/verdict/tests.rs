@@ -59,6 +59,7 @@ impl Voter {
             raft_membership: raft_membership.clone(),
             seal,
             may_be_restored: true,
+            is_drained: false,
             is_behind: false,
             noted: None,
             former_voters: BTreeMap::new(),
