@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import subprocess
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -40,6 +41,10 @@ def snapshot(machines, *names):
     machines.start(*machines.names)
     machines.settle()
     return lambda: [file.write_bytes(data) for file, data in old.items()]
+
+
+def has_interim_store(pid):
+    return "memfd:hopstep-store" in subprocess.getoutput(f"ls -l /proc/{pid}/fd")
 
 
 def job_of(machines, key, through):
@@ -318,12 +323,13 @@ def test_only_an_operator_with_the_right_token_ends_the_wait(make_machines, tmp_
     command = waiting(machines, "n2")["command"]
     assert command in refusal("recover", "--accept-data-loss=0123abcd")
     assert "only an operator" in refusal(*command.split()[1:], cluster=bobs)
+    assert any(map(has_interim_store, machines.pids().values()))
     assert "cannot drain a voter" in refusal("drain", "n0")
     assert "it is revoked, but" in refusal("credentials", "revoke", "bob")
     machines.start("n2")
     machines.hear("n0", "saving goes on")
     machines.settle()
-    eventually(lambda: not any(map(os.listdir, tmp_path.glob("n*/control/interim"))), PATIENCE)
+    eventually(lambda: not any(map(has_interim_store, machines.pids().values())), PATIENCE)
     machines.kill()
     machines.start(*machines.names)
     machines.settle()

@@ -1,6 +1,6 @@
 //! The interim group, which keeps the membership while saving waits for voters (journal/800).
 //!
-//! It is a Raft group like the real one, on stores of its own that hold no job and outlive no process. The voters' real
+//! It is a Raft group like the real one, on stores in memory that hold no job. The voters' real
 //! stores are not written meanwhile. Each group takes the lives over from the one before, so that their tasks run on.
 //! A life that no group takes over just ends, so nothing here can cost a saved result.
 

@@ -41,8 +41,6 @@ use wire::{Order, Receipt};
 
 /// The store's folder, in `control/`.
 const STORE: &str = "store";
-/// Holds the stores of interim groups.
-const INTERIM: &str = "interim";
 /// Beside the store, from a `hopstep drain` until its node is back in the group.
 const DRAINED_FILE: &str = "drained";
 const LEAVE_WITHIN: Duration = Duration::from_millis(300);
@@ -71,8 +69,6 @@ impl Control {
     pub fn start(config: Config, incoming: Incoming) -> Result<(Self, Events), Error> {
         let (teller, events) = mpsc::unbounded_channel();
         let life = Arc::new(Life::new(config, teller));
-        // Mostly there is none.
-        let _ = std::fs::remove_dir_all(life.path(INTERIM));
         let path = life.path(STORE);
         let store =
             Store::open_sound(&path, life.has_fellow_voters()).map_err(|why| Error::Store { path, why })?;

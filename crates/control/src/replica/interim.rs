@@ -1,8 +1,8 @@
 //! Founding an interim group, and this node's replica in one.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
 use super::Replica;
 use super::recovery::ask_leader_for_floors;
@@ -13,7 +13,6 @@ use crate::command::{Command, Vote};
 use crate::interim::{Handover, Interim, InterimChange};
 use crate::life::Life;
 use crate::roster::voters_for;
-use crate::store::blocking;
 use crate::wire::Floor;
 
 const REGROW_WITHIN: Duration = Duration::from_secs(15);
@@ -70,9 +69,6 @@ pub fn run_interim(life: &Arc<Life>, supervisor: Arc<Supervisor>, founds: bool) 
             let _ = replica.stop().await;
         }
         supervisor.vacate();
-        let folder = supervisor.folder(&life);
-        // Most nodes have none, and the next start removes what is left.
-        let _ = blocking(move || Ok(fs::remove_dir_all(folder)?)).await;
     });
 }
 

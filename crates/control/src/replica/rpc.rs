@@ -99,7 +99,7 @@ impl Replica {
 
     async fn receive_image(&self, connection: &mut Connection) -> io::Result<Image> {
         let store = self.store.clone();
-        let spool = blocking(move || store.machine.spool(&store.folder)).await?;
+        let spool = blocking(move || store.machine.spool(store.scratch_file()?)).await?;
         let (spool, ..) = chunks::receive(
             connection,
             (spool, 0, self.receiving.clone()),

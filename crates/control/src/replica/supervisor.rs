@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,7 +24,7 @@ use crate::life::Life;
 use crate::member::grew_at;
 use crate::store::{Lineage, Seal, Store, blocking};
 use crate::wire::{Disk, Floor, Service};
-use crate::{Error, Event, INTERIM, STORE, boot_time};
+use crate::{Error, Event, STORE, boot_time};
 
 const REOPEN_AFTER: Duration = Duration::from_secs(2);
 const CHECK_SEAL_EVERY: Duration = Duration::from_secs(1);
@@ -107,10 +106,6 @@ pub struct Supervisor {
 impl Supervisor {
     pub fn new(group: GroupId) -> Self {
         Self { group, ..Self::default() }
-    }
-
-    pub(super) fn folder(&self, life: &Life) -> PathBuf {
-        self.group.map_or_else(|| life.path(STORE), |id| life.path(INTERIM).join(format!("{id:016x}")))
     }
 
     pub fn store(&self) -> Option<Store> {
@@ -281,7 +276,7 @@ pub async fn hold_post(
     mut store: Option<Store>,
     mut founds: bool,
 ) {
-    let path = supervisor.folder(&life);
+    let path = life.path(STORE);
     if founds && supervisor.floor().is_none() {
         let cluster = store.as_ref().map_or(Lineage::first(rand::random()), |store| store.cluster);
         let floor = Floor { cluster, vote: Vote::new(0, life.raft_node), log: None };
@@ -300,7 +295,7 @@ pub async fn hold_post(
                 tokio::time::sleep(REOPEN_AFTER).await;
             }
             Err(why) if founds && supervisor.group.is_some() && life.group() != supervisor.group => {
-                tracing::error!("tasks wait too, as the store in {} has failed: {why}", path.display());
+                tracing::error!("tasks wait too, as the interim group's store has failed: {why}");
                 return life.give_up_post(&supervisor);
             }
             Err(why) if founds && !life.has_joined() => {
@@ -328,10 +323,13 @@ async fn serve_term(
     store: Option<Store>,
     founds: bool,
 ) -> io::Result<Ending> {
-    let (folder, has_peers) = (supervisor.folder(life), life.has_fellow_voters());
-    let store =
-        blocking(move || Ok(store.map_or_else(|| Store::open_sound(&folder, has_peers), |it| Ok(Some(it)))?))
-            .await?;
+    let (folder, has_peers) = (life.path(STORE), life.has_fellow_voters());
+    let store = match store {
+        None if supervisor.group.is_none() => {
+            blocking(move || Ok(Store::open_sound(&folder, has_peers)?)).await?
+        }
+        store => store,
+    };
     let (mut log, mut is_intact) = (None, false);
     if let Some(store) = &store {
         unseal_if_given_up(life, store).await;
@@ -349,9 +347,10 @@ async fn serve_term(
         drop(supervisor.state.subscribe().wait_for(|state| matches!(state, State::Called)).await);
     }
     let (floor, source) = until_floor(life, supervisor, store.as_ref()).await?;
-    let (folder, is_new) = (supervisor.folder(life), store.is_none());
+    let (folder, is_new) = (life.path(STORE), store.is_none());
     let mut store = match store {
         Some(store) => store,
+        None if supervisor.group.is_some() => blocking(move || Store::in_memory(floor.cluster)).await?,
         None => {
             blocking(move || match folder.try_exists()? {
                 true => Err("one has been put there since the node looked, and will now be opened".into()),
@@ -403,13 +402,11 @@ async fn serve_term(
         () = replica.dismissed(!is_new) => Ok(Ending::Dismissed),
     };
     replica.stop().await?;
-    if !matches!(ending, Ok(Ending::Dismissed)) {
+    if !matches!(ending, Ok(Ending::Dismissed)) || supervisor.group.is_some() {
         return ending;
     }
-    if supervisor.group.is_none() {
-        life.notes.forget()?;
-    }
-    let folder = supervisor.folder(life);
+    life.notes.forget()?;
+    let folder = life.path(STORE);
     blocking(move || Ok(Store::remove(&folder)?)).await.and(ending)
 }
 
@@ -538,6 +535,10 @@ impl Replica {
             if let Some(id) = self.id_to_seal() {
                 self.store.seal(id).await?;
                 self.supervisor.store_id.lock().replace(id);
+            }
+            if self.store.is_in_memory {
+                tokio::time::sleep(CHECK_SEAL_EVERY).await;
+                continue;
             }
             let voters_changed_at = self.raft_membership().log_id().map_or(0, |id| id.index);
             let marked = self.store.mark(&format!("{run:016x}-{voters_changed_at}")).await;

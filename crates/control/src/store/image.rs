@@ -5,7 +5,6 @@ use std::fs::File;
 use std::io::{Seek, Write};
 use std::ops::Bound;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 
 use bytes::Bytes;
 use redb::{ReadableTable, Table};
@@ -75,7 +74,7 @@ impl Image {
     }
 }
 
-/// An image on its way in. Its file has no name, so nothing is left after a crash.
+/// An image on its way in.
 ///
 /// The disk may not hold a row twice. So those that the state has are not spooled, and each chunk that is read gives its room back.
 pub struct Spool {
@@ -87,8 +86,8 @@ pub struct Spool {
 }
 
 impl Spool {
-    pub(super) fn new(folder: &Path, base: Reading) -> Fallible<Self> {
-        Ok(Self { file: tempfile::tempfile_in(folder)?, chunks: VecDeque::new(), base })
+    pub(super) fn new(file: File, base: Reading) -> Self {
+        Self { file, chunks: VecDeque::new(), base }
     }
 
     pub fn push(&mut self, chunk: &Chunk) -> Fallible<()> {

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
 use openraft::{LogIdOptionExt, LogState, RaftLogReader};
-use parking_lot::Mutex;
-use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use parking_lot::{Mutex, RwLock};
+use redb::{CompactionMode, Database, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::de::DeserializeOwned;
 
 use super::checked::commit_twice;
@@ -76,7 +76,8 @@ impl Memory {
 
 #[derive(Clone)]
 pub struct Log {
-    file: Arc<Database>,
+    /// It is taken exclusively only to compact it.
+    file: Arc<RwLock<Database>>,
     memory: Arc<Mutex<Memory>>,
 }
 
@@ -114,7 +115,7 @@ impl Log {
         let needs_copies = fact::<()>(&file, "needs copies")?.is_some();
         let cluster = Lineage { id, origin: fact(&file, "origin")?, earlier, needs_copies };
         let memory = Memory { vote: fact(&file, "vote")?, ..Memory::default() };
-        Ok((Self { file: file.into(), memory: Arc::new(memory.into()) }, cluster))
+        Ok((Self { file: Arc::new(file.into()), memory: Arc::new(memory.into()) }, cluster))
     }
 
     pub fn vote(&self) -> Option<Vote> {
@@ -134,15 +135,27 @@ impl Log {
     }
 
     pub(super) fn sealed(&self) -> Fallible<Option<FileId>> {
-        fact(&self.file, "seal")
+        fact(&self.file.read(), "seal")
     }
 
     pub(super) fn store_id(&self) -> Fallible<StoreId> {
-        Ok(fact(&self.file, "store")?.unwrap_or_default())
+        Ok(fact(&self.file.read(), "store")?.unwrap_or_default())
     }
 
     pub(super) fn is_given_up(&self) -> Fallible<bool> {
-        Ok(fact::<()>(&self.file, "given up")?.is_some())
+        Ok(fact::<()>(&self.file.read(), "given up")?.is_some())
+    }
+
+    /// Shrinks the file to what it holds once every earlier change is written.
+    pub async fn compact(&self) -> io::Result<()> {
+        self.write_all(Vec::new()).await?;
+        let file = self.file.clone();
+        blocking(move || {
+            let mut file = file.write();
+            file.compact(CompactionMode::Balanced)?;
+            commit_twice(&file, file.begin_write()?)
+        })
+        .await
     }
 
     async fn write(&self, change: Change) -> io::Result<()> {
@@ -191,7 +204,8 @@ impl Log {
 
     pub(super) fn sync(&self, changes: &[Change]) -> Fallible<()> {
         self.memory.lock().failure.clone().map_or(Ok(()), Err)?;
-        let writing = self.file.begin_write()?;
+        let file = self.file.read();
+        let writing = file.begin_write()?;
         let (mut entries, mut facts) = (writing.open_table(ENTRIES)?, writing.open_table(FACTS)?);
         let mut last = None;
         for change in changes {
@@ -213,7 +227,7 @@ impl Log {
             }
         }
         drop((entries, facts));
-        commit_twice(&self.file, writing)?;
+        commit_twice(&file, writing)?;
         let notes = self.memory.lock().notes.clone();
         if let (Some((notes, cluster, owed)), Some(last)) = (notes, last) {
             notes.note_synced(cluster, owed.map_or(last, |owed| owed.max(last)))?;
@@ -237,6 +251,7 @@ impl Log {
         if start < tail_start {
             let file = self.file.clone();
             (entries, budget) = blocking(move || {
+                let file = file.read();
                 let table = file.begin_read()?.open_table(ENTRIES)?;
                 let mut rows = table.range(start..tail_start)?;
                 while budget > 0
@@ -297,6 +312,7 @@ impl RaftLogStorage<Types> for Log {
         let in_memory = self.memory.lock().tail.last_key_value().map(|(_, entry)| entry.log_id);
         let (file, purged) = (self.file.clone(), self.memory.lock().purged);
         blocking(move || {
+            let file = file.read();
             let last_purged_log_id = purged.max(fact(&file, "purged")?);
             let entries = file.begin_read()?.open_table(ENTRIES)?;
             let last = entries.last()?.map(|(_, bytes)| decode::<Entry>(bytes.value())).transpose()?;
@@ -355,7 +371,7 @@ mod tests {
             assert_eq!(log.try_get_log_entries(..).await.unwrap().len(), 1);
         };
 
-        let busy = log.file.begin_write().unwrap();
+        let busy = log.file.read().begin_write().unwrap();
         log.purge(id(1)).now_or_never().unwrap().unwrap();
         check(&mut log).await;
         drop(busy);

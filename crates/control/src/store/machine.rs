@@ -1,7 +1,7 @@
 //! The replicated state. Applying does not sync, as the log can replay it; a checkpoint does.
 
+use std::fs::File;
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 
 use futures_util::{Stream, TryStreamExt};
@@ -181,8 +181,8 @@ impl Machine {
     }
 
     /// For a snapshot that is to replace this state. Call it off the control thread.
-    pub fn spool(&self, folder: &Path) -> Fallible<Spool> {
-        Spool::new(folder, self.file.read().begin_read()?.open_table(STATE)?)
+    pub fn spool(&self, file: File) -> Fallible<Spool> {
+        Ok(Spool::new(file, self.file.read().begin_read()?.open_table(STATE)?))
     }
 
     /// Fills a new file with a backup's jobs, names and revocations, as of the entry `applied`. Open it again to use it.

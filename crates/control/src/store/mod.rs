@@ -31,7 +31,7 @@ pub use notes::Notes;
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader};
 use parking_lot::Mutex;
 pub use rows::{Cursor, Frozen};
-use rustix::fs::FallocateFlags;
+use rustix::fs::{FallocateFlags, MemfdFlags};
 pub use seal::{ClusterId, Lineage, Seal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -69,6 +69,8 @@ pub struct Store {
     alarm: Alarm,
     /// The two that are open, whatever their paths now lead to.
     files: Arc<[File; 2]>,
+    /// It has no folder.
+    pub is_in_memory: bool,
 }
 
 impl Store {
@@ -92,6 +94,7 @@ impl Store {
                 seal,
                 alarm,
                 files: files_in(folder)?,
+                is_in_memory: false,
             })
         };
         folder.try_exists()?.then(open).transpose().map_err(io::Error::other)
@@ -132,25 +135,38 @@ impl Store {
         Self::remove(folder)?;
         let draft = draft_of(folder);
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&draft)?;
-        let alarm = Alarm::default();
-        let file = |name, cache| -> Fallible<_> {
-            Ok(checked::create(File::create_new(draft.join(name))?, cache, &alarm)?)
-        };
-        let log = Log::create(file(LOG_FILE, LOG_CACHE_BYTES)?, cluster)?;
-        let machine = Machine::open(file(STATE_FILE, STATE_CACHE_BYTES)?)?;
+        let files = [File::create_new(draft.join(LOG_FILE))?, File::create_new(draft.join(STATE_FILE))?];
+        let store = Self::create_in(files, cluster)?;
+        // Opened anew, so that they do not share redb's locks.
         let files = files_in(&draft)?;
         File::open(&draft)?.sync_all()?;
         fs::rename(&draft, folder)?;
         sync_holders(folder)?;
+        Ok(Self { folder: folder.to_owned(), files, is_in_memory: false, ..store })
+    }
+
+    /// For an interim group, whose stores are never opened again. So tasks run even beside a full or slow disk.
+    pub fn in_memory(cluster: Lineage) -> Fallible<Self> {
+        Self::create_in([memory_file()?, memory_file()?], cluster)
+    }
+
+    fn create_in(files: [File; 2], cluster: Lineage) -> Fallible<Self> {
+        let alarm = Alarm::default();
         Ok(Self {
             cluster,
-            log,
-            machine,
-            folder: folder.to_owned(),
+            log: Log::create(checked::create(files[0].try_clone()?, LOG_CACHE_BYTES, &alarm)?, cluster)?,
+            machine: Machine::open(checked::create(files[1].try_clone()?, STATE_CACHE_BYTES, &alarm)?)?,
+            folder: "memory".into(),
             seal: Arc::new((Seal::Missing, StoreId::default()).into()),
             alarm,
-            files,
+            files: files.into(),
+            is_in_memory: true,
         })
+    }
+
+    /// It has no name, so nothing is left after a crash.
+    pub fn scratch_file(&self) -> io::Result<File> {
+        if self.is_in_memory { memory_file() } else { tempfile::tempfile_in(&self.folder) }
     }
 
     pub fn remove(folder: &Path) -> io::Result<()> {
@@ -196,12 +212,15 @@ impl Store {
         .await
     }
 
-    /// The disk that the state takes, with the pages that redb keeps for later.
-    pub fn state_bytes(&self) -> u64 {
-        fs::metadata(self.folder.join(STATE_FILE)).map_or(0, |file| file.blocks() * 512)
+    /// The disk that the log and the state take, with the pages that redb keeps for later.
+    pub fn file_bytes(&self) -> [u64; 2] {
+        self.files.each_ref().map(|file| file.metadata().map_or(0, |file| file.blocks() * 512))
     }
 
     pub fn free_bytes(&self) -> u64 {
+        if self.is_in_memory {
+            return u64::MAX;
+        }
         // Not by the folder's name, which may lead nowhere just now.
         rustix::fs::fstatvfs(&self.files[0]).map_or(0, free_bytes_of)
     }
@@ -239,6 +258,10 @@ fn sync_holders(folder: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+fn memory_file() -> io::Result<File> {
+    Ok(rustix::fs::memfd_create("hopstep-store", MemfdFlags::CLOEXEC)?.into())
 }
 
 fn files_in(folder: &Path) -> io::Result<Arc<[File; 2]>> {

@@ -99,6 +99,10 @@ impl Store {
     }
 
     pub async fn seal(&self, id: StoreId) -> io::Result<()> {
+        if self.is_in_memory {
+            *self.seal.lock() = (Seal::Whole, id);
+            return Ok(());
+        }
         self.seal_with(id, Vec::new()).await
     }
 
