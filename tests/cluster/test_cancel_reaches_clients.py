@@ -148,3 +148,32 @@ def test_a_cancel_fails_if_the_tasks_node_is_evicted_before_it_answers(
     )
     # A starved command may find the job over, as the eviction has failed it.
     assert done.returncode == 1, done.stdout
+
+
+@pytest.mark.parametrize(
+    ("whom", "number"),
+    [
+        ("the job", signal.SIGSTOP),
+        ("the user", signal.SIGSTOP),
+        ("a saved job", signal.SIGSTOP),
+        ("the job", signal.SIGKILL),
+    ],
+)
+def test_a_cancel_names_an_evicted_node_on_which_an_earlier_attempt_may_run_on(
+    make_cluster, tmp_path, whom, number
+):
+    @hopstep.remote(node="n2")
+    def sit():
+        note(tmp_path / "runs", hopstep.current().job_id)
+        time.sleep(600)
+
+    cluster = make_cluster(nodes=3, workers=1, node="n2" if whom == "a saved job" else "n0")
+    hopstep.submit(sit) if whom == "a saved job" else sit.remote()
+    (job,) = eventually(lambda: lines(tmp_path / "runs"), PATIENCE)
+    os.kill(cluster.pid("n2"), number)
+    eventually(lambda: len(lines(tmp_path / "runs")) > 1, PATIENCE)
+    target = "--user=operator" if whom == "the user" else job
+    done = run_hopstep("cancel", target, cluster=cluster, check=False)
+    is_in_doubt = number == signal.SIGSTOP
+    assert done.returncode == is_in_doubt, done
+    assert ("answer from n2" in done.stdout + done.stderr) == is_in_doubt

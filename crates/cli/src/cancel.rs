@@ -49,6 +49,7 @@ fn cancel_each(tool: &mut Tool, jobs: Vec<JobId>) -> Result<()> {
                 "the tasks of job {job} are cancelled, but its client does not answer. If that comes back, only a \
                  node that has started since would run the job again"
             )),
+            Cancellation::InDoubt { why, had_tasks: true } => problems.push(format!("{why}. Its other tasks are cancelled")),
             Cancellation::Forbidden(why) | Cancellation::InDoubt { why, .. } => problems.push(why),
         }
     }

@@ -95,6 +95,12 @@ fn silent_executors(responses: &[Response]) -> Vec<String> {
     silent.map(|it| it.name.clone()).collect()
 }
 
+/// Those that answered the last time that they were asked.
+fn answering(responses: &[Response]) -> BTreeSet<PeerId> {
+    let last = BTreeMap::from_iter(responses.iter().map(|it| (it.peer, it)));
+    last.into_values().filter(|it| it.answer.is_some()).map(|it| it.peer).collect()
+}
+
 pub trait Surveyor {
     type Error;
 
@@ -141,6 +147,22 @@ pub trait Surveyor {
     fn find_owners(&mut self, within: Duration) -> Result<BTreeMap<PeerId, bool>, Self::Error> {
         let survey = Survey { question: Question::Inherit, asks_nodes: true, clients: Vec::new(), within };
         Ok(self.survey(survey)?.into_iter().map(|it| (it.peer, it.answer.is_some())).collect())
+    }
+
+    /// The evicted nodes on which earlier attempts of these jobs may run on, by the word of these peers.
+    fn lost_executors(
+        &mut self,
+        jobs: Vec<JobId>,
+        peers: BTreeSet<PeerId>,
+    ) -> Result<BTreeSet<String>, Self::Error> {
+        let (question, clients) = (Question::MayRunOn(jobs), Vec::from_iter(peers));
+        let mut names = BTreeSet::new();
+        for response in self.survey(Survey { question, asks_nodes: false, clients, within: ANSWER_WITHIN })? {
+            if let Some(Answer::Nodes(more)) = response.answer {
+                names.extend(more);
+            }
+        }
+        Ok(names)
     }
 
     /// Has the gateway write a line in its `audit.log`.
@@ -215,7 +237,7 @@ pub trait Surveyor {
         let mut jobs = Vec::new();
         let mut responses =
             self.survey(Survey { question, asks_nodes: true, clients, within: ANSWER_WITHIN })?;
-        let answered = responses.iter().filter(|it| it.answer.is_some()).map(|it| it.peer).collect();
+        let answered = answering(&responses);
         responses.extend(self.ask_nodes(Question::CancelTasksOf(whose, known))?);
         sweep.may_run_on |= !silent_executors(&responses).is_empty();
         for Response { peer, name, answer } in responses {
@@ -228,6 +250,9 @@ pub trait Surveyor {
                 None => _ = sweep.silent.insert(name),
             }
         }
+        let lost = self.lost_executors(jobs.clone(), answered.clone())?;
+        sweep.may_run_on |= !lost.is_empty();
+        sweep.silent.extend(lost);
         for job in jobs {
             // A saved job's owner may have been lost before the result was stored.
             let is_cancelled = job.client().is_some()
@@ -293,6 +318,9 @@ pub trait Surveyor {
         let is_stored = is_client_silent && self.ask_gateway(order)?.is_some();
         if silent_nodes.is_empty() {
             silent_nodes = silent_executors(&all_responses);
+        }
+        if silent_nodes.is_empty() && found && !was_too_late {
+            silent_nodes.extend(self.lost_executors(vec![job], answering(&all_responses))?);
         }
         if !silent_nodes.is_empty() {
             let why =

@@ -80,6 +80,7 @@ pub fn is_majority(raft_membership: &RaftMembership, has: impl Fn(RaftNodeId) ->
 pub enum Command {
     /// As formats 1 to 3 wrote it.
     PlainJoin(stored::PlainMember),
+    /// As formats 1 to 6 wrote it.
     Evict(Vec<PeerId>),
     /// Its jobs wait for the next `Sweep`, as the other nodes may be stopping too.
     Leave(PeerId),
@@ -119,6 +120,11 @@ pub enum Command {
     Drained(PeerId),
     /// A `Drained` that an operator ordered. From format 7.
     Retired(PeerId),
+    /// An `Evict` of which some were not seen to have ended. From format 7.
+    EvictSilent {
+        peers: Vec<PeerId>,
+        silent: Vec<PeerId>,
+    },
 }
 
 impl fmt::Display for Command {

@@ -215,6 +215,8 @@ pub struct Report {
     pub suspects: Vec<PeerId>,
     /// Those for whom this voter will never vouch again.
     pub condemned: Vec<PeerId>,
+    /// The suspects at whose addresses nothing listens.
+    pub ended: Vec<PeerId>,
     pub lapses: Vec<Lapse>,
     pub free_bytes: u64,
     pub progress: Progress,

@@ -30,6 +30,8 @@ pub struct Member {
     pub up: bool,
     /// Its life is over, and it said so itself.
     pub left: bool,
+    /// It was evicted for its silence alone. If it is only frozen or cut off, its tasks may run on.
+    pub may_run_on: bool,
     /// It left at the end of a drain, with nothing cut short.
     pub has_drained: bool,
     /// If an operator ordered that drain, it is not expected back. Its leaving then took a `number` too.
@@ -67,6 +69,7 @@ impl Default for Member {
             data_dir,
             up,
             left,
+            may_run_on: false,
             has_drained: false,
             retired_at: None,
             number,

@@ -60,6 +60,8 @@ pub enum Question {
     },
     /// To the asker's gateway alone: 1 if the store has this job, and it is not known to be another's.
     IsSaved(JobId),
+    /// Which nodes were evicted in silence with tasks of these jobs on them. Answered by `Nodes`.
+    MayRunOn(Vec<JobId>),
     /// To the asker's own runtime alone: 1 if this open job's stored result is a cancellation.
     WasCancelled(JobId),
     /// To a task's own node alone, which holds one answer for all its tasks: `Forbidden` if this open job is another's.
@@ -128,6 +130,7 @@ pub enum Answer {
     /// The failure is kept without its arguments, for lack of room.
     NotKept,
     Stacks(Stacks),
+    Nodes(Vec<String>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -142,6 +142,7 @@ impl Detector {
             if file.is_condemned || is_unreachable || now >= file.excused_until + patience {
                 file.is_condemned |= accused.contains(&member.peer);
                 report.suspects.push(member.peer);
+                report.ended.extend(file.is_gone.then_some(member.peer));
                 report.condemned.extend(file.is_condemned.then_some(member.peer));
             } else if now >= file.knock_at && (is_shut || file.connections == 0 && now >= file.excused_until)
             {

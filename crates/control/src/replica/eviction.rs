@@ -80,7 +80,12 @@ impl Replica {
                     sleep(ANSWER_WITHIN).await;
                 }
             }
-            if !peers.is_empty() && !roster.is_closed() && self.commit(Command::Evict(peers)).await.is_ok() {
+            let ended = BTreeSet::from_iter(reports.borrow().values().flat_map(|it| &it.ended).copied());
+            let silent = Vec::from_iter(peers.iter().copied().filter(|peer| !ended.contains(peer)));
+            if !peers.is_empty()
+                && !roster.is_closed()
+                && self.commit(Command::EvictSilent { peers, silent }).await.is_ok()
+            {
                 tracing::warn!("evicted {}: a majority of the voters lost touch", names.join(", "));
             }
 

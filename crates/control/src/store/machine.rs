@@ -282,6 +282,10 @@ impl Step<'_> {
                 self.end(&peers, false)?;
                 self.find_owners()?;
             }
+            Command::EvictSilent { peers, silent } => {
+                Arc::make_mut(self.roster).change(&silent, self.id.index, |it| it.member.may_run_on = true);
+                return self.obey(Command::Evict(peers));
+            }
             Command::Drain(peer) => {
                 Arc::make_mut(self.roster).change(&[peer], self.id.index, |record| record.member.slots = 0)
             }

@@ -31,10 +31,11 @@ enum Field {
     Version(SmolStr),
     SlotsBeforeDrain(u32),
     HasDrained,
-    /// From format 7, as are the next two.
+    /// From format 7, as are the rest.
     Memory(u64),
     FormerSize(u32, u64, u64),
     RetiredAt(u64),
+    MayRunOn,
 }
 
 impl From<PlainMember> for live::Member {
@@ -60,6 +61,7 @@ impl Stored for live::Member {
             data_dir,
             up,
             left,
+            may_run_on,
             has_drained,
             retired_at,
             number,
@@ -73,6 +75,7 @@ impl Stored for live::Member {
         fields.extend((memory > 0).then_some(Field::Memory(memory)));
         fields.extend(former_size.map(|it| Field::FormerSize(it.slots, it.memory, it.until)));
         fields.extend(retired_at.map(Field::RetiredAt));
+        fields.extend(may_run_on.then_some(Field::MayRunOn));
         Member(PlainMember { name, peer, incarnation, address, slots, pid, data_dir, up }, fields)
     }
 
@@ -85,6 +88,7 @@ impl Stored for live::Member {
                 Field::Zone(zone) => member.zone = zone,
                 Field::Version(version) => member.version = version,
                 Field::SlotsBeforeDrain(slots) => member.slots_before_drain = slots,
+                Field::MayRunOn => member.may_run_on = true,
                 Field::HasDrained => member.has_drained = true,
                 Field::Memory(bytes) => member.memory = bytes,
                 Field::FormerSize(slots, memory, until) => {

@@ -9,7 +9,7 @@ use hopstep_protocol::{FormerSize, Member, PeerId, Zone};
 use rustc_hash::FxHashMap;
 
 use super::neighbours::{self, Candidate};
-use crate::{Host, Runtime, agent, objects, owner};
+use crate::{Host, Runtime, agent, objects, owner, survey};
 
 /// How long a task waits for a lost node, if no other can take it. That is time for a machine to start again.
 const RETURN_PATIENCE: Duration = Duration::from_secs(300);
@@ -165,10 +165,11 @@ impl Peers {
 }
 
 pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
-    let peers = &mut rt.peers;
-    if peers.is_gone(member.peer) {
+    if rt.peers.is_gone(member.peer) {
         return;
     }
+    survey::note_fate(rt, member);
+    let peers = &mut rt.peers;
     if member.peer == rt.me {
         let address = member.address.parse::<SocketAddr>();
         rt.arrival_rate.is_on_one_host = address.is_ok_and(|address| address.ip().is_loopback());
@@ -225,6 +226,7 @@ pub fn on_peer_quiet(rt: &mut Runtime<impl Host>, peer: PeerId, quiet: bool) {
         node.quiet = quiet;
         node.is_out_of_reach &= quiet;
         rt.peers.neighbours.clear();
+        survey::note_silence(rt, peer, quiet);
         if quiet { owner::start_backups(rt, peer) } else { owner::withdraw_backups(rt, peer) }
     }
 }

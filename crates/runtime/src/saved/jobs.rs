@@ -609,6 +609,7 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, t
     let is_barred = takeovers == 0 && rt.cancelled_jobs.covers_tenant(tenant, rt.now);
     if takeovers > 0 {
         rt.cancelled_jobs.note_taken_over(job, tenant, rt.now);
+        crate::survey::note_inherited(rt, job);
     }
     let is_cancelled = rt.cancelled_jobs.covers(job, &saved.user);
     let running = rt.saved.running.entry(job).or_default();

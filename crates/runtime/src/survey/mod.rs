@@ -3,6 +3,7 @@
 mod cancel;
 mod questions;
 mod stacks;
+mod unheard;
 mod usage;
 
 pub use self::cancel::CancelledJobs;
@@ -10,4 +11,5 @@ pub use self::questions::{
     Surveys, begin_survey, end_survey, has_inherited, on_stacks, on_survey, permits, surveys_lost_peer,
 };
 pub use self::stacks::StackOrder;
+pub use self::unheard::{note_fate, note_inherited, note_silence};
 pub use self::usage::{Sample, Tally, Totals, totals};

@@ -11,7 +11,7 @@ use hopstep_protocol::worker::{Reply, RequestId};
 use hopstep_protocol::{Identity, JobId, PeerId, Role, TaskId, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
 
-use super::{StackOrder, cancel, stacks, usage};
+use super::{StackOrder, cancel, stacks, unheard, usage};
 use crate::timers::Alarm;
 use crate::{Host, Runtime, requests, saved};
 
@@ -23,6 +23,7 @@ pub struct Surveys {
     open: FxHashMap<u64, Open>,
     /// The asker and the survey of each question that waits for the control group.
     inheriting: FxHashMap<JobId, (PeerId, u64)>,
+    pub(super) unheard: unheard::Unheard,
 }
 
 struct Open {
@@ -177,6 +178,7 @@ fn answer_question(
             Some(user) => Answer::Forbidden(user.into()),
             None => Answer::Unknown,
         },
+        Question::MayRunOn(jobs) => unheard::may_run_on(rt, &jobs),
         Question::WasCancelled(job) => cancel::was_cancelled(rt, job),
     })
 }

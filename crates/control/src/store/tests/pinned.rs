@@ -167,9 +167,11 @@ fn a_stored_cancel_has_the_bytes_that_are_on_users_disks() {
 #[test]
 fn sizes_and_retirements_have_the_bytes_that_are_on_users_disks() {
     let former_size = Some(hopstep_protocol::FormerSize { slots: 12, memory: 13, until: 14 }.into());
-    let member = Member { memory: 11, former_size, retired_at: Some(15), ..member("n0", NODE) };
+    let member =
+        Member { memory: 11, former_size, retired_at: Some(15), may_run_on: true, ..member("n0", NODE) };
     let bytes = encode(&member.store()).unwrap();
-    assert!(bytes.ends_with(&[6, 11, 7, 12, 13, 14, 8, 15]));
+    assert!(bytes.ends_with(&[6, 11, 7, 12, 13, 14, 8, 15, 9]));
     assert_eq!(Member::load(decode(&bytes).unwrap()), member);
     assert_eq!(encode(&Command::Retired(NODE)).unwrap()[0], 17);
+    assert_eq!(encode(&Command::EvictSilent { peers: vec![], silent: vec![] }).unwrap(), [18, 0, 0]);
 }
