@@ -177,25 +177,34 @@ def test_a_lone_voters_copy_with_no_join_list_needs_an_operator(make_machines, t
     assert machines.order("early") == early
 
 
-@pytest.mark.parametrize("in_place", [False, True], ids=["into a new folder", "over the old one"])
-def test_a_restored_store_is_no_witness(make_machines, tmp_path, in_place):
+@pytest.mark.parametrize("where", ["into a new folder", "over its own run", "over a later run"])
+def test_a_restored_store_is_no_witness(make_machines, tmp_path, where):
+    def has_last_mark():
+        entry = (tmp_path / "n0/control/voters").read_text().split()[4]
+        return any(machines.store("n0").glob(f"mark-*-{entry}"))
+
     machines = make_machines(3)
     machines.found()
+    eventually(has_last_mark, PATIENCE)
     machines.kill("n1")
     machines.signal(signal.SIGSTOP, "n0")
     shutil.copytree(tmp_path / "n0", tmp_path / "backup")
     machines.signal(signal.SIGCONT, "n0")
+    if where == "over a later run":
+        (mark,) = machines.store("n0").glob("mark-*")
+        machines.kill("n0")
+        machines.start("n0")
+        eventually(lambda: not mark.exists(), PATIENCE)
     result = machines.order("paid")
     machines.kill()
-    if not in_place:
+    if where == "into a new folder":
         machines.wipe("n0")
     subprocess.run(["cp", "-a", f"{tmp_path}/backup/.", tmp_path / "n0"], check=True)
     machines.start("n0", "n1")
     assert "n0 has a copy; n1 has its store; n2 does not answer" in waits(machines, "n1")
     machines.start("n2")
     # A copy from the same run that is written over its store looks like a `chown`.
-    machines.hear("n2", "is serving")
-    if not in_place or machines.status("n2")["saving_waits"]:
+    if where != "over its own run" or not machines.has_birth_times():
         go_on(machines, "n0")
     assert machines.order("paid") == result
 
@@ -248,8 +257,13 @@ def test_a_store_that_is_emptied_under_its_node_does_not_vote_at_once(make_machi
     def limit_files(name, size):
         resource.prlimit(machines.processes[name].pid, resource.RLIMIT_FSIZE, (size, -1))
 
+    # Once it has failed, the store cannot be opened, so the leader gives it no new floor.
+    state = machines.store(lagging) / "state.redb"
+    aside = state.rename(state.with_name("aside"))
+    state.mkdir()
     limit_files(lagging, 4096)
     result = machines.order("paid", leader)
+    machines.hear(lagging, "has failed")
     limit_files(emptied, 4096)
     revoke = [*HOPSTEP, "credentials", "revoke", "nobody", "--cluster", machines.through(leader)]
     with subprocess.Popen(revoke, stderr=subprocess.DEVNULL) as writing:
@@ -259,12 +273,13 @@ def test_a_store_that_is_emptied_under_its_node_does_not_vote_at_once(make_machi
     shutil.rmtree(machines.store(emptied))
     limit_files(emptied, -1)
     limit_files(lagging, -1)
+    machines.signal(signal.SIGSTOP, lagging)
+    state.rmdir()
+    aside.rename(state)
+    machines.signal(signal.SIGCONT, lagging)
     machines.hear(lagging, f"({WAITS}).*{leader} does not answer")
     machines.start(leader)
-    machines.hear(leader, "is serving")
-    # The lagging one counts as stopped unless the leader had answered it since its store failed.
-    if machines.status(leader)["saving_waits"]:
-        go_on(machines, emptied)
+    go_on(machines, emptied)
     assert machines.order("paid", leader) == result
 
 

@@ -39,7 +39,7 @@ def test_a_copy_with_the_newest_log_is_not_written_over(make_machines):
     subprocess.run(["chown", "-R", str(os.getuid()), machines.dir / "n1"], check=True)
     machines.start(*machines.names)
     # With no birth times, a file system cannot tell a `chown` from a copy.
-    if int(subprocess.check_output(["stat", "--format=%W", machines.dir])):
+    if machines.has_birth_times():
         machines.hear("n1", "n1 has later entries")
         go_on(machines)
     else:
@@ -95,7 +95,7 @@ def test_a_voter_whose_store_has_failed_does_not_end_the_wait(make_machines):
     machines.kill("n0")
     roll_back()
     machines.start("n0", "n2")
-    machines.hear("n0", "n1 (answers without its|has no) store")
+    machines.hear("n0", "n1 answers without its store")
     resource.prlimit(pid, resource.RLIMIT_FSIZE, (-1, -1))
     machines.signal(signal.SIGSTOP, "n1")
     state.rmdir()

@@ -152,6 +152,9 @@ class Machines:
     def store(self, name: str) -> Path:
         return self.dir / name / "control" / "store"
 
+    def has_birth_times(self) -> bool:
+        return int(subprocess.check_output(["stat", "--format=%W", self.dir])) > 0
+
     def through(self, name: str) -> Path:
         """A cluster file that lists only this node."""
         nodes = [{"name": name, "address": self.addresses[name]}]

@@ -66,7 +66,7 @@ pub(super) async fn was_drained(life: &Life) -> io::Result<bool> {
 
 pub(super) async fn forget_drain(life: &Life) -> io::Result<()> {
     let path = life.path(DRAINED_FILE);
-    blocking(move || Ok(path.exists().then(|| std::fs::remove_file(path)).unwrap_or(Ok(()))?)).await
+    blocking(move || if path.exists() { Ok(std::fs::remove_file(path)?) } else { Ok(()) }).await
 }
 
 impl Replica {
