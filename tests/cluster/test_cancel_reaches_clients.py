@@ -1,17 +1,21 @@
 """A cancel holds for the jobs that only their client knows of."""
 
+import contextlib
 import os
 import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import hopstep
-from hopstep.exceptions import TaskCancelledError
+from hopstep.exceptions import RefusedError, TaskCancelledError
 from support import PATIENCE, environment, eventually, run_hopstep, suspend
 from support.by_hand import NodesByHand
+from support.machines import Machines
+from support.relayed import RelayedNodes
 from traces import lines, note
 
 PURGE = """
@@ -177,3 +181,46 @@ def test_a_cancel_names_an_evicted_node_on_which_an_earlier_attempt_may_run_on(
     is_in_doubt = number == signal.SIGSTOP
     assert done.returncode == is_in_doubt, done
     assert ("answer from n2" in done.stdout + done.stderr) == is_in_doubt
+
+
+@pytest.mark.parametrize("then", ["saving waits", "a restore"])
+def test_a_stored_cancel_reaches_its_client_from_another_group(write_script, tmp_path, then):
+    with contextlib.closing(Machines(tmp_path, 3)) as machines, contextlib.ExitStack() as stack:
+        machines.found()
+        runs, env = tmp_path / "runs", environment(machines.file)
+        words = [sys.executable, write_script(PURGE), runs]
+        client = stack.enter_context(subprocess.Popen(words, env=env, stdout=-1, text=True))
+        stack.callback(client.kill)
+        (job,) = eventually(lambda: lines(runs), PATIENCE)
+        suspend(client)
+        machines.kill()
+        machines.start(*machines.names)
+        machines.settle()
+        done = run_hopstep("cancel", job, cluster=machines.file, check=False)
+        assert "its client does not answer" in done.stderr
+        run_hopstep("backup", tmp_path / "backup", cluster=machines.file)
+        machines.kill()
+        if then == "a restore":
+            machines.wipe(*machines.names)
+            run_hopstep("restore", tmp_path / "backup", "--data-dir", tmp_path / "n0")
+        machines.start("n0", "n1")
+        machines.hear("n1", "is serving")
+        runs.with_suffix(".gate").touch()
+        client.send_signal(signal.SIGCONT)
+        assert client.communicate(timeout=PATIENCE)[0] == "TaskCancelledError\n"
+
+
+def test_what_a_client_sent_before_it_heard_of_a_cancel_does_not_run(tmp_path):
+    write = hopstep.remote(note)
+    with RelayedNodes(tmp_path, 1) as nodes, ThreadPoolExecutor() as pool:
+        hopstep.get([write.remote(tmp_path / "before") for _ in range(50)], timeout=PATIENCE)
+        nodes.cut_off("client")
+        ref = write.remote(tmp_path / "ran")
+        saving = pool.submit(hopstep.submit, write, tmp_path / "ran")
+        run_hopstep("cancel", "--user=operator", cluster=nodes.file, check=False)
+        time.sleep(5.5)  # Any cancel bars launches for 5 s.
+        nodes.mend()
+        assert isinstance(saving.exception(PATIENCE), RefusedError)
+        assert isinstance(ref.future().exception(PATIENCE), TaskCancelledError)
+        eventually(lambda: not write.remote(tmp_path / "after").future().exception(), PATIENCE)
+    assert not lines(tmp_path / "ran")

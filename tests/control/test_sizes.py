@@ -65,3 +65,18 @@ def test_a_running_jobs_children_wait_for_a_node_that_came_back_smaller(make_mac
         machines.kill("n1")
         machines.start("n1", options=LARGE)
         assert job.result(PATIENCE) == 14
+
+
+def test_a_job_that_waits_for_a_lost_node_holds_up_no_drain(make_machines):
+    machines = make_machines(4, listed=3)
+    machines.found(3)
+    machines.start("n3", options=LARGE)
+    machines.settle()
+    machines.kill("n3")
+    machines.settle()
+    with connected(machines.through("n1")):
+        job = hopstep.submit(hopstep.remote(num_cpus=2)(abs), -7).id
+    run_hopstep("drain", "n1", cluster=machines.file)
+    machines.start("n3", options=LARGE)
+    with connected(machines.through("n0")):
+        assert hopstep.job(job).result(PATIENCE) == 7

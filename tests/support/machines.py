@@ -27,7 +27,7 @@ class Machines:
         self.names = [f"n{index}" for index in range(count)]
         self.addresses: dict[str, str] = {}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
-        # The machines share one folder of credentials. Otherwise each would hear of every token.
+        # Most tests are of what holds without it, as on a new or wholly rolled back machine.
         self.keeps_given_up_file = False
         self._ports: list[socket.socket] = []
         self.move(*self.names)
@@ -51,9 +51,9 @@ class Machines:
         called: str | None = None,
     ) -> None:
         """A machine's node has that machine's name, unless it is `called` by another's."""
-        if not self.keeps_given_up_file:
-            self.file.with_name("given-up.txt").unlink(missing_ok=True)
         for name in names:
+            if not self.keeps_given_up_file:
+                self.file.with_name(f"given-up-by-{called or name}.txt").unlink(missing_ok=True)
             words = [f"--name={called or name}", f"--data-dir={self.dir / name}"]
             words += [] if any(it.startswith("--workers") for it in options) else ["--workers=1"]
             words += options

@@ -238,6 +238,14 @@ pub trait Surveyor {
         let mut responses =
             self.survey(Survey { question, asks_nodes: true, clients, within: ANSWER_WITHIN })?;
         let answered = answering(&responses);
+        let absent = Vec::from_iter(
+            responses.iter().map(|it| it.peer).filter(|it| it.is_guest() && !answered.contains(it)),
+        );
+        if !absent.is_empty() {
+            let (question, clients) =
+                (Question::BarAbsent(whose.clone(), absent), Vec::from_iter(answered.clone()));
+            self.survey(Survey { question, asks_nodes: false, clients, within: ANSWER_WITHIN })?;
+        }
         responses.extend(self.ask_nodes(Question::CancelTasksOf(whose, known))?);
         sweep.may_run_on |= !silent_executors(&responses).is_empty();
         for Response { peer, name, answer } in responses {

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use hopstep_protocol::survey::CancelOrder;
 use hopstep_protocol::{Member, stored};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +28,8 @@ pub struct Interim {
     pub is_closed: bool,
     /// Those of the real store.
     pub restores: Restores,
+    /// The real store's too, until they are in this group's roster.
+    pub cancels: Vec<CancelOrder>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -224,7 +224,7 @@ impl Control {
             return;
         }
         let is_needed = replica::needs_leavers(&life.roster.borrow());
-        if is_retired {
+        if is_retired || life.roster.borrow().raft_membership.voter_ids().all(|it| it != life.raft_node) {
             replica::note_drain(&life).await;
         }
         // Others wait to hear this. Its lease ends only after, as orders need its heartbeats.

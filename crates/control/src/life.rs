@@ -125,6 +125,10 @@ impl Life {
         Descent { lineage: self.lineage(), restored_from: restores.of.clone(), restored_ms: restores.last_ms }
     }
 
+    pub fn is_superseded(&self) -> bool {
+        self.superseded.borrow().as_ref().is_some_and(|(cluster, _)| Some(*cluster) == self.cluster())
+    }
+
     pub fn set_cluster(&self, cluster: ClusterId) {
         *self.cluster.lock() = Some(cluster);
     }

@@ -185,11 +185,11 @@ impl Roster {
         let old = std::mem::replace(&mut self.raft_membership, new);
         let voters = BTreeSet::from_iter(self.raft_membership.voter_ids());
         for former in old.voter_ids().filter(|id| !voters.contains(id)).filter_map(|id| old.get_node(&id)) {
-            if let Some(Record { member, .. }) =
-                self.record(&former.name).filter(|it| !it.member.up && !it.member.has_drained)
-                // A release that stored neither of these did not wait for it, so its upgrade must not.
-                && (former.store != StoreId::default() || member.memory > 0)
-            {
+            let Some(Record { member, .. }) = self.record(&former.name) else { continue };
+            // Earlier releases stored no memory. An upgrade must not wait for a voter that they did not wait for.
+            let was_excused =
+                member.memory == 0 && (member.has_drained || former.store == StoreId::default());
+            if !member.up && member.retired_at.is_none() && !was_excused {
                 self.former_voters.insert(member.name.clone(), member.address.clone());
             }
         }

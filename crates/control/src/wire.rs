@@ -181,7 +181,7 @@ pub struct Disk {
     pub is_drained: bool,
     /// The last entry that its machine remembers it to have had.
     pub noted: Option<LogId>,
-    /// As of the end of its log, until it has a floor.
+    /// As of the end of its log. It is empty between the peers' floor and a leader's.
     pub former_voters: BTreeMap<String, String>,
 }
 

@@ -62,6 +62,10 @@ pub enum Question {
     IsSaved(JobId),
     /// Which nodes were evicted in silence with tasks of these jobs on them. Answered by `Nodes`.
     MayRunOn(Vec<JobId>),
+    /// These clients have missed a cancel, and what they launch before they hear of it is to be refused.
+    BarAbsent(Whose, Vec<PeerId>),
+    /// From a client, after all that it launched before it heard of such a cancel.
+    LiftBar,
     /// To the asker's own runtime alone: 1 if this open job's stored result is a cancellation.
     WasCancelled(JobId),
     /// To a task's own node alone, which holds one answer for all its tasks: `Forbidden` if this open job is another's.

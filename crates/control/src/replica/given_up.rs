@@ -1,4 +1,4 @@
-//! `given-up.txt`: the clusters that a token or a restore has given up on this machine (journal/1823).
+//! `given-up-by-NAME.txt`: the clusters that a token or a restore has given up on this machine (journal/1823).
 //!
 //! It is outside the data folder, which may be rolled back or exchanged for one that knows nothing of that.
 
@@ -9,7 +9,7 @@ use crate::life::Life;
 use crate::store::{ClusterId, Seal, Store, blocking, write_whole};
 
 fn path_of(life: &Life) -> Option<PathBuf> {
-    Some(life.config.config_dir.as_ref()?.join("given-up.txt"))
+    Some(life.config.config_dir.as_ref()?.join(format!("given-up-by-{}.txt", life.config.me.name)))
 }
 
 fn line_of(cluster: ClusterId) -> String {

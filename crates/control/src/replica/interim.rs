@@ -35,6 +35,7 @@ pub(super) async fn found_interim(life: &Arc<Life>, wait: Wait) -> io::Result<()
         wait,
         accepted: None,
         is_closed: false,
+        cancels: stored.cancels.iter().map(|(_, order)| order.clone()).collect(),
         restores: stored.restores.clone(),
     };
     let supervisor = Arc::new(Supervisor::new(Some(interim.id)));

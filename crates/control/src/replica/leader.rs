@@ -55,7 +55,12 @@ impl Replica {
                     return Err(io::Error::other("saving waits"));
                 }
                 Order::Work { work, batch, inherited_after } => {
-                    self.work(work, batch, inherited_after).await?
+                    let receipt = self.work(work, batch, inherited_after).await?;
+                    self.until_it_has_listened().await;
+                    if self.life.is_superseded() {
+                        return Err(io::Error::other("the cluster was given up"));
+                    }
+                    receipt
                 }
                 Order::Revoke(name) => {
                     self.commit(Command::Revoke(name)).await?;

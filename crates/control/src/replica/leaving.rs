@@ -52,6 +52,7 @@ pub async fn note_drain(life: &Life) {
     let others_stay = staying(&life.roster.borrow()).any(|it| it.member.peer != me);
     let text = "While this file is here, the store beside it cannot start the cluster again by itself.\n";
     if others_stay
+        && life.group().is_none()
         && life.supervisor.store().is_some()
         && let Err(why) = blocking(move || Ok(write_whole(&path, text)?)).await
     {

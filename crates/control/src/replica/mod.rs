@@ -83,6 +83,8 @@ pub struct Replica {
     began: Instant,
     /// When it last knew that it had missed nothing, by `boot_time`.
     awake_at: watch::Sender<Duration>,
+    /// On the same clock.
+    listens_until: Mutex<Duration>,
     stopped: watch::Sender<bool>,
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use hopstep_net::connect_tcp;
 
 use super::Replica;
 use crate::command::Restores;
@@ -15,6 +16,7 @@ use crate::wire::{Purpose, Superseded, within};
 
 pub(super) const CALL_EVERY: Duration = Duration::from_millis(500);
 pub(super) const CALL_WITHIN: Duration = Duration::from_secs(1);
+const CALL_STRANGER_EVERY: Duration = Duration::from_secs(10);
 /// The votes may move after a backup, so it names other nodes too. Each of those is called for ever.
 const MOST_CALLED: usize = 32;
 
@@ -76,9 +78,10 @@ impl Replica {
                     is_relayed: false,
                 };
                 let called = within(CALL_WITHIN, self.life.dial(address, purpose)).await;
-                // With other credentials, the two share no client.
+                // A node with other credentials logs each call, so the next waits until that may have ended.
                 if called.is_err_and(|why| why.kind() == io::ErrorKind::PermissionDenied) {
-                    return;
+                    let ending = async { connect_tcp(address).await?.peek(&mut [0]).await };
+                    let _ = within(CALL_STRANGER_EVERY, ending).await;
                 }
             }
             tokio::time::sleep(CALL_EVERY).await;

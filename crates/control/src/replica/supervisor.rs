@@ -175,7 +175,10 @@ impl Supervisor {
                 is_behind: false,
                 is_drained: false,
                 noted: None,
-                former_voters: BTreeMap::new(),
+                former_voters: match self.has_leaders_floor() {
+                    true => replica.store.machine.roster().former_voters.clone(),
+                    false => BTreeMap::new(),
+                },
                 is_running: self.has_leaders_floor() && !replica.has_slept(),
             })),
         }
@@ -503,6 +506,7 @@ async fn start(
         clock: Default::default(),
         began: tokio::time::Instant::now(),
         awake_at: watch::Sender::new(boot_time()),
+        listens_until: Mutex::default(),
         stopped: watch::Sender::default(),
     }))
 }

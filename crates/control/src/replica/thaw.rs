@@ -10,6 +10,7 @@ use tokio::time::sleep;
 
 use super::Replica;
 use super::recovery::ask;
+use super::verdict::LISTENS_FOR;
 use crate::command::raft_id_of;
 use crate::member::boot_time;
 
@@ -28,11 +29,23 @@ impl Replica {
         while self.has_slept() && ticks.changed().await.is_ok() {}
     }
 
+    /// Its backup may have been restored while it slept, and that cluster's call must come first.
+    pub(super) async fn until_it_has_listened(&self) {
+        self.until_awake().await;
+        let left = self.listens_until.lock().saturating_sub(boot_time());
+        if !left.is_zero() {
+            sleep(left).await;
+        }
+    }
+
     /// Ends after a sleep of which the other voters cannot say what happened in it.
     pub(super) async fn until_overslept(&self) {
         let mut woke_at = None;
         loop {
             let now = boot_time();
+            if self.has_slept() && woke_at.is_none() {
+                *self.listens_until.lock() = boot_time() + LISTENS_FOR;
+            }
             if !self.has_slept() || self.is_vouched_for().await {
                 self.awake_at.send_replace(now);
                 woke_at = None;
@@ -59,6 +72,7 @@ impl Replica {
                 return true;
             }
         }
-        awaited.is_empty()
+        // A former voter may have been given a token, and only a restart waits for one.
+        awaited.is_empty() && self.store.machine.roster().former_voters.is_empty()
     }
 }

@@ -25,7 +25,7 @@ use crate::{DRAINED_FILE, MOVE_OLD_FOLDERS, NEEDS_OPERATOR, NEEDS_VOTERS, TOKEN_
 /// How long those who could carry on wait for nodes that they do not know to hold a store.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Time for a cluster that was restored from this one to call.
-const LISTENS_FOR: Duration = CALL_EVERY.saturating_mul(2);
+pub(super) const LISTENS_FOR: Duration = CALL_EVERY.saturating_mul(2);
 /// The smallest group that outlasts the loss of a disk.
 pub const FEWEST_COPIES: usize = 3;
 

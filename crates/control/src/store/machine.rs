@@ -207,6 +207,7 @@ impl Machine {
         RESTORES.put(&mut rows, 0, &restores)?;
         let mut roster = Roster::default();
         roster.revoked = old.revoked.clone();
+        roster.add_cancels(old.cancels.iter().map(|(_, order)| (1, order.clone())));
         // The jobs start with the first node, and must know that larger ones may follow.
         for old in old.records.values().map(|it| &it.member) {
             let FormerSize { slots: slots_before_drain, memory, until } = old.largest_size(1);
@@ -359,6 +360,8 @@ impl Step<'_> {
         let roster = self.edit();
         (roster.took_over, roster.interim) = (Some(TookOver { from, version, at }), interim.map(|it| *it));
         roster.revoked.extend(revoked);
+        let cancels = roster.interim.as_mut().map(|it| std::mem::take(&mut it.cancels));
+        roster.add_cancels(cancels.into_iter().flatten().map(|order| (at, order)));
         roster.ready.clear();
         roster.lives = roster.lives.max(lives);
         for member in members {

@@ -46,7 +46,9 @@ pub fn has_work(rt: &Runtime<impl Host>) -> bool {
 
 /// Such a saved job can wait as well under its next owner, and the node that fits may be this one's next life.
 fn waits_for_a_fit(rt: &Runtime<impl Host>, job: JobId) -> bool {
-    rt.saved.running(job).is_some_and(|it| it.has_changed_owner && !it.has_result())
+    rt.saved
+        .running(job)
+        .is_some_and(|it| (it.has_changed_owner || rt.awaits_larger_node(job.0)) && !it.has_result())
         && rt.owner.get(&job.0).is_some_and(|it| it.state == OwnedState::Ready)
         && rt.timers.due(Alarm::Unplaceable(job.0)).is_some()
 }

@@ -229,6 +229,19 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
     }
 }
 
+/// Whether the node that has the task has not fitted it, and the next would be one that has yet to say so.
+pub(super) fn has_untried_node<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> bool {
+    let has_declined = |node| owned.avoided.as_ref().is_some_and(|it| it.declined.contains(&node));
+    owned.peer().is_some_and(has_declined)
+        && matches!(choose(rt, owned), Choice::Node(next) if !has_declined(next))
+}
+
+impl<H: Host> Runtime<H> {
+    pub(crate) fn awaits_larger_node(&self, task: TaskId) -> bool {
+        self.owner.get(&task).is_some_and(|owned| awaits_larger_node(self, owned))
+    }
+}
+
 /// Whether it is a saved job's, and fits none of its nodes but did fit one. A refusal would be stored for good.
 fn awaits_larger_node<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> bool {
     let options = &owned.spec.call.options;

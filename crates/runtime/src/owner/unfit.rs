@@ -5,7 +5,7 @@ use std::time::Duration;
 use hopstep_protocol::{BlobId, Call, Function, JobId, Outcome, PeerId, TaskId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{OwnedState, deadlines};
+use super::{OwnedState, choice, deadlines};
 use crate::agent::DebugTask;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, objects, saved};
@@ -84,8 +84,13 @@ pub(super) fn parks(rt: &mut Runtime<impl Host>, task: TaskId, error: &Outcome) 
     let Some(owned) = owned.filter(|it| !it.cancelled && !it.debug.is_touched()) else { return false };
     owned.attempt = rt.owner.backups.last_attempt(task, owned.attempt).saturating_add(1);
     owned.has_strays |= !owned.trails.is_empty();
-    rt.owner.unfit.parked.insert(task, rt.peers.live.keys().copied().collect());
-    wait_for_fit(rt, task);
+    if choice::has_untried_node(rt, &rt.owner[&task]) {
+        rt.owner.tasks.entry(task).and_modify(|owned| owned.state = OwnedState::Ready);
+        rt.owner.unblocked.push_back(task);
+    } else {
+        rt.owner.unfit.parked.insert(task, rt.peers.live.keys().copied().collect());
+        wait_for_fit(rt, task);
+    }
     deadlines::watch_deadline(rt, task);
     true
 }

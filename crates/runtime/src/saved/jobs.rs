@@ -271,6 +271,10 @@ fn ask_to_save(rt: &mut Runtime<impl Host>, id: JobId) {
     let Some(submitting) = rt.saved.submitting.get_mut(&id).filter(|it| it.asked.is_none()) else {
         return;
     };
+    // A client that was away has only just heard of the cancel, which its gateway may have forgotten.
+    if rt.me.is_guest() && rt.cancelled_jobs.covers_tenant(&submitting.job.call.options.tenant, rt.now) {
+        return answer_submitters(rt, id, Err(JUST_CANCELLED.into()));
+    }
     submitting.asked = Some(gateway);
     let mut job = submitting.job.clone();
     let code = job.call.code;

@@ -6,11 +6,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hopstep_protocol::peer::Abort;
-use hopstep_protocol::survey::{Answer, CancelOrder, Target, Whose};
+use hopstep_protocol::survey::{Answer, CancelOrder, Question, Target, Whose};
 use hopstep_protocol::{Failure, GuestKind, Identity, JobId, Outcome, PeerId, Spec, TaskId, Tenant, Ticket};
 use rustc_hash::FxHashMap;
 
 use super::permits;
+use super::questions::tell_nodes;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, executor, owner, saved};
 
@@ -18,6 +19,8 @@ use crate::{Host, Runtime, executor, owner, saved};
 pub(super) const REFUSES_LAUNCHES_FOR: Duration = Duration::from_secs(5);
 /// A client never stops dialling, and a laptop can stay shut for a holiday.
 pub(super) const CLIENT_RETURNS_WITHIN: Duration = Duration::from_secs(365 * 24 * 3600);
+/// By then a silent client's channels have ended, with all that waited in them.
+const BARS_ABSENT_FOR: Duration = Duration::from_secs(120);
 /// A command whose round was not answered by all has begun its next by then.
 const ORDER_REPEATS_WITHIN: Duration = Duration::from_secs(30);
 
@@ -38,6 +41,8 @@ struct Bar {
     clients: BTreeSet<PeerId>,
     asker: Identity,
     until: Duration,
+    /// It is on clients that have yet to hear of the cancel.
+    is_for_absent: bool,
 }
 
 impl CancelledJobs {
@@ -79,8 +84,11 @@ impl<H: Host> Runtime<H> {
         let is_news = !self.cancelled_jobs.obeyed.remove(&id);
         match target {
             Target::Job(job) if job.client() == Some(self.me) => drop(cancel_result(self, &asker, job)),
-            Target::AllOf(whose) if is_news && whose.includes(self.me.0, &self.user) => {
-                cancel_results_of(self, &asker, whose, vec![self.me], None);
+            Target::AllOf(whose) if whose.includes(self.me.0, &self.user) => {
+                if is_news {
+                    cancel_results_of(self, &asker, whose, vec![self.me], None);
+                }
+                tell_nodes(self, Question::LiftBar);
             }
             _ => {}
         }
@@ -216,7 +224,25 @@ fn bar(rt: &mut Runtime<impl Host>, asker: &Identity, whose: Whose, known: Vec<P
         attempts.map(|(_, ticket)| &rt.executor[&ticket].spec).chain(rt.owner.values().map(|it| &it.spec));
     let clients = specs.map(|spec| PeerId(spec.call.options.tenant.client)).chain(known).collect();
     let until = rt.now + REFUSES_LAUNCHES_FOR;
-    rt.cancelled_jobs.tenants.push(Bar { whose, clients, asker: asker.clone(), until });
+    rt.cancelled_jobs.tenants.push(Bar { whose, clients, asker: asker.clone(), until, is_for_absent: false });
+}
+
+pub(super) fn bar_absent(
+    rt: &mut Runtime<impl Host>,
+    asker: &Identity,
+    whose: Whose,
+    clients: Vec<PeerId>,
+) -> Answer {
+    let (clients, until) = (BTreeSet::from_iter(clients), rt.now + BARS_ABSENT_FOR);
+    rt.cancelled_jobs.tenants.push(Bar { whose, clients, asker: asker.clone(), until, is_for_absent: true });
+    Answer::Unknown
+}
+
+pub(super) fn lift_bar(rt: &mut Runtime<impl Host>, client: PeerId) -> Answer {
+    for bar in rt.cancelled_jobs.tenants.iter_mut().filter(|bar| bar.is_for_absent) {
+        bar.clients.remove(&client);
+    }
+    Answer::Unknown
 }
 
 pub(super) fn was_cancelled(rt: &Runtime<impl Host>, job: JobId) -> Answer {

@@ -77,6 +77,17 @@ pub fn begin_survey(
     rt.surveys.open.insert(id, Open { worker, request, silent, sequel, answers: Vec::new() });
 }
 
+/// Nobody waits for the answers.
+pub(super) fn tell_nodes(rt: &mut Runtime<impl Host>, question: Question) {
+    let order = SurveyMessage::Ask { id: rt.next_serial(), question, user: Default::default() };
+    send_to_nodes(rt, order);
+}
+
+fn send_to_nodes(rt: &mut Runtime<impl Host>, message: SurveyMessage) {
+    let nodes: BTreeSet<_> = rt.peers.live.keys().copied().collect();
+    nodes.into_iter().for_each(|node| send_survey(rt, node, message.clone()));
+}
+
 fn send_survey(rt: &mut Runtime<impl Host>, to: PeerId, message: SurveyMessage) {
     rt.send(to, Message::Survey(Box::new(message)));
 }
@@ -178,6 +189,8 @@ fn answer_question(
             Some(user) => Answer::Forbidden(user.into()),
             None => Answer::Unknown,
         },
+        Question::BarAbsent(whose, clients) => cancel::bar_absent(rt, asker, whose, clients),
+        Question::LiftBar => cancel::lift_bar(rt, reply_to.0),
         Question::MayRunOn(jobs) => unheard::may_run_on(rt, &jobs),
         Question::WasCancelled(job) => cancel::was_cancelled(rt, job),
     })
@@ -202,8 +215,7 @@ pub fn surveys_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
 pub fn end_survey(rt: &mut Runtime<impl Host>, id: u64) {
     let Some(Open { worker, request, silent, sequel, answers }) = rt.surveys.open.remove(&id) else { return };
     if let Some(sequel) = sequel {
-        let nodes: BTreeSet<_> = rt.peers.live.keys().copied().collect();
-        nodes.into_iter().for_each(|node| send_survey(rt, node, sequel.clone()));
+        send_to_nodes(rt, sequel);
     }
     rt.timers.cancel(Alarm::Survey(id));
     let all = answers.into_iter().chain(silent.into_iter().map(|peer| (peer, None)));
