@@ -257,7 +257,7 @@ def test_a_store_that_is_emptied_under_its_node_does_not_vote_at_once(make_machi
     def limit_files(name, size):
         resource.prlimit(machines.processes[name].pid, resource.RLIMIT_FSIZE, (size, -1))
 
-    # Once it has failed, the store cannot be opened, so the leader gives it no new floor.
+    # Once it has failed, the store cannot be opened, and each try spends the leader's last floor.
     state = machines.store(lagging) / "state.redb"
     aside = state.rename(state.with_name("aside"))
     state.mkdir()
@@ -271,6 +271,8 @@ def test_a_store_that_is_emptied_under_its_node_does_not_vote_at_once(make_machi
         machines.kill(leader)
         writing.kill()
     shutil.rmtree(machines.store(emptied))
+    failures = machines.said(lagging).count("has failed")
+    eventually(lambda: machines.said(lagging).count("has failed") > failures, PATIENCE)
     limit_files(emptied, -1)
     limit_files(lagging, -1)
     machines.signal(signal.SIGSTOP, lagging)

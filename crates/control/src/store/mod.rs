@@ -36,7 +36,7 @@ pub use seal::{ClusterId, Lineage, Seal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::command::{Command, StoreId};
+use crate::command::{Command, Request, StoreId};
 use crate::roster::Roster;
 
 /// The version of the stored format. A release opens every earlier one.
@@ -190,11 +190,13 @@ impl Store {
             let mut entries = log.limited_get_log_entries(last.next_index(), u64::MAX).await?;
             let Some(end) = entries.last() else { return Ok(scratch.roster()) };
             last = Some(end.log_id);
-            entries.retain(|it| {
-                !matches!(
-                    it.payload,
-                    EntryPayload::Normal(Command::Work { .. } | Command::UncheckedWork { .. })
-                )
+            entries.retain_mut(|it| match &mut it.payload {
+                EntryPayload::Normal(Command::Work { work, .. } | Command::UncheckedWork { work, .. }) => {
+                    work.blobs.clear();
+                    work.requests.retain(|request| matches!(request, Request::Cancel(..)));
+                    !work.requests.is_empty()
+                }
+                _ => true,
             });
             scratch = blocking(move || scratch.apply_all(entries).map(|_| scratch)).await?;
         }
