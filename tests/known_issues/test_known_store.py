@@ -95,7 +95,7 @@ def test_a_founder_whose_whole_machine_is_rolled_back_to_when_it_was_alone_saves
         expect_no_second_value(machines, "n0", first)
 
 
-@known("the voters know that store to be replaced, and every disk that is in use is back")
+@known("the old disk ran on another machine, and every disk that is in use is back")
 def test_voters_that_a_replaced_stores_token_gave_up_save_nothing(machines, tmp_path):
     machines.found(3)
     machines.kill("n0")
