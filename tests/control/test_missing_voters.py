@@ -1,6 +1,5 @@
 """After every voter has stopped, saving waits for each of them, and nothing else does."""
 
-import os
 import re
 import signal
 import subprocess
