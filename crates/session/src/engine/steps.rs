@@ -229,9 +229,21 @@ impl Engine {
             due.push((*id, step.followed.clone(), step.depends.clone()));
         }
         for (step, followed, peers) in due {
+            let origin = self.steps[&step].origin().filter(|_| !followed.is_empty()).cloned();
+            origin.into_iter().for_each(|stop| self.hurry_replaced_ancestors(&stop));
             for peer in peers {
                 self.command(peer, Command::PollStep { step, followed: followed.clone() });
             }
+        }
+    }
+
+    /// The task had ended, so the step is armed on the old caller's ref, and the adopter's readers ask nobody.
+    pub(crate) fn fail_follows_of_adopted_result(&mut self, task: TaskId) {
+        let following = self.steps.iter().filter(|(_, step)| step.followed.contains(&task.result(0)));
+        for id in following.map(|(id, _)| *id).collect::<Vec<_>>() {
+            let why =
+                "the task's caller was lost, and a retry has taken the result over: its reader does not stop";
+            self.fail_step(id, Error::MachineLost(why.into()));
         }
     }
 

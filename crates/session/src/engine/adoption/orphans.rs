@@ -190,6 +190,7 @@ impl Engine {
         let robbed =
             old.last().map(|who| who.task).filter(|it| chain.last().is_some_and(|new| new.task != *it));
         orphans.taken_from.extend(robbed);
+        let ended = robbed.filter(|_| !orphans.all[&at].is_running);
         orphans.adopted.extend(orphans.all[&at].is_running.then_some(at));
         let (mut inside, mut shown) = (Vec::new(), Vec::new());
         for (&own, orphan) in &orphans.all {
@@ -204,6 +205,7 @@ impl Engine {
         let failed =
             fates.ancestry(&chain).find_map(|who| fates.of(who)).and(chain.last()).map(|who| who.task);
         self.retries.fates.note_adoption(at, chain);
+        ended.into_iter().for_each(|task| self.fail_follows_of_adopted_result(task));
         above.into_iter().for_each(|at| self.close_orphan(at, true));
         shown.iter().for_each(|stop| {
             self.report_orphan(stop, EventKind::Adopted, "was taken over by its retried caller")
@@ -215,6 +217,17 @@ impl Engine {
         }
         for (own, old) in inside {
             self.retries.orphans.all.entry(own).and_modify(|new| new.awaited_by.extend(old.awaited_by));
+        }
+    }
+
+    /// One that waits for an adoption to replace a lost ref would keep a followed ref from its reader for a minute.
+    pub(crate) fn hurry_replaced_ancestors(&mut self, stop: &Stop) {
+        let is_replaced = |at: &AttemptAt| {
+            self.retries.orphans.all.get(at).is_some_and(|it| it.is_superseded && it.promised.is_none())
+        };
+        let replaced = self.retries.fates.ancestry(stop.chain()).map(|who| who.at).filter(is_replaced);
+        for at in replaced.collect::<Vec<_>>() {
+            self.tell_launch(at.peer, LaunchCommand::Relaunched(at.ticket));
         }
     }
 
