@@ -333,3 +333,15 @@ def test_only_an_operator_with_the_right_token_ends_the_wait(make_machines, tmp_
     machines.start(*machines.names)
     machines.settle()
     assert "revoked" in refusal("status", cluster=bobs)
+
+
+@pytest.mark.debugger
+def test_jobs_says_that_its_list_may_be_short_while_saving_waits(make_machines):
+    machines = make_machines(3)
+    machines.found()
+    assert run_hopstep("jobs", cluster=machines.file).stderr == ""
+    machines.kill()
+    machines.start("n0", "n1")
+    waiting(machines, "n2")
+    said = run_hopstep("jobs", cluster=machines.file).stderr
+    assert "may not be listed, while saving waits for n2" in said

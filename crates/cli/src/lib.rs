@@ -77,7 +77,12 @@ fn run(cli: Cli, args: &[OsString], python: &Path) -> Result<u8> {
         #[cfg(feature = "debugger")]
         Command::Dap(dap) => return hopstep_dap::dap(dap, cluster, python),
         #[cfg(feature = "debugger")]
-        Command::Jobs(jobs) => return hopstep_terminal::jobs(jobs, cluster),
+        Command::Jobs(jobs) => {
+            let code = hopstep_terminal::jobs(jobs, cluster)?;
+            // The list has been shown, whether or not this is answered.
+            let _ = block_on(status::warn_if_saving_waits(cluster));
+            return Ok(code);
+        }
         #[cfg(feature = "debugger")]
         Command::Tasks(tasks) => return hopstep_terminal::tasks(tasks, cluster),
         #[cfg(feature = "debugger")]

@@ -58,6 +58,15 @@ pub async fn status(args: StatusArgs, cluster: Option<&Path>) -> Result<()> {
     Ok(())
 }
 
+#[cfg(feature = "debugger")]
+pub async fn warn_if_saving_waits(cluster: Option<&Path>) -> Result<()> {
+    let cluster = Cluster::load(cluster_file(cluster)?)?;
+    if let Some(wait) = visit(&cluster, &cluster.load_credential()?, admin::group_status).await?.wait {
+        eprintln!("hopstep: unfinished saved jobs may not be listed, while {}", wait.notice);
+    }
+    Ok(())
+}
+
 async fn gather(net: &mut Net) -> Result<Status> {
     let group_status = admin::group_status(net).await?;
     // With no majority nobody is evicted, so the list of members cannot say who is lost.
