@@ -35,3 +35,13 @@ Wherever the harmful run does leave a trace within reach, it is now used.
 | The machine's other folder was not put back | [1521](1521-a-founder-forgot-its-cluster.md), [1823](1823-a-machine-forgot-its-token.md) |
 | The machine's memory was not | [1523](1523-every-voter-rolled-back.md) |
 | The store knew that it was leaving | [1824](1824-a-drained-store-took-a-token.md) |
+
+## Two stricter rules that were built
+
+Each made its expected failure pass, in one run. Neither is in the product.
+
+**Wait for a replaced disk after a full stop,** as for a former voter. A voter was then wiped and caught up again, and all three rebooted. Saving waited for the token, which breaks P.
+
+**Go on without a voter only if a majority never stopped,** so that no note in memory counts. Five voters then lost two, and a third's process was restarted. Saving waited for the token, where every release goes on by itself.
+That would be a price worth paying if it ended the loss. But the test can only imitate a snapshot of memory, by putting the notes back and starting a new process. A real one resumes the old process, which has never stopped and may see no gap in its clock.
+So the rule would pass the test and leave the last row as it is. It would mend only a machine whose node is restarted after such a rollback, or whose volume ran elsewhere as a clone. That part is reasoned, as no real snapshot was tried.
