@@ -13,7 +13,9 @@ A task in the middle of a job raises, and its child has submitted a job with no 
 
 A retry that launches in another order gives another place, so an equal call counts too.
 
-**Cost.** Another branch's job with the very same call waits for the resume.
+**What a tester found in it,** a model. The first version counted a submitter's own retry too, so a sibling's equal job was held. Two tasks below the same retries are never copies, so only the retries above them count now.
+
+**Cost.** Another branch's job with the very same call waits for the resume, if a task above either submitter was retried.
 
 **What stays.** A job with other arguments, from a submitter that was launched in another order, is still missed.
 

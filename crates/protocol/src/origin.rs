@@ -114,7 +114,7 @@ impl Origin {
         fn retries(line: &[Ancestor]) -> impl Iterator<Item = (PeerId, Ticket)> {
             line.iter().filter(|it| it.number > 1).map(|it| it.attempt)
         }
-        let (ours @ [.., own], theirs @ [.., other]) = self.parting(other)? else { return None };
+        let ([ours @ .., own], [theirs @ .., other]) = self.parting(other)? else { return None };
         (own.depth == other.depth && retries(ours).ne(retries(theirs))).then_some([own.task, other.task])
     }
 
@@ -175,6 +175,13 @@ mod tests {
         let below_retry = |task| origin(&[(1, 1, 0, 2, None), (1, task, 1, 1, Some("f"))]);
         assert!(!below_retry(3).may_repeat(&below_retry(3)));
         assert!(!below_retry(3).may_repeat(&below_retry(4)));
+    }
+
+    #[test]
+    fn a_submitters_own_retry_makes_it_no_rival_of_its_sibling() {
+        let first = origin(&[(1, 5, 2, 1, Some("f"))]);
+        assert!(first.rival_submitters(&origin(&[(1, 6, 2, 2, Some("f"))])).is_none());
+        assert!(first.rival_submitters(&origin(&[(1, 3, 1, 2, None), (1, 6, 2, 1, Some("f"))])).is_some());
     }
 
     #[test]
