@@ -84,3 +84,15 @@ def add():
 def test_a_result_holds_no_stand_in(compare):
     script = "m.ROWS = (it for it in [1])\nprint(type(call(m.f)[0]).__name__)"
     compare(script, "ROWS = None\ndef f(): return [ROWS]")
+
+
+@known("a class whose definition has been edited is another class")
+def test_an_edited_script_knows_its_enum_in_a_saved_result(shared_cluster, write_script):
+    script = """
+import enum, hopstep
+Status = enum.Enum("Status", {!r})
+print(hopstep.submit(lambda: Status.PAID, key=__file__).result() == Status.PAID)
+"""
+    for members in "PAID", "PAID LATE":
+        done = run_script(write_script(script.format(members)), cluster=shared_cluster)
+    expect(done.stdout, "True\n")

@@ -290,19 +290,22 @@ def test_a_reset_that_the_client_passes_by_costs_no_process(rates, module, line)
 
 
 UNCOUNTED = [known("no instruction in that branch has a counter")] * (sys.version_info < (3, 12))
+NOT_RUN = known("the client has no key, so it runs no line that drops one")
 UNWATCHED = known("only code that the client had at a launch is watched")
 
 
 @pytest.mark.parametrize(
-    "line",
+    ("module", "line"),
     [
-        pytest.param("m.drop()", id="alone in a branch", marks=UNCOUNTED),
-        pytest.param("exec('m._table = None')", id="in new code", marks=UNWATCHED),
+        pytest.param(DROPS % "if is_due: _table = None", "m.drop()", id="branch", marks=UNCOUNTED),
+        pytest.param(LAZY, "exec('m._table = None')", id="new code", marks=UNWATCHED),
+        pytest.param(MEMO % "{}", "[*map(m.forget, [*m.RATES])]", id="loop", marks=NOT_RUN),
     ],
 )
-def test_any_reset_that_leaves_no_trace_reaches_tasks(make_cluster, write_script, tmp_path, line):
-    module = HEAD.format(path=str(tmp_path / "rate")) + DROPS % "if is_due: _table = None"
-    write_script(module, "m.py")
+def test_any_reset_that_leaves_no_trace_reaches_tasks(
+    make_cluster, write_script, tmp_path, module, line
+):
+    write_script(HEAD.format(path=str(tmp_path / "rate")) + module, "m.py")
     script = f"import hopstep, m\nfor it in '12':\n    m.FILE.write_text(it), {line}\n"
     script += "    print(hopstep.get(hopstep.remote(m.rate).remote('north')))"
     done = run_script(write_script(script), cluster=make_cluster(1, 1, connect=False))
