@@ -1,0 +1,9 @@
+# A cached getter put its level over the client's
+
+**Found by** [a model's outside check](910-an-outside-check-of-module-state.md). After `log().setLevel(DEBUG)`, tasks had the getter's `INFO`. 0.5.0 was right.
+
+**Cause.** The level travelled, and then the worker ran the getter.
+
+**Fix.** In a set-up that the client has run, `setLevel` does nothing to a logger that has the client's level. A level that comes from an argument is still set, as a task may give another.
+
+**Test.** "cached logger", in `tests/runtime/test_task_state_modules.py`.
