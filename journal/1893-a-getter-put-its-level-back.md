@@ -6,4 +6,6 @@
 
 **Fix.** In a set-up that the client has run, `setLevel` does nothing to a logger that has the client's level. A level that comes from an argument is still set, as a task may give another.
 
-**Test.** "cached logger", in `tests/runtime/test_task_state_modules.py`.
+**It caused a bug,** which a model found in trying it. Once the client had called `log("a")`, a task's `log("b")` lost its level too. A getter with parameters now spares only the loggers that the client's cache holds.
+
+**Tests.** `test_a_getter_sets_only_the_levels_that_it_has_not_set_in_the_client`, and "cached logger", in `tests/runtime/test_task_state_modules.py`.

@@ -169,6 +169,7 @@ def test_another_clients_order_of_imports_does_not_change_a_task(install, wrong_
     expect(wrong_answers(module.format("b, a")), "[]")
 
 
+ELSEWHERE = "Requires-Dist: colours; sys_platform == 'win32'"
 MINOR = known("only the first number of an indirect dependency's version is compared")
 
 
@@ -186,10 +187,12 @@ def test_a_far_version_of_a_dependency_is_refused(
     install, wrong_answers, tmp_path, monkeypatch, nodes, clients, allowed, is_refused
 ):
     install({"routes.py": "from maps import SIDE", "maps.py": "SIDE = 'node'"})
-    install({"routes-1.0.dist-info/METADATA": "Requires-Dist: Road_Atlas>=1"})
+    install({"routes-1.0.dist-info/METADATA": f"Requires-Dist: Road_Atlas>=1\n{ELSEWHERE}"})
+    install({"colours-1.0.dist-info/RECORD": ""})
     install({"road_atlas-1.0.dist-info/METADATA": "Requires-Dist: maps\nRequires-Dist: routes"})
     install({f"maps-{nodes}.dist-info/RECORD": ""})
     folder = tmp_path / "client" / "site-packages"
+    write(folder, {"colours-2.0.dist-info/RECORD": ""})
     write(folder, {"maps.py": "SIDE = 'client'", f"maps-{clients}.dist-info/RECORD": ""})
     monkeypatch.setenv("PYTHONPATH", str(folder), prepend=":")
     module = "import routes\ndef f(): return routes.SIDE"

@@ -15,10 +15,10 @@ LIBRARIES = {
     "freezegun": PATCHER.format("freeze_time", "time.time"),
 }
 MODULE = """
-import requests, time
+import datetime, requests, time
 def fetch(): return requests.Session().get_adapter("http://").send(None)
 def is_frozen(): return time.time() == 7
-def rest(): return time.sleep(0)
+def rest(): return time.sleep(datetime.time(0).hour + time.gmtime(0).tm_sec)
 """
 HEAD = """
 import hopstep, freezegun, responses, m

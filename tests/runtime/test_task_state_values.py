@@ -65,6 +65,16 @@ def cancel():
     check("import m\nm.create()\nprint(call(m.cancel))", "", {"m": module}, None)
 
 
+def test_a_getter_sets_only_the_levels_that_it_has_not_set_in_the_client(check):
+    module = """
+import functools, logging
+@functools.cache
+def log(name): return logging.getLogger(name).setLevel(10) or logging.getLogger(name)
+def f(): return log("a").level, log("b").level"""
+    script = "import m\nm.log('a').setLevel(30), m.logging.getLogger('b').setLevel(40)\n"
+    check(script + "print(call(m.f))", "", {"m": module}, None)
+
+
 @pytest.fixture
 def run_alone(make_cluster, write_script):
     """Its tasks all have one worker."""

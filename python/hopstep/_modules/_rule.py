@@ -106,7 +106,7 @@ def judge(function: object, passed: list[Any], reach: Reach) -> Verdict:
     # Only a worker can tell that one reads a variable which differs there, or destroys rows.
     if set_ups and not _variables.checks(_sources.variables() & _settings.inherited()):
         has_stores = tables.libraries() or client.natively_made
-        set_ups = [it for it in set_ups if it.sets_level or (it.may_seed and has_stores)]
+        set_ups = [it for it in set_ups if it.loggers or (it.may_seed and has_stores)]
     origins = [(_core.origin_of(it.holder), it.name) for it in own if not it.is_cache]
     of_threads = [(it.path, name) for it, name in origins if it]
     of_threads = sorted(of_threads, key=repr) if of_threads and _sources.imports_late() else []

@@ -5,8 +5,8 @@ elsewhere than the client's.
 """
 
 import contextlib
+import functools
 import logging
-import operator
 import os
 import sys
 import threading
@@ -42,7 +42,7 @@ class SetUp(NamedTuple):
     label: str
     # It runs only once, so any rows that it adds in a worker are there already.
     may_seed: bool = False
-    sets_level: bool = False
+    loggers: str = ""
 
     def has(self, code: CodeType, offset: int) -> bool:
         return self[:2] == (code.co_filename, code.co_qualname) and self.start <= offset < self.end
@@ -99,10 +99,15 @@ def running_set_up(counts: Callable[[SetUp], bool], reader: str = "") -> SetUp |
 
 def keep_levels() -> None:
     """The client may have chosen a logger's after a set-up that a worker repeats."""
-    counts = operator.attrgetter("sets_level")
     named: list[Any] = [*logging.root.manager.loggerDict.values()]
-    for it in [it for it in named if getattr(it, "level", 0) and any(map(counts, _set_ups))]:
-        it.setLevel = lambda level, put=it.setLevel: None if running_set_up(counts) else put(level)
+    for it in named if any(it.loggers for it in _set_ups) else ():
+        if getattr(it, "level", 0):
+            it.setLevel = functools.partial(_set_level, it)
+
+
+def _set_level(logger: logging.Logger, level: int | str) -> None:
+    if not running_set_up(lambda it: not {"*", logger.name}.isdisjoint(it.loggers.split("\n"))):
+        type(logger).setLevel(logger, level)
 
 
 def _refuse_in_set_up(names: str, reader: str) -> None:

@@ -89,7 +89,7 @@ impl Site {
         let about = fs::read_to_string(self.folder.join(entry).join("METADATA")).unwrap_or_default();
         let lines = about.lines().filter_map(|it| it.strip_prefix("Requires-Dist: "));
         let names = lines
-            .filter(|it| !it.contains("extra =="))
+            .filter(|it| !it.contains(';'))
             .filter_map(|line| line.split(|it: char| !it.is_alphanumeric() && !"-_.".contains(it)).next());
         Some((version, names.map(normalised).collect()))
     }

@@ -18,7 +18,9 @@ const OF_NETWORK: [Double; 4] = [
     ("httpcore", &["AsyncConnectionPool", "handle_async_request"], "respx"),
 ];
 const OF_CLOCK: Double = ("time", &["time"], "freezegun");
-const READING_CLOCK: [&str; 7] = ["now", "today", "utcnow", "time", "time_ns", "localtime", "gmtime"];
+/// Each with the most arguments with which it does so.
+const READING_CLOCK: [(&str, usize); 7] =
+    [("now", 1), ("today", 0), ("utcnow", 0), ("time", 0), ("time_ns", 0), ("localtime", 0), ("gmtime", 0)];
 
 fn find<'py>(py: Python<'py>, module: &str, steps: &[&str]) -> Option<Bound<'py, PyAny>> {
     let module = imported!(py, "sys", "modules").ok()?.get_item(module).ok()?;
@@ -75,10 +77,10 @@ pub fn frozen_clock<'a>(
     py: Python<'_>,
     first: &[Bound<'_, PyAny>],
     homes: impl Iterator<Item = &'a str>,
-    calls: impl Fn(&str) -> bool,
+    calls: impl Fn(&str, usize) -> bool,
 ) -> Option<String> {
-    let has_its_own = || calls("freeze_time") || first.iter().any(|it| is_from(it, OF_CLOCK.2));
-    (is_clients(py, OF_CLOCK, homes) && READING_CLOCK.into_iter().any(&calls) && !has_its_own()).then(|| {
+    let has_its_own = || calls("freeze_time", usize::MAX) || first.iter().any(|it| is_from(it, OF_CLOCK.2));
+    (is_clients(py, OF_CLOCK, homes) && READING_CLOCK.into_iter().any(|(name, most)| calls(name, most)) && !has_its_own()).then(|| {
         "freezegun has set the client's clock, and cannot be sent to a task, which would read the real one. Call \
          freeze_time in the task or in a worker_process_setup_hook, or pass the time as an argument"
             .to_owned()

@@ -47,9 +47,9 @@ pub struct Findings<'py> {
     reloaded: Vec<super::loaded::Place<'py>>,
     /// The connections in which the task's code stores something.
     connections: Vec<Bound<'py, PyAny>>,
-    /// Those that a worker repeats: a file, a function, two offsets, a label, whether it must add no rows, and whether
-    /// it sets a level.
-    set_ups: Vec<(String, String, usize, usize, String, bool, bool)>,
+    /// Those that a worker repeats: a file, a function, two offsets, a label, whether it must add no rows, and the
+    /// loggers whose level it sets.
+    set_ups: Vec<(String, String, usize, usize, String, bool, String)>,
     errors: Vec<String>,
     lent: Vec<differences::Lent<'py>>,
     /// What the task's code assigns in libraries' classes.
@@ -146,7 +146,7 @@ pub fn find_own<'py>(
     }
     let (first, homes) =
         (first.iter().filter_map(|it| things.object(*it)), task.homes.iter().map(|it| &**it));
-    let calls = |name: &str| task.runs.iter().any(|it| it.code.calls(name));
+    let calls = |name: &str, most| task.runs.iter().any(|it| it.code.calls(name, most));
     found.errors.extend(doubles::frozen_clock(py, &Vec::from_iter(first), homes, calls));
     found.left = changed.iter().filter_map(|(it, _)| place_of(&things, *it)).collect();
     let in_libraries = task.writes.iter().map(|it| it.place).filter(|(holder, name)| {
@@ -167,7 +167,7 @@ pub fn find_own<'py>(
             block.end,
             label,
             may_seed,
-            set_up.sets_level(&task),
+            set_up.loggers(&things, &task)?,
         ));
     }
     Ok(found)

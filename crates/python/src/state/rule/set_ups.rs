@@ -2,16 +2,19 @@
 //!
 //! This only ever raises. A set-up is a cached function, or a branch that sets what has been tested.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use pyo3::prelude::*;
-use pyo3::types::PyBool;
+use pyo3::types::{PyBool, PyDict};
 use rustc_hash::FxHashSet;
 
 use super::conflicts::Conflicts;
 use super::steps::{How, Step, Verb, is_one_of};
 use super::things::{Id, Key, Thing, Things, Value};
 use super::walk::{Facts, Run, Site, Write};
+use crate::imported;
+use crate::state::dict_of;
 
 const DESTROYING: [&str; 5] = ["drop table", "drop schema", "drop database", "delete from", "truncate table"];
 /// A statement with one of these can be repeated.
@@ -33,8 +36,26 @@ pub struct SetUp {
 }
 
 impl SetUp {
+    /// The names of the loggers whose level it has set in the client, one to a line. `*` is for any.
+    pub fn loggers(&self, things: &Things<'_>, task: &Facts) -> PyResult<String> {
+        let Some(guard) = things.object(self.guard.0).filter(|_| self.sets_level(task)) else {
+            return Ok(String::new());
+        };
+        if task.runs[self.frame].code.parameters.is_empty() {
+            return Ok("*".to_owned());
+        }
+        // The client has run it only for those that it keeps.
+        let kept: Vec<Bound<'_, PyAny>> = if things.is_of_cache(self.guard) {
+            imported!(things.py, "hopstep._modules._caches", "results")?.call1((guard,))?.extract()?
+        } else {
+            guard.cast::<PyDict>().into_iter().flat_map(|it| it.values()).collect()
+        };
+        let name = |it| dict_of(it)?.get_item("name").ok()??.extract::<String>().ok();
+        Ok(Vec::from_iter(BTreeSet::from_iter(kept.iter().filter_map(name))).join("\n"))
+    }
+
     /// Whether it gives a logger the level that it gave in the client, whatever the task is given.
-    pub fn sets_level(&self, task: &Facts) -> bool {
+    fn sets_level(&self, task: &Facts) -> bool {
         let code = &task.runs[self.frame].code;
         let sets = |at: &usize| {
             matches!(code.steps[*at].verb, Verb::Call(_))

@@ -230,8 +230,11 @@ impl Code {
         step.inputs.get(index).into_iter().flatten().map(|it| &self.steps[*it])
     }
 
-    pub fn calls(&self, name: &str) -> bool {
-        let calls = self.steps.iter().filter(|it| matches!(it.verb, Verb::Call(_)));
+    pub fn calls(&self, name: &str, most_arguments: usize) -> bool {
+        let calls = self
+            .steps
+            .iter()
+            .filter(|it| matches!(it.verb, Verb::Call(_)) && it.inputs.len() - 1 <= most_arguments);
         let mut callees = calls.flat_map(|it| self.input(it, 0));
         callees.any(|it| matches!(&it.verb, Verb::Global(it) | Verb::Attribute(it) if &**it == name))
     }
