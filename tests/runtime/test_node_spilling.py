@@ -111,13 +111,22 @@ def keep_until(gate, mebibytes):
 
 
 def test_saved_results_leave_a_task_its_reservation(start_node, tmp_path):
+    @hopstep.remote(memory=600 * MIB, max_retries=0)
+    def keep():
+        pages = filled(540)
+        note(tmp_path / "filled")
+        until((tmp_path / "go").exists, 4 * PATIENCE)
+        return len(pages)
+
     start_node("1GiB")
-    kept = keep_until.options(memory=400 * MIB).remote(tmp_path / "go", 340)
-    report = hopstep.remote(max_retries=-1)(lambda: os.urandom(100 * MIB))
-    for job in [hopstep.submit(report) for _ in range(4)]:
-        assert len(job.result(4 * PATIENCE)) == 100 * MIB
+    kept = keep.remote()
+    eventually((tmp_path / "filled").exists, PATIENCE)
+    for job in [hopstep.submit(hopstep.remote(os.urandom), 100 * MIB) for _ in range(6)]:
+        # These have reserved nothing.
+        with contextlib.suppress(OutOfMemoryError):
+            job.result(4 * PATIENCE)
     note(tmp_path / "go")
-    assert result(kept) == 340 * MIB
+    assert result(kept) == 540 * MIB
 
 
 def test_shared_pages_count_towards_a_nodes_memory(start_node):
