@@ -154,7 +154,7 @@ def test_a_cancel_leaves_no_ref_inside_a_kept_one_to_later_jobs(nodes, tmp_path,
 
 
 def test_a_users_cancel_ends_a_job_that_has_returned_another_jobs_ref(make_cluster, tmp_path):
-    @hopstep.remote(node="n0")
+    @hopstep.remote(node="n0", max_retries=0)
     def order():
         refs = [hopstep.get(price.remote(tmp_path))]
         note(tmp_path / "ordered")

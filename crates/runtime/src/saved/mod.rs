@@ -17,4 +17,4 @@ pub use self::jobs::{
     jobs_lost_peer, on_job_assigned, on_job_status, on_saving_waits, open_job, relay_job_request,
     save_result, submit_job, take_job_status, take_save_answer, watch_job,
 };
-pub use self::reruns::keep_ended_top;
+pub use self::reruns::{ended_tops, keep_ended_top};

@@ -1,6 +1,8 @@
 //! A job whose result leads to a ref that is lost before it is saved runs again, as a task does that reads such a ref.
 
-use hopstep_protocol::{Blob, JobId, ObjectId};
+use std::sync::Arc;
+
+use hopstep_protocol::{Blob, JobId, ObjectId, Spec};
 
 use super::jobs;
 use crate::agent::Records;
@@ -19,6 +21,13 @@ pub fn keep_ended_top<H: Host>(rt: &mut Runtime<H>, owned: Box<Owned<H::Agent>>)
     if let Some(kept) = rt.saved.ended_top(JobId(call.task)) {
         *kept = Some(EndedTop { code: jobs::code_of(&rt.blobs, call), owned });
     }
+}
+
+/// Those whose jobs still wait for refs, which may all be other jobs'.
+pub fn ended_tops(rt: &mut Runtime<impl Host>) -> Vec<Arc<Spec>> {
+    let mut jobs = Vec::from_iter(rt.gatherings.values().filter_map(|it| it.finishes()));
+    jobs.sort_unstable();
+    jobs.into_iter().filter_map(|job| Some(rt.saved.ended_top(job)?.as_ref()?.owned.spec.clone())).collect()
 }
 
 /// The refs that another run would need.

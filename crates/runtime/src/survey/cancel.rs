@@ -183,14 +183,16 @@ pub(super) fn cancel_results_of(
 ) -> Answer {
     rt.cancelled_jobs.obeyed.extend(order.filter(|_| rt.me.is_guest()));
     let tasks = owned_where(rt, |spec| is_theirs(&whose, spec));
-    if let Some(refusal) = tasks.first().and_then(|task| forbids(asker, &rt.owner[task].spec)) {
+    let mut specs = saved::ended_tops(rt);
+    specs.retain(|spec| is_theirs(&whose, spec));
+    specs.extend(tasks.iter().map(|task| rt.owner[task].spec.clone()));
+    if let Some(refusal) = specs.first().and_then(|spec| forbids(asker, spec)) {
         return refusal;
     }
     let mut jobs = rt.cancelled_jobs.take_uncounted(asker, &whose, rt.now);
     // A loop that was blocked by its own flood would otherwise start the next at once.
     bar(rt, asker, whose, clients);
-    let tasks: Vec<_> = tasks.into_iter().map(|task| (task, rt.owner[&task].spec.job)).collect();
-    for (task, job) in tasks {
+    for (task, job) in specs.iter().map(|spec| (spec.call.task, spec.job)) {
         if job.client() == Some(rt.me) {
             jobs.insert(job);
             owner::abort_task(rt, task, Abort::Cancelled);
