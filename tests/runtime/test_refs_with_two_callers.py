@@ -87,6 +87,52 @@ def test_a_saved_job_does_not_wait_for_a_second_caller_that_has_left(nodes, tmp_
     assert hopstep.job(job).result(PATIENCE) == 120
 
 
+def test_a_kept_ref_that_a_saved_job_had_first_outlives_its_makers_node(nodes, tmp_path):
+    hopstep.submit(hold, tmp_path)
+    assert until(lambda: lines(tmp_path / "held"))
+    ref = hopstep.get(price.remote(tmp_path), timeout=PATIENCE)
+    assert [ref.hex()] == lines(tmp_path / "held")
+    nodes.kill("n1")
+    note(tmp_path / "go")
+    assert value_of(ref) == 120
+
+
+def test_a_saved_job_does_not_wait_for_a_second_caller_that_is_killed(
+    nodes, write_script, tmp_path
+):
+    script = write_script("""
+        import os, pathlib, sys, time, hopstep
+
+        folder = pathlib.Path(sys.argv[1])
+
+        def await_file(name):
+            while not (folder / name).exists():
+                time.sleep(0.02)
+            return 120
+
+        @hopstep.remote(node="n1")
+        def rate():
+            if not hasattr(os, "kept"):
+                os.kept = hopstep.remote(node="n0")(await_file).remote("go")
+            return os.kept
+
+        @hopstep.remote(node="n2", max_retries=0)
+        def hold():
+            ref = hopstep.get(rate.remote())
+            (folder / ref.hex()).touch()
+            (folder / "held").touch()
+            return hopstep.get(ref)
+
+        print(hopstep.submit(hold).id, flush=True)
+        await_file("held")
+        ref = hopstep.get(rate.remote())
+        os._exit(not (folder / ref.hex()).exists())
+    """)
+    job = run_script(script, tmp_path, cluster=nodes).stdout.strip()
+    note(tmp_path / "go")
+    assert hopstep.job(job).result(PATIENCE) == 120
+
+
 @pytest.mark.parametrize("way", ["waits", "passes it down", "reads it later", "returns it"])
 def test_a_cancel_spares_a_job_that_already_waits_for_a_kept_ref(nodes, tmp_path, way):
     first = hopstep.submit(price, tmp_path)

@@ -70,3 +70,29 @@ def test_a_reservation_passes_a_batch_whose_parent_has_one(make_cluster, write_s
     eventually((tmp_path / "2").exists, PATIENCE)
     call = hopstep.remote(abs).options(memory=1400 * MIB)
     assert hopstep.get(call.remote(-1), timeout=PATIENCE) == 1
+
+
+def test_children_pass_a_reservation_that_another_task_keeps_out(make_cluster, tmp_path):
+    @hopstep.remote(num_cpus=0)
+    def hold(name, children=0):
+        (tmp_path / f"{name} began").touch()
+        eventually((tmp_path / name).exists, 4 * PATIENCE)
+        child = hopstep.remote(abs).options(memory=300 * MIB)
+        return sum(hopstep.get(child.remote(1)) for _ in range(children))
+
+    def start(name, mebibytes, children=0):
+        ref = hold.options(memory=mebibytes * MIB).remote(name, children)
+        eventually((tmp_path / f"{name} began").exists, PATIENCE)
+        return ref
+
+    make_cluster(1, 2, memory="2GiB")
+    parent = start("parent", 64, children=30)
+    first = start("first", 600)
+    (tmp_path / "large").touch()
+    large = hold.options(memory=1700 * MIB).remote("large")
+    _later = start("later", 300)
+    (tmp_path / "first").touch()
+    hopstep.get(first, timeout=PATIENCE)
+    (tmp_path / "parent").touch()
+    assert hopstep.get(parent, timeout=PATIENCE) == 30
+    assert hopstep.get(large, timeout=PATIENCE) == 0

@@ -4,6 +4,7 @@ import atexit
 import json
 import os
 import sys
+import threading
 import time
 
 import pytest
@@ -83,6 +84,29 @@ def test_bystanders_processes_leave_another_task_its_memory(make_cluster, tmp_pa
     hopstep.wait([kept], timeout=3)
     note(tmp_path / "go")
     assert result([kept, job]) == [385, 20 * 385]
+
+
+def test_a_waiting_tasks_crash_costs_the_running_one_no_retry(make_cluster, tmp_path):
+    @hopstep.remote(shares_process=True)
+    def wait(box):
+        if hopstep.current().attempt == 1:
+            threading.Thread(
+                target=lambda: until((tmp_path / "runs").exists) and os._exit(1)
+            ).start()
+        note(tmp_path / "waits")
+        hopstep.get(box)
+
+    @hopstep.remote(shares_process=True, max_retries=1)
+    def run():
+        note(tmp_path / "runs")
+        if (attempt := hopstep.current().attempt) == 1:
+            time.sleep(2 * PATIENCE)
+        return os._exit(1) if attempt == 2 else attempt
+
+    make_cluster(1, 1)
+    _waiting = wait.remote([keep_until.remote(tmp_path / "never")])
+    eventually((tmp_path / "waits").exists, PATIENCE)
+    assert result(run.remote()) == 3
 
 
 @pytest.fixture

@@ -321,7 +321,11 @@ pub struct Echo {
 pub enum TitleMessage {
     /// Make me its last owner. There is no answer if the value is on its way.
     Ask,
-    Grant(Box<Transfer>),
+    Grant {
+        transfer: Box<Transfer>,
+        /// False if a saved job has the ref. That waits for no client's receipt, so the client must make no other value.
+        may_run: bool,
+    },
     AskNext(PeerId),
     /// The sender has yet to hear of the ref, or has dropped it.
     Unknown,
@@ -393,6 +397,8 @@ pub enum Verdict {
     /// It never started and cannot here, for this reason. Another node may do better.
     /// `OutOfMemory` says that it could here later, and begins or ends a detour round a pause.
     Declined(Failure),
+    /// As `Bystander`, but it had the slot as its process died. It runs alone next, which tells.
+    Suspect,
 }
 
 /// The sender keeps this ref alive until the receiver repays it.

@@ -268,7 +268,7 @@ fn end_step_of(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<&Ver
         Some(Verdict::LostRef) => {
             Some((StepError::MachineLost, "the machine that owned one of the task's refs was lost".into()))
         }
-        Some(Verdict::Bystander) => {
+        Some(Verdict::Bystander | Verdict::Suspect) => {
             Some((StepError::MachineLost, format!("the task's worker on {} was lost", rt.name)))
         }
         None => Some((StepError::MachineLost, "the task's parent was lost".into())),

@@ -535,6 +535,7 @@ pub fn outcomes_of(verdict: &Verdict) -> &[Outcome] {
         Verdict::Raised { error, .. } => std::slice::from_ref(error),
         Verdict::Failed(..)
         | Verdict::Bystander
+        | Verdict::Suspect
         | Verdict::LostRef
         | Verdict::Bounced(_)
         | Verdict::Declined(_) => &[],

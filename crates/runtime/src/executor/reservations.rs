@@ -57,11 +57,13 @@ impl Reservations {
                 false => it.serial >= line.since,
             };
             let later: u128 = self.held.iter().filter(is_later).map(|(_, it)| u128::from(it.bytes)).sum();
-            // An earlier one may be waiting for it, and have to end before the first has room.
+            let of_its_job = self.held.iter().filter(is_later).filter(|(_, it)| it.job == spec.job);
+            let rest = self.total - of_its_job.map(|(_, it)| u128::from(it.bytes)).sum::<u128>();
+            // An earlier one may be waiting for it. So it gives way only if its job's later tasks alone are in the way.
             let is_of_earlier_job = || self.held.iter().any(|it| !is_later(&it) && it.1.job == spec.job);
             line.client == spec.call.options.tenant.client && ticket <= first
                 || later + bytes + u128::from(its) <= limit
-                || self.total - later + u128::from(its) > limit && is_of_earlier_job()
+                || rest + u128::from(its) > limit && is_of_earlier_job()
         };
         self.total + bytes <= limit && self.next().is_none_or(leaves_room)
     }

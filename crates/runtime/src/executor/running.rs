@@ -146,6 +146,8 @@ pub fn on_worker_exit(rt: &mut Runtime<impl Host>, id: WorkerId, how: &str) {
     rt.balance.note_input();
     agent::worker_lost(rt, id);
     let tickets = attempts_on(rt, id);
+    requests::drop_requests(rt, |request| request.worker == id);
+    saved::withdraw_submits(rt, Submits::In(id));
     // With no task to blame, the first offer takes it: a worker that cannot start must not loop for ever.
     let first_offer = tickets
         .iter()
@@ -157,14 +159,11 @@ pub fn on_worker_exit(rt: &mut Runtime<impl Host>, id: WorkerId, how: &str) {
             .copied()
             .filter(|_| if first_offer { !was_preforked } else { tickets.len() == 1 }))
         .filter(|_| life != Life::Killed);
-    // If several were running in a shared worker, any may be the cause. Each then runs alone, and that tells.
+    // In a shared worker, any task that had begun may be the cause: one that waits can have threads.
     let is_running = |it: &Attempt<_>| matches!(it.state, AttemptState::Running(_)) && it.is_runnable();
     let has_rival =
         |culprit| tickets.iter().any(|it| *it != culprit && is_running(&rt.executor.attempts[it]));
-    let culprit = culprit.filter(|culprit| !has_rival(*culprit));
-    // Only now, as it makes every task that waited seem to run.
-    requests::drop_requests(rt, |request| request.worker == id);
-    saved::withdraw_submits(rt, Submits::In(id));
+    let (suspect, culprit) = (culprit, culprit.filter(|culprit| !has_rival(*culprit)));
     for ticket in tickets {
         if culprit == Some(ticket) {
             let call = &rt.executor.attempts[&ticket].spec.call;
@@ -180,7 +179,8 @@ pub fn on_worker_exit(rt: &mut Runtime<impl Host>, id: WorkerId, how: &str) {
             slots::enqueue(rt, ticket, true);
             continue;
         } else {
-            attempts::give_up(rt, ticket, Some(Verdict::Bystander));
+            let verdict = if suspect == Some(ticket) { Verdict::Suspect } else { Verdict::Bystander };
+            attempts::give_up(rt, ticket, Some(verdict));
         }
         attempts::remove_attempt(rt, ticket);
     }

@@ -18,6 +18,8 @@ pub struct Receipts {
     is_delivered: bool,
     /// The earlier owner that waits for ours.
     owed: Option<PeerId>,
+    /// A later owner that will never run the call.
+    waived: Option<PeerId>,
 }
 
 impl<A: Records> Object<A> {
@@ -101,6 +103,10 @@ pub(super) fn forget_later_owner(rt: &mut Runtime<impl Host>, former: PeerId, id
     }
 }
 
+pub(super) fn waive_receipt(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: ObjectId) {
+    rt.objects.table.change(id, |object| object.receipts.get_or_insert_default().waived = Some(later_owner));
+}
+
 /// Gives them an outcome with no refs in it, though the object is about to be lost here.
 pub fn tell_later_owners(rt: &mut Runtime<impl Host>, id: ObjectId, outcome: &Outcome) {
     let Some(object) = rt.objects.table.get(&id) else { return };
@@ -159,6 +165,8 @@ pub(super) fn awaiting_receipts_from(rt: &Runtime<impl Host>, later_owner: PeerI
 fn ask_for_receipt(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: ObjectId) {
     if rt.peers.is_gone(later_owner) {
         take_receipt(rt, later_owner, id, true);
+    } else if rt.objects.table.get(&id).and_then(|it| it.receipts.as_ref()?.waived) == Some(later_owner) {
+        take_receipt(rt, later_owner, id, false);
     } else if rt
         .objects
         .table

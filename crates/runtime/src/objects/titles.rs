@@ -68,8 +68,10 @@ pub fn on_title_message(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId,
             answer(rt, from, id).into_iter().for_each(|answer| rt.send(from, Message::Title(id, answer)))
         }
         TitleMessage::GiveUp if from.is_guest() => receipts::forget_later_owner(rt, from, id),
-        TitleMessage::Grant(transfer) if !is_awaited => transfer::decline_transfer(rt, from, *transfer),
-        TitleMessage::Grant(transfer) => {
+        TitleMessage::Grant { transfer, .. } if !is_awaited => {
+            transfer::decline_transfer(rt, from, *transfer)
+        }
+        TitleMessage::Grant { transfer, may_run } => {
             stop_wanting(rt, id);
             let granted = &mut rt.objects.titles.granted;
             if granted.len() == granted.capacity() {
@@ -77,6 +79,9 @@ pub fn on_title_message(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId,
             }
             granted.push(id);
             transfer::accept_transfer(rt, from, None, Some(Ticket::CLIENT), *transfer);
+            if let Some(task) = rt.objects.table.get(&id).and_then(|it| it.task).filter(|_| !may_run) {
+                rt.owner.forbid_to_run(task);
+            }
         }
         TitleMessage::AskNext(next) if is_awaited && !rt.peers.is_gone(next) => ask(rt, id, next),
         TitleMessage::AskNext(_) | TitleMessage::Unknown if is_awaited => ask_later(rt, id),
@@ -99,8 +104,15 @@ fn answer(rt: &mut Runtime<impl Host>, client: PeerId, id: ObjectId) -> Option<T
         return Some(TitleMessage::Refuse);
     };
     if !receipts::has_other_line(rt, id, client) {
-        let transfer = transfer::transfer_title(rt, client, id, task);
-        return Some(transfer.map_or(TitleMessage::Refuse, |it| TitleMessage::Grant(it.into())));
+        let holder = object.maker.map(|it| rt.executor.get(&it).map_or(&rt.owner[&task].spec, |it| &it.spec));
+        let may_run = holder.is_some_and(|it| it.job.client().is_some());
+        let Ok(transfer) = transfer::transfer_title(rt, client, id, task) else {
+            return Some(TitleMessage::Refuse);
+        };
+        if !may_run {
+            receipts::waive_receipt(rt, client, id);
+        }
+        return Some(TitleMessage::Grant { transfer: transfer.into(), may_run });
     }
     Some(receipts::heir_of(rt, id).map_or_else(
         || {

@@ -116,6 +116,10 @@ impl<A: Records> Owner<A> {
         self.tasks.entry(task).and_modify(|owned| owned.trails.push(place));
     }
 
+    pub fn forbid_to_run(&mut self, task: TaskId) {
+        self.tasks.entry(task).and_modify(|owned| owned.may_run = false);
+    }
+
     /// Uses up one of the task's retries. False if none is left.
     pub fn spend_retry(&mut self, task: TaskId) -> bool {
         let Some(owned) = self.tasks.get_mut(&task) else { return false };

@@ -39,6 +39,8 @@ pub struct Owned<A: Records> {
     pub state: OwnedState,
     /// Its known owners, from the one that runs it to the latest. Empty while this peer is the only one.
     pub owners: Vec<PeerId>,
+    /// False if its earlier owners let its value be read without this peer's receipt.
+    pub(super) may_run: bool,
     /// The results of an inherited task that have come before the rest. They hold the refs inside them.
     pub(super) early: Vec<(ObjectId, Resolved)>,
     /// The current attempt's number.
@@ -143,6 +145,7 @@ impl<A: Records> Owned<A> {
             came_by_other_job: false,
             state: OwnedState::Ready,
             owners: Vec::new(),
+            may_run: true,
             early: Vec::new(),
             attempt: 1,
             retries_used: 0,
@@ -430,6 +433,10 @@ fn act_on_verdict(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, verdi
         Verdict::LostRef if agent::awaits_news_of_loss(rt, task) => {}
         Verdict::LostRef => judge_lost_ref(rt, from, task),
         Verdict::Bystander => retry_bystander(rt, from, task),
+        Verdict::Suspect => {
+            retry_bystander(rt, from, task);
+            rt.owner.tasks.entry(task).and_modify(|owned| owned.company = Company::Nobody);
+        }
         Verdict::Bounced(_) | Verdict::Declined(_)
             if rt.owner.tasks.get(&task).is_some_and(|owned| owned.cancelled) =>
         {
@@ -524,6 +531,9 @@ pub(super) fn retry_or_fail(rt: &mut Runtime<impl Host>, task: TaskId, end: Atte
     owned.has_strays |= !owned.trails.is_empty();
     if owned.cancelled {
         return fail(rt, task, Outcome::Failed(Failure::Cancelled, cancelled(task)));
+    }
+    if !owned.may_run {
+        return fail(rt, task, objects::lost(task.result(0)));
     }
     let max_retries = owned.spec.call.options.max_retries;
     let free = end == AttemptEnd::Bystander && owned.has_blameless_retry()

@@ -457,3 +457,19 @@ fn a_later_owner_that_has_failed_a_ref_for_its_deadline_has_the_makers_value_dro
     let is_dropped = |sent: &(_, _)| matches!(sent, (EXECUTOR, Message::Receipt { is_lost: true, .. }));
     assert!(scene.node.host.sent.iter().any(is_dropped));
 }
+
+#[test]
+fn a_clients_lost_channel_is_no_receipt() {
+    let mut scene = Scene { node: node(), returned: Mint::new(NODE, WorkerId(9)).task(1).result(0) };
+    scene.node.on_member(&member(EXECUTOR));
+    let running = scene.start_for(CLIENT, scene.returned.0);
+    scene.returns(running);
+    scene.node.on_worker(running.0, FromWorker::Release(scene.returned));
+    scene.hear(READER, Message::Fetch(scene.returned));
+    scene.node.on_peer_lost(CLIENT);
+    scene.child_ends();
+    scene.wait_until(61 * SECOND);
+    scene.hear(CLIENT, Message::Inherit(scene.returned));
+    assert_eq!(scene.has_value(CLIENT), Some(false), "so it runs the call again");
+    assert_eq!(scene.has_value(READER), Some(false), "the ref has two values");
+}

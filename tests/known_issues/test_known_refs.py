@@ -1,0 +1,44 @@
+"""An open bug in refs that a process keeps from one task to the next."""
+
+import functools
+
+from open_bugs import expect, first_line, known, outcome, result
+
+import hopstep
+from hopstep.exceptions import ObjectLostError
+from traces import note, until
+
+
+@functools.cache
+def table(folder):
+    return hopstep.remote(node="n0")(lambda: until((folder / "go").exists) and 120).remote()
+
+
+@hopstep.remote(node="n1")
+def lookup(folder):
+    return table(folder)
+
+
+@hopstep.remote(node="n2")
+def holder(folder):
+    ref = hopstep.get(lookup.remote(folder))
+    note(folder / "held", ref.hex())
+    return hopstep.get(ref)
+
+
+@known(
+    "a saved job waits for no client's receipt, so the client may not run the call", always=False
+)
+def test_a_kept_ref_outlives_the_silent_node_of_a_saved_job_that_had_it_first(
+    make_cluster, tmp_path
+):
+    cluster = make_cluster(3, 1, node="n0")
+    # With all in reach from the start, they have one state, and so one process.
+    hopstep.put((lookup, holder))
+    hopstep.submit(holder.options(max_retries=0), tmp_path)
+    held = first_line(tmp_path / "held")
+    ref = result(lookup.remote(tmp_path))
+    assert ref.hex() == held
+    cluster.freeze("n2")
+    note(tmp_path / "go")
+    expect(outcome(lambda: result(ref), ObjectLostError), 120)
