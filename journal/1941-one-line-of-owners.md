@@ -8,7 +8,7 @@ A probe in `add_returned_ref` saw no second line in 60,000 seeds.
 The exception had another use, which nobody had noted. A pending ref inside a returned ref's value is sent again when a later owner asks in the place of an evicted one. That is one line, and needs no guess about silence.
 
 **Fix.** `would_fork` lets a ref pass a second time only in that case. So a second caller always gets a loan.
-The old test also failed the other way: if the later owner heard of the eviction first, the inner ref was only lent, and then dropped.
+The old rule also failed the other way: if the later owner heard of the eviction first, the inner ref was only lent, and then dropped.
 
 **Tests.** The scene `a_ref_that_an_adopted_task_returns_to_two_callers_is_not_read_on_the_doomed_ones_receipt` no longer expects a panic.
 `a_ref_passes_to_no_second_caller_though_the_first_is_silent_or_evicted` and `a_ref_inside_a_value_passes_with_that_round_an_owner_whose_eviction_is_not_yet_known` are new, and were not run on the old code.

@@ -6,7 +6,7 @@ import pytest
 
 import hopstep
 from hopstep.exceptions import DeadlineExceededError, TaskCancelledError
-from support import PATIENCE, run_hopstep
+from support import PATIENCE, run_hopstep, run_script
 from traces import lines, note, until
 
 
