@@ -129,9 +129,10 @@ def test_saved_results_leave_a_task_its_reservation(start_node, tmp_path):
     assert result(kept) == 540 * MIB
 
 
-def test_shared_pages_count_towards_a_nodes_memory(start_node):
-    hold = hopstep.remote(lambda: len((filled(700, mmap.MAP_SHARED), time.sleep(4))[0]))
-    start_node("512MiB")
+@pytest.mark.parametrize(("memory", "kept"), [("256MiB", 300), ("512MiB", 700)])
+def test_shared_pages_count_towards_a_nodes_memory(start_node, memory, kept):
+    hold = hopstep.remote(lambda: len((filled(kept, mmap.MAP_SHARED), time.sleep(4))[0]))
+    start_node(memory)
     with pytest.raises(OutOfMemoryError):
         result(hold.options(max_retries=0).remote())
 
