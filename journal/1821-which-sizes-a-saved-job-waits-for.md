@@ -14,7 +14,8 @@
 | Is lost, or was stopped by a signal | Every saved job |
 | Was drained by an operator, came back smaller, or is only in the backup | Jobs that began before that |
 
-Lives were numbered already. An ordered drain now takes a number too, and a job's tasks carry the latest number that its first owner knew. A job that has changed owner carries 0.
+Lives were numbered already. An ordered drain now takes a number too, and a job's tasks carry the latest number that was known at its `submit`. The numbers go on through a restore.
+My first build did not store that number, and gave 0 to a job that had changed owner. A model that tested it saw such a job hang for a size that had gone before the job began.
 
 | option | verdict |
 |---|---|
@@ -23,6 +24,6 @@ Lives were numbered already. An ordered drain now takes a number too, and a job'
 | Refuse the child, and start the job again if it ends with that error | A job that catches the error would save its fallback |
 | **A number in each task** | Chosen. The others were not built |
 
-**Cost.** One more byte in each plain task, and format 7. A job that has changed owner waits for a size that the cluster once had, until it is cancelled. The memory of a node that last ran an earlier release is still unknown.
+**Cost.** One more byte in each plain task, and format 7. An earlier release's job waits for any size that the cluster once had, until it is cancelled. The memory of a node that last ran an earlier release is still unknown.
 
 **Tests.** `tests/control/test_sizes.py`, and the scene `a_new_job_waits_only_for_a_size_that_is_expected_back`, as real processes would take five minutes.

@@ -80,3 +80,24 @@ def test_a_job_that_waits_for_a_lost_node_holds_up_no_drain(make_machines):
     machines.start("n3", options=LARGE)
     with connected(machines.through("n0")):
         assert hopstep.job(job).result(PATIENCE) == 7
+
+
+@pytest.mark.parametrize("then", ["a restart", "a restore"])
+def test_a_job_never_waits_for_a_size_that_had_gone_before_it(make_machines, tmp_path, then):
+    machines = make_machines(1)
+    machines.found(options=LARGE)
+    machines.kill()
+    machines.start("n0", options=SMALL)
+    machines.settle()
+    with connected(machines.file):
+        job = hopstep.submit(add_up, tmp_path, [NEEDS["memory"]]).id
+    run_hopstep("backup", tmp_path / "backup", cluster=machines.file)
+    machines.kill()
+    if then == "a restore":
+        machines.wipe("n0")
+        run_hopstep("restore", tmp_path / "backup", "--data-dir", tmp_path / "n0")
+    note(tmp_path / "go")
+    machines.start("n0", options=SMALL)
+    machines.settle()
+    with connected(machines.file), pytest.raises(RefusedError):
+        hopstep.job(job).result(PATIENCE)

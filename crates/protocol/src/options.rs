@@ -58,7 +58,7 @@ pub struct Tenant {
     pub is_low: bool,
     /// That client's role allows it only its own user's results.
     pub is_engineer: bool,
-    /// For a saved job, the latest `Member::number` as it began. It is 0 once the job has changed owner.
+    /// For a saved job, the latest `Member::number` as it was submitted, or 0 if its release did not say.
     pub began_at: u64,
 }
 
@@ -135,6 +135,8 @@ mod tests {
         full.origin = Some(Arc::default());
         assert_eq!(Options::load(decode_one(&encode_one(&full.store())).unwrap()), full);
         full.deadline = Some(Duration::from_millis(1500));
+        assert_eq!(Options::load(decode_one(&encode_one(&full.store())).unwrap()), full);
+        full.tenant.began_at = 9;
         assert_eq!(Options::load(decode_one(&encode_one(&full.store())).unwrap()), full);
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures_util::{Stream, TryStreamExt};
 use hopstep_protocol::survey::wall_clock_ms;
-use hopstep_protocol::{FormerSize, Member, PeerId, Zone};
+use hopstep_protocol::{Member, PeerId, Zone};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 use openraft::{EntryPayload, RaftSnapshotBuilder, Snapshot, SnapshotMeta};
@@ -209,15 +209,17 @@ impl Machine {
         roster.revoked = old.revoked.clone();
         roster.add_cancels(old.cancels.iter().map(|(_, order)| (1, order.clone())));
         // The jobs start with the first node, and must know that larger ones may follow.
+        roster.lives = old.lives + 1;
         for old in old.records.values().map(|it| &it.member) {
-            let FormerSize { slots: slots_before_drain, memory, until } = old.largest_size(1);
-            let (name, peer, retired_at) = (old.name.clone(), PeerId::node(rand::random()), Some(until));
+            let Member { name, slots, slots_before_drain, memory, former_size, .. } = old.clone();
+            let (peer, retired_at) = (PeerId::node(rand::random()), old.retired_at.or(Some(roster.lives)));
             let member = Member {
                 name,
                 peer,
-                slots: old.slots,
+                slots,
                 slots_before_drain,
                 memory,
+                former_size,
                 left: true,
                 retired_at,
                 ..Member::default()

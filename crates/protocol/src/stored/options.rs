@@ -32,6 +32,7 @@ enum Rest {
     Format2(Format2),
     Format2WithOrigin(Format2, Vec<Ancestor>),
     Format4WithDeadline(Format2, Option<Vec<Ancestor>>, Duration),
+    Format7WithBeginning(Format2, Option<Vec<Ancestor>>, Option<Duration>, u64),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -92,6 +93,9 @@ impl Stored for live::Options {
             flags: IS_LOW * u8::from(tenant.is_low) + IS_ENGINEER * u8::from(tenant.is_engineer),
         };
         let rest = match (origin.map(|origin| origin.0.store()), deadline) {
+            (line, deadline) if tenant.began_at > 0 => {
+                Rest::Format7WithBeginning(added, line, deadline, tenant.began_at)
+            }
             (None, None) => Rest::Format2(added),
             (Some(line), None) => Rest::Format2WithOrigin(added, line),
             (line, Some(deadline)) => Rest::Format4WithDeadline(added, line, deadline),
@@ -101,18 +105,19 @@ impl Stored for live::Options {
 
     fn load(form: Options) -> Self {
         let Options { max_retries, retry_exceptions, returns, milli_cpus, rest, node, name, timeout } = form;
+        let began_at = if let Rest::Format7WithBeginning(.., number) = rest { number } else { 0 };
         let (Format2 { spread, process, client, user, flags }, line, deadline) = match rest {
             Rest::Format1 => (Format2::default(), None, None),
             Rest::Format1Spread => (Format2 { spread: true, ..Format2::default() }, None, None),
             Rest::Format2(added) => (added, None, None),
             Rest::Format2WithOrigin(added, line) => (added, Some(line), None),
             Rest::Format4WithDeadline(added, line, deadline) => (added, line, Some(deadline)),
+            Rest::Format7WithBeginning(added, line, deadline, _) => (added, line, deadline),
         };
         let origin = line.map(|line| live::Origin(Stored::load(line)).into());
         let process = process.map(|process| Box::new(Stored::load(process)));
         let (is_low, is_engineer) = (flags & IS_LOW != 0, flags & IS_ENGINEER != 0);
-        let tenant =
-            live::Tenant { client: u64::from_le_bytes(client), user, is_low, is_engineer, began_at: 0 };
+        let tenant = live::Tenant { client: u64::from_le_bytes(client), user, is_low, is_engineer, began_at };
         Self {
             max_retries,
             retry_exceptions,

@@ -508,6 +508,7 @@ pub fn relay_job_request(rt: &mut Runtime<impl Host>, peer: PeerId, mut request:
             if let Some(identity) = rt.host.identity(peer).filter(|_| peer.is_guest()) {
                 job.user = identity.user;
             }
+            job.call.options.tenant.began_at = rt.peers.latest_number;
             let (code, known) = (job.call.code, &mut rt.saved.code_received);
             match job.blobs.iter().find(|blob| blob.id == code) {
                 Some(blob) => drop(known.insert(peer, blob.clone())),
@@ -608,7 +609,6 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, t
     let tenant = &mut saved.call.options.tenant;
     tenant.client = if tenant.client == 0 { task.origin } else { tenant.client };
     tenant.user = saved.user.as_str().into();
-    tenant.began_at = if takeovers == 0 { rt.peers.latest_number } else { 0 };
     // It was on its way to the store when the order came. For one that was between owners, the order comes again.
     let is_barred = takeovers == 0 && rt.cancelled_jobs.covers_tenant(tenant, rt.now);
     if takeovers > 0 {

@@ -138,7 +138,7 @@ fn a_new_job_waits_only_for_a_size_that_is_expected_back() {
         node.on_member(&Member { name: "other".into(), peer: OTHER, ..small.clone() });
         node.on_member(&gone);
         let (mut call, (user, blobs, objects, marker)) = (call(job.0), Default::default());
-        call.options.milli_cpus = cpus * 1000;
+        (call.options.milli_cpus, call.options.tenant.began_at) = (cpus * 1000, 4);
         call.options.change_process(|it| it.memory = memory);
         node.on_job_assigned(Assigned { job: SavedJob { call, user, blobs, objects, marker }, takeovers: 0 });
         let is_given_up = (1..1000).any(|seconds| {
