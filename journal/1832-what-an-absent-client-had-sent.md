@@ -6,6 +6,6 @@
 
 **Fix.** Nodes bar a client that did not answer until it says that it has heard, which it does after all that it had sent. A client that has just heard also refuses its own waiting `submit`.
 
-**Cost.** If the order was not stored, the client never says so, and is barred for two minutes. The command has then failed.
+**What failed.** If the order was not stored, the client never said so, and stayed barred for two minutes. I had taken that for a fair cost, and a model that tested the fix did not. The command now takes such a bar back (`test_a_cancel_that_is_not_stored_leaves_no_client_barred`), unless it is killed first.
 
 **Test.** `test_what_a_client_sent_before_it_heard_of_a_cancel_does_not_run`.

@@ -224,3 +224,29 @@ def test_what_a_client_sent_before_it_heard_of_a_cancel_does_not_run(tmp_path):
         assert isinstance(ref.future().exception(PATIENCE), TaskCancelledError)
         eventually(lambda: not write.remote(tmp_path / "after").future().exception(), PATIENCE)
     assert not lines(tmp_path / "ran")
+
+
+def test_a_cancel_that_is_not_stored_leaves_no_client_barred(write_script, tmp_path):
+    script = """
+        import time, hopstep
+        call = hopstep.remote(abs)
+        print(hopstep.get(call.remote(-1)), flush=True)
+        input()
+        while call.remote(-1).future().exception():
+            time.sleep(0.1)
+    """
+    with contextlib.closing(Machines(tmp_path, 3)) as machines, contextlib.ExitStack() as stack:
+        machines.found()
+        machines.kill()
+        machines.start("n0", "n1")
+        machines.hear("n0", "is serving")
+        words, env = [sys.executable, write_script(script)], environment(machines.file)
+        client = stack.enter_context(subprocess.Popen(words, env=env, stdin=-1, stdout=-1))
+        stack.callback(client.kill)
+        assert client.stdout.readline() == b"1\n"
+        suspend(client)
+        done = run_hopstep("cancel", "--user=operator", cluster=machines.file, check=False)
+        assert done.returncode == 1 and "No answer from client" in done.stdout
+        client.send_signal(signal.SIGCONT)
+        client.communicate(b"\n", timeout=PATIENCE)
+        assert client.returncode == 0

@@ -197,11 +197,16 @@ pub trait Surveyor {
             }
         }
         if sweep.forbidden.is_some() {
-            self.audit(Target::AllOf(whose), true)?;
+            self.audit(Target::AllOf(whose.clone()), true)?;
         } else if sweep.has_all_saved {
             // No node need know of a client that has been away for long.
-            let question = Question::StoreCancel { id, target: Target::AllOf(whose), given_ms };
+            let question = Question::StoreCancel { id, target: Target::AllOf(whose.clone()), given_ms };
             sweep.is_stored = self.ask_gateway(question)?.is_some();
+        }
+        if !sweep.is_stored && !sweep.silent.is_empty() {
+            // Absent clients will never hear of it, and so would not lift their bar.
+            let question = Question::BarAbsent(whose, Vec::new());
+            self.survey(Survey { question, asks_nodes: true, clients: Vec::new(), within: OWNERS_WITHIN })?;
         }
         Ok(sweep)
     }

@@ -63,6 +63,7 @@ pub enum Question {
     /// Which nodes were evicted in silence with tasks of these jobs on them. Answered by `Nodes`.
     MayRunOn(Vec<JobId>),
     /// These clients have missed a cancel, and what they launch before they hear of it is to be refused.
+    /// With none, the asker takes that back.
     BarAbsent(Whose, Vec<PeerId>),
     /// From a client, after all that it launched before it heard of such a cancel.
     LiftBar,

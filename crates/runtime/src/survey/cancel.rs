@@ -235,6 +235,9 @@ pub(super) fn bar_absent(
     whose: Whose,
     clients: Vec<PeerId>,
 ) -> Answer {
+    rt.cancelled_jobs.tenants.retain(|bar| {
+        !(bar.is_for_absent && clients.is_empty() && bar.whose == whose && bar.asker == *asker)
+    });
     let (clients, until) = (BTreeSet::from_iter(clients), rt.now + BARS_ABSENT_FOR);
     rt.cancelled_jobs.tenants.push(Bar { whose, clients, asker: asker.clone(), until, is_for_absent: true });
     Answer::Unknown
