@@ -9,6 +9,6 @@ A module that was edited after its import, as during a pause, showed the new tex
 
 **Cost.** A stop asks again for each file that it shows.
 
-**Not covered.** A function object from before a reload shares its globals with the new ones, so it is shown with the new text, as in pdb.
+**Not covered.** A function object from before a reload shares its globals with the new ones, so it is shown with the new text, as in pdb. Before, it was right if a stop had come ahead of the edit, which is the rarer case (`test_a_function_from_before_a_reload_shows_its_own_line`).
 
 **Tests.** `tests/front/test_shown_source.py`. Its cases failed before the fix.

@@ -94,16 +94,26 @@ def assert_they_grow_in_a_pause(s, task, paths):
 
 
 def test_a_heartbeat_in_the_awaiting_loop_goes_on_through_a_pause(s, tmp_path):
-    paths = [tmp_path / "until done", tmp_path / "for ever"]
+    paths = [tmp_path / "until done", tmp_path / "for ever", tmp_path / "counted"]
 
     async def beats_for_ever():
         while True:
             await asyncio.sleep(0.05)
             note(paths[1])
 
+    async def counts_its_beats():
+        number = 0
+        while True:
+            number += 1
+            if number > 1:
+                note(paths[2])
+            await asyncio.sleep(0.05)
+
     @hopstep.remote
     async def holds_leases():
-        beating = asyncio.gather(beats(lambda: note(paths[0]), asyncio.Event()), beats_for_ever())
+        beating = asyncio.gather(
+            beats(lambda: note(paths[0]), asyncio.Event()), beats_for_ever(), counts_its_beats()
+        )
         await child.remote()
         beating.cancel()
 

@@ -48,7 +48,7 @@ def test_step_into_target_enters_the_function_that_it_names(editor, write_script
     assert (stop["frames"][0]["name"], editor.evaluate(stop, "km")) == ("leg", "200")
 
 
-@pytest.mark.parametrize("function", ["price", "alias", "table[0]"])
+@pytest.mark.parametrize("function", ["price", "alias", "table[0]", "Wrapper"])
 def test_step_into_target_passes_a_launch_in_a_helper(editor, write_script, function):
     script = write_script(f"""
         import hopstep
@@ -57,6 +57,9 @@ def test_step_into_target_passes_a_launch_in_a_helper(editor, write_script, func
             return rate * 10  # @price
         def rate():
             return hopstep.get(hopstep.remote(lambda: 2).remote())
+        class Wrapper:
+            def remote(rate):
+                return price.remote(rate)
         alias, table = price, [price]
         hopstep.get([{function}.remote(rate()) for _ in table])  # @launch
     """)

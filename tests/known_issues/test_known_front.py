@@ -79,3 +79,19 @@ def test_what_is_typed_at_the_prompt_is_not_the_scripts_input(shared_cluster, wr
             terminal.expect_exact(shown)
             terminal.send(typed)
         expect(terminal.expect(["logpoint", "in all", pexpect.TIMEOUT, pexpect.EOF]), 0)
+
+
+@known("old and new functions share their module's globals, by which the text is found")
+def test_a_function_from_before_a_reload_shows_its_own_line(shared_cluster, write_script):
+    write_script("def rate():\n    return 1\n", "m.py")
+    script = """
+        import importlib, pathlib, m
+        from m import rate
+        pathlib.Path(m.__file__).write_text("def rate():\\n    return 200")
+        importlib.reload(m)
+        rate()
+    """
+    typed = "break rate\ncontinue\ncontinue\n"
+    shown = run_hopstep("debug", write_script(script), cluster=shared_cluster, input=typed).stdout
+    assert "in rate" in shown
+    expect("return 1" in shown, True)

@@ -2,13 +2,14 @@
 
 import concurrent.futures
 import select
+import time
 
 import pytest
 from open_bugs import expect, first_line, known, new_session, outcome, result
 
 import hopstep
 from hopstep.exceptions import GetTimeoutError
-from support import launch, pausing, stop_in
+from support import PATIENCE, launch, pausing, stop_in
 from traces import note, until
 
 pytestmark = pytest.mark.debugger
@@ -59,3 +60,24 @@ def test_a_child_that_polls_for_its_paused_parent_is_in_time_for_its_get(cluster
 
     with pausing("write_rows", 6) as s:
         expect(result(launch(s, producer)), True)
+
+
+@known("its loop may be polling for the paused parent, whose own limit is shorter", always=False)
+def test_a_childs_longer_timeout_passes_while_its_parent_is_paused(cluster, tmp_path):
+    @hopstep.remote(num_cpus=0, timeout=6, max_retries=0)
+    def child():
+        while not (tmp_path / "up").exists():
+            time.sleep(0.02)
+
+    @hopstep.remote(num_cpus=0, timeout=5)
+    def parent():
+        ref = child.remote()
+        breakpoint()
+        return [ref]
+
+    with new_session() as s:
+        ref = launch(s, parent)
+        s.wait(PATIENCE)
+        time.sleep(9)
+        (tmp_path / "up").touch()
+    expect(type(result(ref)[0].future().exception()).__name__, "TaskTimeoutError")

@@ -271,8 +271,8 @@ pub struct AttemptRecord {
     pub timer: PacedTimer,
     /// What its deadline goes by.
     pub deadline: Clock,
-    /// One of its waits has raised for a deadline.
-    pub has_read_late: bool,
+    /// When one of its waits last raised for a deadline.
+    pub read_late_at: Option<Duration>,
     pub time: AttemptTime,
     /// When it or a descendant was last paused.
     pub paused_at: Option<Duration>,

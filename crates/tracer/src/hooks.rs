@@ -263,11 +263,13 @@ fn before_launch(launching: &Launching<'_, '_>) -> PyResult<Option<Box<LaunchDeb
         let keywords = kwargs.into_iter().flatten().map(|(name, value)| (name.extract().ok(), value));
         let args = display::arguments(args.iter().map(|value| (None, value)).chain(keywords));
         let (names, stack) = (FullNames::of_function(callable)?, stack_from(Live::current(py))?);
+        // The statement's `.remote` may be a wrapper of the program's.
+        let from = stack.iter().find(|it| it.shown.function != "remote");
         Ok(state::with(|state| {
             let Some(searcher) = state.searcher_for(me) else { return false };
             state
                 .search_mut(searcher)
-                .is_some_and(|search| search.launching(searcher, task, function, names, args, stack.first()))
+                .is_some_and(|search| search.launching(searcher, task, function, names, args, from))
         }))
     })?;
     Ok(Some(Box::new(LaunchDebug { marking, edits, frames, held })))

@@ -208,7 +208,7 @@ def _around(code: CodeType, offset: int) -> tuple[Loop, bool, int, bool]:
             is_innermost &= not body
             continue
         looks = is_innermost and any(_looks_outside(inside, at) for at in ways)
-        only_beats = kind == Loop.PATIENT and (looks or not ways) and not _acts_at_count(inside)
+        only_beats = kind == Loop.PATIENT and (looks or not ways) and not _cancels_at_count(inside)
         return kind, looks, top, only_beats
     return Loop.FIXED if _cycle(call, edges) else Loop.NONE, False, 0, False
 
@@ -229,10 +229,9 @@ def _is_by_counter(body: list[dis.Instruction], way_out: int) -> bool:
     return any(counters.intersection(_names(it)) for it in read)
 
 
-def _acts_at_count(body: list[dis.Instruction]) -> bool:
-    """As a watchdog does. A heartbeat may do something at every tenth turn."""
-    tests = (it.offset for it in body if "_IF_" in it.opname and _is_by_counter(body, it.offset))
-    return any("%" not in {it.argrepr for it in _test_at(body, at)} for at in tests)
+def _cancels_at_count(body: list[dis.Instruction]) -> bool:
+    counts = any("_IF_" in it.opname and _is_by_counter(body, it.offset) for it in body)
+    return counts and any(it.opcode in dis.hasname and it.argval == "cancel" for it in body)
 
 
 def _looks_outside(body: list[dis.Instruction], way_out: int) -> bool:

@@ -65,18 +65,20 @@ pub(crate) fn is_late_by_arguments(rt: &mut Runtime<impl Host>, task: TaskId) ->
 }
 
 /// The executor does not see all that slows marked work, so its count allows for more than the owner's.
-/// Once a wait has raised for a deadline, which may be the attempt's own, the doubt goes the other way.
+/// Just after a wait has raised for a deadline, which may be the attempt's own, the doubt goes the other way.
 pub(crate) fn time_taken_from_attempt(rt: &Runtime<impl Host>, ticket: Ticket) -> Duration {
     attempt_state(rt, ticket).map_or(Duration::ZERO, |it| {
         let taken = it.deadline.lag(rt.now).max(it.time.own_lag(rt.now));
-        duration(if it.has_read_late { (taken - TOLERANCE).max(ZERO) } else { taken.max(ZERO) + TOLERANCE })
+        let has_read_late = it.read_late_at.is_some_and(|at| rt.now < at + 2 * duration(TOLERANCE));
+        duration(if has_read_late { (taken - TOLERANCE).max(ZERO) } else { taken.max(ZERO) + TOLERANCE })
     })
 }
 
 pub(crate) fn note_reading(rt: &mut Runtime<impl Host>, by: Ticket, objects: &[ObjectId]) {
     let first = objects.first().and_then(|id| rt.objects.outcome(*id));
     if matches!(first, Some(Outcome::Failed(Failure::Late, _))) && attempt_state(rt, by).is_some() {
-        change_attempt(rt, by, |state| state.has_read_late = true);
+        let now = rt.now;
+        change_attempt(rt, by, |state| state.read_late_at = Some(now));
     }
 }
 
