@@ -16,6 +16,6 @@ The command asks for those nodes, names them and fails, as it does for a node th
 **Cost.** One more round of questions. After a machine really dies in silence, the cancel of a job that had a task there fails too, though it has ended everything.
 A saved job that changed owner counts as having been on each node that was lost in silence in the five minutes before.
 
-**Left.** Nothing can end that attempt until its node wakes. The note is lost with the task's owner.
+**Left.** Nothing can end that attempt until its node wakes. The note is lost with the task's owner: `test_a_cancel_names_a_frozen_node_though_the_tasks_owner_has_died` is expected to fail.
 
 **Test.** `test_a_cancel_names_an_evicted_node_on_which_an_earlier_attempt_may_run_on`.

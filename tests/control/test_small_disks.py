@@ -112,7 +112,7 @@ EXPIRED = """
         with connected(machines.file):
             assert is_saved()
             for _ in range(2):
-                eventually(is_saved, PATIENCE)
+                assert any(time.sleep(1) or is_saved() for _ in range(5))
             print("saved")
 """
 
