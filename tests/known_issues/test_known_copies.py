@@ -7,7 +7,7 @@ from open_bugs import crash_first_attempt, expect, known, new_session, result
 
 import hopstep
 from support import PATIENCE, eventually, stop_in
-from traces import lines, note
+from traces import lines, note, until
 
 pytestmark = pytest.mark.debugger
 
@@ -71,6 +71,38 @@ def test_a_retrys_unrelated_job_is_not_held_by_a_pause(cluster, tmp_path):
         ref = dispatcher.remote()
         s.wait(PATIENCE)
         crash_first_attempt(tmp_path / "pids")
+        eventually(
+            lambda: lines(tmp_path / "priced") or "relaunched" in {e.kind for e in s.events()},
+            PATIENCE,
+        )
+        priced = lines(tmp_path / "priced")
+    result(ref)
+    expect(priced, ["Lisbon"])
+
+
+@known("a job's origin does not say which branch a retry above its submitter has replaced")
+def test_a_pause_holds_no_job_from_below_another_branchs_retry(cluster, tmp_path):
+    @hopstep.remote(num_cpus=0)
+    def price(city):
+        note(tmp_path / "priced", city)
+
+    @hopstep.remote(num_cpus=0)
+    def submitter(city):
+        hopstep.submit(price, city).result()
+
+    @hopstep.remote(num_cpus=0, retry_exceptions=True)
+    def branch(city):
+        if city == "Lisbon":
+            assert hopstep.current().attempt > 1
+            until((tmp_path / "paused").exists, PATIENCE)
+        hopstep.get(submitter.remote(city))
+
+    with new_session() as s:
+        s.catch("price", "city == 'Oslo'")
+        top = hopstep.remote(lambda: hopstep.get([branch.remote("Oslo"), branch.remote("Lisbon")]))
+        ref = top.remote()
+        s.wait(PATIENCE)
+        note(tmp_path / "paused")
         eventually(
             lambda: lines(tmp_path / "priced") or "relaunched" in {e.kind for e in s.events()},
             PATIENCE,
