@@ -4,7 +4,7 @@ A model traced these from their replays. A seed names a run only at one commit.
 
 ## At 7fa9dcc3
 
-The 100,000 seeds of [1631](1631-seeds-that-still-break-a-rule.md) had drifted, and 13 broke a rule. So did 19 of 80,000 more storms.
+The 100,000 seeds of [1631](1631-seeds-that-still-break-a-rule.md) had drifted, and 13 broke a rule. So did 19 of 80,000 more storms. Nine of those were not traced: eight copies that moved, and a timer that outlived its session (1002018003).
 
 | cause | of the 13 | outcome |
 |---|---|---|
