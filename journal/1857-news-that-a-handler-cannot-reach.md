@@ -12,6 +12,6 @@
 
 **Cost** (not measured). Handlers run under that function if tasks have changed any data.
 
-**Left.** A handler that does have new rows.
+**Left.** [A handler that does have new rows](1862-what-no-effect-tells-apart.md).
 
 **Tests.** `test_an_old_copy_replaces_nothing`, whose "compared" cases are exact again, `test_it_does_so_though_tasks_may_have_left_the_handler_work` and `test_a_handler_saves_the_rows_that_it_reaches_in_any_way`.

@@ -17,6 +17,6 @@ A handler may rely on its removal: it makes the folder anew, or lists what is le
 
 **Cost.** The files stay for as long as the client, and for good if it is killed, as with plain calls. A later worker's `os.mkdir` of such a folder now fails, as a concurrent worker's always did.
 
-**Left.** What `tempfile` makes goes at once, or each worker's scratch folder would stay under a client that runs for weeks. A worker on another machine has no way to the client once its tasks have ended. That needs a message through the nodes, which was not built.
+**Left.** What `tempfile` makes goes at once, or each worker's scratch folder would stay under a client that runs for weeks. A worker on another machine has no way to the client once its tasks have ended. That needs a message through the nodes, which was not built. It does know a shared disk by the script's inode, size and date, and there leaves to the client the folder that an import's handler would remove.
 
 **Tests.** `test_a_clean_up_waits_for_the_clients_end` and the three after it.
