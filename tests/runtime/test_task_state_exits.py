@@ -300,7 +300,8 @@ def f():
 
 
 def test_a_worker_finishes_and_removes_its_own_files(end, tmp_path):
-    end(OWN, "")
+    look = "sorted(it[len(m.PATH):] for it in m.glob.glob(m.PATH + '*'))"
+    assert end(OWN, "", look) == "['', '.whole']"
     assert [it.name for it in tmp_path.glob("m.py.out*")] == ["m.py.out.whole"]
 
 
@@ -428,3 +429,8 @@ def save():
 
 def test_a_file_that_is_saved_unchanged_is_not_written_again_after_its_lock_may_have_gone(end):
     assert end(SAVES_THE_SAME, look="open(m.PATH + '.new').read()") == "true"
+
+
+def test_a_change_that_the_clients_handler_makes_too_is_kept_aside(end):
+    change = "rows = json.load(it); it.seek(0), json.dump([*rows], it), it.truncate()"
+    assert end(f"{MEMO}with open(PATH, 'r+') as it: {change}") == """{'client': 1} ["client"]"""

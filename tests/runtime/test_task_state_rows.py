@@ -300,6 +300,7 @@ def test_a_clean_up_that_has_waited_leaves_a_newer_file(run, tmp_path):
     [
         "write(mode='a')",
         "write(mode='x')",
+        "os.path.exists(PATH) or write()",
         "os.mkdir(PATH), write(mode='a')",
         "os.system(f'mkdir -p {PATH}; printf row >> {PATH}/a.part')",
         "shutil.move(PATH + '.new', PATH)",
@@ -400,20 +401,26 @@ db().execute('create table if not exists t (a)'), atexit.register(lambda: {save}
     assert run(module, f"{script}print({look})") == "t\n"
 
 
-NATIVE = "ctypes.CDLL(None).close(ctypes.CDLL(None).creat(PATH.encode(), 0o666))"
-BEGINS = "import ctypes, functools\n@functools.cache\ndef begin(): {}"
+def test_a_handler_publishes_its_tasks_folder(run):
+    module = "os.makedirs(PATH, exist_ok=True)\n"
+    module += "atexit.register(lambda: MADE and os.rename(PATH, PATH + '.final'))"
+    assert run(PARTS + module, "call(m.write), print(*os.listdir(m.PATH + '.final'))") == "a.part\n"
 
 
-@pytest.mark.parametrize("empty", [NATIVE, "os.system(f'P={PATH[:-1]}; : > ${{P}}t')"])
-def test_a_set_ups_native_code_leaves_the_clients_rows(run, empty):
-    script = "m.begin(), put('row'), call(lambda: m.begin()), print(open(m.PATH).read())"
-    assert run(BEGINS.format(empty), script) == "row\n"
+def test_a_handler_that_appends_has_the_clients_settings(run):
+    module = "NAMES, ROWS = [], []\n"
+    module += "atexit.register(lambda: open(PATH, mode='a').writelines(map(max, NAMES, ROWS)))"
+    script = "m.NAMES += 'b'\ncall(lambda: m.NAMES and m.ROWS.append('a'))\n"
+    assert run(module, script + "print(open(m.PATH).read())") == "b\n"
 
 
-def test_a_task_with_no_set_up_may_empty_such_a_file(run):
-    script = "m.begin(), put('row'), call(lambda it=m.PATH: os.system(f': > {it}'))\n"
-    module = f"import ctypes\ndef begin(): {NATIVE}"
-    assert run(module, script + "print(os.path.getsize(m.PATH))") == "0\n"
+@pytest.mark.parametrize(
+    ("encoding", "write"), [("utf-16-le", "print('r', file=OUT)"), ("utf-8", "OUT.write('\\nrow')")]
+)
+def test_a_shared_files_buffer_cuts_no_single_write(run, encoding, write):
+    module = f"OUT = open(PATH, 'a', encoding='{encoding}')\ndef add():\n"
+    module += f"    while not os.path.getsize(PATH): {write}\n    print(os.path.getsize(PATH) % 2)"
+    assert run(module, "call(m.add)") == "0\n"
 
 
 def test_an_exit_handlers_command_leaves_the_clients_rows(run):

@@ -219,8 +219,8 @@ def test_any_other_seed_runs(run, way, change):
 
 
 SHOP = """
-import sqlite3
-class Own(sqlite3.Connection):
+import abc, sqlite3
+class Own(sqlite3.Connection, abc.ABC):
     def cursor(self): return super().cursor()
 db = sqlite3.{}(PATH)
 for it in db, sqlite3.connect(''), Own(''), sqlite3.connect('', factory=sqlite3.Connection):
@@ -242,3 +242,9 @@ def test_an_import_leaves_a_row_that_a_foreign_key_names(run, maker, statement, 
     script += "print(tried(lambda: m.PATH and None), *m.db.execute('select a from t'))"
     module = HEAD + SHOP.format(maker, statement)
     assert run(TRIED + script, "", {"m": module}) == f"{outcome} (7,)\n"
+
+
+def test_a_seed_with_a_computed_float_runs(run):
+    seed = "db.isolation_level = None\ndb.execute('insert or ignore into t values (?)', [1 / 3])"
+    module = HEAD + SEEDED.format("unique", seed)
+    assert run(TRIED + "print(tried(m.rows) == m.rows())", "", {"m": module}) == "True\n"

@@ -26,8 +26,8 @@ _MOST_REMEMBERED = 1024
 _LARGEST_SEARCHED = 4 << 20
 _LARGEST_LOCK = 128
 _WORD = re.compile(rb"[\w.\x80-\xff-]+")
-# The one in `os` may have a wrapper that spares files.
-_remove = os.remove
+# Those in `os` may have our wrappers.
+_remove, _stat = os.remove, os.stat
 # An empty container, in JSON or a pickle.
 _BLANK = re.compile(rb"\s*(\{\}|\[\])?\s*|\x80.[}\]](\x94|q\x00)\.")
 
@@ -182,8 +182,7 @@ def check_command(path: str) -> None:
 
 def check_folders_move(path: str) -> None:
     """Beside a client, whose own handler will move it with all that is yet to be written there."""
-    is_own = versions.is_private(path) or (_has_work and versions.has_made(path))
-    if getattr(_this_thread, "is_repeated", False) and not is_own:
+    if getattr(_this_thread, "is_repeated", False):
         raise Spared(path)
 
 
@@ -202,8 +201,15 @@ def put_off_clean_up(path: str, client_pid: int) -> None:
         if is_lock or not (versions.is_of_this_run(path) or versions.has_made(path)):
             return
     if _core.put_off_removal(path):
-        _client_pid = client_pid
+        _client_pid, os.stat = client_pid, _audited_stat
+        os.supports_follow_symlinks.add(_audited_stat)
         raise _PutOff(path)
+
+
+def _audited_stat(path: Any, **options: Any) -> os.stat_result:
+    """So `os.path.exists` too carries out a removal that has been put off."""
+    sys.audit("os.stat", path)
+    return _stat(path, **options)
 
 
 def check_replacement(path: str, source: str) -> None:

@@ -3,6 +3,7 @@
 Each statement is judged as it reaches a driver, so it may be computed, or an ORM's.
 """
 
+import abc
 import contextlib
 import functools
 import os
@@ -224,7 +225,7 @@ def _tracing(connect: Any, plain: Any) -> dict[str, Any]:
         _traced[connection].switch(_is_watching())
         return connection
 
-    class Named(type):
+    class Named(abc.ABCMeta):
         """A call of the class goes through `connect`. Its subclasses are the plain one's."""
 
         def __new__(cls, name: str, bases: Any, body: Any, **options: Any) -> Any:
@@ -238,7 +239,7 @@ def _tracing(connect: Any, plain: Any) -> dict[str, Any]:
 
     named = Named("Connection", (plain,), {"__module__": "sqlite3"})
     bundle = _core.installed_bundle()
-    is_called = bundle and any(map(bundle.has_text, ("sqlite3.Connection(", " Connection(")))
+    is_called = bundle and any(map(bundle.has_text, ("sqlite3.Connection(", "= Connection(")))
     return {"connect": traced, "Connection": named if is_called else plain}
 
 
@@ -317,7 +318,9 @@ class _Tracer:
             vars(_this_thread).setdefault("rehearsals", set()).add(rehearsal)
 
         def sows() -> bool:
-            is_checked = self._is_clients(rehearsal.path)
+            # A statement's text has only so many digits of a float.
+            is_exact = has_added or not re.search(r"\d\.\d", text)
+            is_checked = is_exact and self._is_clients(rehearsal.path)
             return is_checked and (has_added or _core.sows(connection, _OURS, text, lock))
 
         return bool(_judge(statement, rehearsal, sows))

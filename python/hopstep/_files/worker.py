@@ -33,7 +33,6 @@ from hopstep._files import (
     versions,
     writers,
 )
-from hopstep._process import _variables
 from hopstep.exceptions import StateError
 
 _REPEATED = (
@@ -89,7 +88,6 @@ _own: set[str] = set()
 _opened: set[str] = set()
 # The empty files of unknown makers that those have removed, and not yet been judged for.
 _removed: dict[str, StateError] = {}
-_before_tasks: list[_core.BeforeImport] = []
 _repeats: list[_Repeat] = []
 # By path; and those whose tasks have yet to end.
 _firsts: dict[str, _First] = {}
@@ -105,9 +103,6 @@ def learn(description: bytes) -> None:
     fields = marshal.loads(description)
     is_older_job = "natively_made" not in writers.Written._fields[: len(fields)]
     spare(writers.Written(*fields))
-    if _written.natively_made and _written.checks_seeds and _is_beside_client():
-        _before_tasks.append(_core.BeforeImport(_written.natively_made))
-        _core.settle_files_soon()
 
 
 def spare(new: writers.Written) -> None:
@@ -358,7 +353,9 @@ def check_tree(folder: Any) -> None:
 
 def check_move(file: Any, to: Any, folder: int, to_folder: int) -> None:
     _check_departure(source := _real(file, folder))
-    if os.path.isdir(source) and not (os.path.islink(file) or versions.is_private(source)):
+    is_shared = os.path.isdir(source) and not (os.path.islink(file) or versions.is_private(source))
+    # A handler that publishes its tasks' work may go on to remove what is left behind.
+    if is_shared and not (leaving.is_under_way() and leaving.has_news(source)):
         if leaving.is_exiting and _is_on_clients_disk(source):
             leaving.check_folders_move(source)
         for it in _core.files_below(source) if leaving.is_under_way() or _may_repeat() else ():
@@ -578,7 +575,7 @@ def importing(name: str) -> Iterator[None]:
         _this_thread.is_importing = not is_outermost
         for error in _put_back_removed() if is_outermost else ():
             refuse_import(error)
-        before.check(f"imported {name}", lambda *_: True)
+        before.check(name)
         # A library may have turned it into an error of its own, or the module have caught it.
         if refusal := vars(_this_thread).pop("refusal", None):
             raise refusal
@@ -645,14 +642,6 @@ def end_task(has_returned: bool) -> None:
         _core.settle_files_soon()
     if errors:
         raise errors[0]
-    # Nothing tells of a set-up's start or end, so the whole task stands for it.
-    while _before_tasks:
-        _before_tasks.pop().check("ran a set-up", _may_be_set_ups)
-
-
-def _may_be_set_ups(path: str, is_cut: bool) -> bool:
-    has_set_ups = any(it.may_seed for it in _variables._set_ups)
-    return is_cut and has_set_ups and not versions.has_written(_real(path))
 
 
 def _is_harmless(repeat: _Repeat) -> bool:

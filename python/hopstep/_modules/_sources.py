@@ -20,7 +20,8 @@ _CONVERTING = {"getenv", "get", "int", "float", "bool", "str", "lower", "upper",
 _JOINING = (ast.BinOp, ast.JoinedStr, ast.FormattedValue, ast.Compare)
 _READING = (ast.Constant, ast.Name, ast.Attribute, ast.Subscript)
 _TAKING = ("clear", "pop", "popleft", "popitem", "get_nowait")
-_INSERT = re.compile(r"(?is)\s*insert\s+into\b(?!.*\bon\s+(conflict|duplicate)\b)")
+_INSERT = re.compile(r"(?is)executemany\(.(\s|\\n)*insert into\b(?!.*\bon (conflict|duplicate)\b)")
+_APPENDS = re.compile(r"open\(.*'a[tb]?'")
 _REMOVING = ("os.remove", "os.unlink", "os.rmdir", "shutil.rmtree", "rmtree")
 _OPENS_OUTPUT = re.compile(
     r"""^(?!def |class )\S.*(?:open|File\w*)\(.*["']w[bt+]*["']""", re.MULTILINE
@@ -276,10 +277,13 @@ def _finished_by(function: ast.AST, adds_rows: bool) -> set[str]:
                 emptied.append(it)
             case ast.Call(func=called, args=args) if _last_name(called) != "len":
                 read += args
-                given = [*args, *(it.value for it in node.keywords)]
-                texts = [str(it.value) for it in given if isinstance(it, ast.Constant)]
-                is_final |= _last_name(called) == "open" and bool({"a", "ab", "at"} & {*texts})
-                is_final |= adds_rows and any(map(_INSERT.match, texts))
+                modes = [it.value for it in args if isinstance(it, ast.Constant)]
+                is_final |= _last_name(called) == "open" and ("a" in modes or "ab" in modes)
+                # Only what such a call is given: the function may read settings too.
+                is_insert = adds_rows and _INSERT.search(ast.unparse(node))
+                is_append = _last_name(called) in ("writelines", "writerows")
+                if is_insert or (is_append and _APPENDS.search(ast.unparse(function))):
+                    emptied += args[-1:]
                 is_final |= ast.unparse(called) in _REMOVING
             case ast.Delete(targets=[ast.Subscript(value=it, slice=ast.Slice())]):
                 emptied.append(it)

@@ -16,6 +16,10 @@ pub fn keep_lines_whole(file: &Bound<'_, PyAny>) -> PyResult<()> {
     if !file.get_type().is(imported!(file.py(), "io", "TextIOWrapper")?) {
         return Ok(());
     }
+    let newline = "\n".into_pyobject(file.py())?.call_method1("encode", (file.getattr("encoding")?,))?;
+    if newline.contains(0)? {
+        return Ok(());
+    }
     let buffer = file.getattr("buffer")?;
     buffer.setattr(
         "write",
@@ -42,7 +46,8 @@ impl Write {
             return write.call1((buffer, data))?.extract();
         };
         let start = memchr::memchr(b'\n', bytes).filter(|_| has_start).map_or(0, |it| it + 1);
-        let end = memchr::memrchr(b'\n', bytes).map_or(0, |it| it + 1);
+        let last_line = memchr::memrchr(b'\n', bytes).map_or(0, |it| it + 1);
+        let end = if is_printing(data.py()).unwrap_or(false) { last_line } else { bytes.len() };
         for lines in [&bytes[..start], &bytes[start..end]].into_iter().filter(|it| !it.is_empty()) {
             write.call1((&buffer, lines))?;
             buffer.call_method0("flush")?;
@@ -51,4 +56,10 @@ impl Write {
         write.call1((buffer, &bytes[end..]))?;
         Ok(bytes.len())
     }
+}
+
+/// What one `write` was given must stay together, wherever its line breaks are.
+fn is_printing(py: Python<'_>) -> PyResult<bool> {
+    let names = imported!(py, "sys", "_getframe")?.call0()?.getattr("f_code")?.getattr("co_names")?;
+    Ok(names.contains("print")? && !names.contains("write")?)
 }

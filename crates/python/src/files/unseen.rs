@@ -13,7 +13,7 @@ use crate::errors::StateError;
 
 const LARGEST_KEPT: u64 = 16 << 20;
 
-/// Files as they were before an import, or before a function's first task.
+/// Files as they were before an import.
 #[pyclass(frozen, module = "hopstep._core")]
 pub struct BeforeImport(Vec<Kept>);
 
@@ -39,21 +39,15 @@ impl BeforeImport {
         Self(paths.into_iter().filter_map(kept).collect())
     }
 
-    /// `counts` is given each path that has shrunk, and whether it holds only a start of what it held.
-    fn check(&self, deed: &str, counts: &Bound<'_, PyAny>) -> PyResult<()> {
-        let counts = |kept: &&Kept| {
-            let is_start = |before: &Vec<u8>| fs::read(&kept.path).is_ok_and(|now| before.starts_with(&now));
-            let is_cut = kept.contents.as_ref().is_some_and(is_start);
-            counts.call1((kept.path.as_os_str(), is_cut)).and_then(|it| it.is_truthy()).unwrap_or(false)
-        };
+    fn check(&self, module: &str) -> PyResult<()> {
         let has_shrunk = |kept: &&Kept| {
             fs::metadata(&kept.path)
                 .is_ok_and(|it| it.ino() == kept.found.ino() && it.len() < kept.found.len())
         };
-        let errors = self.0.iter().filter(has_shrunk).filter(counts).map(|kept| {
+        let errors = self.0.iter().filter(has_shrunk).map(|kept| {
             let aside = kept.put_back().map(|it| format!(". What it held is in {}", it.display()));
             StateError::new_err(format!(
-                "{} has lost rows of the client's while a worker {deed}, as each worker does. Make \
+                "{} has lost rows of the client's while a worker imported {module}, as each worker does. Make \
                  that file in a function which only the client calls{}",
                 kept.path.display(),
                 aside.unwrap_or_default()
