@@ -15,3 +15,5 @@ To undo the insert in silence would give the plain call's rows. But a row that e
 **Left.** A server's `ON CONFLICT DO NOTHING` still passes, as nothing shows that the server is the client's.
 
 **Tests.** `test_a_seed_that_would_change_the_clients_database_raises` and `test_any_other_seed_runs`.
+
+**Undone** in [1873](1873-the-new-guards-disturbed-right-programs.md) for `user_version` and for computed rows.

@@ -20,3 +20,5 @@ A handler may rely on its removal: it makes the folder anew, or lists what is le
 **Left.** What `tempfile` makes goes at once, or each worker's scratch folder would stay under a client that runs for weeks. A worker on another machine has no way to the client once its tasks have ended. That needs a message through the nodes, which was not built. It does know a shared disk by the script's inode, size and date, and there leaves to the client the folder that an import's handler would remove.
 
 **Tests.** `test_a_clean_up_waits_for_the_clients_end` and the three after it.
+
+**Undone** in [1873](1873-the-new-guards-disturbed-right-programs.md), but for the shared disk.

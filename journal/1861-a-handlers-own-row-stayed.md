@@ -4,6 +4,6 @@
 
 **Cause.** With nothing from tasks to save, every `DELETE` was refused.
 
-**Fix.** A `DELETE` with a `WHERE` runs on a table to which this worker's import has added a row of its own: one with its pid, or any if the client has not had that import. [Other such rows](1855-a-careful-seed-changed-rows.md) are no longer added.
+**Fix.** A `DELETE` with a `WHERE` runs on a table to which this worker's import has added a row of its own: one with a computed value, or any if the client has not had that import. [Other such rows](1855-a-careful-seed-changed-rows.md) are no longer added.
 
 **Test.** `test_a_handler_deletes_the_row_that_its_import_added`.

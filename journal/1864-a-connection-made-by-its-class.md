@@ -9,3 +9,5 @@
 **Left.** A direct call of the program's own subclass. Give that to `connect` as its `factory`.
 
 **Test.** The `Connection` cases of `test_an_import_leaves_a_row_that_a_foreign_key_names`.
+
+**Undone** in [1873](1873-the-new-guards-disturbed-right-programs.md).

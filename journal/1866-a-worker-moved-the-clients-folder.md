@@ -9,3 +9,5 @@
 The first version also refused an import's move of a folder that it had just made, and that its own command had filled.
 
 **Test.** `test_a_worker_does_not_move_the_clients_folder`.
+
+**Undone** in [1873](1873-the-new-guards-disturbed-right-programs.md) for most handlers.

@@ -9,3 +9,5 @@
 **Left.** A line that is longer than the buffer, and a file that the client or a task opens with `"a"`, outside a worker's import.
 
 **Test.** `test_a_shared_files_buffer_writes_only_whole_lines`.
+
+**Undone** in [1873](1873-the-new-guards-disturbed-right-programs.md).

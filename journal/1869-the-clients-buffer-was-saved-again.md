@@ -11,3 +11,5 @@ This still reads the code's shape. The items must go before the handler runs, an
 **Left.** A handler that appends through a helper, an ORM or a server.
 
 **Test.** `test_a_handler_does_not_add_the_clients_buffered_rows_again`.
+
+**Undone** in [1873](1873-the-new-guards-disturbed-right-programs.md).

@@ -79,3 +79,9 @@ def test_a_handler_that_appends_by_position_has_the_clients_settings(run):
     module = "NAMES, ROWS = [], []\ndef f(): ROWS.append('a' * len(NAMES))\n"
     module += "atexit.register(lambda: open(PATH, 'a').writelines(map(max, NAMES, ROWS)))"
     expect(run(module, "m.load()", "m.NAMES += 'b'"), "b")
+
+
+@known("a PRAGMA is taken to be harmless")
+def test_an_import_leaves_the_version_that_the_client_has_set(run):
+    pragma = "run('pragma user_version{}')".format
+    expect(run(pragma("=1"), "m." + pragma(""), "m." + pragma("=2")), "[(2,)]")

@@ -301,7 +301,7 @@ def f():
 
 def test_a_worker_finishes_and_removes_its_own_files(end, tmp_path):
     look = "sorted(it[len(m.PATH):] for it in m.glob.glob(m.PATH + '*'))"
-    assert end(OWN, "", look) == "['', '.whole']"
+    assert end(OWN, "", look) == "['.whole']"
     assert [it.name for it in tmp_path.glob("m.py.out*")] == ["m.py.out.whole"]
 
 
@@ -375,24 +375,18 @@ def test_an_old_copy_replaces_nothing(end, tmp_path, name):
     assert end(MEMO + OLD_COPIES[name]) == "{'client': 1}"
 
 
-def test_a_version_that_a_handler_has_read_and_not_merged_is_kept(end, tmp_path):
-    # Which of them has the place is a known issue.
-    end(
-        MEMO + OLD_COPIES["compared"] + "\n" + ADDS,
-        "m.dump({'client': 1}), m.atexit.unregister(m.save)",
+def test_a_version_that_a_handler_has_read_and_not_merged_is_kept_aside(end):
+    look = "m.load(), *map(m.json.load, map(open, m.glob.glob(m.PATH[:-8] + '.*.replaced')))"
+    assert (
+        end(MEMO + OLD_COPIES["compared"] + "\n" + ADDS, look=look) == "{'task': 2} {'client': 1}"
     )
-    kept = sorted(it.read_text() for it in tmp_path.glob("*m.py.out*"))
-    assert kept == ['{"client": 1}', '{"task": 2}']
 
 
 @pytest.mark.parametrize(
     ("change", "rows"),
     [
         ("it.seek(11), it.write('2')", "{'client': 2}"),
-        (
-            "rows = json.load(it); it.seek(0), json.dump([*rows, *MEMO], it), it.truncate()",
-            "['client', 1]",
-        ),
+        ("rows = json.load(it); it.seek(0), json.dump([*rows], it), it.truncate()", "['client']"),
     ],
     ids=["one place", "merged"],
 )
@@ -429,8 +423,3 @@ def save():
 
 def test_a_file_that_is_saved_unchanged_is_not_written_again_after_its_lock_may_have_gone(end):
     assert end(SAVES_THE_SAME, look="open(m.PATH + '.new').read()") == "true"
-
-
-def test_a_change_that_the_clients_handler_makes_too_is_kept_aside(end):
-    change = "rows = json.load(it); it.seek(0), json.dump([*rows], it), it.truncate()"
-    assert end(f"{MEMO}with open(PATH, 'r+') as it: {change}") == """{'client': 1} ["client"]"""

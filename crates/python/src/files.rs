@@ -2,10 +2,8 @@
 //!
 //! The hooks are native, so they add no frame to a traceback, and a launch that follows no write runs no Python.
 
-pub mod clean_ups;
 pub mod drivers;
 pub mod folders;
-pub mod lines;
 pub mod news;
 mod shelves;
 mod sqlite;
@@ -77,7 +75,6 @@ thread_local! {
 #[pyfunction]
 pub fn watch_files(py: Python<'_>) -> PyResult<()> {
     imported!(py, "hopstep._files.client", "begin")?.call0()?;
-    imported!(py, "atexit", "register")?.call1((wrap_pyfunction!(clean_ups::finish, py)?,))?;
     listen();
     Ok(())
 }
@@ -127,7 +124,6 @@ pub fn before_launch(py: Python<'_>) -> PyResult<()> {
     let asked = ASKED.load(Relaxed);
     if asked != SETTLED.load(Relaxed) {
         describe(imported!(py, "hopstep._files.client", "describe")?.call0()?.extract()?);
-        clean_ups::expect()?;
         HAS_SHARED.store(shared()?.is_truthy()?, Relaxed);
         SETTLED.store(asked, Relaxed);
     }
@@ -211,9 +207,6 @@ pub fn open<'py>(
     if mode.is_some_and(|mode| mode.extract::<&str>().is_ok_and(|mode| mode.contains(['w', 'a', '+']))) {
         let open = || {
             imports::note_effect(py)?;
-            if clean_ups::may_show(b"open") {
-                clean_ups::catch_up(b"open", args)?;
-            }
             let file = args.iter().next().or_else(|| kwargs?.get_item(intern!(py, "file")).ok()?);
             file.map(|it| stray_writes::note_write(&it, false)).transpose()?;
             of_worker!(py, "open_instead")?.call(args, kwargs)
@@ -257,11 +250,6 @@ unsafe extern "C" fn audit(event: *const c_char, args: *mut ffi::PyObject, _: *m
         let event = CStr::from_ptr(event).to_bytes();
         if event == b"os.chdir" {
             crate::state::note_chdir();
-        }
-        if clean_ups::may_show(event) {
-            Python::attach(|py| {
-                _ = in_hook(|| clean_ups::catch_up(event, &Bound::from_borrowed_ptr(py, args)))
-            });
         }
         if !matches!(
             event,

@@ -35,7 +35,7 @@ _began_ns = 0
 # From hopstep's import to the first launch, and the paths that the program wrote in that time.
 _start = range(0)
 _early_paths: set[str] = set()
-natively_made: set[str] = set()
+_natively_made: set[str] = set()
 
 
 def begin() -> None:
@@ -49,7 +49,8 @@ def begin() -> None:
     early, handlers = _imported(), [it() for it in vars(logging)["_handlerList"]]
     logs = {os.path.realpath(it.baseFilename) for it in handlers if hasattr(it, "baseFilename")}
     _new.update((path, (*early,), True) for _, path in _open_files() if early or path in logs)
-    _core.settle_files_soon()
+    if early or _new:
+        _core.settle_files_soon()
 
 
 def _imported() -> list[int]:
@@ -82,8 +83,8 @@ def note(file: Any, is_emptied: bool) -> None:
 def _note_maker(path: str) -> None:
     if path in _early_paths or len(_early_paths) >= _MOST_FILES:
         return
-    if len(natively_made) < _MOST_NAMED and (found := versions.stamp(path)) and found[0] in _start:
-        natively_made.add(path)
+    if len(_natively_made) < _MOST_NAMED and (found := versions.stamp(path)) and found[0] in _start:
+        _natively_made.add(path)
     if versions.now_ns() in _start:
         _early_paths.add(path)
 
@@ -109,7 +110,7 @@ def describe() -> bytes:
     # A worker's import can come after what the client writes next.
     unlisted = sorted({*_unlisted, *(imported := _imported())})
     main = _core.variables_of(sys.modules.get("__main__"))
-    if not (_files or unlisted or "atexit" in main):
+    if not (_files or unlisted):
         return b""
     host, stamp = os.uname().nodename, versions.stamp(script := str(main.get("__file__", "")))
     written = writers.Written(
@@ -119,7 +120,7 @@ def describe() -> bytes:
         unlisted,
         imported if shared else [],
         os.getpid(),
-        (*sorted(natively_made),),
+        (*sorted(_natively_made),),
         checks_seeds=True,
         script=(script, stamp) if stamp else None,
     )
@@ -142,7 +143,6 @@ def _share(numbers: list[int]) -> None:
         # Another thread may have closed it, or this one be in the middle of a write.
         with contextlib.suppress(OSError, RuntimeError, ValueError):
             file.flush()
-            _core.keep_lines_whole(file)
     for file in files:
         with contextlib.suppress(OSError, ValueError):
             if type(file) is io.FileIO and not appending.moves_descriptor(file):

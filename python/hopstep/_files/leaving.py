@@ -24,10 +24,9 @@ from hopstep.exceptions import StateError
 
 _MOST_REMEMBERED = 1024
 _LARGEST_SEARCHED = 4 << 20
-_LARGEST_LOCK = 128
 _WORD = re.compile(rb"[\w.\x80-\xff-]+")
-# Those in `os` may have our wrappers.
-_remove, _stat = os.remove, os.stat
+# The one in `os` may have a wrapper that spares files.
+_remove = os.remove
 # An empty container, in JSON or a pickle.
 _BLANK = re.compile(rb"\s*(\{\}|\[\])?\s*|\x80.[}\]](\x94|q\x00)\.")
 
@@ -37,15 +36,7 @@ class Spared(StateError):
         super().__init__(f"another process has written {path}, so a worker's end leaves it alone")
 
 
-class _PutOff(Spared):
-    """The client will remove it."""
-
-
 is_exiting = False
-# That of a client on this machine, to which removals have been left.
-_client_pid = 0
-# A command or SQLite may have merged any file unseen, and another worker would do so again.
-may_have_merged = False
 # Whether tasks have changed their modules' data, or registered a handler.
 _has_work = True
 # The frame of a handler that reaches no change. The client's own call does all that it could.
@@ -72,11 +63,10 @@ def exiting() -> Iterator[None]:
     finally:
         for it in _unsettled[:]:
             it.settle()
-        _core.hand_over_removals(_client_pid)
 
 
 def run_handlers() -> None:
-    ours, complain = sys._getframe(), sys.unraisablehook
+    ours = sys._getframe()
 
     def note_handler(frame: Any, event: str, _: object) -> None:
         global _idle
@@ -84,7 +74,6 @@ def run_handlers() -> None:
             with contextlib.suppress(Exception):
                 _idle = None if _core.may_reach_new_data(frame) else frame
 
-    sys.unraisablehook = lambda it: it.exc_type is _PutOff or complain(it)
     if _has_work and not sys.getprofile():
         sys.setprofile(note_handler)
     atexit._run_exitfuncs()
@@ -180,38 +169,6 @@ def check_command(path: str) -> None:
         raise Spared(path)
 
 
-def check_folders_move(path: str) -> None:
-    """Beside a client, whose own handler will move it with all that is yet to be written there."""
-    if getattr(_this_thread, "is_repeated", False):
-        raise Spared(path)
-
-
-def put_off_clean_up(path: str, client_pid: int) -> None:
-    """The plain program's handler would run only as the client ends."""
-    global _client_pid
-    # An error would cut the handler short, unless `passing_over` catches it.
-    is_caught = getattr(_this_thread, "is_passing_over", None) is not None
-    if may_have_merged or (writers.running() and not is_caught):
-        return
-    if versions.is_private(path) or path in _read_again:
-        return
-    if found := versions.stamp(path):
-        text = os.fsdecode(_contents(path)) if found[1] < _LARGEST_LOCK else None
-        is_lock = text == "" or (text and (versions.has_pid(text) or path.endswith("lock")))
-        if is_lock or not (versions.is_of_this_run(path) or versions.has_made(path)):
-            return
-    if _core.put_off_removal(path):
-        _client_pid, os.stat = client_pid, _audited_stat
-        os.supports_follow_symlinks.add(_audited_stat)
-        raise _PutOff(path)
-
-
-def _audited_stat(path: Any, **options: Any) -> os.stat_result:
-    """So `os.path.exists` too carries out a removal that has been put off."""
-    sys.audit("os.stat", path)
-    return _stat(path, **options)
-
-
 def check_replacement(path: str, source: str) -> None:
     """Under `passing_over` it does the move itself, as another process may get in before that."""
     while is_under_way() and os.path.isfile(source):
@@ -267,11 +224,12 @@ def _may_replace(path: str, own: bytes, theirs: bytes, has_read: bool) -> bool:
     is_merge = has_read and (has_news(path) or _has_written(path))
     if is_old and not is_merge:
         return False
+    is_merge |= has_read and _has_work
     if has_read and _holds(own, theirs):
         return True
     is_loaded = versions.is_loaded(path)
     is_unchanged = versions.was_loaded(path, theirs) if is_loaded else _BLANK.fullmatch(theirs)
-    if has_news(path) and is_unchanged:
+    if (_has_work or has_news(path)) and is_unchanged:
         return True
     if is_merge:
         aside = _keep(theirs, path, "replaced")

@@ -73,7 +73,7 @@ def is_careful(text: str) -> bool:
 
 def seeds(text: str) -> list[str]:
     """Those that are harmless only while the database is as they first left it."""
-    found = [it for it in _split(text) if re.match(rf"{_SEED}|pragma \S*user_version ?[=(]", it)]
+    found = [it for it in _split(text) if re.match(_SEED, it)]
     return [it for it in found if table_of(it) not in _own]
 
 

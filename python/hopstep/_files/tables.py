@@ -3,7 +3,6 @@
 Each statement is judged as it reaches a driver, so it may be computed, or an ORM's.
 """
 
-import abc
 import contextlib
 import functools
 import os
@@ -92,9 +91,7 @@ def wrap(name: str) -> None:
         if name == "shelve":
             _core.guard_shelves(module)
         if name == "sqlite3":
-            ours = _tracing(module.connect, module.Connection)
-            for it in module, module.dbapi2:
-                vars(it).update(ours)
+            vars(module)["connect"] = module.dbapi2.connect = _tracing(module)
         for _, kind, methods in [it for it in _DRIVERS.values() if it[0] == name]:
             cls = getattr(module, kind)
             for it in methods.split():
@@ -123,7 +120,7 @@ def _judge(
     if not (due := doubtful or (statements.seeds(text) if rehearsal else [])):
         return None
     is_repeated = (frame := worker.repeated_import()) or set_up
-    if not is_repeated or (not doubtful and versions.has_pid(text)):
+    if not is_repeated or not (doubtful or _is_constant(text)):
         if rehearsal and due[0].startswith("insert"):
             _entered.add((rehearsal.path, statements.table_of(text)))
         return None
@@ -147,6 +144,12 @@ def _judge(
     )
     worker.refuse(error)
     return error
+
+
+def _is_constant(text: str) -> bool:
+    """A row with a computed value, such as a pid or a time, may be meant for each process."""
+    bundle, values = _core.installed_bundle(), re.findall(r"'([^']*)'|(\d[\d.]*)", text)
+    return bool(bundle and all(bundle.has_text(it[0] or it[1]) for it in values))
 
 
 def _judge_at_exit(text: str, path: str) -> StateError | None:
@@ -181,7 +184,9 @@ def _checking(execute: Callable[..., Any], library: str) -> Callable[..., Any]:
     return checked
 
 
-def _tracing(connect: Any, plain: Any) -> dict[str, Any]:
+def _tracing(sqlite3: Any) -> Callable[..., Any]:
+    connect, plain = sqlite3.connect, sqlite3.Connection
+
     def set_trace_callback(self: Any, trace_callback: Any) -> None:
         ours = _traced.pop(self, None)
         both = ours and trace_callback and functools.partial(_trace_both, trace_callback, ours)
@@ -207,11 +212,9 @@ def _tracing(connect: Any, plain: Any) -> dict[str, Any]:
 
     @functools.wraps(connect)
     def traced(database: Any, *args: Any, **keywords: Any) -> Any:
-        keywords |= {"factory": plain} if keywords.get("factory") is named else {}
         path = _path_of(os.fsdecode(database))
         if leaving.is_exiting and os.path.realpath(path) in _used_by_tasks:
             leaving.note_read(path)
-        leaving.may_have_merged |= leaving.is_exiting
         is_tasks = not (leaving.is_exiting or worker.is_importing())
         if is_tasks and len(_used_by_tasks) < _MOST_REMEMBERED:
             _used_by_tasks.add(os.path.realpath(path))
@@ -225,22 +228,7 @@ def _tracing(connect: Any, plain: Any) -> dict[str, Any]:
         _traced[connection].switch(_is_watching())
         return connection
 
-    class Named(abc.ABCMeta):
-        """A call of the class goes through `connect`. Its subclasses are the plain one's."""
-
-        def __new__(cls, name: str, bases: Any, body: Any, **options: Any) -> Any:
-            if plain in bases:
-                return super().__new__(cls, name, bases, body)
-            return type(name, tuple(plain if it is named else it for it in bases), body, **options)
-
-        __call__ = staticmethod(traced)
-        __instancecheck__ = staticmethod(lambda it: isinstance(it, plain))
-        __subclasscheck__ = staticmethod(lambda it: issubclass(it, plain))
-
-    named = Named("Connection", (plain,), {"__module__": "sqlite3"})
-    bundle = _core.installed_bundle()
-    is_called = bundle and any(map(bundle.has_text, ("sqlite3.Connection(", "= Connection(")))
-    return {"connect": traced, "Connection": named if is_called else plain}
+    return traced
 
 
 def _trace_both(programs: Callable[[str], object], ours: "_Tracer", statement: str) -> None:
@@ -328,7 +316,6 @@ class _Tracer:
     def _of_table(self, text: str) -> tuple[str, Rehearsal | None, str]:
         if named := re.match(r"(?i)\s*attach\b[^']*'([^']*)", text):
             self._attached = self._attached or {}
-            leaving.may_have_merged |= leaving.is_exiting
             worker.note_if_new(named[1])
             if not (leaving.is_exiting or worker.is_importing()):
                 _used_by_tasks.add(os.path.realpath(named[1]))

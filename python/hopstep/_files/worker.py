@@ -300,10 +300,6 @@ def check_removal(file: Any, folder: int) -> None:
     _check_departure(path := _real(file, folder))
     if leaving.is_exiting and _is_on_clients_disk(path):
         leaving.check_clean_up(path)
-    if leaving.is_exiting and _is_beside_client():
-        found = os.lstat(file, dir_fd=folder if folder >= 0 else None)
-        if not stat.S_ISLNK(found.st_mode):
-            leaving.put_off_clean_up(path, _written.pid)
 
 
 def _is_on_clients_disk(path: str) -> bool:
@@ -356,10 +352,9 @@ def check_move(file: Any, to: Any, folder: int, to_folder: int) -> None:
     is_shared = os.path.isdir(source) and not (os.path.islink(file) or versions.is_private(source))
     # A handler that publishes its tasks' work may go on to remove what is left behind.
     if is_shared and not (leaving.is_under_way() and leaving.has_news(source)):
-        if leaving.is_exiting and _is_on_clients_disk(source):
-            leaving.check_folders_move(source)
         for it in _core.files_below(source) if leaving.is_under_way() or _may_repeat() else ():
-            _check_departure(it)
+            if is_clients(it) or not leaving.is_under_way():
+                _check_departure(it)
     note_if_private(path := _real(to, to_folder))
     leaving.check_replacement(path, source)
     if _is_repeat(path) and (_is_open_in_client(path) or not filecmp.cmp(path, source, False)):
@@ -387,7 +382,6 @@ def _is_rolled(file: str) -> bool:
 
 def check_command(command: Any, folder: Any) -> None:
     """Nothing shows what a subprocess does, so one that is repeated may not name such a file."""
-    leaving.may_have_merged |= leaving.is_exiting
     frames = writers.running() if _written.files else []
     is_handlers = leaving.is_exiting and _is_beside_client()
     codes = [it.f_code for it in frames if it.f_code.co_argcount == ("." in it.f_code.co_qualname)]
@@ -492,8 +486,6 @@ def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     if "w" not in mode:
         opened = _guard_truncation(plain_open(file, mode, *args, **options), "r" in mode)
         path, raw = os.path.realpath(os.fsdecode(file)), appending.raw_of(opened)
-        if "a" in mode:
-            _core.keep_lines_whole(opened)
         if raw and "r" in mode and _repeater(path) == "import":
             updating.guard(raw, _error(path))
         return opened
@@ -606,7 +598,6 @@ def _standing_in(name: str) -> Iterator[None]:
         del _this_thread.stand_ins
         for file in appending.around(it.raw.fileno() for it in stand_ins):
             file.flush()
-            _core.keep_lines_whole(file)
         for path, raw, error in stand_ins:
             if error:
                 raw.close()

@@ -20,8 +20,6 @@ _CONVERTING = {"getenv", "get", "int", "float", "bool", "str", "lower", "upper",
 _JOINING = (ast.BinOp, ast.JoinedStr, ast.FormattedValue, ast.Compare)
 _READING = (ast.Constant, ast.Name, ast.Attribute, ast.Subscript)
 _TAKING = ("clear", "pop", "popleft", "popitem", "get_nowait")
-_INSERT = re.compile(r"(?is)executemany\(.(\s|\\n)*insert into\b(?!.*\bon (conflict|duplicate)\b)")
-_APPENDS = re.compile(r"open\(.*'a[tb]?'")
 _REMOVING = ("os.remove", "os.unlink", "os.rmdir", "shutil.rmtree", "rmtree")
 _OPENS_OUTPUT = re.compile(
     r"""^(?!def |class )\S.*(?:open|File\w*)\(.*["']w[bt+]*["']""", re.MULTILINE
@@ -261,13 +259,11 @@ def buffers() -> set[str]:
 @functools.lru_cache(4096)
 def _buffers(text: str) -> set[str]:
     functions = [it for it in ast.walk(tree(text)) if isinstance(it, ast.FunctionDef | ast.Lambda)]
-    # A table that is emptied first is saved whole.
-    adds_rows = not re.search(r"(?i)\b(delete\s+from|drop\s+table|truncate)\b", text)
-    return {name for it in functions for name in _finished_by(it, adds_rows)}
+    return {name for it in functions for name in _finished_by(it)}
 
 
-def _finished_by(function: ast.AST, adds_rows: bool) -> set[str]:
-    """What it reads, and then empties, or adds to a file or a table, or removes from the disk."""
+def _finished_by(function: ast.AST) -> set[str]:
+    """What it reads, and then empties, or appends to a file, or removes from the disk."""
     read, emptied, is_final = list[object](), list[object](), False
     for node in ast.walk(function):
         match node:
@@ -279,11 +275,6 @@ def _finished_by(function: ast.AST, adds_rows: bool) -> set[str]:
                 read += args
                 modes = [it.value for it in args if isinstance(it, ast.Constant)]
                 is_final |= _last_name(called) == "open" and ("a" in modes or "ab" in modes)
-                # Only what such a call is given: the function may read settings too.
-                is_insert = adds_rows and _INSERT.search(ast.unparse(node))
-                is_append = _last_name(called) in ("writelines", "writerows")
-                if is_insert or (is_append and _APPENDS.search(ast.unparse(function))):
-                    emptied += args[-1:]
                 is_final |= ast.unparse(called) in _REMOVING
             case ast.Delete(targets=[ast.Subscript(value=it, slice=ast.Slice())]):
                 emptied.append(it)

@@ -37,26 +37,18 @@ pub fn database_of(connection: &Bound<'_, PyAny>, table: &str) -> PyResult<Optio
     Ok(None)
 }
 
-/// Whether a careful insert or a `pragma user_version` that is about to run would change anything.
+/// Whether a careful insert that is about to run would change anything.
 ///
 /// An insert is tried within the program's own, which commits nothing until it ends. If it has added a row, that
 /// one must be interrupted, which undoes both. `mark` shows the tracer that the trial is ours.
 #[pyfunction]
 pub fn sows(connection: &Bound<'_, PyAny>, mark: &str, statement: &str, lock: &Bound<'_, PyAny>) -> bool {
-    let pragma = statement.to_lowercase();
-    let trial = || match pragma.split_once("user_version").filter(|it| it.0.contains("pragma")) {
-        Some((start, value)) => {
-            let new = value.trim_matches(|it: char| !it.is_ascii_digit()).parse::<i64>()?;
-            let row = query(connection, &format!("{mark}{start}user_version"))?.call_method0("fetchall")?;
-            PyResult::Ok(![0, new].contains(&row.get_item(0)?.get_item(0)?.extract()?))
-        }
-        None => {
-            lock.call0()?;
-            let before = connection.getattr("total_changes")?;
-            // But for the semicolon, Python would begin a transaction.
-            query(connection, &format!(";{mark}{statement}"))?.call_method0("fetchall")?;
-            connection.getattr("total_changes")?.ne(before)
-        }
+    let trial = || {
+        lock.call0()?;
+        let before = connection.getattr("total_changes")?;
+        // But for the semicolon, Python would begin a transaction.
+        query(connection, &format!(";{mark}{statement}"))?.call_method0("fetchall")?;
+        connection.getattr("total_changes")?.ne(before)
     };
     trial().unwrap_or(false)
 }
