@@ -11,3 +11,5 @@
 **Test.** `test_a_shared_files_buffer_writes_only_whole_lines`.
 
 **Undone** in [1873](1873-the-new-guards-disturbed-right-programs.md).
+
+The whole run also failed `test_a_modules_file_is_written_as_the_client_exits`, which passes without this fix. The wrapper's weak reference to its buffer was probably cleared before the last flush.
