@@ -45,6 +45,7 @@ def _read_inherited() -> dict[bytes, bytes]:
 
 
 _inherited = _read_inherited()
+_first_folder = _folder()
 _folders: dict[str, str | None] = {}
 _precisions: dict[str, int] = {}
 # By module: the variables that the program had set as its import began.
@@ -64,8 +65,8 @@ def inherited() -> set[str]:
 def note_import(name: str) -> None:
     _locales.note_import(name)
     _set_before[name] = {k: it for k, it in _store.copy().items() if it is not _inherited.get(k)}
-    if _core.has_changed_folder():
-        _folders[name] = _folder()
+    if (folder := _folder()) != _first_folder:
+        _folders[name] = folder
     if (decimal := _decimal()) and decimal[0][0] != _DEFAULT_PRECISION:
         _precisions[name] = decimal[0][0]
 
@@ -87,7 +88,7 @@ class Settings(NamedTuple):
     # `None` is for one that the program has removed.
     variables: dict[bytes, bytes | None]
     folder: str | None
-    # That in which each module's import began, if that was after a `chdir`.
+    # That in which each module's import began, if it was not the first.
     folders: dict[str, str | None]
     recursion_limit: int | None
     # Each names its categories by module and name.
@@ -123,8 +124,7 @@ def glance() -> tuple[object, ...]:
     """It differs after a change to any of the rest."""
     limit, registrations = sys.getrecursionlimit(), abc.get_cache_token()
     of_libraries = _decimal(), _numpy_errors(), _locales.glance(), _options.glance()
-    folder = _core.has_changed_folder() and _folder()
-    return folder, limit, registrations, warnings.filters[:], of_libraries, _logging.inputs()()
+    return _folder(), limit, registrations, warnings.filters[:], of_libraries, _logging.inputs()()
 
 
 def probes() -> list[_options.Probe]:
@@ -172,7 +172,7 @@ def describe(connecting: Mapping[str, set[str]] = {}) -> Settings | None:
             earlier.setdefault(module, {})[os.fsencode(name)] = None
     settings = Settings(
         variables,
-        folder if _core.has_changed_folder() else None,
+        folder if folder != _first_folder else None,
         _folders.copy(),
         limit if limit != _DEFAULT_RECURSION else None,
         # Any other action only prints.

@@ -58,12 +58,6 @@ pub fn note_chdir() {
     HAS_CHANGED_FOLDER.store(true, Relaxed);
 }
 
-/// Even if that was back to its first.
-#[pyfunction]
-pub fn has_changed_folder() -> bool {
-    HAS_CHANGED_FOLDER.load(Relaxed)
-}
-
 /// The serial of the settings as they now are.
 pub fn serial(py: Python<'_>) -> PyResult<u64> {
     let known = LATEST.lock().clone();
@@ -117,7 +111,7 @@ impl Settings {
 impl Process {
     fn read(py: Python<'_>) -> PyResult<Self> {
         Ok(Self {
-            folder: chosen_folder(),
+            folder: std::env::current_dir().ok(),
             locale: with_locale(py, CStr::to_owned),
             numbers: numbers(py)?,
             warning_filters: warning_filters(py)?.iter().flatten().map(Bound::unbind).collect(),
@@ -128,12 +122,8 @@ impl Process {
         Ok(self.numbers == numbers(py)?
             && warning_filters(py)?.is_some_and(|it| list_holds(&it, &self.warning_filters))
             && with_locale(py, |it| it == &*self.locale)
-            && self.folder == chosen_folder())
+            && (!HAS_CHANGED_FOLDER.load(Relaxed) || self.folder == std::env::current_dir().ok()))
     }
-}
-
-fn chosen_folder() -> Option<PathBuf> {
-    has_changed_folder().then(std::env::current_dir)?.ok()
 }
 
 /// The recursion limit, and the counts of modules and of cached texts.
