@@ -232,6 +232,9 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1604 [A heartbeat stopped in the awaiting loop](1604-a-heartbeat-stopped-in-the-awaiting-loop.md)
 - 1605 [Two more polls gave up in a pause](1605-two-more-polls-gave-up.md)
 - 1606 [The new clock rules broke deadlines](1606-the-new-clock-rules-broke-deadlines.md)
+- 1802 [A late task returned its fallback after a pause](1802-a-late-task-returned-its-fallback.md)
+- 1803 [A child's long timeout failed its paused parent](1803-a-childs-long-limit-failed-its-parent.md)
+- 1804 [A watchdog was taken for a heartbeat](1804-a-watchdog-was-taken-for-a-heartbeat.md)
 
 ### Adoption and second copies
 
@@ -277,6 +280,21 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1629 [A step waits a minute for an adoption](1629-a-step-waits-a-minute-for-an-adoption.md)
 - 1630 [A follow into a kept result](1630-a-follow-into-a-kept-result.md)
 - 1631 [Seeds that still break a rule](1631-seeds-that-still-break-a-rule.md)
+- 1910 [A second job from below a retry in the middle](1910-a-job-below-a-retry-in-the-middle.md)
+- 1911 [The same call, in a second job with other arguments](1911-the-same-call-in-another-job.md)
+- 1912 [A paused task's own earlier attempt moved](1912-a-tasks-own-earlier-attempt.md)
+- 1913 [A stop was shown before the attach had found its copy](1913-a-stop-ahead-of-its-attach.md)
+- 1914 [Which branch a retry has replaced](1914-which-branch-a-retry-replaced.md)
+- 1915 [A copy that the session has not marked](1915-a-copy-that-the-session-has-not-marked.md)
+- 1916 [A step and a launch waited for each other](1916-a-step-that-waits-for-its-twin.md)
+- 1917 [A job's slow ref was credited with another's hold](1917-a-jobs-ref-that-nobody-timed.md)
+- 1918 [An order outlived its node's eviction](1918-an-order-beside-a-firewall.md)
+- 1919 [Attaching to a job that waits for another job's ref](1919-attaching-to-a-job-with-no-task-at-its-owner.md)
+- 1920 [A follow said that an adopted result had no reader](1920-a-follow-and-an-adopted-result.md)
+- 1921 [A follow waited a minute for a replaced parent](1921-a-follow-waits-for-a-replaced-reader.md)
+- 1922 [A takeover changed a call's key](1922-a-takeover-changed-a-calls-key.md)
+- 1923 [Copies and adoptions that stay open](1923-copies-and-adoptions-that-stay-open.md)
+- 1924 [A count of seeds, and a stricter oracle](1924-a-count-of-seeds.md)
 
 ### The tracer and breakpoints
 
@@ -353,6 +371,9 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1504 [A step ignored the selected frame](1504-a-step-after-up.md)
 - 1505 [An editor's row expanded to another entry](1505-a-row-that-expands-to-another.md)
 - 1510 [An editor's Step Into entered an earlier child](1510-step-into-an-earlier-child.md)
+- 1800 [A stop showed other source than the code that ran](1800-a-stop-showed-other-source.md)
+- 1801 [Three differences at the prompt (open)](1801-three-differences-at-the-prompt.md)
+- 1805 [An editor's chosen target landed in another task](1805-a-chosen-target-landed-elsewhere.md)
 
 ### Scheduling, retries and cancelling
 
@@ -441,6 +462,15 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 597 [Captured refs were never freed](597-captured-refs-were-never-freed.md)
 - 663 [A result with no room failed other tasks](663-a-result-with-no-room.md)
 - 1508 [`wait` gave a running task's ref as ready](1508-a-wait-for-a-lost-ref.md)
+- 1940 [A client lost a ref with another caller's node](1940-a-client-joins-a-refs-line.md)
+- 1941 [A ref with two owners at the end of its line](1941-one-line-of-owners.md)
+- 1942 [A waiting job saved another job's cancel](1942-another-jobs-cancel.md)
+- 1943 [A task with no retries failed for another job's node](1943-another-jobs-lost-node.md)
+- 1945 [A cancel from above bound a key to its error](1945-a-cancel-from-above-bound-a-key.md)
+- 1946 [A ref inside a kept one spoilt later jobs](1946-a-ref-inside-a-kept-one.md)
+- 1947 [`cancel --user` missed a saved job](1947-a-users-cancel-missed-a-job.md)
+- 1949 [A killed client's returned refs, tried again (open)](1949-a-killed-clients-refs-again.md)
+- 1951 [The fault run's times and excuses](1951-the-fault-runs-excuses.md)
 
 ### Workers and their processes
 
@@ -507,6 +537,9 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1662 [Cancelling many tasks, newest first, stalled a node](1662-cancelling-the-newest-first.md)
 - 1663 [Old stalls, tried again on one host](1663-stalls-that-were-tried-again.md)
 - 1664 [A large argument never reached its worker](1664-a-large-argument-never-arrived.md)
+- 1944 [Bystanders' processes ended another task](1944-bystanders-ended-another-task.md)
+- 1948 [Saved results ended another user's task](1948-saved-results-ended-a-reservation.md)
+- 1950 [A reserving parent's batch took every turn](1950-a-reserving-parent-took-every-turn.md)
 
 ### Pickles, errors and a script's values
 
@@ -610,6 +643,37 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1571 [Records of pools and exit handlers vanished](1571-records-of-pools-and-exit-handlers-vanished.md)
 - 1572 [A formatter in the client had no exception](1572-a-formatter-in-the-client-had-no-exception.md)
 - 1693 [The new rules disturbed right programs](1693-the-new-rules-disturbed-right-programs.md)
+- 1850 [Records with no way to the client were lost](1850-records-with-no-way-to-the-client.md)
+- 1851 [A formatter kept its globals' first values](1851-a-formatter-kept-its-first-values.md)
+- 1852 [A record that went to the client had no traceback](1852-a-sent-record-had-no-traceback.md)
+- 1853 [A log file lacked tasks' records beside another kind of handler](1853-a-file-beside-another-kind-of-handler.md)
+- 1854 [A record that a task collected was not printed](1854-a-collected-record-was-not-printed.md)
+- 1855 [An import's `INSERT OR IGNORE` doubled a row, or brought one back](1855-a-careful-seed-changed-rows.md)
+- 1856 [An import emptied a table behind psycopg2](1856-psycopg2-and-redis.md)
+- 1857 [A memo let an exit handler put old rows back](1857-news-that-a-handler-cannot-reach.md)
+- 1858 [A clean-up removed tasks' files while the client ran](1858-clean-ups-wait-for-the-client.md)
+- 1859 [An import removed a task's empty file](1859-an-import-removed-a-tasks-empty-file.md)
+- 1860 [With no extended attributes, a second set-up emptied the first one's file](1860-a-mark-with-no-extended-attributes.md)
+- 1861 [An exit handler could not delete its import's own row](1861-a-handlers-own-row-stayed.md)
+- 1862 [What no effect tells apart](1862-what-no-effect-tells-apart.md)
+- 1863 [A foreign key let an import's `DELETE` pass](1863-a-foreign-key-let-a-delete-pass.md)
+- 1864 [A connection that its class had made was not checked](1864-a-connection-made-by-its-class.md)
+- 1865 [A harmless statement was refused for the program's own SQL function](1865-a-rehearsal-lacked-a-function.md)
+- 1866 [A worker moved the client's folder](1866-a-worker-moved-the-clients-folder.md)
+- 1867 [An import removed files that had kept their old dates](1867-files-that-kept-their-dates.md)
+- 1868 [Rows that tasks printed to one file were torn](1868-printed-rows-were-torn.md)
+- 1869 [Each worker saved the client's buffered rows again](1869-the-clients-buffer-was-saved-again.md)
+- 1870 [A command's rows went to the node's copy in silence](1870-a-commands-rows-in-the-nodes-copy.md)
+- 1871 [A set-up's native code emptied the client's file](1871-a-set-ups-native-code.md)
+- 1872 [Checks that passed a loss](1872-checks-that-passed-a-loss.md)
+- 1873 [The new guards disturbed right programs](1873-the-new-guards-disturbed-right-programs.md)
+- 1970 [A rotating log lost records](1970-a-rotating-log-lost-records.md)
+- 1971 [Handlers of other kinds got no records](1971-other-handlers-got-no-records.md)
+- 1972 [An import's console kept its first level](1972-an-imports-console-kept-its-level.md)
+- 1973 [Handlers ran in another order](1973-handlers-changed-order.md)
+- 1974 [A record factory with no pickle was dropped](1974-a-factory-with-no-pickle-was-dropped.md)
+- 1975 [A filter missed a secret that it was given later](1975-a-later-secret-was-logged.md)
+- 1976 [A UTC log had local time](1976-a-utc-log-had-local-time.md)
 
 ### Module state
 
@@ -710,6 +774,23 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1410 [A setting was dropped from an object with its class's name](1410-an-object-with-its-classs-name.md)
 - 1411 [What only the client's import assigned in a library was dropped](1411-an-import-that-only-the-client-ran.md)
 - 1412 [A task's threads rounded by decimal's first default](1412-decimals-default-context.md)
+- 1880 [A module was swapped after tasks had imported it](1880-a-module-was-swapped-after-its-import.md)
+- 1881 [Shipped data went with the client's folder](1881-shipped-data-went-with-its-folder.md)
+- 1882 [A preloaded library kept our `os.stat`](1882-a-library-kept-our-stat.md)
+- 1883 [A cache's bound `pop` had no pickle](1883-a-bound-pop-had-no-pickle.md)
+- 1884 [An `os.chdir` to the first folder does not travel (open)](1884-a-chdir-home-did-not-travel.md)
+- 1885 [A reset that left no trace reached no worker](1885-an-old-table.md)
+- 1886 [An indirect dependency had another version](1886-indirect-dependencies.md)
+- 1887 [Tasks made real requests under `responses`](1887-a-test-double-stayed-at-home.md)
+- 1888 [`mimetypes.add_type` stayed at home](1888-a-mime-type-stayed-at-home.md)
+- 1889 [A subclass had the reloaded base only in tasks](1889-a-subclass-had-the-reloaded-base.md)
+- 1890 [A late import passed over a module with a standard name](1890-a-module-with-a-standard-name.md)
+- 1891 [A folder that a task put first on the path came second](1891-a-tasks-own-folder-on-the-path.md)
+- 1892 [A library's function was no patch](1892-a-librarys-function-as-a-patch.md)
+- 1893 [A cached getter put its level over the client's](1893-a-getter-put-its-level-back.md)
+- 1894 [A preloaded library missed an item that was stored before its import](1894-a-preloaded-library-missed-an-item.md)
+- 1895 [Foreign keys stayed off in tasks](1895-foreign-keys-stayed-off.md)
+- 1896 [Differences from the plain call that were tried again, and stay](1896-differences-that-stay.md)
 
 ### Links and clients
 
@@ -826,6 +907,26 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1534 [A drain took the majority beside a failed store](1534-a-drain-beside-a-failed-store.md)
 - 1535 [An interim group on a slow or a full disk](1535-interim-groups-on-bad-disks.md)
 - 1536 [An empty voter needed room for twice the store](1536-a-snapshot-took-twice-the-state.md)
+- 1820 [`submit` took an argument's own error for the cluster's](1820-an-error-that-disowned-the-clusters.md)
+- 1821 [Which sizes of node a saved job waits for](1821-which-sizes-a-saved-job-waits-for.md)
+- 1822 [An upgrade asked for the token](1822-an-upgrade-asked-for-the-token.md)
+- 1823 [A machine forgot its token](1823-a-machine-forgot-its-token.md)
+- 1824 [A drained or stopped voter's store took a token](1824-a-drained-store-took-a-token.md)
+- 1825 [A token's cluster called nobody](1825-a-tokens-cluster-called-nobody.md)
+- 1826 [What needs a fence outside the cluster](1826-what-needs-an-outside-fence.md)
+- 1827 [A client saved at an earlier restore](1827-a-client-at-an-earlier-restore.md)
+- 1828 [Thawed voters skipped two of a restart's waits](1828-thawed-voters-skipped-two-waits.md)
+- 1829 [One refusal ended a restored cluster's calls](1829-one-refusal-ended-the-calls.md)
+- 1830 ["Cancelled", while an attempt ran on under an evicted node](1830-cancelled-under-an-evicted-node.md)
+- 1831 [Stored cancels were missing from an interim group](1831-stored-cancels-were-not-in-every-group.md)
+- 1832 [What an absent client had sent outlived its cancel](1832-what-an-absent-client-had-sent.md)
+- 1833 [A waiting job never tried the node that fitted](1833-a-parked-job-skipped-the-node-that-fitted.md)
+- 1834 [A job that waited for a lost node held up a drain](1834-a-waiting-job-held-up-a-drain.md)
+- 1835 [No task ran beside a full disk while saving waited](1835-an-interim-store-in-memory.md)
+- 1836 [An expired result kept its room](1836-an-expired-result-kept-its-room.md)
+- 1837 [A revocation that no machine has](1837-a-revocation-that-no-machine-has.md)
+- 1838 [`jobs` was silent about the jobs that wait with saving](1838-jobs-was-silent-while-saving-waited.md)
+- 1839 [Four limits of cancels and jobs that stay](1839-four-limits-of-cancels-and-jobs-that-stay.md)
 
 ### Operating and security
 
@@ -944,6 +1045,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1308 [Recorded runs, and reports from the work that is set aside](1308-recorded-runs-and-old-reports.md)
 - 1309 [New testers try the fixes](1309-new-testers-try-the-fixes.md)
 - 1512 [Six more testers](1512-six-more-testers.md)
+- 1513 [Two tests met in a file named `rows`](1513-a-file-that-two-tests-shared.md)
+- 1806 [A third six testers](1806-a-third-six-testers.md)
 
 ### Tests and their reviews
 
