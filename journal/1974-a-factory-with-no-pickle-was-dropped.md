@@ -4,10 +4,10 @@
 
 **Cause.** If the factory had no pickle or raised, the worker made a plain record.
 
-**Fix.** One with locks travels with new ones. If it needs more, or raises, the record passes no handler in the worker. The client makes it again and gives it to its own logger.
+**Fix.** One with locks travels with new ones.
 
-**A wrong guess.** The first test with a context variable failed, as the client made each arriving record outside the launch's context. It now makes it inside.
+**Undone.** If it needed more, or raised, the record passed no handler in the worker, and the client made it again. A first test with a context variable failed until the client did so inside the launch's context. But the arguments and filters then left the task, as in [1977](1977-relayed-records-are-undone.md), and a task's own handlers got nothing. That was read, and not run.
 
-**Left.** Read and not tried: the record is still plain if the factory raises in the client too, or if it cannot run in a saved job.
+**Left.** A factory that needs a context variable or another value with no pickle, or that raises in the worker, is skipped: `test_a_factory_that_only_the_client_can_run_hides_a_secret`.
 
-**Test.** `test_a_factory_that_only_the_client_has_hides_a_secret`, in `tests/runtime/test_task_state_log_handlers.py`.
+**Test.** `test_a_factory_with_a_lock_hides_a_secret`, in `tests/runtime/test_task_state_log_handlers.py`.

@@ -1,4 +1,4 @@
-"""Each of the client's handlers gets tasks' records, as it would get those of plain calls."""
+"""The client's handlers treat tasks' records as they would those of plain calls."""
 
 import pytest
 from state_scripts import checker
@@ -27,31 +27,47 @@ class Hiding(logging.StreamHandler):
 """
 
 
-@pytest.mark.parametrize("logger", ["logging.root", "m.log"])
-def test_a_queue_beside_a_console_gets_the_records(check, logger):
-    script = f"""{START}
-logging.basicConfig(level='INFO', stream=sys.stdout), logging.root.handlers[0].setLevel('WARNING')
-{logger}.addHandler(logging.handlers.QueueHandler(records := queue.Queue()))
-call(m.add)
-print([it.msg for it in records.queue])
-"""
-    check(script, "", {"m": MODULE}, None)
-
-
-@pytest.mark.parametrize("maker", ["script", "import"])
 @pytest.mark.parametrize(
     "set_up",
     [
-        "logging.basicConfig(level='INFO', handlers=[Hiding(sys.stdout)])",
         "logging.basicConfig(handlers=[Hiding(sys.stdout)])",
-        "logging.root.addHandler(Hiding(sys.stdout)), logging.root.setLevel('INFO')",
         "logging.getLogger('app').addHandler(Hiding(sys.stdout))",
     ],
 )
-def test_a_handler_of_the_programs_class_gets_each_record_once(check, set_up, maker):
-    script, module = (HIDING + set_up, "")[:: 1 if maker == "script" else -1]
-    script = f"{START}sys.stderr = sys.stdout{script}\ncall(m.add)"
-    check(script, "", {"m": MODULE + module}, None)
+def test_an_imports_handler_of_its_own_class_gets_each_record_once(check, set_up):
+    script = f"{START}sys.stderr = sys.stdout\ncall(m.add)"
+    check(script, "", {"m": MODULE + HIDING + set_up}, None)
+
+
+NEEDS_THE_TASK = """
+import contextvars
+NAMES, ORDER = {}, contextvars.ContextVar('order', default='none')
+def tag(record):
+    record.order = ORDER.get()
+    return True
+class Key:
+    def __str__(self): return NAMES[1]
+class Scratch:
+    def __init__(self): self.pid = os.getpid()
+    def __str__(self): return 'scratch'
+    def __del__(self): self.pid == os.getpid() or print('a copy is finalised')
+def text(): NAMES.setdefault(1, 'ada'), log.info('%s', Key())
+def large(): log.info('%.3s', 'x' * 80_000_000)
+def finaliser(): log.info('%s', Scratch())
+def context(): ORDER.set('7'), add()
+def secret(): logging.root.handlers[0].addFilter(hide), add()
+def stream(): add(), logging.root.handlers[0].stream.flush()
+"""
+
+
+@pytest.mark.parametrize("task", ["text", "large", "finaliser", "context", "secret", "stream"])
+def test_a_record_for_a_subclass_is_filtered_and_formatted_in_its_task(check, task):
+    script = f"""{START}
+class Console(logging.StreamHandler): pass
+logging.basicConfig(level='INFO', handlers=[Console(sys.stdout)], format='%(order)s %(message)s')
+logging.root.handlers[0].addFilter(m.tag), call(m.{task})
+"""
+    check(script, "", {"m": MODULE + NEEDS_THE_TASK}, None)
 
 
 def test_a_saved_jobs_warning_is_printed_if_only_the_client_has_a_handler(
@@ -100,20 +116,16 @@ def add():
 
 
 @pytest.mark.parametrize("maker", ["script", "import"])
-@pytest.mark.parametrize(
-    "need", ["bool(LOCK)", "REQUEST.get('')", "bool(ROWS)", "1 / (os.getpid() == CLIENT)"]
-)
-def test_a_factory_that_only_the_client_has_hides_a_secret(check, need, maker):
+def test_a_factory_with_a_lock_hides_a_secret(check, maker):
     set_up = "logging.basicConfig(filename=PATH, format='%(tag)s %(message)s')"
     script, module = (set_up, "")[:: 1 if maker == "script" else -1]
     script = f"""{START}from m import PATH\n{script}
-LOCK, REQUEST, CLIENT = threading.Lock(), contextvars.ContextVar('request'), os.getpid()
-ROWS = (it for it in 'ab')
+LOCK = threading.Lock()
 def make(*args):
     m.hide(record := logging.LogRecord(*args))
-    record.tag = {need}
+    record.tag = bool(LOCK)
     return record
-logging.setLogRecordFactory(make), REQUEST.set('first')
+logging.setLogRecordFactory(make)
 """
     check(script + SHOW, CLEAN, {"m": MODULE + module}, None)
 
@@ -192,8 +204,16 @@ print(sorted(row for it in glob.glob(m.PATH + '*') for row in rows(it) if row !=
     check(script, NO_LOGS, {"m": MODULE + module + "begin()" * (maker == "import")}, None)
 
 
-def test_a_pools_record_passes_the_programs_handler(check):
-    module = "import multiprocessing\ndef fork():\n"
-    module += "    with multiprocessing.get_context('fork').Pool(1) as it: it.apply(add)"
-    script = f"{START}{HIDING}m.log.addHandler(Hiding(sys.stdout)), call(m.fork)"
-    check(script, "", {"m": MODULE + module}, None)
+@pytest.mark.parametrize("lock", ["flock", "lockf"])
+def test_a_rollover_may_lock_its_log(check, lock):
+    module = f"""
+import fcntl
+def move(source, target):
+    with open(source, 'a') as file:
+        fcntl.{lock}(file, fcntl.LOCK_EX | fcntl.LOCK_NB), os.rename(source, target)
+log.addHandler(handler := logging.handlers.RotatingFileHandler(PATH, 'a', 12, 9))
+handler.rotator = move
+"""
+    script = START + "m.add(), call(m.add), m.add()\n"
+    script += "print([open(it).read() for it in glob.glob(m.PATH + '*')])"
+    check(script, NO_LOGS, {"m": MODULE + module}, None)

@@ -117,11 +117,12 @@ pub fn take<'py>(py: Python<'py>, printed: &Printed) -> PyResult<Option<String>>
         fields.set_item("msg", message)?;
         fields.set_item("args", ())?;
     }
+    let record = imported!(py, "logging", "makeLogRecord")?.call1((fields,))?;
     let take = imported!(py, "hopstep._process._logging", "take")?;
-    let Err(error) = context_of(py, printed.task)?.call_method1("run", (take, place, &fields)) else {
+    let Err(error) = context_of(py, printed.task)?.call_method1("run", (take, place, &record)) else {
         return Ok(None);
     };
-    let (file, line) = (fields.as_any().get_item("pathname")?, fields.as_any().get_item("lineno")?);
+    let (file, line) = (record.getattr("pathname")?, record.getattr("lineno")?);
     let kind = error.get_type(py).name()?;
     Ok(Some(format!(
         "hopstep: a task's log record from {file}:{line} is left out, as a filter raised {kind}\n"

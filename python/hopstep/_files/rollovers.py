@@ -6,8 +6,10 @@ import functools
 import importlib
 import math
 import os
+import struct
 import sys
 import time
+import zlib
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -15,8 +17,8 @@ from hopstep import _core
 from hopstep._files import writers
 
 _LOCK_TRIES = 5000
-# Those whose lock was not to be had. The program itself may hold it.
-_given_up: set[str] = set()
+# Those whose lock was not to be had. A paused task or the program itself may hold it.
+_given_up: set[object] = set()
 
 
 def is_for_a_record() -> bool:
@@ -49,7 +51,7 @@ def share() -> None:
 
 @functools.cache
 def _share(handlers: Any) -> None:
-    emit = handlers.BaseRotatingHandler.emit
+    emit, roll = handlers.BaseRotatingHandler.emit, handlers.TimedRotatingFileHandler.doRollover
 
     @functools.wraps(emit)
     def emitted(handler: Any, record: object) -> None:
@@ -65,7 +67,16 @@ def _share(handlers: Any) -> None:
         finally:
             busy.discard(handler)
 
+    @functools.wraps(roll)
+    def rolled(handler: Any) -> None:
+        # Other machines are due at the same time, and see only a lock on the log itself.
+        with _holding(handler.baseFilename, None):
+            if is_for_a_record() and _is_overtaken(handler):
+                return _follow(handler)
+            roll(handler)
+
     busy = set[object]()
+    handlers.TimedRotatingFileHandler.doRollover = rolled
     handlers.BaseRotatingHandler.emit = emitted
 
 
@@ -92,26 +103,37 @@ def _is_overtaken(handler: Any) -> bool:
     return found.st_mtime >= getattr(handler, "rolloverAt", math.inf)
 
 
+def alone_with(log: str) -> contextlib.AbstractContextManager[None]:
+    """No record may be added to a log that is being compressed.
+
+    The program may lock the log meanwhile, so a byte of another file stands for it.
+    """
+    return _holding(os.devnull, zlib.crc32(os.fsencode(os.path.realpath(log))))
+
+
+def _lock(number: int, byte: int | None, is_held: bool) -> None:
+    if byte is None:
+        return fcntl.flock(number, fcntl.LOCK_EX | fcntl.LOCK_NB if is_held else fcntl.LOCK_UN)
+    kind = fcntl.F_WRLCK if is_held else fcntl.F_UNLCK
+    fcntl.fcntl(number, fcntl.F_OFD_SETLK, struct.pack("hhqqi0q", kind, os.SEEK_SET, byte, 1, 0))
+
+
 @contextlib.contextmanager
-def alone_with(log: str) -> Iterator[None]:
-    """No record may be added to a log that is being compressed."""
-    for _ in range(1 if log in _given_up else _LOCK_TRIES):
-        with contextlib.ExitStack() as stack:
-            try:
-                stack.callback(os.close, number := os.open(log, os.O_RDONLY | os.O_NONBLOCK))
-                fcntl.flock(number, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                # A child that is forked meanwhile would keep it.
-                stack.callback(fcntl.flock, number, fcntl.LOCK_UN)
-                if not os.path.samestat(os.stat(log), os.fstat(number)):
-                    continue
-            except BlockingIOError:
-                time.sleep(0 if log in _given_up else 0.001)
-                continue
-            # It may not exist yet, and not every file system has locks.
-            except OSError:
-                pass
-            _given_up.discard(log)
-            yield
-            return
-    _given_up.add(log)
-    yield
+def _holding(path: str, byte: int | None) -> Iterator[None]:
+    with contextlib.ExitStack() as stack:
+        # It may not exist yet, and not every file system has locks.
+        with contextlib.suppress(OSError):
+            mode = os.O_RDONLY if byte is None else os.O_WRONLY
+            stack.callback(os.close, number := os.open(path, mode | os.O_NONBLOCK))
+            for tries in range(1 if (path, byte) in _given_up else _LOCK_TRIES):
+                if tries:
+                    time.sleep(0.001)
+                with contextlib.suppress(BlockingIOError):
+                    _lock(number, byte, True)
+                    # A child that is forked meanwhile would keep it.
+                    stack.callback(_lock, number, byte, False)
+                    _given_up.discard((path, byte))
+                    break
+            else:
+                _given_up.add((path, byte))
+        yield

@@ -29,16 +29,11 @@ from hopstep._process import _log_spares, _variables
 Handler = tuple[Any, ...]
 # What `logging.disable` was given, and each logger's level, `propagate` and handlers.
 Settings = tuple[int, dict[str, tuple[int, bool, list[Handler]]]]
-# A logger, and unless it is that itself, a handler's path, its number among the printed ones,
-# or its kind and its number among those.
-Place = tuple[str, str | tuple[str, int] | None]
+# A logger, and unless it is that itself, a handler's path or its number among the printed ones.
+Place = tuple[str, str | None]
 
 _STYLES = {logging.StrFormatStyle: "{", logging.StringTemplateStyle: "$"}
-_FACTORY, _PLAIN = "<factory>", logging.Formatter()
-# In the order in which a factory takes them.
-_GIVEN = "name levelno pathname lineno msg args exc_info funcName stack_info"
-# The worker's pid, and whether it could send records as it last forked.
-_at_fork = 0, False
+_PLAIN = logging.Formatter()
 
 
 class File(NamedTuple):
@@ -82,17 +77,6 @@ class Clock(NamedTuple):
     """Among the root's handlers: the `converter` of all formatters."""
 
     pickled: bytes
-
-
-class Other(NamedTuple):
-    """A handler that no worker can make, so that its records go to the client."""
-
-    kind: str
-    # Among its logger's of that kind.
-    number: int
-    level: int
-    # How to print what cannot go there.
-    spare: Handler | None
 
 
 class Others(NamedTuple):
@@ -158,13 +142,7 @@ def describe() -> Settings | None:
 
 def _is_configured() -> bool:
     handlers = (it for logger in _loggers().values() for it in logger.handlers)
-    return any(_is_file(it) or _is_chosen(type(it)) for it in handlers)
-
-
-def _is_chosen(kind: type) -> bool:
-    """Unlike those that a test runner adds."""
-    is_known = kind is logging.StreamHandler or kind.__module__ in ("__main__", "logging.handlers")
-    return is_known or bool(_core.origin_of(kind))
+    return any(_is_file(it) or type(it) is logging.StreamHandler for it in handlers)
 
 
 def _is_file(handler: logging.Handler) -> bool:
@@ -178,36 +156,17 @@ def _path_of(handler: logging.Handler) -> str:
     return getattr(handler, "baseFilename", "")
 
 
-def take(place: Place, fields: dict[str, Any]) -> None:
+def take(place: Place, record: logging.LogRecord) -> None:
     """In a client. One that only awaits another's saved job may lack its filters."""
     logger, path = logging.getLogger(place[0]), place[1]
     takers: list[Any] = [it for it in logger.handlers if _path_of(it) == path]
-    if path == _FACTORY or (path is None and logger.filters):
+    if path is None and logger.filters:
         takers = [logger]
-    if isinstance(path, tuple):
-        takers = _of_kind(logger, path[0])[path[1] :]
-    elif path and path.isdigit():
+    if path and path.isdigit():
         printed = [it for it in _printed(logger)[int(path) :][:1] if not _file(it, True)]
         takers = [it for it in printed if it.filters or _has_own_formatter(it)]
     for it in takers[:1]:
-        it.handle(_record(fields, path == _FACTORY))
-
-
-def _record(fields: dict[str, Any], is_unmade: bool) -> logging.LogRecord:
-    # The factory may need the thread that launched the task.
-    try:
-        if not is_unmade:
-            return logging.makeLogRecord(fields)
-        rest = fields.copy()
-        record = logging.getLogRecordFactory()(*map(rest.pop, _GIVEN.split()))
-    except Exception:
-        record, rest = logging.LogRecord("", 0, "", 0, "", None, None), fields
-    vars(record).update(rest)
-    return record
-
-
-def _of_kind(logger: logging.Logger, kind: str) -> list[logging.Handler]:
-    return [it for it in logger.handlers if _kind(type(it)) == kind and not _is_terminals(it)]
+        it.handle(record)
 
 
 def _marks(logger: logging.Logger) -> list[Handler]:
@@ -223,7 +182,8 @@ def _marks(logger: logging.Logger) -> list[Handler]:
         }
         marks += [Files(os.uname().nodename, paths)] if logger.handlers or paths else []
         if (factory := logging.getLogRecordFactory()) is not logging.LogRecord:
-            marks.append(Factory(_described([factory])[0][1]))
+            pickled = _log_spares.pickled(factory)
+            marks.append(Factory(b"" if pickled.startswith(_log_spares.NEW_VARIABLES) else pickled))
         if (clock := vars(logging.Formatter)["converter"]) is not time.localtime:
             marks.append(Clock(_log_spares.whole(clock)))
     return marks
@@ -267,13 +227,7 @@ def _handlers(logger: logging.Logger) -> list[Handler]:
     for it in logger.handlers:
         file, text = _file(it, it in printed), _handler(it) if it in printed else None
         is_whole &= bool(file) or _is_terminals(it) or type(it) is logging.NullHandler
-        is_plain = _is_file(it) or (text and type(it) is logging.StreamHandler)
-        if is_plain or isinstance(it, logging.NullHandler) or not (text or _is_configured()):
-            sent += filter(None, [file, text])
-        else:
-            _core.note_log_filters()
-            kind = _kind(type(it))
-            sent.append(Other(kind, _of_kind(logger, kind).index(it), it.level, text))
+        sent += filter(None, [file, text])
     is_bare = logger is not logging.root and logger.propagate and not logger.level
     return [*sent, Others()] if sent and is_bare and not is_whole else sent
 
@@ -388,44 +342,6 @@ class _StandIn(logging.StreamHandler[Any]):
                     own.setFormatter(self.formatter)
 
 
-def _can_send() -> bool:
-    """Whether a record will reach the client. A forked child's does if its parent's did."""
-    return _at_fork[1] if _at_fork[0] not in (0, os.getpid()) else not _core.needs_spare(True)
-
-
-def _note_fork() -> None:
-    global _at_fork
-    _at_fork = _at_fork if _at_fork[0] not in (0, os.getpid()) else (os.getpid(), _can_send())
-
-
-class _Relay(logging.Handler):
-    """It is silent once the program has made that handler here."""
-
-    def __init__(self, logger: logging.Logger, other: Other) -> None:
-        super().__init__(other.level)
-        self._logger, self._other = logger, other
-        self.spare = _StandIn(logger, other.spare, 0) if other.spare else None
-
-    def handle(self, record: logging.LogRecord) -> Any:
-        kind, number = self._other[:2]
-        if not (own := self._own()) and _can_send():
-            place: Any = self._logger.name, (kind, number)
-            _core.send_record(place, vars(record))
-        # The queue may have no listener here.
-        elif self.spare and (not own or kind == "logging.handlers.QueueHandler"):
-            self.spare.handle(record)
-        elif (last := logging.lastResort) and record.levelno >= last.level:
-            found, logger = list[logging.Handler](), logging.getLogger(record.name)
-            while logger.parent and logger.propagate:
-                found, logger = [*found, *logger.handlers], logger.parent
-            found += logger.handlers
-            if {*map(type, found)} == {_Relay} and found[0] is self:
-                last.handle(record)
-
-    def _own(self) -> logging.Handler | None:
-        return next(iter(_of_kind(self._logger, self._other.kind)[self._other.number :]), None)
-
-
 class _Appender(logging.FileHandler):
     """It is silent once the program's own set-up has given the logger that file."""
 
@@ -488,7 +404,7 @@ class _Appender(logging.FileHandler):
             file.write(text)
 
 
-_OURS = _Appender, _StandIn, _Relay
+_OURS = _Appender, _StandIn
 
 
 class _Filters:
@@ -536,33 +452,18 @@ class _Hidden(list[logging.Handler]):
         return _Hidden(self)
 
 
-class _Unmade(logging.LogRecord):
-    """A record that only the client's factory can make."""
-
-
 class _Factory:
     """The client's, until an import sets its own here, which may call this one."""
 
     def __init__(self, pickled: bytes) -> None:
-        self._pickled, handle = pickled, logging.Logger.handle
         self._load = functools.cache(functools.partial(_log_spares.load, pickled))
 
-        def handled(logger: logging.Logger, record: logging.LogRecord) -> None:
-            if type(record) is _Unmade:
-                return _core.send_record((logger.name, _FACTORY), vars(record))
-            return handle(logger, record)
-
-        logging.Logger.handle = handled  # type: ignore[method-assign, assignment]
-
     def __call__(self, *args: Any, **keywords: Any) -> Any:
-        is_last = logging.getLogRecordFactory() is self
-        can_send = is_last and _can_send()
         # It may need the client's web request.
         with contextlib.suppress(Exception):
-            if is_last and not (can_send and self._pickled.startswith(_log_spares.NEW_VARIABLES)):
+            if logging.getLogRecordFactory() is self:
                 return self._load()(*args, **keywords)
-        # `makeLogRecord` gives no name.
-        return (_Unmade if can_send and args and args[0] else logging.LogRecord)(*args, **keywords)
+        return logging.LogRecord(*args, **keywords)
 
 
 def _clock(pickled: bytes) -> Any:
@@ -582,8 +483,6 @@ def _stand_ins(logger: logging.Logger, handlers: list[Handler]) -> list[logging.
     for it in handlers:
         if type(it) is File:
             made.append(_Appender(logger, it))
-        elif type(it) is Other:
-            made.append(_Relay(logger, it))
         elif type(it) is tuple and not is_served:
             made.append(_StandIn(logger, it, next(numbers)))
     return made
@@ -594,8 +493,6 @@ def apply(settings: Settings, undo: contextlib.ExitStack) -> None:
     undo.callback(logging.disable, logging.root.manager.disable)
     logging.disable(disabled)
     _core.expect_forked_records()
-    if any(type(it) in (Other, Factory) for each in loggers.values() for it in each[2]):
-        os.register_at_fork(before=_note_fork)
     for name, (level, propagate, handlers) in loggers.items():
         logger = logging.getLogger(name)
         undo.callback(logger.setLevel, logger.level)
@@ -618,16 +515,11 @@ def apply(settings: Settings, undo: contextlib.ExitStack) -> None:
             logger.addHandler(handler)
 
 
-def _gives_way(handler: logging.Handler) -> bool:
-    return type(handler) is _Relay and not handler.spare
-
-
 def before_import() -> dict[logging.Logger, Found]:
     found = {it: Found(it.level, it.disabled, it.handlers[:]) for it in _loggers().values()}
     # An import that adds handlers only if there are none must add its own.
-    for logger in [it for it in found if not it.level or any(map(_gives_way, it.handlers))]:
-        own = [it for it in logger.handlers if logger.level or type(it) not in _OURS]
-        own = [it for it in own if not _gives_way(it)]
+    for logger in [it for it in found if not it.level]:
+        own = [it for it in logger.handlers if type(it) not in _OURS]
         logger.handlers = type(logger.handlers)(own)
     return found
 
@@ -655,7 +547,7 @@ def _mend_handlers(name: str, logger: logging.Logger, found: Found, files: Files
     paths = files.paths if files else {}
     extra = [it for it in new if (name, _path_of(it)) not in paths]
     kinds = _OURS if extra or not found.level else (_Appender,) if files else ()
-    lost = [it for it in found.handlers if type(it) in (*kinds, _Relay)]
+    lost = [it for it in found.handlers if type(it) in kinds]
     kept = [it for it in logger.handlers if it not in extra and it not in lost]
     logger.handlers = type(logger.handlers)(lost + kept)
     # Each comes right after its stand-in, and so in the client's order.
