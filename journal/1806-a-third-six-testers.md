@@ -37,6 +37,7 @@ The [watch for resets](1885-an-old-table.md) writes to Python 3.11's code object
 | Three tests of exit handlers, the wait of a store that refills, and the size of shared pages | Found looser, and then restored by their authors. That was not reviewed again |
 | The fault run counts from when a fault has struck, with no cap | **Looser** by the review. It is kept, as the earlier count blamed the product for the run's own delay |
 | `late_word_from_a_jobs_earlier_owner...` | **Looser:** it allows a round of acknowledgements before the stop |
+| `test_cancel_user_counts_the_jobs_of_a_node_that_is_evicted_late` | It expected success. It now expects the same count, the frozen owner's name and a failure, by [the new rule](1830-cancelled-under-an-evicted-node.md) |
 | Two tests of seeds | They expect `StateError` and an unchanged database, where the expected failures wanted the task to run |
 | `Machines.start` | It deletes the file of given-up clusters by default, so older tests still check the other fences alone |
 | `test_many_objects_of_a_library_cost_a_worker_no_more_each` | **Not restored:** it takes the least of three runs |

@@ -674,6 +674,14 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1974 [A record factory with no pickle was dropped](1974-a-factory-with-no-pickle-was-dropped.md)
 - 1975 [A filter missed a secret that it was given later](1975-a-later-secret-was-logged.md)
 - 1976 [A UTC log had local time](1976-a-utc-log-had-local-time.md)
+- 1977 [Relayed records are undone](1977-relayed-records-are-undone.md)
+- 1978 [A relay ignored a task's filter](1978-a-relay-ignored-a-tasks-filter.md)
+- 1979 [A logged object was finalised in the client](1979-a-logged-object-was-finalised.md)
+- 1980 [A record's text was made in the client](1980-a-records-text-was-made-in-the-client.md)
+- 1981 [A large argument lost its record](1981-a-large-argument-lost-its-record.md)
+- 1982 [A filter had the client's context](1982-a-filter-had-the-clients-context.md)
+- 1983 [A relay had no stream](1983-a-relay-had-no-stream.md)
+- 1984 [A rollover waited for our lock](1984-a-rollover-waited-for-our-lock.md)
 
 ### Module state
 

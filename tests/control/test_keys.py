@@ -165,12 +165,17 @@ def test_cancel_user_counts_the_jobs_of_a_node_that_is_evicted_late(make_cluster
     with ThreadPoolExecutor() as pool:
         for name in [*others, owner]:
             cluster.freeze(name)
-        command = pool.submit(run_hopstep, "cancel", "--user", "operator", cluster=cluster)
+        command = pool.submit(
+            run_hopstep, "cancel", "--user", "operator", cluster=cluster, check=False
+        )
         # Its first round gives up on the voters after five seconds.
         time.sleep(8)
         for name in others:
             cluster.thaw(name)
-        assert command.result().stdout.endswith("Cancelled 10 jobs of operator.\n")
+        done = command.result()
+    # The owner was evicted in silence, so an attempt may run on there.
+    assert done.stdout.endswith(f" {owner}.\nCancelled 10 jobs of operator.\n")
+    assert done.returncode == 1 and "tasks may run on" in done.stderr
 
 
 def test_cancel_user_bars_the_running_client_and_not_the_next(make_cluster, tmp_path):

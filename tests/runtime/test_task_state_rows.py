@@ -349,7 +349,7 @@ def test_a_worker_does_not_move_the_clients_folder(run, when):
 @known("a buffer can fill between the pieces that print writes")
 def test_a_shared_files_buffer_writes_only_whole_lines(run, mode):
     module = f"""
-OUT = open(PATH, '{mode}')
+OUT = open(PATH, '{mode}', buffering=8192)
 def add():
     at = {{print(f'{{it:4}}', 'row x', file=OUT) or os.path.getsize(PATH) for it in range(9000)}}
     OUT.flush(), print({{it % 11 for it in at}}, os.path.getsize(PATH) / 11)
