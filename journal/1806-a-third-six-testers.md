@@ -34,7 +34,8 @@ The [watch for resets](1885-an-old-table.md) writes to Python 3.11's code object
 |---|---|
 | The looser ones of [1512](1512-six-more-testers.md) | Restored: the crowded node, the memory sizes, the "compared" cases, 25 workers, and one outcome in each of three store tests |
 | The fault run's excuse for a late sibling, and four of the oracle's | Gone or narrower |
-| Three tests of exit handlers, the wait of a store that refills, and the size of shared pages | Found looser, and then restored by their authors. That was not reviewed again |
+| Three tests of exit handlers, the wait of a store that refills, and the size of shared pages | Found looser, and then restored by their authors. A second review found them as strict |
+| Two tests of `test_node_spilling.py` | Their first sizes are back, which leave **more headroom.** They were not run against the old bugs again |
 | The fault run counts from when a fault has struck, with no cap | **Looser** by the review. It is kept, as the earlier count blamed the product for the run's own delay |
 | `late_word_from_a_jobs_earlier_owner...` | **Looser:** it allows a round of acknowledgements before the stop |
 | `test_cancel_user_counts_the_jobs_of_a_node_that_is_evicted_late` | It expected success. It now expects the same count, the frozen owner's name and a failure, by [the new rule](1830-cancelled-under-an-evicted-node.md) |

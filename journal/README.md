@@ -1055,6 +1055,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1512 [Six more testers](1512-six-more-testers.md)
 - 1513 [Two tests met in a file named `rows`](1513-a-file-that-two-tests-shared.md)
 - 1806 [A third six testers](1806-a-third-six-testers.md)
+- 1807 [A test that grew with the tests before it](1807-a-test-that-grew-with-its-neighbours.md)
 
 ### Tests and their reviews
 

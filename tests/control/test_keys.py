@@ -173,7 +173,7 @@ def test_cancel_user_counts_the_jobs_of_a_node_that_is_evicted_late(make_cluster
         for name in others:
             cluster.thaw(name)
         done = command.result()
-    # The owner was evicted in silence, so an attempt may run on there.
+    # Only the frozen owner knew that it ran none of these jobs' tasks.
     assert done.stdout.endswith(f" {owner}.\nCancelled 10 jobs of operator.\n")
     assert done.returncode == 1 and "tasks may run on" in done.stderr
 

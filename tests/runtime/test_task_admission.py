@@ -16,7 +16,7 @@ from runtime_tasks import add, echo, gated
 
 import hopstep
 from hopstep.exceptions import RefusedError
-from support import PATIENCE, environment, eventually, run_hopstep
+from support import PATIENCE, environment, eventually, run_hopstep, run_script
 
 MIB = 1 << 20
 
@@ -57,31 +57,31 @@ def test_nested_reservations_go_on_beside_other_work(make_cluster, other_client)
     assert hopstep.get(nested.remote(2), timeout=PATIENCE) == 2
 
 
-@hopstep.remote
-def run(step, *args):
-    return step(*args)
+TAKES_TURNS = f"""
+    import time, hopstep
+    @hopstep.remote
+    def run(step, *args):
+        return step(*args)
+    def produce():
+        time.sleep(1)
+        return hopstep.get(run.remote(abs, -41))
+    def consume(box):
+        return hopstep.get(box[0]) + 1
+    def report(box):
+        return hopstep.get(run.remote(consume, box))
+    def job():
+        return hopstep.get(run.remote(report, [run.remote(produce)]))
+    print(hopstep.get(run.remote(job), timeout={PATIENCE}))
+"""
 
 
-def produce():
-    time.sleep(1)
-    return hopstep.get(run.remote(abs, -41))
-
-
-def consume(box):
-    return hopstep.get(box[0]) + 1
-
-
-def report(box):
-    return hopstep.get(run.remote(consume, box))
-
-
-def job():
-    return hopstep.get(run.remote(report, [run.remote(produce)]))
-
-
-def test_a_job_that_takes_turns_with_itself_goes_on_beside_other_work(make_cluster, other_client):
-    other_client(make_cluster(1, 4, memory="1GiB"), ONE_LONG_TASK.replace("SIZE", "800"))
-    assert hopstep.get(run.remote(job), timeout=PATIENCE) == 42
+def test_a_job_that_takes_turns_with_itself_goes_on_beside_other_work(
+    make_cluster, other_client, write_script
+):
+    """The job has a client of its own, as this one's workers grow with the tests before it."""
+    cluster = make_cluster(1, 4, memory="1GiB", connect=False)
+    other_client(cluster, ONE_LONG_TASK.replace("SIZE", "800"))
+    assert run_script(write_script(TAKES_TURNS, "turns.py"), cluster=cluster).stdout == "42\n"
 
 
 @hopstep.remote
