@@ -23,7 +23,7 @@ These cost only time, as a slow machine does. In each, the opposite choice gives
 
 | what waits | its double | test |
 |---|---|---|
-| The first `Timer` of a heartbeat | A watchdog | `test_the_first_timer_of_a_heartbeat_rings_in_a_pause` |
+| The first `Timer` of a heartbeat | A watchdog | None. It is only in [the patch that was taken out](1021-plain-readings.patch) |
 | One of a retry's next saved jobs | [The paused job, with a new key and time](1023-a-new-key-is-no-proof.md) | `test_a_retrys_unrelated_job_is_not_held_by_a_pause` |
 
 ## Work that seems quicker
