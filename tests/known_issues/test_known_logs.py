@@ -78,3 +78,48 @@ def test_a_file_has_what_an_earlier_filter_with_no_pickle_left(shared_cluster, w
     """)
     run_script(script, cluster=shared_cluster)
     expect(script.with_suffix(".py.log").read_text(), "****\n")
+
+
+@known("a plain stand-in prints in the place of the handler that the task knows")
+def test_a_record_passes_a_filter_that_a_task_adds_to_a_subclass(shared_cluster, write_script):
+    module = """
+        import sys
+        from logging import StreamHandler, basicConfig, root
+        class Console(StreamHandler): pass
+        def hide(record): return setattr(record, "msg", "****") or True
+        def add(): it.addFilter(hide), root.info("4111")
+        basicConfig(level=20, format="%(msg)s", handlers=[it := Console(sys.stdout)])
+    """
+    write_script(module, "m.py")
+    script = write_script("import hopstep, m\nhopstep.get(hopstep.remote(m.add).remote())")
+    expect(run_script(script, cluster=shared_cluster).stdout, "****\n")
+
+
+ROTATING = """
+import fcntl, hopstep, logging.handlers, os
+PATH = __file__ + ".log"
+logging.root.addHandler(handler := logging.handlers.TimedRotatingFileHandler(PATH))
+hopstep.get(hopstep.remote(lambda: logging.error("task")).remote())
+"""
+
+
+@known("a timed rollover holds that lock, by another descriptor")
+def test_a_timed_logs_rotator_may_lock_it(shared_cluster, write_script):
+    script = """
+def rotate(source, to):
+    with open(source) as log:
+        try: fcntl.flock(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError: return print("it would wait for ever")
+        os.rename(source, to), print("rotated")
+handler.rotator = rotate
+handler.doRollover()
+"""
+    expect(run_script(write_script(ROTATING + script), cluster=shared_cluster).stdout, "rotated\n")
+
+
+@known("that is taken for another process's rollover")
+def test_a_rotating_log_that_the_program_renames_gets_later_records(shared_cluster, write_script):
+    script = "os.rename(PATH, PATH + '.kept'), logging.error('later')\n"
+    script += "print(*open(PATH + '.kept').read().split())"
+    done = run_script(write_script(ROTATING + script), cluster=shared_cluster)
+    expect(done.stdout, "task later\n")

@@ -1,0 +1,100 @@
+"""Open bugs: a program that tidies its folder as it begins or ends does so in each worker too."""
+
+import pytest
+from open_bugs import expect, known
+
+from support import run_script
+
+HEAD = """
+import atexit, os, shutil, time
+from pathlib import Path
+OUT, PARTS = Path(__file__).with_name("out"), Path(__file__).with_name("parts")
+OUT.mkdir(exist_ok=True), PARTS.mkdir(exist_ok=True)
+def f(): pass
+"""
+# The worker joins the thread before it runs its handlers.
+SCRIPT = """
+import atexit, os, sys, threading, time, hopstep
+GO, pids = __file__ + ".go", []
+def wait():
+    while not os.path.exists(GO): time.sleep(0.01)
+def task():
+    m.f(), threading.Thread(target=wait).start()
+    return os.getpid()
+def call():
+    if "plain" in sys.argv: return m.f()
+    try: pids.append(hopstep.get(hopstep.remote(max_calls=1)(task).remote()))
+    except hopstep.exceptions.StateError: pass
+def end_worker():
+    os.makedirs(GO, exist_ok=True)
+    while any(os.path.exists(f"/proc/{it}") for it in pids): time.sleep(0.01)
+hopstep.init(), atexit.register(end_worker)
+import m
+"""
+
+
+@pytest.fixture
+def check(shared_cluster, write_script):
+    def left(mode, module, script):
+        write_script(HEAD + module, f"{mode}/m.py")
+        path = write_script(SCRIPT + script, f"{mode}/main.py")
+        run_script(path, mode, cluster=shared_cluster)
+        return sorted(it.read_text() for it in path.with_name("out").rglob("*") if it.is_file())
+
+    def check(module, script, right):
+        assert left("plain", module, script) == right
+        expect(left("tasks", module, script), right)
+
+    return check
+
+
+MERGES = """
+import {library} as library
+def f(): (PARTS / "part.csv").write_text("row\\ntask\\n")
+@atexit.register
+def merge():
+    for part in PARTS.iterdir():
+        with open(OUT / "all", "a") as out: print(library.read_csv(str(part))["row"][0], file=out)
+        part.unlink()
+"""
+
+
+@known("nothing tells of a native read, so the part is spared and the client merges it again")
+@pytest.mark.parametrize("library", ["polars", "pyarrow.csv"])
+def test_a_handler_that_merges_parts_by_native_code_doubles_no_row(check, library):
+    pytest.importorskip(library)
+    check(MERGES.format(library=library), "call(), end_worker()", ["task\n"])
+
+
+PUBLISHES = """
+def f(): (PARTS / str(os.getpid())).write_text("task")
+@atexit.register
+def publish():
+    if (part := PARTS / str(os.getpid())).exists(): part.rename(OUT / part.name)
+    shutil.rmtree(PARTS, ignore_errors=True)
+"""
+
+
+@known("the client's own handler removes the folder before the worker's has run")
+def test_a_handler_that_renames_its_part_loses_no_tasks(check):
+    check(PUBLISHES, "call()", ["task"])
+
+
+PRUNES = """
+for old in sorted(OUT.iterdir())[:-2]: shutil.rmtree(old)
+(RUN := OUT / f"run-{time.time_ns()}").mkdir()
+"""
+
+
+@known("only this run's files are guarded, and the client's own folder now counts as a run")
+def test_an_import_that_prunes_old_folders_does_so_once(check, write_script):
+    for mode in "plain", "tasks":
+        for run in "123":
+            write_script(run, f"{mode}/out/run-0{run}/rows")
+    check(PRUNES, "call()", ["2", "3"])
+
+
+@known("a command is refused only if it names a file of the client's")
+def test_an_import_that_clears_a_folder_by_a_pattern_leaves_the_clients_files(check):
+    script = "(m.OUT / 'rows').write_text('client'), call()"
+    check("os.system(f'rm -f \"{OUT}\"/*')", script, ["client"])
