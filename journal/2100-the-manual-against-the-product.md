@@ -1,7 +1,7 @@
 # The manual against the product
 
 A model compared the manual with the code's constants, each command's help, the guards on files and SQL, and entries 1110 to 1984.
-It ran about 75 calls and commands on three nodes, and ten programs as plain calls and as tasks, once each. The debugger's rules for retries and clocks were compared only with the journal and the constants.
+It ran about 130 calls and commands on three nodes, a recovery and a restore among them, and 40 small programs for module state, once each. The debugger's rules for retries and clocks were compared only with the journal and the constants.
 
 ## Sentences that were false
 
@@ -13,6 +13,8 @@ It ran about 75 calls and commands on three nodes, and ten programs as plain cal
 | Tasks | `num_cpus` cannot go with another address | Beside `$HOPSTEP_CLUSTER` alone it is ignored |
 | Code | No import or set-up overwrites the client's file | Native code does |
 | Code | Reads and `CREATE` pass the check of SQL | So do `PRAGMA`, `ALTER TABLE ... ADD` and `DROP VIEW` |
+| Code | A task that returns a counter's numbers gets `StateError` | With `itertools.count`, three workers each returned 2 |
+| Code | The first process to log rolls a full log over | Tasks only append to the script's rotating log |
 | Recovery | A given-up majority saves nothing | [It can](1826-what-needs-an-outside-fence.md) |
 | Scale | 2,000 nodes have not run on real machines, and two cores suit a voter there | [They have](1222-two-thousand-joiners.md). One core failed, four held, and two were never tried |
 | Scale | Both causes of the collapse are mended | It [came again](1150-a-slow-start-for-tables.md) after those fixes |
