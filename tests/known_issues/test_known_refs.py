@@ -1,11 +1,12 @@
-"""An open bug in refs that a process keeps from one task to the next."""
+"""Open bugs in refs that a process keeps from one task to the next."""
 
 import functools
 
 from open_bugs import expect, first_line, known, outcome, result
 
 import hopstep
-from hopstep.exceptions import ObjectLostError
+from hopstep.exceptions import ObjectLostError, TaskCancelledError
+from support import PATIENCE
 from traces import note, until
 
 
@@ -42,3 +43,31 @@ def test_a_kept_ref_outlives_the_silent_node_of_a_saved_job_that_had_it_first(
     cluster.freeze("n2")
     note(tmp_path / "go")
     expect(outcome(lambda: result(ref), ObjectLostError), 120)
+
+
+@functools.cache
+def memo():
+    return {}
+
+
+@known("a process that was given a ref is not known to keep it, nor whose job its task is in")
+def test_a_cancel_leaves_no_kept_argument_to_later_jobs(make_cluster, tmp_path):
+    @hopstep.remote(node="n1")
+    def price(box, reads):
+        ref = memo().setdefault("table", box[0])
+        return reads and hopstep.get(ref)
+
+    @hopstep.remote(node="n0")
+    def order(reads):
+        load = hopstep.remote(node="n0", num_cpus=0)(lambda: until(go.exists) and 120)
+        total = hopstep.get(price.remote([load.remote()], reads))
+        note(tmp_path / "priced")
+        return until(go.exists) and total
+
+    make_cluster(2, 1, node="n0")
+    go = tmp_path / "go"
+    first = hopstep.submit(order, False)
+    first_line(tmp_path / "priced")
+    assert first.cancel()
+    note(go)
+    expect(outcome(lambda: hopstep.submit(order, True).result(PATIENCE), TaskCancelledError), 120)

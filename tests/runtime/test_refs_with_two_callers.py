@@ -179,17 +179,29 @@ def test_a_job_that_was_given_a_cancelled_jobs_ref_reads_that_cancel(nodes, tmp_
 
 @functools.cache
 def kept_shards(folder, way):
-    if way == "put":
-        return hopstep.put([load.remote(folder)])
-    return hopstep.remote(node="n0", num_cpus=0)(lambda: [load.remote(folder)]).remote()
+    task = hopstep.remote(node="n0", num_cpus=0)
+    if way == "result":
+        return task(lambda: [load.remote(folder)]).remote()
+    if way == "a child's put":
+        return hopstep.get(task(lambda: hopstep.put([load.remote(folder)])).remote())
+    shards = hopstep.put([load.remote(folder)])
+    if way == "a put in a result":
+        hopstep.wait([shards := task(lambda box: box).remote([shards])])
+    for _ in range({"two puts": 1, "ten puts": 9}.get(way, 0)):
+        shards = hopstep.put([shards])
+    return shards
 
 
-@pytest.mark.parametrize("way", ["put", "result"])
+@pytest.mark.parametrize(
+    "way", ["put", "result", "two puts", "ten puts", "a child's put", "a put in a result"]
+)
 def test_a_cancel_leaves_no_ref_inside_a_kept_one_to_later_jobs(nodes, tmp_path, way):
     @hopstep.remote(node="n0")
     def add(shards):
         note(tmp_path / "adding")
-        return sum(hopstep.get(shards))
+        while isinstance(shards, list):
+            shards = hopstep.get(*shards)
+        return shards
 
     total = hopstep.remote(node="n1")(lambda: add.remote(kept_shards(tmp_path, way)))
     first = hopstep.submit(total)

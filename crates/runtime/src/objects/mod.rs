@@ -5,6 +5,7 @@ mod copies;
 mod held;
 mod invariants;
 mod loans;
+mod nesting;
 mod owner_chain;
 mod receipts;
 mod table;
@@ -27,6 +28,7 @@ pub use self::loans::{
     become_owner, borrow, lend, lend_directly, lend_to_child, prefer_to_draining, repay_lender,
     settle_loans_with, switch_lender, take_loan, take_repayment, turn_from_draining,
 };
+pub use self::nesting::values_around;
 pub use self::owner_chain::{
     ask_again_for_value, ask_earlier_owner_for, keep_returned_refs_of, lack_room_for,
     release_returned_refs_of, serve_later_owner,
@@ -69,6 +71,7 @@ pub struct Objects<A: Records> {
     /// How often an object has been given a lost outcome.
     losses: u64,
     copies: copies::Copies,
+    nesting: nesting::Nesting,
     titles: titles::Titles,
     unread: unread::Unread,
 }

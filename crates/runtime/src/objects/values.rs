@@ -7,7 +7,7 @@ use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, Payload, PeerId, TaskI
 use smallvec::SmallVec;
 
 use super::receipts::Receipts;
-use super::{copies, loans, receipts, titles, transfer, unread};
+use super::{copies, loans, nesting, receipts, titles, transfer, unread};
 use crate::agent::{DebugObject, Recipient, Records};
 use crate::ref_map::Holds;
 use crate::timers::Alarm;
@@ -216,6 +216,7 @@ pub fn free_unheld(rt: &mut Runtime<impl Host>) {
     while let Some(id) = rt.objects.unheld.pop() {
         let Some(object) = rt.objects.table.remove_if_unheld(id) else { continue };
         copies::drop_own_copy(rt, id);
+        rt.objects.nesting.forget(id);
         titles::stop_wanting(rt, id);
         agent::freed(rt, &object);
         unread::report_if_unread(rt, id, &object);
@@ -314,7 +315,13 @@ pub fn resolve(rt: &mut Runtime<impl Host>, id: ObjectId, mut outcome: Outcome) 
     }
     rt.objects.table.note_resolved(id);
     titles::stop_wanting(rt, id);
-    inner.into_iter().for_each(|inner| retain(rt, inner));
+    if inner.is_empty() {
+        rt.objects.nesting.forget(id);
+    }
+    for inner in inner {
+        retain(rt, inner);
+        nesting::note_inside(rt, id, inner);
+    }
     if is_error {
         unread::expect_reader_of_ref(rt, id);
     }

@@ -1,5 +1,7 @@
 //! A process may keep a task's ref for later tasks. Their jobs must not take the end of its own job for an answer.
 
+use std::collections::BTreeSet;
+
 use hopstep_protocol::{Failure, ObjectId, Outcome, TaskId, WorkerId};
 
 use super::Owned;
@@ -12,8 +14,16 @@ const MOST_HOLDS: usize = 16;
 /// The processes that have a ref of the task's, or one whose value holds that, each with that ref.
 fn holds<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> impl Iterator<Item = (WorkerId, ObjectId)> {
     let processes = owned.launched_in.iter().chain(&owned.returned_to);
-    let direct = processes.flat_map(|worker| owned.spec.call.results().map(|id| (*worker, id)));
-    let all = direct.chain(owned.kept_inside.iter().copied());
+    let direct = processes.clone().flat_map(|worker| owned.spec.call.results().map(|id| (*worker, id)));
+    let around = objects::values_around(rt, owned.spec.call.results());
+    let mut nested = Vec::new();
+    if !around.is_empty() {
+        for worker in BTreeSet::from_iter(processes.chain(owned.kept_inside.iter().map(|(it, _)| it))) {
+            nested
+                .extend(around.iter().map(|id| (*worker, *id)).filter(|it| !owned.kept_inside.contains(it)));
+        }
+    }
+    let all = direct.chain(owned.kept_inside.iter().copied()).chain(nested);
     all.filter(|(worker, id)| rt.workers.get(worker).is_some_and(|it| it.grants.contains_key(id)))
 }
 
