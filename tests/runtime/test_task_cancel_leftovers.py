@@ -112,6 +112,58 @@ def test_an_ancestors_cancel_binds_no_key_to_a_cancelled_ref(make_cluster, tmp_p
     assert hopstep.submit(total, [hopstep.put(120)], key="order").result(PATIENCE) == 120
 
 
+def test_a_cancel_from_above_ended_ancestors_binds_no_key(make_cluster, tmp_path):
+    cluster = make_cluster(3, 1, node="n0")
+    total = hopstep.remote(lambda refs: sum(hopstep.get(refs)))
+
+    @hopstep.remote(node="n1")
+    def book(refs):
+        try:
+            note(tmp_path / "booking")
+            hopstep.submit(total, refs, key="order")
+        finally:
+            note(tmp_path / "left")
+
+    @hopstep.remote(node="n2")
+    def start(refs):
+        hopstep.get(hopstep.remote(node="n1")(lambda: book.remote(refs) and None).remote())
+
+    @hopstep.remote(node="n0")
+    def order():
+        hopstep.get(start.remote([total.remote(work.options(node="n0").remote(tmp_path))]))
+        note(tmp_path / "started")
+        time.sleep(600)
+
+    top = order.remote()
+    assert until(lambda: lines(tmp_path / "booking") and lines(tmp_path / "started"))
+    # That node's only slot is free once the `submit` waits.
+    hopstep.get(total.options(node="n1").remote([]), timeout=PATIENCE)
+    cluster.freeze("n2")
+    hopstep.cancel(top)
+    hopstep.wait([top])
+    # This follows the ref's error.
+    hopstep.get(total.options(node="n1").remote([]), timeout=PATIENCE)
+    cluster.thaw("n2")
+    assert until(lambda: lines(tmp_path / "left"))
+    assert hopstep.submit(total, [hopstep.put(120)], key="order").result(PATIENCE) == 120
+
+
+def test_a_task_below_ended_ancestors_can_submit_a_cancelled_ref(make_cluster, tmp_path):
+    @hopstep.remote
+    def book(*nodes):
+        if nodes:
+            book.options(node=nodes[0]).remote(*nodes[1:])
+            return
+        until((tmp_path / "returned").exists)
+        hopstep.cancel(ref := work.remote(tmp_path))
+        note(tmp_path / "count", hopstep.submit(hopstep.remote(len), [ref]).result())
+
+    make_cluster(3, 1)
+    hopstep.get(book.remote("n2", "n0", "n0", "n1"), timeout=PATIENCE)
+    note(tmp_path / "returned")
+    assert until(lambda: lines(tmp_path / "count") == ["1"])
+
+
 def test_a_task_can_submit_a_ref_that_it_has_cancelled(make_cluster, tmp_path):
     @hopstep.remote(node="n1")
     def book():

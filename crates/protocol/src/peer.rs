@@ -312,8 +312,17 @@ pub struct Echo {
     /// What waits for it, on the first node of `way_back`.
     pub gathering: u64,
     pub way_back: Vec<PeerId>,
-    /// On its way up: the receiver's task that it comes from.
-    pub below: Option<TaskId>,
+    /// `None` on its way back.
+    pub below: Option<EchoSource>,
+}
+
+/// Where an echo that is on its way up comes from.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum EchoSource {
+    /// A task that the receiver owns.
+    Task(TaskId),
+    /// The trail of an attempt that has ended on the sender.
+    Trail(Ticket),
 }
 
 /// Between a client that has been lent a pending ref, and one of the ref's owners.

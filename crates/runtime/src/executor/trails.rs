@@ -81,6 +81,16 @@ impl<A: Records> Executor<A> {
     pub fn trails_below(&self, ticket: Ticket) -> Vec<Place> {
         self.trails.all.get(&ticket).into_iter().flat_map(|trail| &trail.below).copied().collect()
     }
+
+    /// The peer from which a cancel would come to an attempt that has ended.
+    pub fn owner_of_trail(&self, ticket: Ticket) -> Option<PeerId> {
+        self.trails.all.get(&ticket)?.owner
+    }
+
+    /// The attempt here, live or ended, that is above that node's trail.
+    pub fn parent_of_trail(&self, node: PeerId, ticket: Ticket) -> Option<Ticket> {
+        self.trails.parents.get(&(node, ticket)).map(|(parent, _)| *parent)
+    }
 }
 
 pub(super) fn is_unfinished_child(rt: &Runtime<impl Host>, parent: Ticket, child: TaskId) -> bool {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::limits::MAX_DEPTH;
-use hopstep_protocol::peer::{Echo, Message};
+use hopstep_protocol::peer::{Echo, EchoSource, Message};
 use hopstep_protocol::{Failure, Outcome, PeerId, Ticket};
 
 use super::gathering;
@@ -32,9 +32,13 @@ pub fn send_echo(rt: &mut Runtime<impl Host>, gathering: u64) {
 pub fn take_echo(rt: &mut Runtime<impl Host>, from: PeerId, mut echo: Echo) {
     match echo.below.take() {
         _ if from.is_guest() => {}
-        Some(task) => {
+        Some(source) => {
             echo.way_back.push(from);
-            pass_on(rt, rt.owner.get(&task).and_then(|owned| owned.launcher), echo);
+            let parent = match source {
+                EchoSource::Task(task) => rt.owner.get(&task).and_then(|owned| owned.launcher),
+                EchoSource::Trail(ticket) => rt.executor.parent_of_trail(from, ticket),
+            };
+            pass_on(rt, parent, echo);
         }
         None if echo.way_back.is_empty() => {
             rt.timers.cancel(Alarm::Echo(echo.gathering));
@@ -46,11 +50,14 @@ pub fn take_echo(rt: &mut Runtime<impl Host>, from: PeerId, mut echo: Echo) {
 
 /// It turns round below a client, whose own word comes before any that it causes.
 fn pass_on(rt: &mut Runtime<impl Host>, ticket: Option<Ticket>, mut echo: Echo) {
-    let attempt = ticket.and_then(|it| rt.executor.get(&it));
-    let above = attempt.filter(|it| !it.given_up && rt.peers.live.contains_key(&it.owner));
+    let above = ticket.and_then(|ticket| match rt.executor.get(&ticket) {
+        Some(attempt) if !attempt.given_up => Some((attempt.owner, EchoSource::Task(attempt.known_as.0))),
+        _ => Some((rt.executor.owner_of_trail(ticket)?, EchoSource::Trail(ticket))),
+    });
+    let above = above.filter(|(owner, _)| rt.peers.live.contains_key(owner));
     let above = above.filter(|_| echo.way_back.len() <= MAX_DEPTH as usize + 1);
-    echo.below = above.map(|it| it.known_as.0);
-    if let Some(next) = above.map(|it| it.owner).or_else(|| echo.way_back.pop()) {
+    echo.below = above.map(|(_, source)| source);
+    if let Some(next) = above.map(|(owner, _)| owner).or_else(|| echo.way_back.pop()) {
         rt.send(next, Message::Echo(echo.into()));
     }
 }
