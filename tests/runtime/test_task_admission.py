@@ -84,6 +84,19 @@ def test_a_job_that_takes_turns_with_itself_goes_on_beside_other_work(
     assert run_script(write_script(TAKES_TURNS, "turns.py"), cluster=cluster).stdout == "42\n"
 
 
+def test_a_small_job_goes_on_in_the_last_sixteenth_of_a_node(
+    make_cluster, other_client, write_script
+):
+    def usage():
+        return json.loads(run_hopstep("top", "--json", cluster=cluster).stdout)["nodes"][0]
+
+    cluster = make_cluster(1, 4, memory="2GiB", connect=False)
+    other_client(cluster, ONE_LONG_TASK.replace("SIZE", "1915"))
+    eventually(lambda: 16 * (node := usage())["memory_used"] >= 15 * node["memory_total"])
+    assert run_script(write_script(TAKES_TURNS, "turns.py"), cluster=cluster).stdout == "42\n"
+    assert usage()["failed"] == 0
+
+
 @hopstep.remote
 def count(depth):
     return hopstep.get(count.remote(depth - 1)) + 1 if depth else 0
