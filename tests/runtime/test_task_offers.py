@@ -1,7 +1,13 @@
 """A task gets to its worker, however long that takes."""
 
+import contextlib
+import os
+
+import psutil
+import pytest
+
 import hopstep
-from support import PATIENCE
+from support import PATIENCE, eventually
 
 
 def test_a_large_argument_arrives_amid_short_tasks(make_cluster):
@@ -13,3 +19,18 @@ def test_a_large_argument_arrives_amid_short_tasks(make_cluster):
             assert hopstep.get(small.pop(0), timeout=PATIENCE) == 0
             small.append(size.remote(b""))
         assert hopstep.get([large, *small], timeout=PATIENCE) == [len(rows), 0, 0, 0, 0]
+
+
+@pytest.mark.parametrize("size", [0, 30 << 20], ids=["small", "large"])
+def test_a_task_goes_round_an_idle_worker_that_is_frozen(make_cluster, size):
+    make_cluster(1, 1)
+    pid = hopstep.remote(max_retries=0)(lambda _: os.getpid())
+    worker = psutil.Process(hopstep.get(pid.remote(b""), timeout=PATIENCE))
+    worker.suspend()
+    try:
+        eventually(lambda: worker.status() == psutil.STATUS_STOPPED)
+        assert hopstep.get(pid.remote(bytes(size)), timeout=PATIENCE) != worker.pid
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            worker.resume()
+    eventually(lambda: not worker.is_running(), PATIENCE, "the worker's end")
