@@ -311,6 +311,7 @@ def test_a_signal_handlers_error_is_not_taken_for_a_pickling_error():
     [
         (OSError, {"errno": 2, "filename": "rates.csv"}),
         (OSError, {"args": (550, "refused", "ada")}),
+        (BlockingIOError, {"characters_written": 512}),
         (SyntaxError, {"filename": "rates.toml", "lineno": 7}),
         (AttributeError, {"name": "rate"}),
     ],

@@ -38,6 +38,9 @@ def _builtin_fields(error: BaseException) -> dict[str, Any]:
         for name, it in fields.items()
         if type(it) in (str, bytes, int) or isinstance(it, os.PathLike)
     }
+    if isinstance(error, OSError):
+        with contextlib.suppress(AttributeError):
+            plain["characters_written"] = vars(OSError)["characters_written"].__get__(error)
     # Its constructor would take a third argument for a file's name.
     return plain | {"args": error.args} if isinstance(error, OSError) and error.args[2:] else plain
 
