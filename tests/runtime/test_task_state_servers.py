@@ -42,8 +42,11 @@ def postgres():
     with tempfile.TemporaryDirectory(dir="/tmp") as folder:
         os.chmod(folder, 0o777)
         options = {"cwd": folder, "user": None if os.getuid() else "nobody"}
-        make = [tool("initdb"), "-N", "-A", "trust", "-U", "postgres", "data"]
-        subprocess.run(make, check=True, capture_output=True, **options)
+        make = [tool("initdb"), "-N", "--no-locale", "-A", "trust", "-U", "postgres", "data"]
+        try:
+            subprocess.run(make, check=True, stdout=subprocess.DEVNULL, **options)
+        except OSError as error:
+            pytest.skip(f"PostgreSQL cannot be run as a user other than root: {error}")
         command = [server, "-D", "data", "-F", "-h", "", "-k", folder]
         with serving(command, lambda: psycopg2.connect(host=folder, user="postgres"), **options):
             yield folder
