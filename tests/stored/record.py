@@ -2,6 +2,7 @@
 
 Every later release must open that, so a record is never made again. The credentials are left out.
 From format 4 it also has a backup of the same jobs.
+The jobs hold paths, so install the release at a neutral one, such as /opt/venv, and unset TMPDIR.
 """
 
 import json

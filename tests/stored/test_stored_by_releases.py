@@ -19,7 +19,7 @@ from support import HOPSTEP, PATIENCE, Cluster, environment, eventually, run_hop
 from support.machines import connected
 
 # 0.1.0 to 0.3.0 wrote format 1 of the store, 0.4.0 format 2, 0.5.0 format 3 and da515c39 format 4.
-# dbaa961f wrote format 5, and 7fa9dcc3 format 6.
+# dbaa961f wrote format 5, 7fa9dcc3 format 6, and 842785cd format 7.
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 # From format 4 each also has a backup.
 WITH_BACKUPS = [it for it in ARCHIVES if not re.match(r"0\.[1-5]\.", it.name)]
