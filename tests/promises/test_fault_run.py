@@ -4,10 +4,12 @@ import json
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
-from faultrun import outside, record, verdict
+from faultrun import conductor, outside, record, verdict
 from faultrun.history import History
+from faultrun.schedule import Episode, Fault
 
 from support import eventually, run_script
 
@@ -55,6 +57,18 @@ def test_faults_from_outside_are_judged_by_the_list_that_is_given(make_cluster, 
     untold = run_script(SCRIPT, "--judge", folder, check=False)
     assert untold.returncode == 1
     assert "only_harmed_nodes_are_lost" in untold.stdout
+
+
+@pytest.mark.parametrize(("takes", "excused"), [(1, 1), (60, 2.5)])
+def test_a_fault_that_is_slow_to_strike_excuses_only_so_long(tmp_path, monkeypatch, takes, excused):
+    clock = Mock(**{"time.return_value": 100})
+    machines = Mock(folder=tmp_path, names=["n0"])
+    machines.kill_workers = lambda _: clock.time.configure_mock(return_value=100 + takes)
+    monkeypatch.setattr(conductor, "time", clock)
+    monkeypatch.setattr(conductor, "Users", lambda *_: Mock(actors=["engineer0"]))
+    conductor.Conductor(machines, 0)._strike(Episode((Fault("crash", "n0"),), 0))
+    (fault,) = History(record.read(tmp_path)).faults
+    assert (fault.begun, fault.struck) == (100, 100 + excused)
 
 
 def test_a_timeline_has_the_listed_faults_and_needs_a_known_label(tmp_path):

@@ -17,6 +17,8 @@ CALM = 2.5
 """Seconds of health between episodes."""
 BACKOFF = 15
 """Seconds for which TCP can wait to send again, after the longest flaky spell."""
+STRIKING = 2.5
+"""Seconds after its start by which a fault counts as struck. A busy host has taken 2.3."""
 LINGER = 100
 """Seconds for the nodes to drop what gone users left. An orphan may run on for 75."""
 
@@ -80,7 +82,7 @@ class Conductor:
             self._heal()
         finally:
             for (fault, names), struck in zip(targets, strikes, strict=True):
-                times = {"begun": begun, "struck": struck, "undone": undone}
+                times = {"begun": begun, "struck": min(struck, begun + STRIKING), "undone": undone}
                 what = {"how": fault.how, "whom": fault.whom, "disk": fault.disk, "names": names}
                 record.write(self.folder, "fault", **times, **what)
 
