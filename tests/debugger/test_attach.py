@@ -190,13 +190,18 @@ def test_a_catch_that_would_run_code_is_refused(s):
 
 
 def test_lists_a_jobs_tree(s, gate):
-    ref = relay.options(node="n0").remote(["n1", "n2"], gated, gate, 7)
+    # The gate is no argument, as a long path would fill the listing.
+    @hopstep.remote(name="gated")
+    def gated(x):
+        await_file(gate)
+
+    ref = relay.options(node="n0").remote(["n1", "n2"], gated, 7)
     leaf = running_task(s, "gated")
     eventually(lambda: [task.state for task in s.tasks(leaf.job_id)].count("blocked") == 2)
     top, middle, _ = tasks = s.tasks(leaf.job_id)
     assert [(task.depth, task.node) for task in tasks] == [(0, "n0"), (1, "n1"), (2, "n2")]
     assert (top.waits_for, middle.parent_id) == ([middle.task_id], top.task_id)
-    assert "7" in leaf.args
+    assert leaf.args == "7"
     assert [(job.job_id, job.state) for job in s.jobs()] == [(top.task_id, "blocked")]
     gate.touch()
     result(ref)

@@ -20,6 +20,21 @@ def call(function, *args):
         return function(*args)
     return hopstep.get(hopstep.remote(function).options(node="n0").remote(*args))
 """
+# `secrets` gives each `secret()` that is anywhere in its process's private memory.
+SECRETS = """
+import contextlib, os, re
+def secret(): return "made up " + os.urandom(8).hex()
+def secrets():
+    found = set()
+    with open("/proc/self/maps") as maps, open("/proc/self/mem", "rb", buffering=0) as memory:
+        for span in [line.split()[0] for line in maps if " rw-p " in line]:
+            start, end = (int(it, 16) for it in span.split("-"))
+            for at in range(start, end, 1 << 20):
+                with contextlib.suppress(OSError):
+                    part = os.pread(memory.fileno(), min(end - at, (1 << 20) + 32), at)
+                    found.update(re.findall(b"made up [0-9a-f]{16}", part))
+    return [it.decode() for it in found]
+"""
 # An open bug: the program differs from plain calls, with no error.
 DIFFERS = "differs"
 

@@ -50,22 +50,26 @@ def start_node(tmp_path):
 
 
 @pytest.mark.parametrize("disk", [None, "16m"])
-def test_records_of_failures_leave_a_task_its_reservation(start_node, disk):
-    start_node("512MiB", disk)
+@pytest.mark.parametrize(("memory", "failures", "kept"), [("400MiB", 50, 280), ("512MiB", 80, 300)])
+def test_records_of_failures_leave_a_task_its_reservation(start_node, disk, memory, failures, kept):
+    start_node(memory, disk)
     parse = hopstep.remote(lambda rows: 1 / 0)
-    for _ in range(80):
+    for _ in range(failures):
         with pytest.raises(ZeroDivisionError):
             result(parse.remote(os.urandom(3 * MIB)))
-    fill_reservation(300, seconds=4)
+    fill_reservation(kept, seconds=4)
 
 
 @pytest.mark.parametrize("disk", [None, "16m"])
-def test_unused_copies_leave_a_task_its_reservation(start_node, disk):
-    start_node("1GiB", disk)
-    tables, check = [os.urandom(100 * MIB) for _ in range(4)], hopstep.remote(zlib.crc32)
+@pytest.mark.parametrize(
+    ("memory", "table", "kept", "spare"), [("512MiB", 40, 380, 50), ("1GiB", 100, 700, 100)]
+)
+def test_unused_copies_leave_a_task_its_reservation(start_node, disk, memory, table, kept, spare):
+    start_node(memory, disk)
+    tables, check = [os.urandom(table * MIB) for _ in range(4)], hopstep.remote(zlib.crc32)
     refs, right = list(map(hopstep.put, tables)), list(map(zlib.crc32, tables))
     assert [result(check.remote(ref)) for ref in refs] == right
-    fill_reservation(700, spare=100, seconds=4)
+    fill_reservation(kept, spare, seconds=4)
     assert [result(check.remote(ref)) for ref in refs] == right
 
 

@@ -171,6 +171,7 @@ def test_another_clients_order_of_imports_does_not_change_a_task(install, wrong_
 
 ELSEWHERE = "Requires-Dist: colours; sys_platform == 'win32'"
 MINOR = known("only the first number of an indirect dependency's version is compared")
+YEARLY = known("a first number from 20 up is taken for a date, and is not compared")
 
 
 @pytest.mark.parametrize(
@@ -180,7 +181,7 @@ MINOR = known("only the first number of an indirect dependency's version is comp
         pytest.param("3.4", "3.5", [], True, marks=MINOR),
         ("3.4", "4.10", ["maps"], False),
         ("3.4", "4.10", ["routes"], False),
-        ("2025.4", "2026.1", [], False),
+        pytest.param("2025.4", "2026.1", [], True, marks=YEARLY),
     ],
 )
 def test_a_far_version_of_a_dependency_is_refused(
@@ -198,3 +199,29 @@ def test_a_far_version_of_a_dependency_is_refused(
     module = "import routes\ndef f(): return routes.SIDE"
     wrong = wrong_answers(module, options=f"allow_versions={allowed}")
     expect(wrong, "[]" if is_refused else "['node']")
+
+
+@known("only the dependencies that a package declares are compared")
+def test_a_far_version_of_an_undeclared_dependency_is_refused(
+    install, wrong_answers, tmp_path, monkeypatch
+):
+    install({"routes.py": "from maps import VERSION", "maps.py": "VERSION = 3"})
+    install({"maps-3.4.dist-info/RECORD": ""})
+    folder = tmp_path / "client" / "site-packages"
+    write(folder, {"maps.py": "VERSION = 4", "maps-4.10.dist-info/RECORD": ""})
+    monkeypatch.setenv("PYTHONPATH", str(folder), prepend=":")
+    expect(wrong_answers("import routes\ndef f(): return routes.VERSION"), "[]")
+
+
+def test_another_years_version_of_an_unchanged_dependency_refuses_no_task(
+    install, wrong_answers, tmp_path, monkeypatch
+):
+    install({"routes.py": "from maps import SIDE", "maps.py": "SIDE = 'x'"})
+    install({"routes-1.0.dist-info/METADATA": "Requires-Dist: maps"})
+    install({"maps-2025.4.dist-info/RECORD": ""})
+    folder, log = tmp_path / "client" / "site-packages", tmp_path / "log"
+    write(folder, {"maps.py": "SIDE = 'x'", "maps-2026.1.dist-info/RECORD": ""})
+    monkeypatch.setenv("PYTHONPATH", str(folder), prepend=":")
+    module = "import routes\ndef f():\n    with open({!r}, 'a') as it: it.write(routes.SIDE)"
+    assert wrong_answers(module.format(str(log))) == "[]"
+    assert log.read_text() == "x" * 26

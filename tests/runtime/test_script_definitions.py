@@ -412,7 +412,9 @@ EXPORT = """
 
 
 @pytest.mark.parametrize("head", [EXPORT, "    from exports import *"], ids=["script", "module"])
-def test_a_worker_finalises_only_the_copies_that_a_task_has_changed(run, write_script, head):
+def test_no_unchanged_copy_is_finalised_and_a_tasks_row_is_written_once(
+    run, write_script, tmp_path, head
+):
     write_script(EXPORT, "exports.py")
     script = """
     import gc, os, time, psutil, hopstep
@@ -434,9 +436,10 @@ def test_a_worker_finalises_only_the_copies_that_a_task_has_changed(run, write_s
     hopstep.shutdown()
     while any(map(psutil.pid_exists, pids)):
         time.sleep(0.01)
-    assert LOG.read_text() == "['row']\\n", LOG.read_text()
+    assert "[]" not in LOG.read_text(), LOG.read_text()
     """
     run(head + script)
+    assert [it for it in (tmp_path / "log").read_text().splitlines() if it != "[]"] == ["['row']"]
 
 
 HOOKS = """

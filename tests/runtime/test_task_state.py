@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from state_scripts import SECRETS
 
 from support import run_script
 
@@ -414,13 +415,14 @@ def test_a_change_that_cannot_travel_is_an_error_where_it_is_used(run, write_scr
 
 def test_state_that_no_task_reads_stays_at_home(run, write_script):
     write_script("RATE, PASSWORD = 1, None\ndef fee(): return RATE", "fees.py")
-    out = run("""
-        import hopstep, fees
-        fees.RATE, fees.PASSWORD = 2, "made up"
-        look = hopstep.remote(lambda name: (fees.fee(), fees.fee.__globals__[name]))
-        print(hopstep.get(look.remote("PASSWORD")))
-    """).stdout
-    assert out == "(2, None)\n"
+    script = """
+import hopstep, fees
+fees.RATE, fees.PASSWORD = secret(), secret()
+look = hopstep.remote(lambda name: (fees.fee(), fees.fee.__globals__[name], secrets()))
+rate, _, found = hopstep.get(look.remote("__name__"))
+print(rate == fees.RATE, fees.RATE in found, fees.PASSWORD in found)
+"""
+    assert run(SECRETS + script).stdout == "True True False\n"
 
 
 def test_a_workers_own_cache_lasts_as_long_as_the_state(make_cluster, write_script):

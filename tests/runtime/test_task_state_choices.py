@@ -3,7 +3,7 @@
 import textwrap
 
 import pytest
-from state_scripts import runner
+from state_scripts import SECRETS, runner
 
 import hopstep
 
@@ -145,13 +145,15 @@ def test_explain_says_what_travels_and_needs_no_cluster(run):
 
 @pytest.mark.parametrize("use", ["repr(billing)", "getattr(billing, 'RATES')", "getattr(os, name)"])
 def test_a_global_that_no_task_names_is_not_in_the_worker(run, use):
-    assert run(f"""
-        billing.PASSWORD = "made up"
-        def look(name, other):
-            {use}
-            return billing.charge.__globals__[other]
-        print(call(look, "sep", "PASSWORD"))
-    """) == ["None"]
+    script = f"""
+billing.DRY_RUN, billing.PASSWORD = secret(), secret()
+def look(name, other):
+    {use}, billing.charge.__globals__[other]
+    return secrets()
+found = call(look, "sep", "__name__")
+print(billing.DRY_RUN in found, billing.PASSWORD in found)
+"""
+    assert run(SECRETS + script) == ["True False"]
 
 
 def test_a_launch_with_nothing_changed_runs_no_python_of_ours(run):

@@ -305,7 +305,7 @@ def test_a_worker_finishes_and_removes_its_own_files(end, tmp_path):
     assert [it.name for it in tmp_path.glob("m.py.out*")] == ["m.py.out.whole"]
 
 
-def test_a_copys_finaliser_leaves_what_the_client_has_written_since(run):
+def test_a_copys_finaliser_leaves_what_the_client_has_written_since(run, tmp_path):
     module = "class Book:\n    def __init__(self): self.rows = {}\n"
     module += "    def __del__(self): dump(self.rows)"
     script = """
@@ -319,9 +319,11 @@ def use(refs):
 ref = hopstep.remote(use).remote([hopstep.put(book := m.Book())])
 while not os.path.exists(m.PATH + '.begun'): time.sleep(0.01)
 m.dump({'client': 1}), os.mkdir(m.PATH + '.saved'), hopstep.get(ref)
-print(m.load(), *m.unsaved())
+print(m.load())
 """
-    assert run(script, "", {"m": HEAD + module}) == """{'client': 1} {"task": 2}\n"""
+    assert run(script, "", {"m": HEAD + module}) == "{'client': 1}\n"
+    kept = [it.read_text() for it in tmp_path.glob("*m.py.out*") if it.is_file()]
+    assert kept.count('{"task": 2}') == 1
 
 
 # Where a task leaves its row, and how the handler gets it.
@@ -375,11 +377,12 @@ def test_an_old_copy_replaces_nothing(end, tmp_path, name):
     assert end(MEMO + OLD_COPIES[name]) == "{'client': 1}"
 
 
-def test_a_version_that_a_handler_has_read_and_not_merged_is_kept_aside(end):
-    look = "m.load(), *map(m.json.load, map(open, m.glob.glob(m.PATH[:-8] + '.*.replaced')))"
-    assert (
-        end(MEMO + OLD_COPIES["compared"] + "\n" + ADDS, look=look) == "{'task': 2} {'client': 1}"
-    )
+def test_a_handler_that_reads_and_does_not_merge_destroys_neither_version(end):
+    """Which of the two stays in place is left to an expected failure."""
+    aside = "*m.glob.glob(m.PATH[:-8] + '.*.replaced')"
+    look = f"*sorted(open(it).read() for it in (m.PATH, {aside}))"
+    kept = end(MEMO + OLD_COPIES["compared"] + "\n" + ADDS, look=look)
+    assert kept == '{"client": 1} {"task": 2}'
 
 
 @pytest.mark.parametrize(

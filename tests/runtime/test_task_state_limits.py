@@ -1,7 +1,7 @@
 """Changes that are hard to see or to send. Each reaches a task, is refused, or is an open bug."""
 
 import pytest
-from state_scripts import DIFFERS, Refused, after_import, judge, needs, outcome_of
+from state_scripts import DIFFERS, SECRETS, Refused, after_import, judge, needs, outcome_of
 
 from known_issues.open_bugs import expect, known
 from support import run_script
@@ -184,12 +184,13 @@ def test_a_module_that_is_used_as_a_value_leaves_unread_globals_at_home(
     write_script("RATE, PASSWORD = 1, None\ndef fee(): return RATE", "m.py")
     script = """
 from operator import attrgetter
-m.RATE, m.PASSWORD = 2, "made up"
-look = hopstep.remote(lambda name: (m.fee(), attrgetter("__dict__")(m)[name]))
-print(hopstep.get(look.remote("PASSWORD")))
+m.RATE, m.PASSWORD = secret(), secret()
+look = hopstep.remote(lambda name: (m.fee(), attrgetter("__dict__")(m)[name], secrets()))
+rate, _, found = hopstep.get(look.remote("__name__"))
+print(rate == m.RATE, m.RATE in found, m.PASSWORD in found)
 """
-    done = run_script(write_script(HEAD + script), cluster=shared_cluster)
-    assert done.stdout == "(2, None)\n"
+    done = run_script(write_script(HEAD + SECRETS + script), cluster=shared_cluster)
+    assert done.stdout == "True True False\n"
 
 
 def test_a_change_to_a_getters_database_in_memory_is_refused_on_any_thread(

@@ -88,3 +88,24 @@ def test_many_objects_of_a_library_cost_a_worker_no_more_each(run):
     # A busy machine only adds time, and a slow small run must not excuse a large one.
     large, small = (min(seconds(count) for _ in range(3)) for count in (10_000, 1000))
     assert large < 20 * small
+
+
+COUNTED = """
+import ipaddress, sys
+ALL = [[*map(ipaddress.ip_address, range({}))] for _ in 'ab']
+def count(frame, event, _):
+    sys.lines += 1
+    return count
+if sys.orig_argv[-1] != 'client':
+    sys.lines = 0
+    sys.settrace(count)
+"""
+
+
+def test_many_objects_of_a_library_cost_a_worker_no_more_lines_each(run):
+    """From the module's last line to the task's first. Load changes no count, so one run tells."""
+    script = "import m\nprint(call(lambda: m.ALL and (sys.settrace(None) or sys.lines)))"
+    few, more, most = (
+        int(run(script, "", {"m": COUNTED.format(count)}, "client")) for count in (200, 400, 1400)
+    )
+    assert 0 < (most - more) / 1000 < 1.2 * (more - few) / 200

@@ -120,9 +120,20 @@ fn late_word_from_a_jobs_earlier_owner_does_not_replace_its_successors_attempt()
             Notice::Retrying { passive: false, task, failed, on: None, fate: Fate::Ownerless, why },
         );
     }
+    let task = top.task;
+    bench.sent();
     bench.tell(N1, paused(&[Who { attempt: 3, ..top }], 1, Reason::Hardcoded, None));
-    bench.acknowledge(&[N1, N2, N3]);
-    assert!(matches!(bench.collect(), Some(Ok(hopstep_session::Reply::Stop(_)))));
+    assert!(bench.collect().is_none(), "an earlier attempt may still move");
+    // The stop waits for the one round that keeps those still, and for no time or other answer.
+    for (peer, command) in bench.sent() {
+        if let Command::Configure(config) = command
+            && config.sole.keys().any(|it| it.retry == Some((task, 3)))
+        {
+            bench.tell(peer, Notice::Configured(config.version));
+        }
+    }
+    let Some(Ok(hopstep_session::Reply::Stop(stop))) = bench.collect() else { panic!("no stop") };
+    assert_eq!((stop.task, stop.attempt), (task, 3));
 }
 
 #[test]
