@@ -66,11 +66,18 @@ impl Cluster {
         format!("{of:016x}@{at_ms}")
     }
 
+    fn replacements(&self) -> impl Iterator<Item = (u64, u64)> {
+        let entries = self.replaces.iter().map(|it| it.split_once('@').unwrap_or((it, "")));
+        entries.filter_map(|(of, ms)| Some((u64::from_str_radix(of, 16).ok()?, ms.parse().unwrap_or(0))))
+    }
+
     pub(crate) fn has_replaced(&self, other: &Descent) -> bool {
-        self.replaces.iter().map(|it| it.split_once('@').unwrap_or((it, ""))).any(|(of, at_ms)| {
-            u64::from_str_radix(of, 16)
-                .is_ok_and(|of| other.is_replaced_by_restore(of, at_ms.parse().unwrap_or(0)))
-        })
+        self.replacements().any(|(of, at_ms)| other.is_replaced_by_restore(of, at_ms))
+    }
+
+    /// When any of these clusters was last restored.
+    pub fn latest_restore(&self, clusters: &[u64]) -> Option<u64> {
+        self.replacements().filter(|(of, _)| clusters.contains(of)).map(|(_, at_ms)| at_ms).max()
     }
 
     pub fn note_replaced(path: &Path, entries: Vec<String>, authority: &str) -> Result<(), Error> {
@@ -82,7 +89,6 @@ impl Cluster {
         {
             return Err(Error::file(WHAT, path, "it leads to no credential of this cluster"));
         }
-        // An earlier restore's clock may have been ahead.
         cluster
             .replaces
             .retain(|old| entries.iter().all(|new| new.split('@').next() != old.split('@').next()));

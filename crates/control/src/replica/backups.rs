@@ -63,8 +63,8 @@ impl Replica {
         // A leader that has been deposed unawares lacks what its successor has confirmed.
         self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(io::Error::other)?;
         let (machine, backup) = (self.store.machine.clone(), rand::random());
-        let source = self.as_predecessor();
-        let frozen = blocking(move || machine.freeze(&source)).await?;
+        let (source, origins) = (self.as_predecessor(), self.store.earlier_ids());
+        let frozen = blocking(move || machine.freeze(&source, origins)).await?;
         self.backups.0.lock().insert(backup, (frozen.into(), Instant::now()));
         Ok(BackupPlace { backup, cursor: Default::default() })
     }

@@ -8,7 +8,7 @@ use std::path::Path;
 
 pub use self::file::{BackupReader, BackupWriter, Contents};
 use super::log::Change;
-use super::{Fallible, Lineage, Store, sync_holders};
+use super::{ClusterId, Fallible, Lineage, Store, sync_holders};
 use crate::command::{LogId, Vote};
 
 /// A restored store is in no cluster. Its node draws an id as it first starts, so two copies of the folder get two.
@@ -30,6 +30,11 @@ impl Store {
         fs::rename(draft.path(), control)?;
         sync_holders(control)?;
         Ok(backup.contents)
+    }
+
+    /// Those that its cluster had before tokens.
+    pub fn earlier_ids(&self) -> Vec<ClusterId> {
+        self.cluster.origins().map(|(id, _)| id).filter(|id| *id != RESTORED.id).collect()
     }
 
     /// Whether it came from a backup, and has yet to start its cluster.
