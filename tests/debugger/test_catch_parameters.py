@@ -85,3 +85,18 @@ def test_keywords_are_parted_as_the_call_parts_them(s):
 @pytest.mark.parametrize("model", [Parcel(kg=7, coupon="free"), Crate(kg=7)], ids=repr)
 def test_a_snapshot_has_all_of_a_models_fields(s, model):
     assert snapshot_of(s, "fare_with_extras", model)["km"] == repr(model)
+
+
+def test_a_catch_sees_the_parameters_of_a_method(s):
+    class Rates:
+        def price(self, km):
+            return km
+
+    s.catch("price", "km > 500")
+    price = hopstep.remote(Rates().price)
+    assert hopstep.get(price.remote(100), timeout=PATIENCE) == 100
+    ref = price.remote(900)
+    stop = s.wait(PATIENCE)
+    assert stop.eval("km") == "900"
+    stop.resume()
+    assert hopstep.get(ref, timeout=PATIENCE) == 900

@@ -13,7 +13,7 @@ from debugging import result
 
 import hopstep
 from hopstep.debug import EvaluationError
-from support import location_of, stop_in
+from support import PATIENCE, location_of, stop_in
 
 CURRENCY = contextvars.ContextVar("currency", default="NOK")
 DESK = threading.local()
@@ -142,3 +142,14 @@ def holds_a_time():
 def test_a_described_time_has_its_fraction_and_zone(s):
     _, stop = stop_in(s, location_of(__file__, "time"), holds_a_time)
     assert stop.describe("ref").value.startswith("datetime(2026, 3, 4, 5, 6, 7, 800, tzinfo=")
+
+
+def test_locals_in_an_expression_has_only_the_frames_variables(s):
+    @hopstep.remote
+    def fare(km):
+        return km
+
+    s.break_at("fare")
+    with s.marking():
+        ref = fare.remote(5)
+    assert s.wait(PATIENCE).eval("locals()") == "{'km': 5}"

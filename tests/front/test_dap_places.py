@@ -168,3 +168,30 @@ def test_step_into_enters_this_lines_child_beside_a_ref_of_its_name(editor, writ
     editor.launch(script, (script, "both", {"condition": "km == 20"}))
     editor.ask("stepIn", threadId=editor.stopped("breakpoint", script, "both")["threadId"])
     assert editor.evaluate(editor.stopped("step", tasks), "km") == "20"
+
+
+@pytest.mark.parametrize(
+    ("label", "file"),
+    [("price", "air"), ("sea_price", "sea"), ("rail.price", "rail"), ("toll", "road")],
+)
+def test_step_into_target_enters_a_function_under_any_name(editor, write_script, label, file):
+    for module, name in ("air", "price"), ("sea", "price"), ("rail", "price"), ("road", "toll"):
+        write_script(
+            f"import hopstep\n@hopstep.remote\ndef {name}():\n    return 1\n", f"{module}.py"
+        )
+    script = write_script("""
+        import hopstep, rail, road
+        from air import price
+        from sea import price as sea_price
+        def way():
+            return road
+        r = sea_price.remote(), rail.price.remote(), price.remote(), way().toll.remote()  # @launch
+        hopstep.get(list(r))
+    """)
+    editor.launch(script, (script, "launch"))
+    stop = editor.stopped("breakpoint", script, "launch")
+    targets = editor.ask("stepInTargets", frameId=stop["frameId"])["targets"]
+    [chosen] = [it["id"] for it in targets if it["label"] == f"{label} (remote)"]
+    editor.ask("stepIn", threadId=stop["threadId"], targetId=chosen)
+    frames = editor.ask("stackTrace", threadId=editor.event("stopped")["threadId"])
+    assert frames["stackFrames"][0]["source"]["name"] == f"{file}.py"

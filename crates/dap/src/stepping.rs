@@ -32,16 +32,20 @@ impl Inspector {
         let any = |label: String| (label, Motion::Into(Target::Only));
         // A launch's place in the text is not its index, as any may run many times or never.
         let is_first = |(index, name): &(usize, &String)| !launches[..*index].contains(name);
-        let named = |(_, name): (_, &String)| {
-            (format!("{name} (remote)"), Motion::Into(Target::Name(format!("{name}.remote"))))
+        let label = |name: &str| {
+            let bare = name.rsplit('.').next();
+            let is_clear = launches.iter().all(|it| it == name || it.rsplit('.').next() != bare);
+            format!("{} (remote)", bare.filter(|_| is_clear).unwrap_or(name))
         };
+        let named =
+            |(_, name): (_, &String)| (label(name), Motion::Into(Target::Name(format!("{name}.remote"))));
         match &launches[..] {
             [] => vec![
                 ("the first call or launch".into(), Motion::StepOrInto),
                 any("a task that this line launches".into()),
             ],
-            [name] if !is_chosen => vec![any(format!("{name} (remote)")), local],
-            [name] => vec![(format!("{name} (remote)"), Motion::Into(Target::Written)), local],
+            [name] if !is_chosen => vec![any(label(name)), local],
+            [name] => vec![(label(name), Motion::Into(Target::Written)), local],
             several => several.iter().enumerate().filter(is_first).map(named).chain([local]).collect(),
         }
     }

@@ -192,14 +192,18 @@ pub fn launches(source: &str, line: u32) -> Vec<String> {
             // What stood between the brackets is dropped, so `f.options(...).remote` reads as a dotted name.
             Token::Close => {
                 words = open.pop().unwrap_or_default();
-                if let [.., name, ".", "options", ".", "remote"] | [.., name, ".", "remote"] = words[..] {
-                    launched.push(name);
+                if let [called @ .., ".", "options", ".", "remote"] | [called @ .., ".", "remote"] =
+                    &words[..]
+                    && let Some((_, before)) = called.split_last()
+                {
+                    let owners = before.rchunks_exact(2).take_while(|pair| pair[1] == ".").count();
+                    launched.push(called[before.len() - 2 * owners..].concat());
                 }
             }
             _ => words.push(text),
         }
     }
-    launched.into_iter().map(str::to_owned).collect()
+    launched
 }
 
 pub fn function_names(source: &str) -> Vec<String> {
@@ -280,7 +284,7 @@ def price(other): return other
     #[test]
     fn launches_are_found_in_the_order_that_they_happen() {
         let source = "x = total.remote(\n  legs.price.options(node=pick()).remote(a))\nlocal('f.remote(1)')  # g.remote()";
-        assert_eq!(launches(source, 1), ["price", "total"]);
+        assert_eq!(launches(source, 1), ["legs.price", "total"]);
         assert_eq!(launches(source, 3), [""; 0]);
     }
 

@@ -126,21 +126,21 @@ impl Departure {
 
     /// A dotted name means the function that it gives in this frame, whatever that was imported as.
     fn in_full(&self, py: Python<'_>, target: Target) -> PyResult<Target> {
-        // An editor says `f.remote`, which no variable with an earlier child's ref can be taken for.
-        if let Target::Name(name) = &target
-            && let Some(function) = name.strip_suffix(".remote")
-        {
-            return self.in_full(py, Target::Name(function.to_owned()));
-        }
         let name = match &target {
             Target::Name(name) if name.contains('.') => name,
             _ => return Ok(target),
         };
+        // An editor says `f.remote`, which no variable with an earlier child's ref can be taken for.
+        let written = name.strip_suffix(".remote");
+        let name = written.unwrap_or(name);
         let value = Expression::parse(py, name).in_place(py, &self.view.scope(py)?).ok();
         let names = value.map(|it| FullNames::of_function(&it)).transpose()?;
-        let is_same_function = |full: &&str| full.rsplit('.').next() == name.rsplit('.').next();
-        let full = names.as_ref().and_then(FullNames::fullest).filter(is_same_function);
-        Ok(full.map_or_else(|| target.clone(), |full| Target::Name(full.to_owned())))
+        let (full, bare) = (names.as_ref().and_then(FullNames::fullest), name.rsplit('.').next());
+        let meant = match written {
+            Some(_) => full.or(bare),
+            None => full.filter(|full| full.rsplit('.').next() == bare),
+        };
+        Ok(Target::Name(meant.unwrap_or(name).to_owned()))
     }
 
     fn search(&self, py: Python<'_>, target: Target) -> PyResult<()> {

@@ -168,6 +168,13 @@ fn bind<'py>(
     kwargs: Option<&Bound<'py, PyDict>>,
 ) -> PyResult<Scope> {
     let py = function.py();
+    if function.get_type().name()? == "method"
+        && let inner = function.getattr(intern!(py, "__func__"))?
+        && unwrapped(&inner).is_some_and(|it| it.is(&inner))
+    {
+        let args = Vec::from_iter([function.getattr(intern!(py, "__self__"))?].into_iter().chain(args));
+        return bind(&inner, &PyTuple::new(py, args)?, kwargs);
+    }
     let kwargs = kwargs.map_or_else(|| PyDict::new(py), Bound::clone);
     let Some(function) = unwrapped(function) else {
         return Ok(Scope::new(kwargs, PyDict::new(py)));

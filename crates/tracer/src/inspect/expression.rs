@@ -68,6 +68,10 @@ impl Expression {
     pub fn run<'py>(&self, py: Python<'py>, scope: &Scope) -> PyResult<Bound<'py, PyAny>> {
         let names = statements::names(py, scope, &self.input)?;
         for word in self.input.text.split(|letter: char| !letter.is_alphanumeric() && letter != '_') {
+            // The built-in would give the globals too, as all names are in one dict.
+            if word == "locals" && !names.contains(word)? {
+                names.set_item(word, scope.locals.bind(py).getattr("copy")?)?;
+            }
             if let (Some(implied), false) = (&self.implied, names.contains(word)?) {
                 implied.imported(py, word).map(|value| names.set_item(word, value)).transpose()?;
             }
