@@ -189,6 +189,88 @@ main('123456')"""
     assert rates(LAZY, script) == [*"123456"]
 
 
+@pytest.fixture
+def alone(make_cluster, write_script, tmp_path):
+    """Its tasks have one worker, until a reset."""
+
+    def alone(script, **modules):
+        for name, text in modules.items():
+            write_script(HEAD.format(path=str(tmp_path / name)) + ASKS + text, f"{name}.py")
+        script = write_script(f"import {', '.join(modules)}\n{script}")
+        return run_script(script, cluster=make_cluster(1, 1, connect=False)).stdout.split()
+
+    return alone
+
+
+ASKS = f"""{LAZY}
+import hopstep
+def ask(): return hopstep.get(hopstep.remote(rate).remote('north'))
+def raise_rates(): FILE.write_text(str(ask() + 1))
+def pid(): return rate('north') and os.getpid()
+"""
+
+
+def test_a_second_tables_reset_in_one_script_reaches_tasks(alone):
+    loop = "for it in '123':\n    {0}.FILE.write_text(it); {0}._table = None; print({0}.ask())\n"
+    assert alone(loop.format("a") + loop.format("b"), a="", b="") == [*"123123"]
+
+
+LAST = [known("the only counter comes before that call")] * (sys.version_info < (3, 12))
+
+
+@pytest.mark.parametrize("then", ["ask()", pytest.param("pass", marks=LAST)])
+def test_a_reset_right_after_a_call_that_launches_reaches_tasks(alone, then):
+    module = f"def step():\n    global _table\n    raise_rates(); _table = None; {then}"
+    script = "m.FILE.write_text('1')\nfor _ in range(3): m.step(), print(m.ask())"
+    expect(alone(script, m=module), [*"234"])
+
+
+LOOPS = {
+    "for": "_table = None\n    pids = []\n    for _ in turns:",
+    "endless": "pids = list()\n    _table = None\n    while True:",
+}
+BATCH = """
+def batch(turns):
+    global _table
+    {}
+        pids.append(hopstep.get(hopstep.remote(pid).remote()))
+        if len(pids) == len(turns): return pids
+"""
+TURNS = [known("each turn of a loop counts as a call")] * (sys.version_info < (3, 12))
+
+
+@pytest.mark.parametrize("loop", [pytest.param("for", marks=TURNS), "endless"])
+def test_one_reset_before_a_loop_costs_one_process(alone, loop):
+    script = "m.FILE.write_text('1')\nprint(len({*m.batch(range(9)), *m.batch(range(9))}))"
+    expect(alone(script, m=BATCH.format(LOOPS[loop])), ["2"])
+
+
+@pytest.mark.parametrize("first", ["pass", "_table = None"])
+def test_a_reset_with_no_counter_counts_in_each_turn_of_a_loop(alone, first):
+    module = f"""
+def turn(): return print(it := ask()) or FILE.write_text(str(it + 1)) and it
+def main(turn):
+    global _table
+    {first}
+    while True:
+        _table = None
+        if turn() == 4: return
+"""
+    assert alone("m.FILE.write_text('1'), m.main(m.turn)", m=module) == [*"1234"]
+
+
+def test_a_reset_with_no_counter_counts_between_a_launch_and_a_loop(alone):
+    module = """
+def main(raise_rates, zones):
+    global _table
+    raise_rates()
+    _table = None
+    for _ in zones: pass
+    return ask()
+"""
+    assert alone("m.FILE.write_text('1'), print(m.main(m.raise_rates, 'a'))", m=module) == ["2"]
+
+
 def test_a_function_that_is_new_has_it_too(rates):
     turn = "m.FILE.write_text('{0}'); m.table(True); print(call(lambda: m.rate('north') or {0}))"
     assert rates(LAZY, "\n".join(map(turn.format, "123456"))) == [*"123456"]
