@@ -1,10 +1,15 @@
 """Refs as awaitables and futures."""
 
 import asyncio
+import atexit
 import concurrent.futures
 import contextlib
 import contextvars
+import functools
+import os
+import sys
 import threading
+import time
 import weakref
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
@@ -16,6 +21,8 @@ T = TypeVar("T")
 
 # A module's semaphores and sessions keep to the first loop that uses them.
 _runner: asyncio.Runner | None = None
+# The futures that are being resolved, and the callbacks of finished ones.
+_due: set[object] = set()
 
 
 def run(coroutine: Coroutine[Any, Any, T]) -> T:
@@ -94,18 +101,21 @@ class Future(concurrent.futures.Future[T]):
 
     def _resolve(self) -> None:
         assert self._ref is not None
+        _due.add(self)
         try:
             self.set_result(_core.get(self._ref))
         except BaseException as error:
             self.set_exception(error)
         finally:
             self._ref = None
+            _due.discard(self)
 
     def _invoke_callbacks(self) -> None:
         """Not on the thread that resolves futures, as one may wait for another future."""
         invoke = super()._invoke_callbacks  # type: ignore[misc]
         if self._done_callbacks and self._ref is not None:  # type: ignore[attr-defined]
-            _core.call_back(self._ref, _core.owned(invoke))
+            _due.add(owned := _core.owned(invoke))
+            _core.call_back(self._ref, functools.partial(_call, owned))
 
     def _await(self, timeout: float | None) -> float | None:
         """Waits out the timeout if the runtime can keep it, and gives what is left."""
@@ -135,3 +145,31 @@ class Future(concurrent.futures.Future[T]):
 
 def future_of(ref: "_core.ObjectRef[T]") -> "concurrent.futures.Future[T]":
     return Future(ref)
+
+
+def _call(callbacks: Callable[[], object]) -> None:
+    try:
+        callbacks()
+    finally:
+        _due.discard(callbacks)
+
+
+def _await_callbacks() -> None:
+    """As an executor does. Not for later ones, as each may launch the next."""
+    try:
+        # A future wakes its waiters before its callbacks are due.
+        for _ in range(2):
+            for it in _due.copy():
+                while it in _due:
+                    time.sleep(0.001)
+    except BaseException:
+        _due.clear()
+        raise
+
+
+if "hopstep._worker" not in sys.orig_argv:
+    os.register_at_fork(after_in_child=_due.clear)
+    # Before the program's exit handlers, and again for its other threads' futures.
+    with contextlib.suppress(RuntimeError):
+        threading._register_atexit(_await_callbacks)  # type: ignore[attr-defined]
+    atexit.register(_await_callbacks)

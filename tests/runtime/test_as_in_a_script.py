@@ -247,6 +247,41 @@ def test_a_futures_callback_can_wait_for_other_futures(run, tmp_path, where):
     assert run(script, where, tmp_path / "gate").stdout == "16\n"
 
 
+@pytest.mark.parametrize(
+    "start",
+    [
+        "main()",
+        "main(), hopstep.shutdown()",
+        "hopstep.put(0).future(), threading.Thread(target=main).start()",
+        "main(), (it := multiprocessing.get_context('fork').Process()).start(), it.join()",
+    ],
+    ids=["plain", "shutdown", "thread", "fork"],
+)
+def test_the_callbacks_of_finished_futures_run_before_the_exit(run, tmp_path, start):
+    script = f"""
+        import concurrent.futures, multiprocessing, os, sys, threading, time, hopstep
+
+        @hopstep.remote
+        def wait(gate):
+            while not os.path.exists(gate):
+                time.sleep(0.01)
+
+        def save(_):
+            time.sleep(0.2)
+            os.write(1, b"saved ")
+
+        def main():
+            futures = [wait.remote(sys.argv[1]).future() for _ in range(4)]
+            for it in futures:
+                it.add_done_callback(save)
+            os.mkdir(sys.argv[1])
+            concurrent.futures.wait(futures)
+
+        {start}
+    """
+    assert run(script, tmp_path / "gate").stdout == "saved " * 4
+
+
 @pytest.mark.parametrize("raw", ["buffer", "detach()"])
 def test_printing_through_a_wrapper_comes_before_the_result(run, raw):
     script = f"""
