@@ -75,6 +75,20 @@ def f(): return log("a").level, log("b").level"""
     check(script + "print(call(m.f))", "", {"m": module}, None)
 
 
+def test_a_getter_that_takes_a_name_keeps_the_clients_level(check):
+    module = """
+import logging
+_log = None
+def log(name="app"):
+    global _log
+    if _log is None:
+        _log = logging.getLogger(name)
+        _log.setLevel(20)
+    return _log
+def f(): return log().level"""
+    check("import m\nm.log().setLevel(10)\nprint(call(m.f))", "", {"m": module}, None)
+
+
 @pytest.fixture
 def run_alone(make_cluster, write_script):
     """Its tasks all have one worker."""
