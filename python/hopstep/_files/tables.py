@@ -23,7 +23,7 @@ from hopstep.exceptions import StateError
 _DRIVERS = {
     "django": ("django.db.backends.utils", "CursorWrapper", "execute executemany"),
     "psycopg": ("psycopg", "Cursor", "execute executemany"),
-    "psycopg2": ("psycopg2.extensions", "cursor", "execute executemany copy_expert"),
+    "psycopg2": ("psycopg2.extensions", "cursor", "execute executemany copy_expert copy_from"),
     "pymysql": ("pymysql.cursors", "Cursor", "execute"),
     "redis": ("redis.client", "Redis", "flushall flushdb"),
     "sqlalchemy": ("sqlalchemy", "Connection", "_exec_single_context _exec_insertmany_context"),
@@ -165,13 +165,21 @@ def _judge_at_exit(text: str, path: str) -> StateError | None:
     return None
 
 
+def _statement_of(
+    owner: object, method: str, args: tuple[Any, ...], keywords: dict[str, Any]
+) -> str | None:
+    if method == "copy_from":
+        return f'copy "{args[1] if args[1:] else keywords.get("table")}" from stdin'
+    return _core.statement_of(owner, method, args or (keywords.get("query", keywords.get("sql")),))
+
+
 def _checking(execute: Callable[..., Any], library: str) -> Callable[..., Any]:
     is_new = library.startswith(("psycopg2", "redis"))
 
     @functools.wraps(execute)
     def checked(self: Any, /, *args: Any, **keywords: Any) -> Any:
         is_checked = _is_watching() and (worker.checks_seeds() or not is_new)
-        if not (text := is_checked and _core.statement_of(self, execute.__name__, args)):
+        if not (text := is_checked and _statement_of(self, execute.__name__, args, keywords)):
             return execute(self, *args, **keywords)
         if error := _judge(text):
             raise error

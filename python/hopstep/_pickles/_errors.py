@@ -211,9 +211,17 @@ class _OwnPickle:
     def __init__(self, error: BaseException) -> None:
         self._error = error
 
-    def __reduce__(self) -> Reduced:
+    def __reduce__(self) -> tuple[Any, ...]:
         state = {"args": self._error.args, **vars(self._error)}
-        return fill, (self._error, {name: it for name, it in state.items() if _picklable(it) is it})
+        state = {name: it for name, it in state.items() if _picklable(it) is it}
+        return fill, (self._error, state), _server_fields(self._error)
+
+
+def _server_fields(error: BaseException) -> dict[str, object] | None:
+    """psycopg2's own pickle leaves them out once anything has looked at the error's `__dict__`."""
+    if isinstance(error, getattr(sys.modules.get("psycopg2._psycopg"), "Error", ())):
+        return {it: getattr(error, it) for it in ("pgcode", "pgerror")}
+    return None
 
 
 def _picklable(value: object) -> object:
@@ -248,6 +256,8 @@ def _unpack(
     if original is not None and not _ends_silently(original):
         both = _as_task_error(original)
         error = _noted(pickles, text) if both is None else both
+        if fields := _server_fields(original):
+            error.__setstate__(fields)
         vars(error)["_remote_message"] = message
         fill(error, {"__cause__": original.__cause__} if causes else {})
     # An attribute of its own keeps its name.

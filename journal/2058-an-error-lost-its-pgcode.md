@@ -1,0 +1,9 @@
+# An error of psycopg2 lost its `pgcode`
+
+**Found by** a model that tested the client with ordinary programs. After `get`, `pgcode` and `pgerror` were `None`, so a retry on `40001` never fired.
+
+**Cause.** They are native fields. psycopg2's own pickle leaves them out once the error's `__dict__` exists, and our `vars` made it.
+
+**Fix.** Both go as the pickle's state, and are given to the copy that is a `TaskError`. `diag` still stays behind, as it does in any pickle.
+
+**Test.** `test_an_error_keeps_its_code`.

@@ -1,0 +1,125 @@
+"""psycopg2 keeps its settings and its errors' fields in native objects."""
+
+import pytest
+import test_task_state_servers as servers
+from test_task_state_effects import TRIED
+
+from known_issues.open_bugs import expect, known
+
+postgres, run = servers.postgres, servers.run
+
+ADDS = """
+import psycopg2
+db = psycopg2.connect(host={!r}, user='postgres')
+def execute(text): return (it := db.cursor()).execute(text) or it
+def add(): execute('insert into u values (1)')
+def is_read_only(): return execute('show transaction_read_only').fetchall()
+"""
+NEW_TABLE = "m.execute('drop table if exists u; create table u (a int unique)'), m.db.commit()\n"
+
+
+@pytest.mark.parametrize("begin", ["", "execute('select 1')"], ids=["idle", "in a transaction"])
+@pytest.mark.parametrize("change", ["set_session(autocommit=True)", "set_isolation_level(0)"])
+def test_a_connection_keeps_the_autocommit_that_a_method_set(run, postgres, change, begin):
+    script = f"{NEW_TABLE}m.db.{change}, call(m.add), print(*m.execute('select a from u'))"
+    assert run(TRIED + script, "", {"m": ADDS.format(postgres) + begin}) == "(1,)\n"
+
+
+@pytest.mark.parametrize("change", ["set_session(autocommit=True)", "autocommit = True"])
+def test_a_connection_keeps_an_autocommit_from_after_a_launch(run, postgres, change):
+    script = f"{NEW_TABLE}f = lambda adds: adds and m.add()\ncall(f, False)\n"
+    script += f"m.db.{change}; call(f, True)\n"
+    script += "print(*m.execute('select a from u'))"
+    assert run(TRIED + script, "", {"m": ADDS.format(postgres)}) == "(1,)\n"
+
+
+@pytest.mark.parametrize("commits", [False, True])
+def test_a_connection_stays_read_only(run, postgres, commits):
+    script = f"m.db.set_session(readonly=True, autocommit={commits}), print(*call(m.is_read_only))"
+    assert run(TRIED + script, "", {"m": ADDS.format(postgres)}) == "('on',)\n"
+
+
+@pytest.mark.parametrize(
+    ("call", "outcome"),
+    [
+        ("copy_from(io.StringIO('1'), 't')", "StateError"),
+        ("copy_from(file=io.StringIO('1'), table='t')", "StateError"),
+        ("execute(query='truncate t')", "StateError"),
+        ("copy_expert(file=io.StringIO('1'), sql='copy t from stdin')", "StateError"),
+        ("copy_expert('copy (delete from t returning a) to stdout', io.StringIO())", "StateError"),
+        ("copy_expert('copy (select a from t) to stdout with csv', io.StringIO())", "[(7,)]"),
+        ("execute('prepare p as delete from t')", "[(7,)]"),
+        ("execute('prepare p as delete from t; execute p')", "StateError"),
+        ("execute('create temp table o (a int)'), it.copy_from(io.StringIO('1'), 'o')", "[(7,)]"),
+    ],
+)
+def test_an_import_is_refused_only_if_it_would_change_rows(run, postgres, call, outcome):
+    module = "import io" + servers.POSTGRES.format(postgres, f"(it := cursor()).{call}") + "begin()"
+    script = "m.cursor().execute('truncate t; insert into t values (7)')\n"
+    script += "print(tried(m.rows), m.rows())"
+    assert run(TRIED + script, "", {"m": module}) == f"{outcome} [(7,)]\n"
+
+
+@known("a SELECT passes, whatever its functions do")
+def test_an_imports_call_of_a_servers_function_leaves_the_rows(run, postgres):
+    define = "create or replace function reset() returns void as $$delete from t$$ language sql"
+    module = servers.POSTGRES.format(postgres, f"cursor().execute({define!r})")
+    module += "begin(), cursor().callproc('reset')"
+    script = "m.cursor().execute('insert into t values (7)'), tried(m.rows), print(m.rows())"
+    expect(run(TRIED + script, "", {"m": module}), "[(7,)]\n")
+
+
+@pytest.mark.parametrize("task", ["m.add", "lambda: call(m.add)"])
+def test_an_error_keeps_its_code(run, postgres, task):
+    script = f"{NEW_TABLE}m.add(), m.db.commit()\ntry: call({task})\n"
+    script += "except m.psycopg2.Error as it: print(it.pgcode, it.cause.pgcode)"
+    assert run(TRIED + script, "", {"m": ADDS.format(postgres)}) == "23505 23505\n"
+
+
+MORE = """
+import psycopg2.pool, sqlalchemy
+POOL = psycopg2.pool.SimpleConnectionPool(1, 2, db.dsn)
+ENGINE = sqlalchemy.create_engine('postgresql+psycopg2://', creator=lambda: psycopg2.connect(DSN))
+DSN = db.dsn
+def use(level):
+    with ENGINE.connect().execution_options(isolation_level=level) as it:
+        return it.exec_driver_sql('select 1').scalar()
+def look():
+    POOL.putconn(pooled := POOL.getconn())
+    return db.autocommit, pooled.autocommit, use('SERIALIZABLE')
+"""
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        "m.execute('select 1')",
+        "m.db.close()",
+        "m.use('AUTOCOMMIT')",
+        "m.db.set_isolation_level(0), m.execute('analyze pg_am'), m.db.set_isolation_level(1)",
+        "m.POOL.getconn().set_session(autocommit=True)",
+    ],
+)
+def test_the_clients_other_use_leaves_a_workers_connections_alone(run, postgres, use):
+    said = run(f"{TRIED}{use}, print(*call(m.look))", "", {"m": ADDS.format(postgres) + MORE})
+    assert said == "False False 1\n"
+
+
+def test_a_late_import_leaves_a_tasks_own_transaction_open(run, postgres):
+    script = f"""{NEW_TABLE}import late
+late.RATE = 2
+def f():
+    m.db.set_session(isolation_level='SERIALIZABLE'), m.add()
+    import late
+    late.db.rollback()
+    return late.RATE, m.db.isolation_level
+print(*call(f), *m.execute('select a from u'))"""
+    modules = {"m": ADDS.format(postgres), "late": "from m import db\nRATE = 1"}
+    assert run(TRIED + script, "", modules) == "2 3\n"
+
+
+def test_a_cached_connection_is_still_the_workers_own(run, postgres):
+    module = "import functools\n@functools.cache\ndef own():\n"
+    module += "    (it := psycopg2.connect(db.dsn)).set_session(autocommit=True)\n    return it"
+    script = "f = lambda: m.own().autocommit\nprint(call(f), f(), call(f))"
+    assert run(TRIED + script, "", {"m": ADDS.format(postgres) + module}) == "True True True\n"
