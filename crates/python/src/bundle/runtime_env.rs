@@ -129,7 +129,10 @@ impl RuntimeEnv {
                 return Err(too_large(&path));
             }
             let data = Some(fs::read(&path).map_err(unreadable)?.into());
-            let Some(name) = module_name(path.strip_prefix(root).unwrap_or(&path)) else {
+            // Python prefers a package to a file of its name.
+            let is_hidden = path != place && path.with_extension("").join("__init__.py").is_file();
+            let Some(name) = module_name(path.strip_prefix(root).unwrap_or(&path)).filter(|_| !is_hidden)
+            else {
                 self.extras.files.insert(path.into(), data);
                 continue;
             };
