@@ -52,11 +52,12 @@ def test_a_queue_beside_a_console_gets_the_records(shared_cluster, write_script)
 
 
 @known("the worker makes a plain record")
-@pytest.mark.parametrize("need", ["REQUEST.get('')", "bool(ROWS)", "1 / (os.getpid() == CLIENT)"])
+@pytest.mark.parametrize("need", ["REQUEST.get()", "bool(ROWS)", "1 / (os.getpid() == CLIENT)"])
 def test_a_factory_that_only_the_client_can_run_hides_a_secret(shared_cluster, write_script, need):
     script = write_script(f"""
         import contextvars, hopstep, logging, os, sys
         REQUEST, CLIENT, ROWS = contextvars.ContextVar("request"), os.getpid(), (it for it in "ab")
+        REQUEST.set(1)
         def make(*args):
             record = logging.LogRecord(*args)
             record.msg, record.tag = "****", {need}
@@ -123,3 +124,14 @@ def test_a_rotating_log_that_the_program_renames_gets_later_records(shared_clust
     script += "print(*open(PATH + '.kept').read().split())"
     done = run_script(write_script(ROTATING + script), cluster=shared_cluster)
     expect(done.stdout, "task later\n")
+
+
+@known("a task only appends to a log that the script has set up")
+def test_a_task_rolls_the_scripts_full_log_over(shared_cluster, write_script):
+    script = write_script("""
+        import hopstep, logging.handlers
+        logging.root.addHandler(logging.handlers.RotatingFileHandler(__file__ + ".log", "a", 9, 1))
+        hopstep.get(hopstep.remote(lambda: [*map(logging.error, ["first", "second"])]).remote())
+    """)
+    run_script(script, cluster=shared_cluster)
+    expect(script.with_suffix(".py.log").read_text(), "second\n")

@@ -130,6 +130,18 @@ logging.setLogRecordFactory(make)
     check(script + SHOW, CLEAN, {"m": MODULE + module}, None)
 
 
+@pytest.mark.parametrize("holder", ["contextvars.ContextVar('id', default=1)", "threading.local()"])
+def test_a_factory_with_a_context_variable_hides_a_secret(check, holder):
+    script = f"""{START}REQUEST = {holder}
+def make(*args):
+    m.hide(record := logging.LogRecord(*args))
+    record.tag = getattr(REQUEST, 'get', int)()
+    return record
+logging.setLogRecordFactory(make), logging.basicConfig(filename=m.PATH, format='%(tag)s %(msg)s')
+"""
+    check(script + SHOW, CLEAN, {"m": MODULE}, None)
+
+
 @pytest.mark.parametrize("give", ["secrets.append", "keep"])
 def test_a_filter_hides_a_secret_that_it_is_given_after_a_launch(check, give):
     script = f"""

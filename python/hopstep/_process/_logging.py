@@ -182,8 +182,7 @@ def _marks(logger: logging.Logger) -> list[Handler]:
         }
         marks += [Files(os.uname().nodename, paths)] if logger.handlers or paths else []
         if (factory := logging.getLogRecordFactory()) is not logging.LogRecord:
-            pickled = _log_spares.pickled(factory)
-            marks.append(Factory(b"" if pickled.startswith(_log_spares.NEW_VARIABLES) else pickled))
+            marks.append(Factory(_log_spares.pickled(factory)))
         if (clock := vars(logging.Formatter)["converter"]) is not time.localtime:
             marks.append(Clock(_log_spares.whole(clock)))
     return marks
