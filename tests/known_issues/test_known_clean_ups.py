@@ -23,7 +23,9 @@ def task():
     return os.getpid()
 def call():
     if "plain" in sys.argv: return m.f()
-    try: pids.append(hopstep.get(hopstep.remote(max_calls=1)(task).remote()))
+    pids.append(hopstep.get(hopstep.remote(max_calls=1)(task).remote()))
+def try_call():
+    try: call()
     except hopstep.exceptions.StateError: pass
 def end_worker():
     os.makedirs(GO, exist_ok=True)
@@ -91,10 +93,29 @@ def test_an_import_that_prunes_old_folders_does_so_once(check, write_script):
     for mode in "plain", "tasks":
         for run in "123":
             write_script(run, f"{mode}/out/run-0{run}/rows")
-    check(PRUNES, "call()", ["2", "3"])
+    check(PRUNES, "try_call()", ["2", "3"])
 
 
 @known("a command is refused only if it names a file of the client's")
 def test_an_import_that_clears_a_folder_by_a_pattern_leaves_the_clients_files(check):
-    script = "(m.OUT / 'rows').write_text('client'), call()"
+    script = "(m.OUT / 'rows').write_text('client'), try_call()"
     check("os.system(f'rm -f \"{OUT}\"/*')", script, ["client"])
+
+
+ARCHIVES = """
+LOG, CALLS = open(PARTS / "log", "a", 1), []
+def note(row): print(row, file=LOG)
+def f(): CALLS.append(1), note("task")
+@atexit.register
+def archive():
+    print(len(CALLS), "calls")
+    if (log := PARTS / "log").exists():
+        with open(OUT / "all", "a") as out: out.write(log.read_text())
+        log.unlink()
+"""
+
+
+@known("a worker's handler may remove a file that it has read")
+def test_a_handler_that_archives_leaves_the_clients_open_file(check):
+    script = "m.note('before'), call(), end_worker(), m.note('after')"
+    check(ARCHIVES, script, ["before\ntask\nafter\n"])

@@ -151,3 +151,51 @@ def f():
 call(f)
 """
     compare(script, {})
+
+
+RULES = """
+import configparser, glob, os
+(CONFIG := configparser.ConfigParser())["paths"] = {"rules": os.path.dirname(__file__)}
+def rules(): return len(glob.glob(CONFIG["paths"]["rules"] + "/*.txt"))
+"""
+
+
+@known("a library's object travels whole, with the client's path")
+def test_a_path_in_a_librarys_object_is_the_nodes(compare):
+    script = "import shop\ninit(py_modules=['shop'])\n"
+    script += "PLAIN or os.rename('shop', 'far')\nprint(call(shop.rules))"
+    compare(script, {"shop/__init__.py": RULES, "shop/a.txt": ""})
+
+
+@known("a working_dir's modules win over those that the client would import")
+def test_a_working_dir_does_not_hide_the_module_beside_the_script(compare):
+    script = "init(working_dir='work')\ndef f():\n    import rates\n    return rates.RATE\n"
+    compare(script + "print(call(f))", {"rates.py": "RATE = 2", "work/rates.py": "RATE = 1"})
+
+
+@known("a bundle has only files")
+def test_a_working_dir_has_its_empty_folders(compare):
+    script = "init(working_dir='.')\nprint(call(lambda: os.path.isdir('out')))"
+    compare(script, {"out/.gitkeep": ""})
+
+
+@known("a file whose name is no word is not taken for a module")
+def test_a_packages_listing_has_a_module_with_a_hyphen(compare):
+    rules = "import pkgutil\ndef f(): return [it.name for it in pkgutil.iter_modules(__path__)]"
+    files = {"rules/__init__.py": rules, "rules/fuel-fee.py": ""}
+    compare("import rules\nprint(call(rules.f))", files)
+
+
+NAMED = """
+import logging
+DONE = set()
+def log(name):
+    if name not in DONE: DONE.add(name), logging.getLogger(name).setLevel(20)
+    return logging.getLogger(name)
+def f(): return log("app").level
+"""
+
+
+@known("only a logger that the getter keeps is spared")
+def test_a_getter_with_a_set_of_names_keeps_the_clients_level(compare):
+    compare("import m\nm.log('app').setLevel(10)\nprint(call(m.f))", {"m.py": NAMED})
