@@ -154,6 +154,23 @@ def test_a_deadline_spares_a_job_that_already_waits_for_a_kept_ref(nodes, tmp_pa
     assert value_of(second) == 120
 
 
+@pytest.mark.parametrize("way", ["a child returned it", "they share a process"])
+def test_a_deadline_spares_a_job_that_waits_beside_the_late_one(nodes, tmp_path, way):
+    # The variable keeps its caller out of its process.
+    keeper = price.options(
+        shares_process=way == "they share a process", runtime_env={"env_vars": {"KEEPS": "rates"}}
+    )
+    quote = hopstep.remote(node="n1")(lambda folder, _: value_of(keeper.remote(folder)))
+    top = quote if way == "a child returned it" else keeper
+    first = top.options(deadline=5).remote(tmp_path, "waits")
+    assert until(lambda: (tmp_path / "loading").exists() or hopstep.wait([first], timeout=0)[0])
+    second = hopstep.submit(keeper, tmp_path, "waits")
+    with pytest.raises(DeadlineExceededError):
+        value_of(first)
+    note(tmp_path / "go")
+    assert second.result(PATIENCE) == 120
+
+
 def test_a_cancel_of_the_kept_ref_itself_reaches_its_readers(nodes, tmp_path):
     ref = hopstep.get(price.remote(tmp_path), timeout=PATIENCE)
     second = price.remote(tmp_path, "waits")

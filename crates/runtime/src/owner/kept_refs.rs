@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use hopstep_protocol::{Failure, ObjectId, Outcome, TaskId, WorkerId};
 
 use super::Owned;
+use crate::objects::Waiter;
 use crate::workers::Life;
-use crate::{Host, Runtime, objects, saved, workers};
+use crate::{Host, Runtime, executor, objects, saved, workers};
 
 /// A loop may put one ref into any number of values. A task remembers the first of those, and the last.
 const MOST_HOLDS: usize = 16;
@@ -90,11 +91,29 @@ pub(super) fn outcome_for_readers(rt: &mut Runtime<impl Host>, task: TaskId, out
 fn serves_other_jobs<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> bool {
     let (call, job) = (&owned.spec.call, owned.spec.job);
     let launcher = owned.launcher.filter(|it| rt.executor.is_working(*it));
-    let is_its_own = launcher.is_some_and(|it| rt.executor[&it].spec.job == job);
+    // A late launcher's result is that error whatever it reads, so it gives way.
+    let is_its_own = launcher.is_some_and(|it| {
+        rt.executor[&it].spec.job == job && !(executor::is_late(rt, it) && has_other_reader(rt, owned))
+    });
     // A later owner has given it to a task here, which would get it again in a retry.
     let mut lenders = call.results().filter_map(|id| rt.objects.other_owner(id));
     let is_given = lenders.any(|lender| !owned.earlier_owners(rt.me).contains(&lender));
     let is_shared = |(worker, _)| rt.workers[&worker].has_served_others(job, owned.launched_at);
     !(rt.me.is_guest() || is_its_own || is_given)
         && (owned.came_by_other_job || holds(rt, owned).any(is_shared))
+}
+
+/// Stricter than that, as a shared process holds its own tasks' refs while it serves other jobs.
+fn has_other_reader<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> bool {
+    let job_of = |waiter: &Waiter| match waiter {
+        Waiter::Request(key) => Some(rt.executor.get(&rt.requests.get(key)?.by)?.spec.job),
+        Waiter::Task(task) => Some(rt.owner.tasks.get(task)?.spec.job),
+        _ => None,
+    };
+    let waiters = owned.spec.call.results().filter_map(|id| rt.objects.get(&id)).flat_map(|it| &it.waiters);
+    let mut processes = holds(rt, owned).map(|(worker, _)| &rt.workers[&worker]);
+    owned.came_by_other_job
+        || waiters.filter_map(job_of).any(|job| job != owned.spec.job)
+        || processes
+            .any(|it| !it.profile.is_shared && it.has_served_others(owned.spec.job, owned.launched_at))
 }
