@@ -181,6 +181,8 @@ def test_a_cancel_names_an_evicted_node_on_which_an_earlier_attempt_may_run_on(
     is_in_doubt = number == signal.SIGSTOP
     assert done.returncode == is_in_doubt, done
     assert ("answer from n2" in done.stdout + done.stderr) == is_in_doubt
+    again = run_hopstep("cancel", job, cluster=cluster, check=False)
+    assert again.returncode == 1 and ("answer from n2" in again.stderr) == is_in_doubt, again
 
 
 @pytest.mark.parametrize("then", ["saving waits", "a restore"])

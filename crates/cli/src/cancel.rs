@@ -38,7 +38,13 @@ fn cancel_each(tool: &mut Tool, jobs: Vec<JobId>) -> Result<()> {
     for job in jobs {
         match tool.cancel_job(job)? {
             Cancellation::Cancelled => say(format!("Cancelled job {job}.")),
-            Cancellation::NotRunning => problems.push(format!("job {job} is not running")),
+            Cancellation::NotRunning { may_run_on } if may_run_on.is_empty() => {
+                problems.push(format!("job {job} is not running"));
+            }
+            Cancellation::NotRunning { may_run_on } => problems.push(format!(
+                "job {job} is not running, but there is no answer from {}, so its tasks may run on there",
+                may_run_on.join(", ")
+            )),
             Cancellation::ClientIsSilent { had_tasks: false, .. } => {
                 problems.push(format!("job {job} is not running on any node, and its client does not answer"));
             }

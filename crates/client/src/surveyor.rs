@@ -19,7 +19,10 @@ const POLL_EVERY: Duration = Duration::from_millis(5);
 #[derive(Debug, PartialEq, Eq)]
 pub enum Cancellation {
     Cancelled,
-    NotRunning,
+    NotRunning {
+        /// The evicted nodes that had its tasks, and that nobody saw end.
+        may_run_on: Vec<String>,
+    },
     /// Some nodes did not answer.
     InDoubt {
         why: String,
@@ -343,6 +346,10 @@ pub trait Surveyor {
         if is_client_silent {
             return Ok(Cancellation::ClientIsSilent { is_stored, had_tasks: found });
         }
-        Ok(if found && !was_too_late { Cancellation::Cancelled } else { Cancellation::NotRunning })
+        if found && !was_too_late {
+            return Ok(Cancellation::Cancelled);
+        }
+        let may_run_on = Vec::from_iter(self.lost_executors(vec![job], answering(&all_responses))?);
+        Ok(Cancellation::NotRunning { may_run_on })
     }
 }
