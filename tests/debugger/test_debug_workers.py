@@ -1,6 +1,8 @@
-"""A debug worker serves one session, and ends with it."""
+"""A debug worker serves one session, and ends with it or with its client."""
 
 import os
+import subprocess
+import sys
 import threading
 
 import pytest
@@ -9,7 +11,7 @@ from debugging import at, result
 
 import hopstep
 from hopstep.debug import Session
-from support import eventually, is_running, launch, stop_in
+from support import PATIENCE, environment, eventually, is_running, launch, stop_in
 
 
 @hopstep.remote
@@ -87,3 +89,28 @@ def test_a_pause_inside_a_lock_stalls_no_other_job(make_cluster, tmp_path):
         later = [price_under_lock.remote([], started) for _ in range(4)]
         assert result(others + later) == ["priced"] * 8
     assert result(mine) == "priced"
+
+
+LOADS = """
+import os, hopstep
+@hopstep.remote
+def load(path):
+    os.rows = open(path, "a")
+    os.rows.write("row")
+hopstep.get(load.remote(__file__ + ".rows"))
+"""
+
+
+def test_a_caught_tasks_worker_ends_with_its_client_and_flushes_its_files(s, cluster, write_script):
+    script = write_script(LOADS)
+    s.catch("load")
+    with subprocess.Popen([sys.executable, script], env=environment(cluster)) as client:
+        try:
+            stop = s.wait(PATIENCE)
+            worker = int(stop.eval("__import__('os').getpid()"))
+            stop.resume()
+            assert client.wait(PATIENCE) == 0
+        finally:
+            client.kill()
+    eventually(lambda: not is_running(worker), PATIENCE)
+    assert script.with_suffix(".py.rows").read_text() == "row"

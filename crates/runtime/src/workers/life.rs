@@ -93,11 +93,10 @@ pub fn drain(rt: &mut Runtime<impl Host>, id: WorkerId) {
     executor::take_offers_back(rt, id, MAX_OFFERS);
 }
 
-/// For a client or a session that has gone.
+/// For a client or a session that has gone. A client's workers in sessions' lanes end too.
 pub fn drain_lane(rt: &mut Runtime<impl Host>, lane: LaneId) {
-    if rt.lanes.count_workers(lane) > 0 {
-        workers_where(rt, |worker| worker.lane == lane).into_iter().for_each(|id| drain(rt, id));
-    }
+    let is_its = |worker: &Worker| worker.lane == lane || LaneId::Client(worker.profile.client) == lane;
+    workers_where(rt, is_its).into_iter().for_each(|id| drain(rt, id));
 }
 
 pub fn workers_where(rt: &Runtime<impl Host>, is_wanted: impl Fn(&Worker) -> bool) -> Vec<WorkerId> {
