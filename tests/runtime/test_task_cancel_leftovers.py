@@ -227,3 +227,19 @@ def test_a_shutdown_reaches_below_nodes_that_have_left(make_cluster, tmp_path, w
         run_hopstep("drain", "n1", cluster=cluster)
     hopstep.shutdown()
     assert until((tmp_path / "interrupted").exists)
+
+
+def test_a_shutdown_starts_no_task_again(make_cluster, tmp_path):
+    @hopstep.remote(node="n0")
+    def book(refs):
+        note(tmp_path / "booking", os.getpid())
+        hopstep.get(refs)
+
+    make_cluster(2, 2, node="n0")
+    order = hopstep.remote(node="n1")(lambda refs: book.remote(refs) and None)
+    batch = hopstep.remote(node="n0")(lambda refs: hopstep.get(order.remote(refs)))
+    hopstep.get(batch.remote([work.remote(tmp_path)]), timeout=PATIENCE)
+    assert until(lambda: lines(tmp_path / "booking"))
+    hopstep.shutdown()
+    assert until(lambda: not psutil.pid_exists(int(lines(tmp_path / "booking")[0])))
+    assert not until(lambda: len(lines(tmp_path / "booking")) > 1, 1)

@@ -29,10 +29,18 @@ pub(super) struct Departures {
 }
 
 impl Departures {
-    fn is_due(&self, job: JobId, now: Duration) -> bool {
+    fn heard_at(&self, job: JobId) -> Option<Duration> {
         let last = self.last_jobs.range(job..).next().filter(|(last, _)| last.client() == job.client());
-        self.jobs.get(&job).or(last.map(|(_, at)| at)).is_some_and(|at| now >= *at + DELAY)
+        self.jobs.get(&job).or(last.map(|(_, at)| at)).copied()
     }
+
+    fn is_due(&self, job: JobId, now: Duration) -> bool {
+        self.heard_at(job).is_some_and(|at| now >= at + DELAY)
+    }
+}
+
+pub fn has_departed(rt: &Runtime<impl Host>, job: JobId) -> bool {
+    rt.executor.departures.heard_at(job).is_some()
 }
 
 pub fn announce_departure(rt: &mut Runtime<impl Host>) {

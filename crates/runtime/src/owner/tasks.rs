@@ -454,7 +454,8 @@ fn act_on_verdict(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, verdi
 }
 
 pub fn judge_lost_ref(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId) {
-    if was_given_lost_ref(rt, task) || has_doubtful_refs(rt, task) {
+    let has_departed = rt.owner.tasks.get(&task).is_some_and(|it| executor::has_departed(rt, it.spec.job));
+    if has_departed || was_given_lost_ref(rt, task) || has_doubtful_refs(rt, task) {
         // The parent that reads this result is retried, and makes the arguments again.
         fail(rt, task, objects::lost_input(task))
     } else {
