@@ -1,0 +1,11 @@
+# A second cancel said only "not running"
+
+**Found by** a model. The first `hopstep cancel JOB` named a frozen, evicted node. The second did not, though the attempt ran on.
+
+**Cause.** Only a cancel that had ended something asked for [such nodes](1830-cancelled-under-an-evicted-node.md).
+
+**Fix.** The command names them either way, which costs a round of questions.
+
+**Left.** `job.cancel()` still returns `False`. If it raised, it would do so for a job that finished long after one of its machines died. A second `cancel --user` was not changed or tried.
+
+**Test.** The end of `test_a_cancel_names_an_evicted_node_on_which_an_earlier_attempt_may_run_on`.
