@@ -4,9 +4,12 @@
 
 **Cause.** Two restores share no log, so they are ordered by the wall clock. The second even saw the greater time in its cluster file, and lowered it so that clients would not refuse the new cluster.
 
-**Fix.** It raises its own time past that one, and syncs that before it changes the file or serves.
+**What failed.** The node raised its own time past that one. Within minutes another model had a loss from that, with no skew: a folder that was restored first but started last made itself the later one.
+Raising it only past a time in the future would do the same on a machine that boots with its clock behind.
 
-**Tests.** `test_a_client_refuses_an_earlier_restore_whose_clock_was_ahead`, which fails without it and needs `faketime`, and `test_a_restore_counts_as_later_than_any_in_its_cluster_file`.
+**Fix.** A node cannot tell the two cases apart, so it does not start. Its error says to start the other restore, or to put that one's folders away and remove the entry. That step is the cost.
+
+**Tests.** `test_a_restore_after_one_whose_clock_was_ahead_needs_the_operators_word` and `test_an_earlier_restore_does_not_first_start_after_a_later_one`.
 
 **Open.** If the second node's cluster file lacks the first one's entry, nothing orders them but the clocks: `test_a_client_refuses_an_unknown_restore_whose_clock_was_ahead`.
 A client could accept only the very restore that its file names. That was not built. It would shut out each client whose file is one restore old, which follows today, and the abandoned cluster would still stop the live one.

@@ -2,7 +2,6 @@
 
 import json
 import re
-import shutil
 
 import pytest
 
@@ -44,37 +43,35 @@ def test_a_client_refuses_an_earlier_restore_from_across_a_token(machines):
         order(file, "key")
 
 
-@pytest.mark.skipif(not shutil.which("faketime"), reason="needs faketime")
-def test_a_client_refuses_an_earlier_restore_whose_clock_was_ahead(machines):
+def lose_all_but_a_backup(machines):
     machines.found(3)
     run_hopstep("backup", machines.dir / "backup", cluster=machines.file)
     machines.reboot()
     machines.wipe("n0", "n1", "n2")
-    restore(machines, "backup", "n3", under=("faketime", "-f", "+1h"))
-    machines.kill()
+
+
+def test_an_earlier_restore_does_not_first_start_after_a_later_one(machines):
+    lose_all_but_a_backup(machines)
+    run_hopstep("restore", machines.dir / "backup", "--data-dir", machines.dir / "n3")
     restore(machines, "backup", "n0")
     file = clients_file(machines)
-    assert order(file, "key")
+    first = order(file, "key")
     machines.kill()
-    start_alone(machines, "n3")
-    with pytest.raises(ConnectionError, match="a restored cluster has replaced"):
-        order(file, "key")
+    assert start_alone(machines, "n3") == "names a later restore"
+    start_alone(machines, "n0")
+    assert order(file, "key") == first
 
 
-def test_a_restore_counts_as_later_than_any_in_its_cluster_file(machines):
-    machines.found(3)
-    first = machines.order("key")
-    run_hopstep("backup", machines.dir / "backup", cluster=machines.file)
-    machines.reboot()
-    machines.wipe("n0", "n1", "n2")
+def test_a_restore_after_one_whose_clock_was_ahead_needs_the_operators_word(machines):
+    lose_all_but_a_backup(machines)
     restore(machines, "backup", "n3")
     machines.kill()
     cluster = json.loads(machines.file.read_text())
-    [(old, ms)] = [it.split("@") for it in cluster["replaces"]]
-    ahead = int(ms) + 3_600_000
-    machines.file.write_text(json.dumps(cluster | {"replaces": [f"{old}@{ahead}"]}))
-    restore(machines, "backup", "n0")
-    assert json.loads(machines.file.read_text())["replaces"] == [f"{old}@{ahead + 1}"]
+    [(old, ms)] = [it.split("@") for it in cluster.pop("replaces")]
+    machines.file.write_text(json.dumps(cluster | {"replaces": [f"{old}@{int(ms) + 3_600_000}"]}))
+    assert restore(machines, "backup", "n0") == "names a later restore"
     machines.kill()
+    machines.wipe("n3")
+    machines.file.write_text(json.dumps(cluster))
     start_alone(machines, "n0")
-    assert order(clients_file(machines), "key") == first
+    assert order(clients_file(machines), "key")

@@ -9,14 +9,14 @@ from support.processes import HOPSTEP
 
 def start_alone(machines, name):
     machines.start(name, options=("--join", machines.addresses[name]))
-    machines.hear(name, "is serving|is not used")
+    return machines.hear(name, "is serving|is not used|names a later restore")[0]
 
 
 def restore(machines, backup, name, under=()):
     shutil.rmtree(machines.dir / name, ignore_errors=True)
     words = ["restore", machines.dir / backup, "--data-dir", machines.dir / name]
     subprocess.run([*under, *HOPSTEP, *words], check=True, capture_output=True)
-    start_alone(machines, name)
+    return start_alone(machines, name)
 
 
 def clients_file(machines):

@@ -153,6 +153,12 @@ pub enum Error {
          give them empty data folders"
     )]
     RestoredBesideCluster,
+    #[error(
+        "by the clocks, {} names a later restore than this folder's. Start that one's nodes. Or, to give it up with \
+         all that it has saved, put its data folders away and remove \"replaces\" from every cluster file",
+        .0.display()
+    )]
+    RestoredBeforeAnother(PathBuf),
     #[error("{0}")]
     NotDone(String),
     #[error("the control group has no leader: a majority of its voters must be up")]

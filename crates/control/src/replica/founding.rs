@@ -43,16 +43,13 @@ pub async fn found_restored(life: &Arc<Life>, store: &Store) -> Result<(), Error
     if let Some(id) = old.map(|old| old.cluster) {
         let file = life.config.cluster_file.clone().ok_or("this node has no cluster file");
         let authority = life.config.credential.authority();
-        // An earlier restore's clock may have been ahead.
-        let (machine, noted_in) = (store.machine.clone(), file.clone());
-        blocking(move || {
-            let of = &machine.roster().restores.of;
-            let latest = noted_in.ok().and_then(|it| Cluster::load(&it).ok()?.latest_restore(of));
-            machine.date_restore_after(latest.unwrap_or(0))
-        })
-        .await
-        .map_err(|why| Error::Store { path: store.folder.clone(), why })?;
         let Restores { of, last_ms } = store.machine.roster().restores.clone();
+        // Either this restore is the older, or that one's clock was ahead. Only the operator can tell which.
+        if let Ok(path) = &file
+            && Cluster::load(path).is_ok_and(|it| it.latest_restore(&of) > Some(last_ms))
+        {
+            return Err(Error::RestoredBeforeAnother(path.clone()));
+        }
         let replaced = Vec::from_iter(of.into_iter().map(|id| Cluster::replacement(id, last_ms)));
         let line = format!("\"replaces\": {replaced:?}");
         note_given_up(life, id).await;

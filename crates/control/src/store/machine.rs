@@ -178,20 +178,6 @@ impl Machine {
         Ok(rows.freeze()?.with(PREDECESSOR.key(0), encode(source)?).with(RESTORES.key(0), encode(&restores)?))
     }
 
-    /// Makes this state's restore count as later than that time. Only before its cluster starts.
-    pub fn date_restore_after(&self, ms: u64) -> Fallible<()> {
-        let (writer, mut roster) = (self.writer.lock(), self.roster());
-        if roster.restores.last_ms < ms {
-            Arc::make_mut(&mut roster).restores.last_ms = ms.saturating_add(1);
-            RESTORES.put(&mut self.rows.write(), 0, &roster.restores)?;
-            self.flush(&writer)?;
-            let file = self.file.read();
-            commit_twice(&file, file.begin_write()?)?;
-            self.roster.send_replace(roster);
-        }
-        Ok(())
-    }
-
     /// Call it off the control thread.
     pub fn predecessor(&self) -> Fallible<Option<Predecessor>> {
         PREDECESSOR.get(&self.rows.read(), 0)
