@@ -71,3 +71,13 @@ def test_a_cancel_leaves_no_kept_argument_to_later_jobs(make_cluster, tmp_path):
     assert first.cancel()
     note(go)
     expect(outcome(lambda: hopstep.submit(order, True).result(PATIENCE), TaskCancelledError), 120)
+
+
+@known("a client has one outcome for a ref, whichever job has returned it")
+def test_a_cancel_spares_a_kept_ref_that_two_jobs_returned_to_the_client(make_cluster, tmp_path):
+    make_cluster(2, 1, node="n0")
+    find = hopstep.remote(node="n1")(lambda: (hopstep.current().job_id, table(tmp_path)))
+    (job, first), (_, second) = [result(find.remote()) for _ in range(2)]
+    assert first == second and hopstep.job(job).cancel()
+    note(tmp_path / "go")
+    expect(outcome(lambda: result(second), TaskCancelledError), 120)
