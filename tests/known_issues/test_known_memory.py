@@ -71,10 +71,15 @@ def test_saved_results_end_no_other_task(make_cluster, tmp_path):
         note(tmp_path / "filled")
         return until((tmp_path / "go").exists, 4 * PATIENCE) and len(table) >> 20
 
-    make_cluster(1, 2, memory="1GiB")
+    cluster = make_cluster(1, 2, memory="1GiB")
     kept = keep.remote()
     eventually((tmp_path / "filled").exists, PATIENCE)
     for job in [hopstep.submit(hopstep.remote(os.urandom), 100 << 20) for _ in range(6)]:
         outcome(lambda job=job: job.result(4 * PATIENCE), OutOfMemoryError)
     note(tmp_path / "go")
-    expect(outcome(lambda: result(kept), OutOfMemoryError), 540)
+    got = outcome(lambda: result(kept), OutOfMemoryError)
+    # Its store takes over 1 GB.
+    hopstep.shutdown()
+    cluster.kill("n0")
+    cluster.wipe("n0")
+    expect(got, 540)
