@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{FromTracer, LaunchDebug, Reason, SessionRoute, StepError, StepId};
+use hopstep_protocol::debug::{FromTracer, LaunchDebug, Reason, Remark, SessionRoute, StepError, StepId};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple};
@@ -112,6 +112,9 @@ fn end(py: Python<'_>, ticket: Ticket, error: Option<&PyErr>) -> PyResult<()> {
         let why = if ticket == Ticket::CLIENT { "the script has ended" } else { "the task has finished" };
         for thread in state.threads_of(ticket) {
             state.abandon_step(thread, step, StepError::TaskFinished, why);
+            if ticket != Ticket::CLIENT && thread != me && state.stop_mut(thread).is_some() {
+                state::cannot_stop(ticket, Remark::THREAD_RUNS_ON);
+            }
         }
         state.remove_attempt(ticket);
     });

@@ -63,6 +63,11 @@ pub enum Remark {
     },
 }
 
+impl Remark {
+    /// A text for `CannotStop`. Unlike the others it is shown each time, as it tells of a stop's end.
+    pub const THREAD_RUNS_ON: &str = "the task has finished, so its paused thread runs on undebugged";
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Frame {
     pub function: String,

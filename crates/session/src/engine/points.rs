@@ -253,6 +253,9 @@ impl Engine {
                 self.points.returned.truncate(MAX_PAUSED - 1);
                 self.points.returned.push_front((step, value));
             }
+            Remark::CannotStop(why) if why == Remark::THREAD_RUNS_ON => {
+                self.event(EventKind::BreakpointsDropped, task, node, why);
+            }
             Remark::CannotStop(why) => {
                 let news = (self.points.last_id, why.clone());
                 if !self.points.told.contains(&news) {
