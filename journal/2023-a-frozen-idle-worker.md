@@ -4,11 +4,11 @@
 
 **Cause.** The worker starts each of a task's timers, once it has claimed the offer. The node took back only offers that were behind another task.
 
-**Fix.** Whenever the node times its workers, it takes back an offer that has lain unclaimed for 10 s, and retires that process. It costs no retry.
+**What failed.** Whenever the node times its workers, it takes back an offer that has lain unclaimed for 10 s, and retires that process. It costs no retry.
 A timer for each offer was rejected, as every task would pay for it. A worker's first offer is left alone, or a task that is slow to arrive would be sent for ever.
 
-**Cost.** A process is also retired if a thread that a task left holds Python's lock for those 10 s.
+But a retired process is killed after a minute. Another model stopped one for 80 s, and a finished task's buffered row was lost. That is worse than a wait, so the fix is undone.
 
-**Left,** by reading. A worker that is frozen before its first task, a debug worker, and a shared one with blocked tasks still hold their offers.
+Counting that minute only once the process answers was not tried.
 
-**Test.** `test_a_task_goes_round_an_idle_worker_that_is_frozen`.
+**Open,** with `test_a_task_goes_round_an_idle_worker_that_is_frozen`.

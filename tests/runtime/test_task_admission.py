@@ -12,6 +12,7 @@ from pathlib import Path
 
 import psutil
 import pytest
+from known_issues.open_bugs import expect, known
 from runtime_tasks import add, echo, gated
 
 import hopstep
@@ -84,6 +85,7 @@ def test_a_job_that_takes_turns_with_itself_goes_on_beside_other_work(
     assert run_script(write_script(TAKES_TURNS, "turns.py"), cluster=cluster).stdout == "42\n"
 
 
+@known("a node that is 15/16 full starts no process for a stalled job", always=False)
 def test_a_small_job_goes_on_in_the_last_sixteenth_of_a_node(
     make_cluster, other_client, write_script
 ):
@@ -93,8 +95,10 @@ def test_a_small_job_goes_on_in_the_last_sixteenth_of_a_node(
     cluster = make_cluster(1, 4, memory="2GiB", connect=False)
     other_client(cluster, ONE_LONG_TASK.replace("SIZE", "1915"))
     eventually(lambda: 16 * (node := usage())["memory_used"] >= 15 * node["memory_total"])
-    assert run_script(write_script(TAKES_TURNS, "turns.py"), cluster=cluster).stdout == "42\n"
-    assert usage()["failed"] == 0
+    script = write_script(TAKES_TURNS, "turns.py")
+    expect(
+        (run_script(script, cluster=cluster, check=False).stdout, usage()["failed"]), ("42\n", 0)
+    )
 
 
 @hopstep.remote

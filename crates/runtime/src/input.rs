@@ -230,8 +230,7 @@ impl<H: Host> Runtime<H> {
 
     /// The driver has timed the workers that `worker_to_time` has named.
     pub fn on_lag(&mut self, lag: Lag) {
-        self.balance.set_lag(lag);
-        executor::replace_stuck_workers(self);
+        self.balance.set_lag(lag)
     }
 
     pub fn on_memory(&mut self, memory: MemoryUse) {

@@ -98,7 +98,6 @@ pub struct Admission {
     pub(super) cleaning_up: Vec<u64>,
     /// How many sixteenths of the memory that workers may use they do use.
     sixteenths: u64,
-    bytes_left: u64,
     uses: FxHashMap<WorkerId, ProcessUse>,
     /// How many tasks here are paused, or wait for one that is. Those have an allowance of their own.
     held_waits: u32,
@@ -275,7 +274,6 @@ pub(super) fn note_memory(rt: &mut Runtime<impl Host>, memory: &MemoryUse) {
     let uses: FxHashMap<_, _> = memory.workers.iter().map(use_of).collect();
     let admission = &mut rt.executor.admission;
     (admission.uses, admission.sixteenths) = (uses, 16 * memory.used / (memory.used + memory.left).max(1));
-    admission.bytes_left = memory.left;
     (admission.reservations.limit, admission.has_changed) = (Some(memory.limit), true);
 }
 
@@ -284,20 +282,6 @@ fn is_crowded_out(rt: &Runtime<impl Host>, job: JobId) -> bool {
     let uses = rt.executor.admission.uses.values();
     let others = uses.clone().filter(|it| it.by.is_some_and(|(other, _)| other != job));
     2 * others.map(|it| it.bytes).sum::<u64>() > uses.map(|it| it.bytes).sum()
-}
-
-/// Whether a stalled attempt may have a process. A full node has one only for a job under way whose client has few
-/// tasks waiting, and only while it has room for two like the largest of those.
-pub(super) fn can_spare_process(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
-    let (attempt, admission) = (&rt.executor.attempts[&ticket], &rt.executor.admission);
-    let waiting = admission.by_client.get(&attempt.spec.call.options.tenant.client);
-    let mut own = rt.workers.iter().filter(|(_, it)| it.lane == attempt.lane());
-    !admission.is_full()
-        || attempt.spec.depth > 0
-            && attempt.spec.call.options.process().memory == 0
-            && has_memory(rt, ticket)
-            && waiting.is_none_or(|its| *its < MANY_WAITING as u32 * PROCESS)
-            && own.all(|(id, it)| it.runnable > 0 || 2 * admission.size_of(*id) < admission.bytes_left)
 }
 
 /// Why the attempt could never start here, whatever else ended.
@@ -366,6 +350,7 @@ pub fn admit_if_stalled(rt: &mut Runtime<impl Host>) {
     rt.timers.set(Alarm::Admission, rt.now + FORK_GAP);
     rt.executor.admission.has_changed = true;
     if rt.workers.len() < MAX_PROCESSES
+        && !rt.executor.admission.is_full()
         && let Some(ticket) = stalls::overdue(rt, deepest)
     {
         rt.executor.attempts.entry(ticket).and_modify(|attempt| attempt.need = Need::Overdue);

@@ -50,7 +50,7 @@ pub use self::slots::{
     tick, unschedule,
 };
 pub use self::stalls::{note_poll, take_holds_up};
-pub use self::starting::{replace_stuck_workers, start_elsewhere};
+pub use self::starting::start_elsewhere;
 pub use self::strays::{cancel_below, cancel_everywhere, send_cancels};
 pub use self::survivors::{
     ask_for_heirs, forget_survivor, hand_survivor_to, offer_survivors, survivors_lost_peer,

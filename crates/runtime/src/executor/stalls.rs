@@ -8,7 +8,7 @@ use hopstep_protocol::peer::Message;
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::admission::{self, Need};
+use super::admission::Need;
 use super::{AttemptState, paused_memory};
 use crate::agent::DebugAttempt;
 use crate::owner::OwnedState;
@@ -118,6 +118,5 @@ fn fits(rt: &Runtime<impl Host>, ticket: Ticket, counts: impl Fn(Ticket) -> bool
     let is_closed = |other| !may_intrude && rt.executor.attempts[&other].spec.job != attempt.spec.job;
     let counts = |other| counts(other) || keeps_out(other) || is_closed(other);
     let reservations = &rt.executor.admission.reservations;
-    admission::can_spare_process(rt, ticket)
-        && reservations.has_room_beside(&attempt.spec, reservations.held_by(counts))
+    reservations.has_room_beside(&attempt.spec, reservations.held_by(counts))
 }

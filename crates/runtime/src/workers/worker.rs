@@ -168,10 +168,6 @@ impl Worker {
         }
     }
 
-    pub fn has_had_earlier_offers(&self) -> bool {
-        self.offers_made > self.offers.len() as u64
-    }
-
     pub fn has_work_waiting(&self) -> bool {
         self.runnable > 1 && (self.has_woken_tasks || !self.offers.is_empty())
     }
