@@ -1,16 +1,61 @@
-"""Open bugs: a catch misses a task, or changes when a worker ends."""
+"""Open bugs: debugging changes when a worker ends, or a catch misses a task."""
 
-import os
+import socket
 import subprocess
+import sys
 
 import pytest
-from open_bugs import expect, known, new_session, result
+from open_bugs import expect, known, new_session, outcome, result
 
 import hopstep
-from support import PATIENCE, is_running
+from support import PATIENCE
+from support.processes import is_running
 from traces import until
 
 pytestmark = pytest.mark.debugger
+
+SERVER = """
+import socket
+server = socket.create_server(("127.0.0.1", 0))
+print(server.getsockname()[1], flush=True)
+while True:
+    server.accept()[0].send(b"42")
+"""
+
+
+@hopstep.remote(node="n0")
+def serve():
+    server = subprocess.Popen([sys.executable, "-c", SERVER], stdout=subprocess.PIPE)
+    return server.pid, int(server.stdout.readline())
+
+
+def answer(pid, port):
+    """An unused worker lasts a minute, so its server outlasts this wait."""
+    until(lambda: not is_running(pid), 3)
+    with socket.create_connection(("127.0.0.1", port)) as link:
+        return link.recv(2)
+
+
+@known("a detach ends the session's workers at once", always=False)
+def test_a_marked_tasks_subprocess_outlasts_a_detach(cluster):
+    with new_session() as s, s.marking():
+        server = result(serve.remote())
+    expect(outcome(lambda: answer(*server), ConnectionError), b"42")
+
+
+@known("a worker in which a running task is caught ends with that task", always=False)
+def test_another_jobs_subprocess_outlasts_a_catch(cluster):
+    @hopstep.remote(node="n0")
+    def unrelated():
+        return 1
+
+    server = result(serve.remote())
+    with new_session() as s:
+        s.catch("unrelated", returns=True)
+        ref = unrelated.remote()
+        s.wait(PATIENCE).resume()
+        assert result(ref) == 1
+        expect(outcome(lambda: answer(*server), ConnectionError), b"42")
 
 
 @known("a node tests no catch on a task that another session has")
@@ -25,33 +70,3 @@ def test_a_catch_says_that_its_match_is_another_sessions(cluster):
             assert result(leg.remote()) == 1
         said = until(lambda: any(it.kind == "breakpoints_dropped" for it in second.events()), 5)
         expect(said, True)
-
-
-@known("a worker in which a running task was caught takes no other, and so ends as unused")
-@pytest.mark.timeout(240)
-def test_a_subprocess_in_steady_use_outlasts_a_catch_by_minutes(make_cluster):
-    @hopstep.remote
-    def use(children):
-        pid = os.getpid()
-        return pid, children.get(pid) or subprocess.Popen(["sleep", "600"]).pid
-
-    def call_until_caught():
-        ref = use.remote(children)
-        assert until(lambda: s.stops() or hopstep.wait([ref], timeout=0)[0])
-        is_caught = bool(s.stops())
-        if is_caught:
-            s.wait(PATIENCE).resume()
-        children.update([result(ref)])
-        return is_caught and result(ref)[1]
-
-    def has_ended():
-        children.update([result(use.remote(children))])
-        return not is_running(child)
-
-    make_cluster(1, 1)
-    children = {}
-    with new_session() as s:
-        s.catch("use", "pid in children", returns=True)
-        while not (child := call_until_caught()):
-            pass
-    expect(until(has_ended, 150), False)

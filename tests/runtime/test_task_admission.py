@@ -12,11 +12,11 @@ from pathlib import Path
 
 import psutil
 import pytest
-from known_issues.open_bugs import expect, known
 from runtime_tasks import add, echo, gated
 
 import hopstep
 from hopstep.exceptions import RefusedError
+from known_issues.open_bugs import expect, known
 from support import PATIENCE, environment, eventually, run_hopstep, run_script
 
 MIB = 1 << 20

@@ -4,10 +4,9 @@ import contextlib
 import os
 
 import psutil
-import pytest
-from known_issues.open_bugs import expect, known
 
 import hopstep
+from known_issues.open_bugs import expect, known
 from support import PATIENCE, eventually
 
 

@@ -243,7 +243,7 @@ fn trace_in_place(rt: &mut Runtime<impl Host>, ticket: Ticket, session: PeerId) 
     change_attempt(rt, ticket, |state| state.traced = true);
     subscriptions::introduce(rt, session, worker);
     tell_tracer(rt, worker, ToTracer::Trace { ticket, session });
-    workers::set_aside(rt, worker);
+    workers::drain(rt, worker);
 }
 
 #[cold]

@@ -281,9 +281,7 @@ pub(crate) fn drop_subscription(rt: &mut Runtime<impl Host>, session: PeerId) {
     for worker in workers::workers_where(rt, |worker| worker.lane == lane && worker.alive > 0) {
         tell_tracer(rt, worker, ToTracer::End { session });
     }
-    for worker in workers::workers_where(rt, |worker| worker.lane == lane) {
-        workers::set_aside(rt, worker);
-    }
+    workers::drain_lane(rt, lane);
     attach::resume_attaches(rt);
 }
 

@@ -16,7 +16,6 @@ use hopstep_ring::Files;
 use hopstep_runtime::{Host, StackOrder};
 use rustc_hash::FxHashMap;
 
-use crate::process_sizes::has_live_children;
 use crate::stacks::StackReaders;
 use crate::workers::Workers;
 
@@ -132,10 +131,6 @@ impl Host for NodeHost {
         let pid = self.workers.pid(worker);
         let stat = pid.and_then(|pid| std::fs::read_to_string(format!("/proc/{pid}/stat")).ok());
         stat.is_some_and(|stat| stat.rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with('T')))
-    }
-
-    fn has_subprocesses(&self, worker: WorkerId) -> bool {
-        Host::pid(self, worker).is_some_and(has_live_children)
     }
 
     fn unanswering(&self, at_least: Duration) -> Vec<PeerId> {

@@ -84,16 +84,6 @@ pub fn with_descendants(pid: i32) -> Residents {
     found
 }
 
-pub fn has_live_children(pid: u32) -> bool {
-    let is_live = |child: &str| {
-        let stat = fs::read_to_string(format!("/proc/{child}/stat")).unwrap_or_default();
-        stat.rsplit_once(") ").is_some_and(|(_, rest)| !rest.starts_with('Z'))
-    };
-    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    let mut lists = threads.filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok());
-    lists.any(|children| children.split_whitespace().any(is_live))
-}
-
 /// This process's heap and stacks.
 pub fn own_resident() -> u64 {
     resident(std::process::id().cast_signed()).map_or(0, |it| it.private)

@@ -75,11 +75,6 @@ pub trait Host: Sized {
         false
     }
 
-    /// Whether a process that the worker has started or adopted still runs.
-    fn has_subprocesses(&self, _worker: WorkerId) -> bool {
-        false
-    }
-
     /// The peers that have left a message unanswered for this long.
     fn unanswering(&self, at_least: Duration) -> Vec<PeerId>;
 

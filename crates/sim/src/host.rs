@@ -34,8 +34,6 @@ pub struct SimHost {
     pub routes: BTreeMap<PeerId, PeerId>,
     /// For scenes: how much waits to be sent to each peer.
     pub backlog: usize,
-    /// For scenes: the workers whose tasks have left subprocesses.
-    pub with_subprocesses: BTreeSet<WorkerId>,
 }
 
 pub fn identity() -> Identity {
@@ -69,7 +67,6 @@ impl SimHost {
             briefing: Vec::new(),
             routes: BTreeMap::new(),
             backlog: 0,
-            with_subprocesses: BTreeSet::new(),
         }
     }
 }
@@ -145,10 +142,6 @@ impl Host for SimHost {
 
     fn kill_worker(&mut self, worker: WorkerId) {
         self.workers.entry(worker).and_modify(|worker| worker.is_dead = true);
-    }
-
-    fn has_subprocesses(&self, worker: WorkerId) -> bool {
-        self.with_subprocesses.contains(&worker)
     }
 
     fn take_back(&mut self, worker: WorkerId, cell: OfferCell) -> bool {

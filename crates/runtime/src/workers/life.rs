@@ -20,8 +20,6 @@ const MAX_WORKER_BLOBS: usize = 4096;
 const SPARE_FOR_OTHER_CODE: usize = 4;
 /// The same for other variables. Programs go round many, as one for each device, and each miss starts a fork server.
 const SPARE_FOR_OTHER_VARIABLES: usize = 32;
-/// The same for a client's workers that stay only for their subprocesses, as each session may leave some.
-const SPARE_SET_ASIDE: usize = 4;
 
 /// A loop that changes a module's state, or `env_vars`, would leave a process for each turn.
 fn drain_outdated(
@@ -101,28 +99,6 @@ pub fn drain_lane(rt: &mut Runtime<impl Host>, lane: LaneId) {
     workers_where(rt, is_its).into_iter().for_each(|id| drain(rt, id));
 }
 
-/// Drains a worker for the debugger's sake. Undebugged it would serve on, and so would its subprocesses.
-pub fn set_aside(rt: &mut Runtime<impl Host>, id: WorkerId) {
-    let Some(worker) = rt.workers.table.get_mut(&id).filter(|_| id != WorkerId::CLIENT) else { return };
-    if worker.life == Life::Serving {
-        (worker.life, worker.is_set_aside) = (Life::Draining, true);
-        worker.relist(id, &mut rt.lanes);
-        if worker.alive == 0 {
-            note_empty(rt, id);
-        }
-    }
-    executor::take_offers_back(rt, id, MAX_OFFERS);
-}
-
-fn limit_set_aside(rt: &mut Runtime<impl Host>, client: u64) {
-    let mut kept = workers_where(rt, |it| {
-        it.is_set_aside && it.life == Life::Draining && it.alive == 0 && it.profile.client == client
-    });
-    kept.sort_by_key(|id| rt.workers[id].idle_since);
-    kept.truncate(kept.len().saturating_sub(rt.slots as usize + SPARE_SET_ASIDE));
-    kept.into_iter().for_each(|id| retire(rt, id));
-}
-
 pub fn workers_where(rt: &Runtime<impl Host>, is_wanted: impl Fn(&Worker) -> bool) -> Vec<WorkerId> {
     let wanted = rt.workers.table.iter().filter(|(_, worker)| is_wanted(worker));
     let mut ids: Vec<_> = wanted.map(|(id, _)| *id).collect();
@@ -131,10 +107,7 @@ pub fn workers_where(rt: &Runtime<impl Host>, is_wanted: impl Fn(&Worker) -> boo
 }
 
 pub fn reap_workers(rt: &mut Runtime<impl Host>) {
-    let mut unused = workers_where(rt, |worker| worker.alive == 0 && rt.now >= worker.idle_since + IDLE_LIFE);
-    // A session's worker may be unused only because the job is paused, perhaps on another node.
-    let serves_a_session = |worker: &Worker| worker.life == Life::Serving && !worker.lane.is_production();
-    unused.retain(|id| !(serves_a_session(&rt.workers[id]) && rt.host.has_subprocesses(*id)));
+    let unused = workers_where(rt, |worker| worker.alive == 0 && rt.now >= worker.idle_since + IDLE_LIFE);
     unused.into_iter().for_each(|id| drain(rt, id));
     if !rt.workers.table.is_empty() {
         rt.timers.set(Alarm::Reap, rt.now + IDLE_LIFE / 2);
@@ -158,13 +131,7 @@ pub fn check_stuck(rt: &mut Runtime<impl Host>, id: WorkerId) {
 pub fn note_empty(rt: &mut Runtime<impl Host>, id: WorkerId) {
     let Some(worker) = rt.workers.table.get_mut(&id) else { return };
     worker.idle_since = rt.now;
-    if worker.life != Life::Draining {
-        return;
-    }
-    let client = worker.profile.client;
-    if worker.is_set_aside && rt.host.has_subprocesses(id) {
-        limit_set_aside(rt, client);
-    } else {
+    if worker.life == Life::Draining {
         retire(rt, id);
     }
 }

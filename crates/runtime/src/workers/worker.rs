@@ -40,8 +40,6 @@ pub struct Worker {
     pub lane: LaneId,
     pub profile: Profile,
     pub life: Life,
-    /// It drains only because of debugging, so it stays for its subprocesses as long as an unused worker would.
-    pub(super) is_set_aside: bool,
     pub readiness: Readiness,
     /// From when it was asked for until it could first run a task. Empty until then.
     pub starting: Range<Duration>,
@@ -97,7 +95,6 @@ impl Worker {
             lane,
             profile,
             life: Life::Serving,
-            is_set_aside: false,
             readiness: Readiness::Starting,
             starting: now..now,
             listing: Listing::Unlisted,
@@ -152,7 +149,6 @@ impl Worker {
 
     pub(super) fn drain(&mut self) {
         self.life = self.life.max(Life::Draining);
-        self.is_set_aside = false;
     }
 
     /// Call this after any change to its counts or its life.

@@ -724,20 +724,3 @@ fn an_attempt_that_was_cut_off_never_starts_once_its_node_has_dropped_it() {
         assert_eq!(scene.offers_a_task_by(1), !is_dropped);
     }
 }
-
-#[test]
-fn a_marked_tasks_subprocess_keeps_its_worker_for_the_session_and_an_idle_life_more() {
-    let mut scene = Scene::new();
-    let (worker, stop) = scene.pause_a_task();
-    scene.node.host.with_subprocesses.insert(worker);
-    scene.tracer_says(worker, FromTracer::Resumed(stop));
-    scene.returns(worker, stop.ticket);
-    let has_ended_by = |scene: &mut Scene, second| {
-        scene.pass(SECOND * second);
-        scene.node.host.told.iter().any(|(to, order)| *to == worker && matches!(order, ToWorker::Exit))
-    };
-    assert!(!has_ended_by(&mut scene, 300));
-    scene.command(Command::End);
-    assert!(!has_ended_by(&mut scene, 359));
-    assert!(has_ended_by(&mut scene, 390));
-}
