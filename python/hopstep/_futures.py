@@ -23,6 +23,8 @@ T = TypeVar("T")
 _runner: asyncio.Runner | None = None
 # The futures that are being resolved, and the callbacks of finished ones.
 _due: set[object] = set()
+# For each of the exit's two waits. A callback may wait for the script that has just ended.
+_PATIENCE_SECONDS = 3
 
 
 def run(coroutine: Coroutine[Any, Any, T]) -> T:
@@ -154,17 +156,20 @@ def _call(callbacks: Callable[[], object]) -> None:
         _due.discard(callbacks)
 
 
-def _await_callbacks() -> None:
+def _await_callbacks(is_last: bool = False) -> None:
     """As an executor does. Not for later ones, as each may launch the next."""
+    deadline = time.monotonic() + _PATIENCE_SECONDS
     try:
         # A future wakes its waiters before its callbacks are due.
         for _ in range(2):
             for it in _due.copy():
-                while it in _due:
+                while it in _due and time.monotonic() < deadline:
                     time.sleep(0.001)
     except BaseException:
         _due.clear()
         raise
+    if is_last and _due and time.monotonic() >= deadline:
+        print("hopstep: exiting before all done-callbacks have returned", file=sys.stderr)
 
 
 if "hopstep._worker" not in sys.orig_argv:
@@ -172,4 +177,4 @@ if "hopstep._worker" not in sys.orig_argv:
     # Before the program's exit handlers, and again for its other threads' futures.
     with contextlib.suppress(RuntimeError):
         threading._register_atexit(_await_callbacks)  # type: ignore[attr-defined]
-    atexit.register(_await_callbacks)
+    atexit.register(_await_callbacks, is_last=True)

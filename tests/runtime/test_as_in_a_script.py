@@ -282,6 +282,24 @@ def test_the_callbacks_of_finished_futures_run_before_the_exit(run, tmp_path, st
     assert run(script, tmp_path / "gate").stdout == "saved " * 4
 
 
+def test_a_script_ends_and_says_so_though_a_callback_waits(run, tmp_path):
+    script = """
+        import concurrent.futures, os, queue, sys, time, hopstep
+
+        @hopstep.remote
+        def wait(gate):
+            while not os.path.exists(gate):
+                time.sleep(0.01)
+
+        futures, done = [wait.remote(sys.argv[1]).future() for _ in range(3)], queue.Queue(1)
+        for it in futures:
+            it.add_done_callback(done.put)
+        os.mkdir(sys.argv[1])
+        concurrent.futures.wait(futures)
+    """
+    assert "before all done-callbacks have returned" in run(script, tmp_path / "gate").stderr
+
+
 @pytest.mark.parametrize("raw", ["buffer", "detach()"])
 def test_printing_through_a_wrapper_comes_before_the_result(run, raw):
     script = f"""
