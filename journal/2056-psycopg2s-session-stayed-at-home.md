@@ -1,13 +1,17 @@
-# psycopg2's `set_session` did not reach tasks
+# psycopg2's `set_session` did not reach tasks (open)
 
 **Found by** a model that tested the client with ordinary programs. The script turned on autocommit by a method of an import's connection. Tasks' rows were never committed.
 
 **Cause.** A native property travelled only if the program assigned it by name. Even then, a change after the first launch went unseen.
 
-**Fix.** The four settings of a session always travel, and each launch looks at them. They cannot be set in a transaction, so one that the import has left open is committed first, if a setting differs.
+**What failed.** The four settings of a session were made to travel, and each launch looked at them. They cannot be set in a transaction, so one that the import had left open was committed first. A task's late import then committed that task's own transaction, so each setting was given only once. Another model still broke it in three ways.
 
-**A wrong turn.** At first they were given whenever an import led to the connection. A task's late import then committed that task's own transaction. Each is now given once.
+| program | with the fix | test |
+|---|---|---|
+| The client rolls back a row that the import added | The worker committed it | `test_a_seed_that_the_client_rolls_back_stays_out` |
+| A late import is the first to name a cursor's connection | The task's transaction was committed | `test_a_late_import_leaves_a_cursors_transaction_open` |
+| A late import uses a named cursor, and the client turns autocommit on afterwards | The import failed in the worker | `test_a_late_import_has_the_session_that_it_had_in_the_client` |
 
-**Cost** (not measured). A launch after a change to one gets new workers.
+The last needs no commit, so to drop the commit would not be enough. The fix was undone. It had never covered a getter's connection.
 
-**Tests.** `tests/runtime/test_task_state_psycopg2.py`, which needs psycopg2 and PostgreSQL.
+**Tests.** These are in `tests/runtime/test_task_state_psycopg2.py`, which needs psycopg2 and PostgreSQL, and are expected to fail: `test_a_connection_keeps_the_autocommit_that_a_method_set`, `test_a_connection_keeps_an_autocommit_from_after_a_launch`, `test_a_connection_stays_read_only` and `test_a_lazy_connection_keeps_its_autocommit`.

@@ -2,6 +2,7 @@
 
 import pytest
 
+from known_issues.open_bugs import expect, known
 from support import run_script
 
 SHOP = """
@@ -9,11 +10,15 @@ import importlib.resources
 DATA = importlib.resources.files("shop")
 def rules(): return sorted(it.name for it in DATA.glob("*.txt"))
 """
+FAR = known("a worker is given the client's path")
 
 
 @pytest.mark.parametrize(
     ("change", "found"),
-    [("os.rename('shop', 'far')", "a.txt"), ("(shop.DATA / 'b.txt').touch()", "a.txt b.txt")],
+    [
+        pytest.param("os.rename('shop', 'far')", "a.txt", marks=FAR),
+        ("(shop.DATA / 'b.txt').touch()", "a.txt b.txt"),
+    ],
     ids=["another machine", "the client's"],
 )
 def test_a_resources_path_that_an_import_keeps_leads_to_the_files(
@@ -27,7 +32,23 @@ def test_a_resources_path_that_an_import_keeps_leads_to_the_files(
         {change}
         print(*hopstep.get(hopstep.remote(shop.rules).remote()))
     """)
-    assert run_script(script, cluster=shared_cluster, cwd=script.parent).stdout == f"{found}\n"
+    expect(run_script(script, cluster=shared_cluster, cwd=script.parent).stdout, f"{found}\n")
+
+
+def test_a_resource_that_the_client_has_removed_is_gone(shared_cluster, write_script):
+    module = """
+        import importlib.resources
+        PRICES = importlib.resources.files("shop") / "prices.txt"
+        def read(): return PRICES.read_text() if PRICES.exists() else "none"
+    """
+    write_script(module, "shop/__init__.py")
+    write_script("old", "shop/prices.txt")
+    script = write_script("""
+        import hopstep, shop
+        shop.PRICES.unlink()
+        print(hopstep.get(hopstep.remote(shop.read).remote()))
+    """)
+    assert run_script(script, cluster=shared_cluster, cwd=script.parent).stdout == "none\n"
 
 
 def test_a_package_in_a_working_dir_wins_over_a_file(shared_cluster, write_script):

@@ -16,27 +16,31 @@ def add(): execute('insert into u values (1)')
 def is_read_only(): return execute('show transaction_read_only').fetchall()
 """
 NEW_TABLE = "m.execute('drop table if exists u; create table u (a int unique)'), m.db.commit()\n"
+BY_A_METHOD = known("a native property travels only if the program assigns it by name")
 
 
+@BY_A_METHOD
 @pytest.mark.parametrize("begin", ["", "execute('select 1')"], ids=["idle", "in a transaction"])
 @pytest.mark.parametrize("change", ["set_session(autocommit=True)", "set_isolation_level(0)"])
 def test_a_connection_keeps_the_autocommit_that_a_method_set(run, postgres, change, begin):
     script = f"{NEW_TABLE}m.db.{change}, call(m.add), print(*m.execute('select a from u'))"
-    assert run(TRIED + script, "", {"m": ADDS.format(postgres) + begin}) == "(1,)\n"
+    expect(run(TRIED + script, "", {"m": ADDS.format(postgres) + begin}), "(1,)\n")
 
 
+@known("a later launch does not look inside the connection")
 @pytest.mark.parametrize("change", ["set_session(autocommit=True)", "autocommit = True"])
 def test_a_connection_keeps_an_autocommit_from_after_a_launch(run, postgres, change):
     script = f"{NEW_TABLE}f = lambda adds: adds and m.add()\ncall(f, False)\n"
     script += f"m.db.{change}; call(f, True)\n"
     script += "print(*m.execute('select a from u'))"
-    assert run(TRIED + script, "", {"m": ADDS.format(postgres)}) == "(1,)\n"
+    expect(run(TRIED + script, "", {"m": ADDS.format(postgres)}), "(1,)\n")
 
 
+@BY_A_METHOD
 @pytest.mark.parametrize("commits", [False, True])
 def test_a_connection_stays_read_only(run, postgres, commits):
     script = f"m.db.set_session(readonly=True, autocommit={commits}), print(*call(m.is_read_only))"
-    assert run(TRIED + script, "", {"m": ADDS.format(postgres)}) == "('on',)\n"
+    expect(run(TRIED + script, "", {"m": ADDS.format(postgres)}), "('on',)\n")
 
 
 @pytest.mark.parametrize(
@@ -123,3 +127,62 @@ def test_a_cached_connection_is_still_the_workers_own(run, postgres):
     module += "    (it := psycopg2.connect(db.dsn)).set_session(autocommit=True)\n    return it"
     script = "f = lambda: m.own().autocommit\nprint(call(f), f(), call(f))"
     assert run(TRIED + script, "", {"m": ADDS.format(postgres) + module}) == "True True True\n"
+
+
+ROWS = """
+import psycopg2
+def connect(): return psycopg2.connect(host={!r}, user='postgres')
+def apart(text):
+    with connect() as db: (it := db.cursor()).execute(text)
+    return it
+apart('create table if not exists {} (a int unique)')
+"""
+
+
+def test_a_seed_that_the_client_rolls_back_stays_out(run, postgres):
+    module = ROWS.format(postgres, "seeds") + "db = connect()\ndef f(): return db.autocommit\n"
+    module += "db.cursor().execute('insert into seeds values (9) on conflict do nothing')"
+    script = """import m
+m.db.rollback(), m.db.set_session(autocommit=True)
+call(m.f), print(m.apart('table seeds').fetchall())"""
+    assert run(script, "", {"m": module}) == "[]\n"
+
+
+def test_a_late_import_leaves_a_cursors_transaction_open(run, postgres):
+    script = """import m, late
+def f():
+    m.cursor.connection.set_session(isolation_level='SERIALIZABLE')
+    m.cursor.execute('insert into orders values (2)')
+    import late
+    m.cursor.connection.rollback()
+call(f), print(m.apart('table orders').fetchall())"""
+    module = ROWS.format(postgres, "orders") + "cursor = connect().cursor()"
+    assert run(script, "", {"m": module, "late": "import m\ndb = m.cursor.connection"}) == "[]\n"
+
+
+def test_a_late_import_has_the_session_that_it_had_in_the_client(run, postgres):
+    late = """from m import db
+def load():
+    with db.cursor('rates') as it: return it.execute('select 4') or it.fetchone()[0]
+RATE = load()
+db.commit()"""
+    script = """import m, late
+m.db.set_session(autocommit=True)
+def f():
+    m.execute('select 1')
+    import late
+    return late.RATE
+print(call(f))"""
+    assert run(script, "", {"m": ADDS.format(postgres), "late": late}) == "4\n"
+
+
+@known("a getter's connection is the worker's own")
+def test_a_lazy_connection_keeps_its_autocommit(run, postgres):
+    module = ROWS.format(postgres, "lazy") + "_own = None\ndef get():\n"
+    module += "    global _own\n    if _own is None: _own = connect()\n    return _own"
+    script = """import hopstep, m
+m.get().set_session(autocommit=True)
+try: call(lambda: m.get().cursor().execute('insert into lazy values (2)'))
+except hopstep.exceptions.StateError: print('refused')
+else: print(m.apart('table lazy').fetchall())"""
+    expect(run(script, "", {"m": module}), "[(2,)]\n", "refused\n")

@@ -215,14 +215,27 @@ def test_a_second_tables_reset_in_one_script_reaches_tasks(alone):
     assert alone(loop.format("a") + loop.format("b"), a="", b="") == [*"123123"]
 
 
-LAST = [known("the only counter comes before that call")] * (sys.version_info < (3, 12))
+EARLY = [known("the line's counter comes before that call")] * (sys.version_info < (3, 12))
 
 
-@pytest.mark.parametrize("then", ["ask()", pytest.param("pass", marks=LAST)])
+@pytest.mark.parametrize("then", [pytest.param(it, marks=EARLY) for it in ("ask()", "pass")])
 def test_a_reset_right_after_a_call_that_launches_reaches_tasks(alone, then):
     module = f"def step():\n    global _table\n    raise_rates(); _table = None; {then}"
     script = "m.FILE.write_text('1')\nfor _ in range(3): m.step(), print(m.ask())"
     expect(alone(script, m=module), [*"234"])
+
+
+def test_a_reset_counts_though_the_next_line_raises(alone):
+    module = """
+def use(text, options):
+    global _table
+    FILE.write_text(text)
+    _table = None
+    label = options['label']
+    return str(label)
+"""
+    script = "for it in '1234':\n    try: m.use(it, {})\n    except KeyError: print(m.ask())"
+    assert alone(script, m=module) == [*"1234"]
 
 
 LOOPS = {

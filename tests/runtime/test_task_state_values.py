@@ -75,7 +75,8 @@ def f(): return log("a").level, log("b").level"""
     check(script + "print(call(m.f))", "", {"m": module}, None)
 
 
-def test_a_getter_that_takes_a_name_keeps_the_clients_level(check):
+@known("a getter that stores what comes from an argument spares no logger")
+def test_a_getter_that_takes_a_name_keeps_the_clients_level(run):
     module = """
 import logging
 _log = None
@@ -86,7 +87,22 @@ def log(name="app"):
         _log.setLevel(20)
     return _log
 def f(): return log().level"""
-    check("import m\nm.log().setLevel(10)\nprint(call(m.f))", "", {"m": module}, None)
+    expect(run("import m\nm.log().setLevel(10)\nprint(call(m.f))", "", {"m": module}), "10\n")
+
+
+def test_a_getter_sets_the_level_that_a_task_asks_for(run):
+    module = """
+import logging
+_log = None
+def log(name="app", verbose=False):
+    global _log
+    if _log is None or verbose:
+        _log = logging.getLogger(name)
+        _log.setLevel(logging.INFO)
+        if verbose: _log.setLevel(logging.DEBUG)
+    return _log"""
+    script = "import m\nm.log()\nprint(call(lambda: m.log(verbose=True).level))"
+    assert run(script, "", {"m": module}) == "10\n"
 
 
 @pytest.fixture

@@ -25,8 +25,6 @@ from hopstep._modules._fingerprint import fingerprint, is_small_data
 # A query looks like a change, so a larger one would be sent for nothing.
 _LARGEST_DATABASE = 64 << 20
 _WEAK = (weakref.WeakSet, weakref.WeakKeyDictionary, weakref.WeakValueDictionary)
-# psycopg2's `set_session` sets these, so the program need not name them.
-_OF_SESSION = ("autocommit", "isolation_level", "readonly", "deferrable")
 
 # What tells whether the worker's is the same, and what takes its place if not.
 Entry = tuple[object, object]
@@ -37,8 +35,6 @@ Screen = Callable[[str, object], object]
 _weakly_held: list[object] = []
 # Those that have the client's pages.
 _databases: list[object] = []
-# psycopg2's, with the settings that each has been given.
-_sessions = weakref.WeakKeyDictionary[object, set[str]]()
 
 
 class Changes(NamedTuple):
@@ -127,27 +123,8 @@ def _fields(value: object) -> list[str]:
     if _insides.is_inward(value) or issubclass(type(value), type | io.IOBase):
         return []
     assigned, kinds = _sources.attributes()[0], (GetSetDescriptorType, MemberDescriptorType)
-    assigned = {*assigned, *_OF_SESSION} if _is_psycopg2s(value) else assigned
     found = [pair for it in type(value).__mro__ for pair in vars(it).copy().items()]
     return [name for name, it in found if type(it) in kinds and name in assigned and name[0] != "_"]
-
-
-def _is_psycopg2s(value: object) -> bool:
-    kind = getattr(sys.modules.get("psycopg2.extensions"), "connection", ())
-    return issubclass(type(value), kind)
-
-
-def _give_session(connection: Any, name: str, entry: Entry) -> None:
-    """Once, as a task's later import may lead here in the middle of its transaction."""
-
-    def write(value: object) -> None:
-        # It cannot be set in a transaction, so the client has ended any that the import began.
-        connection.commit()
-        setattr(connection, name, value)
-
-    if name not in (given := _sessions.setdefault(connection, set())) and not connection.closed:
-        given.add(name)
-        _update(getattr(connection, name), entry, write)
 
 
 def is_a_database(value: object) -> bool:
@@ -191,9 +168,7 @@ def apply(ours: Any, changes: Changes) -> None:
         holder, name, now = _attribute(ours, dotted)
         # The program may have meant another object of that name.
         with contextlib.suppress(AttributeError):
-            if name in _OF_SESSION and _is_psycopg2s(holder):
-                _give_session(holder, name, entry)
-            elif holder is not Unset:
+            if holder is not Unset:
                 _update(now, entry, functools.partial(setattr, holder, name))
     if changes.items is not None:
         _weakly_held.append(changes.items)

@@ -547,9 +547,7 @@ def local(
     """Ours, if it names this process or machine, or a file that the client has at another path."""
     ours, theirs = _find(path), pickle.loads(pickled)
     if type(ours) is not type(theirs):
-        # `importlib.resources` gives a subclass here, which always leads to the node's copy.
-        is_path = isinstance(theirs, os.PathLike) and issubclass(type(ours), type(theirs))
-        return ours if is_path and os.path.exists(ours) and not os.path.exists(theirs) else theirs
+        return theirs
     if names_client:
         return ours if ours in (os.getpid(), str(os.getpid()), os.uname().nodename) else theirs
     bundle = _core.installed_bundle()

@@ -89,11 +89,8 @@ fn mark(code: &Bound<'_, PyAny>, line: &Line) -> PyResult<()> {
     let (py, address) = (code.py(), code.as_ptr().expose_provenance());
     let plain: Vec<u8> = code.getattr("co_code")?.extract()?;
     let start: usize = code.get_type().getattr("__basicsize__")?.extract()?;
-    // What follows the start of a loop runs more often than the line, so it is the last choice.
-    let targets: Vec<usize> = imported!(py, "dis", "findlabels")?.call1((&plain[..],))?.extract()?;
-    let end = targets.into_iter().filter(|it| *it > line.offsets[0]).min().unwrap_or(plain.len());
     let mut counter = None;
-    for offset in line.offsets.iter().filter(|it| **it < end).chain(&line.offsets).rev() {
+    for offset in line.offsets.iter().rev() {
         let name: String = imported!(py, "dis", "opname")?.get_item(plain[*offset])?.extract()?;
         if COUNTING.contains(&&*name) {
             let opcode = imported!(py, "dis", "_all_opmap")?.get_item(name + "_ADAPTIVE")?.extract()?;

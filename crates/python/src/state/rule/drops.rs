@@ -112,9 +112,6 @@ fn line(py: Python<'_>, code: &Code, index: usize) -> Line {
     };
     let before = code.steps[..index].iter().rev().take(NEAREST).take_while(is_beside);
     let after = code.steps[index + 1..].iter().take(NEAREST).take_while(is_beside);
-    // A launch within a call would come between the line and its neighbour, so those beyond one come last.
-    let is_near = |it: &&Step| !matches!(it.verb, Verb::Call(_) | Verb::Spread);
-    let near = before.clone().take_while(is_near).chain(after.clone().take_while(is_near));
-    let offsets = [step].into_iter().chain(near).chain(before).chain(after).map(|it| it.offset).collect();
+    let offsets = [step].into_iter().chain(before).chain(after).map(|it| it.offset).collect();
     Line { code: code.object.clone_ref(py), offsets, is_certain: step.is_certain }
 }

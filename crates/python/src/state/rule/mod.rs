@@ -167,7 +167,7 @@ pub fn find_own<'py>(
             block.end,
             label,
             may_seed,
-            set_up.loggers(&mut things, &task)?,
+            set_up.loggers(&things, &task)?,
         ));
     }
     Ok(found)

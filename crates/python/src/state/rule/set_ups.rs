@@ -37,26 +37,18 @@ pub struct SetUp {
 
 impl SetUp {
     /// The names of the loggers whose level it has set in the client, one to a line. `*` is for any.
-    pub fn loggers(&self, things: &mut Things<'_>, task: &Facts) -> PyResult<String> {
+    pub fn loggers(&self, things: &Things<'_>, task: &Facts) -> PyResult<String> {
         let Some(guard) = things.object(self.guard.0).filter(|_| self.sets_level(task)) else {
             return Ok(String::new());
         };
-        let runs_once = self.guard.1.is_none() || self.may_seed(task);
-        if runs_once && task.runs[self.frame].code.parameters.is_empty() {
+        if task.runs[self.frame].code.parameters.is_empty() {
             return Ok("*".to_owned());
         }
         // The client has run it only for those that it keeps.
         let kept: Vec<Bound<'_, PyAny>> = if things.is_of_cache(self.guard) {
             imported!(things.py, "hopstep._modules._caches", "results")?.call1((guard,))?.extract()?
         } else {
-            let own = things.value_in(self.guard).and_then(|it| things.object(it));
-            guard
-                .cast::<PyDict>()
-                .into_iter()
-                .filter(|_| runs_once)
-                .flat_map(|it| it.values())
-                .chain(own)
-                .collect()
+            guard.cast::<PyDict>().into_iter().flat_map(|it| it.values()).collect()
         };
         let name = |it| dict_of(it)?.get_item("name").ok()??.extract::<String>().ok();
         Ok(Vec::from_iter(BTreeSet::from_iter(kept.iter().filter_map(name))).join("\n"))
@@ -70,7 +62,9 @@ impl SetUp {
                 && names_any(code.input(&code.steps[*at], 0), "setLevel")
         };
         let mut levels = (0..code.steps.len()).filter(sets).flat_map(|it| code.behind(it, 1)).peekable();
-        levels.peek().is_some() && levels.all(|it| !matches!(it.verb, Verb::Parameter(_)))
+        levels.peek().is_some()
+            && levels.all(|it| !matches!(it.verb, Verb::Parameter(_)))
+            && (self.guard.1.is_none() || self.may_seed(task))
     }
 
     /// Whether rows that it adds in a worker would be those that it has added in the client.
