@@ -10,4 +10,6 @@
 
 **Cost.** Such a script ends 6 s later. Callbacks that need longer are still cut off, but the client says so on stderr. Its exit code does not change.
 
+**Left.** A future finishes a little after its ref, so a script that waits only with `hopstep.get` can still lose callbacks in silence: `test_the_callbacks_of_finished_refs_run_before_the_exit`. No fix was tried.
+
 **Tests.** `test_the_callbacks_of_finished_futures_run_before_the_exit` and `test_a_script_ends_and_says_so_though_a_callback_waits`.

@@ -6,4 +6,6 @@
 
 **Fix.** Both go as the pickle's state, and are given to the copy that is a `TaskError`. `diag` still stays behind, as it does in any pickle.
 
-**Test.** `test_an_error_keeps_its_code`.
+**A wrong turn.** Another model's subclass had a `__setstate__` of its own, which failed on that state, so `except` no longer caught it. Such a class is now given neither field.
+
+**Tests.** `test_an_error_keeps_its_code` and `test_an_error_with_its_own_state_keeps_its_class`.

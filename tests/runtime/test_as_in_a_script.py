@@ -7,6 +7,7 @@ import pyarrow.parquet
 import pytest
 
 import hopstep
+from known_issues.open_bugs import expect, known
 from support import eventually, is_running, run_script
 
 
@@ -280,6 +281,21 @@ def test_the_callbacks_of_finished_futures_run_before_the_exit(run, tmp_path, st
         {start}
     """
     assert run(script, tmp_path / "gate").stdout == "saved " * 4
+
+
+@known("a future finishes a little after its ref", always=False)
+def test_the_callbacks_of_finished_refs_run_before_the_exit(run):
+    script = """
+        import atexit, hopstep, time
+        saved, gate = [], hopstep.remote(lambda: time.sleep(1)).remote()
+        task = hopstep.remote(lambda _: 1)
+        refs = [task.remote(gate) for _ in range(300)]
+        atexit.register(lambda: print(len(saved)))
+        for it in refs:
+            it.future().add_done_callback(saved.append)
+        hopstep.get(refs)
+    """
+    expect(run(script).stdout, "300\n")
 
 
 def test_a_script_ends_and_says_so_though_a_callback_waits(run, tmp_path):

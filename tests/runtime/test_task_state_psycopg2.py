@@ -54,7 +54,10 @@ def test_a_connection_stays_read_only(run, postgres, commits):
         ("copy_expert('copy (select a from t) to stdout with csv', io.StringIO())", "[(7,)]"),
         ("execute('prepare p as delete from t')", "[(7,)]"),
         ("execute('prepare p as delete from t; execute p')", "StateError"),
-        ("execute('create temp table o (a int)'), it.copy_from(io.StringIO('1'), 'o')", "[(7,)]"),
+        *[
+            (f"execute('create {it} (a int)'), it.copy_from(io.StringIO('1'), 'o')", "[(7,)]")
+            for it in ("temp table o", "local temp table o", "table pg_temp.o")
+        ],
     ],
 )
 def test_an_import_is_refused_only_if_it_would_change_rows(run, postgres, call, outcome):
@@ -78,6 +81,17 @@ def test_an_error_keeps_its_code(run, postgres, task):
     script = f"{NEW_TABLE}m.add(), m.db.commit()\ntry: call({task})\n"
     script += "except m.psycopg2.Error as it: print(it.pgcode, it.cause.pgcode)"
     assert run(TRIED + script, "", {"m": ADDS.format(postgres)}) == "23505 23505\n"
+
+
+def test_an_error_with_its_own_state_keeps_its_class(run):
+    pytest.importorskip("psycopg2")
+    module = """import psycopg2
+class Refused(psycopg2.Error):
+    def __reduce__(self): return Refused, (), {'order': 7}
+    def __setstate__(self, state): self.order = state['order']
+def f(): raise Refused"""
+    script = "import m\ntry: call(m.f)\nexcept m.Refused as it: print(it.order)"
+    assert run(script, "", {"m": module}) == "7\n"
 
 
 MORE = """

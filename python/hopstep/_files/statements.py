@@ -34,8 +34,9 @@ _HARMLESS = re.compile(
         ]
     )
 )
-_NAME = r"(?: if(?: not)? exists)? (?:temp\.)?([^ (]+)"
-_NEW = re.compile(rf"create (?:temp\w* table|table(?! if )){_NAME}")
+_NAME = r"(?: if(?: not)? exists)? (?:temp\.|pg_temp\.)?([^ (]+)"
+_TEMPORARY = r"(?:local |global )?temp\w* table|table(?= if not exists pg_temp\.)"
+_NEW = re.compile(rf"create (?:{_TEMPORARY}|(?:unlogged )?table(?! if )){_NAME}")
 _TARGET = re.compile(
     rf"(?:(?:insert(?: or \w+)?|replace|merge) into|delete from|(?:drop|alter) table"
     rf"|update(?: or \w+)?|truncate(?: table)?|copy){_NAME}"

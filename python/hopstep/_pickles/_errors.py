@@ -219,7 +219,8 @@ class _OwnPickle:
 
 def _server_fields(error: BaseException) -> dict[str, object] | None:
     """psycopg2's own pickle leaves them out once anything has looked at the error's `__dict__`."""
-    if isinstance(error, getattr(sys.modules.get("psycopg2._psycopg"), "Error", ())):
+    kind: Any = getattr(sys.modules.get("psycopg2._psycopg"), "Error", ())
+    if isinstance(error, kind) and type(error).__setstate__ is kind.__setstate__:
         return {it: getattr(error, it) for it in ("pgcode", "pgerror")}
     return None
 
