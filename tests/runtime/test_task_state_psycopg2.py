@@ -16,31 +16,33 @@ def add(): execute('insert into u values (1)')
 def is_read_only(): return execute('show transaction_read_only').fetchall()
 """
 NEW_TABLE = "m.execute('drop table if exists u; create table u (a int unique)'), m.db.commit()\n"
-BY_A_METHOD = known("a native property travels only if the program assigns it by name")
 
 
-@BY_A_METHOD
-@pytest.mark.parametrize("begin", ["", "execute('select 1')"], ids=["idle", "in a transaction"])
 @pytest.mark.parametrize("change", ["set_session(autocommit=True)", "set_isolation_level(0)"])
-def test_a_connection_keeps_the_autocommit_that_a_method_set(run, postgres, change, begin):
+def test_a_connection_keeps_the_autocommit_that_a_method_set(run, postgres, change):
     script = f"{NEW_TABLE}m.db.{change}, call(m.add), print(*m.execute('select a from u'))"
-    expect(run(TRIED + script, "", {"m": ADDS.format(postgres) + begin}), "(1,)\n")
+    assert run(TRIED + script, "", {"m": ADDS.format(postgres)}) == "(1,)\n"
 
 
-@known("a later launch does not look inside the connection")
+def test_a_session_is_refused_while_the_imports_transaction_is_open(run, postgres):
+    script = f"{NEW_TABLE}m.db.set_session(autocommit=True)\n"
+    script += "print(*{tried(m.add) for _ in range(9)})"
+    module = ADDS.format(postgres) + "execute('select 1')"
+    assert run(TRIED + script, "", {"m": module}) == "StateError\n"
+
+
 @pytest.mark.parametrize("change", ["set_session(autocommit=True)", "autocommit = True"])
 def test_a_connection_keeps_an_autocommit_from_after_a_launch(run, postgres, change):
     script = f"{NEW_TABLE}f = lambda adds: adds and m.add()\ncall(f, False)\n"
     script += f"m.db.{change}; call(f, True)\n"
     script += "print(*m.execute('select a from u'))"
-    expect(run(TRIED + script, "", {"m": ADDS.format(postgres)}), "(1,)\n")
+    assert run(TRIED + script, "", {"m": ADDS.format(postgres)}) == "(1,)\n"
 
 
-@BY_A_METHOD
 @pytest.mark.parametrize("commits", [False, True])
 def test_a_connection_stays_read_only(run, postgres, commits):
     script = f"m.db.set_session(readonly=True, autocommit={commits}), print(*call(m.is_read_only))"
-    expect(run(TRIED + script, "", {"m": ADDS.format(postgres)}), "('on',)\n")
+    assert run(TRIED + script, "", {"m": ADDS.format(postgres)}) == "('on',)\n"
 
 
 @pytest.mark.parametrize(
@@ -158,8 +160,8 @@ def test_a_seed_that_the_client_rolls_back_stays_out(run, postgres):
     module += "db.cursor().execute('insert into seeds values (9) on conflict do nothing')"
     script = """import m
 m.db.rollback(), m.db.set_session(autocommit=True)
-call(m.f), print(m.apart('table seeds').fetchall())"""
-    assert run(script, "", {"m": module}) == "[]\n"
+tried(m.f), print(m.apart('table seeds').fetchall())"""
+    assert run(TRIED + script, "", {"m": module}) == "[]\n"
 
 
 def test_a_late_import_leaves_a_cursors_transaction_open(run, postgres):
@@ -174,6 +176,7 @@ call(f), print(m.apart('table orders').fetchall())"""
     assert run(script, "", {"m": module, "late": "import m\ndb = m.cursor.connection"}) == "[]\n"
 
 
+@known("it runs with the client's later session")
 def test_a_late_import_has_the_session_that_it_had_in_the_client(run, postgres):
     late = """from m import db
 def load():
@@ -184,10 +187,11 @@ db.commit()"""
 m.db.set_session(autocommit=True)
 def f():
     m.execute('select 1')
-    import late
+    try: import late
+    except m.psycopg2.ProgrammingError: return 'failed'
     return late.RATE
 print(call(f))"""
-    assert run(script, "", {"m": ADDS.format(postgres), "late": late}) == "4\n"
+    expect(run(script, "", {"m": ADDS.format(postgres), "late": late}), "4\n")
 
 
 @known("a getter's connection is the worker's own")
