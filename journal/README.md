@@ -163,6 +163,10 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 946 [Snapshots: who runs the reprs](946-snapshots.md)
 - 1500 [A catch that never matched timed production out](1500-a-catch-that-times-production-out.md)
 - 1501 [A catch gave a call's values to the wrong parameters](1501-a-catchs-parameters.md)
+- 2003 [A catch on a method](2003-a-catch-on-a-method.md)
+- 2082 [A debugged task's worker outlived its client](2082-a-debugged-worker-outlived-its-client.md)
+- 2110 [Debugging ended a worker's subprocesses](2110-debugging-ended-a-workers-subprocesses.md)
+- 2112 [A catch misses another session's tasks in silence](2112-a-catch-misses-another-sessions-tasks.md)
 
 ### Holds, timeouts and races
 
@@ -325,6 +329,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 823 [Python 3.11: threads with no events, and a crash beside tracemalloc](823-other-threads-on-3-11.md)
 - 824 [Three known issues that stay](824-three-rows-that-stay.md)
 - 1460 [A first step ran past its line](1460-a-first-step-ran-past-its-line.md)
+- 2111 [A paused thread ran on in silence](2111-a-paused-thread-ran-on-in-silence.md)
 
 ### Looking at values
 
@@ -347,6 +352,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1503 [A fork took what it lacks for ended](1503-what-a-fork-lacks.md)
 - 1506 [Displays that run no code left fields out](1506-short-displays-that-left-fields-out.md)
 - 1507 [An unbound variable showed the global of its name](1507-an-unbound-variable.md)
+- 2004 [`locals()` in an expression](2004-locals-in-an-expression.md)
 
 ### Front ends and debugged scripts
 
@@ -374,6 +380,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1800 [A stop showed other source than the code that ran](1800-a-stop-showed-other-source.md)
 - 1801 [Three differences at the prompt (open)](1801-three-differences-at-the-prompt.md)
 - 1805 [An editor's chosen target landed in another task](1805-a-chosen-target-landed-elsewhere.md)
+- 2002 [An editor's target went by a bare name](2002-an-editors-target-went-by-a-bare-name.md)
 
 ### Scheduling, retries and cancelling
 
@@ -440,6 +447,12 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1715 [A cancel's keywords did not reach a backup's original](1715-a-cancels-keywords-and-backups.md)
 - 1716 [A killed client's returned refs (open)](1716-a-killed-clients-returned-refs.md)
 - 1717 [A job that already waits for a cancelled job's ref (open)](1717-a-job-that-shares-a-cancelled-ref.md)
+- 2005 ["Cancelled" behind a firewall](2005-cancelled-behind-a-firewall.md)
+- 2021 [A cancel from above ended ancestors bound a key](2021-an-echo-through-ended-ancestors.md)
+- 2023 [A task waited for a frozen idle worker](2023-a-frozen-idle-worker.md)
+- 2026 [A second cancel said only "not running"](2026-a-second-cancel-had-no-doubt.md)
+- 2027 [An unread child is lost with its ended parent's machine (open)](2027-an-unread-child-is-lost.md)
+- 2030 [A shutdown started a task again](2030-a-shutdown-started-a-task-again.md)
 
 ### Refs and large values
 
@@ -471,6 +484,10 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1947 [`cancel --user` missed a saved job](1947-a-users-cancel-missed-a-job.md)
 - 1949 [A killed client's returned refs, tried again (open)](1949-a-killed-clients-refs-again.md)
 - 1951 [The fault run's times and excuses](1951-the-fault-runs-excuses.md)
+- 2020 [A ref deep inside a kept value spoilt later jobs](2020-a-kept-ref-at-any-depth.md)
+- 2025 [A saved job got the deadline of a job beside it](2025-a-deadline-reached-the-job-beside-it.md)
+- 2028 [Refs that modules keep: what stays open](2028-kept-refs-that-stay-open.md)
+- 2054 [Done-callbacks were dropped as the script ended](2054-done-callbacks-were-dropped-at-the-exit.md)
 
 ### Workers and their processes
 
@@ -540,6 +557,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1944 [Bystanders' processes ended another task](1944-bystanders-ended-another-task.md)
 - 1948 [Saved results ended another user's task](1948-saved-results-ended-a-reservation.md)
 - 1950 [A reserving parent's batch took every turn](1950-a-reserving-parent-took-every-turn.md)
+- 2022 [A small job stalled on a nearly full node](2022-a-stall-in-the-last-sixteenth.md)
 
 ### Pickles, errors and a script's values
 
@@ -581,6 +599,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 847 [A script's values: right, an error, or Ray's](847-a-scripts-values-beside-ray.md)
 - 1301 [The collector met a half-made remote function](1301-a-half-made-remote-function.md)
 - 1304 [An error lost its assigned fields](1304-an-errors-assigned-fields.md)
+- 2024 [An error lost its `characters_written`](2024-characters-written.md)
+- 2058 [An error of psycopg2 lost its `pgcode`](2058-an-error-lost-its-pgcode.md)
 
 ### Code, files and packages
 
@@ -682,6 +702,13 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1982 [A filter had the client's context](1982-a-filter-had-the-clients-context.md)
 - 1983 [A relay had no stream](1983-a-relay-had-no-stream.md)
 - 1984 [A rollover waited for our lock](1984-a-rollover-waited-for-our-lock.md)
+- 2050 [Known losses that had no test (open)](2050-known-losses-that-had-no-test.md)
+- 2057 [Statements that the check of psycopg2 missed or refused](2057-statements-that-psycopg2s-check-misjudged.md)
+- 2059 [A path from `importlib.resources` was the client's on other machines (open)](2059-a-resources-path-was-the-clients.md)
+- 2060 [In a `working_dir`, a file could win over a package of its name](2060-a-file-won-over-its-package.md)
+- 2061 [Records are not withheld, and a factory gets new context variables](2061-withheld-records.md)
+- 2062 [A worker's exit handler archives the client's open log (open)](2062-a-handler-archives-the-clients-open-log.md)
+- 2063 [More differences in shipping and logs (open)](2063-more-differences-in-shipping.md)
 
 ### Module state
 
@@ -799,6 +826,11 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1894 [A preloaded library missed an item that was stored before its import](1894-a-preloaded-library-missed-an-item.md)
 - 1895 [Foreign keys stayed off in tasks](1895-foreign-keys-stayed-off.md)
 - 1896 [Differences from the plain call that were tried again, and stay](1896-differences-that-stay.md)
+- 2051 [A second table's reset was missed](2051-a-second-tables-reset-was-missed.md)
+- 2052 [Python 3.11 missed a reset right after a call that launches (open)](2052-a-reset-right-after-a-launch.md)
+- 2053 [On Python 3.11, one reset costs a process for each launch of a loop (open)](2053-a-process-for-each-launch-after-a-reset.md)
+- 2055 [A getter that takes a name put its level over the client's (open)](2055-a-getter-with-a-name-put-its-level-back.md)
+- 2056 [psycopg2's `set_session` did not reach tasks](2056-psycopg2s-session-stayed-at-home.md)
 
 ### Links and clients
 
@@ -935,6 +967,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1837 [A revocation that no machine has](1837-a-revocation-that-no-machine-has.md)
 - 1838 [`jobs` was silent about the jobs that wait with saving](1838-jobs-was-silent-while-saving-waited.md)
 - 1839 [Four limits of cancels and jobs that stay](1839-four-limits-of-cancels-and-jobs-that-stay.md)
+- 2000 [Restores on either side of a token](2000-restores-on-either-side-of-a-token.md)
+- 2001 [A restore whose clock was ahead](2001-a-restore-whose-clock-was-ahead.md)
 
 ### Operating and security
 
@@ -992,6 +1026,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 897 [What the fixes since 0.5.0 cost](897-what-these-fixes-cost.md)
 - 1013 [What a launch costs](1013-what-a-launch-costs.md)
 - 1074 [Measuring 3%](1074-measuring-three-percent.md)
+- 2006 [The two promises of 3%](2006-the-two-promises-of-3-percent.md)
 
 ### Scale
 
@@ -1056,6 +1091,9 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1513 [Two tests met in a file named `rows`](1513-a-file-that-two-tests-shared.md)
 - 1806 [A third six testers](1806-a-third-six-testers.md)
 - 1807 [A test that grew with the tests before it](1807-a-test-that-grew-with-its-neighbours.md)
+- 2007 [The last testers](2007-the-last-testers.md)
+- 2029 [Four bugs that had only been read, and one that did not show](2029-rows-that-were-only-read.md)
+- 2100 [The manual against the product](2100-the-manual-against-the-product.md)
 
 ### Tests and their reviews
 
@@ -1077,6 +1115,9 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1080 [A review of changed checks, and of issues that were dropped](1080-a-review-of-changed-checks-and-dropped-issues.md)
 - 1280 [Tests that failed now and then](1280-tests-that-failed-now-and-then.md)
 - 1302 [A relay that knows who dialled](1302-a-relay-that-knows-who-dialled.md)
+- 2080 [Checks that were made strict again](2080-checks-that-were-made-strict-again.md)
+- 2081 [A review of the benchmark, the oracle and the store's tests](2081-a-review-of-the-benchmark-and-the-oracle.md)
+- 2090 [A review of the changed checks](2090-a-review-of-the-changed-checks.md)
 
 ### The code's structure, and its reviews
 
