@@ -5,6 +5,7 @@ import contextlib
 import pytest
 from front_support import Editor, gated_job
 
+from known_issues.open_bugs import expect, known
 from support import line_of
 
 
@@ -195,3 +196,47 @@ def test_step_into_target_enters_a_function_under_any_name(editor, write_script,
     editor.ask("stepIn", threadId=stop["threadId"], targetId=chosen)
     frames = editor.ask("stackTrace", threadId=editor.event("stopped")["threadId"])
     assert frames["stackFrames"][0]["source"]["name"] == f"{file}.py"
+
+
+def km_in_target(editor, script, label):
+    """Steps into the target with that label, and gives `km` where the editor then stands."""
+    editor.launch(script, (script, "launch"))
+    stop = editor.stopped("breakpoint", script, "launch")
+    targets = editor.ask("stepInTargets", frameId=stop["frameId"])["targets"]
+    [chosen] = [it["id"] for it in targets if it["label"] == f"{label} (remote)"]
+    editor.ask("stepIn", threadId=stop["threadId"], targetId=chosen)
+    frames = editor.ask("stackTrace", threadId=editor.event("stopped")["threadId"])
+    return editor.evaluate({"frameId": frames["stackFrames"][0]["id"]}, "km")
+
+
+@known("an editor's target goes by its code's name, which a factory's functions share")
+def test_step_into_target_enters_a_function_from_a_factory(editor, write_script):
+    script = """
+        import hopstep
+        def make(name):
+            def price(km):
+                return km
+            price.__name__ = price.__qualname__ = name
+            return hopstep.remote(price)
+        air, sea, km = make("air"), make("sea"), 0
+        refs = [air.remote(1), sea.remote(2)]  # @launch
+        hopstep.get(refs)
+    """
+    expect(km_in_target(editor, write_script(script), "sea"), "2")
+
+
+@known("an editor's target is evaluated in the frame, outside the comprehension")
+def test_step_into_target_enters_a_comprehensions_function(editor, write_script):
+    script = """
+        import hopstep
+        @hopstep.remote
+        def air(km):
+            return km
+        @hopstep.remote
+        def sea(km):
+            return km
+        way, km = air, 0
+        refs = [air.remote(1)] + [way.remote(2) for way in [sea]]  # @launch
+        hopstep.get(refs)
+    """
+    expect(km_in_target(editor, write_script(script), "way"), "2")

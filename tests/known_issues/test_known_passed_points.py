@@ -1,0 +1,97 @@
+"""Open bugs: a breakpoint or a catch is passed with no event, or a stop tells wrongly."""
+
+import functools
+import threading
+import time
+
+import pytest
+from open_bugs import expect, known, new_session
+
+import hopstep
+from support import PATIENCE, launch, line_of, stop_in
+from traces import until
+
+pytestmark = pytest.mark.debugger
+
+
+@pytest.fixture
+def s(cluster):
+    with new_session() as s:
+        yield s
+
+
+def at(marker):
+    return f"{__file__}:{line_of(__file__, marker)}"
+
+
+def is_noticed(s, ref):
+    """Whether the task stops, or an event says that it has not."""
+    assert until(lambda: s.stops() or hopstep.wait([ref], timeout=0)[0], PATIENCE)
+    return bool(s.stops()) or any(it.kind == "breakpoints_dropped" for it in s.events())
+
+
+class Order:
+    def __getstate__(self):
+        return 7
+
+    def __setstate__(self, state):
+        self.km = state  # @restores
+
+
+@known("no breakpoint fires inside a `get`")
+def test_a_breakpoint_in_setstate_stops_a_get(s):
+    @hopstep.remote
+    def read():
+        return hopstep.get(hopstep.put(Order())).km
+
+    s.break_at(at("restores"))
+    expect(is_noticed(s, launch(s, read)), True)
+
+
+def fare(rate, km):
+    return rate * km
+
+
+@known("a catch does not look inside a partial")
+def test_a_catch_takes_a_partial_of_its_function(s):
+    s.catch("fare")
+    expect(is_noticed(s, hopstep.remote(functools.partial(fare, 2)).remote(3)), True)
+
+
+@known("a catch does not watch a future's callbacks")
+def test_a_catch_by_line_takes_a_futures_callback(s):
+    @hopstep.remote
+    def notify():
+        done = threading.Event()
+
+        def callback(_):
+            done.set()  # @callback
+
+        child = hopstep.remote(lambda: time.sleep(1)).remote()
+        child.future().add_done_callback(callback)
+        done.wait()
+
+    s.catch(at("callback"))
+    expect(is_noticed(s, notify.remote()), True)
+
+
+@known("that line fires more than once")
+def test_a_logpoint_on_a_class_line_counts_once(s):
+    @hopstep.remote
+    def define():
+        class Leg:  # @class
+            km = 1
+
+        return Leg.km  # @end
+
+    s.break_at(at("class"), log="here")
+    s.break_at(at("end"))
+    launch(s, define)
+    s.wait(PATIENCE)
+    expect([it.kind for it in s.events()].count("log"), 1)
+
+
+@known("`locals` gives the frame's variables in every scope of an expression")
+def test_locals_in_a_comprehension_has_its_variable(s):
+    _, stop = stop_in(s, "fare", hopstep.remote(fare), 2, 5)
+    expect(stop.eval("[locals()['km'] for km in [1]]"), "[1]")
