@@ -8,7 +8,7 @@ Four models tested 842785cd, and three more tried the fixes from 2000 on. None w
 | The store and its tools | 4 | Eight upgrades, rolling drains, and 600 cancels through a full stop |
 | The client | 17 | The watch for resets never crashed or changed a client's own results |
 | The debugger | 9 | 240 pauses with a fault each, and 4,576 sessions beside 24,199 jobs |
-| The fixes | 15 regressions | Each entry says what was undone. No tester saw the final tree |
+| The fixes | 17 regressions | Each entry says what was undone. No tester saw the final tree |
 
 **Memory.** The growth in [1806](1806-a-third-six-testers.md) fits the voters' 72 MiB of caches. Over 22,000 saved jobs they levelled off at 93 to 95 MiB, and other nodes stayed at 13. Under faults three nodes peaked near 124 and ended at 102 to 104.
 

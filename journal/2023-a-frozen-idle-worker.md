@@ -1,4 +1,4 @@
-# A task waited for a frozen idle worker
+# A task waited for a frozen idle worker (open)
 
 **Found by** a model ([1806](1806-a-third-six-testers.md)). An idle worker was stopped. The next task had no answer after 30 s.
 

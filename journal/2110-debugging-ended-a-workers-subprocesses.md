@@ -1,4 +1,4 @@
-# Debugging ended a worker's subprocesses
+# Debugging ended a worker's subprocesses (open)
 
 **Found by** a model, testing from outside. One task started a server and returned its port, and a later task was refused at that port. It showed in three ways:
 

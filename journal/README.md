@@ -165,7 +165,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1501 [A catch gave a call's values to the wrong parameters](1501-a-catchs-parameters.md)
 - 2003 [A catch on a method](2003-a-catch-on-a-method.md)
 - 2082 [A debugged task's worker outlived its client](2082-a-debugged-worker-outlived-its-client.md)
-- 2110 [Debugging ended a worker's subprocesses](2110-debugging-ended-a-workers-subprocesses.md)
+- 2110 [Debugging ended a worker's subprocesses (open)](2110-debugging-ended-a-workers-subprocesses.md)
 - 2112 [A catch misses another session's tasks in silence](2112-a-catch-misses-another-sessions-tasks.md)
 
 ### Holds, timeouts and races
@@ -449,7 +449,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1717 [A job that already waits for a cancelled job's ref (open)](1717-a-job-that-shares-a-cancelled-ref.md)
 - 2005 ["Cancelled" behind a firewall](2005-cancelled-behind-a-firewall.md)
 - 2021 [A cancel from above ended ancestors bound a key](2021-an-echo-through-ended-ancestors.md)
-- 2023 [A task waited for a frozen idle worker](2023-a-frozen-idle-worker.md)
+- 2023 [A task waited for a frozen idle worker (open)](2023-a-frozen-idle-worker.md)
 - 2026 [A second cancel said only "not running"](2026-a-second-cancel-had-no-doubt.md)
 - 2027 [An unread child is lost with its ended parent's machine (open)](2027-an-unread-child-is-lost.md)
 - 2030 [A shutdown started a task again](2030-a-shutdown-started-a-task-again.md)
@@ -557,7 +557,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1944 [Bystanders' processes ended another task](1944-bystanders-ended-another-task.md)
 - 1948 [Saved results ended another user's task](1948-saved-results-ended-a-reservation.md)
 - 1950 [A reserving parent's batch took every turn](1950-a-reserving-parent-took-every-turn.md)
-- 2022 [A small job stalled on a nearly full node](2022-a-stall-in-the-last-sixteenth.md)
+- 2022 [A small job stalled on a nearly full node (open)](2022-a-stall-in-the-last-sixteenth.md)
 
 ### Pickles, errors and a script's values
 
@@ -1094,6 +1094,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2007 [The last testers](2007-the-last-testers.md)
 - 2029 [Four bugs that had only been read, and one that did not show](2029-rows-that-were-only-read.md)
 - 2100 [The manual against the product](2100-the-manual-against-the-product.md)
+- 2260 [Open bugs that had no test (open)](2260-open-bugs-that-had-no-test.md)
 
 ### Tests and their reviews
 
