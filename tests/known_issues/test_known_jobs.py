@@ -7,7 +7,8 @@ import time
 from open_bugs import expect, first_line, known, outcome, result
 
 import hopstep
-from hopstep.exceptions import TaskCancelledError
+from hopstep.exceptions import DeadlineExceededError, TaskCancelledError
+from support import PATIENCE
 from traces import lines, note, until
 
 
@@ -97,3 +98,20 @@ def test_an_unread_child_outlives_its_ended_parents_machine(make_cluster, tmp_pa
     cluster.kill("n1")
     cluster.wait_for_state("n1", "lost")
     expect(until((tmp_path / "booked").exists, 10), True)
+
+
+@known("a job that starts again under another owner counts its deadline anew", always=False)
+def test_a_saved_jobs_deadline_outlasts_its_owner(make_cluster, tmp_path):
+    @hopstep.remote(node="n2", deadline=8)
+    def quote(late):
+        note(tmp_path / "began")
+        until(lambda: time.time() > late, 600)
+        return "a late value"
+
+    cluster = make_cluster(3, 1, node="n2")
+    began = time.time()
+    job = hopstep.submit(quote, began + 10)
+    first_line(tmp_path / "began")
+    until(lambda: time.time() > began + 5)
+    cluster.kill("n2")
+    expect(outcome(lambda: job.result(PATIENCE), DeadlineExceededError), "DeadlineExceededError")

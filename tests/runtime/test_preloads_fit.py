@@ -225,3 +225,29 @@ def test_another_years_version_of_an_unchanged_dependency_refuses_no_task(
     module = "import routes\ndef f():\n    with open({!r}, 'a') as it: it.write(routes.SIDE)"
     assert wrong_answers(module.format(str(log))) == "[]"
     assert log.read_text() == "x" * 26
+
+
+@known("a server is not replaced for an edit inside a package", always=False)
+def test_an_edit_deep_in_a_preloaded_package_reaches_tasks(install, wrong_answers):
+    install({"pay/__init__.py": SLOW + "from pay.rates import rate"})
+    install({"pay/rates/__init__.py": "def rate(): return 1"})
+    module = "import pay\ndef f(): return pay.rate()"
+    assert wrong_answers(module) == "[]"
+    install({"pay/rates/__init__.py": "def rate(): return 22"})
+    expect(wrong_answers(module), "[]")
+
+
+@known("a distribution is known only by its first package in a namespace")
+def test_a_far_version_of_a_namespaces_second_package_is_refused(
+    install, wrong_answers, tmp_path, monkeypatch
+):
+    def cloud(version):
+        files = dict.fromkeys(["cloud/files.py", "cloud/queues.py"], f"VERSION = {version}")
+        return files | {f"cloud_kit-{version}.0.dist-info/RECORD": ",,\n".join(files)}
+
+    install(cloud(1))
+    write(folder := tmp_path / "client" / "site-packages", cloud(2))
+    monkeypatch.setenv("PYTHONPATH", str(folder), prepend=":")
+    module = "import cloud.{0}\ndef f(): return cloud.{0}.VERSION"
+    assert wrong_answers(module.format("files")) == "[]"
+    expect(wrong_answers(module.format("queues")), "[]")
