@@ -14,7 +14,7 @@ Four models tested 842785cd, and three more tried the fixes from 2000 on. None w
 
 ## Two failures
 
-In one run of the whole suite these failed within half a minute of each other, while nodes were slow to start. Neither is traced, and neither test was changed.
+In one run of the whole suite these failed within half a minute of each other, while nodes were slow to start. Both guesses below proved wrong: [the tests were at fault](2200-two-tests-weighed-the-whole-suite.md).
 
 - `test_a_backup_gets_through_a_slow_link` carried 5.3 MB for 3.1. A piece that was sent again would explain that.
 - `test_a_full_store_refuses_jobs_and_loses_none_with_its_leaders_disk` had only 18 jobs accepted. The leader counts admitted requests against the limit, so repeats of slow ones would explain that.

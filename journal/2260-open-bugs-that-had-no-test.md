@@ -1,7 +1,7 @@
 # Open bugs that had no test (open)
 
-**Found by** models, earlier. The known issues or the manual had each in words only, or it was a lead in [2007](2007-the-last-testers.md#leads). A model staged them, and each now has a strict expected failure.
-Each program was also run once with its trigger left out, and passed. No fix was built, and no cause was traced.
+**Found by** models, earlier. The known issues or the manual had each in words only, or it was a lead in [2007](2007-the-last-testers.md#leads). A model staged them, and each now has an expected failure, which failed 20 times in 20 on Python 3.11 and on 3.14.
+Each program also passes with its trigger left out. No fix was built, and only the last row's cause was traced.
 
 | how it shows | test |
 |---|---|
@@ -13,6 +13,9 @@ Each program was also run once with its trigger left out, and passed. No fix was
 | A breakpoint in `__setstate__` is passed during a `get`, with no event | `test_a_breakpoint_in_setstate_stops_a_get` |
 | A catch misses a `functools.partial`, and a line in a done-callback | `test_a_catch_takes_a_partial_of_its_function`, `test_a_catch_by_line_takes_a_futures_callback` |
 | A logpoint on a `class` line fires twice | `test_a_logpoint_on_a_class_line_counts_once` |
+| A saved job with a deadline of 8 s loses its owner at 5 s, and gives a value at 10 s. Load could hide it, so it is not strict | `test_a_saved_jobs_deadline_outlasts_its_owner` |
+| After an edit inside a preloaded package, tasks give the old answer. It needs a warm node, so it is not strict | `test_an_edit_deep_in_a_preloaded_package_reaches_tasks` |
+| A task runs on a far version of a distribution, as `outermost_module` knows that only by its first package in a namespace. I first tried two distributions in one namespace, which are compared rightly | `test_a_far_version_of_a_namespaces_second_package_is_refused` |
 
 Three more came with the fixes of [2002](2002-an-editors-target-went-by-a-bare-name.md) and [2004](2004-locals-in-an-expression.md), which name their tests.
 

@@ -1119,6 +1119,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2080 [Checks that were made strict again](2080-checks-that-were-made-strict-again.md)
 - 2081 [A review of the benchmark, the oracle and the store's tests](2081-a-review-of-the-benchmark-and-the-oracle.md)
 - 2090 [A review of the changed checks](2090-a-review-of-the-changed-checks.md)
+- 2200 [Two tests weighed the whole suite](2200-two-tests-weighed-the-whole-suite.md)
 
 ### The code's structure, and its reviews
 
