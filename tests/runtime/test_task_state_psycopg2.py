@@ -16,33 +16,40 @@ def add(): execute('insert into u values (1)')
 def is_read_only(): return execute('show transaction_read_only').fetchall()
 """
 NEW_TABLE = "m.execute('drop table if exists u; create table u (a int unique)'), m.db.commit()\n"
+BY_METHOD = known("only an attribute that the program assigns travels")
 
 
-@pytest.mark.parametrize("change", ["set_session(autocommit=True)", "set_isolation_level(0)"])
-def test_a_connection_keeps_the_autocommit_that_a_method_set(run, postgres, change):
-    script = f"{NEW_TABLE}m.db.{change}, call(m.add), print(*m.execute('select a from u'))"
-    assert run(TRIED + script, "", {"m": ADDS.format(postgres)}) == "(1,)\n"
+@pytest.mark.parametrize(
+    "change",
+    [
+        "autocommit = True",
+        pytest.param("set_session(autocommit=True)", marks=BY_METHOD),
+        pytest.param("set_isolation_level(0)", marks=BY_METHOD),
+    ],
+)
+def test_a_connection_keeps_the_clients_autocommit(run, postgres, change):
+    script = f"{NEW_TABLE}m.db.{change}\ncall(m.add), print(*m.execute('select a from u'))"
+    expect(run(TRIED + script, "", {"m": ADDS.format(postgres)}), "(1,)\n")
 
 
-def test_a_session_is_refused_while_the_imports_transaction_is_open(run, postgres):
-    script = f"{NEW_TABLE}m.db.set_session(autocommit=True)\n"
-    script += "print(*{tried(m.add) for _ in range(9)})"
+def test_a_task_reads_though_the_imports_transaction_is_open(run, postgres):
+    script = "m.db.commit(), m.db.set_session(autocommit=True), print(tried(m.is_read_only))"
     module = ADDS.format(postgres) + "execute('select 1')"
-    assert run(TRIED + script, "", {"m": module}) == "StateError\n"
+    assert run(TRIED + script, "", {"m": module}) == "[('off',)]\n"
 
 
-@pytest.mark.parametrize("change", ["set_session(autocommit=True)", "autocommit = True"])
-def test_a_connection_keeps_an_autocommit_from_after_a_launch(run, postgres, change):
+@known("a launch does not look for a change in a psycopg2 connection")
+def test_a_connection_keeps_an_autocommit_from_after_a_launch(run, postgres):
     script = f"{NEW_TABLE}f = lambda adds: adds and m.add()\ncall(f, False)\n"
-    script += f"m.db.{change}; call(f, True)\n"
+    script += "m.db.autocommit = True; call(f, True)\n"
     script += "print(*m.execute('select a from u'))"
-    assert run(TRIED + script, "", {"m": ADDS.format(postgres)}) == "(1,)\n"
+    expect(run(TRIED + script, "", {"m": ADDS.format(postgres)}), "(1,)\n")
 
 
-@pytest.mark.parametrize("commits", [False, True])
-def test_a_connection_stays_read_only(run, postgres, commits):
-    script = f"m.db.set_session(readonly=True, autocommit={commits}), print(*call(m.is_read_only))"
-    assert run(TRIED + script, "", {"m": ADDS.format(postgres)}) == "('on',)\n"
+@BY_METHOD
+def test_a_connection_stays_read_only(run, postgres):
+    script = "m.db.set_session(readonly=True), print(*call(m.is_read_only))"
+    expect(run(TRIED + script, "", {"m": ADDS.format(postgres)}), "('on',)\n")
 
 
 @pytest.mark.parametrize(
@@ -176,7 +183,6 @@ call(f), print(m.apart('table orders').fetchall())"""
     assert run(script, "", {"m": module, "late": "import m\ndb = m.cursor.connection"}) == "[]\n"
 
 
-@known("it runs with the client's later session")
 def test_a_late_import_has_the_session_that_it_had_in_the_client(run, postgres):
     late = """from m import db
 def load():
@@ -191,7 +197,71 @@ def f():
     except m.psycopg2.ProgrammingError: return 'failed'
     return late.RATE
 print(call(f))"""
-    expect(run(script, "", {"m": ADDS.format(postgres), "late": late}), "4\n")
+    assert run(script, "", {"m": ADDS.format(postgres), "late": late}) == "4\n"
+
+
+def test_a_row_that_a_second_import_rolls_back_stays_out(run, postgres):
+    second = """import m
+m.execute('insert into u values (9) on conflict do nothing'), m.db.rollback()
+RATE = 4"""
+    script = f"""{NEW_TABLE}import second
+m.db.set_session(autocommit=True)
+call(lambda: (m.execute('select 1').rowcount, second.RATE))
+print(m.execute('table u').fetchall())"""
+    assert run(TRIED + script, "", {"m": ADDS.format(postgres), "second": second}) == "[]\n"
+
+
+def test_a_late_import_leaves_the_clients_autocommit(run, postgres):
+    script = f"""import late
+{NEW_TABLE}m.db.autocommit = True
+def f():
+    m.add()
+    import late
+    m.execute('insert into u values (2)')
+call(f), print(*m.execute('select a from u order by 1'))"""
+    late = "from m import db\ndb.autocommit = True\ndb.cursor().execute('analyze pg_am')\n"
+    modules = {"m": ADDS.format(postgres), "late": late + "db.autocommit = False"}
+    assert run(TRIED + script, "", modules) == "(1,) (2,)\n"
+
+
+def test_a_launch_in_the_clients_transaction_loses_no_row(run, postgres):
+    script = f"""{NEW_TABLE}m.db.set_session(autocommit=False)
+with m.db: m.execute('insert into u values (2)'), call(m.add)
+print(*m.execute('select a from u order by 1'))"""
+    module = ADDS.format(postgres) + "db.set_session(autocommit=True)"
+    assert run(TRIED + script, "", {"m": module}) == "(1,) (2,)\n"
+
+
+def test_a_closed_connections_autocommit_commits_no_row(run, postgres):
+    module = """db = connect()
+def dry_run():
+    it = connect() if db.closed else db
+    it.cursor().execute('insert into dry values (1)'), it.rollback()"""
+    script = "import m\nm.db.set_session(autocommit=True), m.db.close()\n"
+    script += "call(m.dry_run), print(m.apart('table dry').fetchall())"
+    assert run(script, "", {"m": ROWS.format(postgres, "dry") + module}) == "[]\n"
+
+
+def test_a_set_up_has_the_session_that_it_had_in_the_client(run, postgres):
+    module = """import functools
+@functools.cache
+def zone():
+    execute("set local timezone = 'Etc/GMT+3'")
+    return execute('show timezone').fetchone()[0], db.commit()"""
+    script = "m.zone(), m.db.set_session(autocommit=True), print(call(lambda: m.zone()[0]))"
+    assert run(TRIED + script, "", {"m": ADDS.format(postgres) + module}) == "Etc/GMT+3\n"
+
+
+def test_a_set_up_makes_its_table_before_it_turns_read_only(run, postgres):
+    module = """import functools
+@functools.cache
+def begin():
+    execute('create table if not exists z (a int)'), db.commit(), db.set_session(readonly=True)
+def f():
+    try: return begin() or 'ran'
+    except psycopg2.errors.ReadOnlySqlTransaction: return 'failed'"""
+    script = "m.begin(), print(call(m.f))"
+    assert run(TRIED + script, "", {"m": ADDS.format(postgres) + module}) == "ran\n"
 
 
 @known("a getter's connection is the worker's own")

@@ -21,13 +21,10 @@ from hopstep import _core
 from hopstep._modules import _insides, _sources
 from hopstep._modules._contents import Left, Unset, base_of, listed
 from hopstep._modules._fingerprint import fingerprint, is_small_data
-from hopstep.exceptions import StateError
 
 # A query looks like a change, so a larger one would be sent for nothing.
 _LARGEST_DATABASE = 64 << 20
 _WEAK = (weakref.WeakSet, weakref.WeakKeyDictionary, weakref.WeakValueDictionary)
-# psycopg2's `set_session` sets these, so the program need not name them.
-_OF_SESSION = ("autocommit", "isolation_level", "readonly", "deferrable")
 
 # What tells whether the worker's is the same, and what takes its place if not.
 Entry = tuple[object, object]
@@ -38,8 +35,6 @@ Screen = Callable[[str, object], object]
 _weakly_held: list[object] = []
 # Those that have the client's pages.
 _databases: list[object] = []
-# psycopg2's, with the settings that each has been given.
-_sessions = weakref.WeakKeyDictionary[object, set[str]]()
 
 
 class Changes(NamedTuple):
@@ -89,7 +84,7 @@ def describe(value: Any, origin: _core.Origin, screen: Screen) -> Changes:
         for name, found in _settings(value).items()
     }
     attributes = {}
-    for dotted in _sources.assigned_below(origin.path[-1].strip(".[]'")) + _fields(value, origin):
+    for dotted in _sources.assigned_below(origin.path[-1].strip(".[]'")) + _fields(value):
         _, name, now = _attribute(value, dotted)
         if now is not Unset:
             attributes[dotted] = _summary(now), screen(f".{name}", now)
@@ -123,36 +118,13 @@ def _entries(found: list[_insides.Setting], screen: Screen) -> list[tuple[list[s
     return [(steps, key, (it is not own and _summary(own), it)) for steps, key, own, it in sent]
 
 
-def _fields(value: object, origin: _core.Origin) -> list[str]:
+def _fields(value: object) -> list[str]:
     """Those outside its `__dict__` that the program may have assigned, by any name for it."""
     if _insides.is_inward(value) or issubclass(type(value), type | io.IOBase):
         return []
     assigned, kinds = _sources.attributes()[0], (GetSetDescriptorType, MemberDescriptorType)
-    if _is_psycopg2s(value) and origin.changes(value):
-        assigned = {*assigned, *_OF_SESSION}
     found = [pair for it in type(value).__mro__ for pair in vars(it).copy().items()]
     return [name for name, it in found if type(it) in kinds and name in assigned and name[0] != "_"]
-
-
-def _is_psycopg2s(value: object) -> bool:
-    kind = getattr(sys.modules.get("psycopg2.extensions"), "connection", ())
-    return issubclass(type(value), kind)
-
-
-def _give_session(connection: Any, name: str, entry: Entry) -> None:
-    """Once, as a task's later import may lead here in the middle of its transaction."""
-
-    def write(value: object) -> None:
-        if connection.status != sys.modules["psycopg2.extensions"].STATUS_READY:
-            raise StateError(
-                f"the client's psycopg2 connection has another {name}, and the worker's is in a "
-                "transaction. End that in the import, or set the session where the module connects"
-            )
-        setattr(connection, name, value)
-
-    if name not in (given := _sessions.setdefault(connection, set())) and not connection.closed:
-        _update(getattr(connection, name), entry, write)
-        given.add(name)
 
 
 def is_a_database(value: object) -> bool:
@@ -196,9 +168,7 @@ def apply(ours: Any, changes: Changes) -> None:
         holder, name, now = _attribute(ours, dotted)
         # The program may have meant another object of that name.
         with contextlib.suppress(AttributeError):
-            if name in _OF_SESSION and _is_psycopg2s(holder):
-                _give_session(holder, name, entry)
-            elif holder is not Unset:
+            if holder is not Unset:
                 _update(now, entry, functools.partial(setattr, holder, name))
     if changes.items is not None:
         _weakly_held.append(changes.items)

@@ -71,9 +71,6 @@ _READERS: dict[tuple[str, str], Callable[[Any], object]] = {
     ("builtins", "generator"): lambda it: it.gi_suspended,
     **{("builtins", f"{it}_iterator"): operator.length_hint for it in ("list", "range", "tuple")},
     ("sqlite3", "Connection"): _activity,
-    ("psycopg2.extensions", "connection"): operator.attrgetter(
-        "autocommit", "isolation_level", "readonly", "deferrable"
-    ),
     ("polars.dataframe.frame", "DataFrame"): _edition,
     ("polars.series.series", "Series"): _edition,
     # That `Series` holds it.
