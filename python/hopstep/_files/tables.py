@@ -5,6 +5,7 @@ Each statement is judged as it reaches a driver, so it may be computed, or an OR
 
 import contextlib
 import functools
+import inspect
 import os
 import re
 import sys
@@ -22,7 +23,8 @@ from hopstep.exceptions import StateError
 # By library: a module, a class, and its methods that are given a statement or empty a store.
 _DRIVERS = {
     "django": ("django.db.backends.utils", "CursorWrapper", "execute executemany"),
-    "psycopg": ("psycopg", "Cursor", "execute executemany"),
+    "psycopg": ("psycopg", "Cursor", "execute executemany copy stream"),
+    "psycopg.cursor_async": ("psycopg", "AsyncCursor", "execute executemany copy stream"),
     "psycopg2": ("psycopg2.extensions", "cursor", "execute executemany copy_expert copy_from"),
     "pymysql": ("pymysql.cursors", "Cursor", "execute"),
     "redis": ("redis.client", "Redis", "flushall flushdb"),
@@ -170,26 +172,40 @@ def _statement_of(
 ) -> str | None:
     if method == "copy_from":
         return f'copy "{args[1] if args[1:] else keywords.get("table")}" from stdin'
-    return _core.statement_of(owner, method, args or (keywords.get("query", keywords.get("sql")),))
+    named = keywords.get("query", keywords.get("sql", keywords.get("statement")))
+    return _core.statement_of(owner, method, args or (named,))
 
 
 def _checking(execute: Callable[..., Any], library: str) -> Callable[..., Any]:
-    is_new = library.startswith(("psycopg2", "redis"))
+    method, is_async = execute.__name__, inspect.iscoroutinefunction(execute)
+    is_new = library.startswith(("psycopg2", "redis")) or is_async or method in ("copy", "stream")
 
-    @functools.wraps(execute)
-    def checked(self: Any, /, *args: Any, **keywords: Any) -> Any:
+    def passed(self: Any, args: tuple[Any, ...], keywords: dict[str, Any]) -> str | None:
+        """The statement, if it had to be judged."""
         is_checked = _is_watching() and (worker.checks_seeds() or not is_new)
-        if not (text := is_checked and _statement_of(self, execute.__name__, args, keywords)):
-            return execute(self, *args, **keywords)
-        if error := _judge(text):
+        text = _statement_of(self, method, args, keywords) if is_checked else None
+        if text and (error := _judge(text)):
             raise error
+        return text
+
+    def checked(self: Any, /, *args: Any, **keywords: Any) -> Any:
+        if not (text := passed(self, args, keywords)):
+            return execute(self, *args, **keywords)
         try:
             return execute(self, *args, **keywords)
         except Exception:
             statements.note_failure(text)
             raise
 
-    return checked
+    async def awaited(self: Any, /, *args: Any, **keywords: Any) -> Any:
+        text = passed(self, args, keywords)
+        try:
+            return await execute(self, *args, **keywords)
+        except Exception:
+            statements.note_failure(text or "")
+            raise
+
+    return functools.wraps(execute)(awaited if is_async else checked)
 
 
 def _tracing(sqlite3: Any) -> Callable[..., Any]:
