@@ -19,3 +19,5 @@
 **Left.** The third program, which worked before, still fails with psycopg2's error. A getter's connection does not get the settings: `test_a_lazy_connection_keeps_its_autocommit`. Both are expected to fail.
 
 **Tests.** `tests/runtime/test_task_state_psycopg2.py`, which needs psycopg2 and PostgreSQL.
+
+**Undone.** It broke more programs: see [2240](2240-carrying-psycopg2s-session-was-undone.md).

@@ -1,0 +1,11 @@
+# psycopg 3's copy, stream and async statements ran again
+
+**Found by** a model that tested the client with ordinary programs. An import's `cursor.copy("COPY t FROM STDIN")` doubled the rows in each worker. Its `cursor.stream("DELETE ...")` or `AsyncConnection.execute("TRUNCATE t")` removed the client's.
+
+**Cause.** Only `execute` and `executemany` of the plain cursor were checked.
+
+**Fix.** `copy` and `stream` are checked too, and so are all four on `AsyncCursor`. A coroutine function's wrapper is one too, so a `CREATE TABLE` that fails does not make the table the worker's own.
+
+**Cost.** An import or a repeated set-up that changes rows in these ways now raises `StateError`. Reads, `COPY ... TO STDOUT` and loads into temporary tables pass. The tests now need psycopg 3.
+
+**Tests.** `tests/runtime/test_task_state_psycopg.py`. Its eight refusals fail without the fix.
