@@ -8,4 +8,18 @@
 
 **Test.** `test_step_into_target_enters_a_function_under_any_name`, of which three cases fail without it.
 
-**It brought two bugs,** which another model found and which are open. A function whose `__name__` was set by hand is missed, and a comprehension's variable is taken for the frame's of that name: `test_step_into_target_enters_a_function_from_a_factory` and `test_step_into_target_enters_a_comprehensions_function`.
+## It brought two bugs
+
+Another model found both.
+
+| how it showed | cause | fix |
+|---|---|---|
+| Of two functions from one factory, each with its own `__name__`, the step entered neither | The target had become the code's full name, which they share. So do two functions under a decorator with no `wraps` | A remote function is now known by that name and by its tasks' name, both read as a launch reads them. That also covers an alias of a method or of `f.options(...)` |
+| With `way = air` in the frame, the target of `[way.remote(2) for way in [sea]]` entered `air` | The frame evaluated a name that the statement binds | A name that `for`, `lambda` or `:=` binds in the statement is not evaluated. It counts as a function's own name, as before the first fix |
+
+The tests are `test_step_into_target_enters_a_function_from_a_factory` and `test_step_into_target_tells_two_functions_apart`. Each case fails without the fix.
+
+**Still open,** as in 0.5.0: unless such a variable has its function's name, the step matches nothing and stops after the line (`test_step_into_target_enters_a_comprehensions_function`).
+Matching any launch of the statement was rejected on reading, as an empty comprehension would land in the other function. A whole fix needs each launch's column, and was not tried.
+
+Two functions with both the same code and the same name, such as two lambdas, still give a choice between their launches. An object of the program's own that has a `.remote` goes by the first fix.

@@ -7,3 +7,11 @@
 **Fix.** A method's function gets its object and the arguments. Under a decorator, which may change them, the condition still fails with that notice.
 
 **Test.** `test_a_catch_sees_the_parameters_of_a_method`, which fails without it.
+
+## It brought a bug
+
+Another model found that `km > 5` no longer matched `price.remote(km=9)` if the method takes `**extras`. Before, a method's condition saw exactly the call's keywords, and now it saw only the parameters.
+
+Such a method's keywords now lie over a copy of its globals, so a condition may say `km` or `extras['km']`. A parameter comes first, and a snapshot shows only parameters. The copy is made for each call with keywords that a catch tests, and its cost was not measured. A plain function's condition must say `extras['km']`, as it always had to.
+
+The test is `test_a_catch_sees_the_extra_keywords_of_a_method`, whose `km` case fails without the fix.

@@ -8,4 +8,11 @@
 
 **Test.** `test_locals_in_an_expression_has_only_the_frames_variables`.
 
-**It brought a bug,** which another model found and which is open. Inside a comprehension, `locals()` gives the frame's variables too: `test_locals_in_a_comprehension_has_its_variable`.
+## It brought a bug
+
+Another model found that inside a comprehension or a lambda, `locals()` gave the frame's variables and not that scope's, as the stand-in did not know its caller.
+
+The stand-in is gone. An expression with the word `locals` now runs as the body of a lambda, whose parameters are the frame's variables and the prompt's names that it mentions. So Python itself answers, and each version's rule for comprehensions holds. A variable whose name is no identifier is left out.
+A stand-in that reads its caller's frame was rejected on reading, as from 3.12 a list comprehension has no frame.
+
+The tests are in `test_locals_in_expressions.py`, which compares each expression with the same one in a real function. The cases with an inner scope, `:=` or a prompt's name fail without the fix.

@@ -100,3 +100,16 @@ def test_a_catch_sees_the_parameters_of_a_method(s):
     assert stop.eval("km") == "900"
     stop.resume()
     assert hopstep.get(ref, timeout=PATIENCE) == 900
+
+
+@pytest.mark.parametrize("condition", ["km > 500", "extras['km'] > 500"])
+def test_a_catch_sees_the_extra_keywords_of_a_method(s, condition):
+    class Rates:
+        def price(self, **extras):
+            return extras["km"]
+
+    s.catch("price", condition, pause=False)
+    price = hopstep.remote(Rates().price)
+    assert [result(price.remote(km=km)) for km in (100, 900)] == [100, 900]
+    shown = eventually(s.snapshots, PATIENCE)[0].locals()
+    assert (sorted(shown), shown["extras"]) == (["extras", "self"], "{'km': 900}")

@@ -209,7 +209,6 @@ def km_in_target(editor, script, label):
     return editor.evaluate({"frameId": frames["stackFrames"][0]["id"]}, "km")
 
 
-@known("an editor's target goes by its code's name, which a factory's functions share")
 def test_step_into_target_enters_a_function_from_a_factory(editor, write_script):
     script = """
         import hopstep
@@ -222,10 +221,10 @@ def test_step_into_target_enters_a_function_from_a_factory(editor, write_script)
         refs = [air.remote(1), sea.remote(2)]  # @launch
         hopstep.get(refs)
     """
-    expect(km_in_target(editor, write_script(script), "sea"), "2")
+    assert km_in_target(editor, write_script(script), "sea") == "2"
 
 
-@known("an editor's target is evaluated in the frame, outside the comprehension")
+@known("a comprehension's variable has no value yet, so it is taken for a function's own name")
 def test_step_into_target_enters_a_comprehensions_function(editor, write_script):
     script = """
         import hopstep
@@ -239,4 +238,6 @@ def test_step_into_target_enters_a_comprehensions_function(editor, write_script)
         refs = [air.remote(1)] + [way.remote(2) for way in [sea]]  # @launch
         hopstep.get(refs)
     """
-    expect(km_in_target(editor, write_script(script), "way"), "2")
+    km = km_in_target(editor, write_script(script), "way")
+    assert km != "1", "the step has entered the other function"
+    expect(km, "2")

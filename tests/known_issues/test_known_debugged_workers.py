@@ -31,24 +31,28 @@ def serve():
 
 def answer(pid, port):
     """An unused worker lasts a minute, so its server outlasts this wait."""
-    until(lambda: not is_running(pid), 3)
+    if until(lambda: not is_running(pid), PATIENCE):
+        return "the server has ended"
     with socket.create_connection(("127.0.0.1", port)) as link:
         return link.recv(2)
 
 
-@known("a detach ends the session's workers at once", always=False)
-def test_a_marked_tasks_subprocess_outlasts_a_detach(cluster):
+@known("a detach ends the session's workers at once")
+def test_a_marked_tasks_subprocess_outlasts_a_detach(make_cluster):
+    make_cluster(1, 1)
     with new_session() as s, s.marking():
         server = result(serve.remote())
     expect(outcome(lambda: answer(*server), ConnectionError), b"42")
 
 
-@known("a worker in which a running task is caught ends with that task", always=False)
-def test_another_jobs_subprocess_outlasts_a_catch(cluster):
+@known("a worker in which a running task is caught ends with that task")
+def test_another_jobs_subprocess_outlasts_a_catch(make_cluster):
     @hopstep.remote(node="n0")
     def unrelated():
         return 1
 
+    # With one slot, both tasks have the same worker.
+    make_cluster(1, 1)
     server = result(serve.remote())
     with new_session() as s:
         s.catch("unrelated", returns=True)

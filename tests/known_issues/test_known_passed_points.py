@@ -8,7 +8,7 @@ import pytest
 from open_bugs import expect, known, new_session
 
 import hopstep
-from support import PATIENCE, launch, line_of, stop_in
+from support import PATIENCE, launch, line_of
 from traces import until
 
 pytestmark = pytest.mark.debugger
@@ -89,9 +89,3 @@ def test_a_logpoint_on_a_class_line_counts_once(s):
     launch(s, define)
     s.wait(PATIENCE)
     expect([it.kind for it in s.events()].count("log"), 1)
-
-
-@known("`locals` gives the frame's variables in every scope of an expression")
-def test_locals_in_a_comprehension_has_its_variable(s):
-    _, stop = stop_in(s, "fare", hopstep.remote(fare), 2, 5)
-    expect(stop.eval("[locals()['km'] for km in [1]]"), "[1]")

@@ -27,7 +27,8 @@ impl Inspector {
             return held.iter().zip(distinct_calls(held)).map(way).collect();
         }
         let source = self.sources.fetch(&self.session, stop, &stop.file);
-        let launches = source.map(|(_, text)| python::launches(&text, stop.line)).unwrap_or_default();
+        let source = source.map(|(_, text)| text).unwrap_or_default();
+        let launches = python::launches(&source, stop.line);
         let local = ("a local call".to_owned(), Motion::Step);
         let any = |label: String| (label, Motion::Into(Target::Only));
         // A launch's place in the text is not its index, as any may run many times or never.
@@ -37,8 +38,13 @@ impl Inspector {
             let is_clear = launches.iter().all(|it| it == name || it.rsplit('.').next() != bare);
             format!("{} (remote)", bare.filter(|_| is_clear).unwrap_or(name))
         };
-        let named =
-            |(_, name): (_, &String)| (label(name), Motion::Into(Target::Name(format!("{name}.remote"))));
+        let bound = python::bound_names(&source, stop.line);
+        let named = |(_, name): (_, &String)| {
+            // The frame may have another value under that name.
+            let is_bound = name.split('.').next().is_some_and(|first| bound.contains(&first));
+            let target = if is_bound { format!("*.{name}.remote") } else { format!("{name}.remote") };
+            (label(name), Motion::Into(Target::Name(target)))
+        };
         match &launches[..] {
             [] => vec![
                 ("the first call or launch".into(), Motion::StepOrInto),

@@ -206,6 +206,26 @@ pub fn launches(source: &str, line: u32) -> Vec<String> {
     launched
 }
 
+/// The names that the statement at `line` gives values with `for`, `lambda` or `:=`.
+pub fn bound_names(source: &str, line: u32) -> Vec<&str> {
+    let statement = statements(source).into_iter().find(|it| it.lines.contains(&line));
+    let (mut names, mut until, mut is_default) = (Vec::new(), None, false);
+    let mut tokens = statement.as_ref().map_or(&[][..], |it| &it.tokens);
+    while let [(token, text), rest @ ..] = tokens {
+        match (*token, *text) {
+            (_, "for") => (until, is_default) = (Some("in"), false),
+            (_, "lambda") => (until, is_default) = (Some(":"), false),
+            (_, "=" | ",") => is_default = *text == "=",
+            _ if until == Some(text) => until = None,
+            (Token::Name, _) if until.is_some() && !is_default => names.push(*text),
+            (Token::Name, _) if matches!(rest, [(_, ":"), (_, "="), ..]) => names.push(*text),
+            _ => {}
+        }
+        tokens = rest;
+    }
+    names
+}
+
 pub fn function_names(source: &str) -> Vec<String> {
     let names: Vec<_> = tokens(source).filter(|(token, _)| *token == Token::Name).collect();
     let defined = names.windows(2).filter(|pair| &source[pair[0].1.clone()] == "def");
@@ -279,6 +299,14 @@ def price(other): return other
         assert_eq!(found.parameters, ["leg", "rates", "rest", "scale", "more"]);
         assert_eq!(definition(SOURCE, "price", 13).unwrap().parameters, ["other"]);
         assert_eq!(definition(SOURCE, "<module>", 1), None);
+    }
+
+    #[test]
+    fn a_statement_binds_its_loop_variables_parameters_and_named_values() {
+        let source = "x = [f(n=(a := b)) for c, (d, e) in g], lambda h=i, *j: k[l:m]\nfor o in p: pass";
+        assert_eq!(bound_names(source, 1), ["a", "c", "d", "e", "h", "j"]);
+        assert_eq!(bound_names(source, 2), ["o"]);
+        assert_eq!(bound_names(source, 3), [""; 0]);
     }
 
     #[test]

@@ -23,6 +23,9 @@ pub trait Host: Send + Sync {
     /// The id of `value`, if it is a ref. It must not run user code or wait for a lock.
     fn object_id(&self, value: &Bound<'_, PyAny>) -> Option<ObjectId>;
 
+    /// If `value` is a remote function, the `function` and `callable` that its `Launching` has. It must not run user code.
+    fn launched_by<'py>(&self, value: &Bound<'py, PyAny>) -> Option<(String, Bound<'py, PyAny>)>;
+
     /// The threads of an attempt, its own first: from when it has loaded until just before `leave`.
     /// Threads that it started count until just before `thread_ended`. Empty for any other ticket.
     fn threads(&self, py: Python<'_>, ticket: Ticket) -> Vec<ThreadHandle>;

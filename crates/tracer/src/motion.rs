@@ -6,7 +6,7 @@ use pyo3::prelude::*;
 
 use crate::ThreadHandle;
 use crate::frames::View;
-use crate::host::{object_id, send};
+use crate::host::{host, object_id, send};
 use crate::inspect::expression::Expression;
 use crate::inspect::question::Question;
 use crate::mode::{Anchor, Mode, Stride};
@@ -131,9 +131,13 @@ impl Departure {
             _ => return Ok(target),
         };
         // An editor says `f.remote`, which no variable with an earlier child's ref can be taken for.
+        // It says `*.f.remote`, which has no value, if the statement has an `f` of its own.
         let written = name.strip_suffix(".remote");
         let name = written.unwrap_or(name);
         let value = Expression::parse(py, name).in_place(py, &self.view.scope(py)?).ok();
+        if let Some((task_name, function)) = written.and_then(|_| host()?.launched_by(value.as_ref()?)) {
+            return Ok(Target::Name(FullNames::of_function(&function)?.launched_as(&task_name)));
+        }
         let names = value.map(|it| FullNames::of_function(&it)).transpose()?;
         let (full, bare) = (names.as_ref().and_then(FullNames::fullest), name.rsplit('.').next());
         let meant = match written {

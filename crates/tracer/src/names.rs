@@ -31,6 +31,11 @@ impl FullNames {
         self.0.last().map(|name| name.trim_start_matches('.'))
     }
 
+    /// With the name of its tasks, as all the functions from one factory have the same code.
+    pub fn launched_as(&self, task_name: &str) -> String {
+        format!("{} as {task_name}", self.fullest().unwrap_or_default())
+    }
+
     pub fn end_with(&self, wanted: &str) -> bool {
         self.0.iter().any(|name| name.strip_suffix(wanted).is_some_and(|rest| rest.ends_with('.')))
     }

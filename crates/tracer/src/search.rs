@@ -61,6 +61,7 @@ fn matches(target: &Target, launch: &Candidate, Traits { names, is_written }: &T
         Target::Only => true,
         Target::Written => *is_written,
         Target::Index(index) => *index == launch.index,
+        Target::Name(name) if *name == names.launched_as(&launch.function) => true,
         Target::Name(name) => match names.fullest() {
             Some(_) => *name == launch.function || names.end_with(name),
             None => name.rsplit('.').next() == Some(&launch.function),

@@ -21,6 +21,7 @@ use pyo3::types::PyTuple;
 
 use self::clock::{outside, readings, threads};
 use crate::decorated::known_as;
+use crate::function::{RemoteFunction, WithOptions};
 use crate::link::{Caller, Link, Port, Slot};
 use crate::refs::ObjectRef;
 use crate::worker::{Attempt, Loaded, Worker};
@@ -136,6 +137,14 @@ impl tracer::Host for Host {
 
     fn object_id(&self, value: &Bound<'_, PyAny>) -> Option<ObjectId> {
         value.cast_exact::<ObjectRef>().ok().map(|found| found.get().present_id())
+    }
+
+    fn launched_by<'py>(&self, value: &Bound<'py, PyAny>) -> Option<(String, Bound<'py, PyAny>)> {
+        let remote = match value.cast_exact::<WithOptions>() {
+            Ok(bound) => bound.get().function.get(),
+            Err(_) => value.cast_exact::<RemoteFunction>().ok()?.get(),
+        };
+        Some((remote.name().to_owned(), known_as(remote.function(value.py()).ok()?)))
     }
 
     fn threads(&self, _py: Python<'_>, ticket: Ticket) -> Vec<ThreadHandle> {

@@ -173,7 +173,16 @@ fn bind<'py>(
         && unwrapped(&inner).is_some_and(|it| it.is(&inner))
     {
         let args = Vec::from_iter([function.getattr(intern!(py, "__self__"))?].into_iter().chain(args));
-        return bind(&inner, &PyTuple::new(py, args)?, kwargs);
+        let mut scope = bind(&inner, &PyTuple::new(py, args)?, kwargs)?;
+        // A condition may also name a keyword that goes into `**`. It is no variable, so no snapshot shows it.
+        if let Some(kwargs) = kwargs.filter(|kwargs| !kwargs.is_empty())
+            && Code(inner.getattr(intern!(py, "__code__"))?).parameters()?.double_star.is_some()
+        {
+            let globals = scope.globals.bind(py).copy()?;
+            globals.update(kwargs.as_mapping())?;
+            scope.globals = globals.unbind();
+        }
+        return Ok(scope);
     }
     let kwargs = kwargs.map_or_else(|| PyDict::new(py), Bound::clone);
     let Some(function) = unwrapped(function) else {

@@ -3,7 +3,7 @@
 use hopstep_discreet::Quiet;
 use hopstep_protocol::debug::Input;
 use pyo3::prelude::*;
-use pyo3::types::PyDict;
+use pyo3::types::{PyDict, PyString};
 
 use super::display::{exception, shorten, type_name};
 use super::implied::Implied;
@@ -67,16 +67,36 @@ impl Expression {
     /// Runs whatever the expression says. Only for the sandbox.
     pub fn run<'py>(&self, py: Python<'py>, scope: &Scope) -> PyResult<Bound<'py, PyAny>> {
         let names = statements::names(py, scope, &self.input)?;
+        let mut asks_for_locals = false;
         for word in self.input.text.split(|letter: char| !letter.is_alphanumeric() && letter != '_') {
-            // The built-in would give the globals too, as all names are in one dict.
-            if word == "locals" && !names.contains(word)? {
-                names.set_item(word, scope.locals.bind(py).getattr("copy")?)?;
-            }
+            asks_for_locals |= word == "locals";
             if let (Some(implied), false) = (&self.implied, names.contains(word)?) {
                 implied.imported(py, word).map(|value| names.set_item(word, value)).transpose()?;
             }
         }
+        if asks_for_locals && self.tree.is_ok() {
+            return self.run_as_function(scope, &names);
+        }
         import(py, "builtins")?.call_method1("eval", (self.input.text.trim(), names))
+    }
+
+    /// The frame's variables and the engineer's are its parameters. With one dict, `locals()` would give the globals too.
+    fn run_as_function<'py>(&self, scope: &Scope, names: &Bound<'py, PyDict>) -> PyResult<Bound<'py, PyAny>> {
+        let py = names.py();
+        let (own, keyword) = (PyDict::new(py), import(py, "keyword")?);
+        let variables = scope.locals.bind(py).keys().into_iter().filter_map(|name| name.extract().ok());
+        for name in variables.chain(self.input.scratch.iter().map(|(name, _)| name.clone())) {
+            let name = PyString::new(py, &name);
+            if name.call_method0("isidentifier")?.is_truthy()?
+                && !keyword.call_method1("iskeyword", (&name,))?.is_truthy()?
+                && let Some(value) = names.get_item(&name)?
+            {
+                own.set_item(name, value)?;
+            }
+        }
+        let parameters: Vec<String> = own.keys().extract()?;
+        let text = format!("lambda {}: ({}\n)", parameters.join(", "), self.input.text.trim());
+        import(py, "builtins")?.call_method1("eval", (text, names))?.call1(own.values().to_tuple())
     }
 }
 
