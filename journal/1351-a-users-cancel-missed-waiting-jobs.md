@@ -8,4 +8,6 @@
 
 **What failed.** At first any silent client failed the command. An existing test showed that this included a saved job's submitter, which had exited.
 
+**Corrected later.** A model found that the command exits with 0 beside a suspended client, and only names it. The job's tasks do end, and the voters keep the order for that client. The manual had said 1, and was changed.
+
 **Test.** In `tests/cluster/test_cancel_reaches_clients.py`: `test_a_users_jobs_that_wait_in_their_client_are_cancelled`.

@@ -6,6 +6,6 @@
 
 **Fix.** The command names them either way, which costs a round of questions.
 
-**Left.** `job.cancel()` still returns `False`. If it raised, it would do so for a job that finished long after one of its machines died. A second `cancel --user` was not changed or tried.
+**Left.** `job.cancel()` still returns `False`. If it raised, it would do so for a job that finished long after one of its machines died. A second `cancel --user` was not changed, and [has the bug](2262-three-more-small-differences.md).
 
 **Test.** The end of `test_a_cancel_names_an_evicted_node_on_which_an_earlier_attempt_may_run_on`.

@@ -969,6 +969,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1839 [Four limits of cancels and jobs that stay](1839-four-limits-of-cancels-and-jobs-that-stay.md)
 - 2000 [Restores on either side of a token](2000-restores-on-either-side-of-a-token.md)
 - 2001 [A restore whose clock was ahead](2001-a-restore-whose-clock-was-ahead.md)
+- 2261 [Three more ways in which abandoned nodes save again (open)](2261-three-more-ways-back-after-a-restore.md)
 
 ### Operating and security
 
@@ -1095,6 +1096,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2029 [Four bugs that had only been read, and one that did not show](2029-rows-that-were-only-read.md)
 - 2100 [The manual against the product](2100-the-manual-against-the-product.md)
 - 2260 [Open bugs that had no test (open)](2260-open-bugs-that-had-no-test.md)
+- 2262 [A second cancel of a user, `tempdir` and a wrapped error's code (open)](2262-three-more-small-differences.md)
 
 ### Tests and their reviews
 

@@ -71,6 +71,15 @@ except hopstep.exceptions.StateError: print(m.rate())
 """)
 
 
+@known("no assignment in tempfile travels")
+def test_a_task_has_the_scripts_tempdir(compare):
+    compare("""
+import os, tempfile
+tempfile.tempdir = os.getcwd()
+print(call(lambda: tempfile.gettempdir()))
+""")
+
+
 @known("its copy takes the third argument for a file's name")
 def test_a_blocked_writes_error_names_no_file(compare):
     compare("""
