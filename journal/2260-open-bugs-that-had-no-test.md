@@ -17,7 +17,7 @@ Each program also passes with its trigger left out. No fix was built, and only t
 | After an edit inside a preloaded package, tasks give the old answer. It needs a warm node, so it is not strict | `test_an_edit_deep_in_a_preloaded_package_reaches_tasks` |
 | A task runs on a far version of a distribution, as `outermost_module` knows that only by its first package in a namespace. I first tried two distributions in one namespace, which are compared rightly | `test_a_far_version_of_a_namespaces_second_package_is_refused` |
 
-Three more came with the fixes of [2002](2002-an-editors-target-went-by-a-bare-name.md) and [2004](2004-locals-in-an-expression.md), which name their tests.
+Three more came with the fixes of [2002](2002-an-editors-target-went-by-a-bare-name.md) and [2004](2004-locals-in-an-expression.md), which say how each ended.
 
 ## The rows against their tests
 

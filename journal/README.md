@@ -704,6 +704,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1984 [A rollover waited for our lock](1984-a-rollover-waited-for-our-lock.md)
 - 2050 [Known losses that had no test (open)](2050-known-losses-that-had-no-test.md)
 - 2057 [Statements that the check of psycopg2 missed or refused](2057-statements-that-psycopg2s-check-misjudged.md)
+- 2242 [psycopg 3's copy, stream and async statements ran again](2242-psycopg-3s-other-statements.md)
 - 2059 [A path from `importlib.resources` was the client's on other machines (open)](2059-a-resources-path-was-the-clients.md)
 - 2060 [In a `working_dir`, a file could win over a package of its name](2060-a-file-won-over-its-package.md)
 - 2061 [Records are not withheld, and a factory gets new context variables](2061-withheld-records.md)
@@ -831,6 +832,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2053 [On Python 3.11, one reset costs a process for each launch of a loop (open)](2053-a-process-for-each-launch-after-a-reset.md)
 - 2055 [A getter that takes a name put its level over the client's (open)](2055-a-getter-with-a-name-put-its-level-back.md)
 - 2056 [psycopg2's `set_session` did not reach tasks](2056-psycopg2s-session-stayed-at-home.md)
+- 2240 [Carrying psycopg2's session was undone](2240-carrying-psycopg2s-session-was-undone.md)
+- 2241 [A cursor misses its connection's autocommit](2241-a-cursor-missed-its-connections-autocommit.md)
 
 ### Links and clients
 
@@ -1122,6 +1125,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2081 [A review of the benchmark, the oracle and the store's tests](2081-a-review-of-the-benchmark-and-the-oracle.md)
 - 2090 [A review of the changed checks](2090-a-review-of-the-changed-checks.md)
 - 2200 [Two tests weighed the whole suite](2200-two-tests-weighed-the-whole-suite.md)
+- 2220 [Two expected failures that were not strict](2220-expected-failures-that-were-not-strict.md)
 
 ### The code's structure, and its reviews
 
