@@ -1,6 +1,7 @@
 """`hopstep drain` succeeds only when the node's work is done and its disk is no longer needed."""
 
 import contextlib
+import json
 import os
 import signal
 import subprocess
@@ -178,3 +179,27 @@ def test_stopping_the_other_voters_ends_a_drain_that_waits_for_a_lost_spare(requ
             )
             (tmp_path / "gate").touch()
             assert machines.processes["n2"].wait(PATIENCE) == 0
+
+
+def test_up_does_not_count_a_node_that_is_leaving(make_cluster, tmp_path):
+    @hopstep.remote(node="n1", max_retries=0)
+    def sit():
+        (tmp_path / "began").touch()
+        return until((tmp_path / "done").exists, 100)
+
+    def n1():
+        return json.loads(run_hopstep("status", "--json", cluster=cluster).stdout)["nodes"][1]
+
+    cluster = make_cluster(3, 1, node="n0")
+    up = "up", "--nodes=3", "--dir", cluster.dir
+    ref = sit.remote()
+    eventually((tmp_path / "began").exists, PATIENCE, "the task")
+    with draining(cluster.file, "n1") as drain:
+        refused = run_hopstep(*up, check=False)
+        (tmp_path / "done").touch()
+        assert drain.wait(PATIENCE) == 0
+    assert refused.returncode == 1
+    assert "n1 is leaving" in refused.stderr
+    assert hopstep.get(ref, timeout=PATIENCE)
+    run_hopstep(*up)
+    assert (n1()["state"], n1()["draining"]) == ("up", False)

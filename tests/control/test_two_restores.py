@@ -1,10 +1,12 @@
-"""An earlier restore that comes back after a later one is refused."""
+"""What a restore has replaced is refused when it comes back, be it an earlier restore."""
 
 import json
 import re
+import uuid
 
 import pytest
 
+import hopstep
 from support import PATIENCE, eventually, run_hopstep
 from support.machines import TOKEN, Machines, order
 from support.restores import clients_file, restore, start_alone
@@ -75,3 +77,42 @@ def test_a_restore_after_one_whose_clock_was_ahead_needs_the_operators_word(mach
     machines.file.write_text(json.dumps(cluster))
     start_alone(machines, "n0")
     assert order(clients_file(machines), "key")
+
+
+@pytest.fixture
+def pair(tmp_path):
+    """n0 is a cluster of one with a backup, and n1 is spare."""
+    machines = Machines(tmp_path, 2, listed=1)
+    try:
+        machines.keeps_given_up_file = True
+        machines.found(1)
+        run_hopstep("backup", tmp_path / "backup", cluster=machines.file)
+        yield machines
+    finally:
+        machines.close()
+
+
+def test_a_trial_with_its_own_credentials_starts_beside_productions_file(pair):
+    pair.kill()
+    pair.wipe("n0")
+    run_hopstep("restore", pair.dir / "backup", "--data-dir", pair.dir / "n1")
+    restore(pair, "backup", "n0")
+    trial, address, before = pair.dir / "trial", pair.addresses["n1"], pair.file.read_text()
+    run_hopstep("credentials", "create", "--dir", trial, f"--node=n1={address}")
+    pair.start("n1", options=(f"--credential={trial}/node.pem", f"--join={address}"))
+    assert pair.hear("n1", "is serving|names a later restore")[0] == "is serving"
+    assert pair.file.read_text() == before
+
+
+def test_a_client_that_runs_through_a_restore_refuses_the_old_nodes(pair):
+    def result():
+        return hopstep.submit(uuid.uuid4, key="key").result(timeout=PATIENCE)
+
+    hopstep.init(str(clients_file(pair)))
+    pair.kill()
+    restore(pair, "backup", "n1")
+    assert result()
+    pair.kill()
+    start_alone(pair, "n0")
+    with pytest.raises(ConnectionError, match="a restored cluster has replaced"):
+        result()

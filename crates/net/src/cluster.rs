@@ -75,18 +75,32 @@ impl Cluster {
         self.replacements().any(|(of, at_ms)| other.is_replaced_by_restore(of, at_ms))
     }
 
-    /// When any of these clusters was last restored.
-    pub fn latest_restore(&self, clusters: &[u64]) -> Option<u64> {
-        self.replacements().filter(|(of, _)| clusters.contains(of)).map(|(_, at_ms)| at_ms).max()
+    /// The file was read only once, and a restore may have come since.
+    pub(crate) fn learn_restores(&mut self, reached: &Descent) {
+        for entry in reached.restored_from.iter().map(|&of| Self::replacement(of, reached.restored_ms)) {
+            if !self.replaces.contains(&entry) {
+                self.replaces.push(entry);
+            }
+        }
+    }
+
+    /// When any of these clusters was last restored, unless the file is of another authority's cluster.
+    pub fn latest_restore(path: &Path, clusters: &[u64], authority: &str) -> Option<u64> {
+        let cluster =
+            Self::read(path).ok().filter(|it| it.authority(path).is_none_or(|it| it == authority))?;
+        cluster.replacements().filter(|(of, _)| clusters.contains(of)).map(|(_, at_ms)| at_ms).max()
+    }
+
+    /// A trial with credentials of its own may have been started in a shell that has another cluster's file.
+    fn authority(&self, path: &Path) -> Option<String> {
+        let beside = [self.credential.as_path(), Path::new("node.pem")]
+            .map(|it| path.parent().unwrap_or(path).join(it));
+        beside.iter().find_map(|it| Credential::load(it).ok()).map(|it| it.authority())
     }
 
     pub fn note_replaced(path: &Path, entries: Vec<String>, authority: &str) -> Result<(), Error> {
         let mut cluster = Self::read(path)?;
-        // A trial with credentials of its own may have been started in a shell that has another cluster's file.
-        let beside = [cluster.credential.as_path(), Path::new("node.pem")]
-            .map(|it| path.parent().unwrap_or(path).join(it));
-        if beside.iter().find_map(|it| Credential::load(it).ok()).is_none_or(|it| it.authority() != authority)
-        {
+        if cluster.authority(path).is_none_or(|it| it != authority) {
             return Err(Error::file(WHAT, path, "it leads to no credential of this cluster"));
         }
         cluster

@@ -183,7 +183,8 @@ impl Guest {
                 let address =
                     self.search.as_ref().and_then(|it| it.dials.get(&link)).cloned().unwrap_or_default();
                 let why =
-                    "a restored cluster has replaced that node's, as \"replaces\" in the cluster file says"
+                    "a restored cluster has replaced that node's, as \"replaces\" in the cluster file says, \
+                           or as this client has heard from that cluster"
                         .into();
                 self.on_failed(link, Error::Refused { address, why }, shared);
             }
@@ -262,6 +263,7 @@ impl Guest {
         }
         (self.address, self.steady_since, self.unreachable) = (address, shared.links.now, false);
         self.trouble = None;
+        self.cluster.learn_restores(&welcome.descent);
         if shared.peers.moves == 0 {
             self.known_cancels.extend(welcome.cancels.iter().map(|order| order.id));
         }

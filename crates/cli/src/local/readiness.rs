@@ -10,6 +10,7 @@ use anyhow::{Result, bail};
 use futures_util::{StreamExt, stream};
 use hopstep_net::{Cluster, Credential, Net, NodeAddress};
 use hopstep_node::{NEEDS_OPERATOR, NEEDS_VOTERS, admin};
+use hopstep_protocol::Member;
 use tokio::time::{Instant, sleep};
 
 use super::cores;
@@ -29,6 +30,10 @@ pub struct NodeEnded {
     name: String,
     last_words: String,
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0} is leaving, and takes no work: run `hopstep up` again once it has ended")]
+struct NodeLeaves(String);
 
 impl NodeEnded {
     pub fn new(name: &str, last_words: &str) -> Self {
@@ -53,22 +58,23 @@ pub async fn wait(
             Cluster { nodes: vec![node.clone()], credential: NODE_CREDENTIAL.into(), ..Cluster::default() };
         loop {
             match visit(&only, &credential, async |net| sees_all(net, nodes, &pids, token).await).await {
-                Ok(notice) => return notice,
-                Err(_) => sleep(ASK_EVERY).await,
+                Err(why) if !why.is::<NodeLeaves>() => sleep(ASK_EVERY).await,
+                outcome => return outcome,
             }
         }
     };
     let all_settled = async {
         // One node is asked first, so that the others are spared the polling while they join.
-        let notice = settled(&nodes[0].1).await;
+        let notice = settled(&nodes[0].1).await?;
         let others = stream::iter(&nodes[1..]);
         others.for_each_concurrent(cores() as usize, async |(_, node)| drop(settled(node).await)).await;
         if let Some(notice) = notice {
             eprintln!("hopstep: {notice}");
         }
+        Ok(())
     };
     tokio::select! {
-        () = all_settled => Ok(()),
+        outcome = all_settled => outcome,
         failure = watch(dir, nodes, are_all) => failure,
     }
 }
@@ -85,6 +91,10 @@ async fn sees_all(
     loop {
         let group_status = admin::group_status(net).await?;
         while net.try_next().is_some() {}
+        let is_wanted = |it: &Member| is_started(&it.name) && pids.contains(&it.pid);
+        if let Some(member) = net.members().find(|it| it.is_draining() && is_wanted(it)) {
+            bail!(NodeLeaves(member.name.clone()));
+        }
         let seen = net.members().filter(|member| member.up && pids.contains(&member.pid)).count();
         match group_status.wait {
             _ if seen < pids.len() || !group_status.has_lease => {}

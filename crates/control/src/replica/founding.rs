@@ -46,7 +46,7 @@ pub async fn found_restored(life: &Arc<Life>, store: &Store) -> Result<(), Error
         let Restores { of, last_ms } = store.machine.roster().restores.clone();
         // Either this restore is the older, or that one's clock was ahead. Only the operator can tell which.
         if let Ok(path) = &file
-            && Cluster::load(path).is_ok_and(|it| it.latest_restore(&of) > Some(last_ms))
+            && Cluster::latest_restore(path, &of, &authority) > Some(last_ms)
         {
             return Err(Error::RestoredBeforeAnother(path.clone()));
         }

@@ -1,0 +1,9 @@
+# `up` counted a node that was leaving
+
+**Found by** a model, testing from outside. After `SIGTERM` to a busy node, `hopstep up` said "3 nodes serving". That node took no work, and soon ended.
+
+**Cause.** `up` counted each member that was up, and one that drains is.
+
+**Fix.** It fails at once, and names the node. It does not wait, as a drain lasts as long as its tasks. Nodes that it has started run on.
+
+**Test.** `test_up_does_not_count_a_node_that_is_leaving`.
