@@ -23,7 +23,7 @@ T = TypeVar("T")
 _runner: asyncio.Runner | None = None
 # The futures that are being resolved, and the callbacks of finished ones.
 _due: set[object] = set()
-# For each of the exit's two waits. A callback may wait for the script that has just ended.
+# For each of a client's two waits at exit. A callback may wait for the script that has just ended.
 _PATIENCE_SECONDS = 3
 
 
@@ -156,9 +156,9 @@ def _call(callbacks: Callable[[], object]) -> None:
         _due.discard(callbacks)
 
 
-def _await_callbacks(is_last: bool = False) -> None:
+def await_callbacks(spent: float = 0, is_last: bool = False) -> None:
     """As an executor does. Not for later ones, as each may launch the next."""
-    deadline = time.monotonic() + _PATIENCE_SECONDS
+    deadline = time.monotonic() + _PATIENCE_SECONDS - spent
     try:
         # A future wakes its waiters before its callbacks are due.
         for _ in range(2):
@@ -176,5 +176,5 @@ if "hopstep._worker" not in sys.orig_argv:
     os.register_at_fork(after_in_child=_due.clear)
     # Before the program's exit handlers, and again for its other threads' futures.
     with contextlib.suppress(RuntimeError):
-        threading._register_atexit(_await_callbacks)  # type: ignore[attr-defined]
-    atexit.register(_await_callbacks, is_last=True)
+        threading._register_atexit(await_callbacks)  # type: ignore[attr-defined]
+    atexit.register(await_callbacks, is_last=True)

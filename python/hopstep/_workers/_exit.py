@@ -5,6 +5,7 @@ import gc
 import io
 import sys
 import threading
+import time
 from collections.abc import Iterable
 from types import FrameType, FunctionType, ModuleType
 from typing import Any
@@ -19,7 +20,17 @@ _finalised: list[object] = []
 
 
 def await_threads() -> None:
+    began = time.monotonic()
+    _await_callbacks()
+    # Both waits share one limit, as a node that is stopping must leave time for the exit handlers.
+    spent = time.monotonic() - began
     threading._shutdown()  # type: ignore[attr-defined]
+    _await_callbacks(spent=spent, is_last=True)
+
+
+def _await_callbacks(**options: object) -> None:
+    if wait := getattr(sys.modules.get("hopstep._futures"), "await_callbacks", None):
+        wait(**options)
 
 
 def clean_up() -> None:
