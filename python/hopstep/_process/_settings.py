@@ -45,6 +45,10 @@ def _read_inherited() -> dict[bytes, bytes]:
 
 
 _inherited = _read_inherited()
+# Those that embedded nodes have inherited in turn, which their workers would keep.
+_passed_on: dict[bytes, None] = {}
+_set_first = {name: it for name, it in _store.copy().items() if name not in _inherited}
+_first_modules = sys.modules.copy().keys() - sys.stdlib_module_names if _set_first else set()
 _first_folder = _folder()
 _folders: dict[str, str | None] = {}
 _precisions: dict[str, int] = {}
@@ -60,6 +64,10 @@ _this_thread = threading.local()
 def inherited() -> set[str]:
     """The variables that are still as the process found them."""
     return {os.fsdecode(name) for name, it in _inherited.items() if _store.get(name) is it}
+
+
+def note_embedded_node() -> None:
+    _passed_on.update(dict.fromkeys(_store.copy()))
 
 
 def note_import(name: str) -> None:
@@ -117,7 +125,7 @@ class Settings(NamedTuple):
 
 def stores() -> list[object]:
     """The dicts, lists and objects that change when a variable or a logger does."""
-    return [_store, *_logging.watched()]
+    return [_store, _passed_on, *_logging.watched()]
 
 
 def glance() -> tuple[object, ...]:
@@ -154,9 +162,10 @@ def describe(connecting: Mapping[str, set[str]] = {}) -> Settings | None:
     now, folder, limit, errors = _store.copy(), _folder(), sys.getrecursionlimit(), _numpy_errors()
     variables = {
         name: now.get(name)
-        for name in sorted(now.keys() | _inherited.keys())
+        for name in sorted(now.keys() | _inherited.keys() | _passed_on.keys())
         # By identity, which shows one that has been set to what it was.
-        if now.get(name) is not _inherited.get(name) and not name.startswith(b"HOPSTEP_")
+        if name not in now or now[name] is not _inherited.get(name)
+        if not name.startswith(b"HOPSTEP_")
     }
     filters = [
         (action, message, [(it.__module__, it.__qualname__) for it in _each(category)], *rest)
@@ -167,6 +176,10 @@ def describe(connecting: Mapping[str, set[str]] = {}) -> Settings | None:
     earlier = {
         module: it for module, set_ in _set_before.copy().items() if (it := _since(set_, now))
     }
+    # The modules that came before hopstep are taken to have found these.
+    gone = {k: it for k, it in _set_first.items() if k in _passed_on and k not in now}
+    for module in sorted(_first_modules - _set_before.keys()) if gone else ():
+        earlier[module] = _since(gone, now)
     for module, names in sorted(connecting.items()):
         for name in [it for it, was_there in set_since(module, names).items() if not was_there]:
             earlier.setdefault(module, {})[os.fsencode(name)] = None
