@@ -1,12 +1,13 @@
 """The client's handlers treat tasks' records as they would those of plain calls."""
 
 import pytest
-from state_scripts import checker
+from state_scripts import checker, runner
 from test_task_state_effects import CLEAN, HEAD
 
+from known_issues.open_bugs import expect, known
 from support import run_script
 
-check = pytest.fixture(checker)
+check, run = pytest.fixture(checker), pytest.fixture(runner)
 
 MODULE = (
     HEAD
@@ -140,6 +141,19 @@ def make(*args):
 logging.setLogRecordFactory(make), logging.basicConfig(filename=m.PATH, format='%(tag)s %(msg)s')
 """
     check(script + SHOW, CLEAN, {"m": MODULE}, None)
+
+
+@known("the factory runs with new context variables")
+def test_a_filter_passes_a_record_by_its_factorys_context_variable(run):
+    script = f"""{START}REQUEST = contextvars.ContextVar('request', default=None)
+def make(*args):
+    (record := logging.LogRecord(*args)).request = REQUEST.get()
+    return record
+logging.setLogRecordFactory(make), logging.basicConfig(stream=sys.stdout, format='%(msg)s')
+logging.root.handlers[0].addFilter(lambda it: getattr(it, 'request', 1) is not None)
+REQUEST.set(7), call(m.add)
+"""
+    expect(run(script, "", {"m": MODULE}), "key 4111\n")
 
 
 @pytest.mark.parametrize("give", ["secrets.append", "keep"])
