@@ -451,6 +451,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2021 [A cancel from above ended ancestors bound a key](2021-an-echo-through-ended-ancestors.md)
 - 2023 [A task waited for a frozen idle worker (open)](2023-a-frozen-idle-worker.md)
 - 2026 [A second cancel said only "not running"](2026-a-second-cancel-had-no-doubt.md)
+- 2203 [`up` counted a node that was leaving](2203-up-counted-a-node-that-was-leaving.md)
 - 2027 [An unread child is lost with its ended parent's machine (open)](2027-an-unread-child-is-lost.md)
 - 2030 [A shutdown started a task again](2030-a-shutdown-started-a-task-again.md)
 
@@ -973,6 +974,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2000 [Restores on either side of a token](2000-restores-on-either-side-of-a-token.md)
 - 2001 [A restore whose clock was ahead](2001-a-restore-whose-clock-was-ahead.md)
 - 2261 [Three more ways in which abandoned nodes save again (open)](2261-three-more-ways-back-after-a-restore.md)
+- 2201 [A running client went back to the old nodes](2201-a-running-client-went-back.md)
+- 2202 [A trial of a backup was refused for production's restore](2202-a-trial-was-refused.md)
 
 ### Operating and security
 
@@ -1100,6 +1103,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2100 [The manual against the product](2100-the-manual-against-the-product.md)
 - 2260 [Open bugs that had no test (open)](2260-open-bugs-that-had-no-test.md)
 - 2262 [A second cancel of a user, `tempdir` and a wrapped error's code (open)](2262-three-more-small-differences.md)
+- 2263 [A late start after a stall, and a drain that did nothing (open)](2263-a-late-start-and-a-drain-that-did-nothing.md)
 
 ### Tests and their reviews
 

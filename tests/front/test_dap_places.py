@@ -241,3 +241,22 @@ def test_step_into_target_enters_a_comprehensions_function(editor, write_script)
     km = km_in_target(editor, write_script(script), "way")
     assert km != "1", "the step has entered the other function"
     expect(km, "2")
+
+
+WRAPPED = "def wrap(f):\n    def wrapper(km): return f(km)\n    return hopstep.remote(wrapper)\n"
+TWINS = {
+    "lambdas": "air = hopstep.remote(lambda km: km)\nsea = hopstep.remote(lambda km: km)",
+    "no wraps": WRAPPED + "air, sea = wrap(abs), wrap(int)",
+    "named": "air = hopstep.remote(price).options(name='air')\nsea = air.options(name='sea')",
+    "options": "air = hopstep.remote(price)\nsea = air.options(max_retries=1)",
+}
+
+
+@known("a target goes by its function's names, which both have")
+@pytest.mark.parametrize("kind", TWINS)
+def test_step_into_target_tells_functions_of_one_name_apart(editor, write_script, kind):
+    script = f"import hopstep\ndef price(km):\n    return km\nkm = 0\n{TWINS[kind]}\n"
+    script += "refs = [air.remote(1), sea.remote(2)]  # @launch\nhopstep.get(refs)\n"
+    km = km_in_target(editor, write_script(script), "sea")
+    assert km != "1", "the step has entered the other function"
+    expect(km, "2")

@@ -6,6 +6,7 @@ import shutil
 import pytest
 from open_bugs import expect, known, outcome
 
+import hopstep
 from support import PATIENCE, eventually, run_hopstep
 from support.machines import TOKEN, Machines, order
 from support.restores import clients_file, restore, start_alone
@@ -72,3 +73,16 @@ def test_an_abandoned_restore_leaves_the_cluster_that_was_gone_back_to(machines)
         # A client that connects through it would wait for ever.
         machines.kill("n0")
     expect(order(file, "key"), first)
+
+
+@known("a client reads its cluster file once, and this one never reaches the restored node")
+def test_a_running_client_refuses_the_old_nodes_once_its_file_does(machines):
+    start_alone(machines, "n0")
+    with hopstep.init(str(machines.file)):
+        machines.kill()
+        restore(machines, "backup", "n1")
+        assert "replaces" in machines.file.read_text()
+        machines.kill()
+        start_alone(machines, "n0")
+        saved = outcome(lambda: hopstep.submit(abs, -1).result(PATIENCE), ConnectionError)
+    expect(saved, "ConnectionError")
