@@ -489,6 +489,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2025 [A saved job got the deadline of a job beside it](2025-a-deadline-reached-the-job-beside-it.md)
 - 2028 [Refs that modules keep: what stays open](2028-kept-refs-that-stay-open.md)
 - 2054 [Done-callbacks were dropped as the script ended](2054-done-callbacks-were-dropped-at-the-exit.md)
+- 2300 [A task's done-callbacks were dropped as its process ended](2300-a-tasks-callbacks-were-dropped.md)
+- 2301 [A script crashed if it ended while a done-callback ran](2301-a-crash-beside-a-callback.md)
 
 ### Workers and their processes
 
@@ -706,9 +708,13 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2050 [Known losses that had no test (open)](2050-known-losses-that-had-no-test.md)
 - 2057 [Statements that the check of psycopg2 missed or refused](2057-statements-that-psycopg2s-check-misjudged.md)
 - 2242 [psycopg 3's copy, stream and async statements ran again](2242-psycopg-3s-other-statements.md)
+- 2303 [What an import does on other threads is not checked (open)](2303-an-imports-other-threads.md)
 - 2059 [A path from `importlib.resources` was the client's on other machines (open)](2059-a-resources-path-was-the-clients.md)
 - 2060 [In a `working_dir`, a file could win over a package of its name](2060-a-file-won-over-its-package.md)
+- 2302 [A removed variable stayed in an embedded cluster's tasks](2302-a-removed-variable-stayed.md)
+- 2305 [An excluded package beside a file of its name (not reproduced)](2305-an-excluded-package-beside-a-file.md)
 - 2061 [Records are not withheld, and a factory gets new context variables](2061-withheld-records.md)
+- 2304 [A filter can drop a record whose factory saw a default (open)](2304-a-factorys-defaults-drop-a-record.md)
 - 2062 [A worker's exit handler archives the client's open log (open)](2062-a-handler-archives-the-clients-open-log.md)
 - 2063 [More differences in shipping and logs (open)](2063-more-differences-in-shipping.md)
 
