@@ -23,3 +23,5 @@ The tests are `test_step_into_target_enters_a_function_from_a_factory` and `test
 Matching any launch of the statement was rejected on reading, as an empty comprehension would land in the other function. A whole fix needs each launch's column, and was not tried.
 
 Two functions with both the same code and the same name, such as two lambdas, still give a choice between their launches. An object of the program's own that has a `.remote` goes by the first fix.
+
+**That repair has a cost,** which a third model found and which is open. A name counts as bound in the whole statement, so with `way = sea` the target of `way.remote(sum(way for way in xs))` enters nothing. 0.5.0 missed it too, and it never enters the wrong task: `test_step_into_target_enters_an_alias_that_an_inner_scope_reuses`.

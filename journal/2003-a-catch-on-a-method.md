@@ -15,3 +15,5 @@ Another model found that `km > 5` no longer matched `price.remote(km=9)` if the 
 Such a method's keywords now lie over a copy of its globals, so a condition may say `km` or `extras['km']`. A parameter comes first, and a snapshot shows only parameters. The copy is made for each call with keywords that a catch tests, and its cost was not measured. A plain function's condition must say `extras['km']`, as it always had to.
 
 The test is `test_a_catch_sees_the_extra_keywords_of_a_method`, whose `km` case fails without the fix.
+
+**That repair has a cost,** which a third model found and which is open. A keyword hides a global or a built-in of its name, so `extras['km'] > LIMIT` misses `price.remote(km=900, LIMIT=1000)` in silence: `test_a_keyword_hides_no_global_from_a_catch`. To put the keywords under the globals would break `km > 5` where `km` is also a global, so that was not tried.

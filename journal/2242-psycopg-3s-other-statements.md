@@ -9,3 +9,5 @@
 **Cost.** An import or a repeated set-up that changes rows in these ways now raises `StateError`. Reads, `COPY ... TO STDOUT` and loads into temporary tables pass. The tests now need psycopg 3.
 
 **Tests.** `tests/runtime/test_task_state_psycopg.py`. Its eight refusals fail without the fix.
+
+**Found later** by another model. An async import with an upsert that changes nothing, a `DO` block, `LOAD` or `UNLISTEN` used to run, and now gets `StateError`, as a plain one does. A statement on a background event loop is [not checked](2303-an-imports-other-threads.md).

@@ -260,3 +260,25 @@ def test_step_into_target_tells_functions_of_one_name_apart(editor, write_script
     km = km_in_target(editor, write_script(script), "sea")
     assert km != "1", "the step has entered the other function"
     expect(km, "2")
+
+
+@known("a name that any lambda or comprehension of the statement binds is not evaluated")
+@pytest.mark.parametrize(
+    "launch", ["(lambda way=way: way.remote(2))()", "way.remote(sum(way for way in [1, 1]))"]
+)
+def test_step_into_target_enters_an_alias_that_an_inner_scope_reuses(editor, write_script, launch):
+    script = f"""
+        import hopstep
+        @hopstep.remote
+        def air(km):
+            return km
+        @hopstep.remote
+        def sea(km):
+            return km
+        km, way = 0, sea
+        refs = [air.remote(1), {launch}]  # @launch
+        hopstep.get(refs)
+    """
+    km = km_in_target(editor, write_script(script), "way")
+    assert km != "1", "the step has entered the other function"
+    expect(km, "2")
