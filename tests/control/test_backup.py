@@ -145,7 +145,7 @@ def test_a_backup_gets_through_a_slow_link(tmp_path):
         with subprocess.Popen(words, env=env, text=True, **pipes) as command:
             _, down = nodes.limit("backup", 4, command.pid)
             assert "1 result and 0 unfinished jobs" in command.communicate()[0]
-        assert 3 << 20 < down.carried < 5 << 20
+        assert 3 << 20 < down.carried < 1.1 * (tmp_path / "backup").stat().st_size < 5 << 20
 
 
 def test_a_restored_cluster_and_the_old_ones_nodes_never_mix(make_machines, tmp_path):

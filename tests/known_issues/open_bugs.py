@@ -47,6 +47,11 @@ def crash_first_attempt(path):
     eventually(lambda: len(lines(path)) > 1, PATIENCE, "the retry")
 
 
+def says_that_a_task_passed(session):
+    """A slow node brings an event of the same kind, which names no task."""
+    return any(it.kind == "breakpoints_dropped" and it.task_id for it in session.events())
+
+
 def new_session(**options):
     """Imports late, as these files are also loaded in the build without the debugger."""
     from hopstep.debug import Session

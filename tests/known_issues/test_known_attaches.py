@@ -5,7 +5,15 @@ import queue
 import time
 
 import pytest
-from open_bugs import expect, first_line, known, new_session, outcome, result
+from open_bugs import (
+    expect,
+    first_line,
+    known,
+    new_session,
+    outcome,
+    result,
+    says_that_a_task_passed,
+)
 
 import hopstep
 from support import PATIENCE
@@ -59,4 +67,4 @@ def test_an_attached_shared_worker_says_that_a_thread_has_passed_a_breakpoint(cl
         s.break_at("rate")
         note(tmp_path / "go")
         assert result(ref) == 2
-        expect(until(lambda: any(it.kind == "breakpoints_dropped" for it in s.events()), 1), True)
+        expect(until(lambda: says_that_a_task_passed(s), 1), True)

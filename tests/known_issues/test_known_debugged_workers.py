@@ -5,7 +5,7 @@ import subprocess
 import sys
 
 import pytest
-from open_bugs import expect, known, new_session, outcome, result
+from open_bugs import expect, known, new_session, outcome, result, says_that_a_task_passed
 
 import hopstep
 from support import PATIENCE
@@ -72,5 +72,4 @@ def test_a_catch_says_that_its_match_is_another_sessions(cluster):
         second.catch("leg")
         with first.marking():
             assert result(leg.remote()) == 1
-        said = until(lambda: any(it.kind == "breakpoints_dropped" for it in second.events()), 5)
-        expect(said, True)
+        expect(until(lambda: says_that_a_task_passed(second), 5), True)

@@ -2,10 +2,9 @@
 
 import functools
 import threading
-import time
 
 import pytest
-from open_bugs import expect, known, new_session
+from open_bugs import expect, known, new_session, says_that_a_task_passed
 
 import hopstep
 from support import PATIENCE, launch, line_of
@@ -27,7 +26,7 @@ def at(marker):
 def is_noticed(s, ref):
     """Whether the task stops, or an event says that it has not."""
     assert until(lambda: s.stops() or hopstep.wait([ref], timeout=0)[0], PATIENCE)
-    return bool(s.stops()) or any(it.kind == "breakpoints_dropped" for it in s.events())
+    return bool(s.stops()) or says_that_a_task_passed(s)
 
 
 class Order:
@@ -59,7 +58,7 @@ def test_a_catch_takes_a_partial_of_its_function(s):
 
 
 @known("a catch does not watch a future's callbacks")
-def test_a_catch_by_line_takes_a_futures_callback(s):
+def test_a_catch_by_line_takes_a_futures_callback(s, tmp_path):
     @hopstep.remote
     def notify():
         done = threading.Event()
@@ -67,8 +66,10 @@ def test_a_catch_by_line_takes_a_futures_callback(s):
         def callback(_):
             done.set()  # @callback
 
-        child = hopstep.remote(lambda: time.sleep(1)).remote()
+        # A future that is done already would call it on the task's own thread.
+        child = hopstep.remote(lambda: until((tmp_path / "added").exists)).remote()
         child.future().add_done_callback(callback)
+        (tmp_path / "added").touch()
         done.wait()
 
     s.catch(at("callback"))

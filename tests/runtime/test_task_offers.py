@@ -29,7 +29,9 @@ def test_a_task_goes_round_an_idle_worker_that_is_frozen(make_cluster):
     worker.suspend()
     try:
         eventually(lambda: worker.status() == psutil.STATUS_STOPPED)
-        expect(hopstep.wait([pid.remote(b"")], timeout=20)[1], [])
+        ref = pid.remote(b"")
+        expect(hopstep.wait([ref], timeout=20)[1], [])
+        assert hopstep.get(ref) != worker.pid
     finally:
         with contextlib.suppress(psutil.NoSuchProcess):
             worker.resume()
