@@ -342,7 +342,7 @@ pub enum TitleMessage {
     Broken,
     /// It can only be lent.
     Refuse,
-    /// From a client that is closing, and so will never run the call.
+    /// From a client that is closing or a node that has dropped the ref, and so will never run the call.
     GiveUp,
 }
 

@@ -471,6 +471,7 @@ pub fn give_up(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<Verd
     }
     let on_purpose = matches!(verdict, Some(Verdict::Failed(Failure::Cancelled, _)));
     let cancel_mode = rt.executor.attempts[&ticket].cancel_mode;
+    let Spec { job, depth, call: Call { task, .. }, .. } = *rt.executor.attempts[&ticket].spec;
     verdict.iter().for_each(|verdict| failures::record_ending(rt, ticket, verdict, None));
     conclude(rt, ticket, verdict);
     let children = rt.executor.attempts.get_mut(&ticket).map(|attempt| std::mem::take(&mut attempt.children));
@@ -482,7 +483,9 @@ pub fn give_up(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<Verd
     }
     if !on_purpose {
         for child in children.unwrap_or_default() {
-            if trails::is_unfinished_child(rt, ticket, child) {
+            // Another's task becomes its child if a child returns that ref.
+            let is_below = |spec: &Spec| spec.job == job && spec.may_be_below(task, depth);
+            if trails::is_unfinished_child(rt, ticket, child) && is_below(&rt.owner[&child].spec) {
                 // An abandoned attempt tells nobody of the trail that it leaves.
                 if rt.owner[&child].may_have_launched() {
                     trails::note_broken(rt, ticket);

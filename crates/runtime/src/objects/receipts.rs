@@ -3,13 +3,13 @@
 //! Until then a later owner may run the call again. So each earlier owner withholds the value from all but its later owners, and
 //! waits for their receipts. A value that is lost on its way has then been read by nobody.
 
-use hopstep_protocol::peer::{Message, Resolved};
-use hopstep_protocol::{ObjectId, Outcome, PeerId};
+use hopstep_protocol::peer::{Message, Resolved, TitleMessage};
+use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId};
 use smallvec::SmallVec;
 
 use super::{Object, Waiter, is_lost, loans, lost, values};
 use crate::agent::Records;
-use crate::{Host, Runtime};
+use crate::{Host, Runtime, owner};
 
 #[derive(Default)]
 pub struct Receipts {
@@ -54,8 +54,37 @@ fn has_let_go(rt: &Runtime<impl Host>, id: ObjectId, later_owner: PeerId) -> boo
     let owned = rt.objects.table[&id].task.and_then(|task| rt.owner.get(&task));
     // One to which the ref came back needs no loan.
     owned.is_some_and(|it| !it.earlier_owners(rt.me).contains(&later_owner))
-        && !rt.objects.loans.get(&later_owner).is_some_and(|loans| loans.contains_key(&id))
-        && !rt.objects.unclaimed.get(&later_owner).is_some_and(|kept| kept.contains(&id))
+        && !is_held_for(rt, id, later_owner)
+}
+
+fn is_held_for(rt: &Runtime<impl Host>, id: ObjectId, later_owner: PeerId) -> bool {
+    rt.objects.loans.get(&later_owner).is_some_and(|loans| loans.contains_key(&id))
+        || rt.objects.unclaimed.get(&later_owner).is_some_and(|kept| kept.contains(&id))
+}
+
+/// Forgets an inherited call whose last result was dropped while pending, and tells the earlier owner. This node may have
+/// left before the value comes, which would read as its loss.
+///
+/// A repayment cannot say so, as a node that has failed the ref by itself repays too.
+pub(super) fn give_up_if_last(rt: &mut Runtime<impl Host>, task: TaskId, lender: PeerId) {
+    let results = rt.owner.get(&task).map(|owned| owned.spec.call.results());
+    owner::prune_inherited(rt, Some(task));
+    if rt.me.is_guest() || rt.owner.contains_key(&task) {
+        return;
+    }
+    for id in results.into_iter().flatten() {
+        if !rt.objects.overruled.get(&lender).is_some_and(|refs| refs.contains(&id)) {
+            rt.send(lender, Message::Title(id, TitleMessage::GiveUp));
+        }
+    }
+}
+
+/// The node may have been returned the ref again meanwhile. Beside another later owner, its receipt may stand for both.
+pub(super) fn take_give_up(rt: &mut Runtime<impl Host>, node: PeerId, id: ObjectId) {
+    let receipts = rt.objects.table.get(&id).and_then(|object| object.receipts.as_ref());
+    if receipts.is_some_and(|it| it.awaited[..] == [node]) && !is_held_for(rt, id, node) {
+        forget_later_owner(rt, node, id);
+    }
 }
 
 /// Whether two peers could run a pending ref's call again, if it passed to `next`.

@@ -3,6 +3,8 @@
 //! A pending one passes with its call. The old owner sees the task through and sends the value on.
 //! `owner_chain` says what happens if that fails.
 
+use std::cell::OnceCell;
+
 use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
 use hopstep_protocol::peer::{Message, Provenance, ReturnedRef, ReturnedRefState, Transfer};
 use hopstep_protocol::{JobId, ObjectId, Outcome, Payload, PeerId, TaskId, Ticket};
@@ -32,6 +34,7 @@ pub fn transfer_refs(
     let mut bytes = outcomes.iter().map(Outcome::size).sum();
     let mut unvisited: Vec<_> = outcomes.iter().flat_map(Outcome::refs).copied().collect();
     let (mut seen, mut made, mut foreign) = (FxHashSet::default(), Vec::new(), Vec::new());
+    let given = OnceCell::new();
     while let Some(id) = unvisited.pop() {
         if !seen.insert(id) {
             continue;
@@ -47,9 +50,11 @@ pub fn transfer_refs(
                         && !receipts::has_other_line(rt, id, later_owner)
                 });
             // A process has kept it from an earlier task. It gets one line of owners, or two could run it again.
+            // One that the attempt was given is only handed back, and others may need it after its caller is lost.
             let is_left_over = object.outcome.is_none()
                 && object.maker.is_some_and(|maker| !rt.executor.is_working(maker))
-                && !receipts::has_other_line(rt, id, later_owner);
+                && !receipts::has_other_line(rt, id, later_owner)
+                && !given.get_or_init(|| given_to(rt, maker)).contains(&id);
             maker.is_some()
                 && object.owner == rt.me
                 && (is_anyones
@@ -90,6 +95,19 @@ pub(super) fn transfer_title(
     let mut transfer = transfer_refs(rt, client, Some(Ticket::NONE), None, &[arguments])?;
     add_returned_ref(rt, client, id, &mut transfer);
     Ok(transfer)
+}
+
+/// The refs in an attempt's arguments, and those in their values.
+fn given_to(rt: &Runtime<impl Host>, ticket: Option<Ticket>) -> FxHashSet<ObjectId> {
+    let attempt = ticket.and_then(|ticket| rt.executor.get(&ticket));
+    let mut unvisited = Vec::from_iter(attempt.into_iter().flat_map(|it| it.given_refs()));
+    let mut given = FxHashSet::default();
+    while let Some(id) = unvisited.pop() {
+        if given.insert(id) {
+            unvisited.extend(rt.objects.outcome(id).into_iter().flat_map(Outcome::refs));
+        }
+    }
+    given
 }
 
 fn works_for(rt: &Runtime<impl Host>, ticket: Ticket, job: Option<JobId>) -> bool {

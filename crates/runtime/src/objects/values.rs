@@ -226,7 +226,10 @@ pub fn free_unheld(rt: &mut Runtime<impl Host>) {
         release_all(rt, object.outcome.iter().flat_map(Outcome::refs).copied());
         if let Some(lender) = object.lender {
             rt.send(lender, object.debug.repayment(id));
-            owner::prune_inherited(rt, object.task);
+            match object.task {
+                Some(task) if object.outcome.is_none() => receipts::give_up_if_last(rt, task, lender),
+                task => owner::prune_inherited(rt, task),
+            }
         }
     }
     rt.objects.table.shelve(rt.me);
