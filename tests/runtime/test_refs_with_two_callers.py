@@ -154,6 +154,36 @@ def test_a_deadline_spares_a_job_that_already_waits_for_a_kept_ref(nodes, tmp_pa
     assert value_of(second) == 120
 
 
+@functools.cache
+def kept_rate_due_in(folder, deadline):
+    return load.options(deadline=deadline).remote(folder)
+
+
+@hopstep.remote(node="n1")
+def price_within(folder, deadline, waits):
+    ref = kept_rate_due_in(folder, deadline)
+    note(folder / "callers")
+    return hopstep.get(ref) if waits else ref
+
+
+def test_a_jobs_deadline_spares_a_job_whose_kept_ref_has_a_later_one(nodes, tmp_path):
+    first = price_within.options(deadline=5).remote(tmp_path, 3600, False)
+    hopstep.wait([first])
+    second = hopstep.submit(price_within, tmp_path, 3600, True)
+    with pytest.raises(DeadlineExceededError):
+        value_of(first)
+    note(tmp_path / "go")
+    assert second.result(PATIENCE) == 120
+
+
+def test_a_kept_refs_own_deadline_reaches_its_readers(nodes, tmp_path):
+    first = price_within.options(deadline=3600).remote(tmp_path, 3, False)
+    hopstep.wait([first])
+    second = price_within.options(max_retries=0).remote(tmp_path, 3, True)
+    with pytest.raises(DeadlineExceededError):
+        value_of(second)
+
+
 @pytest.mark.parametrize("way", ["a child returned it", "they share a process"])
 def test_a_deadline_spares_a_job_that_waits_beside_the_late_one(nodes, tmp_path, way):
     # The variable keeps its caller out of its process.

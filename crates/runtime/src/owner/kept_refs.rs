@@ -73,8 +73,8 @@ pub(super) fn outcome_for_readers(rt: &mut Runtime<impl Host>, task: TaskId, out
     };
     let is_cancel = condition == Failure::Cancelled.exception_name();
     let is_late = condition == Failure::Late.exception_name();
-    let is_for_its_job =
-        is_cancel && !owned.is_cancelled_by_ref || is_late && owned.spec.call.options.deadline.is_none();
+    let is_due_by_itself = owned.spec.call.options.deadline.is_some() && !owned.has_ancestors_deadline;
+    let is_for_its_job = is_cancel && !owned.is_cancelled_by_ref || is_late && !is_due_by_itself;
     let is_spoilt = is_for_its_job && outcome.refs().is_empty() && serves_other_jobs(rt, owned);
     let results = owned.spec.call.results();
     // A job's cancel may reach the task's node, or those of the tasks that it needs, before it comes here.
