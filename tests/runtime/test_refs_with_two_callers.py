@@ -184,6 +184,40 @@ def test_a_kept_refs_own_deadline_reaches_its_readers(nodes, tmp_path):
         value_of(second)
 
 
+@hopstep.remote(node="n2", num_cpus=0)
+def two_branches(folder):
+    late = hopstep.get(price.options(deadline=10).remote(folder))
+    other = price.remote(folder, "waits")
+    hopstep.wait([late])
+    note(folder / "go")
+    return other
+
+
+def test_a_branchs_deadline_spares_one_without_that_has_its_kept_ref(nodes, tmp_path):
+    assert value_of(two_branches.remote(tmp_path)) == 120
+
+
+@hopstep.remote(node="n1")
+def note_error(folder):
+    try:
+        hopstep.get(kept_rate(folder))
+    except BaseException as error:
+        note(folder / "errors", type(error).__name__)
+
+
+@hopstep.remote(node="n2", num_cpus=0)
+def one_branch(folder):
+    hopstep.get(price.remote(folder))
+    hopstep.get(note_error.remote(folder))
+
+
+def test_a_deadline_interrupts_no_late_reader_of_a_kept_ref(nodes, tmp_path):
+    hopstep.put(one_branch)
+    hopstep.wait([one_branch.options(deadline=10).remote(tmp_path)])
+    assert until(lambda: lines(tmp_path / "errors"))
+    assert lines(tmp_path / "errors") == ["DeadlineExceededError"]
+
+
 @pytest.mark.parametrize("way", ["a child returned it", "they share a process"])
 def test_a_deadline_spares_a_job_that_waits_beside_the_late_one(nodes, tmp_path, way):
     # The variable keeps its caller out of its process.
