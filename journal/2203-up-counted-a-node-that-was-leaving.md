@@ -6,4 +6,6 @@
 
 **Fix.** It fails at once, and names the node. It does not wait, as a drain lasts as long as its tasks. Nodes that it has started run on.
 
+**The first fix made a bug,** which another model found. It left before `up` had noted `--workers`, so the next `up` started the node with the old number. The options are now noted first.
+
 **Test.** `test_up_does_not_count_a_node_that_is_leaving`.

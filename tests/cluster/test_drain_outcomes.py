@@ -195,11 +195,11 @@ def test_up_does_not_count_a_node_that_is_leaving(make_cluster, tmp_path):
     ref = sit.remote()
     eventually((tmp_path / "began").exists, PATIENCE, "the task")
     with draining(cluster.file, "n1") as drain:
-        refused = run_hopstep(*up, check=False)
+        refused = run_hopstep(*up, "--workers=2", check=False)
         (tmp_path / "done").touch()
         assert drain.wait(PATIENCE) == 0
     assert refused.returncode == 1
     assert "n1 is leaving" in refused.stderr
     assert hopstep.get(ref, timeout=PATIENCE)
     run_hopstep(*up)
-    assert (n1()["state"], n1()["draining"]) == ("up", False)
+    assert [n1()[it] for it in ("state", "draining", "workers")] == ["up", False, 2]

@@ -1,5 +1,7 @@
 """psycopg 3 has more ways to send a statement than `execute`."""
 
+import sys
+
 import pytest
 import test_task_state_servers as servers
 from test_task_state_effects import TRIED
@@ -59,6 +61,23 @@ def test_an_import_leaves_the_rows_behind_psycopg(run, postgres, name):
     script += "print(tried(m.rows), m.rows())"
     module = MODULE.format(postgres, *(REFUSED | HARMLESS)[name])
     outcome = "StateError" if name in REFUSED else "[(7,)]"
+    assert run(TRIED + script, "", {"m": module}) == f"{outcome} [(7,)]\n"
+
+
+@pytest.mark.skipif(sys.version_info < (3, 14), reason="template strings are new in 3.14")
+@pytest.mark.parametrize(
+    ("statement", "outcome"),
+    [
+        ("delete from t where a > {0}", "StateError"),
+        ('{psycopg.sql.SQL("truncate"):q} {"t":i}', "StateError"),
+        ('select {"; drop table t"}, {1:b} from {"t":i}', "[(7,)]"),
+        ('create table if not exists {"u":i} (a int default {1:l})', "[(7,)]"),
+    ],
+)
+def test_an_imports_template_string_leaves_the_rows(run, postgres, statement, outcome):
+    script = "m.connect().execute('truncate t; insert into t values (7)')\n"
+    script += "print(tried(m.rows), m.rows())"
+    module = MODULE.format(postgres, f"it.execute(t'{statement}')", "pass")
     assert run(TRIED + script, "", {"m": module}) == f"{outcome} [(7,)]\n"
 
 

@@ -18,7 +18,7 @@ use tokio::net::TcpSocket;
 
 use self::launch::Launcher;
 use self::processes::Process;
-use self::readiness::NodeEnded;
+use self::readiness::{NodeEnded, NodeLeaves};
 use crate::args::{DownArgs, UpArgs};
 use crate::folder::{self, CLUSTER_FILE};
 use crate::say;
@@ -84,16 +84,19 @@ pub async fn up(args: UpArgs, cluster: Option<&Path>, python: &Path) -> Result<(
     let launcher = Launcher::new(python, &dir, workers, memory, &zones, args.accept_data_loss);
 
     let mut tries = 1;
-    while let Err(error) = bring_up(&launcher, &dir, args.nodes, memo.founded).await {
-        if tries == TRIES || !error.is::<NodeEnded>() {
-            return Err(error);
+    let outcome = loop {
+        match bring_up(&launcher, &dir, args.nodes, memo.founded).await {
+            Err(error) if tries < TRIES && error.is::<NodeEnded>() => tries += 1,
+            Err(error) if !error.is::<NodeLeaves>() => return Err(error),
+            // The `up` that starts a leaving node again needs these options too.
+            outcome => break outcome,
         }
-        tries += 1;
-    }
+    };
     fs::write(
         dir.join(MEMO_FILE),
         serde_json::to_vec(&Memo { workers: Some(workers), memory, zones, founded: true })?,
     )?;
+    outcome?;
     say(format_args!("{} serving. Use --cluster, or set HOPSTEP_CLUSTER, with:", count(args.nodes as usize)));
     say(file.display());
     Ok(())

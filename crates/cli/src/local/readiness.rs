@@ -33,7 +33,7 @@ pub struct NodeEnded {
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0} is leaving, and takes no work: run `hopstep up` again once it has ended")]
-struct NodeLeaves(String);
+pub struct NodeLeaves(String);
 
 impl NodeEnded {
     pub fn new(name: &str, last_words: &str) -> Self {

@@ -28,7 +28,14 @@ pub fn statement_of(owner: &Bound<'_, PyAny>, method: &str, args: &Bound<'_, PyT
         return None;
     }
     let text = args.get_item(1).and_then(|it| it.getattr("statement")).unwrap_or(first);
-    let text = text.call_method1("as_string", (owner,)).unwrap_or(text);
+    let rendered = match text.hasattr("interpolations") {
+        // Only psycopg takes a template string.
+        Ok(true) => {
+            owner.py().import("psycopg.sql").and_then(|it| it.call_method1("as_string", (&text, owner)))
+        }
+        _ => text.call_method1("as_string", (owner,)),
+    };
+    let text = rendered.unwrap_or(text);
     match text.cast::<PyBytes>() {
         Ok(bytes) => Some(String::from_utf8_lossy(bytes.as_bytes()).into()),
         Err(_) => text.extract().ok(),
