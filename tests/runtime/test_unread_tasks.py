@@ -99,3 +99,42 @@ def test_a_drain_spares_a_pending_ref_that_the_node_has_dropped(make_cluster, tm
     run_hopstep("drain", "n3", cluster=cluster)
     note(tmp_path / "go")
     assert first_line(tmp_path / "booked") == "120"
+
+
+@hopstep.remote(node="n2")
+def charge(folder):
+    try:
+        note(folder / "began")
+        until((folder / "go").exists)
+    except KeyboardInterrupt:
+        note(folder / "cancelled")
+
+
+@hopstep.remote(node="n1")
+def review(folder, refs):
+    until((folder / "accepted").exists)
+    hopstep.get(choose.remote(folder, refs, "child"))
+    note(folder / "reviewed")
+
+
+@hopstep.remote(node="n1")
+def start_charge(folder):
+    review.remote(folder, [charge.remote(folder)])
+
+
+@hopstep.remote(node="n0")
+def pay(folder):
+    hopstep.get(start_charge.remote(folder))
+    note(folder / "accepted")
+    until((folder / "go").exists)
+
+
+def test_a_cancel_reaches_a_task_whose_ref_was_handed_back(make_cluster, tmp_path):
+    make_cluster()
+    ref = pay.remote(tmp_path)
+    first_line(tmp_path / "began")
+    first_line(tmp_path / "reviewed")
+    # No event shows that a node has tidied the trails of ended tasks, which it does every second.
+    assert not hopstep.wait([ref], timeout=3)[0]
+    hopstep.cancel(ref)
+    first_line(tmp_path / "cancelled")
