@@ -488,6 +488,12 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2020 [A ref deep inside a kept value spoilt later jobs](2020-a-kept-ref-at-any-depth.md)
 - 2025 [A saved job got the deadline of a job beside it](2025-a-deadline-reached-the-job-beside-it.md)
 - 2028 [Refs that modules keep: what stays open](2028-kept-refs-that-stay-open.md)
+- 2280 [A crash lost the tasks that needed a ref which a child had handed back](2280-a-ref-that-was-handed-back.md)
+- 2281 [A drain lost a task that nobody waited for](2281-a-drain-lost-an-unread-task.md)
+- 2282 [A saved job stored another job's deadline](2282-whose-deadline-a-kept-ref-had.md)
+- 2283 [A task got the cancel or the deadline of another branch of its job](2283-another-branchs-end.md)
+- 2284 [A returned ref's retries begin again](2284-a-returned-refs-retries.md)
+- 2285 [An unread child is lost with the owner of a ref in its arguments](2285-an-unread-childs-borrowed-ref.md)
 - 2054 [Done-callbacks were dropped as the script ended](2054-done-callbacks-were-dropped-at-the-exit.md)
 - 2300 [A task's done-callbacks were dropped as its process ended](2300-a-tasks-callbacks-were-dropped.md)
 - 2301 [A script crashed if it ended while a done-callback ran](2301-a-crash-beside-a-callback.md)
