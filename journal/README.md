@@ -714,6 +714,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2050 [Known losses that had no test (open)](2050-known-losses-that-had-no-test.md)
 - 2057 [Statements that the check of psycopg2 missed or refused](2057-statements-that-psycopg2s-check-misjudged.md)
 - 2242 [psycopg 3's copy, stream and async statements ran again](2242-psycopg-3s-other-statements.md)
+- 2204 [An import's template string was not checked](2204-a-template-string-was-not-checked.md)
 - 2303 [What an import does on other threads is not checked (open)](2303-an-imports-other-threads.md)
 - 2059 [A path from `importlib.resources` was the client's on other machines (open)](2059-a-resources-path-was-the-clients.md)
 - 2060 [In a `working_dir`, a file could win over a package of its name](2060-a-file-won-over-its-package.md)
