@@ -1143,6 +1143,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2090 [A review of the changed checks](2090-a-review-of-the-changed-checks.md)
 - 2200 [Two tests weighed the whole suite](2200-two-tests-weighed-the-whole-suite.md)
 - 2220 [Two expected failures that were not strict](2220-expected-failures-that-were-not-strict.md)
+- 2320 [A last review of the changed checks](2320-a-last-review-of-the-changed-checks.md)
 
 ### The code's structure, and its reviews
 
