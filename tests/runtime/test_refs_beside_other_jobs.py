@@ -72,3 +72,26 @@ def test_a_tasks_cancel_arrives(make_cluster, tmp_path):
     _cancel = hopstep.remote(node="n2")(lambda refs: hopstep.cancel(refs[0])).remote([writer])
     with pytest.raises(TaskCancelledError):
         hopstep.get(writer, timeout=PATIENCE)
+
+
+@hopstep.remote(node="n2", max_retries=0)
+def price(folder, name, rates, *nodes):
+    if nodes:
+        return hopstep.get(price.options(node=nodes[0]).remote(folder, name, rates, *nodes[1:]))
+    note(folder / name)
+    until((folder / "go").exists)
+    return hopstep.get(rates[0])
+
+
+@pytest.mark.parametrize("way", [[], ["n3"]], ids=["itself", "its child"])
+def test_a_saved_job_keeps_a_ref_that_a_plain_job_had_first(make_cluster, tmp_path, way):
+    cluster = make_cluster(4, 2, node="n0")
+    rate = hopstep.put(120)
+    _plain = price.options(node="n1").remote(tmp_path, "plain", [rate], "n2")
+    assert until((tmp_path / "plain").exists)
+    job = hopstep.submit(price, tmp_path, "saved", [rate], *way).id
+    assert until((tmp_path / "saved").exists)
+    hopstep.shutdown()
+    note(tmp_path / "go")
+    hopstep.init(cluster.file)
+    assert hopstep.job(job).result(timeout=PATIENCE) == 120

@@ -253,6 +253,25 @@ fn turn_to_other_owner(rt: &mut Runtime<impl Host>, id: ObjectId, named: Option<
     }
 }
 
+/// The owner says that the ref is lost. It may only have stood in for a client, whose saved job has the value.
+pub(super) fn turns_to_saved_job(rt: &mut Runtime<impl Host>, id: ObjectId, from: PeerId) -> bool {
+    if rt.objects.table.get(&id).is_none_or(|it| it.owner != from || it.other_owner.is_none()) {
+        return false;
+    }
+    let saved = rt.executor.values().filter(|it| !it.given_up && it.spec.job.client().is_none());
+    let named = saved.flat_map(|attempt| {
+        let loans = attempt.loans[attempt.loans.partition_point(|it| it.object < id)..].iter();
+        let loans = loans.take_while(|it| it.object == id).filter(|it| is_of_use(rt, it, from));
+        loans.map(|it| (attempt.spec.depth, it.owner))
+    });
+    let Some((_, other)) = named.min() else { return false };
+    rt.executor.forget_loans(id, from);
+    rt.objects.table.change(id, |object| (object.owner, object.asked) = (other, None));
+    rt.send(other, Message::Borrow(id));
+    values::fetch(rt, id, None);
+    true
+}
+
 /// Goes on without the object's owner: with our copy, if we have one.
 fn lose_owner(rt: &mut Runtime<impl Host>, id: ObjectId) {
     let Some(object) = rt.objects.table.get_mut(&id) else { return };

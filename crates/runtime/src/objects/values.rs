@@ -408,7 +408,9 @@ pub fn take_value(
     let Some(object) = awaited else { return transfer::decline_transfer(rt, from, transfer) };
     let (maker, borrowed) = (object.maker, object.owner != rt.me);
     let task = object.task;
-    if is_lost(&value.outcome) && owner::takes_over_lost(rt, task, from) {
+    if is_lost(&value.outcome)
+        && (owner::takes_over_lost(rt, task, from) || borrowed && loans::turns_to_saved_job(rt, id, from))
+    {
         return;
     }
     transfer::accept_transfer(rt, from, task, maker, transfer);
