@@ -166,35 +166,12 @@ def price_within(folder, deadline, waits):
     return hopstep.get(ref) if waits else ref
 
 
-def test_a_jobs_deadline_spares_a_job_whose_kept_ref_has_a_later_one(nodes, tmp_path):
-    first = price_within.options(deadline=5).remote(tmp_path, 3600, False)
-    hopstep.wait([first])
-    second = hopstep.submit(price_within, tmp_path, 3600, True)
-    with pytest.raises(DeadlineExceededError):
-        value_of(first)
-    note(tmp_path / "go")
-    assert second.result(PATIENCE) == 120
-
-
 def test_a_kept_refs_own_deadline_reaches_its_readers(nodes, tmp_path):
     first = price_within.options(deadline=3600).remote(tmp_path, 3, False)
     hopstep.wait([first])
     second = price_within.options(max_retries=0).remote(tmp_path, 3, True)
     with pytest.raises(DeadlineExceededError):
         value_of(second)
-
-
-@hopstep.remote(node="n2", num_cpus=0)
-def two_branches(folder):
-    late = hopstep.get(price.options(deadline=10).remote(folder))
-    other = price.remote(folder, "waits")
-    hopstep.wait([late])
-    note(folder / "go")
-    return other
-
-
-def test_a_branchs_deadline_spares_one_without_that_has_its_kept_ref(nodes, tmp_path):
-    assert value_of(two_branches.remote(tmp_path)) == 120
 
 
 @hopstep.remote(node="n1")

@@ -188,10 +188,6 @@ impl<A: Records> Attempt<A> {
         self.sharing.may_hold_up_reservation || self.need >= Need::Awaited
     }
 
-    pub fn has_deadline(&self) -> bool {
-        self.due.is_some()
-    }
-
     pub fn is_runnable(&self) -> bool {
         self.waits == 0 && !self.given_up
     }

@@ -73,9 +73,9 @@ pub(super) fn outcome_for_readers(rt: &mut Runtime<impl Host>, task: TaskId, out
     };
     let is_cancel = condition == Failure::Cancelled.exception_name();
     let is_late = condition == Failure::Late.exception_name();
-    let is_due_by_itself = owned.spec.call.options.deadline.is_some() && !owned.has_ancestors_deadline;
-    let is_for_its_job = is_cancel && !owned.is_cancelled_by_ref || is_late && !is_due_by_itself;
-    let is_spoilt = is_for_its_job && outcome.refs().is_empty() && serves_others(rt, owned, is_late);
+    let is_for_its_job =
+        is_cancel && !owned.is_cancelled_by_ref || is_late && owned.spec.call.options.deadline.is_none();
+    let is_spoilt = is_for_its_job && outcome.refs().is_empty() && serves_other_jobs(rt, owned);
     let results = owned.spec.call.results();
     // A job's cancel may reach the task's node, or those of the tasks that it needs, before it comes here.
     if is_spoilt || is_cancel && owned.cancel.is_none() {
@@ -88,7 +88,7 @@ pub(super) fn outcome_for_readers(rt: &mut Runtime<impl Host>, task: TaskId, out
     objects::lost(task.result(0))
 }
 
-fn serves_others<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>, is_late: bool) -> bool {
+fn serves_other_jobs<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> bool {
     let (call, job) = (&owned.spec.call, owned.spec.job);
     let launcher = owned.launcher.filter(|it| rt.executor.is_working(*it));
     // A late launcher's result is that error whatever it reads, so it gives way.
@@ -98,23 +98,12 @@ fn serves_others<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>, is_late: boo
     // A later owner has given it to a task here, which would get it again in a retry.
     let mut lenders = call.results().filter_map(|id| rt.objects.other_owner(id));
     let is_given = lenders.any(|lender| !owned.earlier_owners(rt.me).contains(&lender));
-    let is_shared = |(worker, _)| {
-        rt.workers[&worker].has_served_others(job, owned.launched_at)
-            || is_late && owned.has_ancestors_deadline && runs_task_without_deadline(rt, worker)
-    };
+    let is_shared = |(worker, _)| rt.workers[&worker].has_served_others(job, owned.launched_at);
     !(rt.me.is_guest() || is_its_own || is_given)
         && (owned.came_by_other_job || holds(rt, owned).any(is_shared))
 }
 
-/// Such a task is below no late one, even in the same job.
-fn runs_task_without_deadline(rt: &Runtime<impl Host>, id: WorkerId) -> bool {
-    let worker = &rt.workers[&id];
-    !worker.profile.is_shared
-        && worker.alive > worker.interrupted
-        && rt.executor.values().any(|it| it.worker() == Some(id) && !it.given_up && !it.has_deadline())
-}
-
-/// Stricter than `serves_others`, as a shared process holds its own tasks' refs while it serves other jobs.
+/// Stricter than that, as a shared process holds its own tasks' refs while it serves other jobs.
 fn has_other_reader<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> bool {
     let job_of = |waiter: &Waiter| match waiter {
         Waiter::Request(key) => Some(rt.executor.get(&rt.requests.get(key)?.by)?.spec.job),

@@ -61,8 +61,6 @@ pub struct Owned<A: Records> {
     pub launched_at: Duration,
     /// `None` too once it has passed.
     pub(super) deadline: Option<Deadline>,
-    /// An ancestor's deadline comes before any of its own. Only its first owner knows that.
-    pub(super) has_ancestors_deadline: bool,
     pub(super) is_rushed: bool,
     /// It is cancelled or late, so it gets no more attempts.
     pub cancelled: bool,
@@ -159,7 +157,6 @@ impl<A: Records> Owned<A> {
             losses: 0,
             launched_at: Duration::ZERO,
             deadline: None,
-            has_ancestors_deadline: false,
             is_rushed: false,
             cancelled: false,
             cancel: None,
@@ -284,7 +281,6 @@ pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch)
             bytes,
             launched_in,
             deadline,
-            has_ancestors_deadline: deadline.is_some_and(|it| !it.is_own),
             ..Owned::new(Arc::new(Spec { call: launch.call, job, depth, callers, lineage }), Some(by))
         },
     );
