@@ -4,6 +4,6 @@
 
 **Cause.** The check takes text, bytes or an object with `as_string`. A template is none of those, and what it cannot read it lets pass.
 
-**Fix.** psycopg renders the template, and the check judges that text. To join its fixed parts with `%s` was weighed, but would hide names and pieces of SQL that are filled in.
+**Fix.** psycopg renders the template, and the check judges that text. Another model found that this fails for a value with only a binary form, so the statement passed again. Its fixed parts are then judged, joined with `%s`. That hides names and pieces of SQL that are filled in, so it comes second.
 
 **Test.** `test_an_imports_template_string_leaves_the_rows`.

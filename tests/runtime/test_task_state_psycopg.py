@@ -24,6 +24,15 @@ async def main():
 connect().execute('create table if not exists t (a int)')
 plainly(connect().cursor()), asyncio.run(main())
 """
+# A value that has only a binary form.
+ZERO = """
+import psycopg
+class Zero: pass
+class Dumper(psycopg.adapt.Dumper):
+    format, oid = psycopg.pq.Format.BINARY, 23
+    def dump(self, _): return bytes(4)
+psycopg.adapters.register_dumper(Zero, Dumper)
+"""
 LOAD = "with it.copy({}) as to: to.write_row((1,))"
 LOAD_LATER = "async with it.copy({}) as to: await to.write_row((1,))"
 REFUSED = {
@@ -69,6 +78,8 @@ def test_an_import_leaves_the_rows_behind_psycopg(run, postgres, name):
     ("statement", "outcome"),
     [
         ("delete from t where a > {0}", "StateError"),
+        ("delete from t where a > {Zero():b}", "StateError"),
+        ("select {Zero():b}", "[(7,)]"),
         ('{psycopg.sql.SQL("truncate"):q} {"t":i}', "StateError"),
         ('select {"; drop table t"}, {1:b} from {"t":i}', "[(7,)]"),
         ('create table if not exists {"u":i} (a int default {1:l})', "[(7,)]"),
@@ -77,7 +88,7 @@ def test_an_import_leaves_the_rows_behind_psycopg(run, postgres, name):
 def test_an_imports_template_string_leaves_the_rows(run, postgres, statement, outcome):
     script = "m.connect().execute('truncate t; insert into t values (7)')\n"
     script += "print(tried(m.rows), m.rows())"
-    module = MODULE.format(postgres, f"it.execute(t'{statement}')", "pass")
+    module = ZERO + MODULE.format(postgres, f"it.execute(t'{statement}')", "pass")
     assert run(TRIED + script, "", {"m": module}) == f"{outcome} [(7,)]\n"
 
 

@@ -47,8 +47,8 @@ def _read_inherited() -> dict[bytes, bytes]:
 _inherited = _read_inherited()
 # Those that embedded nodes have inherited in turn, which their workers would keep.
 _passed_on: dict[bytes, None] = {}
-_set_first = {name: it for name, it in _store.copy().items() if name not in _inherited}
-_first_modules = sys.modules.copy().keys() - sys.stdlib_module_names if _set_first else set()
+# Nothing shows which earlier imports have read these, so no worker is told of their removal.
+_set_first = _store.copy().keys() - _inherited.keys()
 _first_folder = _folder()
 _folders: dict[str, str | None] = {}
 _precisions: dict[str, int] = {}
@@ -67,7 +67,7 @@ def inherited() -> set[str]:
 
 
 def note_embedded_node() -> None:
-    _passed_on.update(dict.fromkeys(_store.copy()))
+    _passed_on.update(dict.fromkeys(_store.copy().keys() - _set_first))
 
 
 def note_import(name: str) -> None:
@@ -176,10 +176,6 @@ def describe(connecting: Mapping[str, set[str]] = {}) -> Settings | None:
     earlier = {
         module: it for module, set_ in _set_before.copy().items() if (it := _since(set_, now))
     }
-    # The modules that came before hopstep are taken to have found these.
-    gone = {k: it for k, it in _set_first.items() if k in _passed_on and k not in now}
-    for module in sorted(_first_modules - _set_before.keys()) if gone else ():
-        earlier[module] = _since(gone, now)
     for module, names in sorted(connecting.items()):
         for name in [it for it, was_there in set_since(module, names).items() if not was_there]:
             earlier.setdefault(module, {})[os.fsencode(name)] = None

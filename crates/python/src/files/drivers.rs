@@ -2,7 +2,7 @@
 
 use pyo3::ffi;
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyTuple, PyType};
+use pyo3::types::{PyBytes, PyString, PyTuple, PyType};
 
 use crate::state::dict_of;
 
@@ -28,16 +28,23 @@ pub fn statement_of(owner: &Bound<'_, PyAny>, method: &str, args: &Bound<'_, PyT
         return None;
     }
     let text = args.get_item(1).and_then(|it| it.getattr("statement")).unwrap_or(first);
-    let rendered = match text.hasattr("interpolations") {
-        // Only psycopg takes a template string.
-        Ok(true) => {
-            owner.py().import("psycopg.sql").and_then(|it| it.call_method1("as_string", (&text, owner)))
-        }
-        _ => text.call_method1("as_string", (owner,)),
+    let rendered = match text.getattr("strings") {
+        Ok(strings) => render_template(&text, &strings, owner),
+        Err(_) => text.call_method1("as_string", (owner,)),
     };
     let text = rendered.unwrap_or(text);
     match text.cast::<PyBytes>() {
         Ok(bytes) => Some(String::from_utf8_lossy(bytes.as_bytes()).into()),
         Err(_) => text.extract().ok(),
     }
+}
+
+/// Only psycopg takes a template string. It cannot render one with a value that has only a binary form.
+fn render_template<'py>(
+    template: &Bound<'py, PyAny>,
+    strings: &Bound<'py, PyAny>,
+    cursor: &Bound<'py, PyAny>,
+) -> PyResult<Bound<'py, PyAny>> {
+    let whole = cursor.py().import("psycopg.sql")?.call_method1("as_string", (template, cursor));
+    whole.or_else(|_| PyString::new(cursor.py(), "%s").call_method1("join", (strings,)))
 }
