@@ -4,10 +4,10 @@
 
 **Cause.** [1942](1942-another-jobs-cancel.md) lets a kept ref's own deadline reach all its readers. It asked whether the task had one, and not whose had passed.
 
-**Fix.** The owner notes at the launch whether an ancestor's deadline comes first. `note_late` was no place for that, as it can run twice, and takes the deadline the first time.
+**Tried, and undone.** The owner noted at the launch whether an ancestor's deadline came first, and then let the ref read as lost. That mended the finder's case.
+But another model showed that it widened [an older loss](2287-a-given-ref-was-taken-for-a-kept-one.md) to calls with their own deadline, in programs where no module keeps a ref. That is the commoner program.
 
-**Open.** A later owner is told only how much time is left. So the bug remains if a child on another node returned the ref that the module keeps.
-The flag would have to travel with the ref, which changes the wire format. Dropping the task's own later deadline from its options would avoid that, but the debugger goes by it when a pause stops an ancestor's. Neither was built.
+**Open.** That loss has to be mended first. A later owner is also told only how much time is left, so a kept ref that came from another node would need a flag on the wire.
 
-**Tests.** `test_a_jobs_deadline_spares_a_job_whose_kept_ref_has_a_later_one` failed before. `test_a_kept_refs_own_deadline_reaches_its_readers` guards the other side.
-`test_a_jobs_deadline_spares_a_returned_kept_ref_that_has_a_later_one` is an expected failure.
+**Tests.** `test_a_jobs_deadline_spares_a_kept_ref_that_has_a_later_one` is an expected failure.
+`test_a_kept_refs_own_deadline_reaches_its_readers` and `test_another_jobs_turn_spares_the_reader_of_a_ref_with_its_own_deadline` guard the other side.

@@ -44,7 +44,7 @@ def branch(folder):
 def route(folder, way):
     first = branch.options(**{"deadline": DEADLINE} if way == "deadline" else {}).remote(folder)
     until((folder / "priced").exists)
-    second = price.options(**{"deadline": 3600} if way == "deadline" else {}).remote(folder, True)
+    second = price.remote(folder, True)
     until(lambda: len(lines(folder / "callers")) > 1)
     if way == "cancel":
         hopstep.cancel(first)
@@ -60,28 +60,22 @@ def had_one_process(folder):
     return first == second
 
 
-@hopstep.remote(node="n2")
-def start_load(folder):
+@functools.cache
+def kept_rate_with_deadline(folder):
     return load_rate.options(deadline=3600).remote(folder)
 
 
-@functools.cache
-def kept_returned_rate(folder):
-    return hopstep.get(start_load.remote(folder))
-
-
 @hopstep.remote(node="n1")
-def price_by_returned_rate(folder, waits):
-    rate = kept_returned_rate(folder)
-    note(folder / "callers", os.getpid())
+def price_in_time(folder, waits):
+    rate = kept_rate_with_deadline(folder)
     return hopstep.get(rate) if waits else rate
 
 
-@known("a later owner is not told whose deadline a task has, so it takes it for the task's own")
-def test_a_jobs_deadline_spares_a_returned_kept_ref_that_has_a_later_one(make_cluster, tmp_path):
+@known("a kept ref that has a deadline of its own gives its readers any deadline's error")
+def test_a_jobs_deadline_spares_a_kept_ref_that_has_a_later_one(make_cluster, tmp_path):
     make_cluster()
-    rate = result(price_by_returned_rate.options(deadline=DEADLINE).remote(tmp_path, False))
-    second = price_by_returned_rate.remote(tmp_path, True)
+    rate = result(price_in_time.options(deadline=DEADLINE).remote(tmp_path, False))
+    second = price_in_time.remote(tmp_path, True)
     assert hopstep.wait([rate], timeout=PATIENCE)[0]
     note(tmp_path / "go")
     expect(outcome(lambda: result(second), DeadlineExceededError), 120)
