@@ -6,4 +6,6 @@
 
 **Fix.** psycopg renders the template, and the check judges that text. Another model found that this fails for a value with only a binary form, so the statement passed again. Its fixed parts are then judged, joined with `%s`. That hides names and pieces of SQL that are filled in, so it comes second.
 
+**Left.** With such a value, a `delete` in a nested template still passes, and a nested `select` is refused.
+
 **Test.** `test_an_imports_template_string_leaves_the_rows`.

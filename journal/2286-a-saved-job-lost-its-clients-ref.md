@@ -12,3 +12,5 @@ Only saved jobs count, as only they have a value that outlives the client.
 **Cost.** A lost ref that was offered by two owners costs a look through the node's attempts, and one more fetch.
 
 **Test.** `test_a_saved_job_keeps_a_ref_that_a_plain_job_had_first`, for the job's own task and for its child. Both failed before.
+
+**Left.** Another model found that the fix sees only live attempts. A child whose saved parent has returned is still lost, in `test_a_saved_jobs_child_gets_a_ref_that_a_plain_job_had_first`. And a suspended client answers nothing, so the job waited 63 s. No fix was built for either.

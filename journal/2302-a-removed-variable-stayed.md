@@ -1,15 +1,17 @@
-# A removed variable stayed in an embedded cluster's tasks
+# A removed variable stays in an embedded cluster's tasks (open)
 
 **Found by** a model that tested the client with ordinary programs. A script's first launch was inside `mock.patch.dict(os.environ, DRY_RUN="1")`. Every later task saw `DRY_RUN` too.
 
-**Cause.** The embedded node inherits the script's variables as they are when it starts. The client sent a removal only for a variable that it had inherited itself.
+**Cause.** The embedded node inherits the script's variables as they are when it starts. The client sends a removal only for a variable that it inherited itself.
 
-**Fix.** The client notes the names that it passes on to a node, and sends a removal for each that has gone.
+**Three fixes failed,** and all are undone. Models found each new bug.
 
-**What failed.** A script set a variable, imported a module that reads it, imported `hopstep`, connected, and removed it. With the first fix that module's import raised `KeyError` in the worker, as the client has no record of imports before its own. The second fix gave the variable to every such module. Another model then showed one that had been imported before the variable was set, and so opened the wrong database. One with a standard module's name was missed too. That guess is taken out: no removal is sent for a variable that was set before `import hopstep`.
+| fix | what it broke |
+|---|---|
+| Send a removal for each name that the node was given | A module from before `import hopstep` that had read the variable raised `KeyError` in the worker |
+| Also give the variable to every such module's import | One that was imported before the variable was set opened the wrong database. One with a standard module's name was missed |
+| Send it only for names that were set after `import hopstep` | The wrong database, after a lazy connection under `PGDATABASE`, a reload or a nested import. A set-up hook, and a library that a thread imports, missed the variable. Removing `OMP_NUM_THREADS` took the node's own limit away |
 
-**Left.** Such a variable still stays, in `test_a_removed_variable_from_before_hopsteps_import_is_gone`. And one bug is new: a library that a task imports beside other threads misses a removed variable, as it misses a changed one's old value. That is `test_a_library_that_a_thread_imports_finds_a_removed_variable`. The fix is kept, as the old bug took only `mock.patch.dict` round a first launch.
+The wrong guess was that the leftover served nothing. It also stands in for every reading that the client made while the variable was set, and only imports' readings are recorded. A true fix must record the others, or refuse the launch. A wrong database is worse than a flag that stays.
 
-**Cost.** If the script later connects to a named cluster, its tasks there lack that variable even if the node has one of its own.
-
-**Tests.** `tests/runtime/test_task_removed_variables.py`.
+**Tests.** `test_a_variable_that_the_script_has_removed_is_gone` is expected to fail. `tests/runtime/test_task_removed_variables.py` has the programs that the fixes broke.

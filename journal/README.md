@@ -720,7 +720,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2303 [What an import does on other threads is not checked (open)](2303-an-imports-other-threads.md)
 - 2059 [A path from `importlib.resources` was the client's on other machines (open)](2059-a-resources-path-was-the-clients.md)
 - 2060 [In a `working_dir`, a file could win over a package of its name](2060-a-file-won-over-its-package.md)
-- 2302 [A removed variable stayed in an embedded cluster's tasks](2302-a-removed-variable-stayed.md)
+- 2302 [A removed variable stays in an embedded cluster's tasks (open)](2302-a-removed-variable-stayed.md)
 - 2305 [An excluded package beside a file of its name (not reproduced)](2305-an-excluded-package-beside-a-file.md)
 - 2061 [Records are not withheld, and a factory gets new context variables](2061-withheld-records.md)
 - 2304 [A filter can drop a record whose factory saw a default (open)](2304-a-factorys-defaults-drop-a-record.md)

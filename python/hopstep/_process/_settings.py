@@ -45,10 +45,6 @@ def _read_inherited() -> dict[bytes, bytes]:
 
 
 _inherited = _read_inherited()
-# Those that embedded nodes have inherited in turn, which their workers would keep.
-_passed_on: dict[bytes, None] = {}
-# Nothing shows which earlier imports have read these, so no worker is told of their removal.
-_set_first = _store.copy().keys() - _inherited.keys()
 _first_folder = _folder()
 _folders: dict[str, str | None] = {}
 _precisions: dict[str, int] = {}
@@ -64,10 +60,6 @@ _this_thread = threading.local()
 def inherited() -> set[str]:
     """The variables that are still as the process found them."""
     return {os.fsdecode(name) for name, it in _inherited.items() if _store.get(name) is it}
-
-
-def note_embedded_node() -> None:
-    _passed_on.update(dict.fromkeys(_store.copy().keys() - _set_first))
 
 
 def note_import(name: str) -> None:
@@ -125,7 +117,7 @@ class Settings(NamedTuple):
 
 def stores() -> list[object]:
     """The dicts, lists and objects that change when a variable or a logger does."""
-    return [_store, _passed_on, *_logging.watched()]
+    return [_store, *_logging.watched()]
 
 
 def glance() -> tuple[object, ...]:
@@ -162,10 +154,9 @@ def describe(connecting: Mapping[str, set[str]] = {}) -> Settings | None:
     now, folder, limit, errors = _store.copy(), _folder(), sys.getrecursionlimit(), _numpy_errors()
     variables = {
         name: now.get(name)
-        for name in sorted(now.keys() | _inherited.keys() | _passed_on.keys())
+        for name in sorted(now.keys() | _inherited.keys())
         # By identity, which shows one that has been set to what it was.
-        if name not in now or now[name] is not _inherited.get(name)
-        if not name.startswith(b"HOPSTEP_")
+        if now.get(name) is not _inherited.get(name) and not name.startswith(b"HOPSTEP_")
     }
     filters = [
         (action, message, [(it.__module__, it.__qualname__) for it in _each(category)], *rest)

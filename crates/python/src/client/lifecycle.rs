@@ -228,17 +228,9 @@ fn connect(py: Python<'_>, wanted: &Wanted) -> PyResult<Arc<Link>> {
     Ok(Link::install(Port::Client(port), mint))
 }
 
-/// Call it as one starts, as it inherits variables that the program may yet remove.
-fn note_embedded_node(py: Python<'_>) -> PyResult<()> {
-    imported!(py, "hopstep._process._settings", "note_embedded_node")?.call0().map(drop)
-}
-
 /// Connects to the `given` cluster, or else to a new embedded one.
 fn open(py: Python<'_>, wanted: &Wanted, given: Option<PathBuf>) -> PyResult<(ClientPort, Mint)> {
     let python: PathBuf = imported!(py, "sys", "executable")?.extract()?;
-    if given.is_none() {
-        note_embedded_node(py)?;
-    }
     let replies = Arc::new(Replies::default());
     let connecting = || -> Result<_, hopstep_client::Error> {
         let (cluster_file, embedded) = match given {
