@@ -272,6 +272,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1030 [Showing a stop only when it is the only copy](1030-the-only-copy.md)
 - 1120 [A promised orphan counts](1120-a-promised-orphan-counts.md)
 - 1140 [Pins on a node that is cut off, and a second job that was still loading](1140-pins-on-a-cut-off-node-and-a-loading-twin.md)
+- 2205 [A held job stood still for good](2205-a-held-job-stood-still-for-good.md)
 - 1620 [A copy that had started](1620-a-copy-that-had-started.md)
 - 1621 [A follow whose reader moves](1621-a-follow-whose-reader-moves.md)
 - 1622 [A drain fails a follow](1622-a-drain-fails-a-follow.md)

@@ -184,11 +184,18 @@ struct Rare {
     /// What came for it after its offer cell was won, and before its function and arguments were loaded.
     /// A stop must not land in a module that is being imported.
     early: Vec<ToTracer>,
+    /// The latest word on standing still is to go on. It may have overtaken an early order.
+    is_let_go: bool,
 }
 
 pub fn handle(py: Python<'_>, worker: &Worker, message: ToTracer) {
     if let ToTracer::Trace { .. } = message {
         let _ = subprocesses::watch(py);
+    }
+    if let ToTracer::Still { ticket, is_still } = message
+        && let Some(attempt) = worker.attempt(ticket)
+    {
+        attempt.threads.lock().rare.get_or_insert_default().is_let_go = !is_still;
     }
     if let ToTracer::Trace { ticket, .. }
     | ToTracer::Pause { ticket, .. }
@@ -220,7 +227,20 @@ pub fn begin(py: Python<'_>, attempt: &Attempt) {
     (threads.own, threads.has_begun) = (Some(ThreadHandle::current(py)), true);
     if let Some(early) = threads.rare.as_mut().map(|rare| std::mem::take(&mut rare.early)) {
         drop(threads);
-        early.into_iter().for_each(|message| deliver(py, message));
+        early.into_iter().for_each(|message| deliver_early(py, attempt, message));
+    }
+}
+
+/// Delivery can give up Python's lock, and later messages then come first.
+#[cold]
+fn deliver_early(py: Python<'_>, attempt: &Attempt, message: ToTracer) {
+    let ToTracer::Still { ticket, is_still: true } = message else { return deliver(py, message) };
+    let is_let_go = || attempt.threads.lock().rare.as_ref().is_some_and(|it| it.is_let_go);
+    if !is_let_go() {
+        deliver(py, message);
+    }
+    if is_let_go() {
+        deliver(py, ToTracer::Still { ticket, is_still: false });
     }
 }
 
