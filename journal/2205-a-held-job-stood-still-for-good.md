@@ -8,6 +8,6 @@
 
 **Fix.** A worker notes the latest word. It skips an early order that was taken back, and looks again after delivering one. To keep later messages waiting until the early ones are done was weighed, but a thread that parked meanwhile would never hear the word to go on.
 
-**Left.** By reading, an early message about the task's clock can be overtaken in the same way. That has not been seen.
+**The same race stopped a clock.** That was first left as only read. Another model then showed it with a resume, a second stop and a detach beside a busy thread: the job's sleep never ended. An early setting of the clock is now skipped once a later one has come, and so is an early word to go on. In turn beside load, its program failed 63 of 1,450 rounds before and none of 1,593 after. No tester has tried this second fix.
 
-**Test.** The same one, unchanged: none of 1,000 such runs hung. No test forces the race.
+**Tests.** The same one, unchanged: none of 1,000 such runs hung. And `test_a_held_jobs_clock_runs_after_a_second_stop_and_a_detach`. Neither forces the race.

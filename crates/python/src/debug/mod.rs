@@ -186,6 +186,8 @@ struct Rare {
     early: Vec<ToTracer>,
     /// The latest word on standing still is to go on. It may have overtaken an early order.
     is_let_go: bool,
+    /// Its clock has been set since it began, so the early settings are out of date.
+    has_later_clock: bool,
 }
 
 pub fn handle(py: Python<'_>, worker: &Worker, message: ToTracer) {
@@ -196,6 +198,12 @@ pub fn handle(py: Python<'_>, worker: &Worker, message: ToTracer) {
         && let Some(attempt) = worker.attempt(ticket)
     {
         attempt.threads.lock().rare.get_or_insert_default().is_let_go = !is_still;
+    }
+    if let ToTracer::Clock { ticket, .. } = message
+        && let Some(attempt) = worker.attempt(ticket)
+        && let Threads { has_begun: true, rare: Some(rare), .. } = &mut *attempt.threads.lock()
+    {
+        rare.has_later_clock = true;
     }
     if let ToTracer::Trace { ticket, .. }
     | ToTracer::Pause { ticket, .. }
@@ -234,13 +242,17 @@ pub fn begin(py: Python<'_>, attempt: &Attempt) {
 /// Delivery can give up Python's lock, and later messages then come first.
 #[cold]
 fn deliver_early(py: Python<'_>, attempt: &Attempt, message: ToTracer) {
-    let ToTracer::Still { ticket, is_still: true } = message else { return deliver(py, message) };
-    let is_let_go = || attempt.threads.lock().rare.as_ref().is_some_and(|it| it.is_let_go);
-    if !is_let_go() {
-        deliver(py, message);
-    }
-    if is_let_go() {
-        deliver(py, ToTracer::Still { ticket, is_still: false });
+    let holds = |test: fn(&Rare) -> bool| attempt.threads.lock().rare.as_deref().is_some_and(test);
+    match message {
+        ToTracer::Clock { .. } if holds(|it| it.has_later_clock) => {}
+        ToTracer::Still { is_still, .. } if is_still == holds(|it| it.is_let_go) => {}
+        ToTracer::Still { ticket, is_still: true } => {
+            deliver(py, message);
+            if holds(|it| it.is_let_go) {
+                deliver(py, ToTracer::Still { ticket, is_still: false });
+            }
+        }
+        other => deliver(py, other),
     }
 }
 
