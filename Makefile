@@ -9,7 +9,7 @@ TEST_JOBS ?= $(shell n=$$(($$(nproc) / 2)); echo $$((n < 1 ? 1 : n > 12 ? 12 : n
 
 export VIRTUAL_ENV := $(abspath $(VENV))
 
-.PHONY: help demo test test-rust test-python bench overhead sessions instructions layout lint format build release tools clean
+.PHONY: help demo test test-rust test-python bench overhead sessions instructions layout train lint format build release tools clean
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "make %-14s%s\n", $$1, $$2 }' Makefile
@@ -39,6 +39,9 @@ instructions: tools ## Count their instructions for each task, with Valgrind (op
 
 layout: tools ## List anew the functions that the linker puts together, with Valgrind
 	$(BIN)/python benchmarks/layout.py $(ARGS)
+
+train: tools ## Count anew the branches by which a release build is optimised
+	$(BIN)/python benchmarks/train.py
 
 lint: tools ## Check formatting, lints and types
 	cargo fmt --all --check

@@ -18,20 +18,20 @@ def program(build: str, name: str) -> Path:
     return FOLDER / build / "bin" / name
 
 
-def _install(build: str) -> None:
+def _install(build: str, variables: dict[str, str]) -> None:
     subprocess.run([sys.executable, "-m", "venv", "--clear", FOLDER / build], check=True)
     settings = {
         "MATURIN_PEP517_ARGS": BUILDS[build],
         "CARGO_TARGET_DIR": str(FOLDER / f"{build}-cargo"),
     }
     command = [str(program(build, "pip")), "install", "--quiet", str(ROOT)]
-    subprocess.run(command, env=os.environ | settings, check=True)
+    subprocess.run(command, env=os.environ | settings | variables, check=True)
 
 
-def install() -> None:
+def install(**variables: str) -> None:
     print("Building with and without the debugger...", file=sys.stderr)
     with ThreadPoolExecutor() as pool:
-        list(pool.map(_install, BUILDS))
+        list(pool.map(lambda build: _install(build, variables), BUILDS))
     # Files of its own, as where the kernel has put a build's pages can matter by some percent.
     shutil.rmtree(FOLDER / CONTROL, ignore_errors=True)
     shutil.copytree(FOLDER / "plain", FOLDER / CONTROL, symlinks=True)

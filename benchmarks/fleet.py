@@ -11,6 +11,7 @@ import os
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -160,6 +161,30 @@ def save(args: argparse.Namespace) -> Result:
         return {"acknowledgements": len(lines), "last_at": json.loads(lines[-1])[0]}
 
 
+def saving(args: argparse.Namespace) -> Result:
+    """Submit five saved jobs a second. For the slow: when due, and how soon saved and answered."""
+
+    def job(due: float) -> list[float]:
+        saved = hopstep.submit(same, due)
+        saved_s = time.time() - due
+        if saved.result(PATIENCE_S) != due:
+            raise ValueError(f"{saved.id} has a wrong result")
+        return [round(it, 3) for it in (due, saved_s, time.time() - due)]
+
+    began, jobs = time.time(), []
+    with ThreadPoolExecutor(1000) as pool:
+        for due in (began + number / 5 for number in range(int(5 * args.seconds))):
+            time.sleep(max(0.0, due - time.time()))
+            jobs.append(pool.submit(job, due))
+    rows = [it.result() for it in jobs if not it.exception()]
+    return {
+        "jobs": len(jobs),
+        "slowest_submit_s": max((row[1] for row in rows), default=None),
+        "over_a_second": [row for row in rows if row[2] > 1],
+        "problems": [repr(it.exception()) for it in jobs if it.exception()],
+    }
+
+
 def verify(args: argparse.Namespace) -> Result:
     """Every job in FILE must have a result, and the very one that was acknowledged."""
     promised = {job: value for _, job, value in map(json.loads, args.file.read_text().splitlines())}
@@ -186,6 +211,7 @@ def main() -> int:
         (lose_paused, "node at"),
         (lose_target, "node at"),
         (save, "file seconds"),
+        (saving, "seconds"),
         (verify, "file"),
         (table, ""),
     ):

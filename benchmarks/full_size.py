@@ -3,16 +3,20 @@
 The machines in --hosts run a node each, and harm it when the timetable says so. The others make
 the load. They share nothing but the clock, and each leaves its part of the record in --out.
 `full_size_report.py` adds the parts up.
+
+With --zones it plays the loss of a zone instead. Whoever runs it cuts z2 off during that phase.
 """
 
 import argparse
 import contextlib
 import functools
+import itertools
 import json
 import os
 import random
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -35,8 +39,8 @@ VOTERS = range(5, 10)
 LEAD_S, SETTLE_S, OUTAGE_S, DRAIN_EVERY_S = 9, 2, 8, 4
 PAUSE_S = 630
 """Ten minutes, and enough more to outlast the outages."""
-TABLES = "--beside table --generators 1"
-"""Each generator has a table of its own, so there are fewer of them."""
+ZONES, CUT_ZONE = 3, 2
+"""Nodes take the zones in turn. The one that is cut off has the founder, who is likely to lead."""
 
 
 class Phase(NamedTuple):
@@ -63,6 +67,10 @@ def phases(args: argparse.Namespace) -> Iterator[Phase]:
     """
     story, debugged, alone = args.rate, f"--sessions {args.sessions}", "--sessions 0"
     yield Phase("first", 6, alone, story)
+    if args.zones:
+        options = f"{debugged} --outside-faults --size short"
+        yield Phase("zone", 100, options, args.short[0], warm_up_s=15)
+        return
     # Each side leads in turn, as a phase leaves warm links to the next.
     for turn, order in zip("ab", (1, -1), strict=True):
         yield from (
@@ -84,7 +92,8 @@ def phases(args: argparse.Namespace) -> Iterator[Phase]:
     yield Phase("drain", drain_s, f"{alone} --outside-faults", 0.7, warm_up_s=10)
     for rate in args.short:
         yield Phase(f"short-{rate}", 8, f"{alone} --size short", rate, warm_up_s=12)
-    yield Phase("three-neighbours", 20, f"{neighbours} {TABLES}", story, warm_up_s=50)
+    tables = f"--beside table --generators {args.tables}"
+    yield Phase("three-neighbours", 20, f"{neighbours} {tables}", story, warm_up_s=50)
 
 
 def faults(phase: str, args: argparse.Namespace) -> list[Fault]:
@@ -148,6 +157,7 @@ class Server(Machine):
         command += ["--data-dir", args.data, "--listen", f"{args.listen}:{port}"]
         command += ["--advertise", f"{args.hosts[args.index]}:{port}"]
         command += ["--metrics", f"127.0.0.1:{METRICS_PORT + args.index}"]
+        command += ["--zone", f"z{args.index % ZONES}"] * args.zones
         founds = args.index == VOTERS[0] and not args.data.exists()
         return self.python("errors", *command, *["--found"] * founds).pid
 
@@ -161,7 +171,7 @@ class Server(Machine):
         """The node's own process is read too, as several nodes may share a machine."""
         ticks = [int(it) for it in Path("/proc/stat").read_text().split()[1:9]]
         found: dict[str, float] = {"at": time.time(), "pid": pid, "ticks": sum(ticks)}
-        found["idle_ticks"] = ticks[3] + ticks[4]
+        found["idle_ticks"], found["stolen_ticks"] = ticks[3] + ticks[4], ticks[7]
         with contextlib.suppress(OSError):
             own = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
             found["node_cpu_s"] = sum(map(int, own)) / os.sysconf("SC_CLK_TCK")
@@ -191,6 +201,20 @@ class Server(Machine):
         self.note("faults", record | {"undone": time.time()})
         return pid
 
+    def time_cut(self, until: float) -> None:
+        """Notes the longest silence of a machine in another zone. A closed port answers too."""
+        other, heard = self.args.hosts[self.args.index - 1], [time.time()]
+        while time.time() < until - 1:
+            with contextlib.suppress(OSError):
+                with contextlib.suppress(ConnectionRefusedError):
+                    socket.create_connection((other, PORT - 1), timeout=0.5).close()
+                heard.append(time.time())
+            time.sleep(0.1)
+        begun, undone = max(itertools.pairwise([*heard, until]), key=lambda it: it[1] - it[0])
+        if undone - begun > OUTAGE_S:
+            cut = {"how": "cut", "names": [self.name], "begun": begun, "undone": undone}
+            self.note("faults", cut)
+
     def play(self) -> None:
         sleep_until(self.args.at - self.args.join_s + 4 * (self.args.index not in VOTERS))
         pid = self.start()
@@ -202,6 +226,8 @@ class Server(Machine):
                     if self.is_victim(fault, opens):
                         sleep_until(opens + fault.second)
                         pid = self.suffer(fault.how, pid)
+                if phase.name == "zone" and self.args.index % ZONES == CUT_ZONE:
+                    self.time_cut(opens + phase.seconds)
                 sleep_until(opens + phase.seconds)
                 self.note("readings", [phase.name, before, self.reading(pid)])
             time.sleep(self.args.linger_s)
@@ -212,19 +238,28 @@ class Server(Machine):
 class Loader(Machine):
     def drills(self, shard: int, phase: Phase, opens: float) -> Iterator["subprocess.Popen[bytes]"]:
         """The last shard watches the outages, as the first has the long pause."""
-        if phase.name != "outages" or shard != self.args.loaders - 1:
+        if shard != self.args.loaders - 1:
+            return
+        if phase.name == "zone":
+            yield self.record_history(phase, opens, [])
+            yield self.python("saving.json", FLEET, "saving", phase.seconds)
+        if phase.name != "outages":
             return
         paused, target, _, killed, frozen = faults(phase.name, self.args)
         unharmed = ["--through", f"n{self.args.nodes - 1}"]
         for drill, fault in (("paused", paused), ("target", target)):
             when = (f"lose-{drill}", f"n{fault.nodes[0]}", opens + fault.second)
             yield self.python(f"lose-{drill}.json", FLEET, *unharmed, *when)
-        on = {*VOTERS, *range(self.args.nodes - 8, self.args.nodes)}
-        on |= {*killed.nodes[:2], *frozen.nodes[:2]}
+        yield self.record_history(phase, opens, killed.nodes[:2] + frozen.nodes[:2])
+
+    def record_history(
+        self, phase: Phase, opens: float, victims: list[int]
+    ) -> "subprocess.Popen[bytes]":
+        on = {*VOTERS, *range(self.args.nodes - 8, self.args.nodes), *victims}
         sleep_until(opens - 2)
-        record = ["--cluster", self.args.cluster, "--engineers", 12]
+        record = ["--cluster", self.args.cluster, "--engineers", self.args.engineers]
         record += ["--dir", self.args.history, "--seconds", phase.seconds - 4]
-        yield self.python("errors", FAULT_RUN, *record, "--on", *(f"n{i}" for i in on))
+        return self.python("errors", FAULT_RUN, *record, "--on", *(f"n{i}" for i in on))
 
     @functools.cached_property
     def saturation(self) -> float:
@@ -281,6 +316,7 @@ def parse() -> argparse.Namespace:
     add("--hosts", nargs="+", required=True, help="the addresses of 16 or more nodes' machines")
     add("--loaders", type=int, default=1, help="how many machines make the load")
     add("--generators", type=int, default=3, help="processes on each of those")
+    add("--tables", type=int, default=1, help="clients with a table on each of those")
     add("--listen", default="127.0.0.1")
     add("--cluster", type=Path, required=True, help="a cluster.json that lists n5 to n9")
     add("--data", type=Path, required=True, help="a new folder for the node's data")
@@ -291,9 +327,11 @@ def parse() -> argparse.Namespace:
     add("--linger-s", type=float, default=30, help="how long they stay after the last phase")
     add("--rate", type=float, default=50, help="the story's tasks a second for each node")
     add("--sessions", type=int, default=60)
+    add("--engineers", type=int, default=12, help="the history's; each can fill a core")
     add("--pause-s", type=float, default=PAUSE_S, help="0 leaves the long pause out")
     add("--drains", type=int, default=5, help="how many nodes are restarted in turn")
     add("--short", type=int, nargs="+", default=[500, 750, 1000, 1250], help="rates a node")
+    add("--zones", action="store_true", help="play a zone's loss, at the first rate of --short")
     add("--phases", nargs="+", default=["*"], help="only those that match these patterns")
     add("--steps-per-ms", type=int, default=6030)
     args = parser.parse_args()

@@ -147,18 +147,19 @@ def main() -> int:
             failed.append(name)
     if runs.get("drain") and runs["drain"]["retried_job"]["count"]:
         failed.append("a drain reran a task")
-    drills = [drill for drill in ("pause", "table") if any(folder.rglob(f"{drill}.json"))]
+    drills = [it for it in ("pause", "table", "saving") if any(folder.rglob(f"{it}.json"))]
     for drill in drills + ["lose-paused", "lose-target"] * ("outages" in runs):
         runs[drill] = documents(folder, f"{drill}.json")
         print(f"{drill}: {runs[drill]}")
         if not runs[drill] or runs[drill][0].get("problems"):
             failed.append(drill)
     (folder / "report.json").write_text(json.dumps(runs))
-    if "outages" in runs:
-        if not any(folder.rglob("led")):
-            failed.append("no leader was killed")
-        if not history_holds(folder, faults):
-            failed.append("the history")
+    if "outages" in runs and not any(folder.rglob("led")):
+        failed.append("no leader was killed")
+    if "zone" in runs and not any(fault["how"] == "cut" for fault in faults):
+        failed.append("no zone was cut off")
+    if runs.keys() & {"outages", "zone"} and not history_holds(folder, faults):
+        failed.append("the history")
     print(f"FAILED: {failed}" if failed else "Every check passed.")
     return int(bool(failed))
 

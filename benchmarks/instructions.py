@@ -1,7 +1,10 @@
-"""User-space instructions for each empty task: without the debugger, with it, and after a session.
+"""User-space instructions for each empty task: without the debugger, and with it in three states.
 
 A client, its node and the workers run under Callgrind. Their counters are zeroed after a warm-up
 and read after a fixed number of jobs, so start-up is not counted. Valgrind must know `pidfd_open`.
+
+Valgrind slows the work but not the timers, so a node wakes more often on a busier host. That moves
+a count by up to 10%, so costs are also given for equal wake-ups. The control shows what is left.
 """
 
 import argparse
@@ -15,10 +18,17 @@ from pathlib import Path
 
 import builds
 import psutil
+from costs import table
 
 CLIENT = Path(__file__).with_name("instructions_client.py")
 PROFILES = builds.ROOT / "target" / "instructions"
-CASES = {"plain": ["plain"], "debugger": ["debugger"], "after-session": ["debugger", "--session"]}
+CASES = {
+    "plain": ["plain"],
+    "control": [builds.CONTROL],
+    "debugger": ["debugger"],
+    "after-session": ["debugger", "--session"],
+    "beside-pause": ["debugger", "--pause"],
+}
 WARM_UP_JOBS = 100
 
 Counts = dict[str, float]
@@ -41,6 +51,12 @@ def tell(processes: dict[str, list[int]], command: str) -> None:
 def dumped(profile: Path) -> int:
     [total] = re.findall(r"^totals: (\d+)", profile.read_text(), re.MULTILINE)
     return int(total)
+
+
+def wake_ups(profile: Path) -> int:
+    text = profile.read_text()
+    [name] = re.findall(r"^c?fn=\((\d+)\) epoll_wait$", text, re.MULTILINE)
+    return sum(map(int, re.findall(rf"^cfn=\({name}\).*\ncalls=(\d+)", text, re.MULTILINE)))
 
 
 def count(case: str, turn: int, jobs: int) -> Counts:
@@ -75,18 +91,34 @@ def count(case: str, turn: int, jobs: int) -> Counts:
         role: sum(dumped(folder / f"{pid}.1") for pid in pids) / tasks
         for role, pids in processes.items()
     }
-    return counts | {"total": sum(counts.values())}
+    woken = wake_ups(folder / f"{processes['node'][0]}.1")
+    return counts | {"total": sum(counts.values()), "wake-ups": woken}
+
+
+def at_equal_wake_ups(runs: dict[str, list[Counts]]) -> Counts:
+    """Each case's total at the fewest of any run. What one costs is fitted within the cases."""
+
+    def mean(case: str, name: str) -> float:
+        return statistics.fmean(run[name] for run in runs[case])
+
+    def spread(name: str) -> list[float]:
+        return [run[name] - mean(case, name) for case in runs for run in runs[case]]
+
+    slope = statistics.linear_regression(spread("wake-ups"), spread("total")).slope
+    fewest = min(run["wake-ups"] for each in runs.values() for run in each)
+    return {case: mean(case, "total") - slope * (mean(case, "wake-ups") - fewest) for case in runs}
 
 
 def render(runs: dict[str, list[Counts]]) -> str:
     """Medians, and then each run's cost against the plain build that ran beside it."""
-    lines = ["| build | client | node | workers | total | cost in each run |", "|---" * 6 + "|"]
+    even, rows = at_equal_wake_ups(runs), list[list[object]]()
     for case, each in runs.items():
         medians = (f"{statistics.median(run[role] for run in each):,.0f}" for role in each[0])
         pairs = zip(each, runs["plain"], strict=True)
         costs = " / ".join(f"{run['total'] / plain['total'] - 1:+.1%}" for run, plain in pairs)
-        lines.append(f"| {case} | {' | '.join(medians)} | {'' if case == 'plain' else costs} |")
-    return "\n".join(lines)
+        ends = ["", ""] if case == "plain" else [costs, f"{even[case] / even['plain'] - 1:+.1%}"]
+        rows.append([case, *medians, *ends])
+    return table(["build", *runs["plain"][0], "cost in each run", "at equal wake-ups"], *rows)
 
 
 def main() -> None:
@@ -95,8 +127,8 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--no-build", action="store_true", help="reuse the last builds")
     args = parser.parse_args()
-    if min(args.jobs, args.runs) < 1:
-        parser.error("--jobs and --runs must be at least 1")
+    if args.jobs < 1 or args.runs < 2:
+        parser.error("this needs at least one job and two runs")
     if not shutil.which("valgrind"):
         parser.error("this needs Valgrind")
     if not args.no_build:

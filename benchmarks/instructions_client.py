@@ -1,6 +1,8 @@
 """The program that instructions.py counts. It runs as many jobs as each line of its input says."""
 
+import contextlib
 import sys
+from collections.abc import Iterator
 
 import hopstep
 
@@ -32,16 +34,31 @@ def debug_one_job() -> None:
     assert hopstep.get(job) == TASKS_PER_JOB
 
 
+@contextlib.contextmanager
+def paused_task() -> Iterator[None]:
+    from hopstep.debug import Session
+
+    with Session() as session:
+        session.break_at("tree")
+        with session.marking():
+            job = tree.remote(0)
+        stop = session.wait(timeout=PATIENCE_S)
+        yield
+        assert stop.locals() == {"depth": "0"}
+    assert hopstep.get(job) == 1
+
+
 def main() -> None:
     hopstep.init(num_cpus=1)
     assert hopstep.get(tree.remote(2)) == TASKS_PER_JOB
     if "--session" in sys.argv:
         debug_one_job()
-    for line in sys.stdin:
-        jobs = int(line)
-        for _ in range(jobs):
-            assert hopstep.get(tree.remote(2)) == TASKS_PER_JOB
-        print(jobs * TASKS_PER_JOB, flush=True)
+    with paused_task() if "--pause" in sys.argv else contextlib.nullcontext():
+        for line in sys.stdin:
+            jobs = int(line)
+            for _ in range(jobs):
+                assert hopstep.get(tree.remote(2)) == TASKS_PER_JOB
+            print(jobs * TASKS_PER_JOB, flush=True)
 
 
 if __name__ == "__main__":

@@ -3,8 +3,9 @@
 At their own pace the cost is smaller than the noise. So the engineers work `--dose` times as fast,
 and that root of the cost is taken. It errs high, as queues grow faster than load.
 
-A pause that lasts costs the same at any pace, so it has a series of its own. Cold starts are
-counted apart, on the idle cluster.
+Cold starts are dosed in the same way, in a series of their own: sessions begin and end `--dose`
+times as often as if each lasted `--session-length`. A pause that lasts costs the same at any pace,
+so no root is taken of its series.
 """
 
 import argparse
@@ -23,15 +24,18 @@ from typing import Any
 import slices
 from apart import cluster_apart
 from costs import LOAD, cost, interval, root, table, verdict
-from slices import SIZES, Played, Player, quantile
+from slices import RAMP_S, SIZES, SLICE_S, Played, Player, quantile
 
 from hopstep.kestrel.bench import cpu
 from hopstep.kestrel.bench.report import COMMANDS
 from hopstep.kestrel.bench.tally import Tally
 from hopstep.kestrel.local import HOPSTEP, children, cores
 
-SERIES = ("without", "control", "with", "paused")
-"""In all but "with", the engineers' jobs run undebugged. In "paused", each has a stop too."""
+SERIES = ("without", "control", "with", "starts", "paused")
+"""In all but "with", the engineers' jobs run undebugged. In "starts", some play a round in a new
+session too, and in "paused" each has a stop."""
+GAP_S = 0.25
+"""For the engineers to reach their pauses. No other cluster needs the cores."""
 CORES_PER_GENERATOR = 4
 SETTLE_S = 0.5
 """A fork that follows a stop is over by then."""
@@ -66,18 +70,37 @@ def cold_starts(cluster: str, engineers: list[Player], begins: str) -> list[obje
     ]
 
 
-def rows(measure: str, played: Slices, figure: Callable[[Played], float], count: int) -> list[Any]:
+def starters(args: argparse.Namespace) -> int:
+    """How many sessions begin in a slice of "starts", with its ramp."""
+    wanted: float = args.dose * args.sessions * (RAMP_S + SLICE_S) / args.session_length
+    return min(math.ceil(wanted), int(args.sessions))
+
+
+def rows(
+    measure: str, played: Slices, figure: Callable[[Played], float], args: argparse.Namespace
+) -> list[Any]:
     sign = -1 if "/s" in measure else 1
     # Engineers who fall behind, as at saturation, give a smaller dose than was asked for.
     commands = engineers_tally(played["with"]).counts["commands"]
-    dose = commands / (len(played["with"]) * slices.SLICE_S * count)
+    dose = commands / (len(played["with"]) * SLICE_S * args.sessions)
+    of_starts = starters(args) / (RAMP_S + SLICE_S) * args.session_length / args.sessions
     badness = {name: [figure(it) ** sign for it in each] for name, each in played.items()}
     both = [math.sqrt(a * b) for a, b in zip(badness["without"], badness["control"], strict=True)]
-    dosed, control = cost(badness["with"], both), cost(badness["control"], badness["without"])
-    ends = dosed, root(dosed, dose), root(control, dose), cost(badness["paused"], both)
+
+    def ratios(series: str, dose: float) -> list[float]:
+        return [(a / b) ** (1 / dose) for a, b in zip(badness[series], both, strict=True)]
+
+    parts = ratios("with", dose), ratios("starts", of_starts)
+    # Turn by turn, as the parts have their baseline in common.
+    dosed = [a * b for a, b in zip(*parts, strict=True)]
+    ends = [cost(it, [1] * len(it)) for it in (*parts, dosed)]
+    ends += [
+        root(cost(badness["control"], badness["without"]), dose),
+        cost(badness["paused"], both),
+    ]
     without = f"{statistics.median(both) ** sign:,.1f}"
-    worse = {end: max(ends[1][end], ends[3][end]) for end in ("low", "high")}
-    return [measure, without, f"{dose:.1f}", *map(interval, ends), verdict(worse, ends[2])]
+    verdicts = f"{verdict(ends[2], ends[3])}; {verdict(ends[4], ends[3])}"
+    return [measure, without, f"{dose:.1f}, {of_starts:.1f}", *map(interval, ends), verdicts]
 
 
 def engineers_tally(played: list[Played]) -> Tally:
@@ -108,13 +131,14 @@ def compare(args: argparse.Namespace, cluster: str, size: str, engineers: list[P
         def in_turn(turns: int, rate: float | None) -> Slices:
             print(f"{size}: {turns} turns at {rate or 'saturation'}", file=sys.stderr)
             load: Any = {"rate": rate, "depth": SIZES[size].jobs_per_core * cores()}
+            load |= {"engineers": len(engineers), "starters": starters(args)}
             players = generators + engineers
             return slices.in_turn(
                 SERIES,
                 turns,
                 rng,
                 lambda name, seed: slices.play(
-                    players, series=name, seed=seed, pace=args.dose, **load
+                    players, gap_s=GAP_S, series=name, seed=seed, pace=args.dose, **load
                 ),
             )
 
@@ -123,13 +147,12 @@ def compare(args: argparse.Namespace, cluster: str, size: str, engineers: list[P
         rate = round(LOAD * statistics.median(it.tasks_per_s for it in closed["without"]))
         opened = in_turn(args.turns, rate)
     tally = engineers_tally(opened["with"])
-    sessions = len(engineers)
-    heads = ["without", "dose", "at that dose", "cost (95% interval)", "control"]
+    heads = ["without", "doses", "commands (95% interval)", "cold starts", "both", "control"]
     costs = table(
-        [f"{size} tasks", *heads, "beside pauses", "within 3%"],
-        rows("tasks/s at saturation", closed, lambda it: it.tasks_per_s, sessions),
-        rows("p99 of a slice at 70%, ms", opened, lambda it: quantile([it], 0.99), sessions),
-        rows("p50 at 70%, ms", opened, lambda it: quantile([it], 0.5), sessions),
+        [f"{size} tasks", *heads, "beside pauses", "within 3%: both; pauses"],
+        rows("tasks/s at saturation", closed, lambda it: it.tasks_per_s, args),
+        rows("p99 of a slice at 70%, ms", opened, lambda it: quantile([it], 0.99), args),
+        rows("p50 at 70%, ms", opened, lambda it: quantile([it], 0.5), args),
     )
     times = {name: tally.times[name] for name in COMMANDS}
     steps: Any = [
@@ -143,12 +166,15 @@ def main() -> None:
     parser.add_argument("--sessions", type=int, default=60)
     parser.add_argument("--dose", type=float, default=6, help="commands a second (default: 6)")
     parser.add_argument("--turns", type=int, default=50, help="at least 6 (default: 50)")
+    parser.add_argument("--session-length", type=float, default=60, help="seconds (default: 60)")
     parser.add_argument("--sizes", nargs="+", choices=SIZES, default=["short"])
     parser.add_argument("--nodes", type=int, default=max(1, cores() // 2))
     parser.add_argument("--seed", type=int, default=0)
     args = parser.parse_args()
     if args.turns < 6 or args.sessions < 2 or args.dose < 1 or len(os.sched_getaffinity(0)) < 2:
         parser.error("this needs 6 turns, 2 sessions, 2 cores and a dose of 1, or more")
+    if args.session_length <= 0:
+        parser.error("--session-length must be positive")
     with cluster_apart(args.nodes) as cluster, contextlib.ExitStack() as stack:
         engineers = [
             slices.hire(

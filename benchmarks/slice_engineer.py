@@ -5,6 +5,7 @@ import json
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -44,6 +45,17 @@ class Sliced(Engineer):
         stack.callback(probes.wait_for_landing(self.session).resume)
         point.remove()
 
+    def _start_session(self, piece: dict[str, Any]) -> None:
+        """Those that the seed picks begin one after another, and step as fast as they can."""
+        rank = (self._plan.seed + piece["seed"]) % piece["engineers"]
+        if rank < piece["starters"]:
+            length = piece["closes"] - piece["starts"]
+            sleep_until(piece["starts"] + length * rank / piece["starters"])
+            other = Sliced(self._plan, piece["seed"], Window(0, 0), self._tasks)
+            with Session() as other.session:
+                other.round(True)
+            other.report()
+
     def play(self, piece: dict[str, Any]) -> None:
         self._window, self._due = Window(piece["opens"], piece["closes"]), piece["starts"]
         self._rate = piece["pace"]
@@ -51,6 +63,9 @@ class Sliced(Engineer):
         with contextlib.ExitStack() as stack:
             if piece["series"] == "paused":
                 self._stay_paused(stack)
+            elif piece["series"] == "starts":
+                thread = stack.enter_context(ThreadPoolExecutor(1))
+                stack.callback(thread.submit(self._start_session, piece).result)
             while time.monotonic() < self._window.closes:
                 self.round(piece["series"] == "with")
 

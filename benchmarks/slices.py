@@ -59,8 +59,10 @@ def ask(players: list[Player], **order: object) -> list[Any]:
     return answers(players)
 
 
-def play(players: list[Player], seconds: float = SLICE_S, **load: object) -> Played:
-    starts = time.monotonic() + GAP_S
+def play(
+    players: list[Player], seconds: float = SLICE_S, gap_s: float = GAP_S, **load: object
+) -> Played:
+    starts = time.monotonic() + gap_s
     opens = starts + RAMP_S
     parts = ask(players, starts=starts, opens=opens, closes=opens + seconds, **load)
     times = [ms for part in parts for ms in part.get("times_ms", ())]

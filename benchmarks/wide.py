@@ -1,7 +1,7 @@
 """Times every feature, small and large, and checks every answer.
 
-Each case in wide_cases.py runs as a fresh client of one local cluster. Only the public API is
-used, so `--python` can name an older build, and several builds are then run in turn.
+Each case that wide_cases.py lists runs as a fresh client of one local cluster. Only the public
+API is used, so `--python` can name an older build, and several builds are then run in turn.
 """
 
 import argparse

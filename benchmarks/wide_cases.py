@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import collections
 import contextlib
 import dataclasses
 import enum
@@ -10,6 +11,7 @@ import itertools
 import multiprocessing
 import os
 import random
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -20,7 +22,9 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from typing import Any, NamedTuple
 
 import psutil
+import wide_fronts
 import wide_measures
+import wide_seeing
 from wide_measures import now, numbers, pss_mib, report, scaled, timed, whole_pss_mib
 
 import hopstep
@@ -95,6 +99,102 @@ def small_tasks() -> None:
     few = scaled(2_000)
     with timed("one task at a time", few):
         assert [hopstep.get(echo.remote(value)) for value in values[:few]] == values[:few]
+
+
+def launches() -> None:
+    values, rates = numbers(scaled(10_000)), []
+    for _ in range(15):
+        began = now()
+        refs = [echo.remote(value) for value in values]
+        rates.append(len(values) / (now() - began))
+        assert hopstep.get(refs) == values
+        del refs
+    report("launches in bursts of 10,000, a second", statistics.median(rates))
+
+
+def children(parent: Any, depth: int, value: int) -> list[Any]:
+    return [parent.remote(depth - 1, value) if depth else echo.remote(value) for _ in range(3)]
+
+
+@hopstep.remote
+def getting(depth: int, value: int) -> int:
+    return sum(hopstep.get(children(getting, depth, value)))
+
+
+@hopstep.remote
+async def awaiting(depth: int, value: int) -> int:
+    return sum([await ref for ref in children(awaiting, depth, value)])
+
+
+@hopstep.remote
+async def gathering(depth: int, value: int) -> int:
+    return sum(await asyncio.gather(*children(gathering, depth, value)))
+
+
+def closed_loop(parent: Any, values: list[int]) -> None:
+    """Each job is 13 tasks, and four of those are parents."""
+    depth, jobs = 4 * int(hopstep.cluster_resources()["CPU"]), collections.deque[Any]()
+    got = []
+    for value in values:
+        jobs.append(parent.remote(1, value))
+        if len(jobs) == depth:
+            got.append(hopstep.get(jobs.popleft()))
+    assert got + hopstep.get(list(jobs)) == [9 * value for value in values]
+
+
+def parents() -> None:
+    values = numbers(scaled(5_000))
+    for name, parent in ("get", getting), ("await", awaiting), ("gather", gathering):
+        closed_loop(parent, values[: len(values) // 2])
+        with timed(f"nested tasks whose parents use {name}", 13 * len(values)):
+            closed_loop(parent, values)
+
+
+class Till:
+    total = 0
+
+    def add(self, amount: int) -> int:
+        self.total += amount
+        return self.total
+
+    def weigh(self, parcel: bytes) -> int:
+        return zlib.crc32(parcel)
+
+
+def actors() -> None:
+    remote: Any = hopstep.remote(Till)
+    with timed("a new actor and its first call", count := scaled(50)):
+        assert all(hopstep.get(remote.remote().add.remote(n)) == n for n in range(count))
+    till, count = remote.remote(), scaled(2_000)
+    with timed("an actor's calls, one at a time", count):
+        assert all(hopstep.get(till.add.remote(1)) == n + 1 for n in range(count))
+    till, values = remote.remote(), numbers(scaled(50_000))
+    with timed("an actor's calls, 50,000 at once", len(values)):
+        totals = hopstep.get([till.add.remote(value) for value in values])
+    assert totals == list(itertools.accumulate(values))
+    parcel = random.randbytes(scaled(100_000_000))
+    with timed("100 MB, checksummed by an actor"):
+        checksum = hopstep.get(till.weigh.remote(parcel))
+    assert checksum == zlib.crc32(parcel)
+
+
+def deadlines() -> None:
+    from hopstep.exceptions import DeadlineExceededError
+
+    values = numbers(scaled(50_000))
+    for name, task in ("no deadline", echo), ("a deadline", echo.options(deadline=100)):
+        with timed(f"tasks with {name}", len(values)):
+            assert hopstep.get([task.remote(value) for value in values]) == values
+    slow, task = call.remote(time.sleep, 60), echo.options(deadline=1)
+    for size in 10, 50_000:
+        refs = [task.remote(slow) for _ in range(scaled(size))]
+        due = now() + 1
+        hopstep.wait(refs, num_returns=len(refs))
+        report(f"from their deadline until {size:,} tasks have failed, ms", (now() - due) * 1e3)
+        for ref in refs:
+            with contextlib.suppress(DeadlineExceededError):
+                raise AssertionError(hopstep.get(ref))
+    hopstep.cancel(slow)
 
 
 def waits() -> None:
@@ -298,6 +398,9 @@ def debugging() -> None:
             assert all(stop.eval(f"items.index({n % 2})") == str(n % 2) for n in range(100))
         stop.resume()
         assert hopstep.get(total) == sum(range(count))
+    hopstep.get(ref := echo.remote(7))
+    with timed("get of a ready ref, after the session", count := scaled(10_000)):
+        assert all(hopstep.get(ref) == 7 for _ in range(count))
 
 
 def long_run() -> None:
@@ -332,7 +435,9 @@ def main() -> None:
         case.__name__: case
         for case in (
             *(start_up, small_tasks, waits, chains, sleepers, printing, classes, idioms),
-            *(long_run, overload, large_values, debugging, saved_jobs),
+            *(launches, parents, actors, deadlines, long_run, overload, large_values, debugging),
+            *(wide_seeing.catches, wide_seeing.records, wide_seeing.operating, wide_seeing.web),
+            *(wide_fronts.terminal, wide_fronts.editor, saved_jobs),
         )
     }
     parser = argparse.ArgumentParser(description=__doc__)

@@ -1,6 +1,6 @@
 # Eight hundred machines again
 
-The build is b1cd771. The machines were held for 35 minutes, of which 12 went on starting them and installing. [The manual](../docs/scale.md) has the figures.
+The build is b1cd771. The machines were held for 35 minutes, of which 12 went on starting them and installing. [Entry 1223](1223-figures-of-0.4.0-at-scale.md) has the figures.
 The timetable was rehearsed in parts on 32 and 128 machines, with earlier commits, and passed every check there.
 
 **It did not pass in one piece.** The first run played the sessions and cold steps, and collapsed on the three neighbours. I stopped it, started new nodes, and played

@@ -25,8 +25,8 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 | [15](15-old-disks.md), [800](800-saving-waits-for-every-voter.md) | Raft on disks that come back old or empty, and why saving waits for every voter after a power cut |
 | [50](50-simulation.md) | The simulation, and what a million seeds at a time found |
 | [55](55-independent-check.md) | The fault run on real processes, and what it found |
-| [87](87-where-the-time-goes.md) | Where a task's time goes, and the aims that are missed |
-| [104](104-eight-hundred-machines.md) | What happened on 800 real machines |
+| [87](87-where-the-time-goes.md), [1212](1212-measuring-0.6.0.md) | Where a task's time goes, and the aims that are missed |
+| [104](104-eight-hundred-machines.md), [1220](1220-five-hundred-machines.md) | What happened on 800 real machines, and on 500 on their bad days |
 | [147](147-what-the-untidy-seeds-found.md), [880](880-tracing-every-seed.md) | What untidy programs found, and the rare faults that are still open |
 | [686](686-where-the-promises-end.md) | Where the promises end |
 
@@ -94,6 +94,12 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 686 [Where the promises end](686-where-the-promises-end.md)
 - 1300 [Work that is set aside](1300-work-that-is-set-aside.md)
 - 1303 [Fixes that were brought over](1303-fixes-that-were-brought-over.md)
+- 1160 [Tapes: what a recorded task leaves, and what that costs](1160-tapes.md)
+- 1161 [A run from a tape is a marked job](1161-a-run-from-a-tape-is-a-marked-job.md)
+- 1170 [Actors and resources](1170-actors.md)
+- 1250 [A vote belongs to one store](1250-a-vote-belongs-to-one-store.md)
+- 1270 [The debugger in actors](1270-the-debugger-in-actors.md)
+- 1271 [Heirs of detached actors](1271-heirs-of-detached-actors.md)
 
 ### The marker, steps and `follow`
 
@@ -138,6 +144,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 614 [A step's error named only the healthy end of a lost connection](614-a-step-blamed-the-healthy-end.md)
 - 644 [A step came to a stop that was not yet shown](644-a-step-to-a-stop-that-was-not-yet-shown.md)
 - 673 [A step marked a backup](673-a-step-marked-a-backup.md)
+- 1184 [A step that landed in a finder](1184-a-step-that-landed-in-a-finder.md)
 - 1230 [Why marked tasks started late](1230-why-marked-tasks-started-late.md)
 
 ### Attach, catch and a session's life
@@ -354,6 +361,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1506 [Displays that run no code left fields out](1506-short-displays-that-left-fields-out.md)
 - 1507 [An unbound variable showed the global of its name](1507-an-unbound-variable.md)
 - 2004 [`locals()` in an expression](2004-locals-in-an-expression.md)
+- 1264 [The frames of a wrapped error](1264-frames-of-a-wrapped-error.md)
 
 ### Front ends and debugged scripts
 
@@ -531,6 +539,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 667 [`> /dev/stderr` emptied the node's log](667-a-redirection-emptied-the-log.md)
 - 1070 [Preloading for code that sets variables](1070-preloading-under-variables.md)
 - 1071 [A service that imports scikit-learn never warmed up](1071-one-import-and-no-second.md)
+- 1110 [A worker gave way in mid-work, and a library saw a later variable](1110-giving-way-and-late-variables.md)
 
 ### Memory
 
@@ -628,7 +637,6 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 711 [A cached set-up emptied the client's file](711-a-cached-set-up-emptied-the-clients-file.md)
 - 845 [A worker spares the client's files](845-a-worker-spares-the-clients-files.md)
 - 846 [A task used another version of a package in silence](846-versions-of-packages.md)
-- 1110 [A worker gave way in mid-work, and a library saw a later variable](1110-giving-way-and-late-variables.md)
 - 1130 [A set-up that overwrites rows, and records that the script kept from a log](1130-overwritten-rows-and-kept-records.md)
 - 1305 [`working_dir` obeyed a search tool's rules](1305-working-dir-obeyed-other-rules.md)
 - 1370 [A worker's exit overwrote the client's file](1370-a-workers-exit-overwrote-the-clients-file.md)
@@ -937,7 +945,6 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 901 [Each limit of the restart rule loses a result when it is run](901-the-limits-of-the-restart-rule-lose-results.md)
 - 1000 [A disk cannot say that it was rolled back, but its machine can](1000-what-a-disk-cannot-say-of-itself.md)
 - 1001 [Nodes that are given up cannot be told](1001-nodes-that-are-given-up-cannot-be-told.md)
-- 1250 [A vote belongs to one store](1250-a-vote-belongs-to-one-store.md)
 - 1252 [An interim group beside the real one](1252-an-interim-group-beside-the-real-one.md)
 - 1310 [A copy with the newest log was written over](1310-a-newer-copy-was-written-over.md)
 - 1311 [After a full stop, an empty disk is no answer](1311-an-empty-disk-is-no-answer.md)
@@ -1029,6 +1036,11 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1356 [A renamed log was emptied](1356-a-renamed-log-was-emptied.md)
 - 1357 [Commands succeeded without their output](1357-commands-succeeded-without-their-output.md)
 - 1511 [A full disk dropped audit lines](1511-audit-lines-on-a-full-disk.md)
+- 1181 [The web view is the commands' JSON in a browser](1181-logs-and-the-web-view.md)
+- 1260 [A log record lists the handlers that it has met](1260-records-for-the-clients-handlers.md)
+- 1261 [Trace context travels in a call's rare options](1261-trace-context.md)
+- 1262 [Another Python for a client, and nodes as pods](1262-another-python-and-pods.md)
+- 1263 [Sixty pages are sixty commands](1263-sixty-web-views.md)
 
 ### Speed and its measurement
 
@@ -1050,6 +1062,24 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1013 [What a launch costs](1013-what-a-launch-costs.md)
 - 1074 [Measuring 3%](1074-measuring-three-percent.md)
 - 2006 [The two promises of 3%](2006-the-two-promises-of-3-percent.md)
+- 1100 [One node on many cores](1100-one-node-on-many-cores.md)
+- 1111 [What a session starts](1111-what-a-session-starts.md)
+- 1112 [Steps on a saturated node: no gain shown](1112-an-alert-node.md)
+- 1121 [One paused task slowed all the others](1121-gating-hooks-on-each-record.md)
+- 1131 [An `await` with no other thread](1131-an-await-with-no-other-thread.md)
+- 1132 [Fewer cold objects for each task](1132-fewer-cold-objects.md)
+- 1141 [Fewer wake-ups, and an exact share at home](1141-fewer-wake-ups.md)
+- 1182 [A profile-guided build, from a plain `pip install .`](1182-a-profile-that-pip-install-uses.md)
+- 1183 [The faster task path against 0.5.0, as release builds](1183-the-release-builds-side-by-side.md)
+- 1200 [Starts on spare CPU time: built, and no gain](1200-starts-on-spare-time.md)
+- 1201 [Where a session's CPU goes](1201-where-a-sessions-cpu-goes.md)
+- 1202 [An alert node, after all](1202-an-alert-node-after-all.md)
+- 1203 [What sessions cost in the end](1203-what-sessions-cost-in-the-end.md)
+- 1210 [The cost with no session, and what a session left behind](1210-the-cost-with-no-session.md)
+- 1211 [Every feature timed, and a cheaper launch](1211-every-feature-timed.md)
+- 1212 [Measuring 0.6.0, and why aims are missed](1212-measuring-0.6.0.md)
+- 1213 [Figures of 0.4.0 and 0.5.0](1213-figures-of-0.4.0-and-0.5.0.md)
+- 1265 [What recording costs in a release build](1265-recording-in-a-release-build.md)
 
 ### Scale
 
@@ -1066,6 +1096,10 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1221 [Far neighbours in a full cluster](1221-far-neighbours-in-a-full-cluster.md)
 - 1222 [Two thousand joiners](1222-two-thousand-joiners.md)
 - 1231 [The bad days, on one host](1231-the-bad-days-on-one-host.md)
+- 1151 [Rehearsing for a thousand machines](1151-rehearsing-for-a-thousand-machines.md)
+- 1220 [Five hundred machines](1220-five-hundred-machines.md)
+- 1223 [Figures of 0.4.0 at scale](1223-figures-of-0.4.0-at-scale.md)
+- 1232 [Thirty minutes under faults](1232-a-soak.md)
 
 ### The simulation and fuzzing
 
@@ -1088,6 +1122,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 886 [A full count after the fixes](886-a-full-count.md)
 - 1031 [The seeds that were not second copies](1031-the-other-seeds.md)
 - 1032 [A count after moves, deadlines and surviving jobs](1032-a-count-after-the-new-features.md)
+- 1241 [A count on the faster task path](1241-a-count-on-the-faster-task-path.md)
+- 1272 [Actors in the simulation](1272-actors-in-the-simulation.md)
 
 ### Checks from outside, and users' trials
 
@@ -1120,6 +1156,11 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2260 [Open bugs that had no test (open)](2260-open-bugs-that-had-no-test.md)
 - 2262 [A second cancel of a user, `tempdir` and a wrapped error's code (open)](2262-three-more-small-differences.md)
 - 2263 [A late start after a stall, and a drain that did nothing (open)](2263-a-late-start-and-a-drain-that-did-nothing.md)
+- 1190 [An outside check of the faster task path](1190-an-outside-check-of-the-faster-task-path.md)
+- 1191 [A check of actors, records and logs](1191-a-check-of-actors-and-records.md)
+- 1240 [A check of actors, resources and logs under faults](1240-a-check-of-actors-resources-and-logs-under-faults.md)
+- 1273 [Modin, Hamilton and other Ray idioms](1273-modin-and-hamilton.md)
+- 1290 [The last outside check of 0.6.0](1290-the-last-outside-check-of-0.6.0.md)
 
 ### Tests and their reviews
 
@@ -1147,6 +1188,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2200 [Two tests weighed the whole suite](2200-two-tests-weighed-the-whole-suite.md)
 - 2220 [Two expected failures that were not strict](2220-expected-failures-that-were-not-strict.md)
 - 2320 [A last review of the changed checks](2320-a-last-review-of-the-changed-checks.md)
+- 1242 [A review of the checks since 0.5.0](1242-a-review-of-the-checks-since-0-5-0.md)
+- 1251 [The last rows with no test, and a twin's clock](1251-the-last-silent-rows.md)
 
 ### The code's structure, and its reviews
 

@@ -39,7 +39,7 @@ def shell(tmp_path):
 
 def python_of(page):
     source = "\n".join(examples(page, "python"))
-    marks = [pytest.mark.debugger] if "hopstep.debug" in source else []
+    marks = [pytest.mark.debugger] if re.search(r"hopstep\.debug|record=", source) else []
     return pytest.param(source, id=page, marks=marks)
 
 

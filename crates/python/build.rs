@@ -16,10 +16,10 @@ fn main() {
     if setting("PROFILE") != "release" || setting("CARGO_CFG_TARGET_OS") != "linux" || has_own_linker {
         return;
     }
-    let (code, tables) = (inputs(&[".text.", ".text.unlikely."]), inputs(&[".rodata."]));
+    let (code, tables) = (inputs(&[".text.", ".text.hot.", ".text.unlikely."]), inputs(&[".rodata."]));
     // Profilers look for code only in a section that is called `.text`. Plain `.text` inputs are assembly: TLS.
     let script = format!(
-        "SECTIONS {{ .text : {{ {code} *(.text) *(.text.*) }} }} INSERT AFTER .init;\n\
+        "SECTIONS {{ .text : {{ {code} *(.text.hot.*) *(.text) *(.text.*) }} }} INSERT AFTER .init;\n\
          SECTIONS {{ .rodata.used : {{ {tables} }} }} INSERT AFTER .rodata;\n"
     );
     let path = Path::new(&setting("OUT_DIR")).join("layout.ld");

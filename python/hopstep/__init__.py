@@ -5,7 +5,7 @@ import atexit
 import os
 import sys
 
-from hopstep import _core, _saved, exceptions
+from hopstep import _core, _saved, exceptions, util
 from hopstep._context import get_runtime_context
 from hopstep._core import (
     Connection,
@@ -16,7 +16,6 @@ from hopstep._core import (
     WithOptions,
     __version__,
     cancel,
-    cluster_resources,
     current,
     get,
     init,
@@ -33,6 +32,9 @@ from hopstep._modules._declared import per_worker, share
 from hopstep._modules._explain import explain
 from hopstep._pickles import _generators
 from hopstep._process import _variables
+from hopstep._ray import alias_ray
+from hopstep._resources import available_resources, cluster_resources, get_gpu_ids
+from hopstep.actor import get_actor, kill, method
 
 __all__ = [
     "Connection",
@@ -42,16 +44,22 @@ __all__ = [
     "TaskContext",
     "WithOptions",
     "__version__",
+    "alias_ray",
+    "available_resources",
     "cancel",
     "cluster_resources",
     "current",
     "exceptions",
     "explain",
     "get",
+    "get_actor",
+    "get_gpu_ids",
     "get_runtime_context",
     "init",
     "is_initialized",
     "job",
+    "kill",
+    "method",
     "nodes",
     "per_worker",
     "put",
@@ -59,18 +67,12 @@ __all__ = [
     "share",
     "shutdown",
     "submit",
+    "util",
     "wait",
 ]
 
 # Held by `init`, so that threads which all begin with `.remote()` make one client.
 _connecting = _thread.RLock()
-
-
-def _no_actors(*args: object, **kwargs: object) -> None:
-    raise NotImplementedError("hopstep runs tasks and has no actors")
-
-
-get_actor = kill = method = _no_actors
 
 
 def _after_fork() -> None:

@@ -1,6 +1,28 @@
 """Ray's way to ask where code is running."""
 
-from hopstep import _core
+import os
+from typing import Any
+
+from hopstep import _core, _ray, _resources
+
+# `init` sets it, and it reaches the client's tasks as any variable does.
+_NAMESPACE = "ACTOR_NAMESPACE_OF_HOPSTEP"
+# A node that a client has started must not give that namespace to other clients' tasks.
+os.environ.pop(_NAMESPACE, None)
+# Whether this process is an actor's, and whether that has called `exit_actor`.
+is_actor = is_exiting = False
+
+
+def set_namespace(name: str | None) -> None:
+    if name is None:
+        os.environ.pop(_NAMESPACE, None)
+    else:
+        os.environ[_NAMESPACE] = name
+
+
+def namespace() -> str:
+    """A client that names none has one of its own."""
+    return os.environ.get(_NAMESPACE) or f"{_core.client_id():016x}"
 
 
 class RuntimeContext:
@@ -22,6 +44,39 @@ class RuntimeContext:
         """The node's name."""
         return self._task("node")
 
+    def get_actor_id(self) -> str | None:
+        return str(self.current_actor._actor_id.hex()) if is_actor else None
+
+    def get_accelerator_ids(self) -> dict[str, list[str]]:
+        return {"GPU": [str(it) for it in _resources.get_gpu_ids()]}
+
+    @property
+    def namespace(self) -> str:
+        return namespace()
+
+    @property
+    def runtime_env(self) -> dict[str, Any]:
+        """It has only `env_vars`, with all of this process's variables."""
+        return {"env_vars": dict(os.environ)}
+
+    @property
+    def was_current_actor_reconstructed(self) -> bool:
+        return is_actor and _core.current().attempt > 1
+
+    @property
+    def current_actor(self) -> Any:
+        from hopstep.actor import ActorHandle
+
+        if found := is_actor and _core.find_actor(None):
+            return ActorHandle(*found)
+        raise RuntimeError("current_actor works only inside a live actor")
+
 
 def get_runtime_context() -> RuntimeContext:
     return RuntimeContext()
+
+
+def get_node_ip_address() -> str:
+    """That of the task's node. A client gets the first node's."""
+    rows, own = _ray.nodes(), RuntimeContext().get_node_id()
+    return str(min(rows, key=lambda row: row["NodeID"] != own)["NodeManagerAddress"])

@@ -4,7 +4,6 @@ import asyncio
 import atexit
 import concurrent.futures
 import contextlib
-import contextvars
 import functools
 import os
 import sys
@@ -20,7 +19,7 @@ from hopstep._debugged import _held_awaits
 T = TypeVar("T")
 
 # A module's semaphores and sessions keep to the first loop that uses them.
-_runner: asyncio.Runner | None = None
+_loop: asyncio.AbstractEventLoop | None = None
 # The futures that are being resolved, and the callbacks of finished ones.
 _due: set[object] = set()
 # For each of a client's two waits at exit. A callback may wait for the script that has just ended.
@@ -29,21 +28,57 @@ _PATIENCE_SECONDS = 3
 
 def run(coroutine: Coroutine[Any, Any, T]) -> T:
     """Runs an `async def` task. `asyncio.run` would unset the loop that an import has made."""
-    global _runner
-    # The threads of a shared worker come and go.
-    if threading.current_thread() is not threading.main_thread():
-        with asyncio.Runner(loop_factory=asyncio.new_event_loop) as runner:
-            return runner.run(coroutine)
-    if _runner is None or _runner.get_loop().is_closed():
-        _runner = asyncio.Runner(loop_factory=asyncio.new_event_loop)
+    global _loop
+    if _loop is None or _loop.is_closed():
+        _loop = asyncio.new_event_loop()
+        _sleep_on_ring(_loop)
     try:
-        return _runner.run(coroutine, context=contextvars.copy_context())
+        return _loop.run_until_complete(_loop.create_task(coroutine))
     finally:
-        asyncio.runners._cancel_all_tasks(_runner.get_loop())  # type: ignore[attr-defined]
+        asyncio.runners._cancel_all_tasks(_loop)  # type: ignore[attr-defined]
+
+
+def run_in_thread(coroutine: Coroutine[Any, Any, T]) -> T:
+    """The threads of a shared worker come and go."""
+    with asyncio.Runner(loop_factory=asyncio.new_event_loop) as runner:
+        return runner.run(coroutine)
+
+
+def _sleep_on_ring(loop: Any) -> None:
+    """Unless it is uvloop's, or gevent has patched it."""
+    is_plain = type(loop) is asyncio.SelectorEventLoop
+    if not is_plain or type(loop._selector).__module__ != "selectors":
+        return
+    selector, write_to_self = loop._selector, loop._write_to_self
+
+    def select(timeout: float | None = None) -> list[Any]:
+        has_slept = _core.sleep_in_loop(timeout, _has_sockets(loop))
+        return [] if has_slept else type(selector).select(selector, timeout)
+
+    def wake() -> None:
+        _core.wake_loop()
+        write_to_self()
+
+    selector.select, loop._write_to_self, loop._sleeps_on_ring = select, wake, True
+
+
+def _has_sockets(loop: Any) -> bool:
+    """Besides its own, through which signals come."""
+    return len(loop._selector._fd_to_key) + len(loop._signal_handlers) > 1
 
 
 async def value_of(ref: "_core.ObjectRef[T]") -> T:
     loop = asyncio.get_running_loop()
+    future: asyncio.Future[Callable[[], T] | None] = asyncio.Future(loop=loop)
+    is_on_ring = hasattr(loop, "_sleeps_on_ring") and not _has_sockets(loop)
+    if is_on_ring and (request := _core.ask_in_loop(ref, future)):
+        try:
+            read = await future
+        except BaseException:
+            _core.withdraw(ref, request)
+            raise
+        if read:
+            return read()
     ready = asyncio.Event()
 
     def wake() -> None:

@@ -7,9 +7,10 @@ import gc
 import os
 import sys
 
-from hopstep import _core
+from hopstep import _core, _ray
 from hopstep._debugged import _hardcoded, _loops, _paced, _subprocesses  # noqa: F401
 from hopstep._files import worker as _files
+from hopstep._modules import _counters  # noqa: F401
 from hopstep._pickles import _classes, _errors  # noqa: F401
 from hopstep._workers import _cores, _exit, _importer, _output, _pools, _preload, _threads  # noqa: F401
 
@@ -38,6 +39,8 @@ def _prepare_worker(is_shared: bool, env: dict[str, str], crash_report: int) -> 
 
 def main() -> None:
     global _folder
+    if python := os.environ.pop("HOPSTEP_PY_EXECUTABLE", None):
+        _core.change_python(python)
     _folder = os.environ.pop("HOPSTEP_NODE_FOLDER", _folder)
     # Before any library, as one that handles such signals itself must see them first.
     _report_crashes(2, all_threads=False)
@@ -49,6 +52,7 @@ def main() -> None:
     _output.allow_syncs()
     _hardcoded.install()
     _threads.install()
+    sys.meta_path.insert(0, _ray.Alias)
     # A collection would write to every shared object, and so copy its page.
     gc.freeze()
     _core.serve(_prepare_worker)

@@ -64,6 +64,18 @@ class VersionMismatchError(HopstepError):
     """No node has the client's major and minor version of a package that the task imports."""
 
 
+class RayActorError(HopstepError):
+    """A method's call has no result, because of what happened to its actor."""
+
+
+class ActorDiedError(RayActorError):
+    """The actor has ended, and will not be restarted."""
+
+
+class ActorUnavailableError(RayActorError):
+    """The actor was lost or out of reach during the call, which may have run."""
+
+
 RayError = HopstepError
 RayTaskError = TaskError
 OwnerDiedError = ObjectLostError

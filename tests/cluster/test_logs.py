@@ -1,154 +1,106 @@
-"""What a node keeps in its data folder: its logs, and nobody else's files."""
+"""`hopstep logs`."""
 
-import os
+import json
+import logging
 import subprocess
-import sys
 import time
 
-import pytest
-
 import hopstep
-from support import PATIENCE, eventually, run_hopstep
-from support.by_hand import NodesByHand
-
-FORGED = '2027-01-01T00:00:00.000000Z  INFO hopstep::audit: "operator" revokes "ada"'
-
-
-@hopstep.remote(max_retries=0)
-def crash():
-    os._exit(1)
+from support import HOPSTEP, PATIENCE, eventually, run_hopstep
 
 
 @hopstep.remote
-def run(source):
-    subprocess.run([sys.executable, "-c", source], check=True)
+def say(*texts):
+    for text in texts:
+        print(text, flush=True)
 
 
-def test_a_more_verbose_log_keeps_every_line(make_cluster, monkeypatch):
-    monkeypatch.setenv("HOPSTEP_LOG", "hopstep_node=debug")
-    cluster = make_cluster(nodes=1)
-    hopstep.wait([crash.remote()])
-    job = hopstep.submit(time.sleep, PATIENCE)
-    assert job.cancel()
-    log = (cluster.data_dir("n0") / "node.log").read_text()
-    assert "DEBUG hopstep_node" in log and "died" in log
-    assert f'"operator" cancels job {job.id}' in log
+@hopstep.remote
+def parent():
+    print("before")
+    hopstep.get(say.options(node="n1").remote("größe\x1b[2J\nsecond"))
+    logging.getLogger("pricing").warning("after")
 
 
-def test_a_tasks_name_makes_no_line_of_its_own(make_cluster):
-    cluster = make_cluster(nodes=1)
-
-    def named():
-        os._exit(1)
-
-    named.__name__ = named.__qualname__ = f"price\n{FORGED}\n"
-    hopstep.wait([hopstep.remote(named).options(max_retries=0).remote()])
-    lines = (cluster.data_dir("n0") / "node.log").read_text().splitlines()
-    (line,) = (line for line in lines if "revokes" in line)
-    assert "WARN" in line and "price" in line
+def run(function, *args, **options):
+    ref = function.options(**options).remote(*args)
+    hopstep.get(ref, timeout=PATIENCE)
+    return hopstep.job(ref).id
 
 
-def test_the_log_is_bounded_and_tasks_can_neither_forge_nor_displace_an_audit_line(make_cluster):
-    cluster = make_cluster(nodes=1)
-    folder = cluster.data_dir("n0")
-    run_hopstep("credentials", "revoke", "bob", cluster=cluster)
-    hopstep.get(run.remote(f"for _ in range(60): print('x' * 2**20)\nprint({FORGED!r})"))
-    eventually(lambda: sum(log.stat().st_size for log in folder.glob("node.log*")) < 33 << 20)
-    (line,) = (folder / "audit.log").read_text().splitlines()
-    assert line.endswith('"operator" revokes "bob"')
+def lines(cluster, subject):
+    return json.loads(run_hopstep("logs", subject, "--json", cluster=cluster).stdout)["lines"]
 
 
-def test_a_node_leaves_the_operators_files_alone(make_cluster):
-    cluster = make_cluster(nodes=1, connect=False)
-    cluster.down()
-    (folder := cluster.data_dir("n0") / "files").mkdir(exist_ok=True)
-    (folder / "rates.csv").write_text("A7,120")
-    cluster.up()
-    assert (folder / "rates.csv").read_text() == "A7,120"
+def texts(cluster, subject):
+    return [line["text"] for line in lines(cluster, subject)]
 
 
-def test_a_subprocesss_output_is_in_the_log_of_a_node_that_was_started_by_hand(tmp_path):
-    with NodesByHand(tmp_path, "n0") as nodes:
-        nodes.start("n0", "--workers", 1)
-        with hopstep.init(nodes.file):
-            line = "echo solver-$((6 * 7)); echo warning-$((6 * 7)) >&2"
-            hopstep.get(hopstep.remote(lambda: os.system(line)).remote(), timeout=PATIENCE)
-    assert "solver-42\nwarning-42" in (tmp_path / "n0/node.log").read_text()
+def test_a_jobs_lines_come_from_each_node_in_order_after_its_client_has_gone(cluster):
+    began = time.time()
+    job, _other = run(parent, node="n0"), run(say, "another job's", node="n1")
+    hopstep.shutdown()
+    found = lines(cluster, job)
+    assert [(it["node"], it["stream"], it["text"][-6:]) for it in found[:3]] == [
+        ("n0", "stdout", "before"),
+        ("n1", "stdout", "x1b[2J"),
+        ("n1", "stdout", "second"),
+    ]
+    assert [(it["stream"], it["text"][-5:]) for it in found[3:]] == [("stderr", "after")]
+    assert all(began <= it["time"] <= time.time() and it["job_id"] == job for it in found)
+    assert texts(cluster, found[1]["task_id"]) == [r"größe\x1b[2J", "second"]
+    assert f"n0 {job} before\n" in run_hopstep("logs", job, cluster=cluster).stdout
 
 
-def test_a_shells_redirection_to_standard_error_leaves_the_log_whole(make_cluster):
-    log = make_cluster(nodes=1).data_dir("n0") / "node.log"
-    before = log.read_text()
-    line = "echo careful-$((6 * 7)) > /dev/stderr && echo done-$((6 * 7)) > /dev/stdout"
-    assert hopstep.get(hopstep.remote(lambda: os.system(line)).remote(), timeout=PATIENCE) == 0
-    eventually(lambda: "done-42" in log.read_text())
-    assert before and log.read_text().startswith(before) and "careful-42" in log.read_text()
-
-
-def test_a_task_that_unblocks_its_output_leaves_other_workers_alone(make_cluster):
+def test_a_saved_job_is_followed_with_no_client_and_no_line_comes_twice(cluster, tmp_path):
     @hopstep.remote
-    def flags():
-        return os.get_blocking(1), os.get_blocking(2)
+    def in_steps():
+        for step in "abc":
+            while not (tmp_path / step).exists():
+                time.sleep(0.01)
+            print(step, flush=True)
+
+    job = hopstep.submit(in_steps).id
+    hopstep.shutdown()
+    command = [*HOPSTEP, "logs", job, "-f", "--cluster", cluster]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as follower:
+        try:
+            for step in "abc":
+                (tmp_path / step).touch()
+                assert follower.stdout.readline().endswith(f" {step}\n")
+        finally:
+            follower.kill()
+
+
+def test_a_flood_displaces_only_its_own_users_lines_and_roles_apply(make_cluster, tmp_path):
+    cluster = make_cluster(1, 1, connect=False)
+    for user, role in (("ada", "engineer"), ("bob", "engineer"), ("cleo", "oncall")):
+        run_hopstep("credentials", "issue", user, "--role", role, cluster=cluster, cwd=tmp_path)
+    ada, bob, cleo = (tmp_path / user / "cluster.json" for user in ("ada", "bob", "cleo"))
+    hopstep.init(ada)
+    quiet = run(say, "ada's price")
+    hopstep.shutdown()
 
     @hopstep.remote
-    def unblock():
-        os.set_blocking(1, False)
-        os.set_blocking(2, False)
-        return hopstep.get(flags.remote())
+    def flood():
+        for number in range(2500):
+            print(number, "x" * 8000, flush=True)
 
-    make_cluster(nodes=1)
-    assert hopstep.get(unblock.remote(), timeout=PATIENCE) == (True, True)
-
-
-def test_a_task_can_sync_its_output_and_no_other_pipe(make_cluster):
-    @hopstep.remote
-    def sync(clients):
-        class Journal:
-            sync = os.fsync
-
-        print("booked", flush=True)
-        os.fsync(sys.stdout.fileno())
-        os.fdatasync(sys.stderr)
-        Journal().sync(1)
-        clients(2)
-        assert os.fsync.__qualname__ == "fsync"
-        _, other = os.pipe()
-        with pytest.raises(OSError, match="Invalid argument"):
-            os.fsync(fd=other)
-        return os.fsync
-
-    make_cluster(nodes=1)
-    assert hopstep.get(sync.remote(os.fsync), timeout=PATIENCE) is os.fsync
+    hopstep.init(bob, log_to_driver=False)
+    kept = [int(text.split()[0]) for text in texts(bob, run(flood))]
+    assert 1500 < len(kept) < 2100 and kept == list(range(2500))[-len(kept) :]
+    assert texts(ada, quiet) == texts(cleo, quiet) == ["ada's price"]
+    refused = run_hopstep("logs", quiet, cluster=bob, check=False)
+    assert refused.returncode == 1 and "oncall" in refused.stderr and not refused.stdout
 
 
-def test_both_logs_go_on_in_the_files_that_logrotate_creates(make_cluster):
-    cluster = make_cluster(nodes=1)
-    logs = [cluster.data_dir("n0") / name for name in ("audit.log", "node.log")]
-    for log in logs:
-        log.rename(log.with_suffix(".1"))
-        log.touch()
-
-    def are_followed():
-        hopstep.get(run.remote("print('from a task')"))
-        run_hopstep("credentials", "revoke", "bob", cluster=cluster)
-        return (
-            all("revokes" in log.read_text() for log in logs)
-            and "from a task" in logs[1].read_text()
-        )
-
-    eventually(are_followed)
+def test_the_other_nodes_lines_outlive_a_node(make_cluster):
+    cluster = make_cluster(3, 1)
+    job = run(parent, node="n0")
+    cluster.kill("n1")
+    eventually(lambda: [it["node"] for it in lines(cluster, job)] == ["n0", "n0"])
 
 
-def test_new_workers_start_in_the_folder_that_has_replaced_the_nodes(
-    make_cluster, tmp_path, monkeypatch
-):
-    (app := tmp_path / "app").mkdir()
-    with monkeypatch.context() as patch:
-        patch.chdir(app)
-        cluster = make_cluster(nodes=1, connect=False)
-    app.rmdir()
-    app.mkdir()
-    hopstep.init(cluster.file)
-    where = hopstep.remote(lambda: os.getcwd())
-    # The second has a new fork server.
-    assert hopstep.get([where.remote(), where.options(num_cpus=2).remote()]) == [str(app)] * 2
+def test_no_lines_and_a_bad_id_are_explained(cluster):
+    assert "No node has a line" in run_hopstep("logs", run(say), cluster=cluster).stderr
+    assert run_hopstep("logs", "nonsense", cluster=cluster, check=False).returncode == 2

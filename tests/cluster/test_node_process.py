@@ -1,6 +1,7 @@
 """`hopstep node`, as on a real machine, and the processes under it."""
 
 import contextlib
+import http.client
 import itertools
 import json
 import os
@@ -92,6 +93,30 @@ def test_nodes_wait_for_a_founder_then_serve_and_stop_cleanly(machines):
     assert beta.wait(timeout=30) == 0
     eventually(lambda: not any(map(is_running, pids.values())))
     eventually(lambda: machines.states() == {"alpha": "up", "beta": "lost"})
+
+
+def test_a_node_is_healthy_from_its_start_and_ready_from_joining_to_draining(machines, tmp_path):
+    port = machines.ports["probes"] = socket.socket()
+    port.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    port.bind(("127.0.0.1", 0))
+    address = f"127.0.0.1:{port.getsockname()[1]}"
+
+    def probe(path):
+        with contextlib.closing(http.client.HTTPConnection(address)) as connection:
+            connection.request("GET", path)
+            return connection.getresponse().status
+
+    wait_to_hear(machines.start("beta", "--metrics", address), "waiting to join")
+    assert (probe("/healthz"), probe("/readyz")) == (200, 503)
+    machines.start("alpha", "--found")
+    eventually(lambda: probe("/readyz") == 200, 60)
+    hopstep.init(machines.file)
+    busy = hopstep.remote(lambda: ((tmp_path / "begun").touch(), time.sleep(600)))
+    _ref = busy.options(node="beta").remote()
+    eventually((tmp_path / "begun").exists)
+    machines.run([*HOPSTEP, "drain", "beta"])
+    eventually(lambda: probe("/readyz") == 503)
+    assert probe("/healthz") == 200
 
 
 def test_a_data_folder_takes_one_node(machines):

@@ -166,3 +166,10 @@ def test_the_summary_points_at_a_list_that_has_the_failures_which_were_retried(m
     hopstep.get(toll.remote())
     _, *words = run_hopstep("top", cluster=cluster).stdout.split("`")[1].split()
     assert "toll" in run_hopstep(*words, cluster=cluster).stdout
+
+
+def test_it_points_to_the_list_that_has_failures_which_were_retried(make_cluster):
+    cluster = make_cluster(1, 1)
+    toll = hopstep.remote(retry_exceptions=True)(lambda: 1 / (hopstep.current().attempt - 1))
+    hopstep.get(toll.remote())
+    eventually(lambda: "`hopstep failures --retried`" in run_hopstep("top", cluster=cluster).stdout)

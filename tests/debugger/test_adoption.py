@@ -14,7 +14,7 @@ from debugging import assert_no_stop, at, event, kinds, line, result, running_ta
 
 import hopstep
 from hopstep.debug import MachineLost, Session, StillWaiting
-from support import PATIENCE, environment, eventually, launch, stop_in, suspend
+from support import PATIENCE, environment, eventually, launch, run_hopstep, stop_in, suspend
 from support.tunnel import tunnel
 
 both_ways = pytest.mark.parametrize("harm", ["kill", "freeze"])
@@ -109,6 +109,18 @@ def test_a_paused_task_outlives_its_parent_grandparent_and_gateway(s, cluster, l
     reader.resume()
     assert (result(ref), notes(log)) == (8, ["began", "ended"])
     assert "machine_lost" not in kinds(s)
+
+
+def test_a_paused_task_with_a_gpu_is_adopted(s, cluster, log):
+    run_hopstep("up", "--nodes", 6, "--dir", cluster.dir, "--gpus", 1)
+    top = relay.options(node="n1")
+    ref, stop = stop_in(s, at("noted"), top, ["n5"], noted.options(num_gpus=1), log, 4)
+    assert stop.eval("__import__('hopstep').get_gpu_ids()") == "[0]"
+    cluster.kill("n1")
+    event(s, "adopted")
+    stop.resume()
+    result(ref)
+    assert notes(log).count("began") == 1
 
 
 def test_a_task_that_resumes_before_its_parents_retry_still_runs_once(s, cluster, log):

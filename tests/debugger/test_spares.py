@@ -132,3 +132,21 @@ def test_a_spare_that_another_task_takes_is_replaced(session, make_tasks, log):
     launch(session, meet.options(node=stop.node), log.with_name("meeting"), 2)
     ready = await_imports(log, 3)
     assert stop.into().eval("PID") == ready[2]
+
+
+@hopstep.remote(scheduling_strategy="SPREAD")
+def fan_out(count, child, *args):
+    return hopstep.get([child.remote(*args) for _ in range(count)])
+
+
+def test_siblings_that_wait_for_each_other_spread_after_all(session, log):
+    result(launch(session, fan_out, 4, meet, log, 4))
+    assert len(set(notes(log))) == 4
+
+
+def test_no_sibling_waits_for_its_turn_behind_a_stop(session):
+    session.break_at("where")
+    ref = launch(session, fan_out, 3, where)
+    stops = [session.wait(timeout=60) for _ in range(3)]
+    session.detach()
+    assert sorted(result(ref)) == sorted(stop.node for stop in stops)

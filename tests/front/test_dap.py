@@ -342,3 +342,19 @@ def test_the_manuals_launch_settings_work(editor):
     editor.start(launch.pop("request"), **launch)
     editor.ask("configurationDone")
     editor.ends_with("total 201\n")
+
+
+def test_the_console_completes_names_attributes_and_commands(editor):
+    editor.launch(ROUTES, (LEGS, "priced"), args=["1"])
+    stop = editor.stopped("breakpoint", LEGS, "priced")
+
+    def offered(text, after=""):
+        column = len(text.encode("utf-16-le")) // 2 + 1
+        body = editor.ask("completions", frameId=stop["frameId"], text=text + after, column=column)
+        return [(it["label"], it["start"], it["length"]) for it in body["targets"]]
+
+    assert offered("'🚚' * ra", " + 1") == [("rate", 8, 2)]
+    assert offered("price") == [("price_leg", 1, 5)]
+    assert offered("1 + km.real.bit_l") == [("bit_length", 13, 5)]
+    assert offered(":fo") == [("follow", 2, 2)]
+    assert offered("missing.") == offered("abs(km).") == []

@@ -129,3 +129,17 @@ def test_set_trace_stops_as_breakpoint_does(shared_cluster, write_script):
     """)
     transcript = debug(shared_cluster, "continue\np km\ncontinue\np total + 1\ncontinue\n", script)
     assert_in_order(transcript, "in price", "^21$", "^43$", "^total 42$")
+
+
+def test_in_an_odd_folder_a_line_stops_and_its_launches_are_told_apart(
+    shared_cluster, write_script
+):
+    source = """
+        import hopstep
+        leg = hopstep.remote(lambda tables, lane: lane)
+        tables = {"rates": hopstep.put(1), "model": hopstep.put(2)}
+        hopstep.get([leg.remote(tables, lane.upper()) for lane in ("oslo", "riga")])
+    """
+    script = write_script(source, "Größe [1], what if {a: b}/运费 2.py")
+    transcript = debug(shared_cluster, f"break {script}:4\ncontinue\ninto\n", script)
+    assert_in_order(transcript, "Breakpoint 1 in", "'OSLO'", "'RIGA'")

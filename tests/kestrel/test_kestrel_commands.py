@@ -182,6 +182,9 @@ def test_the_demo_crosses_three_nodes_and_ends_right():
     stops = re.findall(r"Stopped in (\w+) on (\w+)", story)
     assert stops == [("price_leg", "n0"), ("quote", "n3"), ("pick_carrier", "n1")]
     assert "3 of 3 stops" in story
+    past = re.findall(r"In (\w+) on (\w+), from its record", story)
+    assert past[1:] == [("invoice", "n0"), ("add_up", "n3"), ("fuel_surcharge", "n1")]
+    assert "('ferry', 15)" in story
     assert re.search(r"Production priced [1-9][\d,]* orders meanwhile, every one right", story)
 
 

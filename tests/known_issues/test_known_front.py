@@ -22,27 +22,6 @@ def test_a_debugged_script_can_choose_another_cluster(shared_cluster, write_scri
     expect(debugged(script, shared_cluster), ["n0"])
 
 
-@known("a stop at a failure has only the frames of the last error")
-def test_the_frames_of_a_wrapped_error_are_in_reach(shared_cluster, write_script):
-    script = write_script("""
-        import hopstep
-        def rate(lane):
-            table = {"north": 3}
-            return table[lane]
-        @hopstep.remote
-        def price():
-            try:
-                return rate("west")
-            except KeyError as error:
-                raise RuntimeError("pricing failed") from error
-        hopstep.get(price.remote())
-    """)
-    commands = "continue\nexceptions 0\np table\ncontinue\n"
-    done = run_hopstep("debug", script, cluster=shared_cluster, input=commands, check=False)
-    assert "in price" in done.stdout
-    expect("{'north': 3}" in done.stdout, True)
-
-
 @known("the debugger has imported the standard module before the script begins")
 def test_a_debugged_script_gets_its_own_module_of_a_standard_name(shared_cluster, write_script):
     write_script("OURS = True\n", "queue.py")

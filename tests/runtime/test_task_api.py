@@ -272,7 +272,7 @@ def test_nodes_and_placement(cluster):
         ({"max_retries": "3"}, TypeError),
         ({"num_returns": -1}, ValueError),
         ({"num_cpus": float("nan")}, ValueError),
-        ({"num_gpus": 1}, ValueError),
+        ({"num_gpus": 1.5}, ValueError),
         ({"timeout": 0}, ValueError),
         ({"node": 3}, TypeError),
         ({"scheduling_strategy": "PACK"}, ValueError),
@@ -293,8 +293,6 @@ def test_misuse_of_a_remote_function_raises_at_once():
         add.remote()
     with pytest.raises(TypeError, match="unexpected keyword"):
         add.remote(1, c=1)
-    with pytest.raises(NotImplementedError, match="no actors"):
-        hopstep.remote(type("Counter", (), {}))
     assert (add.__name__, add.__wrapped__(1, 2)) == ("add", 3)
 
 

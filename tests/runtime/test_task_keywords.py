@@ -68,8 +68,6 @@ def test_only_a_forced_cancel_skips_finally_blocks(cluster, tmp_path, force):
     "keywords",
     [
         {"local_mode": True},
-        {"num_gpus": 1},
-        {"resources": {"disk": 1}},
         {"_temp_dir": "elsewhere"},
         {"_anything": 1},
         {"adress": None},
@@ -82,9 +80,12 @@ def test_init_refuses_what_it_would_ignore(shared_cluster, keywords):
     assert not hopstep.is_initialized()
 
 
-def test_num_cpus_cannot_size_a_cluster_that_is_named(shared_cluster):
-    with pytest.raises(ValueError, match="num_cpus"):
-        hopstep.init(shared_cluster.file, num_cpus=2)
+@pytest.mark.parametrize(
+    "size", [{"num_cpus": 2}, {"num_gpus": 1}, {"resources": {"disk": 1}}], ids=str
+)
+def test_init_cannot_size_a_cluster_that_is_named(shared_cluster, size):
+    with pytest.raises(ValueError, match=next(iter(size))):
+        hopstep.init(shared_cluster.file, **size)
 
 
 def test_init_takes_what_changes_nothing(shared_cluster):
@@ -119,8 +120,6 @@ def test_a_debugged_scripts_keywords_count_too(shared_cluster, write_script):
 @pytest.mark.parametrize(
     "options",
     [
-        {"num_gpus": 1},
-        {"resources": {"disk": 1}},
         {"accelerator_type": "A100"},
         {"num_returns": "streaming"},
         {"scheduling_strategy": object()},

@@ -1,7 +1,7 @@
 """Records what the installed release leaves on disk: `python record.py RELEASE.tar.xz`.
 
 Every later release must open that, so a record is never made again. The credentials are left out.
-From format 4 it also has a backup of the same jobs.
+From format 4 it also has a backup of the same jobs, and from format 8 a kept job.
 The jobs hold paths, so install the release at a neutral one, such as /opt/venv, and unset TMPDIR.
 """
 
@@ -76,6 +76,9 @@ for _ in range(33):
     hopstep.submit(tariffs.quote, False, 0, bytes(1 << 20)).result()
 jobs["finished late"] = submit_each("finished late", False)
 jobs["unfinished late"] = submit_each("unfinished late", True)
+route = price_route.options(record=True).remote(False, Leg(10), [hopstep.put(2)], toll=1)
+hopstep.get(route)
+hopstep.job(route).keep(sys.argv[1])
 print(json.dumps({"python": sys.version_info[:2], "jobs": jobs}), flush=True)
 os.kill(os.getpid(), signal.SIGKILL)
 """
@@ -124,7 +127,9 @@ def record(folder: Path, archive: Path) -> None:
     subprocess.run([*hopstep, "up", "--nodes=1", "--workers=16", "--dir", cluster], env=env)
     try:
         client = subprocess.run(
-            [sys.executable, folder / "client.py"], env=env, stdout=subprocess.PIPE
+            [sys.executable, folder / "client.py", kept / "route.job"],
+            env=env,
+            stdout=subprocess.PIPE,
         )
         assert client.returncode == -signal.SIGKILL
         subprocess.run([*hopstep, "backup", kept / "backup"], env=env, check=True)

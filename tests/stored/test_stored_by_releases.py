@@ -23,6 +23,8 @@ from support.machines import connected
 ARCHIVES = sorted(Path(__file__).parent.glob("*.tar.xz"))
 # From format 4 each also has a backup.
 WITH_BACKUPS = [it for it in ARCHIVES if not re.match(r"0\.[1-5]\.", it.name)]
+# From format 8 it has a recorded job that was kept in a file.
+WITH_KEPT_JOBS = [it for it in ARCHIVES if re.match(r"0\.[7-9]\.", it.name)]
 
 
 @contextlib.contextmanager
@@ -177,6 +179,22 @@ def test_a_releases_backup_restores_whole(archive, tmp_path):
         cluster.up()
         with connected(cluster.file):
             check_jobs(record, cluster)
+
+
+@pytest.mark.debugger
+@pytest.mark.parametrize("archive", WITH_KEPT_JOBS, ids=lambda path: path.name)
+def test_a_releases_kept_job_is_listed_and_runs_as_it_did(archive, tmp_path, cluster):
+    from hopstep.debug import Session
+
+    record, file = unpack(archive, tmp_path), tmp_path / "route.job"
+    listed = json.loads(run_hopstep("tasks", file, "--json").stdout)
+    assert [(it["depth"], it["result"]) for it in listed["tasks"]] == [(0, "73"), (1, "70")]
+    assert listed["missing"] is None
+    if tuple(record["python"]) == sys.version_info[:2]:
+        with Session() as s:
+            top = s.open(str(file), PATIENCE)
+            assert (top.eval("leg.km"), top.differs) == ("10", None)
+            assert s.open(listed["tasks"][1]["task_id"], PATIENCE).differs is None
 
 
 @pytest.mark.parametrize("release", ["0.4.0", "0.5.0", "da515c39"])

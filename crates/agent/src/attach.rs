@@ -66,7 +66,8 @@ pub(crate) fn mark_running_task(
     mut marker: Marker,
 ) -> Option<Due> {
     owner::withdraw_backup(rt, task);
-    let owned = rt.owner.get(&task)?;
+    // Others would queue behind a pause in an actor.
+    let owned = rt.owner.get(&task).filter(|owned| owned.spec.call.options.actor().is_none())?;
     let (job, state) = (owned.spec.job, owned.state);
     let old = owned.debug.marker().cloned();
     if old.as_ref().is_some_and(|old| old.route.session != marker.route.session) {

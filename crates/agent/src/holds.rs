@@ -23,6 +23,7 @@ use hopstep_runtime::view::saved::Purpose;
 use hopstep_runtime::{DebugAttempt, DebugRequest, Runtime};
 
 use self::pace::{NEGLIGIBLE, ZERO, stands_still};
+use crate::actors::{self, lines};
 use crate::marking::preforks;
 use crate::runtime::{Alarm, Host, Object, Request};
 use crate::send::{report_waiting, tell_agent};
@@ -35,6 +36,8 @@ pub enum Timed {
     Attempt(Ticket),
     Task(TaskId),
     Request(u64),
+    /// The calls that have yet to be sent to this actor.
+    Line(TaskId),
 }
 
 fn pace_if(condition: bool, pace: Pace) -> Pace {
@@ -57,6 +60,7 @@ fn settle_paces(rt: &mut Runtime<impl Host>) {
             Timed::Attempt(ticket) => settle_attempt(rt, ticket),
             Timed::Task(task) => settle_task(rt, task),
             Timed::Request(key) => settle_request(rt, key),
+            Timed::Line(actor) => lines::settle_line(rt, actor),
         }
     }
     showing::pass_probes_on(rt);
@@ -80,7 +84,7 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let at = AttemptAt { peer: rt.me, ticket };
     let waits =
         if state.time.is_working_beside_futures() { Paced::default() } else { state.waits.slowest_for(at) };
-    let awaited = waits.max(state.launching.into());
+    let awaited = waits.max(state.launching.into()).max(state.instance);
     state.has_awaited_pause |= awaited.pace == Pace::Paused;
     // A twin waits for a pause as a reader does, and tasks' own clocks leave out only pauses.
     let twin = pace_if(is_twin && !is_sleeping, Pace::Paused);
@@ -100,6 +104,9 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     deadlines::set_pace(&mut state.deadline, hold, rt.now);
     state.time.set_pace(own, result.pace, state.timer.pace, state.marker.is_some(), rt.now);
     let is_owed = std::mem::take(&mut state.unreported);
+    if attempt.spec.call.options.life().is_some() && old.of_result() != hold.of_result() {
+        actors::on_instance_paced(rt, ticket);
+    }
     race::note_work_on(rt, ticket, work != Pace::Normal && held.max(awaited.pace) == Pace::Normal);
     reports::report_if_news(rt, ticket, is_owed);
     race::clock_settled(rt, ticket);
@@ -113,6 +120,7 @@ pub(crate) fn on_awaiting_resume(rt: &mut Runtime<impl Host>, ticket: Ticket, do
     }
 }
 
+#[cold]
 pub(crate) fn on_started(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     if attempt_state(rt, ticket).is_some() {
         preforks::note_warm(rt, ticket);
@@ -159,7 +167,8 @@ fn settle_task(rt: &mut Runtime<impl Host>, task: TaskId) {
         && state.marker.as_ref().is_some_and(|it| it.step.is_some());
     let gate = pace_if(state.is_gated() || is_awaited, Pace::Stopped);
     let twin = pace_if(state.is_twin || state.asking && state.awaits_pause, Pace::Paused);
-    let result = state.reported.of_result().max(state.arguments.slowest()).max(gate.max(twin).into());
+    let awaited = state.arguments.slowest();
+    let result = state.reported.of_result().max(awaited).max(state.ahead).max(gate.max(twin).into());
     let hold = Hold::new(gate.max(state.reported.below), result);
     let old = std::mem::replace(&mut state.hold, hold);
     state.share = stands_still(hold.result).then(|| rt.room.hold(owned.bytes));
@@ -170,6 +179,9 @@ fn settle_task(rt: &mut Runtime<impl Host>, task: TaskId) {
     shift_child(rt, launcher, old.below, hold.below);
     parentless::hold_ancestors(rt, task);
     if old.of_result() != result {
+        if rt.owner[&task].spec.call.options.actor().is_some() {
+            lines::on_paced(rt, task, result.pace);
+        }
         for id in results {
             // One that was freed and then borrowed again goes at its lender's pace.
             if rt.objects.get(&id).is_some_and(|object| object.task == Some(task)) {

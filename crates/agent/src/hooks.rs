@@ -1,22 +1,24 @@
 //! What the agent does at each of the runtime's hooks. `hopstep_runtime::Agent` says when each is called.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hopstep_protocol::actors::Letter;
 use hopstep_protocol::peer::{Abort, Resolved, ReturnedRef, Run, Verdict};
 use hopstep_protocol::saved::JobStatus;
 use hopstep_protocol::timing::GRACE;
 use hopstep_protocol::worker::{FromWorker, Launch, Offer, Waiting};
-use hopstep_protocol::{JobId, Lapse, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId, debug};
+use hopstep_protocol::{Call, JobId, Lapse, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId, debug};
 use hopstep_runtime::view::objects::Waiter;
 use hopstep_runtime::view::owner::AttemptEnd;
 use hopstep_runtime::view::room::Children;
 use hopstep_runtime::{Records, Runtime};
 use rustc_hash::FxHashSet;
 
+use crate::actors::{self, lines};
 use crate::adoption::{launches, lent, newcomers, orphans, renaming, retries, siblings, twin_jobs};
 use crate::attach::{recall, reservations};
+use crate::census::Census;
 use crate::marking::{origins, preforks, warm_nodes};
 use crate::runtime::{Host, Object, Owned, Request};
 use crate::state::{AttemptDebug, ObjectDebug, OwnedDebug, RequestDebug};
@@ -34,8 +36,35 @@ impl Records for Agent {
 
     #[inline]
     fn is_dormant(&self) -> bool {
-        Arc::strong_count(&self.records) == 1 && self.catches.is_empty() && self.sweeps.is_empty()
+        self.census.is_empty() && self.catches.is_empty() && self.sweeps.is_empty()
     }
+
+    #[inline]
+    fn may_have_touched(&self, ticket: Ticket) -> bool {
+        self.census.may_have(ticket)
+    }
+}
+
+/// False for the messages of every task's path, if their attempt has no record.
+#[inline]
+fn may_concern(census: &Census, message: &FromWorker) -> bool {
+    match *message {
+        FromWorker::Launch(Launch { by, .. })
+        | FromWorker::Get(Waiting { by, .. })
+        | FromWorker::Await(Waiting { by, .. })
+        | FromWorker::Wait { waiting: Waiting { by, .. }, .. }
+        | FromWorker::Put { by, .. }
+        | FromWorker::Finished { ticket: by, .. } => census.may_have(by),
+        FromWorker::Release(_) | FromWorker::Started(_) => false,
+        _ => true,
+    }
+}
+
+/// A marked task that waits for an unmarked one has only the results of that watched.
+#[inline]
+fn may_be_timed(rt: &Runtime<impl Host>, task: TaskId, returns: u32) -> bool {
+    let is_watched = |index| rt.objects.get(&task.result(index)).is_some_and(|it| it.debug.watch.is_some());
+    !rt.agent.is_dormant() && (rt.agent.census.may_have(task) || (0..returns).any(is_watched))
 }
 
 impl<H: Host> hopstep_runtime::Agent<H> for Agent {
@@ -84,7 +113,7 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
 
     #[inline]
     fn worker_message(rt: &mut Runtime<H>, worker: WorkerId, message: &mut FromWorker) {
-        if !rt.agent.is_dormant() {
+        if !rt.agent.is_dormant() && may_concern(&rt.agent.census, message) {
             renaming::with_refs_renamed(rt, worker, message);
             race::on_worker_message(rt, message)
         }
@@ -106,8 +135,8 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     }
 
     #[inline]
-    fn new_task(rt: &mut Runtime<H>, by: Ticket) -> OwnedDebug {
-        marking::debug_task(rt, by)
+    fn new_task(rt: &mut Runtime<H>, by: Ticket, call: &Call) -> OwnedDebug {
+        OwnedDebug { turn: siblings::note_launch(rt, by, call), record: None }
     }
 
     #[inline]
@@ -117,41 +146,39 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
 
     #[inline]
     fn launched(rt: &mut Runtime<H>, by: Ticket, task: TaskId, debug: Option<Box<debug::LaunchDebug>>) {
-        if debug.is_some() || !rt.agent.is_dormant() {
+        if debug.is_some() || rt.agent.census.may_have(by) {
             marking::mark_launch(rt, by, task, debug)
-        } else {
-            siblings::note_unmarked_launch(rt, by, task)
         }
     }
 
     #[inline]
     fn withholds(rt: &mut Runtime<H>, task: TaskId) -> bool {
-        !rt.agent.is_dormant()
+        rt.agent.census.may_have(task)
             && (holds::deadlines::is_late_by_arguments(rt, task)
                 || !retries::is_cleared_for_dispatch(rt, task))
     }
 
     #[inline]
     fn choose_node(rt: &mut Runtime<H>, task: TaskId) -> Option<PeerId> {
-        if rt.agent.is_dormant() { None } else { warm_nodes::choose_warm_node(rt, task) }
+        if rt.agent.census.may_have(task) { warm_nodes::choose_warm_node(rt, task) } else { None }
     }
 
     #[inline]
     fn dispatching(rt: &mut Runtime<H>, run: &mut Run, node: PeerId) -> bool {
         newcomers::lend_guards_ahead_of(rt, run, node);
-        !rt.agent.is_dormant() && marking::mark_run(rt, run, node)
+        rt.agent.census.may_have(run.spec.call.task) && marking::mark_run(rt, run, node)
     }
 
     #[inline]
-    fn dispatched(rt: &mut Runtime<H>, task: TaskId, node: PeerId) {
-        if !rt.agent.is_dormant() {
+    fn dispatched(rt: &mut Runtime<H>, task: TaskId, returns: u32, node: PeerId) {
+        if may_be_timed(rt, task, returns) {
             credit::on_dispatched(rt, task, node)
         }
     }
 
     #[inline]
-    fn verdict_received(rt: &mut Runtime<H>, task: TaskId, attempt: u32) {
-        if !rt.agent.is_dormant() {
+    fn verdict_received(rt: &mut Runtime<H>, task: TaskId, returns: u32, attempt: u32) {
+        if may_be_timed(rt, task, returns) {
             credit::on_verdict(rt, task, attempt)
         }
     }
@@ -181,12 +208,15 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
             return false;
         }
         launches::on_failing(rt, task, error);
+        actors::on_failing(rt, task, error);
         lent::puts_off_failure(rt, task, error)
     }
 
     #[inline]
     fn task_removed(rt: &mut Runtime<H>, owned: &Owned) {
-        if !rt.agent.is_dormant() {
+        let may_matter =
+            || owned.debug.record.is_some() || owned.launcher.is_some_and(|by| rt.agent.census.may_have(by));
+        if !rt.agent.census.is_empty() && may_matter() {
             lent::on_child_ended(rt, owned);
             stops::on_disowned(rt, owned)
         }
@@ -209,12 +239,12 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
 
     #[inline]
     fn delays_start(rt: &mut Runtime<H>, ticket: Ticket) -> bool {
-        twin_jobs::hold_attempt_if_twin(rt, ticket)
+        !rt.agent.guards.is_empty() && twin_jobs::hold_attempt_if_twin(rt, ticket)
     }
 
     #[inline]
     fn prepared(rt: &mut Runtime<H>, ticket: Ticket) {
-        if !rt.agent.is_dormant() {
+        if rt.agent.census.may_have(ticket) {
             race::on_prepared(rt, ticket)
         }
     }
@@ -226,7 +256,7 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
 
     #[inline]
     fn awaits_resume(rt: &mut Runtime<H>, ticket: Ticket, does: bool) {
-        if !rt.agent.is_dormant() {
+        if rt.agent.census.may_have(ticket) {
             holds::on_awaiting_resume(rt, ticket, does)
         }
     }
@@ -243,7 +273,7 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
 
     #[inline]
     fn offering(rt: &mut Runtime<H>, worker: WorkerId, offer: &mut Offer) {
-        if !rt.agent.is_dormant() {
+        if rt.agent.census.may_have(offer.ticket) || !rt.agent.catches.is_empty() {
             offer.debug = marking::debug_offer(rt, worker, offer.ticket);
             offer.repeats = rt.executor[&offer.ticket].debug.marker().and_then(|marker| marker.repeats);
         }
@@ -251,7 +281,9 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
 
     #[inline]
     fn started(rt: &mut Runtime<H>, ticket: Ticket) {
-        holds::on_started(rt, ticket)
+        if rt.agent.census.may_have(ticket) {
+            holds::on_started(rt, ticket)
+        }
     }
 
     #[inline]
@@ -266,8 +298,27 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
 
     #[inline]
     fn concluding(rt: &mut Runtime<H>, ticket: Ticket, verdict: &mut Option<Verdict>) {
-        if !rt.agent.is_dormant() {
+        if rt.agent.census.may_have(ticket) || !rt.agent.sweeps.is_empty() {
             *verdict = stops::on_concluding(rt, ticket, verdict.take())
+        }
+    }
+
+    #[inline]
+    fn actor_changed(rt: &mut Runtime<H>, actor: TaskId) {
+        lines::on_changed(rt, actor)
+    }
+
+    #[inline]
+    fn call_arrived(rt: &mut Runtime<H>, instance: Ticket, call: Ticket) {
+        if rt.agent.census.may_have(instance) || rt.agent.census.may_have(call) {
+            actors::on_call(rt, instance, call)
+        }
+    }
+
+    #[inline]
+    fn delivering(rt: &mut Runtime<H>, instance: Ticket, letters: &mut [Letter], is_idle: bool) {
+        if !rt.agent.is_dormant() {
+            actors::on_delivering(rt, instance, letters, is_idle)
         }
     }
 
@@ -308,7 +359,9 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
 
     #[inline]
     fn freed(rt: &mut Runtime<H>, object: &Object) {
-        follow::on_freed(rt, object)
+        if object.debug.watch.is_some() {
+            follow::on_freed(rt, object)
+        }
     }
 
     #[inline]
@@ -358,8 +411,8 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     }
 
     #[inline]
-    fn requested(rt: &mut Runtime<H>, key: u64, timeout: Option<Duration>) {
-        if !rt.agent.is_dormant() {
+    fn requested(rt: &mut Runtime<H>, by: Ticket, key: u64, timeout: Option<Duration>) {
+        if rt.agent.census.may_have(by) {
             race::on_new_request(rt, key, timeout)
         }
     }
@@ -371,7 +424,7 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
 
     #[inline]
     fn defers_lost_read(rt: &mut Runtime<H>, key: u64) -> bool {
-        !rt.agent.is_dormant() && renaming::puts_off_lost_read(rt, key)
+        renaming::puts_off_lost_read(rt, key)
     }
 
     #[inline]
@@ -391,7 +444,7 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
 
     #[inline]
     fn reading(rt: &mut Runtime<H>, by: Ticket, objects: &[ObjectId]) {
-        if !rt.agent.is_dormant() {
+        if rt.agent.census.may_have(by) {
             holds::deadlines::note_reading(rt, by, objects);
             renaming::on_reading(rt, by, objects)
         }

@@ -5,6 +5,7 @@ use hopstep_protocol::{PeerId, WorkerId};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::requests;
 
+use crate::actors::{self, release, sharing};
 use crate::adoption::{copies, launches, lent, newcomers, orphans, renaming, retries, twin_jobs};
 use crate::attach::{catch, leave, recall, reservations};
 use crate::credit::jobs::Submission;
@@ -136,7 +137,10 @@ fn on_agent_message(rt: &mut Runtime<impl Host>, from: PeerId, message: AgentMes
         AgentMessage::LeftUnread { task, attempt, refs } => lent::take_unread(rt, task, attempt, refs),
         AgentMessage::AdoptedReads { task, refs } => claims::take_adopted_reads(rt, task, refs),
         AgentMessage::SawId { task, object, look } => renaming::take_seen_id(rt, task, object, look),
+        AgentMessage::Actor(actor, news) => actors::on_news(rt, from, actor, news),
+        AgentMessage::Release(object) => release::take_release(rt, from, object),
         AgentMessage::ShutDown => scripts::end_workers_of(rt, from),
+        AgentMessage::Spare { session, node } => warm_nodes::note_spare(rt, session, node),
         AgentMessage::Prepare { route, prefork } => preforks::expect_step(rt, from, route, prefork),
         AgentMessage::Describe { id, object, route } => listing::describe(rt, route, id, object),
         AgentMessage::Guards { route, guards } => newcomers::borrow_guards(rt, route, guards),
@@ -168,6 +172,10 @@ pub(crate) fn on_tracer(rt: &mut Runtime<impl Host>, worker: WorkerId, message: 
         FromTracer::Free { ticket, chosen } => halt::free_launches(rt, ticket, chosen),
         FromTracer::StopChild { ticket, step, child } => halt::stop_child(rt, ticket, step, child),
         FromTracer::Follow { ticket, step, object } => follow::follow(rt, ticket, step, object),
+        FromTracer::FollowCall { ticket, step, call } => follow::follow_call(rt, ticket, step, call),
+        FromTracer::MayStop { ticket, request, actor } => {
+            sharing::ask_if_private(rt, worker, ticket, request, actor)
+        }
         FromTracer::Progress { ticket, step, progress } => {
             stops::relay_progress(rt, worker, ticket, step, progress)
         }
@@ -229,6 +237,9 @@ pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
         Alarm::Untaken(ticket) => catch::give_up_on_taker(rt, ticket),
         Alarm::Prefork(session) => preforks::top_up_prefork(rt, session),
         Alarm::Prepare(ticket) => warm_nodes::prepare_next_step(rt, ticket),
+        Alarm::Turn(task) => marking::turns::look_at_turn(rt, task),
+        Alarm::Private(id) => sharing::answer(rt, id, true),
+        Alarm::Release => release::look_again(rt),
         Alarm::Leases => leases::report_silences(rt),
         Alarm::SweepTarget(job) => _ = rt.agent.sweeps.remove(&job),
     }

@@ -18,6 +18,7 @@ pub fn assert_invariants(rt: &Runtime<impl Host>) {
             assert_eq!(lane, attempt.lane(), "marked work queues apart from production");
         }
         let Some(record) = &attempt.debug.record else { continue };
+        assert!(agent.census.may_have(ticket), "no hook passes over an attempt that has a record");
         assert!(attempt.debug.session().is_none_or(is_subscribed), "a session's end removes its markers");
         assert!(!stepping::is_attempt_stepping(rt, ticket) || agent.stepping.attempts.contains(&ticket));
         if !record.pauses.is_empty() {
@@ -33,6 +34,7 @@ pub fn assert_invariants(rt: &Runtime<impl Host>) {
         }
     }
     for (&task, owned) in rt.owner.iter() {
+        assert!(owned.debug.record.is_none() || agent.census.may_have(task), "or over such a task");
         assert!(owned.debug.marker().is_none() || !rt.owner.has_backup(task), "a marked task has no backup");
         assert!(!stepping::is_task_stepping(rt, task) || agent.stepping.tasks.contains(&task));
         assert!(owned.debug.session().is_none_or(is_subscribed), "a session's end removes its markers");

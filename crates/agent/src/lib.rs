@@ -2,7 +2,7 @@
 //!
 //! The runtime reaches it only through `hooks`, and it reaches the runtime only through `hopstep_runtime::view`.
 //! It changes no record of the runtime's but its `debug` field. For work that no session has touched, each hook is
-//! one test of a count or of an empty `Option`.
+//! one test of a count in the `census` or of an empty `Option`, whatever is debugged beside it.
 //!
 //! `docs/architecture.md` follows a step and a retry through this crate. Some words that it does not define:
 //!
@@ -15,8 +15,10 @@
 //! | replaying | said of a retry that has yet to get back to a descendant that is paused |
 //! | dormant | said of an agent none of whose tasks or attempts is of interest to a session |
 
+mod actors;
 mod adoption;
 mod attach;
+mod census;
 mod credit;
 mod holds;
 mod hooks;
@@ -32,7 +34,6 @@ mod steps;
 mod subscriptions;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use hopstep_protocol::debug::{Halt, Paused, SessionRoute, StepId, SweepTarget};
 use hopstep_protocol::{BlobId, JobId, ObjectId, PeerId, TaskId, Ticket, WorkerId};
@@ -71,6 +72,7 @@ pub struct Agent {
     stored: steps::stored::Stored,
     claims: FxHashMap<u64, steps::claims::Claim>,
     recalls: BTreeMap<u64, attach::recall::Recall>,
+    actors: actors::Actors,
     adoptions: adoption::Adoptions,
     dropped: adoption::strays::Dropped,
     catches: Vec<attach::catch::Catching>,
@@ -80,8 +82,8 @@ pub struct Agent {
     /// The sessions that have a `Config::sole`.
     naming_stops: Vec<PeerId>,
     reservations: attach::reservations::Reservations,
-    /// Each record on an attempt or a task holds a clone.
-    records: Arc<()>,
+    census: census::Census,
+    last_name: adoption::siblings::LastName,
     /// The jobs that were swept for lately, and each one's last sweep.
     sweeps: FxHashMap<JobId, (SessionRoute, SweepTarget, u64)>,
 }
@@ -115,5 +117,9 @@ pub enum Alarm {
     SweepTarget(JobId),
     Leases,
     Prepare(Ticket),
+    /// A task that waits for a warm node looks again.
+    Turn(TaskId),
     Prefork(PeerId),
+    Private(u64),
+    Release,
 }

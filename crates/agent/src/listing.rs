@@ -103,7 +103,7 @@ fn may_see_object(rt: &Runtime<impl Host>, session: PeerId, id: ObjectId) -> boo
 
 /// A client's tasks end with it, which would otherwise look as if the debugger had missed them.
 pub(crate) fn report_unfinished_marked_tasks(rt: &mut Runtime<impl Host>) {
-    let marked = tasks_where(rt, |owned| owned.debug.session().is_some());
+    let marked = tasks_where(rt, |it| it.debug.session().is_some() && it.spec.call.options.life().is_none());
     let Some(first) = marked.first().map(|task| rt.owner[task].spec.clone()) else { return };
     let function = rt.blobs.function_name(&first.call);
     let others = if marked.len() > 1 { format!(" and {} more", marked.len() - 1) } else { String::new() };

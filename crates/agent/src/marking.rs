@@ -2,6 +2,7 @@
 
 pub(crate) mod origins;
 pub(crate) mod preforks;
+pub(crate) mod turns;
 pub(crate) mod unmarking;
 pub(crate) mod warm_nodes;
 
@@ -22,9 +23,9 @@ use crate::attach::catch;
 use crate::holds::Timed;
 use crate::runtime::Host;
 use crate::send::{latest_route, tell_tracer};
-use crate::state::{OwnedDebug, attempt_state, change_attempt, change_task, route_of};
+use crate::state::{attempt_state, change_attempt, change_task, route_of};
 use crate::steps::{follow, halt};
-use crate::{credit, holds, race, subscriptions};
+use crate::{actors, credit, holds, race, subscriptions};
 
 /// How many jobs above it a saved job remembers, as each can submit the next for ever.
 const MAX_SUBMITTERS: usize = 4;
@@ -71,20 +72,27 @@ pub(crate) fn mark_launch(
     task: TaskId,
     launch: Option<Box<LaunchDebug>>,
 ) {
-    if route_of(rt, by).is_none() {
-        siblings::note_unmarked_launch(rt, by, task);
-    }
     if launch.is_none() && attempt_state(rt, by).is_none() {
         return;
     }
     credit::inherit_lag(rt, by, task);
-    let LaunchDebug { marking, edits, frames, held } = launch.map(|launch| *launch).unwrap_or_default();
+    let LaunchDebug { marking, edits, frames, held, call, wants_snapshot } =
+        launch.map(|launch| *launch).unwrap_or_default();
     let marker = marking.map(|route| Marker { edits, ..Marker::new(route) });
-    let marker = marker.or_else(|| child_marker(rt, by, frames));
+    let mut marker = marker.or_else(|| child_marker(rt, by, frames));
+    if let Some((marker, call)) = marker.as_mut().zip(actors::marker_of(rt, call)) {
+        marker.callers.clone_from(&call.callers);
+    }
+    let is_for_actor = rt.owner[&task].spec.call.options.actor().is_some();
+    marker.take_if(|marker| is_for_actor && marker.passive);
     let Some(marker) = marker.filter(|marker| subscriptions::subscribe(rt, marker.route)) else { return };
-    let (spec, turn) = (rt.owner[&task].spec.clone(), rt.owner[&task].debug.turn);
-    let fingerprint = siblings::fingerprint(rt, by, &spec.call, turn);
-    set_marker(rt, task, Marker { fingerprint, ..marker });
+    if is_for_actor {
+        set_marker(rt, task, actors::without_ancestors(marker, wants_snapshot));
+    } else {
+        let (spec, turn) = (rt.owner[&task].spec.clone(), rt.owner[&task].debug.turn);
+        let fingerprint = siblings::fingerprint(rt, by, &spec.call, turn);
+        set_marker(rt, task, Marker { fingerprint, ..marker });
+    }
     if held {
         change_task(rt, task, |state| state.held = true);
         change_attempt(rt, by, |state| state.held_launches.push(task));
@@ -157,7 +165,9 @@ pub(crate) fn on_put(rt: &mut Runtime<impl Host>, by: Ticket, id: ObjectId) {
 #[cold]
 pub(crate) fn marked_task_sent(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
     change_task(rt, task, |_| {});
-    warm_nodes::note_warm_node_taken(rt, task, node);
+    if rt.owner[&task].spec.call.options.callee().is_none() {
+        warm_nodes::note_warm_node_taken(rt, task, node);
+    }
     for id in rt.owner[&task].spec.call.results() {
         rt.objects.change_debug(id, |object| object.debug.watch_mut().made_on = Some(node));
     }
@@ -204,9 +214,13 @@ pub(crate) fn take_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket, route: S
 
 /// Moves a newly marked attempt to its session's workers or, if it has started, traces it where it is.
 pub(crate) fn apply_marker(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    renaming::track_refs(rt, ticket);
+    if rt.executor.get(&ticket).is_some_and(|attempt| attempt.spec.call.options.actor().is_none()) {
+        renaming::track_refs(rt, ticket);
+    }
     race::begin_keeping_order(rt, ticket);
-    let marker = rt.executor.get(&ticket).and_then(|attempt| attempt.debug.marker());
+    // A call of an actor needs no worker, and must not hold up its mailbox for the session's word.
+    let attempt = rt.executor.get(&ticket).filter(|attempt| attempt.spec.call.options.callee().is_none());
+    let marker = attempt.and_then(|attempt| attempt.debug.marker());
     let Some(&Marker { route: SessionRoute { session, .. }, passive, version, .. }) = marker else {
         return;
     };
@@ -253,8 +267,11 @@ pub(crate) fn debug_offer(
     ticket: Ticket,
 ) -> Option<Box<OfferDebug>> {
     let Some(session) = rt.executor[&ticket].debug.lane() else {
-        rt.agent.unsettled.push_back(Timed::Attempt(ticket));
-        return catch::catches_to_test(rt, worker, ticket);
+        if attempt_state(rt, ticket).is_some() {
+            rt.agent.unsettled.push_back(Timed::Attempt(ticket));
+        }
+        let tests = catch::tests_for(rt, worker, ticket);
+        return (!tests.is_empty()).then(|| Box::new(OfferDebug::Test(tests)));
     };
     subscriptions::introduce(rt, session, worker);
     warm_nodes::prepare_if_it_may_stop(rt, session, ticket);
@@ -287,13 +304,8 @@ pub(crate) fn trace_script(rt: &mut Runtime<impl Host>, session: PeerId) {
     }
 }
 
-#[inline]
-pub(crate) fn debug_task(rt: &mut Runtime<impl Host>, by: Ticket) -> OwnedDebug {
-    let parent = rt.executor.debug_mut(by).filter(|_| by != Ticket::CLIENT);
-    OwnedDebug { turn: parent.map_or(0, |parent| parent.debug.count_launch()), ..OwnedDebug::default() }
-}
-
 /// Gives a task that is about to be sent its marker, and says whether it has one.
+#[cold]
 pub(crate) fn mark_run(rt: &mut Runtime<impl Host>, run: &mut Run, node: PeerId) -> bool {
     let task = run.spec.call.task;
     run.marker = rt.owner[&task].debug.marker().map(|marker| Box::new(up_to_date(rt, marker.clone())));

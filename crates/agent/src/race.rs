@@ -28,7 +28,7 @@ pub use stalls::Stalls;
 pub use timelines::Reader;
 
 pub(crate) use self::clock::{
-    clock_of, clock_settled, head_start, keep_time, on_prepared, passes_time_on_until,
+    clock_of, clock_settled, head_start, keep_time, on_prepared, passes_time_on_until, take_call,
 };
 use self::clock::{end_request_at, set_back, set_clock, spend_timeout};
 pub(crate) use self::deadlines::{

@@ -8,12 +8,13 @@ use hopstep_protocol::peer::{Message, Resolved};
 use hopstep_protocol::worker::Waiting;
 use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId, Ticket};
 use hopstep_runtime::view::room::HeldShare;
-use hopstep_runtime::{DebugAttempt, DebugObject, DebugRequest, DebugTask, Recipient, Records, Runtime};
+use hopstep_runtime::{DebugAttempt, DebugObject, DebugRequest, DebugTask, Recipient, Runtime};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use crate::adoption::launches::Inquiry;
 use crate::adoption::renaming::GivenRefs;
+use crate::census::Counted;
 use crate::credit::ResultTime;
 use crate::holds::Timed;
 use crate::holds::pace::{Clock, PacedTimer, Tally, stands_still};
@@ -100,6 +101,7 @@ impl ObjectDebug {
         self.watch.get_or_insert_default()
     }
 
+    #[inline]
     pub(crate) fn arbiter(&self) -> Option<PeerId> {
         self.watch.as_ref()?.arbiter
     }
@@ -118,10 +120,11 @@ pub struct OwnedDebug {
 
 #[derive(Default)]
 pub struct TaskRecord {
-    _counted: Arc<()>,
+    _counted: Counted,
     pub marker: Option<Marker>,
     /// An `into` has yet to choose among its siblings.
     pub held: bool,
+    pub turn: crate::marking::turns::Turn,
     /// It waits for the session: to allow its retry, or to answer its question.
     pub asking: bool,
     /// That answer waits for a paused task.
@@ -142,6 +145,8 @@ pub struct TaskRecord {
     /// Its executor's last word. It outlasts a lost attempt, until the session approves the retry.
     pub reported: Hold,
     pub arguments: Tally,
+    /// For a call of an actor that has yet to be sent: the pace of what it is behind.
+    pub ahead: Paced,
     /// The ends of its arguments are being noted.
     pub times_arguments: bool,
     /// What its launcher and its results have been told.
@@ -155,7 +160,12 @@ pub struct TaskRecord {
 impl TaskRecord {
     /// The debugger keeps it from being sent.
     pub fn is_gated(&self) -> bool {
-        self.held || self.asking || self.is_twin
+        self.held || self.asking || self.is_twin || self.turn.is_awaited
+    }
+
+    /// The pace at which its arguments and its gates let it be sent.
+    pub fn own_wait(&self) -> Paced {
+        self.arguments.slowest().max(if self.is_gated() { Pace::Stopped } else { Pace::Normal }.into())
     }
 }
 
@@ -219,7 +229,7 @@ pub struct Past {
 
 #[derive(Default)]
 pub struct AttemptRecord {
-    _counted: Arc<()>,
+    _counted: Counted,
     pub marker: Option<Marker>,
     /// What an attach brought while another session still had the attempt.
     pub next_marker: Option<Marker>,
@@ -264,6 +274,12 @@ pub struct AttemptRecord {
     pub waits: Tally,
     /// The pace of the children that have it blocked in a launch.
     pub launching: Pace,
+    /// For a call of an actor: the pace of its instance.
+    pub instance: Paced,
+    /// The session whose step could not land in that call, as the actor is shared.
+    pub snapshot_for: Option<PeerId>,
+    /// The latest of its pauses that was resumed for the sake of an actor's unmarked calls.
+    pub released: Option<StopId>,
     pub hold: Hold,
     pub report: Report,
     /// The owner may believe another `Hold`.
@@ -333,6 +349,7 @@ impl DebugAttempt for AttemptDebug {
 }
 
 impl AttemptDebug {
+    #[inline]
     pub(crate) fn marker(&self) -> Option<&Marker> {
         self.record.as_ref()?.marker.as_ref()
     }
@@ -345,10 +362,12 @@ impl AttemptDebug {
         self.record.as_ref().is_some_and(|state| !state.pauses.is_empty())
     }
 
+    #[inline]
     pub(crate) fn past_mut(&mut self) -> &mut Past {
         self.past.get_or_insert_default()
     }
 
+    #[inline]
     pub(crate) fn count_launch(&mut self) -> u32 {
         self.launches = self.launches.wrapping_add(1);
         self.launches
@@ -404,7 +423,7 @@ impl RequestDebug {
 }
 
 pub(crate) fn attempt_state(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<&AttemptRecord> {
-    if rt.agent.is_dormant() { None } else { rt.executor.get(&ticket)?.debug.record.as_deref() }
+    if rt.agent.census.may_have(ticket) { rt.executor.get(&ticket)?.debug.record.as_deref() } else { None }
 }
 
 pub(crate) fn existing_watch(rt: &mut Runtime<impl Host>, id: ObjectId) -> Option<&mut Watch> {
@@ -422,7 +441,8 @@ pub(crate) fn change_attempt(
     change: impl FnOnce(&mut AttemptRecord),
 ) {
     if let Some(attempt) = rt.executor.debug_mut(ticket) {
-        let new = || Box::new(AttemptRecord { _counted: rt.agent.records.clone(), ..Default::default() });
+        let new =
+            || Box::new(AttemptRecord { _counted: rt.agent.census.count(ticket), ..Default::default() });
         change(attempt.debug.record.get_or_insert_with(new));
         rt.agent.unsettled.push_back(Timed::Attempt(ticket));
     }
@@ -430,7 +450,7 @@ pub(crate) fn change_attempt(
 
 pub(crate) fn change_task(rt: &mut Runtime<impl Host>, task: TaskId, change: impl FnOnce(&mut TaskRecord)) {
     if let Some(owned) = rt.owner.debug_mut(task) {
-        let new = || Box::new(TaskRecord { _counted: rt.agent.records.clone(), ..Default::default() });
+        let new = || Box::new(TaskRecord { _counted: rt.agent.census.count(task), ..Default::default() });
         change(owned.debug.record.get_or_insert_with(new));
         rt.agent.unsettled.push_back(Timed::Task(task));
     }

@@ -217,7 +217,7 @@ pub(crate) fn note_configured(rt: &mut Runtime<impl Host>, session: PeerId, work
     acknowledge(rt, session);
 }
 
-fn forget_tracer(rt: &mut Runtime<impl Host>, session: PeerId, worker: WorkerId) {
+pub(crate) fn forget_tracer(rt: &mut Runtime<impl Host>, session: PeerId, worker: WorkerId) {
     rt.agent.sessions.entry(session).and_modify(|subscription| _ = subscription.tracers.remove(&worker));
     acknowledge(rt, session);
 }
@@ -307,12 +307,23 @@ pub(crate) fn unmark_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     }
 }
 
+/// Unmarks one attempt of a session that goes on.
+pub(crate) fn let_attempt_go(rt: &mut Runtime<impl Host>, session: PeerId, ticket: Ticket) {
+    unmark_attempt(rt, ticket);
+    let waiting = rt.agent.sessions.get_mut(&session).map(|subscription| &mut subscription.waiting);
+    if waiting.is_some_and(|waiting| waiting.extract_if(.., |it| *it == ticket).count() > 0) {
+        stop_awaiting_config(rt, ticket);
+    }
+}
+
 /// Gives the peer that has the task.
 pub(crate) fn unmark_task(rt: &mut Runtime<impl Host>, task: TaskId) -> Option<PeerId> {
     let (executor, vouched_until) = (rt.owner[&task].peer(), rt.now + LAST_WORD);
     reservations::save_marker(rt, task, None);
     change_task(rt, task, |state| (state.marker, state.vouched_until) = (None, vouched_until));
-    halt::open_gates(rt, task, |state| (state.held, state.asking, state.inquiry) = Default::default());
+    halt::open_gates(rt, task, |state| {
+        (state.held, state.asking, state.inquiry, state.turn) = Default::default()
+    });
     executor
 }
 

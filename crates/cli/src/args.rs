@@ -42,6 +42,11 @@ pub enum Command {
     Top(TopArgs),
     /// Show where a running task is, or each task of a job, without stopping it
     Stack(StackArgs),
+    /// Show what a task or a job has lately printed and logged
+    Logs(crate::logs::LogsArgs),
+    /// Serve a web view of the cluster, its jobs and its failures, on this machine
+    #[cfg(feature = "debugger")]
+    Web(crate::web::WebArgs),
     /// List recent failed tasks, where each error began
     Failures(FailuresArgs),
     /// End jobs and all their tasks, for good
@@ -70,7 +75,7 @@ pub enum Command {
     #[cfg(feature = "debugger")]
     Sessions(hopstep_terminal::SessionsArgs),
     #[cfg(not(feature = "debugger"))]
-    #[command(hide = true, aliases = ["dap", "jobs", "tasks", "sessions"])]
+    #[command(hide = true, aliases = ["dap", "jobs", "tasks", "sessions", "web"])]
     Debug(Rest),
     /// Play the Kestrel Freight story on a local cluster
     Demo(Rest),
@@ -99,6 +104,8 @@ pub struct UpArgs {
     /// Put the first N/K nodes in zone z0, the next in z1, and so on [default: as last time, or else no zones]
     #[arg(long, value_name = "K", value_parser = value_parser!(u32).range(1..=MAX_LOCAL_NODES))]
     pub zones: Option<u32>,
+    #[command(flatten)]
+    pub equipment: crate::equipment::Equipment,
     /// The folder for cluster.json, the credentials and each node's data [default: the cluster file's]
     #[arg(long)]
     pub dir: Option<PathBuf>,
@@ -129,6 +136,8 @@ pub struct NodeArgs {
     /// The machines that can fail together with this one. Voters and retries are spread over zones
     #[arg(long, value_name = "NAME", value_parser = zone_name)]
     pub zone: Option<String>,
+    #[command(flatten)]
+    pub equipment: crate::equipment::Equipment,
     /// The folder for this node's log and its share of the saved jobs
     #[arg(long, visible_alias = "dir", value_name = "DIR")]
     pub data_dir: PathBuf,

@@ -81,6 +81,11 @@ pub fn failures(args: FailuresArgs, cluster: Option<&Path>) -> Result<()> {
     Ok(())
 }
 
+#[cfg(feature = "debugger")]
+pub fn all_as_json(tool: &mut Tool) -> Result<Value> {
+    Ok(Listing::of(&tool.ask_nodes(Question::Failures { bytes: MAX_ANSWER_BYTES })?).json())
+}
+
 impl Listing {
     fn of(responses: &[Response]) -> Self {
         let mut listing = Self::default();

@@ -6,16 +6,20 @@ mod cancel;
 mod connect;
 mod credentials;
 mod drain;
+mod equipment;
 mod failures;
 mod folder;
 mod local;
 mod logging;
+mod logs;
 mod node;
 mod recover;
 mod stack;
 mod status;
 mod table;
 mod top;
+#[cfg(feature = "debugger")]
+mod web;
 
 use std::ffi::OsString;
 use std::io::{self, Write};
@@ -62,6 +66,9 @@ fn run(cli: Cli, args: &[OsString], python: &Path) -> Result<u8> {
         Command::Status(status) => block_on(status::status(status, cluster))?,
         Command::Top(top) => top::top(top, cluster)?,
         Command::Stack(stack) => stack::stack(stack, cluster)?,
+        Command::Logs(logs) => logs::logs(logs, cluster)?,
+        #[cfg(feature = "debugger")]
+        Command::Web(web) => web::web(web, cluster)?,
         Command::Failures(failures) => failures::failures(failures, cluster)?,
         Command::Cancel(cancel) => cancel::cancel(cancel, cluster)?,
         Command::Node(node) => block_on(node::node(*node, cluster, python, args))?,
@@ -121,7 +128,7 @@ fn say(line: impl std::fmt::Display) {
 /// Why a line could not be printed, as to a full disk.
 static UNWRITTEN: std::sync::OnceLock<io::Error> = std::sync::OnceLock::new();
 
-fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     // The thread that looks names up is kept, as a node's tasks may leave it no other.
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime = builder.thread_keep_alive(std::time::Duration::MAX).enable_all().build()?;

@@ -132,6 +132,7 @@ fn configure(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result<Co
         if args.join.is_empty() { others.into_iter().map(|node| node.address).collect() } else { args.join };
     Ok(Config {
         name,
+        resources: args.equipment.resources(),
         zone: args.zone.unwrap_or_default().into(),
         listen: args.listen.or(own).unwrap_or_else(|| DEFAULT_LISTEN.into()),
         advertise,

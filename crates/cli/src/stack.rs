@@ -27,7 +27,7 @@ pub struct StackArgs {
 
 /// What the nodes have said.
 #[derive(Default)]
-struct Listing {
+pub struct Listing {
     /// Parents first, each with its node.
     rows: Vec<(String, StackRow)>,
     queued: u64,
@@ -37,32 +37,37 @@ struct Listing {
 
 pub fn stack(StackArgs { id, json }: StackArgs, cluster: Option<&Path>) -> Result<()> {
     let mut tool = Tool::connect(cluster_file(cluster)?)?;
-    let mut listing = Listing::default();
-    for Response { name, answer, .. } in tool.ask_nodes(Question::Stacks(id))? {
-        match answer {
-            Some(Answer::Stacks(stacks)) => {
-                listing.rows.extend(stacks.rows.into_iter().map(|row| (name.clone(), row)));
-                listing.queued += stacks.queued;
-                listing.omitted += stacks.omitted;
-            }
-            Some(Answer::Forbidden(user)) => bail!("{id} is {user}'s: its stack needs the oncall role"),
-            Some(_) => {}
-            None => listing.silent.push(name),
-        }
-    }
-    if listing.rows.is_empty() && listing.queued == 0 {
-        match listing.silent.first() {
-            Some(node) => bail!("no task of {id} is known to run, but {node} does not answer"),
-            None => bail!("no task of {id} is running: it has ended, or has yet to reach a node"),
-        }
-    }
-    listing.rows.sort_by_key(|(_, row)| (row.depth, row.task));
+    let listing = Listing::gather(&mut tool, id)?;
     say(if json { format!("{:#}", listing.json()) } else { printable(&listing.text()) });
     Ok(())
 }
 
 impl Listing {
-    fn json(&self) -> Value {
+    pub fn gather(tool: &mut Tool, id: TaskId) -> Result<Self> {
+        let mut listing = Listing::default();
+        for Response { name, answer, .. } in tool.ask_nodes(Question::Stacks(id))? {
+            match answer {
+                Some(Answer::Stacks(stacks)) => {
+                    listing.rows.extend(stacks.rows.into_iter().map(|row| (name.clone(), row)));
+                    listing.queued += stacks.queued;
+                    listing.omitted += stacks.omitted;
+                }
+                Some(Answer::Forbidden(user)) => bail!("{id} is {user}'s: its stack needs the oncall role"),
+                Some(_) => {}
+                None => listing.silent.push(name),
+            }
+        }
+        if listing.rows.is_empty() && listing.queued == 0 {
+            match listing.silent.first() {
+                Some(node) => bail!("no task of {id} is known to run, but {node} does not answer"),
+                None => bail!("no task of {id} is running: it has ended, or has yet to reach a node"),
+            }
+        }
+        listing.rows.sort_by_key(|(_, row)| (row.depth, row.task));
+        Ok(listing)
+    }
+
+    pub fn json(&self) -> Value {
         let rows = self.rows.iter().map(|(node, row)| {
             let stack = row.stack.clone().unwrap_or_default();
             let threads = stack.threads.iter().map(|frames| json!({"frames": frames_json(frames)}));

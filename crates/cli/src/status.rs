@@ -20,11 +20,19 @@ use crate::table::table;
 const PROBE_FOR: Duration = SUSPECT_AFTER.saturating_add(Duration::from_millis(500));
 
 #[derive(Serialize)]
-struct Status {
+pub struct Status {
     nodes: Vec<Row>,
     /// `None` while the control group has no majority.
     leader: Option<String>,
     saving_waits: Option<SavingWaits>,
+}
+
+#[cfg(feature = "debugger")]
+impl Status {
+    /// Whether it has a leader, and as many live nodes as have answered.
+    pub fn is_well(&self, answered: usize) -> bool {
+        self.leader.is_some() && self.nodes.iter().filter(|it| it.state == "up").count() == answered
+    }
 }
 
 #[derive(Serialize)]
@@ -52,8 +60,7 @@ struct Row {
 }
 
 pub async fn status(args: StatusArgs, cluster: Option<&Path>) -> Result<()> {
-    let cluster = Cluster::load(cluster_file(cluster)?)?;
-    let status = visit(&cluster, &cluster.load_credential()?, gather).await?;
+    let status = read(cluster_file(cluster)?).await?;
     say(if args.json { serde_json::to_string_pretty(&status)? } else { text(&status) });
     Ok(())
 }
@@ -65,6 +72,11 @@ pub async fn warn_if_saving_waits(cluster: Option<&Path>) -> Result<()> {
         eprintln!("hopstep: unfinished saved jobs may not be listed, while {}", wait.notice);
     }
     Ok(())
+}
+
+pub async fn read(cluster_file: &Path) -> Result<Status> {
+    let cluster = Cluster::load(cluster_file)?;
+    visit(&cluster, &cluster.load_credential()?, gather).await
 }
 
 async fn gather(net: &mut Net) -> Result<Status> {

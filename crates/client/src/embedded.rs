@@ -28,8 +28,13 @@ pub struct Embedded {
 
 impl Embedded {
     /// Returns once the node serves. It has a slot for each core unless `num_cpus` says otherwise.
-    pub fn start(python: &Path, num_cpus: Option<u32>) -> Result<Self, Error> {
-        Self::start_with(&hopstep_command(python), num_cpus)
+    pub fn start(python: &Path, num_cpus: Option<u32>, options: &[String]) -> Result<Self, Error> {
+        Self::start_node(
+            &hopstep_command(python),
+            &Vec::from_iter(options.iter().map(OsStr::new)),
+            num_cpus,
+            None,
+        )
     }
 
     /// A cluster with no slots, for a session whose script has yet to start its own node.
@@ -41,12 +46,15 @@ impl Embedded {
     pub fn start_beside(
         python: &Path,
         num_cpus: Option<u32>,
+        options: &[String],
         cluster_file: &Path,
         variable: Option<(&str, String)>,
     ) -> Result<Self, Error> {
         Self::start_node(
             &hopstep_command(python),
-            &["--beside".as_ref(), cluster_file.as_ref()],
+            &Vec::from_iter(
+                options.iter().map(OsStr::new).chain(["--beside".as_ref(), cluster_file.as_ref()]),
+            ),
             num_cpus,
             variable,
         )

@@ -4,6 +4,8 @@ mod driver;
 mod embedded;
 mod mailbox;
 #[cfg(feature = "debugger")]
+pub mod recordings;
+#[cfg(feature = "debugger")]
 pub mod replay;
 mod surveyor;
 mod tool;
@@ -76,7 +78,7 @@ impl Client {
         Self::connect_as(GuestKind::Client, cluster_file, preferred_node, deliver)
     }
 
-    fn connect_as(
+    pub fn connect_as(
         kind: GuestKind,
         cluster_file: &Path,
         preferred_node: Option<&str>,

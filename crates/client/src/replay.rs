@@ -1,6 +1,8 @@
 //! Making a new call out of one that a node has kept because it failed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::OnceLock;
 
 use aho_corasick::AhoCorasick;
 use bytes::Bytes;
@@ -17,6 +19,21 @@ pub struct Replay {
     pub blobs: Vec<Blob>,
     objects: Vec<(ObjectId, Outcome)>,
     pub call: Call,
+}
+
+/// Gives a code bundle with the modules of a folder in place of its own.
+pub type Mender = fn(&Blob, &Path) -> Result<Blob, String>;
+
+/// This crate cannot read a bundle. The process that hosts it says how, once.
+pub static MENDER: OnceLock<Mender> = OnceLock::new();
+
+/// Has the call run the code in this folder.
+pub fn mend(failed: &mut FailedCall, folder: &Path) -> Result<(), String> {
+    let bundle = failed.blobs.iter_mut().find(|blob| blob.id == failed.call.code);
+    let (bundle, mender) = bundle.zip(MENDER.get()).ok_or("the task's code cannot be replaced")?;
+    *bundle = mender(bundle, folder)?;
+    failed.call.code = bundle.id;
+    Ok(())
 }
 
 /// The task's last failed attempt.

@@ -10,7 +10,7 @@ use hopstep_protocol::{JobId, PeerId, TaskId};
 /// A node that is silent for longer has been evicted.
 const ANSWER_WITHIN: Duration = SUSPECT_AFTER.saturating_add(Duration::from_secs(1));
 /// For an answer that can be hundreds of megabytes. A peer that is lost ends the wait sooner.
-const TRANSFER_WITHIN: Duration = Duration::from_secs(60);
+pub(crate) const TRANSFER_WITHIN: Duration = Duration::from_secs(60);
 /// A saved job that is between owners is asked for again after this long.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const OWNERS_WITHIN: Duration = Duration::from_secs(1);

@@ -38,8 +38,11 @@ enum Program {
     },
     Running,
     /// A failed task, whose replay starts when the editor has sent its breakpoints.
-    ToReplay(TaskId),
+    ToReplay(TaskId, Option<PathBuf>),
     Replaying,
+    /// The same, for the id or the file of a record.
+    ToOpen(String),
+    Opening,
     Ended,
 }
 
@@ -168,6 +171,7 @@ impl Adapter {
         cluster: Option<PathBuf>,
         cwd: Option<&Path>,
         script: Option<&Script>,
+        record: Option<&str>,
     ) -> Result<Debuggee> {
         ensure!(self.debuggee.is_none(), "this adapter is already debugging something");
         let named = cluster
@@ -175,7 +179,11 @@ impl Adapter {
             .map(|file| cwd.unwrap_or(Path::new("")).join(file));
         let inputs = self.inputs.clone();
         let tell = move |happening| drop(inputs.send(Input::Happened(happening)));
-        Debuggee::connect(named.as_deref().or(self.cluster.as_deref()), &self.python, script, tell)
+        let cluster = named.as_deref().or(self.cluster.as_deref());
+        match record {
+            Some(record) => Debuggee::connect_for_record(cluster, &self.python, record, tell),
+            None => Debuggee::connect(cluster, &self.python, script, tell),
+        }
     }
 
     fn launch(&mut self, request: &Request) -> Result<Value> {
@@ -183,7 +191,7 @@ impl Adapter {
         let (args, env) = (args.into_iter().flatten().map(Into::into).collect(), env.unwrap_or_default());
         let cluster = cluster.or_else(|| env.get("HOPSTEP_CLUSTER").cloned().flatten().map(PathBuf::from));
         let script = Script { program, args, cwd, env, ..Script::default() };
-        self.debuggee = Some(self.connect(cluster, script.cwd.as_deref(), Some(&script))?);
+        self.debuggee = Some(self.connect(cluster, script.cwd.as_deref(), Some(&script), None)?);
         self.sources.set_script(script.cwd.clone().unwrap_or_default().join(&script.program));
         self.program = Program::Ready { script, debugged: no_debug != Some(true) };
         self.stop_on_entry = stop_on_entry == Some(true);
@@ -193,22 +201,30 @@ impl Adapter {
     }
 
     fn attach(&mut self, request: &Request) -> Result<Value> {
-        let Attach { job, catch, replay, cwd, cluster } = request.arguments()?;
+        let Attach { job, catch, replay, code, open, cwd, cluster } = request.arguments()?;
         let (job, catch) =
             (job.map(|job| job.trim().parse()).transpose()?, catch.as_deref().map(catch_spec).transpose()?);
         let replay = replay.map(|task| task.trim().parse()).transpose()?;
-        if job.is_none() && catch.is_none() && replay.is_none() {
-            bail!("attach needs a \"job\" (see `hopstep jobs`), a \"catch\" or a \"replay\"");
+        if job.is_none() && catch.is_none() && replay.is_none() && open.is_none() {
+            bail!("attach needs a \"job\" (see `hopstep jobs`), a \"catch\", a \"replay\" or an \"open\"");
         }
-        let debuggee = self.connect(cluster, cwd.as_deref(), None)?;
+        let open = open.map(|what| match (what.trim().parse::<TaskId>(), &cwd) {
+            (Err(_), Some(cwd)) => cwd.join(what).display().to_string(),
+            _ => what.trim().to_owned(),
+        });
+        let debuggee = self.connect(cluster, cwd.as_deref(), None, open.as_deref())?;
         if let Some(job) = job {
             debuggee.session.attach(job).wait()?;
             debuggee.watch(job);
         }
         catch.map(|catch| debuggee.session.catch(catch).wait()).transpose()?;
+        let code = code.map(|folder| cwd.clone().unwrap_or_default().join(folder));
         self.sources.set_checkout(cwd);
         self.debuggee = Some(debuggee);
-        self.program = replay.map_or(Program::None, Program::ToReplay);
+        self.program = replay
+            .map(|task| Program::ToReplay(task, code))
+            .or(open.map(Program::ToOpen))
+            .unwrap_or_default();
         self.set_early_breakpoints()?;
         self.start_if_ready()
     }
@@ -224,10 +240,15 @@ impl Adapter {
                 debuggee.start(script, *debugged)?;
                 self.program = Program::Running;
             }
-            (&Program::ToReplay(task), Some(debuggee)) => {
+            (Program::ToOpen(what), Some(debuggee)) => {
+                debuggee.revisit(hopstep_session::Goal::Open(what.clone()));
+                self.program = Program::Opening;
+            }
+            (Program::ToReplay(task, code), Some(debuggee)) => {
+                let started = debuggee.replay(*task, code.as_deref());
                 self.program = Program::Replaying;
                 // Editors do not show the error of `configurationDone`.
-                if let Err(why) = debuggee.replay(task) {
+                if let Err(why) = started {
                     self.editor.output("important", &format!("{why}\n"));
                     self.end();
                 }
@@ -264,7 +285,13 @@ impl Adapter {
             Happening::Update(Update::Stopped(stop)) => self.stopped(stop),
             Happening::Update(Update::Resumed(stop)) => self.threads.lock().resumed(stop.key),
             Happening::Update(Update::StepFailed { .. }) | Happening::RanOut => {}
-            Happening::StepEnded { from, outcome } => self.step_ended(from, outcome.err()),
+            Happening::StepEnded { from, outcome } => {
+                self.step_ended(from, outcome.err());
+                if matches!(self.program, Program::Opening) {
+                    self.program = Program::None;
+                    self.end_if_idle();
+                }
+            }
             Happening::Update(Update::Point(point)) => self.breakpoint_changed(&point),
             Happening::Update(Update::Event(event)) => self.notice(&event),
             Happening::Printed { stream, text } => self.editor.output(stream, &text.replace("\r\n", "\n")),
@@ -296,7 +323,8 @@ impl Adapter {
     }
 
     fn end_if_idle(&mut self) {
-        let idle = |it: &Debuggee| it.jobs().is_empty() && it.session.catches().is_empty();
+        let idle =
+            |it: &Debuggee| it.jobs().is_empty() && it.session.catches().is_empty() && !it.session.has_runs();
         if matches!(self.program, Program::None) && self.debuggee.as_ref().is_some_and(idle) {
             self.end();
         }
@@ -316,11 +344,14 @@ impl Adapter {
             | EventKind::Relaunched
             | EventKind::PauseLimit
             | EventKind::MachineDraining
+            | EventKind::Differs
             | EventKind::Released => "important",
             _ => "console",
         };
         self.editor.output(category, &format!("{}\n", event.detail));
-        if event.kind == EventKind::CatchEnded {
+        // An `into` lets its parent's run end before the child's begins.
+        let is_stepping = self.debuggee().is_ok_and(|it| !it.session.armed_steps().is_empty());
+        if event.kind == EventKind::CatchEnded || event.kind == EventKind::RunEnded && !is_stepping {
             self.end_if_idle();
         }
     }

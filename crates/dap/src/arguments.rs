@@ -45,6 +45,8 @@ pub struct Attach {
     pub job: Option<String>,
     pub catch: Option<String>,
     pub replay: Option<String>,
+    pub code: Option<PathBuf>,
+    pub open: Option<String>,
     pub cwd: Option<PathBuf>,
     pub cluster: Option<PathBuf>,
 }
@@ -119,6 +121,15 @@ pub struct Variables {
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
+pub struct Completions {
+    pub frame_id: Option<u32>,
+    pub text: String,
+    pub line: Option<u32>,
+    pub column: usize,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 pub struct Evaluate {
     pub expression: String,
     pub frame_id: Option<u32>,
@@ -139,6 +150,8 @@ pub fn capabilities() -> Value {
         "supportsFunctionBreakpoints": true,
         "supportsConditionalBreakpoints": true,
         "supportsHitConditionalBreakpoints": true,
+        "supportsCompletionsRequest": true,
+        "completionTriggerCharacters": [".", ":"],
         "supportsLogPoints": true,
         "supportsEvaluateForHovers": true,
         "supportsStepInTargetsRequest": true,

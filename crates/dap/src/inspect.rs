@@ -47,6 +47,7 @@ impl Inspector {
             "scopes" => Self::scopes,
             "variables" => Self::variables,
             "evaluate" => Self::evaluate,
+            "completions" => Self::completions,
             "source" => Self::source,
             "exceptionInfo" => Self::exception_info,
             "stepInTargets" => Self::step_in_targets,
@@ -130,7 +131,7 @@ impl Inspector {
     fn scopes(&self, request: &Request) -> Result<Value> {
         let OnFrame { frame_id } = request.arguments()?;
         let Handle { stop, frame, .. } = self.handle(frame_id)?;
-        let name = match stop.backtrace()[frame].hops {
+        let name = match stop.backtrace().get(frame).context("that frame is gone")?.hops {
             0 => "Locals",
             _ if self.session.locals(stop.key, frame).wait()?.live => "Locals (live)",
             _ => "Locals (as at the launch)",

@@ -6,6 +6,7 @@
 mod adapter;
 mod arguments;
 mod breakpoints;
+mod completions;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
 mod inspect;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use hopstep_frontend::{catch_spec, distinct_calls, in_script, into_target, printable, python, snapshots};
-use hopstep_session::{Error, Motion, Reason, Stop, StopKey, Target};
+use hopstep_session::{Error, Goal, Motion, Reason, Stop, StopKey, Target};
 use serde_json::{Value, json};
 
 use crate::adapter::Adapter;
@@ -12,7 +12,7 @@ use crate::arguments::{Evaluate, OnFrame, OnThread};
 use crate::inspect::Inspector;
 use crate::wire::Request;
 
-const CONSOLE_COMMANDS: &str = ":into [TARGET], :follow [EXPR], :until [LINE], :catch [COUNT] PLACE [HOW...] [if COND], :snapshots [N] and :cancel";
+pub const CONSOLE_COMMANDS: &str = ":into [TARGET], :follow [EXPR], :back EXPR, :up, :open ID, :keep FILE, :until [LINE], :catch [COUNT] PLACE [HOW...] [if COND], :snapshots [N], :exceptions [N], :failures [TASK], :jobs [finished], :tasks JOB and :cancel";
 
 impl Inspector {
     /// The ways to step in at this stop, each with its label. Step Into takes the first.
@@ -128,6 +128,21 @@ impl Adapter {
         match name {
             ":into" => step(Motion::Into(into_target(rest)))?,
             ":follow" => step(Motion::Follow((!rest.is_empty()).then(|| rest.to_owned())))?,
+            ":open" => self.debuggee()?.revisit(Goal::Open(rest.into())),
+            ":back" => {
+                let at = inspector.frame_or_newest(frame_id)?;
+                self.debuggee()?.revisit(Goal::Back {
+                    from: at.stop.key,
+                    frame: at.frame,
+                    expression: rest.into(),
+                });
+            }
+            ":up" => self.debuggee()?.revisit(Goal::Up(inspector.frame_or_newest(frame_id)?.stop.key)),
+            ":keep" => {
+                let job = inspector.frame_or_newest(frame_id)?.stop.job;
+                let gaps = inspector.session.keep(job, rest.as_ref())?;
+                return Ok(json!({"result": gaps.unwrap_or("OK".into()), "variablesReference": 0}));
+            }
             ":until" => {
                 let line = (!rest.is_empty()).then(|| rest.parse()).transpose();
                 step(Motion::Until(line.with_context(|| format!("{rest:?} is not a line number"))?))?;
@@ -139,6 +154,30 @@ impl Adapter {
                 let text = snapshots(&inspector.session, number)?;
                 return Ok(json!({"result": printable(&text), "variablesReference": 0}));
             }
+            ":failures" | ":jobs" | ":tasks" => {
+                let rest = match (name, rest) {
+                    (":jobs", "finished") => "--finished".into(),
+                    (":tasks", job) if !job.contains("--all") => format!("{job} --all"),
+                    _ => rest.into(),
+                };
+                let text = self.debuggee()?.listing(&name[1..], &rest)?;
+                return Ok(json!({"result": text, "variablesReference": 0}));
+            }
+            ":exceptions" => {
+                let stop = inspector.frame_or_newest(frame_id)?.stop;
+                let errors = inspector.session.errors(stop.key).wait()?;
+                if !rest.is_empty() {
+                    let number =
+                        rest.parse().with_context(|| format!("{rest:?} is not an exception's number"))?;
+                    stop.choose_error(&errors, number)?;
+                    // An editor reads a stack only at a stop.
+                    self.threads.lock().resumed(stop.key);
+                    self.show_stop(stop.clone(), "exception", Some(errors[number as usize].text.clone()));
+                }
+                return Ok(
+                    json!({"result": printable(&stop.list_errors(&errors)?), "variablesReference": 0}),
+                );
+            }
             ":cancel" => inspector.session.cancel_step(None).wait()?,
             _ => bail!("the commands are {CONSOLE_COMMANDS}"),
         }
@@ -147,12 +186,12 @@ impl Adapter {
 
     pub fn stopped(&mut self, stop: Arc<Stop>) {
         let Ok(debuggee) = self.debuggee() else { return };
-        if !in_script(&stop.node) {
+        if !in_script(&stop.node) && stop.past.is_none() {
             debuggee.watch(stop.job);
         }
         // A script always stops on entry, which is how we learn the id to pause it by.
         let is_unwanted = match stop.reason {
-            Reason::Entry => !self.stop_on_entry,
+            Reason::Entry => !self.stop_on_entry && stop.past.is_none(),
             Reason::Raised(_) => {
                 in_script(&stop.node) && stop.step.is_none() && !self.breakpoints.post_mortem
             }
@@ -164,11 +203,14 @@ impl Adapter {
         }
         let (reason, description) = match &stop.reason {
             Reason::Breakpoint(_) | Reason::Hardcoded => ("breakpoint", None),
-            Reason::Step | Reason::Into | Reason::Follow => ("step", None),
+            Reason::Step | Reason::Into | Reason::Follow | Reason::Back | Reason::Up => ("step", None),
             Reason::Pause => ("pause", None),
             Reason::Entry => ("entry", None),
             Reason::Caught => ("breakpoint", Some("Caught in live traffic".into())),
             Reason::Raised(error) => ("exception", Some(error.clone())),
+            _ if stop.has_passed_actor => {
+                ("step", Some("That line called a shared actor, which never stops".into()))
+            }
             Reason::Ambiguous(held) if held.is_empty() => {
                 ("step", Some("That line launched no matching task".into()))
             }

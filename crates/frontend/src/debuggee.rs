@@ -96,6 +96,22 @@ impl Debuggee {
         })
     }
 
+    /// For opening this id or file. A file needs no cluster: this then starts one.
+    pub fn connect_for_record(
+        cluster: Option<&Path>,
+        python: &Path,
+        record: &str,
+        tell: impl Fn(Happening) + Send + Sync + 'static,
+    ) -> Result<Self> {
+        if cluster.is_some() || record.parse::<TaskId>().is_ok() {
+            return Self::connect(cluster, python, None, tell);
+        }
+        let embedded = Embedded::start(python, Some(2), &[])?;
+        let mut debuggee = Self::connect(Some(&embedded.cluster_file()), python, None, tell)?;
+        debuggee.embedded = Some(embedded);
+        Ok(debuggee)
+    }
+
     /// A script that is `debugged` stops on its first statement. Call this from a thread that outlives it.
     pub fn start(&mut self, script: &Script, debugged: bool) -> Result<()> {
         let mut command = script.command(&self.python, debugged.then(|| self.session.route()));
@@ -107,9 +123,22 @@ impl Debuggee {
         Ok(())
     }
 
-    /// Runs a failed task's call again as marked work. [`Happening::ReplayEnded`] follows.
-    pub fn replay(&mut self, task: TaskId) -> Result<JobId> {
-        let (job, client) = crate::replay::start(&self.cluster, &self.session, task, self.tell.clone())?;
+    /// What another `hopstep` command, such as `failures`, prints of this cluster.
+    pub fn listing(&self, command: &str, arguments: &str) -> Result<String> {
+        let mut process = std::process::Command::new(&self.python);
+        process.args(["-P", "-m", "hopstep", command]).args(arguments.split_whitespace());
+        let done = process.env("HOPSTEP_CLUSTER", &self.cluster).output()?;
+        if !done.status.success() {
+            bail!("{}", String::from_utf8_lossy(&done.stderr).trim_start_matches("hopstep: ").trim_end());
+        }
+        Ok(String::from_utf8_lossy(&done.stdout).trim_end().into())
+    }
+
+    /// Runs a failed task's call again as marked work, with the modules in the folder `code` if one is given.
+    /// [`Happening::ReplayEnded`] follows.
+    pub fn replay(&mut self, task: TaskId, code: Option<&Path>) -> Result<JobId> {
+        let (job, client) =
+            crate::replay::start(&self.cluster, &self.session, task, code, self.tell.clone())?;
         self.replays.push(client);
         Ok(job)
     }
@@ -148,6 +177,11 @@ impl Debuggee {
     /// Like a step.
     pub fn pause(&self, task: TaskId) {
         self.report_end(None, false, self.session.pause(task, None));
+    }
+
+    /// Like a step, into a task that has ended.
+    pub fn revisit(&self, goal: hopstep_session::Goal) {
+        self.report_end(None, false, self.session.revisit(goal, None));
     }
 
     fn report_end(&self, from: Option<StopKey>, may_run_out: bool, landing: Pending<Arc<Stop>>) {

@@ -5,7 +5,7 @@ use std::thread::{self, JoinHandle};
 
 use anyhow::Result;
 use hopstep_client::Tool;
-use hopstep_client::replay::{Replay, failed_call};
+use hopstep_client::replay::{Replay, failed_call, mend};
 use hopstep_protocol::worker::{FromWorker, Reply, Waiting};
 use hopstep_protocol::{GuestKind, JobId, Outcome, Printed, Stream, TaskId, Ticket};
 use hopstep_session::Session;
@@ -20,14 +20,18 @@ pub(crate) fn start(
     cluster: &Path,
     session: &Session,
     task: TaskId,
+    code: Option<&Path>,
     tell: Tell,
 ) -> Result<(JobId, JoinHandle<Tool>)> {
     let relay = tell.clone();
-    let show = move |Printed { stream, text, .. }| {
+    let show = move |printed: Printed| {
+        let (stream, text) = (printed.stream, printed.text);
         relay(Happening::Printed { stream: if stream == Stream::Stdout { "stdout" } else { "stderr" }, text })
     };
     let mut tool = Tool::connect_as(GuestKind::Client, cluster, show)?;
-    let replay = Replay::new(failed_call(&mut tool, task)??, &mut tool.client().mint());
+    let mut failed = failed_call(&mut tool, task)??;
+    code.map(|folder| mend(&mut failed, folder)).transpose().map_err(anyhow::Error::msg)?;
+    let replay = Replay::new(failed, &mut tool.client().mint());
     let job = replay.job();
     session.expect_replay(job, task).wait()?;
     replay.blobs.iter().for_each(|blob| tool.client().send(FromWorker::Define(blob.clone())));

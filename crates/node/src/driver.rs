@@ -25,12 +25,17 @@ use crate::idle_watch::IdleWatch;
 use crate::memory::{Look, Measurements};
 use crate::metrics::{self, Scrape};
 use crate::pulse::Pulse;
+use crate::rings::Strain;
 use crate::{Ending, RevokedList, admin};
 
 /// While every slot is busy, the network waits this long unless a worker calls, so that batches grow.
 const DOZE: Duration = Duration::from_micros(500);
 /// On a home core each of the node's turns also costs its worker a switch, and the caches.
 const DOZE_AT_HOME: Duration = Duration::from_micros(1500);
+/// A step is some thirty wake-ups in a row. So for this long after a debugging message, a busy node neither dozes nor
+/// waits behind its worker (journal/1202-an-alert-node-after-all.md).
+#[cfg(feature = "debugger")]
+const ALERT_FOR: Duration = Duration::from_millis(4);
 /// An idle node wakes this often, to notice that the control group has lost its majority.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 /// `hopstep top` names a node that has gone this long without taking in a message.
@@ -66,9 +71,13 @@ pub struct Driver {
     exits: Vec<(WorkerId, String)>,
     has_lease: bool,
     core_claim: CoreClaim,
+    #[cfg(feature = "debugger")]
+    alert_until: Duration,
     born: Instant,
     idle_watch: IdleWatch,
     pulse: Pulse,
+    strain: Strain,
+    cpu_judged: Duration,
     drain: Option<Drain>,
     alarm: Pin<Box<Sleep>>,
     next_turn_by: Instant,
@@ -83,6 +92,8 @@ impl Driver {
         memory: Measurements,
     ) -> Self {
         Self {
+            strain: Strain::new(runtime.slots),
+            cpu_judged: cpu_time(),
             runtime,
             name,
             on_member: Box::new(|_| {}),
@@ -98,6 +109,8 @@ impl Driver {
             idle_watch: IdleWatch::new(Instant::now()),
             pulse: Pulse::default(),
             core_claim: CoreClaim::default(),
+            #[cfg(feature = "debugger")]
+            alert_until: Duration::ZERO,
             drain: None,
             next_turn_by: Instant::now() + LONGEST_SLEEP,
             alarm: Box::pin(sleep(LONGEST_SLEEP)),
@@ -117,6 +130,9 @@ impl Driver {
         if let Ready(ending) = self.drain_control(context) {
             return Ready(ending);
         }
+        if self.strain.is_due(self.runtime.now) {
+            self.judge_strain();
+        }
         self.drain_net(context);
         self.drain_workers(context);
         self.serve_tools(context);
@@ -125,7 +141,7 @@ impl Driver {
         }
         self.pulse.take_if_due(&mut self.runtime);
         self.runtime.settle();
-        self.runtime.host.workers.flush();
+        self.runtime.host.workers.rings.flush();
         self.runtime.host.net.flush();
         if self.idle_watch.begins(now, self.runtime.progress()) {
             hopstep_ring::trim_heap();
@@ -133,7 +149,8 @@ impl Driver {
 
         let home = self.runtime.host.workers.doorbell().home_core();
         self.core_claim.update(home, now - self.born, self.runtime.keeps_one_core_busy());
-        let dozes = self.runtime.is_saturated();
+        let is_alert = self.update_alert();
+        let dozes = !is_alert && !self.has_ring_threads() && self.runtime.is_saturated();
         if dozes {
             self.runtime.host.workers.doorbell().clear();
         }
@@ -141,7 +158,7 @@ impl Driver {
         let idle = !self.drain_net(context)
             && self.from_workers.is_empty()
             && self.set_alarm(context, now).is_pending()
-            && self.runtime.host.workers.may_sleep(self.woken_by());
+            && self.runtime.host.workers.may_sleep(context, self.woken_by());
         if let Some(took) = cpu_before.map(|before| cpu_time() - before).filter(|took| *took > LONG_TURN) {
             debug!(target: TURNS, "a turn took {} ms of CPU, with {} objects", took.as_millis(), self.runtime.objects.len());
         }
@@ -155,8 +172,38 @@ impl Driver {
         Pending
     }
 
+    fn update_alert(&mut self) -> bool {
+        #[cfg(feature = "debugger")]
+        {
+            let is_alert = self.runtime.now < self.alert_until;
+            self.core_claim.set_alert(is_alert);
+            is_alert
+        }
+        #[cfg(not(feature = "debugger"))]
+        false
+    }
+
+    fn judge_strain(&mut self) {
+        let rings = &mut self.runtime.host.workers.rings;
+        let cpu = cpu_time().saturating_sub(std::mem::replace(&mut self.cpu_judged, cpu_time()));
+        let work = cpu.saturating_sub(std::mem::take(&mut rings.spun));
+        rings.set_threads(self.strain.judge(self.runtime.now, work, rings.threads() > 0));
+        let workers_yield = rings.threads() > 1 && !self.runtime.has_light_client();
+        self.runtime.host.workers.doorbell().home_core().set_anywhere(workers_yield);
+    }
+
+    fn has_ring_threads(&self) -> bool {
+        self.runtime.host.workers.rings.threads() > 0
+    }
+
     /// A runtime that is ticking looks by itself within a millisecond or two.
     fn woken_by(&self) -> Urgency {
+        let home = self.runtime.host.workers.doorbell().home_core();
+        let awake = if self.core_claim.has_core() { self.runtime.workers_at_home() } else { 0 };
+        home.await_sleepers(awake);
+        if awake > 0 {
+            return Urgency::Now;
+        }
         match (self.runtime.is_ticking(), self.runtime.is_stocked()) {
             (false, _) => Urgency::Soon,
             (true, false) => Urgency::Prompt,
@@ -266,7 +313,13 @@ impl Driver {
     fn on_batch(&mut self, from: PeerId, batch: &Bytes) {
         for message in wire::decode_shared(batch) {
             match message {
-                Ok(message) => self.runtime.on_message(from, message),
+                Ok(message) => {
+                    #[cfg(feature = "debugger")]
+                    if matches!(message, hopstep_protocol::peer::Message::Debug(_)) {
+                        self.alert_until = self.runtime.now + ALERT_FOR;
+                    }
+                    self.runtime.on_message(from, message)
+                }
                 Err(error) => self.runtime.host.net.reject(from, error),
             }
         }
@@ -295,6 +348,7 @@ impl Driver {
         // The rest of a long burst waits as if it were still in its ring, and so do the exits behind it.
         if self.from_workers.is_empty() {
             self.exits = self.runtime.host.workers.drain(context, &mut self.from_workers);
+            self.strain.messages += self.from_workers.len();
         }
         for (worker, message) in self.from_workers.drain(..self.from_workers.len().min(WORKER_MESSAGES)) {
             match message {
@@ -332,7 +386,10 @@ impl Driver {
 
     /// Moving a timer is dearer than waking early once, so the alarm is never put back before it rings.
     fn set_alarm(&mut self, context: &mut Context, now: Instant) -> Poll<()> {
-        let wakes = [self.runtime.next_wake(), self.pulse.due()].into_iter().flatten();
+        let wakes =
+            [self.runtime.next_wake(), self.pulse.due(), self.has_ring_threads().then(|| self.strain.due())]
+                .into_iter()
+                .flatten();
         let wanted = wakes.filter_map(|wake| self.born.checked_add(wake));
         let longest = if self.is_draining() { drain::LOOK_EVERY } else { LONGEST_SLEEP };
         let due = wanted.fold(now + longest, Instant::min);

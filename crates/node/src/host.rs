@@ -155,6 +155,11 @@ impl Host for NodeHost {
         self.workers.start(worker, session, profile, needs);
     }
 
+    fn name_of_gpu(&self, index: u64) -> String {
+        let visible = std::env::var(hopstep_protocol::actors::VISIBLE_DEVICES).unwrap_or_default();
+        visible.split_terminator(',').nth(index as usize).map_or_else(|| index.to_string(), str::to_owned)
+    }
+
     fn kill_worker(&mut self, worker: WorkerId) {
         self.workers.kill(worker);
     }

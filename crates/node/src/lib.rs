@@ -15,6 +15,7 @@ mod metrics;
 mod process_sizes;
 mod pulse;
 mod revoked;
+mod rings;
 mod stacks;
 mod workers;
 

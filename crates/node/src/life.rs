@@ -6,11 +6,14 @@ use std::future::poll_fn;
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use hopstep_control::{self as control, Control};
 use hopstep_net::{Credential, Incoming, Listener, Net};
+use hopstep_protocol::actors::{GPU, VISIBLE_DEVICES};
 use hopstep_protocol::{Member, PeerId, Zone};
 use hopstep_runtime::{Runtime, Settings};
 use rustix::process::{Resource, Rlimit, getpgrp, getpid, getrlimit, setpgid, setrlimit};
@@ -35,6 +38,7 @@ const NEXT_WAITING_NOTICES: Duration = Duration::from_secs(30);
 pub struct Config {
     pub name: String,
     pub zone: Zone,
+    pub resources: hopstep_protocol::actors::Resources,
     pub listen: String,
     /// Where others reach this node, if not at the address that it listens on.
     pub advertise: Option<String>,
@@ -91,6 +95,7 @@ pub struct Node {
 impl Node {
     /// This also gives the process a group of its own, and raises its limit on open files.
     pub fn open(config: Config) -> Result<Self> {
+        check_gpus(&config)?;
         lead_group()?;
         raise_file_limit();
         let lock = lock(&config.data_dir)?;
@@ -115,6 +120,7 @@ impl Node {
             data_dir: config.data_dir.to_string_lossy().into_owned(),
             up: true,
             zone: config.zone.clone(),
+            resources: config.resources.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
             ..Member::default()
         };
@@ -156,6 +162,10 @@ impl Node {
             Workers::new(config.python.clone(), config.output.take(), &config.data_dir, &config.credential)
                 .context("cannot start the fork server")?;
         let (control, mut events) = Control::start(control_config(&config, &me), incoming)?;
+        // Before joining, or a probe would have a node ended while it waits for the others.
+        let ((scraper, scrapes), is_ready) = (mpsc::channel(1), Arc::<AtomicBool>::default());
+        let metrics =
+            metrics.map(|listener| metrics::serve(listener, scraper, is_ready.clone())).transpose()?;
         let mut known = Vec::new();
         let ended = tokio::select! {
             ended = join(&config, &mut events, &mut known) => ended?,
@@ -166,11 +176,8 @@ impl Node {
             return Ok(ending);
         }
 
-        let (scraper, scrapes) = mpsc::channel(1);
-        if let Some(listener) = metrics {
-            info!("metrics are at http://{}/metrics", listener.local_addr()?);
-            listener.set_nonblocking(true)?;
-            tokio::spawn(metrics::serve(tokio::net::TcpListener::from_std(listener)?, scraper));
+        if let Some(address) = metrics {
+            info!("metrics are at http://{address}/metrics");
         }
         let files = hopstep_ring::Files::new(config.data_dir.clone(), 0, true);
         let memory = crate::memory::watch(workers.pids(), files.in_files(), config.memory)?;
@@ -203,8 +210,13 @@ impl Node {
             biased;
             ending = &mut stop => Some(ending),
             _ = drain => None,
-            ending = poll_fn(|context| driver.turn(context)) => Some(ending?),
+            ending = poll_fn(|context| {
+                let turn = driver.turn(context);
+                is_ready.store(!driver.is_draining(), Ordering::Relaxed);
+                turn
+            }) => Some(ending?),
         };
+        is_ready.store(false, Ordering::Relaxed);
         let ending = match ending {
             Some(ending) => ending,
             None => {
@@ -334,4 +346,15 @@ pub fn raise_file_limit() {
 fn reserve_file_table(any_file: &File) {
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
     let _ = rustix::io::fcntl_dupfd_cloexec(any_file, limit.min(RESERVED_FILES) as i32 - 1);
+}
+
+/// A name for any further GPU would be a guess, and could be that of one which is in use.
+fn check_gpus(config: &Config) -> Result<()> {
+    let visible = std::env::var(VISIBLE_DEVICES).unwrap_or_default();
+    let gpus = config.resources.get(GPU).map_or(0, |thousandths| thousandths / 1000);
+    ensure!(
+        visible.is_empty() || gpus <= visible.split_terminator(',').count() as u64,
+        "this node cannot give out {gpus} GPUs, as {VISIBLE_DEVICES} is {visible:?}"
+    );
+    Ok(())
 }

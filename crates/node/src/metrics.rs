@@ -1,5 +1,8 @@
 //! Prometheus metrics. Nothing is kept for them: each scrape reads the runtime's own counts.
 
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fmt, io};
 
 use axum::Router;
@@ -14,7 +17,6 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
-use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::host::NodeHost;
@@ -27,14 +29,30 @@ const BOUNDS_SECONDS: [f64; 14] =
 /// A request for the page of metrics.
 pub type Scrape = oneshot::Sender<String>;
 
-pub async fn serve(listener: TcpListener, driver: mpsc::Sender<Scrape>) -> io::Result<()> {
+/// It answers on the thread of the node's loop, so `/healthz` is silent if that is stuck.
+pub fn serve(
+    listener: TcpListener,
+    driver: mpsc::Sender<Scrape>,
+    is_ready: Arc<AtomicBool>,
+) -> io::Result<SocketAddr> {
     let scrape = async move || {
         let (scrape, page) = oneshot::channel();
         let _ = driver.send(scrape).await;
         let page = page.await.map_err(|_| StatusCode::SERVICE_UNAVAILABLE);
         page.map(|page| ([(header::CONTENT_TYPE, CONTENT_TYPE)], page))
     };
-    axum::serve(listener, Router::new().route("/metrics", get(scrape))).await
+    let readiness = async move || match is_ready.load(Ordering::Relaxed) {
+        true => (StatusCode::OK, "ok\n"),
+        false => (StatusCode::SERVICE_UNAVAILABLE, "it has yet to join, or is leaving\n"),
+    };
+    let router = Router::new()
+        .route("/metrics", get(scrape))
+        .route("/healthz", get("ok\n"))
+        .route("/readyz", get(readiness));
+    let address = listener.local_addr()?;
+    listener.set_nonblocking(true)?;
+    tokio::spawn(axum::serve(tokio::net::TcpListener::from_std(listener)?, router).into_future());
+    Ok(address)
 }
 
 #[derive(Debug)]
@@ -107,6 +125,11 @@ pub fn page(name: &str, runtime: &Runtime<NodeHost>) -> String {
         ("tasks_paused", "Tasks that a debugger has paused here", stats.tasks_paused),
         ("objects", "Results and values held here", stats.objects),
         ("workers", "Worker processes", stats.workers),
+        (
+            "ring_threads",
+            "Threads that help a busy node with its workers' messages",
+            runtime.host.workers.rings.threads() as u64,
+        ),
         ("sessions", "Debugging sessions that this node is subscribed to", stats.sessions),
         ("links", "Connections to other nodes", traffic.links),
         ("guests", "Clients, sessions and commands connected here", traffic.guests),

@@ -1,55 +1,42 @@
-//! The node's worker processes and their rings. A turn touches only the rings that have news.
+//! The node's worker processes.
 
 use std::collections::VecDeque;
 use std::fs::File;
 use std::future::poll_fn;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::task::Context;
 use std::task::Poll::{Pending, Ready};
 
 use hopstep_net::Credential;
 use hopstep_protocol::worker::{CLEAN_UP_TIME, FromWorker, Profile, ToWorker};
 use hopstep_protocol::{Needs, PeerId, WorkerId};
-use hopstep_ring::{Doorbell, MAX_WORKERS, NodeEnd, RingError, Urgency};
+use hopstep_ring::{Doorbell, MAX_WORKERS, NodeEnd, Urgency, WorkerView};
 use rustc_hash::FxHashMap;
 use tokio::io::unix::AsyncFd;
 use tracing::{debug, warn};
 
 use crate::fork_servers::{ForkServers, News, watch};
 use crate::memory::Pids;
+use crate::rings::{Order, Place, Ring, Rings};
 use crate::stacks::Target;
 
 struct Worker {
-    link: NodeEnd,
-    place: usize,
+    link: WorkerView,
+    place: Place,
     is_shared: bool,
-    is_unflushed: bool,
-    /// Why its ring is no longer read. It has been told to die.
-    fault: Option<RingError>,
-}
-
-impl Worker {
-    /// Uses the ring if it is sound. True if this call found that it is not.
-    fn breaks_on(&mut self, action: impl FnOnce(&mut NodeEnd) -> Result<(), RingError>) -> bool {
-        self.fault.is_none() && {
-            self.fault = action(&mut self.link).err();
-            self.fault.is_some()
-        }
-    }
 }
 
 /// Dropping this kills every worker.
 pub struct Workers {
     servers: ForkServers,
-    doorbell: AsyncFd<Doorbell>,
+    doorbell: AsyncFd<Arc<Doorbell>>,
+    pub rings: Rings,
     all: FxHashMap<WorkerId, Worker>,
     /// The worker at each place of the doorbell.
     places: Vec<Option<WorkerId>>,
-    /// Kept between turns for its capacity.
-    callers: Vec<usize>,
-    looks_at_all: bool,
-    unflushed: Vec<WorkerId>,
+    /// Of workers that never had a ring.
     exits: Vec<(WorkerId, String)>,
     pids: Pids,
 }
@@ -62,15 +49,23 @@ impl Workers {
         credential: &Credential,
     ) -> io::Result<Self> {
         let (servers, doorbell) =
-            (ForkServers::new(python, output, data_dir, credential)?, watch(Doorbell::new()?)?);
-        let (all, places, callers, looks_at_all, unflushed, exits, pids) = Default::default();
-        Ok(Self { servers, doorbell, all, places, callers, looks_at_all, unflushed, exits, pids })
+            (ForkServers::new(python, output, data_dir, credential)?, watch(Arc::new(Doorbell::new()?))?);
+        let (all, places, exits, pids) = Default::default();
+        Ok(Self {
+            servers,
+            rings: Rings::new(doorbell.get_ref().clone()),
+            doorbell,
+            all,
+            places,
+            exits,
+            pids,
+        })
     }
 
     pub fn start(&mut self, worker: WorkerId, session: Option<PeerId>, profile: &Profile, needs: Needs) {
         if let Err(error) = self.try_start(worker, session, profile, needs) {
             warn!("could not start a worker: {error}");
-            self.exits.push((worker, format!("could not start: {error}")));
+            self.note_exit(worker, format!("could not start: {error}"));
         }
     }
 
@@ -88,10 +83,8 @@ impl Workers {
         let (link, descriptors) = NodeEnd::new(self.doorbell(), place)?;
         self.places.resize(self.places.len().max(place + 1), None);
         self.places[place] = Some(worker);
-        self.all.insert(
-            worker,
-            Worker { link, place, is_shared: profile.is_shared, is_unflushed: false, fault: None },
-        );
+        self.all.insert(worker, Worker { link: link.view(), place, is_shared: profile.is_shared });
+        self.rings.order(place, Order::Add(Ring::new(worker, link)));
         self.servers.start(worker, session, profile, needs, descriptors)
     }
 
@@ -99,7 +92,7 @@ impl Workers {
         self.servers.kill(worker);
     }
 
-    pub fn link(&self, worker: WorkerId) -> Option<&NodeEnd> {
+    pub fn link(&self, worker: WorkerId) -> Option<&WorkerView> {
         self.all.get(&worker).map(|worker| &worker.link)
     }
 
@@ -120,10 +113,11 @@ impl Workers {
     /// Queues a message until `flush`.
     pub fn tell(&mut self, id: WorkerId, message: ToWorker) {
         let Some(worker) = self.all.get_mut(&id) else { return };
-        worker.link.tell(message);
-        if !std::mem::replace(&mut worker.is_unflushed, true) {
-            self.unflushed.push(id);
+        // At once, as the runtime may take the offer back before it has reached the ring.
+        if let ToWorker::Run(offer) = &message {
+            worker.link.fill_cell(offer.cell);
         }
+        self.rings.order(worker.place, Order::Tell(message));
     }
 
     /// Adds every waiting message to `messages`, and returns the workers that ended after writing theirs.
@@ -136,40 +130,36 @@ impl Workers {
         while let Ready(Ok(mut rung)) = self.doorbell.poll_read_ready(context) {
             rung.clear_ready();
         }
-        // Exits are read first, so that the rings below hold those workers' last words.
         self.read_news(context, messages);
-        self.doorbell.get_ref().take_callers(self.places.len(), &mut self.callers);
-        // A worker that has spoilt its ring or the doorbell makes no call.
-        if std::mem::take(&mut self.looks_at_all) {
-            self.callers.extend(0..self.places.len());
-        }
-        let callers = self.callers.drain(..).filter_map(|place| *self.places.get(place)?);
-        for id in callers.chain(self.exits.iter().map(|(id, _)| *id)) {
-            let read = |link: &mut NodeEnd| {
-                link.fill()?;
-                while let Some(message) = link.next_message()? {
-                    match message {
-                        FromWorker::Imports(imports, cpu) => self.servers.note_imports(id, &imports, cpu),
-                        FromWorker::LongImport(imports) => self.servers.note_long_import(id, &imports),
-                        FromWorker::GivesWay(why) => {
-                            self.servers.note_misfit(id, &why);
-                            messages.push_back((id, FromWorker::GivesWay(why)));
-                        }
-                        message => messages.push_back((id, message)),
-                    }
-                }
-                Ok(())
-            };
-            if self.all.get_mut(&id).is_some_and(|worker| worker.breaks_on(read)) {
-                self.servers.kill(id);
+        let heard = self.rings.hear();
+        for (id, message) in &heard.messages {
+            match message {
+                FromWorker::Imports(imports, cpu) => self.servers.note_imports(*id, imports, *cpu),
+                FromWorker::LongImport(imports) => self.servers.note_long_import(*id, imports),
+                FromWorker::GivesWay(why) => self.servers.note_misfit(*id, why),
+                _ => {}
             }
         }
+        if messages.is_empty() {
+            std::mem::swap(messages, &mut heard.messages);
+        } else {
+            messages.append(&mut heard.messages);
+        }
+        heard.broken.drain(..).for_each(|id| self.servers.kill(id));
+        self.exits.append(&mut heard.exits);
         std::mem::take(&mut self.exits)
     }
 
-    /// The next `drain` reads every ring, called or not.
+    /// Has every ring read. A worker that has spoilt its ring or the doorbell makes no call.
     pub fn look_at_all(&mut self) {
-        self.looks_at_all = true;
+        self.all.values().for_each(|worker| self.rings.order(worker.place, Order::Look));
+    }
+
+    fn note_exit(&mut self, id: WorkerId, how: String) {
+        match self.all.get(&id) {
+            Some(worker) => self.rings.order(worker.place, Order::Close(how)),
+            None => self.exits.push((id, how)),
+        }
     }
 
     pub fn forget(&mut self, worker: WorkerId) {
@@ -178,23 +168,9 @@ impl Workers {
         }
     }
 
-    /// Writes what was queued, with one doorbell for each worker that has news.
-    pub fn flush(&mut self) {
-        self.unflushed.retain(|id| {
-            let Some(worker) = self.all.get_mut(id) else { return false };
-            if worker.breaks_on(NodeEnd::flush) {
-                self.servers.kill(*id);
-            }
-            worker.is_unflushed = worker.link.needs_flush();
-            worker.is_unflushed
-        });
-    }
-
     /// Has calls of this urgency ring from now on. False if there is already something to drain.
-    pub fn may_sleep(&self, woken_by: Urgency) -> bool {
-        self.exits.is_empty()
-            && !self.servers.has_news()
-            && self.doorbell().may_sleep(self.places.len(), woken_by)
+    pub fn may_sleep(&mut self, context: &Context, woken_by: Urgency) -> bool {
+        self.exits.is_empty() && !self.servers.has_news() && self.rings.may_sleep(context.waker(), woken_by)
     }
 
     pub fn doorbell(&self) -> &Doorbell {
@@ -203,13 +179,14 @@ impl Workers {
 
     /// Lets every worker clean up and leave, and kills those that take too long.
     pub async fn close(mut self) {
+        self.rings.set_threads(0);
         for id in self.all.keys().copied().collect::<Vec<_>>() {
             self.tell(id, ToWorker::Exit);
         }
         let all_gone = poll_fn(|context| {
             self.drain(context, &mut VecDeque::new()).into_iter().for_each(|(id, _)| self.forget(id));
-            self.flush();
-            if !self.may_sleep(Urgency::Now) {
+            self.rings.flush();
+            if !self.may_sleep(context, Urgency::Now) {
                 context.waker().wake_by_ref();
             }
             if self.all.is_empty() { Ready(()) } else { Pending }
@@ -227,11 +204,9 @@ impl Workers {
                 }
                 News::Cold(worker) => messages.push_back((worker, FromWorker::Leaving)),
                 News::Exited(worker, how) => {
-                    let fault = self.all.get(&worker).and_then(|worker| worker.fault.as_ref());
-                    let how = fault.map_or(how, |fault| format!("killed by its node: {fault}"));
                     debug!("worker {} ended: {how}", worker.0);
                     self.pids.lock().remove(&worker);
-                    self.exits.push((worker, how));
+                    self.note_exit(worker, how);
                 }
             }
         }

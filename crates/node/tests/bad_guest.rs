@@ -31,6 +31,7 @@ async fn a_malformed_batch_or_request_harms_only_its_sender() {
     let address = port.local_addr().unwrap().to_string();
     let node = Node::open(Config {
         zone: Default::default(),
+        resources: Default::default(),
         name: "n0".into(),
         listen: address.clone(),
         advertise: None,

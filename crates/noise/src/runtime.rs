@@ -237,7 +237,7 @@ fn act(world: &mut World, me: PeerId, (worker, by): (WorkerId, Ticket), deed: De
         }
         Deed::Pause(step) => {
             let (reason, frames, args) = (Reason::Step, Vec::new(), String::new());
-            debug(FromTracer::Paused(Paused { stop, reason, step, frames, args }))
+            debug(FromTracer::Paused(Paused { stop, reason, step, frames, args, call: None }))
         }
         Deed::Resume => debug(FromTracer::Resumed(stop)),
         Deed::Follow(step, object) => debug(FromTracer::Follow { ticket: by, step, object }),

@@ -51,11 +51,23 @@ pub fn leaves(pickle: &[u8], context: u32) -> Vec<u32> {
 
 /// The modules that unpickling would import, in order: those of its names, and those that cloudpickle has captured.
 pub fn modules(pickle: &[u8]) -> Vec<String> {
-    let Some(graph) = read::read(pickle) else { return Vec::new() };
+    read::read(pickle).map(|graph| modules_in(&graph, &[SUBIMPORT])).unwrap_or_default()
+}
+
+/// The same for any value, as far as it can be read, and with those that hopstep's pickler names in strings.
+pub fn leading_modules(value: &[u8]) -> Vec<String> {
+    let importers = [SUBIMPORT, (b"pkgutil", b"resolve_name"), (b"importlib", b"import_module")];
+    modules_in(&read::read_start(value), &importers)
+}
+
+const SUBIMPORT: (&[u8], &[u8]) = (b"cloudpickle.cloudpickle", b"subimport");
+
+/// `importers` take "module" or "module:name".
+fn modules_in(graph: &value::Graph, importers: &[(&[u8], &[u8])]) -> Vec<String> {
     let module_of = |value: &Value| match value {
         Value::Global { module, .. } => graph.str(*module),
-        Value::Object(call) if graph.global(call.maker)? == (b"cloudpickle.cloudpickle", b"subimport") => {
-            graph.str(*graph.items(call.args, Kind::Tuple)?.first()?)
+        Value::Object(call) if importers.contains(&graph.global(call.maker)?) => {
+            graph.str(*graph.items(call.args, Kind::Tuple)?.first()?)?.split(|it| *it == b':').next()
         }
         _ => None,
     };
@@ -74,5 +86,10 @@ pub fn summary(pickle: &[u8], width: usize) -> String {
 ///
 /// The pickle holds `(args, kwargs, deps)`, where `deps` lists the positions and keywords that were refs.
 pub fn arguments(pickle: &[u8], width: usize) -> String {
-    show::text(pickle, width, |text, root| text.call(root))
+    arguments_given(pickle, &[], width)
+}
+
+/// `arguments`, with these texts in place of the first so many refs.
+pub fn arguments_given(pickle: &[u8], given: &[String], width: usize) -> String {
+    show::text(pickle, width, |text, root| text.call(root, given))
 }

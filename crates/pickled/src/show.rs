@@ -42,7 +42,8 @@ pub fn text(pickle: &[u8], width: usize, show: impl FnOnce(&mut Text, Id) -> Opt
 }
 
 impl<'a> Text<'a> {
-    pub fn call(&mut self, id: Id) -> Option<()> {
+    /// `given` has the text of the first so many refs' values.
+    pub fn call(&mut self, id: Id, given: &[String]) -> Option<()> {
         let graph = self.graph;
         let parts = || {
             let [args, kwargs, deps] = *graph.items(id, Kind::Tuple)? else { return None };
@@ -53,25 +54,26 @@ impl<'a> Text<'a> {
             ))
         };
         match parts() {
-            Some((args, kwargs, deps)) => self.arguments(args, kwargs, deps),
+            Some((args, kwargs, deps)) => self.arguments(args, kwargs, deps, given),
             None => self.value(id),
         }
     }
 
-    fn arguments(&mut self, args: &[Id], kwargs: &[Id], deps: &[Id]) -> Option<()> {
+    fn arguments(&mut self, args: &[Id], kwargs: &[Id], deps: &[Id], given: &[String]) -> Option<()> {
+        let of_ref = |index: usize| given.get(index).map_or("<ref>", String::as_str);
         let graph = self.graph;
         self.separated(args.iter().enumerate(), |text, (position, arg)| {
-            let is_ref =
-                deps.iter().any(|dep| matches!(graph[*dep], Value::Int(at) if at == position as i128));
-            if is_ref { text.put("<ref>") } else { text.value(*arg) }
+            let index =
+                deps.iter().position(|dep| matches!(graph[*dep], Value::Int(at) if at == position as i128));
+            if let Some(index) = index { text.put(of_ref(index)) } else { text.value(*arg) }
         })?;
         self.put(if args.is_empty() || kwargs.is_empty() { "" } else { ", " })?;
         self.separated(kwargs.as_chunks().0, |text, &[key, value]| {
             let name = graph.str(key).unwrap_or(b"?");
             text.escaped(name, None)?;
             text.put("=")?;
-            if deps.iter().any(|dep| graph.str(*dep) == Some(name)) {
-                text.put("<ref>")
+            if let Some(index) = deps.iter().position(|dep| graph.str(*dep) == Some(name)) {
+                text.put(of_ref(index))
             } else {
                 text.value(value)
             }
@@ -154,7 +156,7 @@ impl<'a> Text<'a> {
         let fields = object.state.and_then(|state| graph.items(state, Kind::Dict));
         self.name(object.maker)?;
         self.between("(", ")", |text| match (&object.appended[..], &object.assigned[..]) {
-            ([], []) => text.arguments(args, fields.unwrap_or_default(), &[]),
+            ([], []) => text.arguments(args, fields.unwrap_or_default(), &[], &[]),
             (items, []) => text.items(Kind::List, items),
             (_, entries) => text.items(Kind::Dict, entries),
         })

@@ -10,7 +10,7 @@ mod write;
 
 use hopstep_pickled::op;
 pub use read::read;
-pub use write::write;
+pub use write::{write, write_arguments};
 
 pub const PROTOCOL: u8 = 5;
 /// A `bytes` of this size is not plain: the caller has better ways to copy it.

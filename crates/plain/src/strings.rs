@@ -7,10 +7,21 @@ use pyo3::types::PyString;
 use rustc_hash::FxHasher;
 
 pub const SHORT_BYTES: usize = 23;
-const ENTRIES: usize = 1024;
+const RECENT: usize = 1024;
+/// Python 3.12 never frees an interned string, so there are few. Most of `places` stays empty.
+const FIRST: usize = 96;
 
-/// Each string has one entry, and takes it from the last.
-pub struct Strings([Entry; ENTRIES]);
+/// In this order, so that a worker that has just woken finds all that it needs in one page.
+#[repr(C)]
+pub struct Strings {
+    /// By a byte of its hash, or the next that is free: a string's index in `first`, plus one.
+    places: [u8; 256],
+    count: u8,
+    /// They stay, and are interned, so a key is the very object that the task's code names.
+    first: [Entry; FIRST],
+    /// Each other string has one entry, and takes it from the last.
+    recent: [Entry; RECENT],
+}
 
 struct Entry {
     string: Option<Py<PyString>>,
@@ -18,9 +29,26 @@ struct Entry {
     text: [u8; SHORT_BYTES],
 }
 
+impl Entry {
+    const EMPTY: Self = Self { string: None, length: 0, text: [0; SHORT_BYTES] };
+
+    fn get<'py>(&self, py: Python<'py>, text: &[u8]) -> Option<Bound<'py, PyString>> {
+        self.string
+            .as_ref()
+            .filter(|_| self.text[..self.length.into()] == *text)
+            .map(|it| it.bind(py).clone())
+    }
+
+    fn set(&mut self, text: &[u8], string: &Bound<'_, PyString>) {
+        self.length = text.len() as u8;
+        self.text[..text.len()].copy_from_slice(text);
+        self.string = Some(string.clone().unbind());
+    }
+}
+
 impl Strings {
     pub const fn new() -> Self {
-        Self([const { Entry { string: None, length: 0, text: [0; SHORT_BYTES] } }; ENTRIES])
+        Self { places: [0; 256], count: 0, first: [Entry::EMPTY; FIRST], recent: [Entry::EMPTY; RECENT] }
     }
 
     /// `None` unless `text` is UTF-8.
@@ -30,14 +58,22 @@ impl Strings {
         }
         let mut hasher = FxHasher::default();
         hasher.write(text);
-        let entry = &mut self.0[hasher.finish() as usize % ENTRIES];
-        if let Some(string) = entry.string.as_ref().filter(|_| entry.text[..entry.length.into()] == *text) {
-            return Some(string.bind(py).clone());
+        let hash = hasher.finish() as usize;
+        let mut place = hash as u8;
+        while let Some(index) = self.places[usize::from(place)].checked_sub(1) {
+            if let Some(string) = self.first[usize::from(index)].get(py, text) {
+                return Some(string);
+            }
+            place = place.wrapping_add(1);
         }
-        let string = PyString::from_bytes(py, text).ok()?;
-        entry.length = text.len() as u8;
-        entry.text[..text.len()].copy_from_slice(text);
-        entry.string = Some(string.clone().unbind());
-        Some(string)
+        if let Some(entry) = self.first.get_mut(usize::from(self.count)) {
+            let string = PyString::intern(py, str::from_utf8(text).ok()?);
+            entry.set(text, &string);
+            self.count += 1;
+            self.places[usize::from(place)] = self.count;
+            return Some(string);
+        }
+        let entry = &mut self.recent[hash % RECENT];
+        entry.get(py, text).or_else(|| PyString::from_bytes(py, text).ok().inspect(|it| entry.set(text, it)))
     }
 }

@@ -44,10 +44,36 @@ pub unsafe fn write(
     value: &Bound<'_, PyAny>,
     ref_id: impl FnMut(&Bound<'_, PyAny>) -> Option<RefId>,
 ) -> Option<Bytes> {
+    write_by(ref_id, |writer| writer.value(value, 0))
+}
+
+/// `write` for `(args, kwargs, ())`, which need not be made.
+///
+/// # Safety
+///
+/// As for `write`.
+pub unsafe fn write_arguments(
+    args: &Bound<'_, PyTuple>,
+    kwargs: Option<&Bound<'_, PyDict>>,
+    ref_id: impl FnMut(&Bound<'_, PyAny>) -> Option<RefId>,
+) -> Option<Bytes> {
+    write_by(ref_id, |writer| {
+        match args.is_empty() {
+            true => writer.op(op::EMPTY_TUPLE),
+            false => writer.tuple(args, 2)?,
+        }
+        writer.op(op::EMPTY_DICT);
+        kwargs.map_or(Some(()), |it| writer.entries(it, 2))?;
+        writer.put(op::EMPTY_TUPLE, [op::TUPLE3]);
+        Some(())
+    })
+}
+
+fn write_by<F>(ref_id: F, fill: impl FnOnce(&mut Writer<'_, F>) -> Option<()>) -> Option<Bytes> {
     // It is taken if making an exception has run a finaliser.
     let room = &mut *ROOM.try_lock()?;
     room.pickle.extend([op::PROTO, PROTOCOL]);
-    let written = Writer { room, memoized: 0, ref_id }.value(value, 0);
+    let written = fill(&mut Writer { room, memoized: 0, ref_id });
     room.pickle.push(op::STOP);
     if room.memo.capacity() > KEPT_OBJECTS {
         room.memo = FxHashMap::default();

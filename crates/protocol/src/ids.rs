@@ -156,6 +156,10 @@ impl Mint {
         Self(TaskId { origin: series >> 31 << 30 | unshown, serial: OF_ATTEMPT | series << 32 | first_place })
     }
 
+    pub fn from_first(id: TaskId) -> Self {
+        Self(id)
+    }
+
     pub fn task(&mut self, returns: u32) -> TaskId {
         let id = self.0;
         self.0 = id.result(returns.max(1)).0;

@@ -1,10 +1,12 @@
 //! Ids, messages, the marker and limits: what every other crate agrees on.
 
+pub mod actors;
 pub mod copies;
 #[cfg(feature = "debugger")]
 pub mod debug;
 mod ids;
 pub mod limits;
+pub mod logs;
 mod membership;
 mod needs;
 mod options;
@@ -15,6 +17,7 @@ pub mod spool;
 pub mod stacks;
 pub mod stored;
 pub mod survey;
+pub mod tapes;
 mod task;
 mod text;
 pub mod timing;

@@ -41,6 +41,8 @@ pub struct Member {
     pub zone: Zone,
     /// The release that it runs.
     pub version: SmolStr,
+    /// All but its CPUs.
+    pub resources: crate::actors::Resources,
 }
 
 /// A size that a name no longer has.
@@ -75,6 +77,7 @@ impl Default for Member {
             number,
             zone,
             version,
+            resources: Default::default(),
         }
     }
 }

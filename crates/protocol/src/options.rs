@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::Origin;
+use crate::actors::{Life, Part, Resources};
 use crate::limits::{MAX_RETURNS, at_most};
+use crate::tapes::Taping;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Options {
@@ -45,6 +47,11 @@ pub struct ProcessOptions {
     /// The process ends after this many calls of the function. 0 is no limit.
     pub max_calls: u32,
     pub env: BTreeMap<String, String>,
+    pub resources: Resources,
+    /// It is never stored.
+    pub actor: Option<Part>,
+    /// The W3C headers of its launcher's trace context.
+    pub trace: BTreeMap<String, String>,
 }
 
 /// Whose work a task is. Processes are kept apart by it, and slots are shared by it.
@@ -60,6 +67,10 @@ pub struct Tenant {
     pub is_engineer: bool,
     /// For a saved job, the latest `Member::number` as it was submitted, or 0 if its release did not say.
     pub began_at: u64,
+    /// Whether the work is recorded.
+    pub taping: Taping,
+    /// It is an actor's work, or was launched below one.
+    pub is_for_actor: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,23 +83,55 @@ struct EncodedTenant {
 }
 
 impl From<Tenant> for EncodedTenant {
-    fn from(Tenant { client, user, is_low, is_engineer, began_at }: Tenant) -> Self {
-        Self { client, user, flags: u8::from(is_low) | u8::from(is_engineer) << 1, began_at }
+    fn from(Tenant { client, user, is_low, is_engineer, taping, is_for_actor, began_at }: Tenant) -> Self {
+        let flags = u8::from(is_low) | u8::from(is_engineer) << 1 | (taping as u8) << 2;
+        Self { client, user, flags: flags | u8::from(is_for_actor) << 4, began_at }
     }
 }
 
 impl From<EncodedTenant> for Tenant {
     fn from(EncodedTenant { client, user, flags, began_at }: EncodedTenant) -> Self {
-        Self { client, user, is_low: flags & 1 != 0, is_engineer: flags & 2 != 0, began_at }
+        Self {
+            client,
+            user,
+            began_at,
+            is_low: flags & 1 != 0,
+            is_engineer: flags & 2 != 0,
+            taping: Taping::from_bits(flags >> 2),
+            is_for_actor: flags & 16 != 0,
+        }
     }
 }
 
-static DEFAULT_PROCESS: ProcessOptions =
-    ProcessOptions { shared: false, memory: 0, max_calls: 0, env: BTreeMap::new() };
+static DEFAULT_PROCESS: ProcessOptions = ProcessOptions {
+    shared: false,
+    memory: 0,
+    max_calls: 0,
+    env: BTreeMap::new(),
+    resources: Resources::new(),
+    actor: None,
+    trace: BTreeMap::new(),
+};
 
 impl Options {
     pub fn process(&self) -> &ProcessOptions {
         self.process.as_deref().unwrap_or(&DEFAULT_PROCESS)
+    }
+
+    #[inline]
+    pub fn actor(&self) -> Option<&Part> {
+        self.process.as_ref()?.actor.as_ref()
+    }
+
+    #[inline]
+    pub fn life(&self) -> Option<&Life> {
+        if let Part::Life(life) = self.actor()? { Some(life) } else { None }
+    }
+
+    /// The actor whose method is called.
+    #[inline]
+    pub fn callee(&self) -> Option<crate::TaskId> {
+        if let Part::Method(actor) = self.actor()? { Some(*actor) } else { None }
     }
 
     pub fn change_process(&mut self, change: impl FnOnce(&mut ProcessOptions)) {
@@ -127,13 +170,24 @@ mod tests {
         let spread = Options { spread: true, node: Some("n".into()), ..Options::default() };
         assert_eq!(Options::load(decode_one(&[3, 0, 1, 0xe8, 7, 1, 1, 1, b'n', 0, 0]).unwrap()), spread);
         let mut full = Options {
-            tenant: Tenant { client: 7, user: "ada".into(), is_low: true, is_engineer: true, began_at: 0 },
+            tenant: Tenant {
+                client: 7,
+                user: "ada".into(),
+                is_low: true,
+                began_at: 0,
+                is_engineer: true,
+                is_for_actor: false,
+                taping: Taping::On,
+            },
             ..spread
         };
         full.change_process(|process| process.memory = 1 << 40);
         assert_eq!(Options::load(decode_one(&encode_one(&full.store())).unwrap()), full);
         full.origin = Some(Arc::default());
         assert_eq!(Options::load(decode_one(&encode_one(&full.store())).unwrap()), full);
+        full.change_process(|process| process.trace = [("baggage".into(), "a=b".into())].into());
+        assert_eq!(Options::load(decode_one(&encode_one(&full.store())).unwrap()), full);
+        full.change_process(|process| process.trace.clear());
         full.deadline = Some(Duration::from_millis(1500));
         assert_eq!(Options::load(decode_one(&encode_one(&full.store())).unwrap()), full);
         full.tenant.began_at = 9;

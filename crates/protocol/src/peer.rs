@@ -146,6 +146,7 @@ pub enum Message {
     },
     Title(ObjectId, TitleMessage),
     Echo(Box<Echo>),
+    Actors(Box<crate::actors::ActorMessage>),
     #[cfg(feature = "debugger")]
     Debug(Box<debug::Debug>),
 }
@@ -173,7 +174,8 @@ impl Run {
         if self.marker.is_some() {
             return false;
         }
-        self.attempt > 1 || self.spec.call.options.max_retries == 0
+        (self.attempt > 1 || self.spec.call.options.max_retries == 0)
+            && self.spec.call.options.callee().is_none()
     }
 }
 

@@ -101,6 +101,8 @@ form!(enum Failure of live::Failure {
     Lost,
     Forbidden,
     Late,
+    ActorDied,
+    ActorUnavailable,
 });
 
 form!(struct Blob of live::Blob { id: BlobId, functions: Vec<String>, bytes: Bytes });

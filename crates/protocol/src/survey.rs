@@ -1,5 +1,6 @@
 //! Surveys: one question to many peers, as `top`, `stack`, `failures` and `cancel` ask it. Each peer answers from its own records.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -73,6 +74,9 @@ pub enum Question {
     MayRead(JobId),
     /// Where this task is, or each running task of this job.
     Stacks(TaskId),
+    Tapes(crate::tapes::Wanted),
+    /// What this task or job has printed, after these serials.
+    Logs(TaskId, BTreeMap<PeerId, u64>),
 }
 
 /// A cancel that a client may have missed. The voters keep the latest, and each gateway shows them to its guests.
@@ -136,6 +140,8 @@ pub enum Answer {
     NotKept,
     Stacks(Stacks),
     Nodes(Vec<String>),
+    Tapes(Box<crate::tapes::Found>),
+    Logs(crate::logs::Page),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

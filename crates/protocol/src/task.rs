@@ -42,6 +42,9 @@ pub enum Failure {
     Forbidden,
     /// Its deadline has passed, or an ancestor's.
     Late,
+    ActorDied,
+    /// The call may have run, and its actor may come back.
+    ActorUnavailable,
 }
 
 impl Failure {
@@ -55,6 +58,8 @@ impl Failure {
             Self::Refused => "RefusedError",
             Self::OutOfMemory => "OutOfMemoryError",
             Self::Forbidden => "PermissionError",
+            Self::ActorDied => "ActorDiedError",
+            Self::ActorUnavailable => "ActorUnavailableError",
             Self::Late => "DeadlineExceededError",
         }
     }
@@ -137,7 +142,7 @@ pub struct Spec {
 }
 
 /// Stands for a task in a `Lineage`. No two tasks are at all likely to have the same.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TaskDigest([u8; 8]);
 
 impl From<TaskId> for TaskDigest {

@@ -20,7 +20,7 @@ thread_local! {
 
 /// Peers refuse each other unless this is equal. Raise it in any release that changes a message. The marker's
 /// field changes the encoding too.
-pub const VERSION: &str = if cfg!(feature = "debugger") { "hopstep/10+debugger" } else { "hopstep/10" };
+pub const VERSION: &str = if cfg!(feature = "debugger") { "hopstep/11+debugger" } else { "hopstep/11" };
 
 #[derive(Debug, thiserror::Error)]
 #[error("malformed message: {0}")]
@@ -102,7 +102,7 @@ pub fn decode_one<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
 }
 
 /// The messages of a batch. Nothing follows an error.
-pub fn decode<T: DeserializeOwned>(mut batch: &[u8]) -> impl Iterator<Item = Result<T, Malformed>> {
+pub fn decode<'a, T: Deserialize<'a>>(mut batch: &'a [u8]) -> impl Iterator<Item = Result<T, Malformed>> {
     std::iter::from_fn(move || {
         let rest = std::mem::take(&mut batch);
         (!rest.is_empty()).then(|| {

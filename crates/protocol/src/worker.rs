@@ -112,7 +112,14 @@ pub enum ToWorker {
 impl ToWorker {
     /// The values of refs that it carries.
     pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Payload> {
+        let mut letters: &mut [crate::actors::Letter] = &mut [];
         let (deps, outcomes) = match self {
+            Self::Reply { reply: Reply::Actors(reply), .. } => {
+                if let crate::actors::ActorReply::Mail(mail, _) = &mut **reply {
+                    letters = mail;
+                }
+                (None, None)
+            }
             Self::Run(offer) => (Some(&mut offer.deps), None),
             Self::Reply { reply, .. } => (None, reply.outcomes_mut()),
             _ => (None, None),
@@ -121,7 +128,7 @@ impl ToWorker {
             Outcome::Value(payload) => Some(payload),
             _ => None,
         });
-        deps.into_iter().flatten().chain(read)
+        deps.into_iter().flatten().chain(read).chain(letters.iter_mut().flat_map(|letter| &mut letter.deps))
     }
 
     /// Whether the worker must see this at once, even while it runs a task.
@@ -184,10 +191,9 @@ pub enum Reply {
     /// For `AskRoom`: whether the task may go on launching.
     Room(bool),
     Nodes(Vec<String>),
-    /// Of all live nodes together.
-    Slots(u64),
     /// For `Survey`: one from each peer that was asked.
     Responses(Vec<Response>),
+    Actors(Box<crate::actors::ActorReply>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -227,7 +233,6 @@ pub enum FromWorker {
     /// Asks for one more grant of a ref that one of its attempts holds.
     Keep(ObjectId),
     Nodes(RequestId),
-    Slots(RequestId),
     Survey {
         by: Ticket,
         request: RequestId,
@@ -270,6 +275,11 @@ pub enum FromWorker {
     /// It waits to be killed, having called no task, and another worker is to have them.
     GivesWay(Misfit),
     Pulse,
+    Taped(Box<crate::tapes::Taped>),
+    Actors(Box<crate::actors::ActorRequest>),
+    /// A `Get` of one ref, whose asker keeps its own time and may drop the reply. If the debugger must know who reads
+    /// the value, the reply is only `Ready`.
+    Await(Waiting),
     #[cfg(feature = "debugger")]
     Debug(Box<debug::FromTracer>),
 }
@@ -278,11 +288,13 @@ impl FromWorker {
     /// What its reply will name, if it gets one.
     pub fn request(&self) -> Option<RequestId> {
         match self {
-            Self::Get(waiting) | Self::Check(waiting) | Self::Wait { waiting, .. } => Some(waiting.request),
+            Self::Get(waiting) | Self::Await(waiting) | Self::Check(waiting) | Self::Wait { waiting, .. } => {
+                Some(waiting.request)
+            }
+            Self::Actors(message) => message.request(),
             Self::AskRoom(AskRoom { request, .. })
             | Self::Submit { request, .. }
             | Self::Nodes(request)
-            | Self::Slots(request)
             | Self::Survey { request, .. } => Some(*request),
             _ => None,
         }

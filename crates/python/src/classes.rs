@@ -1,8 +1,12 @@
 //! Which pickle gives a worker's copy of a script's class its attributes. See `hopstep._pickles._classes`.
+//!
+//! A task that is given only plain data touches no Python object here, as each would be cold.
 
+use std::cell::{Cell, RefCell};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use parking_lot::Mutex;
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyWeakrefMethods, PyWeakrefReference};
@@ -12,69 +16,86 @@ use crate::worker::Worker;
 
 /// Of the tasks that this process has begun.
 static COUNT: AtomicU64 = AtomicU64::new(0);
+/// That of a task which has the process to itself. Its threads share it.
+static ALONE: Mutex<Option<Turn>> = Mutex::new(None);
 
-/// The globals of `hopstep._pickles._turns`.
-fn turns(py: Python<'_>) -> PyResult<&Bound<'_, PyDict>> {
-    Ok(imported!(py, "hopstep._pickles._turns", "__dict__")?.cast()?)
+thread_local! {
+    static OF_THREAD: RefCell<Option<Turn>> = const { RefCell::new(None) };
+    static IS_IN_ARGUMENTS: Cell<bool> = const { Cell::new(false) };
 }
 
-/// From here on, the first pickle that holds a class sets it again.
-pub fn begin_task(py: Python<'_>) -> PyResult<()> {
-    let (turn, count) =
-        (imported!(py, "hopstep._pickles._turns", "Turn")?.call0()?, COUNT.fetch_add(1, Relaxed) + 1);
-    turn.setattr(intern!(py, "number"), count)?;
-    turns(py)?.set_item(intern!(py, "count"), count)?;
-    if Worker::get().is_some_and(Worker::is_on_main_thread) {
-        turns(py)?.set_item(intern!(py, "alone"), turn)
-    } else {
-        imported!(py, "hopstep._pickles._turns", "of_thread")?.setattr(intern!(py, "turn"), turn)
+struct Turn {
+    number: u64,
+    /// For `object`, until that is made.
+    script: Option<Py<PyAny>>,
+    /// A `hopstep._pickles._turns.Turn`.
+    object: Option<Py<PyAny>>,
+}
+
+/// `work` must run no Python. `None` outside a task.
+fn with_turn<T>(work: impl FnOnce(&mut Turn) -> T) -> Option<T> {
+    match &mut *ALONE.lock() {
+        Some(turn) => Some(work(turn)),
+        None => OF_THREAD.try_with(|it| it.borrow_mut().as_mut().map(work)).ok()?,
     }
 }
 
-fn turn_alone(py: Python<'_>) -> PyResult<Option<Bound<'_, PyAny>>> {
-    Ok(turns(py)?.get_item(intern!(py, "alone"))?.filter(|it| !it.is_none()))
+fn made_turn(py: Python<'_>) -> Option<Bound<'_, PyAny>> {
+    with_turn(|turn| Some(turn.object.as_ref()?.bind(py).clone()))?
+}
+
+/// From here on, the first pickle that holds a class sets it again.
+pub fn begin_task() {
+    let turn = Turn { number: COUNT.fetch_add(1, Relaxed) + 1, script: None, object: None };
+    let is_alone = Worker::get().is_some_and(Worker::is_on_main_thread);
+    let last = if is_alone { ALONE.lock().replace(turn) } else { OF_THREAD.replace(Some(turn)) };
+    drop(last);
+}
+
+#[pyfunction]
+pub fn turns_begun() -> u64 {
+    COUNT.load(Relaxed)
+}
+
+/// That of the calling thread's task.
+#[pyfunction]
+pub fn turn(py: Python<'_>) -> PyResult<Option<Bound<'_, PyAny>>> {
+    if with_turn(|turn| turn.object.is_none()) == Some(true) {
+        let object = imported!(py, "hopstep._pickles._turns", "Turn")?.call0()?;
+        let known = with_turn(|turn| (turn.number, turn.script.as_ref().map(|it| it.clone_ref(py))));
+        let (number, script) = known.unwrap_or_default();
+        object.setattr(intern!(py, "number"), number)?;
+        object.setattr(intern!(py, "script"), script)?;
+        with_turn(|turn| _ = turn.object.get_or_insert_with(|| object.clone().unbind()));
+    }
+    Ok(made_turn(py))
 }
 
 /// In a task: what its children must have, if it passes refs on. See `hopstep._pickles._changes`.
 pub fn changes_given(py: Python<'_>) -> PyResult<Option<Bound<'_, PyAny>>> {
-    let turn = match turn_alone(py)? {
-        None => imported!(py, "hopstep._pickles._turns", "of_thread")?.getattr_opt(intern!(py, "turn"))?,
-        alone => alone,
-    };
-    Ok(turn.map(|it| it.getattr(intern!(py, "changes"))).transpose()?.filter(|it| !it.is_none()))
-}
-
-/// Makes the classes and globals of a `Held` as its pickle's last task left them, for a task that has begun.
-pub fn restore(held: &Bound<'_, PyAny>) -> PyResult<()> {
-    let (py, script) = (held.py(), held.getattr(intern!(held.py(), "script"))?);
-    // In a shared worker, what a neighbour is lent would change a waiting task's globals.
-    if !script.is_none()
-        && let Some(turn) = turn_alone(py)?
-    {
-        turn.setattr(intern!(py, "script"), script)?;
-    }
-    let copies = held.getattr(intern!(py, "copies"))?.cast_into::<PyDict>()?;
-    for (class, copy) in (!copies.is_empty()).then(|| copies.copy()).transpose()?.into_iter().flatten() {
-        let holder = copy.getattr(intern!(py, "holder"))?.cast_into::<PyWeakrefReference>().ok();
-        if !holder.and_then(|it| it.upgrade()).is_some_and(|it| it.is(held)) {
-            held.call_method1(intern!(py, "take_back"), (class,))?;
-        }
-        copy.setattr(intern!(py, "turn"), COUNT.load(Relaxed))?;
-    }
-    Ok(())
+    Ok(made_turn(py).map(|it| it.getattr(intern!(py, "changes"))).transpose()?.filter(|it| !it.is_none()))
 }
 
 /// For the load of a task's own arguments.
-pub fn in_arguments<T>(py: Python<'_>, load: impl FnOnce() -> PyResult<T>) -> PyResult<T> {
-    let (loading, flag) =
-        (imported!(py, "hopstep._pickles._classes", "_loading")?, intern!(py, "is_arguments"));
-    loading.setattr(flag, true)?;
+pub fn in_arguments<T>(load: impl FnOnce() -> T) -> T {
+    IS_IN_ARGUMENTS.set(true);
     let loaded = load();
-    loading.setattr(flag, false).and(loaded)
+    IS_IN_ARGUMENTS.set(false);
+    loaded
+}
+
+#[pyfunction]
+pub fn is_loading_arguments() -> bool {
+    IS_IN_ARGUMENTS.get()
 }
 
 /// The classes and globals of a pickle that is loaded once and serves many tasks.
-pub struct Held(Py<PyAny>);
+pub struct Held {
+    object: Py<PyAny>,
+    script: Option<Py<PyAny>>,
+    /// `None` if it has no classes.
+    copies: Option<Py<PyDict>>,
+}
 
 impl Held {
     pub fn of<T>(py: Python<'_>, load: impl FnOnce() -> PyResult<T>) -> PyResult<(T, Self)> {
@@ -82,10 +103,37 @@ impl Held {
         held.call_method0("__enter__")?;
         let loaded = load();
         held.call_method0("__exit__")?;
-        Ok((loaded?, Self(held.unbind())))
+        Ok((loaded?, Self::new(held)?))
     }
 
+    /// It is right until more is loaded within `held`.
+    pub fn new(held: Bound<'_, PyAny>) -> PyResult<Self> {
+        let script = held.getattr(intern!(held.py(), "script"))?.extract()?;
+        let copies = held.getattr(intern!(held.py(), "copies"))?.cast_into::<PyDict>()?;
+        Ok(Self { object: held.unbind(), script, copies: (!copies.is_empty()).then(|| copies.unbind()) })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.script.is_none() && self.copies.is_none()
+    }
+
+    /// Makes its classes and globals as its pickle's last task left them, for a task that has begun.
     pub fn enter(&self, py: Python<'_>) -> PyResult<()> {
-        restore(self.0.bind(py))
+        if let Some(script) = &self.script {
+            // In a shared worker, what a neighbour is lent would change a waiting task's globals.
+            let earlier = ALONE.lock().as_mut().map(|turn| turn.script.replace(script.clone_ref(py)));
+            if let Some(turn) = earlier.and_then(|_| made_turn(py)) {
+                turn.setattr(intern!(py, "script"), script)?;
+            }
+        }
+        let Some(copies) = &self.copies else { return Ok(()) };
+        for (class, copy) in copies.bind(py).copy()? {
+            let holder = copy.getattr(intern!(py, "holder"))?.cast_into::<PyWeakrefReference>().ok();
+            if !holder.and_then(|it| it.upgrade()).is_some_and(|it| it.is(&self.object)) {
+                self.object.call_method1(py, intern!(py, "take_back"), (class,))?;
+            }
+            copy.setattr(intern!(py, "turn"), turns_begun())?;
+        }
+        Ok(())
     }
 }

@@ -51,7 +51,7 @@ type AuditHook = unsafe extern "C" fn(*const c_char, *mut ffi::PyObject, *mut c_
 
 unsafe extern "C" {
     /// Every CPython exports it, though the stable ABI does not list it.
-    fn PySys_AddAuditHook(hook: AuditHook, data: *mut c_void) -> c_int;
+    pub fn PySys_AddAuditHook(hook: AuditHook, data: *mut c_void) -> c_int;
 }
 
 /// A function's pickle begins by pushing the description and popping it: these opcodes, a length in eight bytes,

@@ -7,7 +7,7 @@ use hopstep_discreet::Uncollected;
 use hopstep_protocol::stored::Stored;
 use hopstep_protocol::{Options, wire};
 use parking_lot::Mutex;
-use pyo3::exceptions::{PyNotImplementedError, PyTypeError, PyValueError};
+use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyBytes, PyDict, PyTuple, PyType};
 use pyo3::{IntoPyObjectExt, PyTraverseError, PyVisit, intern};
@@ -55,11 +55,6 @@ impl RemoteFunction {
 
     pub fn wrap<'py>(function: &Bound<'py, PyAny>, options: Options) -> PyResult<Bound<'py, Self>> {
         let py = function.py();
-        if function.is_instance_of::<PyType>() {
-            return Err(PyNotImplementedError::new_err(format!(
-                "hopstep runs tasks and has no actors: @remote takes a function, and {function} is a class"
-            )));
-        }
         if !function.is_callable() || function.is_instance_of::<Self>() {
             return Err(PyTypeError::new_err(format!(
                 "@remote takes a plain function, or options as keywords, not {function:?}"
@@ -71,6 +66,12 @@ impl RemoteFunction {
         Self::__setstate__(&remote, (function.clone(),))?;
         bundle::notice_definition(function)?;
         Ok(remote)
+    }
+
+    /// One that is never launched, and only checks and names the arguments of an actor's method.
+    pub fn stand_in<'py>(function: &Bound<'py, PyAny>, name: &str) -> PyResult<Bound<'py, Self>> {
+        Self::blank(function.py(), name.into(), Options::default())
+            .inspect(|it| _ = it.get().function.set(function.clone().unbind()))
     }
 
     pub fn name(&self) -> &str {
@@ -194,7 +195,9 @@ impl RemoteFunction {
 
     fn __setstate__<'py>(slf: &Bound<'py, Self>, state: (Bound<'py, PyAny>,)) -> PyResult<()> {
         slf.get().function.get_or_init(|| state.0.clone().unbind());
-        imported!(slf.py(), "functools", "update_wrapper")?.call1((slf, state.0))?;
+        if !state.0.is_instance_of::<PyType>() {
+            imported!(slf.py(), "functools", "update_wrapper")?.call1((slf, state.0))?;
+        }
         slf.setattr(intern!(slf.py(), "__name__"), &slf.get().name)
     }
 
@@ -231,6 +234,9 @@ impl WithOptions {
         }
         match target.cast::<RemoteFunction>() {
             Ok(function) => RemoteFunction::options(function, None),
+            Err(_) if target.is_instance_of::<PyType>() => {
+                Err(PyTypeError::new_err(format!("a job runs a function, and {target} is a class")))
+            }
             Err(_) => RemoteFunction::options(&RemoteFunction::wrap(target, Options::default())?, None),
         }
     }
@@ -260,16 +266,16 @@ impl WithOptions {
 
 /// What `remote(...)` returns when it is given only options.
 #[pyclass(frozen, module = "hopstep")]
-struct Decorator(Options);
+struct Decorator(Py<PyDict>);
 
 #[pymethods]
 impl Decorator {
-    fn __call__<'py>(&self, function: &Bound<'py, PyAny>) -> PyResult<Bound<'py, RemoteFunction>> {
-        RemoteFunction::wrap(function, self.0.clone())
+    fn __call__<'py>(&self, function: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
+        remote(function.py(), Some(function), Some(self.0.bind(function.py())))
     }
 }
 
-/// Makes a function remote: `@remote`, or `@remote(max_retries=3, timeout=2.0, ...)`.
+/// Makes a function or a class remote: `@remote`, or `@remote(max_retries=3, timeout=2.0, ...)`.
 #[pyfunction]
 #[pyo3(signature = (function=None, /, **options))]
 pub fn remote<'py>(
@@ -277,18 +283,21 @@ pub fn remote<'py>(
     function: Option<&Bound<'py, PyAny>>,
     options: Option<&Bound<'py, PyDict>>,
 ) -> PyResult<Bound<'py, PyAny>> {
-    const ACTOR_OPTIONS: [&str; 4] = ["max_restarts", "max_task_retries", "max_concurrency", "lifetime"];
-    if let Some(name) =
-        ACTOR_OPTIONS.iter().find(|name| options.is_some_and(|o| o.contains(name).unwrap_or(false)))
-    {
-        return Err(PyNotImplementedError::new_err(format!(
-            "{name} is for actors, and hopstep has no actors"
-        )));
-    }
-    let options = options::parse(&Options::default(), options)?;
+    const ACTOR_OPTIONS: [&str; 6] =
+        ["max_restarts", "max_task_retries", "max_concurrency", "lifetime", "namespace", "get_if_exists"];
+    let keywords = options.cloned().unwrap_or_else(|| PyDict::new(py));
+    let parse = || options::parse(&Options::default(), options);
     match function {
-        Some(function) => RemoteFunction::wrap(function, options).map(Bound::into_any),
-        None => Bound::new(py, Decorator(options)).map(Bound::into_any),
+        Some(class) if class.is_instance_of::<PyType>() => {
+            imported!(py, "hopstep.actor", "_remote_class")?.call1((class, keywords))
+        }
+        Some(function) => RemoteFunction::wrap(function, parse()?).map(Bound::into_any),
+        None => {
+            if !ACTOR_OPTIONS.iter().any(|name| keywords.contains(name).unwrap_or(false)) {
+                parse()?;
+            }
+            Bound::new(py, Decorator(keywords.unbind())).map(Bound::into_any)
+        }
     }
 }
 

@@ -170,12 +170,16 @@ impl Received {
         if self.members.get().is_none() {
             files::learn(py, &self.pickle)?;
         }
-        classes::begin_task(py)?;
+        classes::begin_task();
         match &self.state {
             Some((id, bytes)) => stored::enter(py, link, *id, bytes)?,
             None => stored::leave(py)?,
         }
         state::begin_task(py)?;
+        #[cfg(feature = "debugger")]
+        if let Some(replay) = crate::debug::tape::replay::get() {
+            replay.confine(py, &self.pickle)?;
+        }
         let (members, classes) = match self.members.get() {
             Some(loaded) => loaded,
             None => {

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::{PyOSError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyDict, PyList, PyString, PyTuple};
+use pyo3::types::{PyBytes, PyDict, PyString, PyTuple};
 
 use crate::definitions::Definitions;
 use crate::function::{RemoteFunction, WithOptions};
@@ -37,11 +37,16 @@ pub fn launch(
         caller.link.send(FromWorker::Launch(launch));
         Ok(())
     })?;
-    let result = |index| ObjectRef::granted(&caller.link, task.result(index)).holding(Definitions::default());
+    results(py, &caller, task, options)
+}
+
+#[inline]
+pub fn results(py: Python<'_>, caller: &Caller, task: TaskId, options: &Options) -> PyResult<Py<PyAny>> {
+    let result = |index| ObjectRef::of_launch(&caller.link, task, index).untracked(py);
     match options.returns {
         0 => Ok(py.None()),
-        1 => result(0).into_py_any(py),
-        returns => PyList::new(py, (0..returns).map(result))?.into_py_any(py),
+        1 => result(0),
+        returns => (0..returns).map(result).collect::<PyResult<Vec<_>>>()?.into_py_any(py),
     }
 }
 
@@ -53,7 +58,7 @@ pub struct Ration {
 }
 
 impl Ration {
-    fn spend(&self, launch: &Launch) {
+    pub fn spend(&self, launch: &Launch) {
         self.launches.store(self.launches.load(Relaxed) + 1, Relaxed);
         self.spend_bytes(launch.call.args.bytes.len());
     }
@@ -72,7 +77,7 @@ impl Ration {
     }
 }
 
-fn wait_for_room(py: Python<'_>, caller: &Caller) -> PyResult<()> {
+pub fn wait_for_room(py: Python<'_>, caller: &Caller) -> PyResult<()> {
     if let Port::Client(client) = &caller.link.port {
         return client.wait_for_room(py);
     }
@@ -91,11 +96,11 @@ fn wait_for_room(py: Python<'_>, caller: &Caller) -> PyResult<()> {
     Ok(())
 }
 
-struct Invocation<'a, 'py> {
-    function: &'a Bound<'py, RemoteFunction>,
-    options: &'a Options,
-    args: &'a Bound<'py, PyTuple>,
-    kwargs: Option<&'a Bound<'py, PyDict>>,
+pub struct Invocation<'a, 'py> {
+    pub function: &'a Bound<'py, RemoteFunction>,
+    pub options: &'a Options,
+    pub args: &'a Bound<'py, PyTuple>,
+    pub kwargs: Option<&'a Bound<'py, PyDict>>,
 }
 
 impl Invocation<'_, '_> {
@@ -124,6 +129,14 @@ impl Invocation<'_, '_> {
         if let Some(changes) = Definitions::default().and(refs).changes(py)? {
             pickled = self.pickle_arguments(Some(changes))?.0;
         }
+        if has_refs
+            && JobId(task).client().is_none()
+            && pickled.refs.iter().any(|it| it.get().is_handle.load(Relaxed))
+        {
+            return Err(PyTypeError::new_err(
+                "a saved job outlives an actor's handle, so it cannot take one: use get_actor() in the job",
+            ));
+        }
         let mut args = pickled.take_payload();
         // Last, as pickling can import modules, and shows what the task can reach.
         let (code, stored, _alive) = match &caller.link.port {
@@ -143,21 +156,70 @@ impl Invocation<'_, '_> {
         args.refs.extend(shipped.captured());
         let deps = deps.iter().map(|dep| dep.get().live_id()).collect::<PyResult<_>>()?;
         let mut options = self.options.clone();
+        crate::trace_context::inject(py, &mut options)?;
         options.tenant.is_low =
             matches!(&caller.link.port, Port::Client(client) if client.has_low_priority.load(Relaxed));
         options.tenant.is_engineer =
             matches!(&caller.link.port, Port::Client(client) if client.identity().role == Role::Engineer);
         caller.attempt.iter().for_each(|attempt| attempt.ration.spend_bytes(shipped.undefined_bytes()));
-        let call = Call { task, code, function: shipped.define(), args, deps, options };
         #[cfg(feature = "debugger")]
-        if let marking = crate::debug::marking(py)?
-            && (marking.is_some() || hopstep_tracer::is_active())
-        {
-            let (function, args, kwargs) = (self.function.get().name(), self.args, self.kwargs);
-            let callable = &crate::decorated::known_as(self.function.get().function(py)?);
+        let marking = crate::debug::marking(py)?;
+        #[cfg(feature = "debugger")]
+        if let Port::Client(client) = &caller.link.port {
+            use hopstep_protocol::tapes::Taping;
+            let is_sampled = options.tenant.taping == Taping::Unasked && client.recorded().includes(task);
+            if is_sampled || marking.is_some() || crate::debug::script::is_enlisted() {
+                options.tenant.taping = Taping::On;
+            }
+        }
+        let call = Call { task, code, function: shipped.define(), args, deps, options };
+        self.send_call(caller, call, send)
+    }
+
+    /// Shows the call to the tape and the tracer on its way to `send`.
+    #[inline(always)]
+    pub fn send_call<T>(
+        &self,
+        caller: &Caller,
+        call: Call,
+        send: impl FnOnce(Launch) -> PyResult<T>,
+    ) -> PyResult<T> {
+        let py = self.function.py();
+        #[cfg(feature = "debugger")]
+        if let Some(tape) = caller.tape() {
+            tape.note_launch(py, self.function.get().name(), &call)?;
+        }
+        #[cfg(feature = "debugger")]
+        let marking = crate::debug::marking(py)?;
+        #[cfg(feature = "debugger")]
+        if marking.is_some() || hopstep_tracer::is_active() {
+            use hopstep_protocol::actors::Part;
+            let (task, name, kwargs) = (call.task, self.function.get().name(), self.kwargs);
+            // A constructor's first argument is the actor's concurrency.
+            let (function, callable, args) = &match self.options.actor() {
+                None => {
+                    (name, crate::decorated::known_as(self.function.get().function(py)?), self.args.clone())
+                }
+                Some(Part::Life(_)) => {
+                    (name, py.None().into_bound(py), self.args.get_slice(1, self.args.len()))
+                }
+                Some(_) => {
+                    (name.rsplit('.').next().unwrap_or(name), py.None().into_bound(py), self.args.clone())
+                }
+            };
             let edits = marking.map_or(0, |route| crate::session::edits_of(route.session));
-            let launching =
-                hopstep_tracer::Launching { task, function, callable, args, kwargs, marking, edits };
+            let may_stop = || crate::debug::actors::may_stop(py, caller, self.options);
+            let may_stop = self.options.actor().map(|_| &may_stop as _);
+            let launching = hopstep_tracer::Launching {
+                task,
+                function,
+                callable,
+                args,
+                kwargs,
+                marking,
+                edits,
+                may_stop,
+            };
             return hopstep_tracer::launch(launching, |debug| {
                 send(Launch { by: caller.live_ticket(py)?, call, debug })
             })?;
@@ -172,11 +234,21 @@ impl Invocation<'_, '_> {
 
     /// Pickles `(args, kwargs, places)`. Each top-level ref gives way to `None`, and its position or keyword
     /// is listed in `places`. `changes` follow those, only so that the task loads them.
-    fn pickle_arguments(&self, changes: Option<Bound<'_, PyAny>>) -> PyResult<(Pickled, Vec<Py<ObjectRef>>)> {
+    pub fn pickle_arguments(
+        &self,
+        changes: Option<Bound<'_, PyAny>>,
+    ) -> PyResult<(Pickled, Vec<Py<ObjectRef>>)> {
         let py = self.function.py();
+        let what = || format!("the arguments of {}", self.function.get().name());
+        let has_ref_arg = self.args.iter_borrowed().any(|arg| arg.is_exact_instance_of::<ObjectRef>());
+        let has_ref_keyword =
+            self.kwargs.into_iter().flatten().any(|it| it.1.is_exact_instance_of::<ObjectRef>());
+        if !has_ref_arg && !has_ref_keyword && changes.is_none() {
+            return Ok((pickling::dump_arguments(self.args, self.kwargs, what)?, Vec::new()));
+        }
         let (mut deps, mut places) = (Vec::new(), Vec::new());
         let mut args = self.args.clone();
-        if args.iter_borrowed().any(|arg| arg.is_exact_instance_of::<ObjectRef>()) {
+        if has_ref_arg {
             let list = args.to_list();
             for (index, arg) in args.iter().enumerate() {
                 if let Ok(dep) = arg.cast_into_exact::<ObjectRef>() {
@@ -188,7 +260,7 @@ impl Invocation<'_, '_> {
             args = list.to_tuple();
         }
         let mut kwargs = self.kwargs.map_or_else(|| PyDict::new(py), Bound::clone);
-        if kwargs.iter().any(|(_, arg)| arg.is_exact_instance_of::<ObjectRef>()) {
+        if has_ref_keyword {
             kwargs = kwargs.copy()?;
             for (key, arg) in self.kwargs.into_iter().flatten() {
                 if let Ok(dep) = arg.cast_into_exact::<ObjectRef>() {
@@ -200,7 +272,6 @@ impl Invocation<'_, '_> {
         }
         places.extend(changes.map(Bound::unbind));
         let all = (args, kwargs, PyTuple::new(py, places)?).into_pyobject(py)?;
-        let what = || format!("the arguments of {}", self.function.get().name());
         Ok((pickling::dump_within(&all, MAX_VALUE_BYTES, what)?, deps))
     }
 }
@@ -241,13 +312,13 @@ impl Job {
             outcome.as_ref().is_err_and(|error| error.is_instance_of::<errors::GetTimeoutError>(py));
         // The job's own error can be a `GetTimeoutError` too.
         let permitted = surveys::check_reader(py, self.id);
-        self.keep(is_late.then(|| result.unbind()));
+        self.keep_fetching(is_late.then(|| result.unbind()));
         permitted?;
         outcome
     }
 
     /// Gives the old ref, so that it is dropped outside the lock.
-    fn keep(&self, fetching: Option<Py<ObjectRef>>) -> Option<Py<ObjectRef>> {
+    fn keep_fetching(&self, fetching: Option<Py<ObjectRef>>) -> Option<Py<ObjectRef>> {
         std::mem::replace(&mut self.fetching.lock(), fetching)
     }
 }
@@ -298,6 +369,11 @@ impl Job {
         surveys::cancel_job(py, self.id)
     }
 
+    /// Writes the records of a job that has ended to one file, which the debugger can open.
+    fn keep(&self, py: Python<'_>, path: std::path::PathBuf) -> PyResult<()> {
+        crate::recording::keep(py, self.id, &path)
+    }
+
     fn __repr__(&self) -> String {
         format!("Job({})", self.id)
     }
@@ -307,9 +383,13 @@ impl Job {
     }
 }
 
-/// The job with this id.
+/// The job with this id, or that this ref belongs to.
 #[pyfunction]
-pub fn job(job_id: &str) -> PyResult<Job> {
+pub fn job(job_id: &Bound<'_, PyAny>) -> PyResult<Job> {
+    if let Ok(found) = job_id.cast_exact::<ObjectRef>() {
+        return crate::recording::job_of(job_id.py(), found.get()).map(Job::new);
+    }
+    let job_id: &str = job_id.extract()?;
     job_id.parse().map(Job::new).map_err(|error| PyValueError::new_err(format!("{error}")))
 }
 
@@ -333,6 +413,8 @@ pub fn submit<'py>(
         (Port::Client(client), _) => shared_id.for_user(&client.identity().user),
         (_, attempt) => shared_id.for_user(attempt.as_ref().map_or("", |attempt| &attempt.tenant.user)),
     };
+    #[cfg(feature = "debugger")]
+    let id = caller.tape().map_or(id, |tape| tape.job_id(id));
     let request = caller.new_request();
     let invocation = Invocation { function: function.bind(py), options: &options, args, kwargs };
     let submit = |launch| caller.ask(py, request, FromWorker::Submit { request, launch }, Slot::Freed);

@@ -1,5 +1,6 @@
 //! The Python extension: task API and worker loop.
 
+mod actors;
 mod buffers;
 mod bundle;
 mod callback_thread;
@@ -23,11 +24,13 @@ mod memory;
 mod options;
 mod pickle_files;
 mod pickling;
+mod recording;
 mod refs;
 #[cfg(feature = "debugger")]
 mod session;
 mod state;
 mod surveys;
+mod trace_context;
 mod waits;
 mod worker;
 
@@ -106,6 +109,7 @@ mod _core {
     use crate::{
         breakpoint,
         bundle::{Installed, has_moved_since_init, installed_bundle, watch_imports},
+        classes::{is_loading_arguments, turn, turns_begun},
         client::{Connection, disown, init, is_initialized, shutdown},
         definitions::note_definition,
         files::{
@@ -124,11 +128,11 @@ mod _core {
         main,
         pickling::{_dump_plain, _load_plain},
         refs::{_ref, ObjectRef},
-        waits::{
-            call_back, cancel, cluster_resources, get, nodes, note_future, put, wait, when_ready, withdraw,
-        },
+        waits::{call_back, cancel, get, nodes, note_future, put, wait, when_ready, withdraw},
         worker::attempts::{TaskContext, current, launch_depth, owned, unowned},
+        worker::awaits::{ask_in_loop, sleep_in_loop, wake_loop},
         worker::core_pin::untie,
+        worker::executable::change_python,
         worker::late_variables::{describe_late_variables, expect_late_variables},
         worker::output::print_for_task,
         worker::serve,
@@ -139,6 +143,7 @@ mod _core {
     fn finish(module: &Bound<'_, PyModule>) -> PyResult<()> {
         #[cfg(feature = "debugger")]
         crate::session::register(module)?;
+        crate::actors::register(module)?;
         crate::state::register(module)?;
         crate::function::make_first_object_with_a_dict(module.py())?;
         module.add("__version__", env!("CARGO_PKG_VERSION"))

@@ -60,10 +60,11 @@ impl Link {
     }
 
     /// The current link, or else a new client's.
+    #[inline]
     pub fn ensure(py: Python<'_>) -> PyResult<Arc<Self>> {
         #[cfg(feature = "debugger")]
         if hopstep_tracer::in_sandbox() {
-            return Err(PyRuntimeError::new_err("the debugger's expressions cannot use the task API"));
+            return Err(crate::debug::refusal_in_sandbox());
         }
         Self::current().map_or_else(|| client::connect_by_default(py), Ok)
     }
@@ -176,6 +177,12 @@ impl Caller {
         Ok(self.ticket())
     }
 
+    #[cfg(feature = "debugger")]
+    #[inline]
+    pub fn tape(&self) -> Option<&crate::debug::tape::Tape> {
+        self.attempt.as_ref()?.tape.as_deref()
+    }
+
     pub fn ticket(&self) -> Ticket {
         self.attempt.as_ref().map_or(Ticket::CLIENT, |attempt| attempt.ticket)
     }
@@ -205,7 +212,14 @@ impl Caller {
                 let _admitted = client.admit(&message)?;
                 client.ask(py, request, message)
             }
-            (Port::Worker(worker), Some(attempt)) => worker.ask(py, attempt, request, &message, slot),
+            (Port::Worker(worker), Some(attempt)) => {
+                let ask = || worker.ask(py, attempt, request, &message, slot);
+                #[cfg(feature = "debugger")]
+                if let Some(tape) = &attempt.tape {
+                    return tape.ask(py, worker, &message, ask);
+                }
+                ask()
+            }
             (Port::Worker(_), None) => unreachable!("a worker's caller is an attempt"),
         }
     }

@@ -5,15 +5,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hopstep_protocol::Options;
+use hopstep_protocol::actors::{GPU, Resources, custom_resources};
 use hopstep_protocol::limits::MAX_RETURNS;
+use hopstep_protocol::tapes::Taping;
 use pyo3::exceptions::{PyBaseException, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyDict, PyList, PyString, PyTuple, PyType};
 
 use crate::pickling;
 
-const NAMES: &str = "max_retries, retry_exceptions, num_returns, name, num_cpus, memory, max_calls, \
-                     shares_process, runtime_env, scheduling_strategy, node, timeout and deadline";
+const NAMES: &str = "max_retries, retry_exceptions, num_returns, name, num_cpus, num_gpus, resources, \
+                     memory, max_calls, shares_process, runtime_env, scheduling_strategy, node, record, \
+                     timeout and deadline";
 const MAX_CPUS: f64 = 4096.0;
 const MAX_MEMORY: f64 = (1_u64 << 50) as f64;
 const MAX_NAME_BYTES: usize = 1024;
@@ -32,11 +35,18 @@ pub fn parse(base: &Options, keywords: Option<&Bound<'_, PyDict>>) -> PyResult<O
             "retry_exceptions" => options.retry_exceptions = given.map_or(Ok(None), Given::exceptions)?,
             "num_returns" => options.returns = given.map_or(Ok(default.returns), Given::returns)?,
             "num_cpus" => options.milli_cpus = given.map_or(Ok(default.milli_cpus), Given::milli_cpus)?,
+            "scheduling_strategy" if value.hasattr("node_id")? => {
+                let node = Given { name: "node_id", value: &value.getattr("node_id")? }.text()?;
+                let is_unknown = value.getattr("soft")?.is_truthy()?
+                    && !crate::waits::nodes(value.py())?.iter().any(|it| **it == *node);
+                options.node = (!is_unknown).then_some(node);
+            }
             "scheduling_strategy" => options.spread = given.map_or(Ok(false), Given::spreads)?,
             "node" => options.node = given.map(Given::text).transpose()?,
             "name" => options.name = given.map(Given::text).transpose()?,
             "timeout" => options.timeout = given.map_or(Ok(None), Given::timeout)?,
             "deadline" => options.deadline = given.map_or(Ok(None), Given::timeout)?,
+            "record" => options.tenant.taping = given.map_or(Ok(Taping::Unasked), Given::taping)?,
             "shares_process" => {
                 let shared = given.map_or(Ok(false), |it| it.checked("True or False", |_| true))?;
                 options.change_process(|process| process.shared = shared);
@@ -53,17 +63,37 @@ pub fn parse(base: &Options, keywords: Option<&Bound<'_, PyDict>>) -> PyResult<O
                 let env = given.map_or(Ok(BTreeMap::new()), Given::env_vars)?;
                 options.change_process(|process| process.env = env);
             }
-            // Ray's hints, and requests for nothing, change no result.
+            // A hint of Ray's, which changes no result.
             "enable_task_events" => {}
-            "num_gpus" | "resources" if !value.is_truthy()? => {}
-            "num_gpus" | "resources" => {
-                let why = format!("hopstep does not support {name}: choose a machine with node=");
-                return Err(PyValueError::new_err(why));
+            "num_gpus" => {
+                let gpus = given.map_or(Ok(0), Given::milli_gpus)?;
+                options.change_process(|process| {
+                    process.resources.remove(GPU);
+                    process.resources.extend((gpus > 0).then(|| (GPU.into(), gpus)));
+                });
+            }
+            "resources" => {
+                let custom = resources(&value)?;
+                options.change_process(|process| {
+                    process.resources.retain(|name, _| name == GPU);
+                    process.resources.extend(custom);
+                });
             }
             _ => return Err(PyValueError::new_err(format!("unknown option {name:?}: there are {NAMES}"))),
         }
     }
+    // Only a process's end frees a GPU's memory.
+    let is_given = |name| keywords.is_some_and(|it| it.contains(name).unwrap_or(false));
+    if options.process().resources.contains_key(GPU) && is_given("num_gpus") && !is_given("max_calls") {
+        options.change_process(|process| process.max_calls = process.max_calls.max(1));
+    }
     Ok(options)
+}
+
+pub fn resources(value: &Bound<'_, PyAny>) -> PyResult<Resources> {
+    let amounts: Option<_> =
+        Given { name: "resources", value }.checked("a dict of names and amounts", |_| true)?;
+    custom_resources(amounts.unwrap_or_default()).map_err(PyValueError::new_err)
 }
 
 /// The `timeout=` of a wait.
@@ -111,6 +141,12 @@ impl<'py> Given<'_, 'py> {
         Ok((cpus * 1000.0).round() as u32)
     }
 
+    fn milli_gpus(self) -> PyResult<u64> {
+        let fits = |gpus: &f64| (0.0..=MAX_CPUS).contains(gpus) && (*gpus < 1.0 || gpus.fract() == 0.0);
+        self.checked("a fraction of one, or a whole number up to 4096", fits)
+            .map(|gpus| ((gpus * 1000.0).round() as u64).max((gpus > 0.0).into()))
+    }
+
     fn bytes(self) -> PyResult<u64> {
         let fits = |bytes: &f64| (0.0..=MAX_MEMORY).contains(bytes);
         self.checked("a number of bytes from 0 to 2**50", fits).map(|bytes| bytes.ceil() as u64)
@@ -127,6 +163,13 @@ impl<'py> Given<'_, 'py> {
         };
         let env = self.checked("{\"env_vars\": {name: value}}, with strings for both", fits)?;
         Ok(env.into_values().next().unwrap_or_default())
+    }
+
+    fn taping(self) -> PyResult<Taping> {
+        match self.checked("True or False", |_| true)? {
+            true => crate::recording::check_build().map(|()| Taping::On),
+            false => Ok(Taping::Off),
+        }
     }
 
     fn spreads(self) -> PyResult<bool> {

@@ -12,7 +12,7 @@ use hopstep_ring::FileName;
 use pyo3::exceptions::{PyAttributeError, PyNotImplementedError, PyRuntimeError, PyTypeError, PyValueError};
 use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::{IntoPyDict, PyBytes};
+use pyo3::types::{IntoPyDict, PyBytes, PyDict, PyTuple};
 use rustc_hash::FxHashMap;
 
 use crate::buffers::{self, Buffers};
@@ -60,6 +60,21 @@ pub fn dump_within(value: &Bound<'_, PyAny>, limit: usize, what: impl Fn() -> St
     dump_as(value, false, limit, what)
 }
 
+/// `dump` for `(args, kwargs, ())`.
+pub fn dump_arguments<'py>(
+    args: &Bound<'py, PyTuple>,
+    kwargs: Option<&Bound<'py, PyDict>>,
+    what: impl Fn() -> String,
+) -> PyResult<Pickled> {
+    let (py, mut refs) = (args.py(), Vec::new());
+    // SAFETY: `noting` runs no Python code.
+    if let Some(bytes) = unsafe { hopstep_plain::write_arguments(args, kwargs, noting(&mut refs)) } {
+        return within(Pickled { bytes, refs }, MAX_VALUE_BYTES, what);
+    }
+    let all = (args, kwargs.cloned().unwrap_or_else(|| PyDict::new(py)), ()).into_pyobject(py)?;
+    dump_by_python(&all, false, MAX_VALUE_BYTES, &what)
+}
+
 /// `dump` for what a ref will resolve to. Its large buffers lie beside the pickle.
 pub fn dump_value(value: &Bound<'_, PyAny>, what: impl Fn() -> String) -> PyResult<Pickled> {
     dump_as(value, true, MAX_VALUE_BYTES, what)
@@ -71,11 +86,27 @@ fn dump_as(
     limit: usize,
     what: impl Fn() -> String,
 ) -> PyResult<Pickled> {
-    let pickled = match dump_plain(value) {
-        Some(pickled) if pickled.bytes.len() > limit => Err(pickled.bytes.len()),
-        Some(pickled) => Ok(pickled),
-        None => dump_any(value, has_buffers, limit).map_err(|error| explain(value.py(), error, &what()))?,
-    };
+    match dump_plain(value) {
+        Some(pickled) => within(pickled, limit, what),
+        None => dump_by_python(value, has_buffers, limit, &what),
+    }
+}
+
+fn within(pickled: Pickled, limit: usize, what: impl Fn() -> String) -> PyResult<Pickled> {
+    if pickled.bytes.len() > limit {
+        Err(too_large(&what(), pickled.bytes.len(), limit))
+    } else {
+        Ok(pickled)
+    }
+}
+
+fn dump_by_python(
+    value: &Bound<'_, PyAny>,
+    has_buffers: bool,
+    limit: usize,
+    what: &dyn Fn() -> String,
+) -> PyResult<Pickled> {
+    let pickled = dump_any(value, has_buffers, limit).map_err(|error| explain(value.py(), error, &what()))?;
     pickled.map_err(|size| too_large(&what(), size, limit))
 }
 
@@ -86,14 +117,18 @@ pub fn too_large(what: &str, size: usize, limit: usize) -> PyErr {
 
 fn dump_plain(value: &Bound<'_, PyAny>) -> Option<Pickled> {
     let mut refs = Vec::new();
-    let ref_id = |other: &Bound<'_, PyAny>| {
+    // SAFETY: `noting` runs no Python code.
+    let bytes = unsafe { hopstep_plain::write(value, noting(&mut refs)) }?;
+    Some(Pickled { bytes, refs })
+}
+
+/// Gives the id of an object that is a usable ref, and adds that to `refs`.
+fn noting(refs: &mut Vec<Py<ObjectRef>>) -> impl FnMut(&Bound<'_, PyAny>) -> Option<[u8; 16]> {
+    |other| {
         let found = other.cast_exact::<ObjectRef>().ok().filter(|found| found.get().link.is_open())?;
         refs.push(found.clone().unbind());
         Some(found.get().id.0.to_bytes())
-    };
-    // SAFETY: `ref_id` runs no Python code.
-    let bytes = unsafe { hopstep_plain::write(value, ref_id) }?;
-    Some(Pickled { bytes, refs })
+    }
 }
 
 /// Gives the size alone, if that is past the limit.

@@ -29,7 +29,11 @@ pub struct ObjectRef {
     granted: AtomicBool,
     /// An earlier `wait` has found it ready.
     pub is_ready: AtomicBool,
+    /// It is inside an actor's handle.
+    pub is_handle: AtomicBool,
     pub definitions: Definitions,
+    /// Which of its task's results it is, if a `.remote()` in this process gave it.
+    pub result_index: Option<u16>,
     /// The attempt that got it. An adoption gives that attempt's refs new ids.
     #[cfg(feature = "debugger")]
     holder: Option<hopstep_protocol::Ticket>,
@@ -93,7 +97,9 @@ impl ObjectRef {
             link: link.clone(),
             granted: granted.into(),
             is_ready: AtomicBool::new(false),
+            is_handle: AtomicBool::new(false),
             definitions: Definitions::RECEIVED,
+            result_index: None,
             #[cfg(feature = "debugger")]
             holder: ticket_of_this_thread(),
         }
@@ -104,8 +110,26 @@ impl ObjectRef {
         Self::new(link, id, true)
     }
 
+    pub fn of_launch(link: &Arc<Link>, task: TaskId, index: u32) -> Self {
+        let mut result = Self::granted(link, task.result(index)).holding(Definitions::default());
+        result.result_index = Some(index as u16);
+        result
+    }
+
     pub fn captured(link: &Arc<Link>, id: ObjectId) -> Self {
         Self::new(link, id, false)
+    }
+
+    /// The collector can find no cycle through a ref, and took a fifth of a burst's time to walk them.
+    pub fn untracked(self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        let object = Py::new(py, self)?.into_any();
+        // SAFETY: the object is alive, and only one that the collector tracks is untracked.
+        unsafe {
+            if pyo3::ffi::PyObject_GC_IsTracked(object.as_ptr()) != 0 {
+                pyo3::ffi::PyObject_GC_UnTrack(object.as_ptr().cast());
+            }
+        }
+        Ok(object)
     }
 
     pub fn is_granted(&self) -> bool {

@@ -8,7 +8,7 @@ use hopstep_protocol::peer::CancelMode;
 use hopstep_protocol::worker::{FromWorker, Reply, RequestId, Waiting};
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
-use pyo3::types::{IntoPyDict, PyDict, PyList, PyTuple};
+use pyo3::types::{PyList, PyTuple};
 use rustc_hash::FxHashSet;
 use smallvec::SmallVec;
 
@@ -46,7 +46,10 @@ fn listed<'py>(refs: &Bound<'py, PyAny>, call: &str) -> PyResult<Option<Refs<'py
 }
 
 /// Begins a wait for `refs`, of which there is at least one.
-fn waiting(refs: &[Bound<'_, ObjectRef>], timeout: Option<Duration>) -> PyResult<(Caller, Waiting, Slot)> {
+pub fn waiting(
+    refs: &[Bound<'_, ObjectRef>],
+    timeout: Option<Duration>,
+) -> PyResult<(Caller, Waiting, Slot)> {
     refs.iter().try_for_each(|one| one.get().live_id().map(drop))?;
     let objects: Vec<_> = refs.iter().map(|one| one.get().id).collect();
     let caller = Caller::on(refs[0].get().link.clone())?;
@@ -56,7 +59,9 @@ fn waiting(refs: &[Bound<'_, ObjectRef>], timeout: Option<Duration>) -> PyResult
         hopstep_tracer::before_wait(refs[0].py(), &objects)?;
     }
     #[cfg(feature = "debugger")]
-    let marking = !crate::session::is_driving_thread() || crate::debug::marking(refs[0].py())?.is_some();
+    let marking = caller.link.is_worker()
+        || !crate::session::is_driving_thread()
+        || crate::debug::marking(refs[0].py())?.is_some();
     let waiting = Waiting {
         by: caller.live_ticket(refs[0].py())?,
         request: caller.new_request(),
@@ -136,6 +141,14 @@ fn values<'py>(
         landings.try_for_each(|step| hopstep_tracer::after_wait(py, ticket, Some(step)))?;
     }
     values
+}
+
+/// What a `get` of one ref, with no timeout, makes of its reply.
+pub fn value_in<'py>(py: Python<'py>, caller: &Caller, reply: Reply) -> PyResult<Bound<'py, PyAny>> {
+    match reply {
+        Reply::Got(outcomes) => Ok(open(py, caller, outcomes)?.swap_remove(0)),
+        other => Err(errors::unexpected(&other)),
+    }
 }
 
 /// Returns once all have values, and raises the first error in list order. No value is read meanwhile.
@@ -315,6 +328,8 @@ pub fn put(value: &Bound<'_, PyAny>) -> PyResult<ObjectRef> {
     let mut pickled = pickled?;
     let definitions = definitions.and(&pickled.refs);
     let object = caller.new_id(1).result(0);
+    #[cfg(feature = "debugger")]
+    caller.tape().inspect(|tape| tape.note_made(object.0, "", &pickled.bytes, &[]));
     caller.link.note(FromWorker::Put {
         by: caller.live_ticket(value.py())?,
         object,
@@ -344,15 +359,6 @@ pub fn nodes(py: Python<'_>) -> PyResult<Vec<String>> {
         Reply::Nodes(names) => {
             Ok(names.into_iter().filter(|name| name != hopstep_protocol::Member::DEBUGGERS).collect())
         }
-        other => Err(errors::unexpected(&other)),
-    }
-}
-
-/// `{"CPU": slots}`, over the live nodes.
-#[pyfunction]
-pub fn cluster_resources(py: Python<'_>) -> PyResult<Bound<'_, PyDict>> {
-    match enquire(py, FromWorker::Slots)? {
-        Reply::Slots(slots) => [("CPU", slots as f64)].into_py_dict(py),
         other => Err(errors::unexpected(&other)),
     }
 }

@@ -63,7 +63,8 @@ fn through_rings(window: usize, task: Duration) {
         if doorbell.may_sleep(1, Urgency::Soon) {
             sleep();
         }
-        doorbell.take_callers(1, &mut Vec::new());
+        doorbell.note_awake();
+        doorbell.take_callers(1, u64::MAX, &mut Vec::new());
         node.fill().unwrap();
         answered += std::iter::from_fn(|| node.next_message().unwrap()).count();
     }

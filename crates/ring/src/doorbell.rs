@@ -75,11 +75,20 @@ impl Doorbell {
         &self.page().callers[..places.div_ceil(64)]
     }
 
-    /// Adds the places, of the first `places`, whose workers have written. The node now counts as awake.
-    pub fn take_callers(&self, places: usize, callers: &mut Vec<usize>) {
+    pub fn has_callers(&self, places: usize, mask: u64) -> bool {
+        self.words(places).iter().any(|word| word.load(SeqCst) & mask != 0)
+    }
+
+    /// No call rings from now on.
+    pub fn note_awake(&self) {
         self.page().node.0.store(AWAKE, SeqCst);
+    }
+
+    /// Adds the places, of the first `places`, whose workers have written. Of every 64 it takes those in `mask`.
+    pub fn take_callers(&self, places: usize, mask: u64, callers: &mut Vec<usize>) {
         for (index, word) in self.words(places).iter().enumerate() {
-            let mut bits = if word.load(SeqCst) == 0 { 0 } else { word.swap(0, SeqCst) };
+            let mut bits =
+                if word.load(SeqCst) & mask == 0 { 0 } else { word.fetch_and(!mask, SeqCst) & mask };
             while bits != 0 {
                 callers.push(index * 64 + bits.trailing_zeros() as usize);
                 bits &= bits - 1;
@@ -89,9 +98,8 @@ impl Doorbell {
 
     /// Has calls of at least this urgency ring from now on. False if there is something to read first.
     pub fn may_sleep(&self, places: usize, woken_by: Urgency) -> bool {
-        let has_callers = || self.words(places).iter().any(|word| word.load(SeqCst) != 0);
         self.page().node.0.swap(woken_by as u32, SeqCst) != CALLED
-            && (woken_by != Urgency::Soon || !has_callers())
+            && (woken_by != Urgency::Soon || !self.has_callers(places, u64::MAX))
     }
 
     /// Forgets earlier rings. Call it before `may_sleep`.

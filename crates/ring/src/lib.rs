@@ -34,7 +34,7 @@ pub use forking::{Interpreter, serve};
 pub use frames::RingError;
 pub use given::{GIVEN_VARIABLE, decode_given, encode_given};
 pub use heap::{share_heaps, trim_heap};
-pub use node_end::NodeEnd;
+pub use node_end::{NodeEnd, WorkerView};
 pub use seats::{Seat, Seated, Seats, monotonic};
 pub use spill::Spilled;
 pub use worker_end::{Descriptors, Receiver, Sender, Signals, WorkerEnd};

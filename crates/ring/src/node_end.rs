@@ -45,11 +45,12 @@ impl NodeEnd {
         Ok((end, Descriptors([memory, theirs.into(), page, event])))
     }
 
-    /// Queues a message until `flush`. An offer also fills its offer cell.
+    pub fn view(&self) -> WorkerView {
+        WorkerView { segment: self.segment.clone() }
+    }
+
+    /// Queues a message until `flush`. An offer's cell must have been filled.
     pub fn tell(&mut self, message: ToWorker) {
-        if let ToWorker::Run(offer) = &message {
-            self.segment.header().cells[offer.cell.index()].store(offer.cell.0, Release);
-        }
         self.has_urgent |= message.is_urgent();
         // One reply may carry many values of the largest size, so this direction has no limit.
         self.outgoing.push(&message, usize::MAX).expect("there is no limit");
@@ -85,17 +86,28 @@ impl NodeEnd {
         !self.outgoing.is_empty()
     }
 
-    /// Takes in all that the worker has written, for `next_message`.
-    pub fn fill(&mut self) -> Result<(), RingError> {
-        let header = self.segment.header();
+    /// Takes in all that the worker has written, for `next_message`, and says how many bytes that was.
+    pub fn fill(&mut self) -> Result<usize, RingError> {
+        let before = self.incoming.tail().len();
         if self.reader.read(self.incoming.tail())? {
-            header.room_up.0.ring();
+            self.segment.header().room_up.0.ring();
         }
-        Ok(())
+        Ok(self.incoming.tail().len() - before)
     }
 
     pub fn next_message(&mut self) -> Result<Option<FromWorker>, RingError> {
         self.incoming.pop(MAX_MESSAGE_BYTES)
+    }
+}
+
+/// What a node shares with a worker beside the rings. It needs no lock, whichever thread has the `NodeEnd`.
+pub struct WorkerView {
+    segment: Arc<Segment>,
+}
+
+impl WorkerView {
+    pub fn fill_cell(&self, cell: OfferCell) {
+        self.segment.header().cells[cell.index()].store(cell.0, Release);
     }
 
     /// Withdraws an offer. False if the worker has claimed it.

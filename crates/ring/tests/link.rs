@@ -4,8 +4,8 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::thread;
 
 use bytes::Bytes;
-use hopstep_protocol::worker::{FromWorker, Offer, OfferCell, ToWorker};
-use hopstep_protocol::{Blob, BlobId, Call, Function, JobId, Options, Payload, Spec, TaskId, Ticket};
+use hopstep_protocol::worker::{FromWorker, OfferCell, ToWorker};
+use hopstep_protocol::{Blob, BlobId, Ticket};
 use hopstep_ring::{Doorbell, NodeEnd, Urgency, WorkerEnd};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -14,7 +14,8 @@ const PLACES: usize = PLACE + 1;
 
 fn callers(doorbell: &Doorbell) -> Vec<usize> {
     let mut callers = Vec::new();
-    doorbell.take_callers(PLACES, &mut callers);
+    doorbell.note_awake();
+    doorbell.take_callers(PLACES, u64::MAX, &mut callers);
     callers
 }
 
@@ -52,24 +53,6 @@ fn receive(doorbell: &Doorbell, node: &mut NodeEnd) -> FromWorker {
 fn blob(size: usize) -> Blob {
     let bytes: Bytes = (0..size).map(|index| (index % 251) as u8).collect();
     Blob { id: BlobId::of(&bytes), functions: Vec::new(), bytes }
-}
-
-fn offer(cell: OfferCell) -> ToWorker {
-    let (task, code) = (TaskId { origin: 1, serial: 1 }, BlobId([0; 16]));
-    let function = Function { group: code, index: 0 };
-    let call =
-        Call { task, code, function, args: Payload::default(), deps: vec![], options: Options::default() };
-    let spec = std::sync::Arc::new(Spec {
-        call,
-        job: JobId(task),
-        depth: 0,
-        callers: 0,
-        lineage: Default::default(),
-    });
-    // The marker's field exists only in some builds, and zeros decode as its absence.
-    let mut bytes = Vec::new();
-    hopstep_protocol::wire::encode(&(Ticket(2), cell, spec, 1u32, [0u8; 3]), &mut bytes);
-    ToWorker::Run(hopstep_protocol::wire::decode::<Offer>(&bytes).next().unwrap().unwrap())
 }
 
 #[test]
@@ -135,19 +118,19 @@ fn what_a_worker_wrote_outlives_it() {
     drop(worker);
     node.fill().unwrap();
     assert!(matches!(node.next_message(), Ok(Some(FromWorker::Started(Ticket(9))))));
-    assert_eq!(node.running(), Some(Ticket(9)));
+    assert_eq!(node.view().running(), Some(Ticket(9)));
 }
 
 #[test]
 fn exactly_one_side_wins_each_cell() {
-    let (_doorbell, mut node, WorkerEnd { signals, .. }) = link();
+    let (_doorbell, node, WorkerEnd { signals, .. }) = link();
     for round in 0..200 {
         let cells = || (0..64).map(|index| OfferCell::new(round + 2, index));
-        cells().for_each(|cell| node.tell(offer(cell)));
+        cells().for_each(|cell| node.view().fill_cell(cell));
         assert!(!signals.claim(OfferCell::new(round + 1, 0)), "a stale offer won a seat");
         let (claimed, taken) = thread::scope(|scope| {
             let worker = scope.spawn(|| cells().map(|cell| signals.claim(cell)).collect());
-            let taken: Vec<bool> = cells().map(|cell| node.take_back(cell)).collect();
+            let taken: Vec<bool> = cells().map(|cell| node.view().take_back(cell)).collect();
             let claimed: Vec<bool> = worker.join().unwrap();
             (claimed, taken)
         });

@@ -81,6 +81,11 @@ pub trait Host: Sized {
     /// Time since any fixed moment, as the clock reads now. A freeze can begin in the middle of a turn.
     fn clock(&self) -> Duration;
 
+    /// Time since 1970. It is only ever shown.
+    fn date(&self) -> Duration {
+        std::time::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
     /// Whose credential a guest that has sent us something holds.
     fn identity(&self, guest: PeerId) -> Option<Identity>;
 
@@ -92,6 +97,11 @@ pub trait Host: Sized {
         _: &Profile,
         _: hopstep_protocol::Needs,
     ) {
+    }
+
+    /// What `CUDA_VISIBLE_DEVICES` calls one of this node's GPUs.
+    fn name_of_gpu(&self, index: u64) -> String {
+        index.to_string()
     }
 
     fn kill_worker(&mut self, _worker: WorkerId) {}

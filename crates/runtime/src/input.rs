@@ -11,7 +11,7 @@ use hopstep_protocol::{JobId, Lapse, Member, ObjectId, PeerId, Ticket, WorkerId}
 
 use crate::cluster::{balance, peers, vacancies, waiting};
 use crate::lanes::LaneId;
-use crate::requests::Goal;
+use crate::requests::{Goal, Reads};
 use crate::{
     Host, MemoryUse, Runtime, agent, blobs, executor, objects, output, owner, requests, room, saved, survey,
     workers,
@@ -92,6 +92,7 @@ impl<H: Host> Runtime<H> {
             Message::WatchJob(job) => saved::watch_job(self, from, job),
             Message::JobStatus(job, status) => saved::take_job_status(self, from, job, status),
             Message::Survey(message) => survey::on_survey(self, from, *message),
+            Message::Actors(message) => crate::actors::on_message(self, from, *message),
             Message::Late(task) => executor::take_late(self, from, task),
             Message::Survivor(message) => saved::on_survivor_message(self, from, *message),
             Message::JobSaved(job, saved) => saved::take_save_answer(self, job, saved),
@@ -110,16 +111,20 @@ impl<H: Host> Runtime<H> {
             FromWorker::Define(blob) => blobs::define_blob(self, worker, blob),
             FromWorker::Forget(blob) => self.workers.note_forgotten(worker, blob),
             FromWorker::Launch(launch) => owner::launch(self, worker, launch),
+            FromWorker::Actors(message) => crate::actors::on_worker(self, worker, *message),
             FromWorker::AskRoom(ask) => room::ask_room(self, worker, ask),
             FromWorker::Submit { request, launch } => saved::submit_job(self, worker, request, launch),
             FromWorker::DoubtAnswer(job) => saved::doubt_answer(self, job),
             FromWorker::OpenJob(job) => saved::open_job(self, worker, job),
             FromWorker::Put { by, object, value } => objects::put(self, worker, by, object, value),
             FromWorker::Get(waiting) => {
-                requests::begin_request(self, worker, waiting, Goal::Values { next: 0, reads: true })
+                requests::begin_request(self, worker, waiting, Goal::Values { next: 0, reads: Reads::Yes })
+            }
+            FromWorker::Await(waiting) => {
+                requests::begin_request(self, worker, waiting, Goal::Values { next: 0, reads: Reads::Maybe })
             }
             FromWorker::Check(waiting) => {
-                requests::begin_request(self, worker, waiting, Goal::Values { next: 0, reads: false })
+                requests::begin_request(self, worker, waiting, Goal::Values { next: 0, reads: Reads::No })
             }
             FromWorker::Wait { waiting, count } => {
                 requests::begin_request(self, worker, waiting, Goal::Ready { count, ready: 0 })
@@ -131,10 +136,6 @@ impl<H: Host> Runtime<H> {
             FromWorker::Release(object) => objects::take_grant_back(self, worker, object),
             FromWorker::Nodes(request) => {
                 requests::answer(self, worker, request, Reply::Nodes(self.peers.live_names()))
-            }
-            FromWorker::Slots(request) => {
-                let slots = self.peers.live.values().map(|node| u64::from(node.slots)).sum();
-                requests::answer(self, worker, request, Reply::Slots(slots));
             }
             FromWorker::Survey { by, request, survey } => {
                 survey::begin_survey(self, worker, by, request, *survey)
@@ -158,10 +159,11 @@ impl<H: Host> Runtime<H> {
             FromWorker::Readiness(readiness) => self.workers.note_readiness(worker, readiness, self.now),
             FromWorker::Imports(..) | FromWorker::LongImport(_) | FromWorker::Pulse => {}
             FromWorker::GivesWay(_) => executor::start_elsewhere(self, worker),
+            FromWorker::Taped(taped) => crate::tapes::on_taped(self, *taped),
             FromWorker::Leaving => workers::drain(self, worker),
             FromWorker::CleaningUp => self.workers.note_cleaning_up(worker),
             FromWorker::Interrupted(_) => self.workers.note_responsive(worker),
-            FromWorker::Output { by, stream, text } => output::print(self, by, stream, text),
+            FromWorker::Output { by, stream, text } => output::print(self, by, None, stream, text),
             #[cfg(feature = "debugger")]
             FromWorker::Debug(message) => agent::tracer_message(self, worker, *message),
         }
@@ -176,6 +178,7 @@ impl<H: Host> Runtime<H> {
         self.peers.note_lost_channel(peer, self.now);
         agent::peer_lost(self, peer);
         executor::survivors_lost_peer(self, peer);
+        crate::actors::find_heirs(self, peer);
         executor::abandon_attempts_of(self, peer);
         executor::fence_lost_peer(self, peer);
         executor::trails_lost_peer(self, peer);
@@ -191,6 +194,7 @@ impl<H: Host> Runtime<H> {
         objects::copies_lost_peer(self, peer);
         saved::jobs_lost_peer(self, peer);
         survey::surveys_lost_peer(self, peer);
+        crate::actors::actors_lost_peer(self, peer);
         self.balance.forget(peer);
         self.vacancies.forget(peer);
         self.waiting.forget(peer);
@@ -200,6 +204,7 @@ impl<H: Host> Runtime<H> {
 
     /// A node has joined (this one too), or its life is over. The latter implies `on_peer_lost`.
     pub fn on_member(&mut self, member: &Member) {
+        self.tapes.note_member(member, self.now);
         peers::on_member(self, member)
     }
 

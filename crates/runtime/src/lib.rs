@@ -20,6 +20,7 @@ macro_rules! read_only {
     };
 }
 
+mod actors;
 mod agent;
 mod blobs;
 mod cluster;
@@ -29,16 +30,19 @@ mod failures;
 mod host;
 mod input;
 mod lanes;
+mod logs;
 mod objects;
 mod output;
 mod owner;
 mod queue;
 mod ref_map;
 mod requests;
+mod resources;
 mod room;
 mod saved;
 mod status;
 mod survey;
+mod tapes;
 mod timers;
 mod workers;
 
@@ -120,9 +124,13 @@ pub struct Runtime<H: Host> {
     pub saved: saved::Saved<H::Agent>,
     pub gatherings: saved::Gatherings,
 
+    actors: actors::Actors,
+    ledger: resources::Ledger,
     surveys: survey::Surveys,
     cancelled_jobs: survey::CancelledJobs,
+    logs: logs::Logs,
     failures: failures::Failures,
+    tapes: tapes::Tapes,
 
     tally: survey::Tally,
     counters: Stats,
@@ -153,14 +161,18 @@ impl<H: Host> Runtime<H> {
             requests: Default::default(),
             gatherings: Default::default(),
             saved: Default::default(),
-            owner: Default::default(),
+            owner: owner::Owner::new(settings.me),
             room: Default::default(),
             executor: executor::Executor::new(settings.me),
             lanes: Default::default(),
             workers: workers::Workers::new(settings.me),
+            actors: Default::default(),
+            ledger: Default::default(),
             surveys: Default::default(),
             cancelled_jobs: Default::default(),
+            logs: Default::default(),
             failures: Default::default(),
+            tapes: Default::default(),
             tally: Default::default(),
             counters: Stats::default(),
             agent: Default::default(),
@@ -194,6 +206,7 @@ impl<H: Host> Runtime<H> {
             }
             objects::release_secured_results(self);
             owner::place_tasks(self);
+            actors::settle(self);
             if !self.inbox.is_empty() {
                 continue;
             }
@@ -202,7 +215,11 @@ impl<H: Host> Runtime<H> {
             vacancies::fill_vacancies(self);
             objects::free_unheld(self);
             agent::settle(self);
-            if self.inbox.is_empty() && self.owner.is_settled() && self.objects.is_settled() {
+            if self.inbox.is_empty()
+                && self.owner.is_settled()
+                && self.objects.is_settled()
+                && self.actors.is_settled()
+            {
                 break;
             }
         }
@@ -210,6 +227,7 @@ impl<H: Host> Runtime<H> {
         balance::report_load(self);
         blobs::sweep_blobs(self);
         self.failures.expire(self.now);
+        self.tapes.expire(self.now);
     }
 
     fn ring(&mut self, alarm: Alarm<<H::Agent as Records>::Alarm>) {
@@ -226,6 +244,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Vacancies => vacancies::look_again(self),
             Alarm::Stuck(worker) => workers::check_stuck(self, worker),
             Alarm::Admission => executor::admit_if_stalled(self),
+            Alarm::Actors => actors::look_again(self),
             Alarm::Fence => executor::look_for_lease(self),
             Alarm::Trails => executor::clear_trails(self),
             Alarm::Strays => executor::send_cancels(self),

@@ -1,18 +1,43 @@
 //! What tasks print. It takes the path that their results take, so it gets there first.
 
+use hopstep_protocol::logs::Entry;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::worker::ToWorker;
 use hopstep_protocol::{JobId, Printed, Stream, TaskId, Ticket, WorkerId};
 
+use crate::logs::kept_part;
 use crate::{Host, Runtime};
 
-pub(crate) fn print(rt: &mut Runtime<impl Host>, by: Ticket, stream: Stream, text: String) {
+/// `serving` is the call whose method has printed, if `by` is an actor.
+pub(crate) fn print(
+    rt: &mut Runtime<impl Host>,
+    by: Ticket,
+    serving: Option<Ticket>,
+    stream: Stream,
+    text: String,
+) {
+    let serial = rt.next_serial();
     let Some(attempt) = rt.executor.get(&by) else {
         if stream != Stream::Record {
             tracing::info!("a worker printed {text:?}");
         }
         return;
     };
+    // A record has yet to pass the client's filters, so it may hold secrets.
+    if matches!(stream, Stream::Stdout | Stream::Stderr) {
+        let (call, job, time) = (&attempt.spec.call, attempt.spec.job, rt.host.date());
+        let entry = Entry {
+            serial,
+            task: call.task,
+            call: serving.and_then(|call| rt.executor.get(&call)).map(|it| it.spec.call.task),
+            job,
+            attempt: attempt.number,
+            time,
+            stream,
+            text: kept_part(&text),
+        };
+        rt.logs.add(&call.options.tenant.user, entry);
+    }
     // The client knows only its own launch.
     let task = if stream == Stream::Record { attempt.spec.job.0 } else { attempt.spec.call.task };
     let printed = Printed { task, node: rt.name.clone(), stream, text };

@@ -4,8 +4,9 @@ use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::worker::{Reply, RequestId, ToWorker, Waiting};
 use hopstep_protocol::{Failure, ObjectId, Outcome, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
-use crate::agent::{DebugRequest, Records};
+use crate::agent::{DebugObject, DebugRequest, Records};
 use crate::objects::{MAX_CARGO_BYTES, Object, Waiter, is_lost, too_large};
 use crate::timers::Alarm;
 use crate::{Host, Runtime, agent, executor, objects, owner, saved};
@@ -59,9 +60,18 @@ impl<A: Records> Request<A> {
 #[derive(Clone, Copy)]
 pub enum Goal {
     /// All before `next` are values. It ends at the first error in list order, so timing never picks the error.
-    Values { next: usize, reads: bool },
+    Values { next: usize, reads: Reads },
     /// `ready` is counted only while the request is registered.
     Ready { count: u32, ready: u32 },
+}
+
+/// Whether user code sees the values.
+#[derive(Clone, Copy)]
+pub enum Reads {
+    Yes,
+    No,
+    /// An `await` can be cancelled while its reply is on the way.
+    Maybe,
 }
 
 pub fn begin_request(rt: &mut Runtime<impl Host>, worker: WorkerId, waiting: Waiting, mut goal: Goal) {
@@ -86,7 +96,7 @@ pub fn begin_request(rt: &mut Runtime<impl Host>, worker: WorkerId, waiting: Wai
         key,
         Request { worker, by, id, objects, goal, aside, blocks, timed, registered: false, debug },
     );
-    agent::requested(rt, key, timeout);
+    agent::requested(rt, by, key, timeout);
     if try_finish(rt, key) {
         return;
     }
@@ -137,10 +147,14 @@ pub fn advance_request(rt: &mut Runtime<impl Host>, key: u64) {
 
 /// Says whether the request waits for no more objects.
 pub fn try_finish(rt: &mut Runtime<impl Host>, key: u64) -> bool {
-    if agent::defers_lost_read(rt, key) {
-        return false;
+    let mut request = rt.requests.open.get_mut(&key);
+    if request.as_ref().is_some_and(|request| rt.agent.may_have_touched(request.by)) {
+        if agent::defers_lost_read(rt, key) {
+            return false;
+        }
+        request = rt.requests.open.get_mut(&key);
     }
-    let Some(request) = rt.requests.open.get_mut(&key).filter(|request| !request.debug.is_claiming()) else {
+    let Some(request) = request.filter(|request| !request.debug.is_claiming()) else {
         return true;
     };
     match &mut request.goal {
@@ -150,15 +164,21 @@ pub fn try_finish(rt: &mut Runtime<impl Host>, key: u64) -> bool {
                 .iter()
                 .take_while(|id| outcome(*id).flatten().is_some_and(Outcome::is_value))
                 .count();
+            let is_watched = |id| rt.objects.get(id).is_some_and(|it| it.debug.is_watched());
+            let reads = match reads {
+                Reads::Yes => true,
+                Reads::No => false,
+                Reads::Maybe => !request.objects.iter().any(is_watched),
+            };
             let read = match request.objects.get(*next) {
                 Some(id) if matches!(outcome(id), Some(None)) => return false,
-                failed if !*reads => {
+                failed if !reads => {
                     let failed = failed.map(|_| *next as u32);
                     reply(rt, key, Reply::Ready(failed.into_iter().collect()));
                     return true;
                 }
-                Some(&failed) => vec![failed],
-                None => request.objects.clone(),
+                Some(&failed) => SmallVec::from_slice(&[failed]),
+                None => SmallVec::from_slice(&request.objects),
             };
             if request.debug.keeps_order() && agent::misses_deadline(rt, key) {
                 reply_timed_out(rt, key);
@@ -188,13 +208,17 @@ fn is_ownerless(rt: &Runtime<impl Host>, id: ObjectId) -> bool {
 
 /// Whoever retries the task gives it refs that work. It must not take the loss for an answer, or for a task's end.
 fn ends_for_lost_ref(rt: &mut Runtime<impl Host>, by: Ticket) -> bool {
+    // An actor would lose its state, so its method sees the error.
+    if rt.executor.get(&by).is_some_and(|it| it.spec.call.options.actor().is_some()) {
+        return false;
+    }
     let ends = by != Ticket::CLIENT && rt.executor.is_working(by);
     executor::give_up(rt, by, Some(Verdict::LostRef));
     ends
 }
 
 /// Hands values, or one error, to user code. False if that has to wait.
-fn deliver(rt: &mut Runtime<impl Host>, key: u64, objects: Vec<ObjectId>) -> bool {
+fn deliver(rt: &mut Runtime<impl Host>, key: u64, objects: SmallVec<[ObjectId; 8]>) -> bool {
     let by = rt.requests.open[&key].by;
     if objects.iter().any(|id| is_ownerless(rt, *id)) && ends_for_lost_ref(rt, by) {
         return true;

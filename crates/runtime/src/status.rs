@@ -40,7 +40,7 @@ impl<H: Host> Runtime<H> {
     }
 
     pub fn is_relied_on(&self) -> bool {
-        self.objects.is_relied_on()
+        self.objects.is_relied_on(|id| crate::actors::is_heritable(self, id.0))
     }
 
     pub fn stats(&self) -> Stats {
@@ -88,6 +88,23 @@ impl<H: Host> Runtime<H> {
         self.slots == 1 && self.arrival_rate.is_at_longest_run() && !executor::has_light_client(self)
     }
 
+    /// How many workers have a task to run, if all of them take short turns on one core and a tick is due. Otherwise 0.
+    pub fn workers_at_home(&self) -> u32 {
+        let busy = self.lanes.busy();
+        let is_plain = |id| {
+            self.workers.get(id).is_some_and(|it| {
+                let is_quick =
+                    it.readiness == Readiness::Ready && it.is_quick && !it.is_in_long_turn(self.now);
+                is_quick && it.lane.is_production() && !it.profile.is_shared && it.milli_cpus >= 1000
+            })
+        };
+        if self.is_ticking() && self.keeps_one_core_busy() && busy.iter().all(is_plain) {
+            busy.len() as u32
+        } else {
+            0
+        }
+    }
+
     /// The next worker, in turn, that nothing but its machine keeps from answering at once.
     pub fn worker_to_time(&self, last: WorkerId) -> Option<WorkerId> {
         let sound = self.workers.iter().filter(|(_, it)| {
@@ -95,6 +112,11 @@ impl<H: Host> Runtime<H> {
             is_plain && it.life == Life::Serving && it.readiness == Readiness::Ready
         });
         sound.map(|(id, _)| *id).min_by_key(|id| (*id <= last, *id))
+    }
+
+    /// Whether some client's work is waited for one hop at a time.
+    pub fn has_light_client(&self) -> bool {
+        executor::has_light_client(self)
     }
 
     pub fn is_overloaded(&self) -> bool {

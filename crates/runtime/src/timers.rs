@@ -25,6 +25,7 @@ pub enum Alarm<A> {
     Stuck(WorkerId),
     Admission,
     Fence,
+    Actors,
     Trails,
     Strays,
     Departures,

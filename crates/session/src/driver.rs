@@ -7,6 +7,7 @@ use std::time::Instant;
 use hopstep_net::{Cluster, Event, Net};
 use hopstep_protocol::{GuestKind, wire};
 
+use crate::past::{self, Player};
 use crate::shared::{LONGEST_SLEEP, Shared, State};
 use crate::{Engine, Error, Options, Output, Result};
 
@@ -40,6 +41,7 @@ struct CloseOnExit(Arc<Shared>);
 impl Drop for CloseOnExit {
     fn drop(&mut self) {
         self.0.state.lock().close("the session's thread has failed".into());
+        Player::close(self.0.clone());
     }
 }
 
@@ -50,10 +52,10 @@ async fn connect(options: &Options) -> std::result::Result<(Net, Arc<Shared>), h
     let net = Net::guest(&cluster, &credential, kind, options.node.as_deref()).await?;
     let mut engine = Engine::new(net.me(), credential.identity().clone(), net.gateway());
     net.members().for_each(|member| engine.on_member(member));
-    Ok((net, Arc::new(Shared::new(engine))))
+    Ok((net, Arc::new(Shared::new(engine, Player::new(options.clone())))))
 }
 
-async fn run(mut net: Net, shared: &Shared) {
+async fn run(mut net: Net, shared: &Arc<Shared>) {
     let mut woken_by = None;
     loop {
         shared.turn(|state| {
@@ -71,6 +73,7 @@ async fn run(mut net: Net, shared: &Shared) {
                 Output::Watch(peer, on) => net.watch(peer, on),
                 Output::Shortcut(node) => net.open_shortcut(node),
                 Output::ListGuests => net.ask_guests(),
+                Output::Revisit(step, goal, from) => past::revisit(shared.clone(), step, goal, from),
                 Output::Reply(..) | Output::Update(_) => {}
             }
         }

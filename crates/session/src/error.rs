@@ -23,6 +23,9 @@ pub enum Error {
     /// `into` matched none or several. The parent is paused at `stop`, which replaces the stop that stepped.
     #[error("{message}")]
     Ambiguous { message: String, candidates: Vec<Candidate>, stop: Arc<Stop> },
+    /// The step's target is the work of an actor that others use, and runs on.
+    #[error("{0}")]
+    SharedActor(String),
     /// The time is up, and this is what is awaited. A step stays armed.
     #[error("{0}")]
     StillWaiting(String),

@@ -13,9 +13,9 @@ use crate::scratch::Scratch;
 use crate::shared::Shared;
 use crate::sources::mismatch;
 use crate::{
-    ArmedStep, CatchPoint, CatchSpec, Doubts, Engine, Error, Event, Inspection, Pending, Point, PointSpec,
-    RefInfo, Reply, Request, Result, Scope, SessionInfo, Snapshot, Stop, StopGroup, StopKey, TaskInfo,
-    Update, driver,
+    ArmedStep, CatchPoint, CatchSpec, Doubts, Engine, Error, Event, Goal, Inspection, Pending, Point,
+    PointSpec, RefInfo, Reply, Request, Result, Scope, SessionInfo, Snapshot, Stop, StopGroup, StopKey,
+    TaskInfo, Tree, Update, driver,
 };
 
 #[derive(Clone, Debug, Default)]
@@ -178,6 +178,16 @@ impl Session {
         self.call(Request::Pause { task, timeout }, expect!(Stop))
     }
 
+    /// A step into a task that has ended, which is run again from its record. Any stop that it begins at stays usable.
+    pub fn revisit(&self, goal: Goal, timeout: Option<Duration>) -> Pending<Arc<Stop>> {
+        self.call(Request::Revisit { goal, timeout }, expect!(Stop))
+    }
+
+    /// Whether any task is being run from its record.
+    pub fn has_runs(&self) -> bool {
+        self.read(Engine::has_runs)
+    }
+
     /// Disarms one step. `None` means those that nobody waits for, or all if there are none such; it also
     /// resumes their landings that `wait` has not collected.
     pub fn cancel_step(&self, step: Option<StepId>) -> Pending<()> {
@@ -202,6 +212,11 @@ impl Session {
     /// recorded no frames, so it is asked where it is now.
     pub fn find_ancestors(&self, stop: StopKey) -> Pending<()> {
         self.act(Request::Inspect { stop, frame: 0, what: Inspection::Ancestors })
+    }
+
+    /// The errors that a stop's failure wraps, oldest first, and then its own. See [`Stop::choose_error`].
+    pub fn errors(&self, stop: StopKey) -> Pending<Vec<hopstep_protocol::debug::ChainedError>> {
+        self.call(Request::Inspect { stop, frame: 0, what: Inspection::Errors }, expect!(Errors))
     }
 
     /// What the function or task that the stop's step has just left returned: one variable, or none.
@@ -267,6 +282,21 @@ impl Session {
         self.call(Request::Tasks(job), expect!(Tasks))
     }
 
+    /// The same, with those that have ended and were recorded. This and the next two block.
+    pub fn all_tasks(&self, job: JobId) -> Result<Tree> {
+        self.0.shared.all_tasks(job, self.tasks(job))
+    }
+
+    /// The top-level task of each recorded job that has ended, newest first.
+    pub fn finished_jobs(&self) -> Result<Vec<TaskInfo>> {
+        self.0.shared.finished_jobs()
+    }
+
+    /// Writes a job's records to a file, and says what that lacks.
+    pub fn keep(&self, job: JobId, path: &std::path::Path) -> Result<Option<String>> {
+        self.0.shared.keep(job, path)
+    }
+
     pub fn sessions(&self) -> Pending<Vec<SessionInfo>> {
         self.call(Request::Sessions, expect!(Sessions))
     }
@@ -278,12 +308,14 @@ impl Session {
 
     /// Every stop that can be used, oldest first.
     pub fn stops(&self) -> Vec<Arc<Stop>> {
-        self.read(Engine::stops)
+        self.read(Engine::stops).into_iter().map(Stop::as_shown).collect()
     }
 
     /// The same, with the many hits of one breakpoint as one group.
     pub fn stop_groups(&self) -> Vec<StopGroup> {
-        self.read(Engine::stop_groups)
+        let shown =
+            |group: StopGroup| StopGroup { stops: group.stops.into_iter().map(Stop::as_shown).collect() };
+        self.read(Engine::stop_groups).into_iter().map(shown).collect()
     }
 
     pub fn armed_steps(&self) -> Vec<ArmedStep> {

@@ -9,6 +9,7 @@ mod engine;
 mod error;
 mod handle;
 pub mod limits;
+mod past;
 mod pending;
 mod point;
 mod request;
@@ -26,8 +27,9 @@ pub use hopstep_protocol::debug::{
     Variable,
 };
 pub use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
+pub use past::{Goal, Past, Tree, kept_tasks};
 pub use pending::Pending;
 pub use point::{CatchPoint, CatchSpec, Doubts, Hits, Point, PointSpec};
 pub use request::{CallId, Inspection, Output, Reply, Request};
 pub use stop::{Frame, Stop, StopGroup, StopKey};
-pub use view::{ArmedStep, Event, EventKind, RefInfo, Scope, SessionInfo, Snapshot, TaskInfo, Update};
+pub use view::{ArmedStep, Ended, Event, EventKind, RefInfo, Scope, SessionInfo, Snapshot, TaskInfo, Update};

@@ -24,8 +24,10 @@ impl<T> Pending<T> {
         request: Request,
         unpack: impl Fn(Reply) -> T + Send + Sync + 'static,
     ) -> Self {
-        let owes_stop =
-            matches!(request, Request::Wait { .. } | Request::Step { .. } | Request::Pause { .. });
+        let owes_stop = matches!(
+            request,
+            Request::Wait { .. } | Request::Step { .. } | Request::Pause { .. } | Request::Revisit { .. }
+        );
         let (call, answer) = shared.act(|state| state.request(request));
         Self { shared, call, answer, unpack: Box::new(unpack), owes_stop }
     }

@@ -9,8 +9,8 @@ use hopstep_protocol::peer::Message;
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
 
 use crate::{
-    CatchPoint, CatchSpec, Doubts, Point, PointSpec, RefInfo, Result, Scope, SessionInfo, Stop, StopKey,
-    TaskInfo, Update,
+    CatchPoint, CatchSpec, Doubts, Goal, Point, PointSpec, RefInfo, Result, Scope, SessionInfo, Stop,
+    StopKey, TaskInfo, Update,
 };
 
 /// Pairs a reply with its request. Chosen by the caller.
@@ -47,6 +47,10 @@ pub enum Request {
         task: TaskId,
         timeout: Option<Duration>,
     },
+    Revisit {
+        goal: Goal,
+        timeout: Option<Duration>,
+    },
     CancelStep(Option<StepId>),
     Resume(StopKey),
     ResumeAll,
@@ -76,6 +80,8 @@ pub enum Inspection {
     /// Finds the frames of the ancestors that launched before the attach.
     Ancestors,
     Returned,
+    Given,
+    Errors,
     Locals,
     Eval(Input),
     Exec(Input),
@@ -97,6 +103,7 @@ pub enum Reply {
     Scope(Scope),
     Ran(Box<Outcome>),
     Source(String),
+    Errors(Vec<hopstep_protocol::debug::ChainedError>),
     Ref(RefInfo),
     Tasks(Vec<TaskInfo>),
     Sessions(Vec<SessionInfo>),
@@ -111,6 +118,8 @@ pub enum Output {
     Shortcut(PeerId),
     /// Fetch the directory of clients and sessions. `on_guests` follows.
     ListGuests,
+    /// Run a task from its tape, so that it lands this step, which began at that stop.
+    Revisit(StepId, Goal, Option<Arc<Stop>>),
     /// Each request gets exactly one, unless it is withdrawn or `Update::Closed` comes first.
     Reply(CallId, Result<Reply>),
     Update(Update),

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::past::Player;
 use crate::{CallId, Engine, Error, Output, Reply, Request, Result, Update};
 
 /// The driver wakes this often, so a much longer gap between turns shows that the process was frozen.
@@ -16,6 +17,7 @@ pub(crate) struct Shared {
     pub state: Mutex<State>,
     /// Wakes the driver after a caller's turn.
     pub wake: Notify,
+    pub player: Player,
     start: Instant,
 }
 
@@ -33,7 +35,7 @@ pub(crate) struct State {
 }
 
 impl Shared {
-    pub fn new(engine: Engine) -> Self {
+    pub fn new(engine: Engine, player: Player) -> Self {
         let (outbox, callers, listeners) = Default::default();
         let state = State {
             engine,
@@ -44,7 +46,7 @@ impl Shared {
             last_call: 0,
             last_turn: SystemTime::now(),
         };
-        Self { state: Mutex::new(state), wake: Notify::new(), start: Instant::now() }
+        Self { state: Mutex::new(state), wake: Notify::new(), player, start: Instant::now() }
     }
 
     /// One turn of the engine. Replies and updates are handed out before the lock is let go.
@@ -114,7 +116,12 @@ impl State {
     }
 
     fn hand_out(&mut self) {
-        while let Some(output) = self.engine.poll_output() {
+        while let Some(mut output) = self.engine.poll_output() {
+            if let Output::Reply(_, Ok(Reply::Stop(stop)) | Err(Error::Ambiguous { stop, .. }))
+            | Output::Update(Update::Stopped(stop) | Update::Resumed(stop)) = &mut output
+            {
+                *stop = stop.clone().as_shown();
+            }
             match output {
                 Output::Reply(call, reply) => {
                     if let Some(caller) = self.callers.remove(&call) {
@@ -125,9 +132,11 @@ impl State {
                 Output::Update(update) => {
                     self.listeners.retain(|listener| listener.send(update.clone()).is_ok())
                 }
-                Output::Send(..) | Output::Watch(..) | Output::Shortcut(_) | Output::ListGuests => {
-                    self.outbox.push(output)
-                }
+                Output::Send(..)
+                | Output::Watch(..)
+                | Output::Shortcut(_)
+                | Output::ListGuests
+                | Output::Revisit(..) => self.outbox.push(output),
             }
         }
     }

@@ -1,16 +1,22 @@
 //! A pause, as it is shown.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 
-use hopstep_protocol::debug::{self, AttemptAt, Hop, Reason, StepId, StopId, Stopped, Who};
+use hopstep_protocol::debug::{
+    self, AttemptAt, ChainedError, FrameOf, Hop, MethodCall, Reason, StepId, StopId, Stopped, Who,
+};
 use hopstep_protocol::{JobId, TaskId};
+use parking_lot::Mutex;
+
+use crate::{Error, Result};
 
 /// Numbers a session's stops, from 1. Every pause gets a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StopKey(pub u64);
 
-/// One pause of one thread. It never changes; it is spent once the thread runs on.
+/// One pause of one thread. It is spent once the thread runs on.
 #[derive(Clone, Debug)]
 pub struct Stop {
     pub key: StopKey,
@@ -33,9 +39,17 @@ pub struct Stop {
     pub step: Option<StepId>,
     /// The stop that its step began at.
     pub from: Option<StopKey>,
+    /// Its `into` found no launch, but passed a call of a shared actor.
+    pub has_passed_actor: bool,
+    /// Set if the task has ended, and is being run from its tape.
+    pub past: Option<Arc<crate::Past>>,
     pub(crate) raw: Stopped,
-    /// `raw.lineage`, once the ancestors that recorded no frames have been asked for theirs.
+    /// Its actor's callers, and then its ancestors.
+    pub(crate) hops: Vec<Arc<Hop>>,
+    /// The same, once the ancestors that recorded no frames have been asked for theirs.
     pub(crate) found_lineage: Arc<OnceLock<Vec<Arc<Hop>>>>,
+    /// The wrapped error whose frames stand in place of the paused ones, with its number.
+    chosen_error: Arc<Mutex<Option<(u32, ChainedError)>>>,
 }
 
 /// One row of a backtrace.
@@ -59,9 +73,7 @@ pub struct StopGroup {
 
 /// Where a row of a backtrace comes from.
 pub(crate) enum Origin<'a> {
-    Paused {
-        index: u32,
-    },
+    Paused(FrameOf),
     /// `index` is into `hop.frames`, which may be empty.
     Launch {
         hop: &'a Hop,
@@ -73,25 +85,60 @@ impl Stop {
     /// `None` if the tracer sent no frames.
     pub(crate) fn new(key: StopKey, raw: Stopped) -> Option<Self> {
         let top = raw.paused.frames.first()?.clone();
-
+        let (who, job) = (&raw.who, raw.job);
+        let own = || MethodCall { task: who.task, job, attempt: who.attempt, name: who.function.clone() };
+        let MethodCall { task, job, attempt, name } = raw.method.clone().unwrap_or_else(own);
+        let hops = [&raw.callers[..], &raw.lineage].concat();
         Some(Self {
             key,
-            task: raw.who.task,
-            job: raw.job,
+            task,
+            job,
             node: raw.who.node.clone(),
-            attempt: raw.who.attempt,
-            task_function: raw.who.function.clone(),
+            attempt,
+            task_function: name,
             args: raw.paused.args.clone(),
-            parent: parent(&raw.lineage),
+            parent: parent(&hops),
             function: top.function,
             file: top.file,
             line: top.line,
             reason: raw.paused.reason.clone(),
             step: raw.paused.step,
             from: None,
+            has_passed_actor: false,
+            past: None,
             raw,
+            hops,
             found_lineage: Arc::default(),
+            chosen_error: Arc::default(),
         })
+    }
+
+    fn own_frames(&self) -> (Option<u32>, Cow<'_, [debug::Frame]>) {
+        match self.chosen_error.lock().clone() {
+            Some((number, error)) => (Some(number), error.frames.into()),
+            None => (None, Cow::Borrowed(&self.raw.paused.frames)),
+        }
+    }
+
+    /// From now on the backtrace begins with the frames of that one of its errors.
+    pub fn choose_error(&self, errors: &[ChainedError], number: u32) -> Result<()> {
+        let error = errors.get(number as usize);
+        let error = error.ok_or_else(|| Error::Invalid(format!("there is no exception {number}")))?;
+        if error.frames.is_empty() {
+            return Err(Error::Invalid(format!("exception {number} has no frames in this task")));
+        }
+        *self.chosen_error.lock() = Some((number, error.clone()));
+        Ok(())
+    }
+
+    /// A line for each of its errors, with a mark at the chosen one.
+    pub fn list_errors(&self, errors: &[ChainedError]) -> Result<String> {
+        let last = errors.len().checked_sub(1).ok_or(Error::Invalid("this task has not raised".into()))?;
+        let chosen = self.own_frames().0.map_or(last, |it| it as usize);
+        let line = |(number, it): (usize, &ChainedError)| {
+            format!("{} {number} {}", if number == chosen { '>' } else { ' ' }, it.text)
+        };
+        Ok(Vec::from_iter(errors.iter().enumerate().map(line)).join("\n"))
     }
 
     /// The paused frames, then those of each task that launched it, innermost first.
@@ -105,8 +152,8 @@ impl Stop {
             task: who.task,
             hops,
         };
-        let mut rows: Vec<_> =
-            self.raw.paused.frames.iter().map(|frame| row(&self.raw.who, 0, frame)).collect();
+        let own = |it: &debug::Frame| Frame { task: self.task, ..row(&self.raw.who, 0, it) };
+        let mut rows: Vec<_> = self.own_frames().1.iter().map(own).collect();
         for (hop, hops) in self.lineage().iter().rev().zip(1..) {
             rows.extend(hop.frames.iter().map(|launch| row(&hop.who, hops, &launch.frame)));
             if hop.frames.is_empty() {
@@ -118,7 +165,7 @@ impl Stop {
     }
 
     /// One word for the reason: `breakpoint`, `step`, `into`, `follow`, `pause`, `catch`, `entry`,
-    /// `exception` or `ambiguous`.
+    /// `exception`, `ambiguous`, `back` or `up`.
     pub fn reason_name(&self) -> &'static str {
         match self.reason {
             Reason::Breakpoint(_) | Reason::Hardcoded => "breakpoint",
@@ -128,19 +175,45 @@ impl Stop {
             Reason::Pause => "pause",
             Reason::Caught => "catch",
             Reason::Entry => "entry",
+            Reason::Back => "back",
+            Reason::Up => "up",
             Reason::Raised(_) => "exception",
             Reason::Ambiguous(_) => "ambiguous",
         }
     }
 
+    /// Its backtrace gains the recorded task's ancestors. No frame of theirs is live.
+    pub(crate) fn set_past(&mut self, past: Arc<crate::Past>) {
+        let hops = past.ancestors.iter().rev().map(|(row, frames)| {
+            let (node, function) = (row.node.clone(), row.function.clone());
+            let ended = |frame| debug::LaunchFrame { frame, call: u64::MAX, variables: Vec::new() };
+            let who = Who { task: row.task, node, function, ..self.raw.who.clone() };
+            Arc::new(Hop { who, frames: frames.iter().cloned().map(ended).collect() })
+        });
+        self.found_lineage = Arc::new(OnceLock::from(hops.collect::<Vec<_>>()));
+        self.past = Some(past);
+    }
+
+    /// The engine knows a run from a tape as the job that it is. Its user sees the task that was recorded.
+    pub(crate) fn as_shown(mut self: Arc<Self>) -> Arc<Self> {
+        if let Some(past) = self.past.clone() {
+            let (stop, row) = (Arc::make_mut(&mut self), &past.row);
+            (stop.task, stop.job, stop.attempt, stop.parent) = (row.task, row.job, row.attempt, past.parent);
+            (stop.node, stop.raw.who.node, stop.raw.who.task) =
+                (row.node.clone(), row.node.clone(), row.task);
+        }
+        self
+    }
+
     /// An attach has found out where the attempt stands in its job.
     pub(crate) fn retrace(&mut self, who: Who, lineage: Vec<Arc<Hop>>) {
         (self.parent, self.found_lineage) = (parent(&lineage), Arc::default());
+        self.hops = [&self.raw.callers[..], &lineage].concat();
         (self.raw.who, self.raw.lineage, self.raw.unattached) = (who, lineage, false);
     }
 
     fn lineage(&self) -> &[Arc<Hop>] {
-        self.found_lineage.get().unwrap_or(&self.raw.lineage)
+        self.found_lineage.get().unwrap_or(&self.hops)
     }
 
     /// What its machine calls it.
@@ -158,7 +231,11 @@ impl Stop {
     }
 
     pub(crate) fn origin(&self, frame: usize) -> Option<Origin<'_>> {
-        let paused = (0..self.raw.paused.frames.len() as u32).map(|index| Origin::Paused { index });
+        let (serial, (number, frames)) = (self.id().serial, self.own_frames());
+        let paused = (0..frames.len() as u32).map(|index| match number {
+            Some(number) => Origin::Paused(FrameOf::Chained { serial, number, index }),
+            None => Origin::Paused(FrameOf::Stop { serial, index }),
+        });
         let launches = self
             .lineage()
             .iter()

@@ -85,8 +85,14 @@ pub enum EventKind {
     CatchEnded,
     /// A failed task's call is about to run again.
     Replaying,
+    /// A task that is run from its record does not do what it did.
+    Differs,
+    /// Such a run has come to its end.
+    RunEnded,
     /// An operator ended the session.
     Released,
+    /// A paused task has run on, as others' calls of an actor were behind it.
+    SharedActor,
 }
 
 impl EventKind {
@@ -113,7 +119,10 @@ impl EventKind {
             Self::Snapshot => "snapshot",
             Self::CatchEnded => "catch_ended",
             Self::Replaying => "replaying",
+            Self::Differs => "differs",
+            Self::RunEnded => "run_ended",
             Self::Released => "released",
+            Self::SharedActor => "shared_actor",
         }
     }
 }
@@ -142,7 +151,7 @@ pub struct Scope {
     pub printed: String,
 }
 
-/// A task that has not ended.
+/// A task that is live, or that has ended and was recorded.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TaskInfo {
     pub task: TaskId,
@@ -162,11 +171,24 @@ pub struct TaskInfo {
     pub waits_for: Vec<ObjectId>,
     /// The session that debugs it.
     pub session: Option<PeerId>,
+    /// With this, `state` means nothing.
+    pub ended: Option<Box<Ended>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Ended {
+    /// The result or the error, in short.
+    pub outcome: Result<String, String>,
+    /// Since 1970.
+    pub started: Duration,
+    pub ended: Duration,
 }
 
 impl TaskInfo {
     pub fn state_name(&self) -> &'static str {
         match self.state {
+            _ if self.ended.as_ref().is_some_and(|it| it.outcome.is_err()) => "failed",
+            _ if self.ended.is_some() => "finished",
             TaskState::Sent => "sent",
             TaskState::NeedsArguments => "needs arguments",
             TaskState::Held => "held",

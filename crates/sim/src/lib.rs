@@ -13,6 +13,8 @@ macro_rules! trace {
     };
 }
 
+#[cfg(test)]
+mod actors;
 mod context;
 mod control;
 mod engineer;

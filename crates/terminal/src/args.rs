@@ -12,6 +12,12 @@ pub struct DebugArgs {
     /// Run this failed task's call again, and stop where it raises: see `hopstep failures`
     #[arg(long, value_name = "TASK", conflicts_with_all = ["script", "attach"])]
     pub replay: Option<String>,
+    /// Replay with the modules in this folder, to try a fix
+    #[arg(long, value_name = "DIR", requires = "replay")]
+    pub code: Option<PathBuf>,
+    /// Step through a recorded job or task that has ended, or through a kept file. This runs its code
+    #[arg(long, value_name = "ID | FILE", conflicts_with_all = ["script", "attach", "replay"])]
+    pub job: Option<String>,
     /// Run the debugger commands in this file first
     #[arg(short = 'x', long, value_name = "FILE")]
     pub commands: Vec<PathBuf>,
@@ -29,6 +35,9 @@ pub struct DebugArgs {
 /// List the jobs that are running
 #[derive(Debug, clap::Args)]
 pub struct JobsArgs {
+    /// The recorded jobs that have ended instead, newest first
+    #[arg(long)]
+    pub finished: bool,
     /// Only this user's
     #[arg(long, value_name = "NAME")]
     pub user: Option<String>,
@@ -52,8 +61,11 @@ pub struct JobsArgs {
 /// Show the live tasks of a job as a tree
 #[derive(Debug, clap::Args)]
 pub struct TasksArgs {
-    /// The job's id
+    /// The job's id, or a kept file
     pub job: String,
+    /// Also the tasks that have ended, with their results, if the job is recorded
+    #[arg(long)]
+    pub all: bool,
     /// Print JSON
     #[arg(long)]
     pub json: bool,

@@ -50,10 +50,16 @@ pub enum Command {
     },
     Switch(String),
     Resume(Option<String>),
+    Exceptions(Option<u32>),
     Jobs,
+    Failures(String),
     Tasks(Option<String>),
     Attach(String),
     Replay(Option<String>),
+    Open(String),
+    Back(String),
+    Keep(String),
+    Finished,
     Help(Option<String>),
     Quit,
     Kill,
@@ -270,6 +276,14 @@ pub fn info(text: &str) -> Parsed {
         Some(&"breakpoints") => Ok(Command::Breakpoints),
         Some(topic) => Command::parse(topic),
         None => bail!("there is info on {}", INFO_TOPICS.join(", ")),
+    }
+}
+
+pub fn jobs(text: &str) -> Parsed {
+    match text.trim_start_matches("--") {
+        "" => Ok(Command::Jobs),
+        "finished" => Ok(Command::Finished),
+        _ => bail!("{text:?} is too much"),
     }
 }
 

@@ -8,6 +8,7 @@ mod complete;
 mod debugger;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
+mod json;
 mod lines;
 mod listing;
 mod prompt;
@@ -20,7 +21,8 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, ensure};
 pub use args::{DebugArgs, JobsArgs, SessionsArgs, TasksArgs};
 use hopstep_frontend::printable;
-use hopstep_session::{JobId, Options, Session};
+use hopstep_session::{JobId, Options, Session, Tree};
+pub use json::{jobs_as_json, tasks_as_json};
 use screen::{Screen, Text};
 use serde_json::{Value, json};
 
@@ -32,7 +34,7 @@ pub fn debug(args: DebugArgs, cluster: Option<&Path>, python: &Path) -> Result<u
 /// `hopstep jobs`.
 pub fn jobs(args: JobsArgs, cluster: Option<&Path>) -> Result<u8> {
     look(cluster, |session| {
-        let mut jobs = session.jobs().wait()?;
+        let mut jobs = if args.finished { session.finished_jobs()? } else { session.jobs().wait()? };
         let fits =
             |wanted: &Option<String>, found: &str| wanted.as_ref().is_none_or(|wanted| wanted == found);
         jobs.retain(|job| {
@@ -43,6 +45,7 @@ pub fn jobs(args: JobsArgs, cluster: Option<&Path>) -> Result<u8> {
         Ok(match args {
             JobsArgs { json: true, .. } => as_json("jobs", &jobs, listing::task_json),
             JobsArgs { group: true, .. } => listing::job_groups(&jobs),
+            JobsArgs { finished: true, all, .. } => listing::finished_jobs(&jobs, all),
             JobsArgs { all: true, .. } => listing::each_job(&jobs),
             _ => listing::jobs(&jobs),
         })
@@ -51,11 +54,23 @@ pub fn jobs(args: JobsArgs, cluster: Option<&Path>) -> Result<u8> {
 
 /// `hopstep tasks`.
 pub fn tasks(args: TasksArgs, cluster: Option<&Path>) -> Result<u8> {
+    let show = |tree: &Tree| {
+        if args.json { format!("{:#}", listing::tree_json(tree)).into() } else { listing::tasks(tree) }
+    };
+    if Path::new(&args.job).is_file() {
+        let tasks =
+            hopstep_session::kept_tasks(Path::new(&args.job)).map_err(|error| defused(error.into()))?;
+        Screen::new().show(show(&tasks));
+        return Ok(0);
+    }
     let job: JobId = args.job.parse()?;
     look(cluster, |session| {
+        if args.all {
+            return Ok(show(&session.all_tasks(job)?));
+        }
         let tasks = session.tasks(job).wait()?;
         ensure!(!tasks.is_empty(), "job {job} is not running");
-        Ok(if args.json { as_json("tasks", &tasks, listing::task_json) } else { listing::tasks(&tasks) })
+        Ok(show(&Tree { tasks, missing: None }))
     })
 }
 

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hopstep_frontend::{call, printable};
-use hopstep_session::{SessionInfo, TaskInfo};
+use hopstep_session::{SessionInfo, TaskInfo, Tree};
 use serde_json::{Value, json};
 
-use crate::screen::Text;
+use crate::screen::{NOTICE, Text};
 
 /// The most ids in one cell.
 const MAX_IDS: usize = 3;
@@ -23,14 +23,14 @@ pub fn jobs(jobs: &[TaskInfo]) -> Text {
         .join("\n`hopstep jobs --all` lists each. `--user`, `--function` and `--state` narrow that.\n`hopstep top` shows each client's load, and `hopstep cancel --user NAME` ends all of a user's jobs.".into())
 }
 
-/// The jobs are oldest first.
 pub fn job_groups(jobs: &[TaskInfo]) -> Text {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     jobs.iter().for_each(|job| groups.entry((&job.user, &job.function)).or_default().push(job));
     let mut groups: Vec<_> = groups.into_values().collect();
     groups.sort_by_key(|group| Reverse(group.len()));
     let row = |group: Vec<&TaskInfo>| {
-        let (count, oldest) = (group.len().to_string(), group[0]);
+        let (count, oldest) =
+            (group.len().to_string(), group.iter().min_by_key(|it| Reverse(it.age)).unwrap_or(&group[0]));
         vec![count, oldest.user.clone(), oldest.function.clone(), oldest.job.to_string(), age(oldest.age)]
     };
     Text::table(&["JOBS", "USER", "FUNCTION", "OLDEST", "AGE"], groups.into_iter().map(row))
@@ -52,17 +52,65 @@ pub fn each_job(jobs: &[TaskInfo]) -> Text {
     Text::table(&["JOB", "USER", "MACHINE", "STATE", "AGE", "SESSION", "CALL"], jobs.iter().map(row))
 }
 
-pub fn tasks(tasks: &[TaskInfo]) -> Text {
+/// The jobs are newest first.
+pub fn finished_jobs(jobs: &[TaskInfo], all: bool) -> Text {
+    if jobs.is_empty() {
+        return "No recorded job has ended. `hopstep.init(record=True)` records a client's jobs.".into();
+    }
+    let row = |job: &TaskInfo| {
+        [
+            vec![job.job.to_string(), job.user.clone()],
+            state_cells(job),
+            vec![call(&job.function, &job.args)],
+            ending_cells(job),
+        ]
+        .concat()
+    };
+    let shown = if all { jobs } else { &jobs[..jobs.len().min(MAX_UNGROUPED)] };
+    let table = Text::table(
+        &["JOB", "USER", "MACHINE", "STATE", "AGE", "CALL", "TOOK", "RESULT"],
+        shown.iter().map(row),
+    );
+    match jobs.len() - shown.len() {
+        0 => table,
+        more => table.join(format!("\n`hopstep jobs --finished --all` lists {more} more.").into()),
+    }
+}
+
+/// How long a task that has ended took, and its result or error.
+fn ending_cells(task: &TaskInfo) -> Vec<String> {
+    const MAX_LETTERS: usize = 72;
+    let Some(it) = &task.ended else { return vec!["-".into(), String::new()] };
+    let (Ok(text) | Err(text)) = &it.outcome;
+    let shown: String = text.chars().take(MAX_LETTERS).collect();
+    let more = if shown.len() < text.len() { "..." } else { "" };
+    let took = it.ended.saturating_sub(it.started);
+    let took = if took.as_secs() == 0 { format!("{:.1}ms", took.as_secs_f64() * 1e3) } else { age(took) };
+    vec![took, shown.replace(['\n', '\t'], " ") + more]
+}
+
+pub fn tasks(Tree { tasks, missing }: &Tree) -> Text {
     const MAX_INDENT: usize = 20;
+    let has_ended = tasks.iter().any(|task| task.ended.is_some());
     let row = |task: &TaskInfo| {
         let mut text = "  ".repeat(MAX_INDENT.min(task.depth as usize)) + &call(&task.function, &task.args);
         if task.attempt > 1 {
             text += &format!(", attempt {}", task.attempt);
         }
         let pid = task.pid.map_or("-".into(), |pid| pid.to_string());
-        [vec![task.task.to_string()], state_cells(task), vec![pid, text, some_of(&task.waits_for)]].concat()
+        let last = if has_ended { ending_cells(task) } else { vec![some_of(&task.waits_for)] };
+        [vec![task.task.to_string()], state_cells(task), vec![pid, text], last].concat()
     };
-    Text::table(&["TASK", "MACHINE", "STATE", "AGE", "PID", "CALL", "WAITS FOR"], tasks.iter().map(row))
+    let last: &[_] = if has_ended { &["TOOK", "RESULT"] } else { &["WAITS FOR"] };
+    let table = Text::table(
+        &[&["TASK", "MACHINE", "STATE", "AGE", "PID", "CALL"], last].concat(),
+        tasks.iter().map(row),
+    );
+    missing.iter().fold(table, |table, missing| table.and(NOTICE, format!("\nWarning: {missing}.")))
+}
+
+pub fn tree_json(tree: &Tree) -> Value {
+    json!({"tasks": tree.tasks.iter().map(task_json).collect::<Value>(), "missing": tree.missing})
 }
 
 pub fn sessions(sessions: &[SessionInfo]) -> Text {
@@ -101,6 +149,10 @@ pub fn task_json(task: &TaskInfo) -> Value {
         "age_seconds": task.age.as_secs_f64(),
         "waits_for": strings(&task.waits_for),
         "session": task.session.map(|session| session.to_string()),
+        "result": task.ended.as_ref().and_then(|it| it.outcome.as_deref().ok()).map(printable),
+        "error": task.ended.as_ref().and_then(|it| it.outcome.as_ref().err()).map(|it| printable(it)),
+        "started": task.ended.as_ref().map(|it| it.started.as_secs_f64()),
+        "ended": task.ended.as_ref().map(|it| it.ended.as_secs_f64()),
     })
 }
 

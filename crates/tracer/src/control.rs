@@ -56,6 +56,7 @@ fn act(py: Python<'_>, message: ToTracer) -> PyResult<()> {
         ToTracer::Pause { ticket, step, reason } => halt(py, ticket, step, reason),
         ToTracer::Still { ticket, is_still: true } => standstill::begin(py, ticket),
         ToTracer::Still { ticket, is_still: false } => standstill::end(ticket),
+        ToTracer::PauseCall { call, step, reason } => crate::methods::halt(call, step, reason),
         ToTracer::Clock { .. } | ToTracer::Held { .. } | ToTracer::Renamed { .. } => {}
         ToTracer::Watch { ticket, catches } => failures::watch(ticket, &catches),
         ToTracer::Uncatch(serial) => watches::end_catch(py, serial)?,
@@ -121,11 +122,15 @@ pub(crate) fn halt(py: Python<'_>, ticket: Ticket, step: StepId, reason: Reason)
         };
         state.abandon_step(thread, Some(step), StepError::Invalid, "the task was paused first");
         state.set_mode(thread, Mode::Halt { step, reason });
-        alarm::after(HALT_PATIENCE, move || {
-            while alarm::attached(|py| halt_in_place(py, thread, step)) {
-                std::thread::sleep(HALT_PATIENCE);
-            }
-        });
+        halt_soon_in_place(thread, step);
+    });
+}
+
+pub(crate) fn halt_soon_in_place(thread: ThreadHandle, step: StepId) {
+    alarm::after(HALT_PATIENCE, move || {
+        while alarm::attached(|py| halt_in_place(py, thread, step)) {
+            std::thread::sleep(HALT_PATIENCE);
+        }
     });
 }
 
@@ -185,6 +190,14 @@ fn ask(py: Python<'_>, id: u64, ticket: Ticket, query: Query) -> PyResult<Option
             };
             return Ok(Some(Answer::Stack(frames.map(bare).collect::<PyResult<_>>()?)));
         }
+        Query::Given(frame) => {
+            let Some((_, view)) = find_frame(py, ticket, &frame)? else { return Ok(Some(Answer::Gone)) };
+            return Ok(Some(Answer::Variables(crate::past::given(py, ticket, &view)?)));
+        }
+        Query::Errors(frame) => {
+            let Some((_, view)) = find_frame(py, ticket, &frame)? else { return Ok(Some(Answer::Gone)) };
+            return Ok(Some(Answer::Errors(crate::chained::list(py, &view)?)));
+        }
         Query::Returned(frame) => (frame, Question::Returned),
         Query::Locals(frame) => (frame, Question::Locals),
         Query::Eval(frame, input) => (frame, Question::Value(Expression::of(py, input))),
@@ -230,6 +243,11 @@ fn find_frame(py: Python<'_>, ticket: Ticket, frame: &FrameOf) -> PyResult<Optio
                 state.find_stop(|stop| stop.paused.stop == StopId { ticket, serial: *serial })?;
             Some((thread, stop.stack.get(*index as usize)?.clone()))
         }),
+        &FrameOf::Chained { serial, number, index } => {
+            let top = find_frame(py, ticket, &FrameOf::Stop { serial, index: 0 })?;
+            let Some((thread, top)) = top else { return Ok(None) };
+            crate::chained::frame(py, &top, number, index)?.map(|view| (thread, view))
+        }
         FrameOf::Live { call } => stacks(py, ticket)?.into_iter().find_map(|(thread, stack)| {
             Some((thread, stack.into_iter().find(|view| call_ids::has(&view.live(py), *call))?))
         }),

@@ -167,7 +167,11 @@ fn on_line(py: Python<'_>, frame: &Live<'_>, line: u32) -> PyResult<()> {
         (entering, state.search_mut(me).is_some_and(|search| search.ends_at(&here)))
     });
     let has_paused = search_ends && search::settle(py, Reached::NextLine)?;
-    let landing = |state: &State| state.threads.get(&me)?.mode.lands_at(&here);
+    let call = crate::methods::current(py);
+    let landing = |state: &State| {
+        let mode = &state.threads.get(&me)?.mode;
+        mode.lands_at(&here).filter(|_| !state.calls.is_for_another(mode, call))
+    };
     // Nobody has asked for a script's stop on entry, and an editor passes it. So a breakpoint there stops after it.
     let may_stop = !has_paused
         && state::with(|state| landing(state).map_or(!state.is_muted(me), |reason| reason == Reason::Entry));
@@ -221,7 +225,9 @@ fn on_return(py: Python<'_>, frame: &Live<'_>, value: Option<&Bound<'_, PyAny>>)
         Mode::Stepping { step, stride, anchor } if anchor.is(ending, code) => Some((*step, *stride)),
         _ => None,
     };
-    let Some((step, stride)) = state::with(stepping) else { return Ok(false) };
+    let Some((step, stride)) = state::with(stepping) else {
+        return value.map_or(Ok(false), |value| crate::past::on_return(py, frame, value));
+    };
     let is_awaited_by_loop = awaiters::is_outermost(frame)?;
     let callers = if is_awaited_by_loop { awaiters::stack(py)? } else { stack_from(frame.caller())? };
     let mode = match callers.first() {

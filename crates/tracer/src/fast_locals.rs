@@ -12,6 +12,7 @@ use pyo3::types::{PyDict, PyTuple};
 use pyo3::{ffi, intern};
 
 use crate::frames::Live;
+use crate::versions::python_version;
 
 /// The start of `PyFrameObject` in 3.11 and 3.12.
 #[repr(C)]
@@ -35,7 +36,7 @@ pub(crate) struct InterpreterFrame {
 /// Adds the variables that are bound in a function's frame.
 pub(crate) fn copy<'py>(frame: &Live<'py>, into: &Bound<'py, PyDict>) -> PyResult<()> {
     let (py, code) = (into.py(), frame.code().0);
-    if py.version_info() >= (3, 13) {
+    if python_version(py) >= (3, 13) {
         let items = frame.0.getattr(intern!(py, "f_locals"))?.call_method0(intern!(py, "items"))?;
         return into.update(PyDict::from_sequence(&items)?.as_mapping());
     }
@@ -70,7 +71,7 @@ fn in_slot<'py>(frame: &Live<'py>, slot: usize) -> PyResult<Option<Bound<'py, Py
     // variables, each of which is null or a live object. A cleared frame has a stack top of 0.
     unsafe {
         let inner = (*frame.0.as_ptr().cast::<FrameObject>()).frame;
-        if (*inner).pointers[if frame.0.py().version_info() >= (3, 12) { 0 } else { 4 }]
+        if (*inner).pointers[if python_version(frame.0.py()) >= (3, 12) { 0 } else { 4 }]
             != frame.code().0.as_ptr()
         {
             return Err(PyRuntimeError::new_err("this Python's frames have an unknown layout"));

@@ -93,19 +93,19 @@ pub fn leave(py: Python<'_>, ticket: Ticket, error: Option<&PyErr>) -> PyResult<
     if is_active() { end(py, ticket, error) } else { Ok(()) }
 }
 
-fn end(py: Python<'_>, ticket: Ticket, error: Option<&PyErr>) -> PyResult<()> {
-    let me = ThreadHandle::current(py);
-    let paused = contained(py, || {
+/// The last chance to pause in a task, a method or a constructor.
+pub(crate) fn before_leaving(py: Python<'_>, error: Option<&PyErr>) -> PyResult<()> {
+    contained(py, || {
         stop::park(py)?;
         error.map_or(Ok(()), |error| stop_at_failure(py, error))
-    });
+    })
+}
+
+fn end(py: Python<'_>, ticket: Ticket, error: Option<&PyErr>) -> PyResult<()> {
+    let (me, paused) = (ThreadHandle::current(py), before_leaving(py, error));
     state::with(|state| {
-        let step = match state.threads.get(&me).map(|thread| &thread.mode) {
-            Some(
-                Mode::Leaving(step) | Mode::Stepping { step, .. } | Mode::Halt { step, reason: Reason::Step },
-            ) => Some(*step).filter(|_| ticket != Ticket::CLIENT),
-            _ => None,
-        };
+        let thread = state.threads.get(&me).filter(|_| ticket != Ticket::CLIENT);
+        let step = thread.and_then(|thread| thread.mode.step_to_reader());
         if let Some(step) = step {
             send(FromTracer::Follow { ticket, step, object: None });
         }
@@ -137,6 +137,9 @@ pub fn script_returned(py: Python<'_>, error: Option<&PyErr>) -> PyResult<()> {
 
 /// The traceback keeps the failed frames whole, so `on_raise` costs nothing until a task fails.
 fn stop_at_failure(py: Python<'_>, error: &PyErr) -> PyResult<()> {
+    if let Some(step) = crate::past::step_back(py) {
+        return pause_in_failure(py, error, Some(step), None);
+    }
     let me = ThreadHandle::current(py);
     let wanted = state::with(|state| {
         let (thread, stops) = (state.threads.get(&me)?, state.session_of(me)?.points.on_raise);
@@ -223,6 +226,8 @@ pub struct Launching<'a, 'py> {
     /// Set on a client's thread inside `marking()`.
     pub marking: Option<SessionRoute>,
     pub edits: u64,
+    /// For an actor or a call of one: whether a step could land there. It may wait for an answer.
+    pub may_stop: Option<&'a dyn Fn() -> PyResult<bool>>,
 }
 
 /// Wraps the sending of a launch, whose arguments are already pickled. `send` gets `Launch::debug`.
@@ -245,7 +250,7 @@ pub fn launch<T>(
 }
 
 fn before_launch(launching: &Launching<'_, '_>) -> PyResult<Option<Box<LaunchDebug>>> {
-    let Launching { task, function, callable, args, kwargs, marking, edits } = *launching;
+    let Launching { task, function, callable, args, kwargs, marking, edits, may_stop } = *launching;
     let py = args.py();
     let me = ThreadHandle::current(py);
     if !state::with(|state| state.threads.contains_key(&me)) {
@@ -254,9 +259,16 @@ fn before_launch(launching: &Launching<'_, '_>) -> PyResult<Option<Box<LaunchDeb
     }
     let frames =
         contained(py, || pace::metered(py, || inspect::snapshot(py, &stack_from(Live::current(py))?)))?;
+    let mut wants_snapshot = false;
     let held = contained(py, || {
         stop::park(py)?;
         if !search::is_on_the_line(py)? {
+            return Ok(false);
+        }
+        if let Some(may_stop) = may_stop.filter(|_| state::with(|state| state.would_enter_launch(me)))
+            && !may_stop()?
+        {
+            wants_snapshot = state::with(|state| state.pass_shared_actor(me, function));
             return Ok(false);
         }
         state::with(|state| state.search_if_stepping_in(me));
@@ -275,7 +287,14 @@ fn before_launch(launching: &Launching<'_, '_>) -> PyResult<Option<Box<LaunchDeb
                 .is_some_and(|search| search.launching(searcher, task, function, names, args, from))
         }))
     })?;
-    Ok(Some(Box::new(LaunchDebug { marking, edits, frames, held })))
+    Ok(Some(Box::new(LaunchDebug {
+        marking,
+        edits,
+        frames,
+        held,
+        call: crate::methods::current(py),
+        wants_snapshot,
+    })))
 }
 
 fn after_launch(py: Python<'_>) -> PyResult<()> {

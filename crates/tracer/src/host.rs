@@ -35,6 +35,12 @@ pub trait Host: Send + Sync {
 
     /// The bytes of a client's own file, as the import that had this spec found them.
     fn imported_bytes(&self, file: &str, spec: &Bound<'_, PyAny>) -> Option<Vec<u8>>;
+
+    /// In an actor, the call that the calling code works for.
+    fn call(&self, py: Python<'_>) -> Option<Ticket>;
+
+    /// The arguments of a recorded attempt that were refs.
+    fn given(&self, ticket: Ticket) -> Vec<crate::Given>;
 }
 
 static HOST: RwLock<Option<Arc<dyn Host>>> = RwLock::new(None);

@@ -56,7 +56,7 @@ pub(crate) enum Stride {
 pub(crate) enum Mode {
     #[default]
     Run,
-    /// To the first line of this code, or of any.
+    /// To the first line of this code, or of any. For `Back` it is to its return, and for `Up` to a launch.
     Entry {
         code: Option<Shared>,
         step: Option<StepId>,
@@ -96,6 +96,16 @@ impl Mode {
         }
     }
 
+    /// The step that goes on to the reader of the result, if the task ends now.
+    pub fn step_to_reader(&self) -> Option<StepId> {
+        match self {
+            Self::Leaving(step) | Self::Stepping { step, .. } | Self::Halt { step, reason: Reason::Step } => {
+                Some(*step)
+            }
+            _ => None,
+        }
+    }
+
     /// Whether it needs events at all.
     pub fn is_watching(&self) -> bool {
         !matches!(self, Self::Run | Self::Leaving(_))
@@ -122,6 +132,7 @@ impl Mode {
     pub fn lands_at(&self, here: &Position) -> Option<Reason> {
         match self {
             Self::Halt { .. } if here.in_library => None,
+            Self::Entry { reason: Reason::Back | Reason::Up, .. } => None,
             Self::Entry { reason, .. } | Self::Halt { reason, .. } => {
                 self.watches(here.code).then(|| reason.clone())
             }

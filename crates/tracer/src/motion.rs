@@ -25,6 +25,7 @@ struct Departure {
     stage: Stage,
     held: Held,
     is_hardcoded: bool,
+    call: Option<Ticket>,
 }
 
 pub(crate) fn depart(py: Python<'_>, id: StopId, motion: Motion, step: StepId) -> PyResult<()> {
@@ -35,7 +36,9 @@ pub(crate) fn depart(py: Python<'_>, id: StopId, motion: Motion, step: StepId) -
         let (view, held) = (stop.stack.get(frame as usize)?.clone().on(thread), stop.held.clone());
         let stage = if frame > 0 && stop.stage == Stage::Returning { Stage::InLine } else { stop.stage };
         let is_hardcoded = frame == 0 && stop.paused.reason == Reason::Hardcoded;
-        Some(Departure { thread, ticket, step, view, stage, held, is_hardcoded })
+        let call = stop.paused.call;
+        state.calls.note_step(call, step);
+        Some(Departure { thread, ticket, step, view, stage, held, is_hardcoded, call })
     });
     let Some(departure) = departure else {
         fail(ticket, step, StepError::Invalid, "the task has already moved on from this stop");
@@ -58,7 +61,10 @@ pub(crate) fn depart(py: Python<'_>, id: StopId, motion: Motion, step: StepId) -
         Motion::Follow(None) if ticket == Ticket::CLIENT => {
             departure.refuse("a script has no result of its own: name a ref to follow");
         }
-        Motion::Follow(None) => departure.arm(true, FromTracer::Follow { ticket, step, object: None }),
+        Motion::Follow(None) => match departure.call {
+            Some(call) => departure.arm(true, FromTracer::FollowCall { ticket, step, call }),
+            None => departure.arm(true, FromTracer::Follow { ticket, step, object: None }),
+        },
         Motion::Follow(Some(expression)) => departure.follow(py, expression)?,
         Motion::Outer(..) => unreachable!("its frame has been taken off"),
     }
@@ -216,6 +222,7 @@ impl State {
 
     pub fn disarm(&mut self, step: StepId) {
         self.armed(step, false);
+        self.calls.coming.retain(|it| it.1 != step);
         for attempt in self.attempts.values_mut() {
             attempt.following.retain(|following| *following != step);
         }

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
+use hopstep_protocol::actors::NEVER_STOPS;
 use hopstep_protocol::debug::{Candidate, FromTracer, Reason, StepId, Target};
 use hopstep_protocol::{TaskId, Ticket};
 use pyo3::prelude::*;
@@ -79,6 +80,7 @@ pub(crate) struct Search {
     deadline: Option<Instant>,
     /// A launch is on its way out, which a `Free` must not overtake.
     is_launching: bool,
+    has_passed_actor: bool,
 }
 
 impl Search {
@@ -93,7 +95,16 @@ impl Search {
     ) -> Mode {
         let held = Held { launches: Vec::new(), made: earlier.map_or(0, |held| held.made) };
         let deadline = Some(begin_round(thread));
-        Mode::Searching(Box::new(Self { step, anchor, lines, target, held, deadline, is_launching: false }))
+        Mode::Searching(Box::new(Self {
+            step,
+            anchor,
+            lines,
+            target,
+            held,
+            deadline,
+            is_launching: false,
+            has_passed_actor: false,
+        }))
     }
 
     pub fn free(&mut self, ticket: Ticket, chosen: Option<TaskId>) {
@@ -197,6 +208,27 @@ impl State {
             let search = Search::begin(thread, *step, anchor.clone(), 0..=u32::MAX, Target::Index(0), None);
             self.set_mode(thread, search);
         }
+    }
+
+    pub fn would_enter_launch(&self, thread: ThreadHandle) -> bool {
+        let mode = self.threads.get(&thread).map(|thread| &thread.mode);
+        matches!(mode, Some(Mode::Stepping { stride: Stride::Step { enters_launch: true }, .. }))
+            || self.searcher_for(thread).is_some()
+    }
+
+    /// A call of a shared actor is no candidate. True for the first that the search would have matched.
+    pub fn pass_shared_actor(&mut self, thread: ThreadHandle, function: &str) -> bool {
+        let Some(searcher) = self.searcher_for(thread) else { return false };
+        let (ticket, Some(search)) = (self.threads[&searcher].ticket, self.search_mut(searcher)) else {
+            return false;
+        };
+        let is_other =
+            matches!(&search.target, Target::Name(name) if name.rsplit('.').next() != Some(function));
+        let is_first = !is_other && !std::mem::replace(&mut search.has_passed_actor, true);
+        if is_first {
+            state::waiting(ticket, search.step, format!("a task's launch: {NEVER_STOPS}"));
+        }
+        is_first
     }
 
     pub fn search_mut(&mut self, thread: ThreadHandle) -> Option<&mut Search> {

@@ -34,6 +34,7 @@ pub(crate) struct State {
     ended: VecDeque<PeerId>,
     pub attempts: FxHashMap<Ticket, Attempt>,
     pub threads: FxHashMap<ThreadHandle, Thread>,
+    pub calls: crate::methods::Calls,
     pub last_serial: u32,
     /// Events that were switched off as unwanted may now be wanted.
     pub wants_more: bool,

@@ -56,6 +56,8 @@ pub(crate) struct Scene {
     stack: Vec<View>,
     args: String,
     stage: Stage,
+    /// The thread that has read it, and the call of an actor that this one is serving.
+    seen_by: (ThreadHandle, Option<Ticket>),
 }
 
 impl Scene {
@@ -65,7 +67,8 @@ impl Scene {
         let Some(outermost) = stack.iter().rfind(|view| !is_wrapper(view)).or(stack.last()) else {
             return Ok(None);
         };
-        Ok(Some(Self { args: inspect::parameters(py, outermost)?, stack, stage }))
+        let seen_by = (ThreadHandle::current(py), crate::methods::current(py));
+        Ok(Some(Self { args: inspect::parameters(py, outermost)?, stack, stage, seen_by }))
     }
 
     pub fn of_thread(py: Python<'_>, thread: ThreadHandle) -> PyResult<Option<Self>> {
@@ -117,9 +120,10 @@ impl State {
         };
         self.abandon_step(handle, step, StepError::Invalid, "another step stopped the task first");
         self.end_entry(ticket, step);
-        let Scene { stack, args, stage } = scene;
+        let Scene { stack, args, stage, seen_by: (reader, call) } = scene;
+        let call = if reader == handle { self.calls.if_open(call) } else { self.calls.only_one_on(handle) };
         let frames = stack.iter().map(|view| view.shown.clone()).collect();
-        let paused = Paused { stop: self.next_stop_id(ticket), reason, step, frames, args };
+        let paused = Paused { stop: self.next_stop_id(ticket), reason, step, frames, args, call };
         send(FromTracer::Paused(paused.clone()));
         if let Some(thread) = self.threads.get_mut(&handle) {
             thread.stop = Some(Stop { paused, stack, stage, held, arming: None, interrupted });

@@ -335,7 +335,9 @@ impl Visit<'_, '_> {
     /// True if the thread paused, and has now been resumed.
     fn test(&self, order: &Order, scope: Scope) -> PyResult<bool> {
         let (py, ticket, session, catch) = (self.frame.0.py(), self.ticket, order.0, &order.1);
-        let is_match = holds(py, session, catch, &scope);
+        // An actor's calls may share a thread.
+        let is_match = crate::methods::current(py).is_none_or(|call| call == ticket)
+            && holds(py, session, catch, &scope);
         drop(scope);
         interrupts::raise_kept()?;
         self.toll.add(|meter| meter.charge(self.began.elapsed()));

@@ -234,11 +234,11 @@ def importing(module: ModuleType, name: str) -> Iterator[None]:
 
 def _needs_guard(module: ModuleType) -> bool:
     """The guard cannot tell the import's changes from another thread's, so it is used sparingly."""
-    if getattr(_this_thread, "is_guarded", False):
+    if getattr(_this_thread, "is_guarded", False) or not _state.filled:
         return False
     loader: Any = module.__loader__
     own = frozenset(it.rpartition(".")[2] for it in _state.imported)
-    text = loader.get_source(module.__name__) if _state.filled else ""
+    text = loader.get_source(module.__name__)
     return _sources.imports_own_code(text, own) and _sources.runs_own_code(text, own)
 
 
@@ -257,6 +257,7 @@ def _change_early(path: Path, name: str | None, pickled: bytes) -> None:
 def _outermost() -> Iterator[None]:
     was_importing, _this_thread.is_importing = getattr(_this_thread, "is_importing", False), True
     _state.is_behind, _state.is_ready, levels = True, False, _settings.levels()
+    _core.note_work_for_tasks()
     if not was_importing:
         _this_thread.unfilled = contextlib.ExitStack()
     try:

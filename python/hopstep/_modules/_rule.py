@@ -81,6 +81,12 @@ class Verdict(NamedTuple):
 def judge(function: object, passed: list[Any], reach: Reach) -> Verdict:
     """`passed` is the code that the client has sent as data, which any task may be given."""
     first = [*(_declared.hook or ())[:1], vars(function)["__wrapped__"]]
+    if isinstance(first[-1], type):  # An actor runs its methods too.
+        members = [it for kind in first[-1].__mro__[:-1] for it in vars(kind).values()]
+        members = [
+            it.__func__ if isinstance(it, staticmethod | classmethod) else it for it in members
+        ]
+        first += [it for it in members if isinstance(it, FunctionType)]
     shared, declared = _declarations()
     starts = [name + it for name, is_on in _declared.places.items() if is_on for it in ".["]
     passed = [*passed, *_returned.copy().values()]

@@ -8,7 +8,7 @@ import pickle
 from typing import Any
 
 from hopstep import _core
-from hopstep._pickles import _constants, _pickler, _script_globals, _turns
+from hopstep._pickles import _constants, _pickler, _script_globals
 
 
 class _Pickler(_pickler.Pickler):
@@ -73,7 +73,7 @@ def _load(
     constants: _constants.Changes | None = None,
 ) -> None:
     """A job that was saved earlier has no `constants`."""
-    if turn := _turns.current():
+    if turn := _core.turn():
         if pickled:
             pickle.loads(pickled)
         turn.changes = _Given(pickled, refs, refusals, constants)

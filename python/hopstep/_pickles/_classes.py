@@ -74,6 +74,7 @@ class Held:
         _loading.held = self._outer
         self.script = vars(_script_globals.loaded).pop("script", None)
         _script_globals.loaded.script = self._outer_script
+        _core.note_work_for_tasks()
 
     def take_back(self, cls: type) -> None:
         """As a task begins, if another pickle has given it its attributes."""
@@ -106,7 +107,7 @@ def reduce(cls: type) -> tuple[Any, ...]:
     is_clients = not _core.installed_bundle() or _copies.get(cls, _Copy).is_clients
     # Nodes show the second argument as its name.
     args = type(cls), cls.__name__, cls.__qualname__, identity, make, bases, body
-    fill = _fill_from_task if _turns.count else _fill
+    fill = _fill_from_task if _core.turns_begun() else _fill
     more = is_clients, _subscript(cls), _namesakes.origin(cls)
     return _find, (*args, *more), _contents(cls), None, None, fill
 
@@ -144,7 +145,7 @@ def note(cls: type) -> None:
 
 def of_script(name: str) -> object:
     """A worker's `__main__.__getattr__`, so that `pickle` finds what the task has of the script."""
-    turn = _turns.current()
+    turn = _core.turn()
     names = turn.script.names if turn and turn.script else {}
     if name in names and name[:2] != "__":
         return names[name]
@@ -206,7 +207,11 @@ def _find(
 ) -> type:
     """It looks before it makes one, as that can run an `__init_subclass__`."""
     found: type | None = cloudpickle._DYNAMIC_CLASS_TRACKER_BY_ID.get(identity)
-    if origin and _copies and (found is None or _copies.get(found, _Copy).turn != _turns.count):
+    if (
+        origin
+        and _copies
+        and (found is None or _copies.get(found, _Copy).turn != _core.turns_begun())
+    ):
         found = _namesake_in_task(qualname, origin) or found
     if found is None and subscript:
         found = _subscribe(*subscript)
@@ -226,7 +231,7 @@ def _find(
 
 def _namesake_in_task(qualname: str, origin: _namesakes.Origin) -> type | None:
     copies = (it for reference in _copies.keyrefs() if (it := reference()) is not None)
-    given = (it for it in copies if _turns.count and _copies[it].turn == _turns.count)
+    given = (it for it in copies if _core.turns_begun() and _copies[it].turn == _core.turns_begun())
     named = (it for it in given if it.__qualname__ == qualname)
     return next((it for it in named if _namesakes.is_of_another_run(it, origin)), None)
 
@@ -246,18 +251,20 @@ def _body_of_enum(body: dict[str, Any]) -> dict[str, Any]:
 
 def _fill(cls: type, contents: Contents) -> None:
     copy, held = _copies.get(cls), getattr(_loading, "held", None)
-    if copy is not None and (cls not in held.contents if held else copy.turn != _turns.count):
-        if turn := _turns.current():
+    if copy is not None and (
+        cls not in held.contents if held else copy.turn != _core.turns_begun()
+    ):
+        if turn := _core.turn():
             turn.check(_name(cls))
         attributes, of_members, virtual_subclasses, sent, *_ = *contents, {}
-        of_ref = {} if held or getattr(_loading, "is_arguments", False) else attributes
+        of_ref = {} if held or _core.is_loading_arguments() else attributes
         newer = _constants.newer(cloudpickle._get_or_create_tracker_id(cls), sent, of_ref)
         _replace(cls, (attributes | newer, of_members, virtual_subclasses, sent | newer), held)
-        copy.turn = _turns.count
+        copy.turn = _core.turns_begun()
 
 
 def _fill_from_task(cls: type, contents: Contents) -> None:
-    if getattr(_loading, "is_arguments", False) and cls in _copies:
+    if _core.is_loading_arguments() and cls in _copies:
         _copies[cls].turn = -1
     _fill(cls, contents)
 

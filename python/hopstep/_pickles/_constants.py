@@ -15,7 +15,6 @@ from typing import Any, NamedTuple
 from cloudpickle import cloudpickle
 
 from hopstep import _core
-from hopstep._pickles import _turns
 from hopstep.exceptions import StateError
 
 # By a class's id, or for the globals by the script's file. `...` is for data that has changed.
@@ -133,7 +132,7 @@ def newer(
 
     `held` is what a ref's value has. It raises where the mixture would be no moment's.
     """
-    if not (turn := _turns.current()) or not (changed := turn.constants.get(owner)):
+    if not (turn := _core.turn()) or not (changed := turn.constants.get(owner)):
         return {}
     found = {k: v for k, v in changed.items() if v is not ... and not is_same(sent.get(k, v), v)}
     for name, clients in found.items():

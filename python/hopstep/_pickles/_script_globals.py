@@ -50,14 +50,14 @@ def _keep(names: dict[str, Any]) -> dict[str, Any]:
 
 
 def _find(names: dict[str, Any]) -> dict[str, Any]:
-    if not (turn := _turns.current()):
+    if not (turn := _core.turn()):
         return names
     turn.script = turn.script or _turns.Script(names)
     return turn.script.names
 
 
 def fill(function: FunctionType, state: tuple[dict[str, Any], dict[str, Any]]) -> None:
-    (attributes, slots), turn = state, _turns.current()
+    (attributes, slots), turn = state, _core.turn()
     if turn and (script := turn.script) and script.names is function.__globals__:
         for name, value in slots.pop("__globals__").items():
             turn.given.setdefault(name, value)
@@ -78,14 +78,14 @@ def _is_empty(value: Any) -> bool:
 
 def _given_constants(function: FunctionType) -> dict[str, object]:
     """With `()` for a container that came empty."""
-    turn = _turns.current()
+    turn = _core.turn()
     if turn and turn.script and turn.script.names is function.__globals__:
         return _constants.among(as_they_came(function)) | dict.fromkeys(turn.script.empty, ())
     return {}
 
 
 def as_they_came(function: FunctionType) -> dict[str, object]:
-    turn = _turns.current()
+    turn = _core.turn()
     if turn and turn.script and turn.script.names is function.__globals__:
         return turn.script.constants | turn.given
     return {}
@@ -105,7 +105,7 @@ def _fill_from_result(function: FunctionType, state: tuple[Any, Any, dict[str, o
     attributes, slots, sent = state
     newer = _constants.newer(function.__globals__.get("__file__"), sent, slots["__globals__"])
     slots["__globals__"] |= newer
-    turn = _turns.current()
+    turn = _core.turn()
     ours = turn.script.names if turn and turn.script else {}
     if ours.get("__file__") == function.__globals__.get("__file__"):
         # The result's task has put nothing in it, so the reader's own is as good, and stays one.

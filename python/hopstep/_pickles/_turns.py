@@ -1,7 +1,6 @@
 """What all the pickles that one task loads have in common."""
 
 import functools
-import threading
 from collections.abc import Mapping
 from types import MappingProxyType
 from typing import Any
@@ -21,7 +20,7 @@ class Script:
 
 
 class Turn:
-    """Rust makes one as each task begins, and runs no Python for that."""
+    """`_core.turn` makes one for each task that needs it."""
 
     number: int
     script: Script | None = None
@@ -41,14 +40,3 @@ class Turn:
     def check(self, definition: str) -> None:
         if self.refusals and definition in self.refusals:
             raise RuntimeError(self.refusals[definition])
-
-
-# Of the tasks that this process has begun.
-count = 0
-of_thread = threading.local()
-# That of a task which has the process to itself. Its threads share it.
-alone: Turn | None = None
-
-
-def current() -> Turn | None:
-    return alone or getattr(of_thread, "turn", None)

@@ -75,8 +75,8 @@ def differing(theirs: dict[str, int]) -> list[str]:
 
 
 def imports_differ() -> bool:
-    """Whether `env_vars` have made the imports give other values than the client's."""
-    return not _read.isdisjoint(mentioned)
+    """Whether `env_vars` or `--code` have made the imports give other values than the client's."""
+    return not _read.isdisjoint(mentioned) or "HOPSTEP_MENDED" in fixed
 
 
 def guard(set_ups: list[SetUp], theirs: dict[str, int]) -> None:

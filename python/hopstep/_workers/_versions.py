@@ -46,6 +46,10 @@ def watch(module: str, name: str, theirs: str, ours: str | None, node: str, is_c
             sys.meta_path.insert(0, _Refuser)
 
 
+def is_refused(module: str) -> bool:
+    return any(f"{module}.".startswith(f"{it}.") for it in _far)
+
+
 class _Refuser:
     """It raises as a loader, as a library may only be asking whether the package is there."""
 

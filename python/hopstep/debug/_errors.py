@@ -56,3 +56,7 @@ class StepCancelled(DebugError):
 
 class SessionClosed(DebugError):
     """The session has detached, has expired, or was released by an operator."""
+
+
+class SharedActor(AmbiguousTarget):
+    """The step's target is an actor that others use, which never stops. It runs as usual."""

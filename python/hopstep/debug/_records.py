@@ -102,7 +102,7 @@ class CatchInfo:
 
 @dataclass(frozen=True)
 class TaskInfo:
-    """A task that has not ended."""
+    """A task that is live, or that has ended and was recorded."""
 
     task_id: str
     job_id: str
@@ -116,10 +116,16 @@ class TaskInfo:
     pid: int | None
     """Of its worker on that node, once it has started."""
     state: str
-    """`needs arguments`, `held`, `sent`, `queued`, `running`, `blocked` or `paused`."""
+    """`needs arguments`, `held`, `sent`, `queued`, `running`, `blocked` or `paused`.
+    Once it has ended, `finished` or `failed`."""
     age: float
     waits_for: list[str]
     session: str | None
+    result: str | None = None
+    error: str | None = None
+    started: float | None = None
+    """This and `ended` are seconds since 1970, for a task that has ended."""
+    ended: float | None = None
 
 
 @dataclass(frozen=True)

@@ -105,15 +105,26 @@ class Session:
         """Debugs a job that is already running, its running tasks included."""
         self._handle.attach(job_id)
 
-    def replay(self, task_id: str) -> "_core.ObjectRef[Any]":
+    def replay(
+        self, task_id: str, code: str | os.PathLike[str] | None = None
+    ) -> "_core.ObjectRef[Any]":
         """Runs a failed task's call again as marked work, which stops where it raises.
 
         It has the code and arguments that it had then. Its outside effects happen again, and the
-        original's result does not change. `hopstep failures` lists the tasks.
+        original's result does not change. `hopstep failures` lists the tasks. `code` names a
+        folder whose modules take the place of those that it had.
         """
         if not _core.is_initialized():
             _core.init(self._address)
-        return self._handle.replay(task_id)
+        return self._handle.replay(task_id, code)
+
+    def open(self, id: str | os.PathLike[str], timeout: float | None = 30) -> Stop:
+        """Runs a recorded task or job again, and stops before its first statement.
+
+        `id` may be the path of a kept job, whose code this runs. The run launches nothing, and
+        changes nothing outside. Its `get`s, clocks and random numbers give what they gave.
+        """
+        return Stop(self._handle.open(os.fspath(id), timeout))
 
     def break_at(
         self,
@@ -212,13 +223,18 @@ class Session:
         """All notices so far."""
         return [Event(**row) for row in self._handle.events()]
 
-    def jobs(self) -> list[TaskInfo]:
-        """Each job's top-level task, or its oldest other once that has ended. Oldest first."""
-        return [TaskInfo(**row) for row in self._handle.jobs()]
+    def jobs(self, *, finished: bool = False) -> list[TaskInfo]:
+        """Each job's top-level task, or its oldest other once that has ended. Oldest first.
 
-    def tasks(self, job_id: str) -> list[TaskInfo]:
-        """A job's live tasks, each followed by its children."""
-        return [TaskInfo(**row) for row in self._handle.tasks(job_id)]
+        With `finished`, those of the recorded jobs that have ended, newest first.
+        """
+        rows = self._handle.finished_jobs() if finished else self._handle.jobs()
+        return [TaskInfo(**row) for row in rows]
+
+    def tasks(self, job_id: str, *, all: bool = False) -> list[TaskInfo]:
+        """A job's live tasks, each followed by its children. `all` adds its recorded ones."""
+        rows = self._handle.all_tasks(job_id) if all else self._handle.tasks(job_id)
+        return [TaskInfo(**row) for row in rows]
 
     def sessions(self) -> list[SessionInfo]:
         """Every session on the cluster, and what it holds."""

@@ -38,7 +38,8 @@ class Stop:
     args = _Field[str]()
     """The task's arguments, in short."""
     reason = _Field[str]()
-    """`breakpoint`, `step`, `into`, `follow`, `pause`, `catch`, `exception` or `ambiguous`."""
+    """`breakpoint`, `step`, `into`, `follow`, `pause`, `catch`, `exception` or `ambiguous`.
+    In a record, also `entry`, `back` or `up`."""
     exception = _Field[str | None]()
     """The exception in short, if that is the reason."""
 
@@ -65,7 +66,7 @@ class Stop:
 
     @property
     def retval(self) -> str | None:
-        """The repr of what the function or task that `finish` has just left returned."""
+        """The repr of what was returned by the call that `finish` has left, or `back` is at."""
         return self._handle.retval()
 
     def finish(self, timeout: float | None = 5) -> "Stop":
@@ -83,6 +84,22 @@ class Stop:
     def follow(self, expr: str | None = None, timeout: float | None = 5) -> "Stop":
         """Lands in the first task that reads the ref `expr`, or else this task's own result."""
         return Stop(self._handle.follow(expr, timeout))
+
+    def back(self, expr: str, timeout: float | None = 5, *, frame: int = 0) -> "Stop":
+        """Lands on the `return` that made a value, in its ended task, run again from its record.
+
+        `expr` is a ref, or a parameter that was given as one. This stop stays usable.
+        """
+        return Stop(self._handle.back(expr, frame, timeout))
+
+    def up(self, timeout: float | None = 5) -> "Stop":
+        """Lands on this task's launch, in its ended parent. This stop stays usable."""
+        return Stop(self._handle.up(timeout))
+
+    @property
+    def differs(self) -> str | None:
+        """The first way in which this run differs from its record. It waits for the comparison."""
+        return self._handle.differs()
 
     def resume(self) -> None:
         """Lets the task run on."""
@@ -126,6 +143,10 @@ class Stop:
     def backtrace(self) -> list[Frame]:
         """This task's frames, then those of each task that launched it, innermost first."""
         return [Frame(**row) for row in self._handle.backtrace()]
+
+    def exceptions(self, choose: int | None = None) -> list[str]:
+        """A failure's chain of errors, oldest first. The backtrace becomes that of `choose`."""
+        return self._handle.exceptions(choose)
 
     def source(self, file: str | None = None) -> str:
         """The text of this stop's file, or of another, as the task's code was loaded from it."""

@@ -18,7 +18,7 @@ from .errors import UsageError
 from .freight import market
 from .freight.orders import MEDIAN_TASK_MS
 from .local import HOPSTEP
-from .options import add_cluster_options, connect, has_debugger
+from .options import add_cluster_options, connect, given_cluster, has_debugger
 
 TASKS_PER_S = 1000
 INVITATION = """
@@ -69,16 +69,19 @@ def _prompt(cluster: str) -> None:
 def main(args: argparse.Namespace) -> int:
     if not has_debugger():
         raise UsageError("this build has no debugger")
-    from . import story
+    from . import story, wrong_price
 
-    print("Starting Kestrel Freight's cluster...", flush=True)
+    if given := given_cluster(args):
+        print(f"Using the running cluster of {given}...", flush=True)
+    else:
+        print("Starting Kestrel Freight's cluster...", flush=True)
     with connect(args) as (cluster, _), Production() as production:
         nodes = hopstep.nodes()
         print(f"{len(nodes)} nodes are up, pricing routes at {TASKS_PER_S:,} tasks a second.")
-        checks = story.play(nodes, production)
+        problems = story.play(nodes, production).problems + wrong_price.play(nodes)
         if sys.stdin.isatty() and sys.stdout.isatty() and not args.no_prompt:
             _prompt(cluster)
-    problems = checks.problems + production.problems
+    problems += production.problems
     print(
         f"Production priced {production.counts['right_answers']:,} orders meanwhile"
         + ("." if production.problems else ", every one right.")

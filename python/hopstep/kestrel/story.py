@@ -31,13 +31,13 @@ def cast(nodes: list[str]) -> dict[str, str]:
     }
 
 
-def _type(command: str) -> None:
+def type_command(command: str) -> None:
     time.sleep(READING_TIME_S)
     print(f"\n(hopstep) {command}", flush=True)
 
 
 def _step(probe: Probe, command: str, move: Callable[[], Stop], spot: Spot) -> Stop:
-    _type(command)
+    type_command(command)
     started = time.monotonic()
     stop = probe.landed(move(), spot)
     took_ms = (time.monotonic() - started) * 1000
@@ -46,8 +46,8 @@ def _step(probe: Probe, command: str, move: Callable[[], Stop], spot: Spot) -> S
     return stop
 
 
-def _print(stop: Stop, expression: str) -> None:
-    _type(f"p {expression}")
+def print_value(stop: Stop, expression: str) -> None:
+    type_command(f"p {expression}")
     print(stop.eval(expression))
 
 
@@ -58,22 +58,22 @@ def _debug(session: Session, probe: Probe) -> None:
         return probes.wait_for_landing(session)
 
     place = f"{landmarks.FILE.name}:{landmarks.LAUNCH_QUOTES}"
-    _type(f"break {place}")
+    type_command(f"break {place}")
     session.break_at(place)
     print("Production runs this line too, but only the engineer's own job will stop on it.")
     leg = _step(probe, "continue", run, probes.AT_QUOTES)
-    _print(leg, "[carrier['name'] for carrier in leg['carriers']]")
+    print_value(leg, "[carrier['name'] for carrier in leg['carriers']]")
 
     child = probes.in_quote(probe.order, CHOSEN_QUOTE)
     quote = _step(probe, f"into {CHOSEN_QUOTE}", lambda: leg.into(CHOSEN_QUOTE, timeout=30), child)
-    _print(quote, "carrier['name'], leg['km'] * carrier['cents_per_km']")
-    _type("where")
+    print_value(quote, "carrier['name'], leg['km'] * carrier['cents_per_km']")
+    type_command("where")
     for frame in quote.backtrace():
         print(f"  {frame.node:<8}{frame.function}, line {frame.line}")
 
     reader = _step(probe, "follow", lambda: quote.follow(timeout=30), probes.QUOTES_READER)
-    _print(reader, "[each['cents'] for each in quotes]")
-    _type("continue")
+    print_value(reader, "[each['cents'] for each in quotes]")
+    type_command("continue")
     reader.resume()
 
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hopstep_protocol::actors::{GPU, VISIBLE_DEVICES};
 use hopstep_protocol::debug::{CallKey, Leaves, Look, RefValue};
 use hopstep_protocol::{JobId, ObjectId, Options, Outcome, Payload, PeerId, Spec, TaskId, Ticket, wire};
 use hopstep_runtime::Runtime;
@@ -166,6 +167,14 @@ impl Inputs {
         let mut options = Options { origin: None, ..call.options.clone() };
         // It changes with a saved job's owner.
         options.tenant.began_at = 0;
+        options.change_process(|process| {
+            // A retry's spans have new ids.
+            process.trace.retain(|name, _| name == "baggage");
+            // Only an attempt has devices, which its node has chosen.
+            if process.resources.contains_key(GPU) {
+                process.env.remove(VISIBLE_DEVICES);
+            }
+        });
         hasher.update(&wire::encode_one(&(call.code, self.function_digest(), call.function.index, options)));
         hasher.update(&[self.is_late.into()]);
         hasher.update(&digests.of(Pickle::ArgumentsOf(call.task), &call.args));

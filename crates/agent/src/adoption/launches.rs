@@ -116,7 +116,8 @@ pub(crate) fn asks_first(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
         let is_guarded = config.is_some_and(|config| config.guarded.contains(&owned.spec.job));
         owned.attempt > 1 || retry_above.is_some() || marker.is_below_retry() || is_guarded
     };
-    let Some(marker) = state.marker.as_ref().filter(must_ask) else { return false };
+    let is_task = owned.spec.call.options.actor().is_none();
+    let Some(marker) = state.marker.as_ref().filter(|it| is_task && must_ask(it)) else { return false };
     let own = Who {
         at: AttemptAt { peer: rt.me, ticket: Ticket::NONE },
         task,

@@ -28,7 +28,8 @@ fn was_protected(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
         debug.record.as_ref().and_then(|state| state.paused_at).is_some_and(|at| rt.now < at + GRACE);
     // A step can be on its way to one that has yet to start, and its retry may be paused by now.
     let has_started = matches!(rt.executor[&ticket].state, executor::AttemptState::Running(_));
-    debug.marker().is_some() && has_started && (debug.is_protected() || lately)
+    let is_task = rt.executor[&ticket].spec.call.options.actor().is_none();
+    debug.marker().is_some() && is_task && has_started && (debug.is_protected() || lately)
 }
 
 pub(crate) fn may_be_adopted(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
@@ -38,6 +39,7 @@ pub(crate) fn may_be_adopted(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
 pub(crate) fn defers_abort(rt: &mut Runtime<impl Host>, ticket: Ticket, why: Abort) -> bool {
     let attempt = &rt.executor[&ticket];
     match why {
+        _ if attempt.spec.call.options.actor().is_some() => false,
         Abort::Cancelled if attempt.debug.is_paused() || is_stepping(rt, ticket) => {
             let is_news = attempt_state(rt, ticket).is_none_or(|state| !state.cancelled);
             change_attempt(rt, ticket, |state| state.cancelled = true);

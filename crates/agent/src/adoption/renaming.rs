@@ -195,9 +195,10 @@ pub(crate) fn with_refs_renamed(rt: &mut Runtime<impl Host>, worker: WorkerId, m
             given_refs(rt, *by).into_iter().for_each(|given| _ = rename_in(value, &given.renamed));
             boxes::note_put(rt, *by, *object, value);
         }
-        FromWorker::Get(waiting) | FromWorker::Check(waiting) | FromWorker::Wait { waiting, .. } => {
-            rename_ids(rt, waiting.by, &mut waiting.objects)
-        }
+        FromWorker::Get(waiting)
+        | FromWorker::Await(waiting)
+        | FromWorker::Check(waiting)
+        | FromWorker::Wait { waiting, .. } => rename_ids(rt, waiting.by, &mut waiting.objects),
         FromWorker::Cancel(id) | FromWorker::CancelAs(id, _) => rename_cancelled(rt, worker, id),
         FromWorker::Finished { ticket, ending, .. } => {
             let values = match ending {

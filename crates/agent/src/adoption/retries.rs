@@ -22,7 +22,8 @@ pub(crate) fn defers_retry(
     end: AttemptEnd,
     cost: Option<&Outcome>,
 ) -> bool {
-    let Some(owned) = rt.owner.debug_mut(task) else { return false };
+    let owned = rt.owner.debug_mut(task).filter(|owned| owned.spec.call.options.actor().is_none());
+    let Some(owned) = owned else { return false };
     let may_live = matches!(owned.state, OwnedState::Inherited(_))
         || end == AttemptEnd::MachineLost && owned.state.peer().is_some_and(|on| !rt.peers.is_gone(on));
     let Some(state) = &mut owned.debug.record else { return false };
@@ -72,7 +73,11 @@ pub(crate) fn on_attempt_failed(
     let was_evicted = end == AttemptEnd::MachineLost && on.is_some_and(|on| rt.peers.is_gone(on));
     if let Some(state) = &mut owned.debug.record {
         state.was_evicted = was_evicted;
+        if owned.spec.call.options.actor().is_some() {
+            state.reported = Hold::default();
+        }
     }
+    let is_call = owned.spec.call.options.callee().is_some();
     credit::time_failure(rt, task, end, retry);
     let Some(marker) = rt.owner.debug_mut(task).and_then(|it| it.debug.marker_mut()) else { return };
     marker.step = None;
@@ -91,6 +96,10 @@ pub(crate) fn on_attempt_failed(
             if loss { StepError::MachineLost } else { StepError::TaskFinished },
             why.clone(),
         );
+    }
+    // Nothing is below a call, and its actor's loss is reported once.
+    if is_call {
+        return;
     }
     if retry {
         ask_to_retry(rt, task, failed, on, fate, why);
@@ -140,6 +149,9 @@ pub(crate) fn allow_retry(rt: &mut Runtime<impl Host>, session: PeerId, task: Ta
 pub(crate) fn is_cleared_for_dispatch(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
     let Some(state) = &rt.owner[&task].debug.record else { return true };
     if state.is_gated() || fence::waits_out_last_word(rt, task) || launches::asks_first(rt, task) {
+        return false;
+    }
+    if crate::marking::turns::waits_for_turn(rt, task) {
         return false;
     }
     // A hold from a pause lasts until the retry is sent, which then begins where the lost attempt did.

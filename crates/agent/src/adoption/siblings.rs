@@ -9,7 +9,7 @@
 use std::hash::{Hash, Hasher};
 
 use hopstep_protocol::debug::{Fingerprint, LaunchNotice, Notice};
-use hopstep_protocol::{Call, ObjectId, Outcome, Payload, PeerId, TaskId, Ticket};
+use hopstep_protocol::{Call, Function, ObjectId, Outcome, Payload, PeerId, Ticket};
 use hopstep_runtime::Runtime;
 use rustc_hash::FxHasher;
 
@@ -54,10 +54,8 @@ fn hash_sample(Payload { bytes, refs }: &Payload, hasher: &mut FxHasher) {
     hash_bytes(&bytes[bytes.len() - SAMPLED_BYTES..], refs, hasher);
 }
 
-/// As `Fingerprint::samples`.
-fn sample_digests(rt: &Runtime<impl Host>, call: &Call) -> (u64, Option<u64>) {
-    let mut hasher = FxHasher::default();
-    rt.blobs.function_name(call).hash(&mut hasher);
+/// As `Fingerprint::samples`. The hasher has had the function's name.
+fn sample_digests(rt: &Runtime<impl Host>, call: &Call, mut hasher: FxHasher) -> (u64, Option<u64>) {
     hash_sample(&call.args, &mut hasher);
     let bare = hasher.finish();
     for id in call.refs().take(SAMPLED_REFS) {
@@ -73,9 +71,8 @@ fn sample_digests(rt: &Runtime<impl Host>, call: &Call) -> (u64, Option<u64>) {
 }
 
 /// As `Fingerprint::exact`.
-fn exact_digest(rt: &Runtime<impl Host>, call: &Call) -> Option<u64> {
-    let (mut hasher, mut room) = (FxHasher::default(), MAX_HASHED_BYTES.checked_sub(call.args.bytes.len())?);
-    rt.blobs.function_name(call).hash(&mut hasher);
+fn exact_digest(rt: &Runtime<impl Host>, call: &Call, mut hasher: FxHasher) -> Option<u64> {
+    let mut room = MAX_HASHED_BYTES.checked_sub(call.args.bytes.len())?;
     hash_pickle(&call.args, &mut hasher);
     for id in call.refs() {
         // A client's refs are the same in every attempt.
@@ -94,12 +91,13 @@ fn exact_digest(rt: &Runtime<impl Host>, call: &Call) -> Option<u64> {
 pub(crate) fn bare_fingerprint(rt: &Runtime<impl Host>, call: &Call, turn: u32) -> Fingerprint {
     let mut hasher = FxHasher::default();
     rt.blobs.function_name(call).hash(&mut hasher);
+    let exact = exact_digest(rt, call, hasher.clone()).unwrap_or(0);
+    let (bare, full) = sample_digests(rt, call, hasher.clone());
     if call.args.bytes.len() <= MAX_PARSED_BYTES {
         crate::adoption::keys::digest(&call.args.bytes, &call.args.refs).hash(&mut hasher);
     } else {
         hash_pickle(&call.args, &mut hasher);
     }
-    let (exact, (bare, full)) = (exact_digest(rt, call).unwrap_or(0), sample_digests(rt, call));
     let samples = [bare, full.unwrap_or(0)];
     Fingerprint { turn, digest: hasher.finish(), exact, samples, ..Fingerprint::default() }
 }
@@ -119,23 +117,59 @@ pub(crate) fn fingerprint(rt: &mut Runtime<impl Host>, by: Ticket, call: &Call, 
     fingerprint
 }
 
-/// Any unmarked parent may be attached later. While a catch is set, that is likely enough to hash whole calls.
+/// The function of the latest launch, and a hasher that has had its name. A parent's launches mostly repeat it.
+#[derive(Default)]
+pub(crate) struct LastName(Option<(Function, FxHasher)>);
+
 #[inline]
-pub(crate) fn note_unmarked_launch(rt: &mut Runtime<impl Host>, by: Ticket, task: TaskId) {
-    if by == Ticket::CLIENT {
-        return;
+fn hasher_with_name(rt: &mut Runtime<impl Host>, call: &Call) -> FxHasher {
+    match &rt.agent.last_name.0 {
+        Some((function, hasher)) if *function == call.function => hasher.clone(),
+        _ => hash_new_name(rt, call),
     }
-    let call = &rt.owner[&task].spec.call;
-    let exact = if rt.agent.catches.is_empty() { None } else { exact_digest(rt, call) };
-    let digest = exact.unwrap_or_else(|| {
-        let (bare, full) = sample_digests(rt, call);
+}
+
+#[inline(never)]
+fn hash_new_name(rt: &mut Runtime<impl Host>, call: &Call) -> FxHasher {
+    let (mut hasher, Function { group, index }) = (FxHasher::default(), call.function);
+    let name = rt.blobs.get(group).and_then(|group| group.functions.get(index as usize));
+    name.map_or_else(|| rt.blobs.function_name(call), String::as_str).hash(&mut hasher);
+    rt.agent.last_name.0 = name.map(|_| (call.function, hasher.clone()));
+    hasher
+}
+
+/// While a catch is set, an attach is likely enough to hash whole calls.
+#[inline(never)]
+fn best_digest(rt: &Runtime<impl Host>, call: &Call, named: FxHasher) -> u64 {
+    let exact = if rt.agent.catches.is_empty() { None } else { exact_digest(rt, call, named.clone()) };
+    exact.unwrap_or_else(|| {
+        let (bare, full) = sample_digests(rt, call, named);
         full.unwrap_or(bare)
-    });
-    let Some(parent) = rt.executor.debug_mut(by) else { return };
-    let digests = &mut parent.debug.past_mut().digests;
-    if digests.len() < MAX_KEPT {
-        digests.push(digest);
+    })
+}
+
+/// Gives the launch's turn. An unmarked parent keeps its digest too, as any may be attached later.
+#[inline]
+pub(crate) fn note_launch(rt: &mut Runtime<impl Host>, by: Ticket, call: &Call) -> u32 {
+    if by == Ticket::CLIENT {
+        return 0;
     }
+    let (mut hasher, Payload { bytes, refs }) = (hasher_with_name(rt, call), &call.args);
+    // All the digests of such a call are the same.
+    let digest = if call.deps.is_empty() && refs.is_empty() && bytes.len() <= 2 * SAMPLED_BYTES {
+        bytes[..].hash(&mut hasher);
+        hasher.finish()
+    } else {
+        best_digest(rt, call, hasher)
+    };
+    let Some(parent) = rt.executor.debug_mut(by) else { return 0 };
+    if parent.debug.marker().is_none() {
+        let digests = &mut parent.debug.past_mut().digests;
+        if digests.len() < MAX_KEPT {
+            digests.push(digest);
+        }
+    }
+    parent.debug.count_launch()
 }
 
 pub(crate) fn report_launches(rt: &mut Runtime<impl Host>, ticket: Ticket) {

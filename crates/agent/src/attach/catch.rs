@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, Catch, KeptStack, Moment, Notice, OfferDebug, Reason, ToTracer};
+use hopstep_protocol::actors::Part;
+use hopstep_protocol::debug::{AgentMessage, Catch, KeptStack, Moment, Notice, Reason, ToTracer};
 use hopstep_protocol::timing::KEEP_MATCH_FOR;
 use hopstep_protocol::{JobId, PeerId, Role, Ticket, WorkerId};
 use hopstep_runtime::view::executor;
@@ -97,13 +98,13 @@ fn watch_running_attempts(rt: &mut Runtime<impl Host>) {
     }
 }
 
-pub(crate) fn catches_to_test(
+pub(crate) fn tests_for(
     rt: &mut Runtime<impl Host>,
     worker: WorkerId,
     ticket: Ticket,
-) -> Option<Box<OfferDebug>> {
+) -> Vec<(PeerId, Catch)> {
     if rt.agent.catches.is_empty() {
-        return None;
+        return Vec::new();
     }
     let tests = catches_for(rt, ticket);
     for (session, catch) in &tests {
@@ -116,20 +117,28 @@ pub(crate) fn catches_to_test(
             notify(rt, *session, Notice::CatchSeen(catch.id));
         }
     }
-    (!tests.is_empty()).then(|| Box::new(OfferDebug::Test(tests)))
+    tests
 }
 
 /// The catches that may yet take this attempt.
 fn catches_for(rt: &Runtime<impl Host>, ticket: Ticket) -> Vec<(PeerId, Catch)> {
     let attempt = &rt.executor[&ticket];
-    let function = rt.blobs.function_name(&attempt.spec.call);
+    let function = match attempt.spec.call.options.actor() {
+        Some(Part::Life(_)) => return Vec::new(),
+        Some(Part::Method(_)) => crate::actors::bare_method_name(&attempt.spec.call),
+        None => rt.blobs.function_name(&attempt.spec.call),
+    };
+    // An actor's other callers would wait behind a stop.
+    let is_harmless =
+        |it: &&Catching| it.catch.keeps.is_some() || !attempt.spec.call.options.tenant.is_for_actor;
     let free_for = |session| attempt.debug.session().is_none_or(|holder| holder == session);
     let covers = |it: &&Catching| it.only.as_ref().is_none_or(|jobs| jobs.contains(&attempt.spec.job));
     let matched = attempt_state(rt, ticket).map_or(&[][..], |state| &state.matched);
     let is_new = |it: &&Catching| !it.is_suspended && !matched.contains(&(it.session, it.catch.id));
     let relevant = rt.agent.catches.iter().filter(|it| it.catch.may_name(function) && free_for(it.session));
     let is_due = |it: &&Catching| it.catch.keeps != Some(0) && it.catch.samples(attempt.spec.call.task);
-    relevant.filter(covers).filter(is_new).filter(is_due).map(|it| (it.session, it.catch.clone())).collect()
+    let due = relevant.filter(is_harmless).filter(covers).filter(is_new).filter(is_due);
+    due.map(|it| (it.session, it.catch.clone())).collect()
 }
 
 /// A node counts too, so that production stops paying for snapshots even if the session is silent.
@@ -143,13 +152,14 @@ pub(crate) fn pass_on_snapshot(
         return;
     };
     let own = rt.agent.catches.iter_mut().find(|it| (it.session, it.catch.id) == (session, stack.catch));
-    let Some(Catching { catch: Catch { keeps: Some(left @ 1..), serial, .. }, workers, .. }) = own else {
+    if let Some(Catching { catch: Catch { keeps: Some(left @ 1..), serial, .. }, workers, .. }) = own {
+        *left -= 1;
+        if *left == 0 {
+            let (serial, workers) = (*serial, std::mem::take(workers));
+            recall(rt, serial, workers);
+        }
+    } else if stack.catch != Catch::OF_STEP {
         return;
-    };
-    *left -= 1;
-    if *left == 0 {
-        let (serial, workers) = (*serial, std::mem::take(workers));
-        recall(rt, serial, workers);
     }
     notify(rt, session, Notice::Snapshot { ticket, job, task, stack: Box::new(stack) });
 }

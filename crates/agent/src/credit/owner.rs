@@ -228,6 +228,7 @@ pub(crate) fn credit_delay(rt: &mut Runtime<impl Host>, task: TaskId, delay: Dur
 /// An attempt that never spoke of its lag has none, whatever has held the result's clock since it was sent.
 #[cold]
 pub(crate) fn on_verdict(rt: &mut Runtime<impl Host>, task: TaskId, attempt: u32) {
+    crate::marking::turns::pass_turn_on(rt, task);
     if time_of_task(rt, task).is_some_and(|it| it.is_known && it.attempts.heard_from != Some(attempt)) {
         let (now, stall) = (time(rt.now), race::stall_just_ended(rt));
         let first_launch = launch_before_retries(rt, task);

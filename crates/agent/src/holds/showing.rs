@@ -15,7 +15,7 @@ use crate::send::{cancel_alarm, relay, set_alarm, tell_agent};
 use crate::state::{attempt_state, route_of};
 use crate::steps::permits;
 use crate::subscriptions::leases;
-use crate::{Alarm, marking};
+use crate::{Alarm, actors, marking};
 
 /// An ancestor that is silent for this long does not keep a stop from being shown.
 pub(crate) const PROBE_PATIENCE: Duration = Duration::from_millis(250);
@@ -128,6 +128,9 @@ fn tell_of_pause(rt: &mut Runtime<impl Host>, id: u64) {
     let (origin, launchers) = (attempt.spec.call.options.origin.clone(), attempt.spec.lineage.clone());
     let (lineage, submitters, unattached) =
         marker.map(|it| (it.lineage.to_vec(), it.submitters.clone(), it.unattached)).unwrap_or_default();
+    let callers =
+        actors::marker_of(rt, paused.call).or(marker).map(|it| it.callers.clone()).unwrap_or_default();
+    let method = actors::method_call(rt, paused.call);
     let has_more = rt.agent.unshown.values().any(|it| it.stop == paused.stop);
     route_of(rt, ticket).into_iter().for_each(|route| permits::tell_time(rt, route.session));
     let is_over_budget = attempt_state(rt, ticket).is_some_and(|state| state.is_over_budget);
@@ -142,6 +145,8 @@ fn tell_of_pause(rt: &mut Runtime<impl Host>, id: u64) {
         unattached,
         is_over_budget,
         has_more,
+        callers,
+        method,
     };
     relay(rt, ticket, Notice::Paused(Box::new(stopped)));
 }

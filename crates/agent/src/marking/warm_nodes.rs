@@ -1,6 +1,7 @@
 //! The few neighbours that a session's tasks go to again and again, as those have its breakpoints and a warm worker.
 //!
 //! One is kept for the task that a step lands in, and is made ready while the engineer is still at the stop before.
+//! Every owner picks the same one for that if it can, so the session has one such worker.
 //! Each has one of this owner's tasks at a time, so marked work runs as widely as it would have.
 
 use std::time::Duration;
@@ -16,7 +17,7 @@ use hopstep_runtime::{DebugAttempt, Runtime};
 use rand::RngExt;
 
 use crate::Alarm;
-use crate::marking::preforks;
+use crate::marking::{preforks, turns};
 use crate::runtime::Host;
 use crate::send::{set_alarm, tell_agent};
 use crate::state::route_of;
@@ -33,7 +34,11 @@ pub const AFTER_STOP: Duration = Duration::from_millis(30);
 pub struct WarmNodes {
     for_steps: Option<WarmNode>,
     prepared_at: Option<Duration>,
+    /// Until then `for_steps` may be busy with another owner's tasks, whose worker it will have.
+    spare_from: Duration,
     others: Vec<WarmNode>,
+    /// The tasks that wait for their turn, and some that have had it.
+    pub(super) line: Vec<TaskId>,
 }
 
 #[derive(Clone, Copy)]
@@ -78,9 +83,30 @@ pub(crate) fn note_warm_node_taken(rt: &mut Runtime<impl Host>, task: TaskId, no
     let session = rt.owner[&task].debug.session();
     let Some(subscription) = session.and_then(|it| rt.agent.sessions.get_mut(&it)) else { return };
     let WarmNodes { for_steps, others, .. } = &mut subscription.warm_nodes;
+    let is_first = others.first().is_some_and(|it| it.node == node && it.last_task.is_none());
+    let to_tell = for_steps.map(|it| it.node).filter(|_| is_first);
     if let Some(warm_node) = for_steps.iter_mut().chain(others).find(|warm_node| warm_node.node == node) {
         warm_node.last_task = Some(task);
     }
+    if let Some((for_steps, session)) = to_tell.zip(session) {
+        tell_agent(rt, for_steps, AgentMessage::Spare { session, node });
+    }
+}
+
+/// A step that lands here need not have a worker forked for the next, as its siblings will leave one on `node`.
+pub(crate) fn note_spare(rt: &mut Runtime<impl Host>, session: PeerId, node: PeerId) {
+    let Some(warm_nodes) = rt.agent.sessions.get_mut(&session).map(|it| &mut it.warm_nodes) else { return };
+    if warm_nodes.prepared_at.is_none() && warm_nodes.others.is_empty() && node != rt.me {
+        warm_nodes.for_steps = Some(WarmNode { node, last_task: None });
+        warm_nodes.spare_from = rt.now + turns::PATIENCE;
+    }
+}
+
+/// If the session's tasks have so far needed one node, the task that is there now.
+pub(super) fn task_on_only_node(rt: &Runtime<impl Host>, session: PeerId) -> Option<TaskId> {
+    let [only] = &rt.agent.sessions.get(&session)?.warm_nodes.others[..] else { return None };
+    // With no third neighbour, there is none that a wait could spare.
+    only.last_task.filter(|_| !is_free(rt, only) && rt.peers.neighbours.len() > 3)
 }
 
 fn is_free(rt: &Runtime<impl Host>, warm_node: &WarmNode) -> bool {
@@ -114,12 +140,23 @@ fn find_new_warm_node(rt: &mut Runtime<impl Host>, session: PeerId, depth: u32) 
         .map(|node| WarmNode { node, last_task: None })
 }
 
+/// The first sound neighbour that is not one yet, in an order that is the session's own and the same on every node.
+fn find_common_node(rt: &Runtime<impl Host>, session: PeerId, depth: u32) -> Option<WarmNode> {
+    let warm_nodes = &rt.agent.sessions.get(&session)?.warm_nodes;
+    let is_new = |node: &PeerId| *node != rt.me && warm_nodes.all().all(|warm_node| warm_node.node != *node);
+    let is_sound = |node: &PeerId| is_open(rt, *node, depth) && !balance::is_slow(rt, *node);
+    let rank = |node: &PeerId| (node.0 ^ session.0).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let node = rt.peers.neighbours.iter().copied().filter(is_new).filter(is_sound).min_by_key(rank)?;
+    Some(WarmNode { node, last_task: None })
+}
+
 /// A step can follow a stop at once, so another node gets ready while this attempt is still on its way there.
 pub(crate) fn prepare_if_it_may_stop(rt: &mut Runtime<impl Host>, session: PeerId, ticket: Ticket) {
     let attempt = &rt.executor[&ticket];
     let Some(subscription) = rt.agent.sessions.get(&session) else { return };
     let mut breakpoints = subscription.config.iter().map(|config| &config.breakpoints);
-    let may_stop = attempt.debug.is_awaited() || breakpoints.any(|it| it.on_raise || !it.points.is_empty());
+    // A step lands too soon for this to gain anything.
+    let may_stop = !attempt.debug.is_awaited() && breakpoints.any(|it| it.on_raise || !it.points.is_empty());
     let is_due = subscription.warm_nodes.prepared_at.is_none_or(|at| rt.now >= at + RENEW_PREPARE_AFTER);
     if may_stop && is_due && attempt.spec.call.options.spread {
         prepare_next_step(rt, ticket);
@@ -127,7 +164,9 @@ pub(crate) fn prepare_if_it_may_stop(rt: &mut Runtime<impl Host>, session: PeerI
 }
 
 pub(crate) fn prepare_after_stop(rt: &mut Runtime<impl Host>, ticket: Ticket) {
-    set_alarm(rt, Alarm::Prepare(ticket), AFTER_STOP);
+    let subscription = route_of(rt, ticket).and_then(|it| rt.agent.sessions.get(&it.session));
+    let until_spare = subscription.map(|it| it.warm_nodes.spare_from.saturating_sub(rt.now));
+    set_alarm(rt, Alarm::Prepare(ticket), until_spare.unwrap_or_default().max(AFTER_STOP));
 }
 
 /// The guess is that the attempt's children are placed as it was, and are in its module.
@@ -147,7 +186,9 @@ pub(crate) fn prepare_next_step(rt: &mut Runtime<impl Host>, ticket: Ticket) {
 fn warm_node_for_steps(rt: &mut Runtime<impl Host>, session: PeerId, depth: u32) -> Option<PeerId> {
     forget_lost_warm_nodes(rt, session);
     let known = rt.agent.sessions.get(&session)?.warm_nodes.for_steps;
-    let warm_node = known.or_else(|| find_new_warm_node(rt, session, depth))?;
+    let warm_node = known
+        .or_else(|| find_common_node(rt, session, depth))
+        .or_else(|| find_new_warm_node(rt, session, depth))?;
     let warm_nodes = &mut rt.agent.sessions.get_mut(&session)?.warm_nodes;
     (warm_nodes.for_steps, warm_nodes.prepared_at) = (Some(warm_node), Some(rt.now));
     // While the last step's task is still there, it needs no second worker.

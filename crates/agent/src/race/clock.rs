@@ -182,6 +182,17 @@ pub(crate) fn on_prepared(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     }
 }
 
+/// An actor's clock catches up with a call that it takes, or an earlier pause would make that call's waits run out.
+pub(crate) fn take_call(rt: &mut Runtime<impl Host>, instance: Ticket, call: Ticket) {
+    let called = clock_of(rt, call).unwrap_or_default().read(rt.now);
+    let behind = clock_of(rt, instance).map_or(ZERO, |clock| called - clock.read(rt.now));
+    if behind > NEGLIGIBLE {
+        // Its threads' own timers do not leap.
+        change_attempt(rt, instance, |state| state.time.unmet_lag -= behind);
+        set_clock(rt, instance, called);
+    }
+}
+
 /// Its timeout and its deadline go by its clock, so what the clock skips is spent.
 pub(super) fn set_clock(rt: &mut Runtime<impl Host>, ticket: Ticket, to: Time) {
     let (now, Some(state)) = (rt.now, rt.executor.debug_mut(ticket).and_then(|it| it.debug.record.as_mut()))

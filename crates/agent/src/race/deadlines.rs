@@ -69,6 +69,7 @@ pub(crate) fn on_timed_out(rt: &mut Runtime<impl Host>, key: u64) {
     }
 }
 
+#[cold]
 pub(crate) fn on_worker_message(rt: &mut Runtime<impl Host>, message: &FromWorker) {
     match *message {
         FromWorker::Cancel(id) | FromWorker::CancelAs(id, _) => credit::note_cancellation(rt, id),

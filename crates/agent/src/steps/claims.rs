@@ -264,6 +264,9 @@ fn prepare_reader(rt: &mut Runtime<impl Host>, ticket: Option<Ticket>, token: To
     if ticket == Ticket::CLIENT && stops::traced_worker(rt, route.session, ticket).is_none() {
         return too_late(CLIENT_READ);
     }
+    if let Some((error, why)) = crate::actors::refuses_call(rt, ticket, token) {
+        return Some((error, format!("the result has been read, and {why}")));
+    }
     let reader = &rt.executor[&ticket];
     if let Some((error, why)) = halt::forbids(token, &reader.spec, reader.debug.session()) {
         return Some((error, format!("the result has been read, and its reader runs on: {why}")));
@@ -284,7 +287,8 @@ fn start_reader(rt: &mut Runtime<impl Host>, ticket: Ticket, landing: Option<Ste
     if landing.is_some() {
         change_attempt(rt, ticket, |state| state.entry = Some((landing, Reason::Follow)));
     }
-    match rt.executor.get(&ticket).map(|attempt| attempt.state) {
+    let task = rt.executor.get(&ticket).filter(|attempt| attempt.spec.call.options.callee().is_none());
+    match task.map(|attempt| attempt.state) {
         Some(AttemptState::Preparing(1)) => executor::enqueue(rt, ticket, true),
         _ => executor::prerequisite_ready(rt, ticket),
     }

@@ -29,11 +29,32 @@ pub(crate) fn follow(rt: &mut Runtime<impl Host>, ticket: Ticket, step: StepId, 
     if ticket == Ticket::CLIENT {
         return halt::take_armed(rt, token, halt::too_late("the script has no result to follow"));
     }
+    if attempt.spec.call.options.life().is_some() {
+        let why = "outside its methods, an actor has no result of its own: name a ref to follow";
+        return halt::take_armed(rt, token, Some((StepError::Invalid, why.into())));
+    }
     if attempt_state(rt, ticket).is_some_and(|state| state.orphan) {
         let why = orphaned(rt, attempt.owner);
         fail_step(rt, token, StepError::MachineLost, why);
         return halt::tell_armed(rt, token.route.session, step, false);
     }
+    follow_results(rt, ticket, token);
+}
+
+pub(crate) fn follow_call(rt: &mut Runtime<impl Host>, instance: Ticket, step: StepId, call: Ticket) {
+    let Some(token) = halt::begin_arming(rt, instance, step) else { return };
+    // The actor may end once it has answered, and the result is read all the same.
+    change_attempt(rt, instance, |state| _ = state.step.take_if(|it| *it == step));
+    match rt.executor.is_working(call) {
+        true => follow_results(rt, call, token),
+        false => {
+            halt::take_armed(rt, token, halt::too_late("the call was cancelled, or its caller was lost"))
+        }
+    }
+}
+
+fn follow_results(rt: &mut Runtime<impl Host>, ticket: Ticket, token: Token) {
+    let (attempt, step) = (&rt.executor[&ticket], token.step);
     let objects =
         (0..attempt.spec.call.options.returns).map(|index| attempt.known_as.0.result(index)).collect();
     let owner = attempt.owner;
@@ -227,6 +248,7 @@ pub(crate) fn hand_on(rt: &mut Runtime<impl Host>, token: Token, id: ObjectId) {
     }
 }
 
+#[cold]
 pub(crate) fn on_freed(rt: &mut Runtime<impl Host>, object: &Object) {
     if let Some(token) = object.debug.token() {
         report(rt, token, Progress::DroppedUnread);

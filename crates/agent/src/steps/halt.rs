@@ -3,7 +3,7 @@
 use hopstep_protocol::debug::{
     Access, AgentMessage, Halt, Marker, Reason, SessionRoute, StepError, StepId, ToTracer, Token,
 };
-use hopstep_protocol::{JobId, ObjectId, PeerId, Spec, TaskId, Ticket};
+use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::owner::OwnedState;
 use hopstep_runtime::view::{executor, owner};
@@ -14,7 +14,7 @@ use crate::send::{fail_step, report_waiting, route_to, tell_agent, tell_tracer};
 use crate::state::{TaskRecord, attempt_state, attempts_where, change_attempt, change_task, route_of};
 use crate::steps::fence::Release;
 use crate::steps::{fence, job_steps, stops};
-use crate::{marking, subscriptions};
+use crate::{actors, marking, subscriptions};
 
 /// Why a step cannot have its target.
 pub(crate) type Refusal = (StepError, String);
@@ -29,9 +29,12 @@ fn begin_token(rt: &Runtime<impl Host>, route: SessionRoute, step: StepId) -> To
     Token { route, step, access }
 }
 
-/// The role check, for a task that a step has come to. What its session has marked has passed one already.
+/// The checks of role and of actors, for a task that a step has come to. What its session has marked has passed them.
 pub(crate) fn forbids(token: Token, spec: &Spec, marked_by: Option<PeerId>) -> Option<Refusal> {
     let (task, user) = (spec.call.task, &spec.call.options.tenant.user);
+    if spec.call.options.tenant.is_for_actor && marked_by != Some(token.route.session) {
+        return Some(actors::never_stops(&format!("task {task} is an actor's work, and")));
+    }
     let is_allowed = marked_by == Some(token.route.session) || token.access.covers(user);
     let why = || format!("task {task} is {user}'s, and stopping others' tasks needs the oncall role");
     (!is_allowed).then(|| (StepError::Forbidden, why()))
@@ -124,6 +127,9 @@ pub(crate) fn halt_task(rt: &mut Runtime<impl Host>, id: ObjectId, halt: Halt) {
     if let Some(refusal) = rt.owner.get(&task).and_then(|it| forbids(token, &it.spec, it.debug.session())) {
         return answer_halt(rt, halt, Some(refusal));
     }
+    if let Some(Outcome::Failed(Failure::ActorDied, why)) = rt.objects.outcome(id) {
+        return answer_halt(rt, halt, Some((StepError::MachineLost, why.clone())));
+    }
     // A backup that has yet to be sent would be marked, and stop while the original runs.
     if rt.owner.get(&task).is_some_and(|it| matches!(it.state, OwnedState::Needs(_) | OwnedState::Ready)) {
         owner::withdraw_backup(rt, task);
@@ -143,7 +149,9 @@ pub(crate) fn halt_task(rt: &mut Runtime<impl Host>, id: ObjectId, halt: Halt) {
                 return answer_halt(
                     rt,
                     halt,
-                    too_late(format!("task {task} has already finished, or the ref came from put()")),
+                    too_late(format!(
+                        "task {task} has already finished, or the ref came from put(): `back` opens a finished task's record"
+                    )),
                 );
             }
         },
@@ -246,6 +254,9 @@ fn displace(rt: &mut Runtime<impl Host>, earlier: Option<Token>, by: Token) {
 }
 
 fn halt_here(rt: &mut Runtime<impl Host>, ticket: Ticket, halt: Halt) {
+    if let Some(refusal) = actors::refuses_call(rt, ticket, halt.token) {
+        return answer_halt(rt, halt, Some(refusal));
+    }
     let (Token { route, step, .. }, attempt) = (halt.token, &rt.executor[&ticket]);
     if let Some(refusal) = forbids(halt.token, &attempt.spec, attempt.debug.session()) {
         return answer_halt(rt, halt, Some(refusal));
@@ -261,6 +272,9 @@ fn halt_here(rt: &mut Runtime<impl Host>, ticket: Ticket, halt: Halt) {
 
 /// At its entry, or at its next line if it has started.
 pub(crate) fn stop_soonest(rt: &mut Runtime<impl Host>, ticket: Ticket, step: StepId, reason: Reason) {
+    if let Some(actor) = rt.executor[&ticket].spec.call.options.callee() {
+        return actors::stop_call(rt, actor, ticket, step, reason);
+    }
     let scheduled = !matches!(rt.executor[&ticket].state, executor::AttemptState::Preparing(_));
     if executor::unschedule(rt, ticket) {
         change_attempt(rt, ticket, |state| state.entry = Some((Some(step), reason)));

@@ -36,13 +36,16 @@ pub(crate) fn note_paused(rt: &mut Runtime<impl Host>, worker: WorkerId, paused:
         });
     }
     let mut others = Vec::new();
-    change_attempt(rt, ticket, |state| {
-        state.step.take_if(|step| Some(*step) == paused.step);
-        state.landings.retain(|step| Some(*step) != paused.step);
-        others = std::mem::take(&mut state.also_at_entry);
-        state.landings.retain(|step| others.iter().all(|it| it.0 != *step));
-        (state.entry, state.setting_up) = (None, false);
-    });
+    for landed in [ticket].into_iter().chain(paused.call) {
+        change_attempt(rt, landed, |state| {
+            state.step.take_if(|step| Some(*step) == paused.step);
+            state.landings.retain(|step| Some(*step) != paused.step);
+            others.append(&mut state.also_at_entry);
+            state.landings.retain(|step| others.iter().all(|it| it.0 != *step));
+            (state.entry, state.setting_up) = (None, false);
+            state.awaits_landing &= landed == ticket;
+        });
+    }
     reports::end_lingering(rt, ticket);
     twin_jobs::review_attempt(rt, ticket);
     // No other task starts beside a paused one in a shared worker, as it could keep Python's lock for ever.
@@ -92,6 +95,9 @@ pub(crate) fn relay_progress(
     step: StepId,
     progress: Progress,
 ) {
+    if let Progress::Recorded(_) = progress {
+        forget_landing(rt, ticket, step);
+    }
     let own = route_of(rt, ticket).map(|route| route.session);
     let served = rt.agent.sessions.iter().filter(|(_, it)| it.tracers.contains_key(&worker));
     let sessions =
@@ -219,6 +225,7 @@ pub(crate) fn take_answer(rt: &mut Runtime<impl Host>, ours: u64, answer: Answer
 }
 
 /// The verdict that the owner is to get.
+#[cold]
 pub(crate) fn on_concluding(
     rt: &mut Runtime<impl Host>,
     ticket: Ticket,
@@ -235,6 +242,10 @@ pub(crate) fn on_concluding(
     reports::end_floors(rt, ticket);
     if matches!(verdict, Some(Verdict::Failed(hopstep_protocol::Failure::TimedOut, _))) {
         crate::holds::deadlines::date_timeout(rt, ticket);
+    }
+    // A call that goes back to its caller is no longer behind this instance.
+    if rt.executor[&ticket].spec.call.options.callee().is_some() {
+        change_attempt(rt, ticket, |state| (state.instance, state.hold) = Default::default());
     }
     // The last word on its lag goes with the verdict, so that the owner can tell how long that took to come.
     reports::report_hold(rt, ticket, Reading::Last);
@@ -261,7 +272,12 @@ fn end_step_of(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<&Ver
         Some(Verdict::Returned(_) | Verdict::Raised { .. } | Verdict::Bounced(_) | Verdict::Declined(_)) => {
             None
         }
-        Some(Verdict::Failed(Failure::Crashed | Failure::OutOfMemory, why)) => {
+        Some(Verdict::Failed(Failure::Crashed | Failure::OutOfMemory | Failure::ActorUnavailable, why)) => {
+            Some((StepError::MachineLost, why.clone()))
+        }
+        Some(Verdict::Failed(Failure::ActorDied, why))
+            if rt.executor[&ticket].spec.call.options.callee().is_some() =>
+        {
             Some((StepError::MachineLost, why.clone()))
         }
         Some(Verdict::Failed(_, why)) => Some((StepError::TaskFinished, why.clone())),
@@ -289,6 +305,7 @@ fn end_step_of(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<&Ver
     }
 }
 
+#[cold]
 pub(crate) fn on_disowned(rt: &mut Runtime<impl Host>, owned: &crate::runtime::Owned) {
     let Some(state) = &owned.debug.record else { return };
     launches::withdraw_question(rt, owned);

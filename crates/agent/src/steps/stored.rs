@@ -176,9 +176,12 @@ pub(crate) fn tell_if_working(
     id: u64,
     submitter: Option<Ticket>,
 ) {
+    // An idle actor asks for nothing.
+    let is_its =
+        |spec: &hopstep_protocol::Spec, its| its == Some(session) && spec.call.options.life().is_none();
     let has_work = submitter.is_some_and(|it| rt.executor.is_working(it))
-        || rt.executor.values().any(|it| it.debug.session() == Some(session) && !it.given_up)
-        || rt.owner.values().any(|owned| owned.debug.session() == Some(session));
+        || rt.executor.values().any(|it| is_its(&it.spec, it.debug.session()) && !it.given_up)
+        || rt.owner.values().any(|owned| is_its(&owned.spec, owned.debug.session()));
     subscriptions::answer_broadcast(rt, session, Notice::HasWork(id, has_work));
 }
 

@@ -204,6 +204,6 @@ pub(crate) fn passes_pause(rt: &mut Runtime<impl Host>, session: PeerId, paused:
     true
 }
 
-fn resume_unasked(rt: &mut Runtime<impl Host>, session: PeerId, stop: StopId) {
+pub(crate) fn resume_unasked(rt: &mut Runtime<impl Host>, session: PeerId, stop: StopId) {
     fence::pass_fence(rt, session, Release::Move { stop, motion: Motion::Continue, step: StepId(0) });
 }

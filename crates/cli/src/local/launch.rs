@@ -15,6 +15,7 @@ use tokio::net::unix::pipe;
 use super::cores;
 use super::processes::{NODE_WORDS, Process};
 use super::readiness::NodeEnded;
+use crate::equipment::Equipment;
 use crate::folder::CLUSTER_FILE;
 use crate::node::LISTENING;
 use crate::python_module;
@@ -25,6 +26,7 @@ pub struct Launcher<'a> {
     workers: u32,
     memory: Option<u64>,
     zones: &'a [u32],
+    equipment: &'a Equipment,
     pub accept_data_loss: Option<u32>,
 }
 
@@ -35,12 +37,13 @@ impl<'a> Launcher<'a> {
         workers: u32,
         memory: Option<u64>,
         zones: &'a [u32],
+        equipment: &'a Equipment,
         accept_data_loss: Option<u32>,
     ) -> Self {
         // Whoever ran this command may wait for the end of a pipe that it passed, so no node may inherit one.
         // SAFETY: this takes no pointers and closes nothing: it only marks descriptors close-on-exec.
         unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
-        Self { python, dir, workers, memory, zones, accept_data_loss }
+        Self { python, dir, workers, memory, zones, equipment, accept_data_loss }
     }
 
     /// Returns once every node listens. `n0` founds the cluster if `found`.
@@ -59,6 +62,7 @@ impl<'a> Launcher<'a> {
         command.args(NODE_WORDS).arg(self.dir.join(name)).args(["--name", name, "--listen", address]);
         command.arg("--cluster").arg(self.dir.join(CLUSTER_FILE));
         command.args(["--workers", &self.workers.to_string()]).args(found.then_some("--found"));
+        command.args(self.equipment.arguments());
         command.args(self.memory.map(|bytes| format!("--memory={bytes}")));
         command.args(self.zones.get(name[1..].parse::<usize>()?).map(|zone| format!("--zone=z{zone}")));
         command.args(self.accept_data_loss.map(|token| format!("--accept-data-loss={token:08x}")));

@@ -37,6 +37,8 @@ struct Memo {
     /// Each node's, from n0 on.
     #[serde(default)]
     zones: Vec<u32>,
+    #[serde(default)]
+    equipment: crate::equipment::Equipment,
     /// The cluster has served, so a node with an empty disk must join it and not found another.
     founded: bool,
 }
@@ -81,7 +83,8 @@ pub async fn up(args: UpArgs, cluster: Option<&Path>, python: &Path) -> Result<(
     let workers = args.workers.or(memo.workers).unwrap_or((cores() / args.nodes).max(1));
     let memory = args.memory.map(|size| size.as_u64()).or(memo.memory);
     let zones = assign_zones(memo.zones, args.zones, args.nodes);
-    let launcher = Launcher::new(python, &dir, workers, memory, &zones, args.accept_data_loss);
+    let equipment = args.equipment.clone().or(memo.equipment);
+    let launcher = Launcher::new(python, &dir, workers, memory, &zones, &equipment, args.accept_data_loss);
 
     let mut tries = 1;
     let outcome = loop {
@@ -94,7 +97,7 @@ pub async fn up(args: UpArgs, cluster: Option<&Path>, python: &Path) -> Result<(
     };
     fs::write(
         dir.join(MEMO_FILE),
-        serde_json::to_vec(&Memo { workers: Some(workers), memory, zones, founded: true })?,
+        serde_json::to_vec(&Memo { workers: Some(workers), memory, zones, equipment, founded: true })?,
     )?;
     outcome?;
     say(format_args!("{} serving. Use --cluster, or set HOPSTEP_CLUSTER, with:", count(args.nodes as usize)));

@@ -11,7 +11,9 @@ use std::time::Duration;
 use anyhow::Result;
 use hopstep_client::Tool;
 
-use self::report::Report;
+#[cfg(feature = "debugger")]
+pub use self::report::Counts;
+pub use self::report::Report;
 use crate::connect::cluster_file;
 use crate::say;
 use crate::table::table;

@@ -350,4 +350,33 @@ pub enum AgentMessage {
         route: SessionRoute,
         guards: Vec<super::Guard>,
     },
+    /// To the sender's warm node for steps: the session will soon have an idle worker on `node`.
+    Spare {
+        session: PeerId,
+        node: PeerId,
+    },
+    Actor(TaskId, ActorNews),
+    /// Against the path of a hold: an actor's unmarked calls wait for this result, so resume the pauses that hold it.
+    Release(ObjectId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ActorNews {
+    /// To a peer that has asked where the actor is: the pace of its start.
+    Starting(Paced),
+    /// Towards its owner: it has a call with this session's marker, or with none.
+    Called(Option<PeerId>),
+    /// Owner to executor: it is no longer its session's alone.
+    Shared,
+    /// Towards its owner: whether only this session uses it. `path` is the way back.
+    AskPrivate {
+        id: u64,
+        session: PeerId,
+        path: Vec<PeerId>,
+    },
+    Private {
+        id: u64,
+        is_private: bool,
+        path: Vec<PeerId>,
+    },
 }

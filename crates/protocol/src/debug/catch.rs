@@ -30,6 +30,15 @@ pub enum Moment {
 }
 
 impl Catch {
+    /// The id of `for_step`, which no session gives out.
+    pub const OF_STEP: u32 = 0;
+
+    /// Keeps the arguments of one call that a step could not land in.
+    pub fn for_step(function: &str) -> Self {
+        let (id, place, moment) = (Self::OF_STEP, function.into(), Moment::Start);
+        Self { id, place, moment, condition: None, sample: Share::ALL, keeps: Some(1), serial: u64::MAX }
+    }
+
     /// A node knows a function by its bare name, and any may come to a line. The tracer checks the rest.
     pub fn may_name(&self, bare: &str) -> bool {
         matches!(self.moment, Moment::Line(_)) || self.place.rsplit('.').next() == Some(bare)

@@ -61,6 +61,8 @@ pub enum Remark {
         step: StepId,
         value: Variable,
     },
+    /// Its pauses are over, as an actor's unmarked calls were behind them. The text says so.
+    Released(String),
 }
 
 impl Remark {
@@ -92,6 +94,16 @@ pub enum FrameOf {
     Stop { serial: u32, index: u32 },
     /// A launching frame, by `LaunchFrame::call`. The answer is `Gone` unless that call is still on a stack.
     Live { call: u64 },
+    /// An index into the frames of one of the stop's `ChainedError`s.
+    Chained { serial: u32, number: u32, index: u32 },
+}
+
+/// The error that a stop is about, or one that it wraps.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainedError {
+    pub text: String,
+    /// Innermost first. It has none if it was not raised in this process.
+    pub frames: Vec<Frame>,
 }
 
 /// Python text from the engineer.
@@ -141,6 +153,9 @@ pub enum Query {
     Returned(FrameOf),
     /// Where a running attempt is now. It need not be traced.
     Stack,
+    /// The parameters that were given as refs. Only their names and objects are set.
+    Given(FrameOf),
+    Errors(FrameOf),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -157,6 +172,8 @@ pub enum Answer {
     NotUnderstood(String),
     /// The stop, frame or attempt no longer exists.
     Gone,
+    /// Oldest first.
+    Errors(Vec<ChainedError>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -37,6 +37,10 @@ pub struct Marker {
     pub unattached: bool,
     /// Its refs are to have the text of a lost attempt's, as a paused task below that has kept some.
     pub repeats: Option<Series>,
+    /// Who called or made the actor that it works for, outermost first. They are shown, but are not its ancestors.
+    pub callers: Vec<std::sync::Arc<Hop>>,
+    /// A step was meant for this call of a shared actor.
+    pub wants_snapshot: bool,
 }
 
 impl Marker {
@@ -57,6 +61,8 @@ impl Marker {
             edits: 0,
             unattached: false,
             repeats: None,
+            callers: Vec::new(),
+            wants_snapshot: false,
         }
     }
 }

@@ -284,6 +284,18 @@ pub struct Stopped {
     pub is_over_budget: bool,
     /// Another report of this pause follows, for another step that has come to it.
     pub has_more: bool,
+    /// As `Marker::callers`.
+    pub callers: Vec<Arc<Hop>>,
+    /// The call that an actor is paused in. `who` is then the actor.
+    pub method: Option<MethodCall>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MethodCall {
+    pub task: TaskId,
+    pub job: JobId,
+    pub attempt: u32,
+    pub name: String,
 }
 
 impl Stopped {

@@ -27,6 +27,8 @@ pub struct Paused {
     pub frames: Vec<Frame>,
     /// The task's arguments, in short.
     pub args: String,
+    /// In an actor, the call that the thread is serving.
+    pub call: Option<Ticket>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,12 +42,15 @@ pub enum Reason {
     Follow,
     Pause,
     Caught,
-    /// A debugged script's first statement.
+    /// The first statement of a debugged script, or of a record that has been opened.
     Entry,
     /// The exception, in short.
     Raised(String),
     /// `into` matched none or several. The thread is paused where it got to, and these launches are held.
     Ambiguous(Vec<Candidate>),
+    /// In a run from a tape: as the task returns, and as it launches the child that the step came from.
+    Back,
+    Up,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,6 +149,8 @@ pub enum Progress {
     CutOff(Vec<PeerId>),
     /// The step is over. Its stop is still usable, unless `Resumed` came first.
     Failed(StepError, String),
+    /// From a run of a tape: the step goes on in the record of the task that has this result.
+    Recorded(ObjectId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,4 +161,6 @@ pub enum StepError {
     Invalid,
     /// The task is another user's, and the session lacks the role.
     Forbidden,
+    /// The target is the work of an actor that others use.
+    SharedActor,
 }

@@ -30,6 +30,10 @@ pub struct LaunchDebug {
     pub frames: Vec<LaunchFrame>,
     /// Keep the child from starting until `Free`.
     pub held: bool,
+    /// In an actor, the call whose method makes the launch.
+    pub call: Option<Ticket>,
+    /// For `Marker::wants_snapshot`.
+    pub wants_snapshot: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -106,6 +110,12 @@ pub enum ToTracer {
         id: u64,
         ticket: Ticket,
         query: Query,
+    },
+    /// As `Pause`, for a call that a traced actor has fetched. It may have yet to begin.
+    PauseCall {
+        call: Ticket,
+        step: StepId,
+        reason: Reason,
     },
 }
 
@@ -246,5 +256,17 @@ pub enum FromTracer {
         ticket: Ticket,
         request: crate::worker::RequestId,
         blocks: bool,
+    },
+    /// As `Follow`, for the results of a call that this actor is serving.
+    FollowCall {
+        ticket: Ticket,
+        step: StepId,
+        call: Ticket,
+    },
+    /// Whether a step from this attempt could land in the actor. `Reply::Room` answers.
+    MayStop {
+        ticket: Ticket,
+        request: crate::worker::RequestId,
+        actor: TaskId,
     },
 }

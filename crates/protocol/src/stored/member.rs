@@ -36,6 +36,8 @@ enum Field {
     FormerSize(u32, u64, u64),
     RetiredAt(u64),
     MayRunOn,
+    /// From format 8.
+    Resource(String, u64),
 }
 
 impl From<PlainMember> for live::Member {
@@ -67,6 +69,7 @@ impl Stored for live::Member {
             number,
             zone,
             version,
+            resources,
         } = self.clone();
         let mut fields =
             vec![Field::Left(left), Field::Number(number), Field::Zone(zone), Field::Version(version)];
@@ -76,6 +79,7 @@ impl Stored for live::Member {
         fields.extend(former_size.map(|it| Field::FormerSize(it.slots, it.memory, it.until)));
         fields.extend(retired_at.map(Field::RetiredAt));
         fields.extend(may_run_on.then_some(Field::MayRunOn));
+        fields.extend(resources.into_iter().map(|(name, amount)| Field::Resource(name, amount)));
         Member(PlainMember { name, peer, incarnation, address, slots, pid, data_dir, up }, fields)
     }
 
@@ -95,6 +99,7 @@ impl Stored for live::Member {
                     member.former_size = Some(live::FormerSize { slots, memory, until }.into())
                 }
                 Field::RetiredAt(number) => member.retired_at = Some(number),
+                Field::Resource(name, amount) => _ = member.resources.insert(name, amount),
             }
         }
         member

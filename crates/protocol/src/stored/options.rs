@@ -33,6 +33,15 @@ enum Rest {
     Format2WithOrigin(Format2, Vec<Ancestor>),
     Format4WithDeadline(Format2, Option<Vec<Ancestor>>, Duration),
     Format7WithBeginning(Format2, Option<Vec<Ancestor>>, Option<Duration>, u64),
+    Format8(Format2, Option<Vec<Ancestor>>, Option<Duration>, Vec<Field>),
+}
+
+/// What a call has beyond format 4's options. A later format adds its variants at the end.
+#[derive(Serialize, Deserialize)]
+enum Field {
+    BeganAt(u64),
+    Resources(BTreeMap<String, u64>),
+    Trace(BTreeMap<String, String>),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -48,13 +57,30 @@ struct Format2 {
 const IS_LOW: u8 = 1;
 /// From format 3.
 const IS_ENGINEER: u8 = 2;
+/// From format 8, the next two bits are a `Taping`.
+const TAPING: u8 = 4;
 
-form!(struct ProcessOptions of live::ProcessOptions {
+#[derive(Serialize, Deserialize)]
+pub struct ProcessOptions {
     shared: bool,
     memory: u64,
     max_calls: u32,
     env: BTreeMap<String, String>,
-});
+}
+
+/// Its resources and trace context are in `Rest`.
+impl Stored for live::ProcessOptions {
+    type Form = ProcessOptions;
+
+    fn store(&self) -> ProcessOptions {
+        let Self { shared, memory, max_calls, env, resources: _, actor: _, trace: _ } = self.clone();
+        ProcessOptions { shared, memory, max_calls, env }
+    }
+
+    fn load(ProcessOptions { shared, memory, max_calls, env }: ProcessOptions) -> Self {
+        Self { shared, memory, max_calls, env, ..Self::default() }
+    }
+}
 
 form!(struct Ancestor of live::Ancestor {
     job: JobId,
@@ -90,12 +116,16 @@ impl Stored for live::Options {
             process: process.map(|process| process.store()),
             client: tenant.client.to_le_bytes(),
             user: tenant.user,
-            flags: IS_LOW * u8::from(tenant.is_low) + IS_ENGINEER * u8::from(tenant.is_engineer),
+            flags: IS_LOW * u8::from(tenant.is_low)
+                + IS_ENGINEER * u8::from(tenant.is_engineer)
+                + TAPING * tenant.taping as u8,
         };
+        let live::ProcessOptions { resources, trace, .. } = self.process().clone();
+        let mut fields = Vec::from_iter((tenant.began_at > 0).then_some(Field::BeganAt(tenant.began_at)));
+        fields.extend((!resources.is_empty()).then_some(Field::Resources(resources)));
+        fields.extend((!trace.is_empty()).then_some(Field::Trace(trace)));
         let rest = match (origin.map(|origin| origin.0.store()), deadline) {
-            (line, deadline) if tenant.began_at > 0 => {
-                Rest::Format7WithBeginning(added, line, deadline, tenant.began_at)
-            }
+            (line, deadline) if !fields.is_empty() => Rest::Format8(added, line, deadline, fields),
             (None, None) => Rest::Format2(added),
             (Some(line), None) => Rest::Format2WithOrigin(added, line),
             (line, Some(deadline)) => Rest::Format4WithDeadline(added, line, deadline),
@@ -105,19 +135,33 @@ impl Stored for live::Options {
 
     fn load(form: Options) -> Self {
         let Options { max_retries, retry_exceptions, returns, milli_cpus, rest, node, name, timeout } = form;
-        let began_at = if let Rest::Format7WithBeginning(.., number) = rest { number } else { 0 };
-        let (Format2 { spread, process, client, user, flags }, line, deadline) = match rest {
-            Rest::Format1 => (Format2::default(), None, None),
-            Rest::Format1Spread => (Format2 { spread: true, ..Format2::default() }, None, None),
-            Rest::Format2(added) => (added, None, None),
-            Rest::Format2WithOrigin(added, line) => (added, Some(line), None),
-            Rest::Format4WithDeadline(added, line, deadline) => (added, line, Some(deadline)),
-            Rest::Format7WithBeginning(added, line, deadline, _) => (added, line, deadline),
+        let (Format2 { spread, process, client, user, flags }, line, deadline, fields) = match rest {
+            Rest::Format1 => (Format2::default(), None, None, vec![]),
+            Rest::Format1Spread => (Format2 { spread: true, ..Format2::default() }, None, None, vec![]),
+            Rest::Format2(added) => (added, None, None, vec![]),
+            Rest::Format2WithOrigin(added, line) => (added, Some(line), None, vec![]),
+            Rest::Format4WithDeadline(added, line, deadline) => (added, line, Some(deadline), vec![]),
+            Rest::Format7WithBeginning(added, line, deadline, number) => {
+                (added, line, deadline, vec![Field::BeganAt(number)])
+            }
+            Rest::Format8(added, line, deadline, fields) => (added, line, deadline, fields),
         };
+        let (mut began_at, mut resources, mut trace) = Default::default();
+        for field in fields {
+            match field {
+                Field::BeganAt(number) => began_at = number,
+                Field::Resources(wanted) => resources = wanted,
+                Field::Trace(headers) => trace = headers,
+            }
+        }
         let origin = line.map(|line| live::Origin(Stored::load(line)).into());
-        let process = process.map(|process| Box::new(Stored::load(process)));
+        let process = process
+            .map(|process| Box::new(live::ProcessOptions { resources, trace, ..Stored::load(process) }));
         let (is_low, is_engineer) = (flags & IS_LOW != 0, flags & IS_ENGINEER != 0);
-        let tenant = live::Tenant { client: u64::from_le_bytes(client), user, is_low, is_engineer, began_at };
+        let taping = crate::tapes::Taping::from_bits(flags / TAPING);
+        let client = u64::from_le_bytes(client);
+        let tenant =
+            live::Tenant { client, user, is_low, is_engineer, began_at, taping, is_for_actor: false };
         Self {
             max_retries,
             retry_exceptions,

@@ -18,6 +18,11 @@ pub struct ImportLines {
 }
 
 impl ImportLines {
+    #[cfg(feature = "debugger")]
+    pub(super) fn all(self) -> impl DoubleEndedIterator<Item = String> {
+        self.at_top.into_iter().chain(self.inner)
+    }
+
     pub(super) fn of(name: &str, source: &Source) -> Self {
         let text = String::from_utf8_lossy(source.text.as_deref().unwrap_or_default());
         let package = if source.package().is_some() { name } else { parent(name) };

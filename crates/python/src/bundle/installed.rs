@@ -54,6 +54,12 @@ pub fn install(py: Python<'_>, code: &[u8], node: &str) -> Result<(), String> {
     }
     let at_hand = home::places_at_hand(code);
     let enter = || {
+        #[cfg(feature = "debugger")]
+        if let Some(script) =
+            bundle.modules.get(MAIN).filter(|_| bundle.extras.env_vars.contains_key(super::mended::MARK))
+        {
+            super::mended::renew_functions(py, script)?;
+        }
         let installed =
             Py::new(py, Installed { bundle, contents, folder, written: OnceLock::new(), at_hand, bytecode })?;
         py.import("hopstep._workers._importer")?

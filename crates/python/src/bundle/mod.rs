@@ -6,6 +6,8 @@ mod home;
 mod hooks;
 mod import_lines;
 mod installed;
+#[cfg(feature = "debugger")]
+pub mod mended;
 mod mirror;
 mod named;
 mod packages;

@@ -38,7 +38,15 @@ impl RuntimeEnv {
             match key.to_string().as_str() {
                 _ if !value.is_truthy()? => {}
                 "env_vars" => {
-                    env.extras.env_vars = checked(value.extract().map_err(|_| bad("a dict of strings"))?)?;
+                    env.extras
+                        .env_vars
+                        .extend(checked(value.extract().map_err(|_| bad("a dict of strings"))?)?);
+                }
+                "py_executable" => {
+                    // Its links are not followed, as one leads out of a virtual environment.
+                    let path = std::path::absolute(value.extract::<PathBuf>().map_err(|_| bad("a path"))?)?;
+                    let path = path.to_str().filter(|it| !it.contains('\0')).ok_or_else(|| bad("a path"))?;
+                    env.extras.env_vars.insert(crate::worker::executable::VARIABLE.into(), path.into());
                 }
                 crate::state::HOOK => {}
                 "excludes" => env.excludes = Some(patterns(value.extract().map_err(|_| bad("a list"))?)?),
@@ -50,7 +58,7 @@ impl RuntimeEnv {
                 _ => {
                     return Err(PyTypeError::new_err(format!(
                         "runtime_env's {key:?} is not supported, only env_vars, working_dir, py_modules, \
-                         excludes and worker_process_setup_hook: install packages on the nodes"
+                         excludes, py_executable and worker_process_setup_hook: install packages on the nodes"
                     )));
                 }
             }

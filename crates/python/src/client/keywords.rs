@@ -3,20 +3,20 @@
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 
-/// They set up Ray's own logger, dashboard and store, and the names of actors.
+/// They set up Ray's own logger, dashboard and stores.
 const WITHOUT_EFFECT: &[&str] = &[
+    "_memory",
+    "_redis_password",
     "configure_logging",
     "dashboard_host",
     "dashboard_port",
     "include_dashboard",
     "logging_format",
     "logging_level",
-    "namespace",
     "object_store_memory",
 ];
 /// A false value asks for nothing.
 const ONLY_IF_FALSE: &[&str] = &[
-    "_memory",
     "_system_config",
     "_temp_dir",
     "enable_resource_isolation",
@@ -24,8 +24,6 @@ const ONLY_IF_FALSE: &[&str] = &[
     "labels",
     "local_mode",
     "logging_config",
-    "num_gpus",
-    "resources",
     "storage",
 ];
 

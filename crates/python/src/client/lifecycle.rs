@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use hopstep_client::{Client, Embedded};
+use hopstep_protocol::actors::MAX_GPUS;
 use hopstep_protocol::worker::FromWorker;
 use hopstep_protocol::{Member, Mint};
 use parking_lot::Mutex;
@@ -22,6 +23,7 @@ use super::replies::Replies;
 use super::{ClientPort, embedded, keywords};
 use crate::bundle::RuntimeEnv;
 use crate::link::{Link, Port};
+use crate::recording::Share;
 use crate::worker::Worker;
 use crate::{bundle, imported};
 
@@ -37,8 +39,11 @@ struct Wanted {
     address: Option<PathBuf>,
     node: Option<String>,
     num_cpus: Option<u32>,
+    /// What gives an embedded node its GPUs and resources.
+    node_options: Vec<String>,
     has_low_priority: bool,
     drops_printing: bool,
+    recorded: Share,
 }
 
 /// What a call that connects by itself asks for: in a forked child, in a late exit handler, or after the shutdown
@@ -87,19 +92,34 @@ pub fn init(
     others: Option<&Bound<'_, PyDict>>,
 ) -> PyResult<Connection> {
     let (mut drops_printing, mut runtime_env, mut preload) = (false, None, None);
+    let (mut node_options, mut namespace) = (Vec::new(), None::<String>);
     let mut versions = bundle::Versions::default();
+    let mut recorded = Share::default();
     for (key, value) in others.into_iter().flatten() {
         match key.extract()? {
             "allow_versions" => versions = bundle::Versions::allowing(&value)?,
+            "namespace" => namespace = value.extract()?,
+            "num_gpus" => match value.extract::<Option<i64>>()?.unwrap_or(0) {
+                0 => {}
+                gpus if (1..=MAX_GPUS.into()).contains(&gpus) => node_options.push(format!("--gpus={gpus}")),
+                _ => return Err(PyValueError::new_err(format!("num_gpus must be from 0 to {MAX_GPUS}"))),
+            },
+            "resources" if crate::options::resources(&value)?.is_empty() => {}
+            "resources" => {
+                node_options.push(format!("--resources={}", imported!(py, "json", "dumps")?.call1((value,))?))
+            }
             "log_to_driver" => drops_printing = !value.is_none() && !value.is_truthy()?,
             "preload" => preload = Some(value).filter(|it| !it.is_none() && Worker::get().is_none()),
+            "record" => recorded = Share::parse(&value)?,
             "runtime_env" => runtime_env = Some(value).filter(|it| !it.is_none()),
             other => keywords::check(other, &value)?,
         }
     }
-    if num_cpus.is_some() && address.as_deref().is_some_and(|address| address != Path::new("local")) {
+    if (num_cpus.is_some() || !node_options.is_empty())
+        && address.as_deref().is_some_and(|address| address != Path::new("local"))
+    {
         return Err(PyValueError::new_err(
-            "num_cpus sizes an embedded cluster, so it cannot go with an address",
+            "num_cpus sizes an embedded cluster, so it cannot go with an address. Nor can num_gpus or resources",
         ));
     }
     if num_cpus.is_some_and(|count| !(1..=MAX_SLOTS).contains(&count)) {
@@ -111,7 +131,15 @@ pub fn init(
         )));
     }
     let num_cpus = num_cpus.map(|count| count as u32);
-    let wanted = Wanted { address, node, num_cpus, has_low_priority: priority == "low", drops_printing };
+    let wanted = Wanted {
+        address,
+        node,
+        num_cpus,
+        node_options,
+        has_low_priority: priority == "low",
+        drops_printing,
+        recorded,
+    };
     let runtime_env = runtime_env.filter(|_| Worker::get().is_none());
     let (given, runtime_env) =
         (runtime_env.clone(), runtime_env.as_ref().map(RuntimeEnv::parse).transpose()?);
@@ -129,6 +157,7 @@ pub fn init(
     if is_new {
         wanted.apply(port);
         state.apply()?;
+        imported!(py, "hopstep._context", "set_namespace")?.call1((namespace,))?;
         bundle::configure(runtime_env, versions);
         // The working folder may change.
         let address = if wanted.names_a_file() { Some(port.cluster_file.clone()) } else { wanted.address };
@@ -195,6 +224,7 @@ fn connect_once(py: Python<'_>, wanted: &Wanted) -> PyResult<(Arc<Link>, bool)> 
 impl Wanted {
     fn apply(&self, port: &ClientPort) {
         port.has_low_priority.store(self.has_low_priority, SeqCst);
+        port.recorded.store(self.recorded.0, SeqCst);
         port.replies.drops_printing.store(self.drops_printing, SeqCst);
     }
 
@@ -235,9 +265,8 @@ fn open(py: Python<'_>, wanted: &Wanted, given: Option<PathBuf>) -> PyResult<(Cl
     let connecting = || -> Result<_, hopstep_client::Error> {
         let (cluster_file, embedded) = match given {
             Some(file) => (file, None),
-            None => {
-                Embedded::start(&python, wanted.num_cpus).map(|node| (node.cluster_file(), Some(node)))?
-            }
+            None => Embedded::start(&python, wanted.num_cpus, &wanted.node_options)
+                .map(|node| (node.cluster_file(), Some(node)))?,
         };
         let replies = replies.clone();
         let deliver = move |delivery| replies.deliver(delivery);
@@ -275,6 +304,7 @@ impl ClientPort {
             #[cfg(feature = "debugger")]
             preferred_node: wanted.node.clone(),
             has_low_priority: false.into(),
+            recorded: 0.into(),
             embedded: Mutex::new(embedded),
             code: Mutex::default(),
         }

@@ -38,6 +38,8 @@ pub struct ClientPort {
     pub preferred_node: Option<String>,
     /// Its work takes only what other clients leave.
     pub has_low_priority: AtomicBool,
+    /// A `recording::Share`.
+    recorded: std::sync::atomic::AtomicU64,
     embedded: Mutex<Option<Embedded>>,
     code: Mutex<Option<Arc<Defined>>>,
 }
@@ -45,6 +47,11 @@ pub struct ClientPort {
 impl ClientPort {
     pub fn identity(&self) -> &hopstep_protocol::Identity {
         self.client.identity()
+    }
+
+    #[cfg(feature = "debugger")]
+    pub fn recorded(&self) -> crate::recording::Share {
+        crate::recording::Share(self.recorded.load(std::sync::atomic::Ordering::Relaxed))
     }
 
     /// That of each of its jobs' ids.

@@ -54,6 +54,7 @@ pub fn note_turn(link: &Link, request: RequestId) {
     let has_run = THREADS.lock().drain(..).any(|(other, then)| other != own && progress_of(other) != then);
     let has_ended = SUBPROCESSES.lock().drain(..).any(|it| outside::has_been_waited_for(&it));
     if LAST.swap(own, Ordering::Relaxed) == own && !has_run && !has_ended {
-        link.send(FromWorker::Debug(Box::new(FromTracer::WaitsAgain(request))));
+        // It goes with the wait. Waking the client's thread for it would slow every wait (journal 1210).
+        link.note(FromWorker::Debug(Box::new(FromTracer::WaitsAgain(request))));
     }
 }

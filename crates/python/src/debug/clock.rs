@@ -3,7 +3,7 @@
 //! The runtime keeps the clock, and tells of each change. A process that is told of none is left alone.
 
 mod functions;
-mod imports;
+pub mod imports;
 pub mod outside;
 pub mod polls;
 pub mod readings;
@@ -141,7 +141,7 @@ pub fn arm(py: Python<'_>) -> PyResult<()> {
 pub fn set(py: Python<'_>, ticket: Ticket, pace: Pace, lag_nanos: i64, is_near_pause: bool) {
     let is_running =
         |worker: &Worker| worker.attempt(ticket).is_some_and(|it| it.threads.lock().own.is_some());
-    if !Worker::get().is_none_or(is_running) {
+    if !Worker::get().is_none_or(is_running) || super::tape::replay::get().is_some() {
         return;
     }
     let (rate, lag, now, lost) = (pace.rate(), lag_nanos as f64 / 1e9, real_time(), lost_by(ticket));

@@ -1,10 +1,12 @@
 //! Where the task API and the worker meet the tracer.
 
+pub mod actors;
 pub mod clients;
 pub mod clock;
 pub mod names;
 pub mod script;
 mod subprocesses;
+pub mod tape;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -108,6 +110,11 @@ pub fn look_up_early(py: Python<'_>) -> PyResult<()> {
     Ok(())
 }
 
+#[cold]
+pub fn refusal_in_sandbox() -> PyErr {
+    pyo3::exceptions::PyRuntimeError::new_err("the debugger's expressions cannot use the task API")
+}
+
 struct Host(Arc<Link>);
 
 pub fn install(link: &Arc<Link>) {
@@ -124,7 +131,7 @@ impl Host {
 
 impl tracer::Host for Host {
     fn send(&self, message: FromTracer) {
-        self.0.send_now(FromWorker::Debug(Box::new(message)));
+        self.0.send_now(FromWorker::Debug(Box::new(tape::replay::redirect(message))));
     }
 
     fn free_slot(&self, _py: Python<'_>, ticket: Ticket) {
@@ -150,6 +157,15 @@ impl tracer::Host for Host {
     fn threads(&self, _py: Python<'_>, ticket: Ticket) -> Vec<ThreadHandle> {
         let Port::Worker(worker) = &self.0.port else { return Vec::new() };
         worker.attempt(ticket).map(|attempt| attempt.threads.lock().running()).unwrap_or_default()
+    }
+
+    fn given(&self, ticket: Ticket) -> Vec<tracer::Given> {
+        let Port::Worker(worker) = &self.0.port else { return Vec::new() };
+        worker.attempt(ticket).and_then(|it| Some(it.tape.as_ref()?.given())).unwrap_or_default()
+    }
+
+    fn call(&self, py: Python<'_>) -> Option<Ticket> {
+        crate::worker::mailbox::current_call(py)
     }
 
     fn runs_one_task(&self) -> bool {
@@ -296,10 +312,18 @@ pub fn enter(offer: &Offer, Loaded { function, args, kwargs }: &Loaded<'_>) -> P
             tracer::watch(offer.ticket, catches, function, &known_as(function))?
         }
         Some(OfferDebug::Marked { session, stop }) => {
+            if let Some(replay) = tape::replay::get() {
+                replay.enter(offer, &known_as(function));
+                return Ok(());
+            }
             let _ = clock::arm(function.py());
             readings::begin(offer.ticket, (function, args, kwargs).into_pyobject(function.py())?);
             let _ = subprocesses::watch(function.py());
-            tracer::enter(offer.ticket, *session, stop.clone(), &known_as(function));
+            let function = match offer.spec.call.options.life() {
+                Some(_) => args.get_item(0)?.getattr("__init__")?,
+                None => known_as(function),
+            };
+            tracer::enter(offer.ticket, *session, stop.clone(), &function);
         }
     }
     Ok(())

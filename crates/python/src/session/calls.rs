@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 use super::stop::StopHandle;
 
 /// How often a wait looks for Ctrl-C.
-const SIGNAL_CHECK: Duration = Duration::from_millis(50);
+pub(super) const SIGNAL_CHECK: Duration = Duration::from_millis(50);
 
 thread_local! {
     static DRIVEN: RefCell<Vec<Weak<()>>> = const { RefCell::new(Vec::new()) };
@@ -97,23 +97,28 @@ impl OpenSession {
     }
 }
 
-pub(super) fn raise(py: Python<'_>, error: Error) -> PyErr {
+pub fn raise(py: Python<'_>, error: Error) -> PyErr {
     let message = error.to_string();
     let class = |name| py.import("hopstep.debug")?.getattr(name);
     let name = match error {
         Error::Invalid(_) => return PyValueError::new_err(message),
         Error::Connect(_) => return PyConnectionError::new_err(message),
         Error::Ambiguous { candidates, .. } => {
+            let name = if candidates.is_empty() && message.ends_with(hopstep_protocol::actors::NEVER_STOPS) {
+                "SharedActor"
+            } else {
+                "AmbiguousTarget"
+            };
             let make = |Candidate { index, task, function, args }| {
                 class("Candidate")?.call1((index, task.to_string(), function, args))
             };
             let exception = candidates.into_iter().map(make).collect::<PyResult<Vec<_>>>();
-            let exception =
-                exception.and_then(|candidates| class("AmbiguousTarget")?.call1((message, candidates)));
+            let exception = exception.and_then(|candidates| class(name)?.call1((message, candidates)));
             return exception.map_or_else(|failure| failure, PyErr::from_value);
         }
         Error::MachineLost(_) => "MachineLost",
         Error::TaskFinished(_) => "TaskFinished",
+        Error::SharedActor(_) => "SharedActor",
         Error::StillWaiting(_) => "StillWaiting",
         Error::Taken(_) => "JobTaken",
         Error::Forbidden(_) => "Forbidden",

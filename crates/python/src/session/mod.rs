@@ -13,8 +13,8 @@ use hopstep_session::{CatchSpec, Hits, Options, PointSpec, Session, SessionRoute
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
-pub(crate) use self::calls::is_driving_thread;
 use self::calls::{OpenSession, parse, seconds};
+pub(crate) use self::calls::{is_driving_thread, raise};
 use self::records::{
     CatchOptions, CatchRecord, EventRecord, PointRecord, SessionRecord, SnapshotRecord, TaskRecord,
 };
@@ -24,6 +24,7 @@ use crate::debug::MarkingSession;
 pub(crate) fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<SessionHandle>()?;
     crate::debug::look_up_early(module.py())?;
+    hopstep_client::replay::MENDER.get_or_init(|| crate::bundle::mended::mend);
     hopstep_session::check_python_with(hopstep_session::PythonChecks {
         version: || Python::attach(hopstep_tracer::check_python),
         syntax: |text| Python::attach(|py| hopstep_tracer::check_syntax(py, text)),
@@ -188,8 +189,8 @@ impl SessionHandle {
         self.0.session.events().into_iter().map(Into::into).collect()
     }
 
-    fn replay(&self, py: Python<'_>, task: &str) -> PyResult<crate::refs::ObjectRef> {
-        replay::replay(py, &self.0, parse(task)?)
+    fn replay(&self, py: Python<'_>, task: &str, code: Option<PathBuf>) -> PyResult<crate::refs::ObjectRef> {
+        replay::replay(py, &self.0, parse(task)?, code.as_deref())
     }
 
     fn jobs(&self, py: Python<'_>) -> PyResult<Vec<TaskRecord>> {
@@ -199,6 +200,26 @@ impl SessionHandle {
     fn tasks(&self, py: Python<'_>, job: &str) -> PyResult<Vec<TaskRecord>> {
         let job = parse(job)?;
         Ok(self.0.call(py, |session| session.tasks(job))?.into_iter().map(Into::into).collect())
+    }
+
+    fn open(&self, py: Python<'_>, what: String, timeout: Option<f64>) -> PyResult<StopHandle> {
+        let timeout = timeout.map(seconds).transpose()?;
+        self.0.stop(py, |session| session.revisit(hopstep_session::Goal::Open(what), timeout))
+    }
+
+    fn finished_jobs(&self, py: Python<'_>) -> PyResult<Vec<TaskRecord>> {
+        let jobs = py.detach(|| self.0.session.finished_jobs()).map_err(|error| raise(py, error))?;
+        Ok(jobs.into_iter().map(Into::into).collect())
+    }
+
+    fn all_tasks(&self, py: Python<'_>, job: &str) -> PyResult<Vec<TaskRecord>> {
+        let job = parse(job)?;
+        let tree = py.detach(|| self.0.session.all_tasks(job)).map_err(|error| raise(py, error))?;
+        if let Some(missing) = tree.missing {
+            let kind = py.get_type::<pyo3::exceptions::PyRuntimeWarning>();
+            py.import("warnings")?.call_method1("warn", (format!("job {job}: {missing}"), kind, 2))?;
+        }
+        Ok(tree.tasks.into_iter().map(Into::into).collect())
     }
 
     fn sessions(&self, py: Python<'_>) -> PyResult<Vec<SessionRecord>> {

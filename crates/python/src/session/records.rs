@@ -170,6 +170,10 @@ pub(super) struct TaskRecord {
     age: f64,
     waits_for: Vec<String>,
     session: Option<String>,
+    result: Option<String>,
+    error: Option<String>,
+    started: Option<f64>,
+    ended: Option<f64>,
 }
 
 impl From<TaskInfo> for TaskRecord {
@@ -189,6 +193,10 @@ impl From<TaskInfo> for TaskRecord {
             age: task.age.as_secs_f64(),
             waits_for: task.waits_for.into_iter().map(text).collect(),
             session: task.session.map(text),
+            result: task.ended.as_ref().and_then(|it| it.outcome.clone().ok()),
+            error: task.ended.as_ref().and_then(|it| it.outcome.clone().err()),
+            started: task.ended.as_ref().map(|it| it.started.as_secs_f64()),
+            ended: task.ended.map(|it| it.ended.as_secs_f64()),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! `Session.replay`. This process's client launches the call, and so owns its result.
 
 use hopstep_client::NoSuchFailure;
-use hopstep_client::replay::{Replay, failed_call};
+use hopstep_client::replay::{Replay, failed_call, mend};
 use hopstep_protocol::TaskId;
 use hopstep_session::Error;
 use pyo3::prelude::*;
@@ -12,9 +12,14 @@ use crate::refs::ObjectRef;
 use crate::surveys::Asker;
 
 /// Gives a ref to its first result.
-pub(super) fn replay(py: Python<'_>, open: &OpenSession, task: TaskId) -> PyResult<ObjectRef> {
+pub(super) fn replay(
+    py: Python<'_>,
+    open: &OpenSession,
+    task: TaskId,
+    code: Option<&std::path::Path>,
+) -> PyResult<ObjectRef> {
     let mut asker = Asker(py, Caller::here(py)?);
-    let failed = failed_call(&mut asker, task)?.map_err(|why| {
+    let mut failed = failed_call(&mut asker, task)?.map_err(|why| {
         let error = match why {
             NoSuchFailure::Forbidden(..) => Error::Forbidden,
             NoSuchFailure::Silent(..) => Error::MachineLost,
@@ -22,6 +27,7 @@ pub(super) fn replay(py: Python<'_>, open: &OpenSession, task: TaskId) -> PyResu
         };
         raise(py, error(why.to_string()))
     })?;
+    code.map(|folder| mend(&mut failed, folder)).transpose().map_err(|why| raise(py, Error::Invalid(why)))?;
     let link = asker.1.link;
     let replay = Replay::new(failed, &mut link.mint.lock());
     open.call(py, |session| session.expect_replay(replay.job(), task))?;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hopstep_session::{Motion, Reason, Stop, Target};
+use hopstep_session::{Goal, Motion, Reason, Stop, Target};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -42,6 +42,11 @@ struct StopRecord {
 impl StopHandle {
     fn stop(&self) -> Arc<Stop> {
         self.open.current(&self.first)
+    }
+
+    fn revisit(&self, py: Python<'_>, goal: Goal, timeout: Option<f64>) -> PyResult<Self> {
+        let timeout = timeout.map(seconds).transpose()?;
+        self.open.stop(py, |session| session.revisit(goal, timeout))
     }
 
     fn go(&self, py: Python<'_>, motion: Motion, timeout: Option<f64>) -> PyResult<Self> {
@@ -118,8 +123,33 @@ impl StopHandle {
         self.go(py, Motion::Follow(expression), timeout)
     }
 
+    fn back(&self, py: Python<'_>, expression: String, frame: usize, timeout: Option<f64>) -> PyResult<Self> {
+        self.revisit(py, Goal::Back { from: self.stop().key, frame, expression }, timeout)
+    }
+
+    fn up(&self, py: Python<'_>, timeout: Option<f64>) -> PyResult<Self> {
+        self.revisit(py, Goal::Up(self.stop().key), timeout)
+    }
+
+    fn differs(&self, py: Python<'_>) -> PyResult<Option<String>> {
+        let Some(past) = &self.first.past else { return Ok(None) };
+        loop {
+            match py.detach(|| past.differs(super::calls::SIGNAL_CHECK)) {
+                Some(difference) => return Ok(difference),
+                None => py.check_signals()?,
+            }
+        }
+    }
+
     fn resume(&self, py: Python<'_>) -> PyResult<()> {
         self.open.call(py, |session| session.resume(self.stop().key))
+    }
+
+    fn exceptions(&self, py: Python<'_>, choose: Option<u32>) -> PyResult<Vec<String>> {
+        let errors = self.open.call(py, |session| session.errors(self.stop().key))?;
+        let chosen = choose.map(|number| self.stop().choose_error(&errors, number)).transpose();
+        chosen.map_err(|why| PyValueError::new_err(why.to_string()))?;
+        Ok(errors.into_iter().map(|it| it.text).collect())
     }
 
     fn backtrace(&self, py: Python<'_>) -> PyResult<Vec<FrameRecord>> {

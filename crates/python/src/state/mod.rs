@@ -45,7 +45,7 @@ use pyo3::prelude::*;
 pub use reach::{Scope, note_pickled, watch_by_value};
 pub use settings::note_chdir;
 pub use shape::{Shape, fixed_fields, is_constant, is_own, shape_of};
-pub use version::list_holds;
+pub use version::{list_holds, version};
 pub use watch::Watch;
 
 use crate::link::Link;
@@ -63,6 +63,8 @@ static GENERATION: AtomicU64 = AtomicU64::new(0);
 static IS_FRESH: AtomicBool = AtomicBool::new(false);
 /// In a worker whose client's settings could fail an import.
 static IMPORTS_LISTENER: OnceLock<Py<PyAny>> = OnceLock::new();
+/// In a worker: while it is false, a task needs nothing of the state as it begins.
+static HAS_WORK_FOR_TASKS: AtomicBool = AtomicBool::new(false);
 /// In a worker: the refs in its state.
 static INSTALLED: OnceLock<Vec<Py<ObjectRef>>> = OnceLock::new();
 
@@ -119,6 +121,7 @@ pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
         wrap_pyfunction!(made::note_made, module),
         wrap_pyfunction!(note_pickled, module),
         wrap_pyfunction!(note_reset, module),
+        wrap_pyfunction!(note_work_for_tasks, module),
         wrap_pyfunction!(reach::name_of_global, module),
         wrap_pyfunction!(part::hidden_items, module),
         wrap_pyfunction!(origins::is_from_before_reload, module),
@@ -169,17 +172,28 @@ fn reset() {
 pub fn install(py: Python<'_>, link: &Arc<Link>, state: Bytes) -> PyResult<()> {
     let (_, captured) = pickling::load_functions(py, link, state)?;
     INSTALLED.get_or_init(|| captured);
+    note_work_for_tasks();
     Ok(())
 }
 
 /// In a worker, before each task.
 pub fn begin_task(py: Python<'_>) -> PyResult<()> {
-    if INSTALLED.get().is_none() {
-        return Ok(());
-    }
+    if HAS_WORK_FOR_TASKS.load(Relaxed) { prepare_task(py) } else { Ok(()) }
+}
+
+/// In a worker: the state may have more to put in place as the next task begins.
+#[pyfunction]
+fn note_work_for_tasks() {
+    HAS_WORK_FOR_TASKS.store(INSTALLED.get().is_some(), Relaxed);
+}
+
+fn prepare_task(py: Python<'_>) -> PyResult<()> {
     let state = imported!(py, "hopstep._modules._restore", "_state")?;
-    classes::restore(&state.getattr(intern!(py, "classes"))?)?;
-    if !state.getattr(intern!(py, "is_ready"))?.is_truthy()? {
+    let held = classes::Held::new(state.getattr(intern!(py, "classes"))?)?;
+    held.enter(py)?;
+    if state.getattr(intern!(py, "is_ready"))?.is_truthy()? {
+        HAS_WORK_FOR_TASKS.store(!held.is_empty(), Relaxed);
+    } else {
         let listener = imported!(py, "hopstep._modules._restore", "begin_task")?.call0()?;
         if !listener.is_none() {
             IMPORTS_LISTENER.get_or_init(|| listener.unbind());

@@ -17,6 +17,8 @@ use pyo3::{PyTraverseError, PyVisit, ffi};
 
 use super::Worker;
 use super::output::Unsent;
+#[cfg(feature = "debugger")]
+use crate::debug::tape::{Tape, replay};
 use crate::launch::Ration;
 
 pub struct Attempt {
@@ -28,6 +30,7 @@ pub struct Attempt {
     number: u32,
     /// It needs one core, and its function has done whatever it does on its first calls.
     pub is_routine: bool,
+    pub has_gpus: bool,
     /// Python's id for the attempt's own thread while that may be interrupted, or else 0.
     interruptible: AtomicU64,
     interrupted: AtomicBool,
@@ -44,6 +47,9 @@ pub struct Attempt {
     pub unsent: Mutex<Unsent>,
     #[cfg(feature = "debugger")]
     pub threads: Mutex<crate::debug::Threads>,
+    /// If it is recorded, or is run from a record.
+    #[cfg(feature = "debugger")]
+    pub tape: Option<Box<Tape>>,
 }
 
 #[derive(Clone)]
@@ -66,6 +72,7 @@ impl Attempt {
             tenant: offer.spec.call.options.tenant.clone(),
             number: offer.attempt,
             is_routine,
+            has_gpus: offer.spec.call.options.process().resources.contains_key(hopstep_protocol::actors::GPU),
             interruptible: AtomicU64::new(0),
             interrupted: AtomicBool::new(false),
             is_unwinding: AtomicBool::new(false),
@@ -78,12 +85,31 @@ impl Attempt {
             unsent: Mutex::default(),
             #[cfg(feature = "debugger")]
             threads: Mutex::default(),
+            #[cfg(feature = "debugger")]
+            tape: Tape::of(offer),
         }
     }
 
     pub fn new_id(&self, workers: &Mutex<Mint>, returns: u32) -> TaskId {
         let own = || workers.lock().for_attempt(self.ticket, self.task, self.depth, self.repeats);
-        self.mint.lock().get_or_insert_with(own).task(returns)
+        let id = self.mint.lock().get_or_insert_with(own).task(returns);
+        #[cfg(feature = "debugger")]
+        self.tape.iter().for_each(|tape| tape.note_minted(id, returns));
+        id
+    }
+
+    #[cfg(feature = "debugger")]
+    pub fn mint_with(&self, mint: Mint) {
+        *self.mint.lock() = Some(mint);
+    }
+
+    /// A run from a tape sees the job that was recorded.
+    pub fn job_as_seen(&self) -> JobId {
+        #[cfg(feature = "debugger")]
+        if let Some(replay) = replay::get() {
+            return replay.row.job;
+        }
+        self.job
     }
 
     pub fn is_interrupted(&self) -> bool {
@@ -192,6 +218,12 @@ pub fn of_this_thread() -> Option<Arc<Attempt>> {
 #[cfg(feature = "debugger")]
 pub fn ticket_of_this_thread() -> Option<Ticket> {
     with_owner(|owner| owner.attempt.ticket)
+}
+
+/// `look` must run no Python code.
+#[cfg(feature = "debugger")]
+pub fn with_tape<T>(look: impl FnOnce(&Tape) -> T) -> Option<T> {
+    with_owner(|owner| owner.attempt.tape.as_deref().map(look))?
 }
 
 pub fn required() -> PyResult<Arc<Attempt>> {
@@ -325,6 +357,13 @@ pub fn current(py: Python<'_>) -> PyResult<TaskContext> {
     let (Some(attempt), Some(worker)) = (of_this_thread(), Worker::get()) else {
         return Err(no_task("current() works only inside a task"));
     };
+    #[cfg(feature = "debugger")]
+    if let Some(row) = replay::get().map(|it| &it.row) {
+        let node = PyString::new(py, &row.node).unbind();
+        return Ok(TaskContext { task: row.task, job: row.job, node, attempt: row.attempt });
+    }
     let node = NODE.get_or_init(py, || PyString::new(py, &worker.node).unbind()).clone_ref(py);
-    Ok(TaskContext { task: attempt.task, job: attempt.job, node, attempt: attempt.number })
+    let (_, task, job) =
+        super::mailbox::current_call_in_full(py).unwrap_or((attempt.ticket, attempt.task, attempt.job));
+    Ok(TaskContext { task, job, node, attempt: attempt.number })
 }

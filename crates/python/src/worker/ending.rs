@@ -9,6 +9,7 @@ use hopstep_protocol::worker::FromWorker;
 use parking_lot::Mutex;
 use pyo3::exceptions::PyKeyboardInterrupt;
 use pyo3::prelude::*;
+use rustix::process::{WaitId, WaitIdOptions, waitid};
 
 use super::{Worker, attempts};
 use crate::imported;
@@ -62,6 +63,10 @@ pub fn end_subprocesses() {
 
 /// How many of this process's children have ended unreaped.
 fn count_zombies() -> usize {
+    let only_look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    if !matches!(waitid(WaitId::All, only_look), Ok(Some(_))) {
+        return 0;
+    }
     let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
     let lists: String =
         threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();

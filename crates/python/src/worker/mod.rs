@@ -5,13 +5,17 @@
 //! the control thread, and a pool of threads takes turns at tasks.
 
 pub mod attempts;
+pub mod awaits;
 mod context;
 pub mod core_pin;
 mod ending;
+pub mod executable;
+mod holes;
 pub mod imports;
 mod interpreter;
 pub mod late_variables;
 mod loading;
+pub mod mailbox;
 mod midway;
 pub mod output;
 mod pace;
@@ -26,6 +30,7 @@ mod turnstile;
 pub mod variables;
 mod versions;
 
+use std::cell::Cell;
 use std::io;
 use std::os::fd::IntoRawFd;
 use std::sync::atomic::AtomicBool;
@@ -59,6 +64,8 @@ const REPEAT_INTERRUPT: Duration = Duration::from_millis(50);
 const UNHEEDED_INTERRUPTS: u32 = 10;
 
 static WORKER: OnceLock<Worker> = OnceLock::new();
+
+thread_local!(static SPARE_INBOX: Cell<Option<Sleeper>> = const { Cell::new(None) });
 
 pub struct Worker {
     pub node: String,
@@ -197,6 +204,10 @@ impl Worker {
 
     /// Writes a message, and leaves the node asleep.
     pub fn post(&self, message: &FromWorker) {
+        #[cfg(feature = "debugger")]
+        if crate::debug::tape::replay::swallows(message) {
+            return;
+        }
         if !self.is_committed.load(Relaxed) && imports::commits(message) {
             self.commit();
         }
@@ -206,7 +217,9 @@ impl Worker {
 
     pub fn send(&self, message: &FromWorker) {
         self.post(message);
-        self.call_node(if self.has_backlog.load(Relaxed) { Urgency::Soon } else { Urgency::Prompt });
+        // More launches are likely to follow, and then a wait.
+        let may_wait = self.has_backlog.load(Relaxed) || matches!(message, FromWorker::Launch(_));
+        self.call_node(if may_wait { Urgency::Soon } else { Urgency::Prompt });
     }
 
     fn call_node(&self, urgency: Urgency) {
@@ -227,7 +240,7 @@ impl Worker {
         message: &FromWorker,
         slot: Slot,
     ) -> PyResult<Reply> {
-        let me = Inbox::new();
+        let me = SPARE_INBOX.try_with(Cell::take).ok().flatten().unwrap_or_else(Inbox::new);
         attempt.check_alive(py)?;
         self.schedule.lock().await_reply(request, attempt.ticket, slot, Asker::Thread(me.clone()));
         self.post(message);
@@ -239,6 +252,7 @@ impl Worker {
             }
         })?;
         me.core_pin.before_task(is_routine);
+        let _ = SPARE_INBOX.try_with(|spare| spare.set(Some(me)));
         match wake {
             Wake::Reply(reply) => Ok(reply),
             _ => Err(attempt.why_over(py)),
@@ -252,6 +266,13 @@ impl Worker {
         message: &FromWorker,
         callback: Py<PyAny>,
     ) {
+        #[cfg(feature = "debugger")]
+        if let Some(replay) = crate::debug::tape::replay::get() {
+            if replay.completes(message) {
+                self.callbacks.call(callback);
+            }
+            return;
+        }
         self.schedule.lock().await_reply(request, by, Slot::Freed, Asker::Callback(callback));
         self.post(message);
         self.reschedule(None);
@@ -310,7 +331,7 @@ impl Worker {
             }
             let mut is_signalled = false;
             me.core_pin.while_asleep(|| match watching {
-                true => is_signalled = !self.watch_ring(seen),
+                true => is_signalled = !self.watch_ring(seen, None),
                 false => std::thread::park(),
             });
             let wake = me.take();
@@ -321,11 +342,14 @@ impl Worker {
     }
 
     /// Sleeps until the node writes. False if a signal came.
-    fn watch_ring(&self, seen: u32) -> bool {
-        let wait = || self.signals.wait(seen, None);
+    fn watch_ring(&self, seen: u32, timeout: Option<Duration>) -> bool {
+        let wait = || self.signals.wait(seen, timeout);
         // A step must not wait for production's core, and a shared worker's threads pin themselves.
         if self.main.is_none() || self.has_run_marked_task.load(Relaxed) || self.signals.rings() != seen {
             return wait();
+        }
+        if self.signals.home_core().is_last_to_sleep() {
+            self.signals.call_node(Urgency::Now);
         }
         self.signals.home_core().sleep_at_home(wait)
     }
@@ -338,6 +362,14 @@ impl Worker {
         self.has_backlog.store(effects.has_backlog, Relaxed);
         effects.long_turns.into_iter().for_each(|function| self.post(&FromWorker::LongTurn(function)));
         self.call_node(match (effects.runs_low, effects.has_backlog) {
+            // Only a thread that sleeps on the ring is counted.
+            _ if self.signals.home_core().awaits_sleepers() => {
+                if effects.is_watcher {
+                    Urgency::Prompt
+                } else {
+                    Urgency::Now
+                }
+            }
             (true, _) => Urgency::Now,
             (false, false) => Urgency::Prompt,
             (false, true) => Urgency::Soon,
@@ -445,7 +477,8 @@ impl Worker {
                 ToWorker::Import(modules) => self.schedule.lock().import_ahead(modules),
                 #[cfg(feature = "debugger")]
                 ToWorker::Debug(message) => {
-                    _ = hopstep_discreet::attach(|py| crate::debug::handle(py, self, *message))
+                    _ = hopstep_discreet::attach(|py| crate::debug::handle(py, self, *message));
+                    awaits::wake_loop();
                 }
                 ToWorker::Setup { .. } | ToWorker::Print(_) => {}
             }

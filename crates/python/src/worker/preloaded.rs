@@ -199,6 +199,9 @@ pub fn inherit(named: BTreeSet<String>) {
 
 /// In a worker that has yet to call a task.
 pub fn misfit(py: Python<'_>) -> PyResult<Option<Misfit>> {
+    if super::executable::is_outdated() {
+        return Ok(Some(Misfit::Outdated));
+    }
     let Some((basis, named)) = INHERITED.get().filter(|it| !it.0.installed.is_empty()) else {
         return Ok(None);
     };

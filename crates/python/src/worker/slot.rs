@@ -4,7 +4,7 @@
 //! counts, and in a worker that is not shared, only when none lives. Tasks whose replies have come resume first,
 //! unless the new one is known to block at once.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -38,7 +38,12 @@ pub enum Wake {
 pub enum Asker {
     Thread(Sleeper),
     Callback(Py<PyAny>),
+    /// Of the main thread's event loop.
+    Future(Py<PyAny>),
 }
+
+/// Futures, each with its reply unless its attempt is over.
+type Answers = Vec<(Py<PyAny>, Option<Reply>)>;
 
 struct Queued {
     offer: Offer,
@@ -63,7 +68,7 @@ struct Live {
     attempt: Arc<Attempt>,
     /// Its threads that are blocked or paused. Being given up counts as one more, for good.
     blocks: u32,
-    requests: BTreeSet<RequestId>,
+    open_requests: u32,
     pauses: u32,
     /// Until it first blocks.
     first_turn: Option<Turn>,
@@ -115,6 +120,9 @@ pub struct Schedule {
     /// The attempts that count against the slot, the latest to take it last.
     unblocked: SmallVec<[Ticket; 2]>,
     requests: FxHashMap<RequestId, Request>,
+    /// How many of those are futures'.
+    futures: usize,
+    answers: Answers,
     /// Replies that wait for the slot.
     answered: VecDeque<Answer>,
     last_offer: Option<OfferCell>,
@@ -212,7 +220,8 @@ impl Schedule {
         let Some(live) = self.live.get_mut(&by).filter(|live| !live.attempt.is_interrupted()) else {
             return self.tell(asker, Wake::Over);
         };
-        live.requests.insert(request);
+        live.open_requests += 1;
+        self.futures += usize::from(matches!(asker, Asker::Future(_)));
         if let Some(turn) = live.first_turn.take_if(|_| slot == Slot::Freed) {
             turn.end(true, &mut self.effects);
         }
@@ -230,12 +239,38 @@ impl Schedule {
     pub fn withdraw(&mut self, id: RequestId) -> Option<Asker> {
         let Request { by, slot, asker } = self.requests.remove(&id)?;
         if let Some(live) = self.live.get_mut(&by) {
-            live.requests.remove(&id);
+            live.open_requests -= 1;
         }
+        self.futures -= usize::from(matches!(asker, Asker::Future(_)));
         if slot == Slot::Freed {
             self.unblock(by);
         }
         Some(asker)
+    }
+
+    /// The oldest first.
+    #[cold]
+    fn requests_where(&self, is_wanted: impl Fn(&Request) -> bool) -> Vec<RequestId> {
+        let mut ids = Vec::from_iter(self.requests.iter().filter(|(_, it)| is_wanted(it)).map(|(id, _)| *id));
+        ids.sort_unstable();
+        ids
+    }
+
+    pub fn has_futures(&self) -> bool {
+        self.futures + self.answers.len() > 0
+    }
+
+    pub fn take_answers(&mut self) -> Answers {
+        std::mem::take(&mut self.answers)
+    }
+
+    pub fn withdraw_futures(&mut self) -> Vec<(RequestId, Py<PyAny>)> {
+        let ids = self.requests_where(|it| matches!(it.asker, Asker::Future(_)));
+        let withdrawn = ids.into_iter().filter_map(|id| match self.withdraw(id)? {
+            Asker::Future(future) => Some((id, future)),
+            Asker::Thread(_) | Asker::Callback(_) => None,
+        });
+        withdrawn.collect()
     }
 
     pub fn answer(&mut self, request: RequestId, reply: Reply, aside: bool) {
@@ -263,8 +298,10 @@ impl Schedule {
     /// Fails the attempt's waits. It no longer counts, as it may be stuck where no exception reaches it.
     pub fn give_up(&mut self, ticket: Ticket) {
         self.block(ticket);
-        let requests = self.live.get_mut(&ticket).map(|live| std::mem::take(&mut live.requests));
-        for request in requests.into_iter().flatten() {
+        if self.live.get(&ticket).is_none_or(|live| live.open_requests == 0) {
+            return;
+        }
+        for request in self.requests_where(|it| it.by == ticket) {
             if let Some(asker) = self.withdraw(request) {
                 self.tell(asker, Wake::Over);
             }
@@ -296,6 +333,10 @@ impl Schedule {
                 self.effects.wake.push(sleeper);
             }
             Asker::Callback(callback) => self.effects.callbacks.push(callback),
+            // The node has rung for the message that led here, so the loop wakes.
+            Asker::Future(future) => {
+                self.answers.push((future, if let Wake::Reply(reply) = wake { Some(reply) } else { None }))
+            }
         }
     }
 
@@ -406,8 +447,7 @@ impl Schedule {
         let function = offer.spec.call.function;
         let first_turn = stats.map(|stats| Turn { function, stats: stats.clone(), began: Instant::now() });
         let attempt = Arc::new(Attempt::new(&offer, is_routine));
-        let live =
-            Live { attempt: attempt.clone(), blocks: 0, pauses: 0, requests: BTreeSet::new(), first_turn };
+        let live = Live { attempt: attempt.clone(), blocks: 0, pauses: 0, open_requests: 0, first_turn };
         self.live.insert(offer.ticket, live);
         self.unblocked.push(offer.ticket);
         let started = Box::new(Started { offer, functions, attempt });

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use hopstep_protocol::limits::MAX_VALUE_BYTES;
+use hopstep_protocol::tapes::Taping;
 use hopstep_protocol::worker::{Ending, FromWorker, Offer};
 use hopstep_protocol::{Blob, Options, Payload, Ticket};
 use hopstep_ring::{Seat, monotonic};
@@ -17,9 +18,10 @@ use super::attempts::Working;
 use super::context::Context;
 use super::stats::FunctionStats;
 use super::stopwatch::{Samples, Stopwatch};
-use super::{Attempt, Worker, die, loading, output, versions};
+use super::{Attempt, Worker, die, executable, loading, output, versions};
+use crate::errors::VersionMismatchError;
 use crate::pickling::{self, Pickled, Received};
-use crate::{classes, group, imported};
+use crate::{classes, group, imported, trace_context};
 
 /// A group of functions, unpickled by the first task that needs it.
 pub struct Functions {
@@ -121,6 +123,12 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
         None => loaded,
     };
     #[cfg(feature = "debugger")]
+    let loaded = match &attempt.tape {
+        Some(tape) => loaded.and_then(|loaded| tape.begin(py).map(|()| loaded)),
+        None => loaded,
+    };
+    // Last, as it can be halted from here on, and a tape's imports run the finders of the user's libraries.
+    #[cfg(feature = "debugger")]
     crate::debug::begin(py, &attempt);
     let was_called = loaded.is_ok();
     let stopwatch = Stopwatch::after_loading(began, task.samples(), worker.main.is_some());
@@ -131,7 +139,7 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
     #[cfg(feature = "debugger")]
     let value = crate::debug::leave(py, &attempt, value);
     let mut results = value.and_then(|value| attempt.interruptibly(py, || task.pickle_results(value)));
-    let mut is_unfit = worker.unfit.is_some();
+    let mut is_unfit = worker.unfit.is_some() || !was_called && task.wrong_python().is_some();
     if worker.has_other_versions
         && let Some(error) =
             versions::judge(py, worker, attempt.ticket, results.as_ref().err()).unwrap_or_else(Some)
@@ -143,7 +151,7 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
         Ok(results) => (results, None),
         Err(error) => {
             let retry = is_retried(py, worker, task.options(), &error).unwrap_or(false);
-            (Results::from_iter([task.pickle_error(error)]), Some(retry))
+            (Results::from_iter([pickle_error(py, error, task.name(), worker)]), Some(retry))
         }
     };
     task.keep_captured_refs(&pickles);
@@ -152,6 +160,11 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
         _ if is_unfit => Ending::Unfit { error: pickles[0].take_payload(), was_called },
         Some(retry) => Ending::Raised { error: pickles[0].take_payload(), retry },
         None => Ending::Returned(pickles.iter_mut().map(Pickled::take_payload).collect()),
+    };
+    #[cfg(feature = "debugger")]
+    let ending = match &attempt.tape {
+        Some(tape) => tape.end(py, worker, &attempt, ending),
+        None => ending,
     };
     output::flush_wrappers(py);
     output::flush(worker, &attempt);
@@ -164,6 +177,11 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
 impl<'py> Task<'py> {
     fn options(&self) -> &Options {
         &self.started.offer.spec.call.options
+    }
+
+    /// A record opens wherever its libraries are, as on a laptop.
+    fn wrong_python(&self) -> Option<&'static String> {
+        executable::refusal().filter(|_| self.options().tenant.taping != Taping::Replay)
     }
 
     fn samples(&self) -> Option<&Samples> {
@@ -181,6 +199,10 @@ impl<'py> Task<'py> {
     /// Their grants are taken over even if the task is never loaded.
     fn take_inputs(&mut self) -> PyResult<()> {
         let (py, worker, offer) = (self.py, self.worker, &mut self.started.offer);
+        #[cfg(feature = "debugger")]
+        if self.started.attempt.tape.is_some() {
+            crate::debug::tape::replay::prepare(offer, &self.started.attempt)?;
+        }
         for payload in [std::mem::take(&mut Arc::make_mut(&mut offer.spec).call.args)]
             .into_iter()
             .chain(offer.deps.drain(..))
@@ -192,6 +214,9 @@ impl<'py> Task<'py> {
 
     fn load(&mut self) -> PyResult<Loaded<'py>> {
         let (py, worker, offer) = (self.py, self.worker, &self.started.offer);
+        if let Some(why) = self.wrong_python() {
+            return Err(VersionMismatchError::new_err(format!("node {} {why}", worker.node)));
+        }
         if let Some(why) = &worker.unfit {
             return Err(PyRuntimeError::new_err(why.clone()));
         }
@@ -204,17 +229,24 @@ impl<'py> Task<'py> {
         if worker.has_other_versions {
             versions::check(&function)?;
         }
+        trace_context::prepare(py, &offer.spec.call.options)?;
         self.is_watched = functions.group.captured.get().is_some_and(|it| it.watch(py, &function));
         let _limit = is_timed.then(|| loading::Arguments::limit(worker, offer.ticket));
-        let (mut args, kwargs, places): (Bound<PyTuple>, Bound<PyDict>, Bound<PyTuple>) =
-            classes::in_arguments(py, || self.inputs[0].load(py))?.extract()?;
-        if !places.is_empty() {
-            let list = args.to_list();
-            for (place, dep) in places.iter().zip(&mut self.inputs[1..]) {
-                let holder = if place.is_instance_of::<PyInt>() { list.as_any() } else { kwargs.as_any() };
-                holder.set_item(place, dep.load(py)?)?;
-            }
-            args = list.to_tuple();
+        let (args, kwargs) = load_arguments(py, &mut self.inputs, |_index, _place, _value| {
+            #[cfg(feature = "debugger")]
+            self.started
+                .attempt
+                .tape
+                .iter()
+                .for_each(|tape| tape.note_given(_place, offer.spec.call.deps[_index], _value));
+        })?;
+        if offer.spec.call.options.actor().is_some() {
+            let args = PyTuple::new(py, Vec::from_iter([function].into_iter().chain(args)))?;
+            return Ok(Loaded {
+                function: imported!(py, "hopstep._workers._actors", "live")?.clone(),
+                args,
+                kwargs,
+            });
         }
         Ok(Loaded { function, args, kwargs })
     }
@@ -228,12 +260,22 @@ impl<'py> Task<'py> {
 
     fn call(&self, loaded: Loaded<'py>) -> PyResult<Returned<'py>> {
         let context = Context::new(self.py)?;
-        let value = self.call_in(&context, loaded);
+        let value = match self.options().process().trace.is_empty() {
+            true => self.call_in(&context, loaded),
+            false => self.call_in_trace(&context, loaded),
+        };
         let ended = context.end();
         // A later task would find the refused set-up done, and its file closed.
         let spared = crate::files::end_task(self.py, value.is_ok())
             .inspect_err(|_| self.worker.leave_unless(|| false));
         ended.and(spared).and(crate::state::end_task(self.py)).and(value)
+    }
+
+    #[cold]
+    fn call_in_trace(&self, context: &Context<'py>, loaded: Loaded<'py>) -> PyResult<Returned<'py>> {
+        let entered = context.run(|| trace_context::enter(self.py, self.options()))?;
+        let value = self.call_in(context, loaded);
+        entered.map_or(Ok(()), |it| context.run(|| it.leave(self.py))).and(value)
     }
 
     fn call_in(&self, context: &Context<'py>, loaded: Loaded<'py>) -> PyResult<Returned<'py>> {
@@ -251,15 +293,17 @@ impl<'py> Task<'py> {
         #[cfg(feature = "debugger")]
         crate::debug::enter(offer, &loaded)?;
         let kwargs = (!loaded.kwargs.is_empty()).then_some(&loaded.kwargs);
-        let value = context.run(&loaded.function, loaded.args.iter_borrowed(), kwargs)?;
+        let value = context.run(|| loaded.function.call(&loaded.args, kwargs))?;
         let kind = value.get_type();
         if kind.is(imported!(py, "types", "CoroutineType")?) {
-            context
-                .run(imported!(py, "hopstep._futures", "run")?, [value.as_borrowed()], None)
-                .map(Returned::Value)
-        } else if kind.is(imported!(py, "types", "GeneratorType")?) && self.options().returns > 1 {
+            let run = match self.worker.is_on_main_thread() {
+                true => imported!(py, "hopstep._futures", "run")?,
+                false => imported!(py, "hopstep._futures", "run_in_thread")?,
+            };
+            context.run(|| run.call1((value,))).map(Returned::Value)
+        } else if self.options().returns > 1 && kind.is(imported!(py, "types", "GeneratorType")?) {
             let next = value.getattr("__next__")?;
-            let items = std::iter::from_fn(|| match context.run(&next, [], None) {
+            let items = std::iter::from_fn(|| match context.run(|| next.call0()) {
                 Err(error) if error.is_instance_of::<PyStopIteration>(py) => None,
                 item => Some(item),
             });
@@ -296,26 +340,17 @@ impl<'py> Task<'py> {
             let count = if results.len() > returns { "more".to_owned() } else { results.len().to_string() };
             return Err(mismatch(format!("{count} values")));
         }
-        let size = results.iter().map(|result| result.bytes.len()).sum();
-        if size > MAX_VALUE_BYTES {
-            return Err(pickling::too_large(&format!("the results of {name}"), size, MAX_VALUE_BYTES));
-        }
+        check_total_size(name, &results)?;
         Ok(results)
-    }
-
-    /// If the exception cannot be sent, the reason for that is.
-    fn pickle_error(&self, error: PyErr) -> Pickled {
-        let py = self.py;
-        let pickle = |error: PyErr| {
-            let pack = imported!(py, "hopstep._pickles._errors", "Packed")?;
-            let packed = pack.call1((error.into_value(py), self.name(), &self.worker.node))?;
-            pickling::dump(&packed, || format!("the exception that {} raised", self.name()))
-        };
-        pickle(error).or_else(pickle).unwrap_or_else(|error| die(error))
     }
 }
 
-fn is_retried(py: Python<'_>, worker: &Worker, options: &Options, error: &PyErr) -> PyResult<bool> {
+pub(super) fn is_retried(
+    py: Python<'_>,
+    worker: &Worker,
+    options: &Options,
+    error: &PyErr,
+) -> PyResult<bool> {
     match &options.retry_exceptions {
         None => Ok(false),
         Some(types) if types.is_empty() => Ok(error.is_instance_of::<PyException>(py)),
@@ -324,4 +359,44 @@ fn is_retried(py: Python<'_>, worker: &Worker, options: &Options, error: &PyErr)
             error.value(py).is_instance(&Received::new(py, worker.link(), types)?.load(py)?)
         }
     }
+}
+
+/// From the pickled arguments, and then the value of each dependency.
+#[inline]
+pub(super) fn load_arguments<'py>(
+    py: Python<'py>,
+    inputs: &mut [Received],
+    note_given: impl Fn(usize, &Bound<'py, PyAny>, &Bound<'py, PyAny>),
+) -> PyResult<(Bound<'py, PyTuple>, Bound<'py, PyDict>)> {
+    let (mut args, kwargs, places): (Bound<PyTuple>, Bound<PyDict>, Bound<PyTuple>) =
+        classes::in_arguments(|| inputs[0].load(py))?.extract()?;
+    if !places.is_empty() {
+        let list = args.to_list();
+        for (index, (place, dep)) in places.iter().zip(&mut inputs[1..]).enumerate() {
+            let holder = if place.is_instance_of::<PyInt>() { list.as_any() } else { kwargs.as_any() };
+            let value = dep.load(py)?;
+            note_given(index, &place, &value);
+            holder.set_item(place, value)?;
+        }
+        args = list.to_tuple();
+    }
+    Ok((args, kwargs))
+}
+
+pub(super) fn check_total_size(name: &str, results: &[Pickled]) -> PyResult<()> {
+    let size = results.iter().map(|result| result.bytes.len()).sum();
+    if size > MAX_VALUE_BYTES {
+        return Err(pickling::too_large(&format!("the results of {name}"), size, MAX_VALUE_BYTES));
+    }
+    Ok(())
+}
+
+/// If the exception cannot be sent, the reason for that is.
+pub(super) fn pickle_error(py: Python<'_>, error: PyErr, name: &str, worker: &Worker) -> Pickled {
+    let pickle = |error: PyErr| {
+        let pack = imported!(py, "hopstep._pickles._errors", "Packed")?;
+        let packed = pack.call1((error.into_value(py), name, &worker.node))?;
+        pickling::dump(&packed, || format!("the exception that {name} raised"))
+    };
+    pickle(error).or_else(pickle).unwrap_or_else(|error| die(error))
 }

@@ -11,12 +11,13 @@ use std::hash::Hash;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hopstep_protocol::actors::Letter;
 #[cfg(feature = "debugger")]
 use hopstep_protocol::debug;
 use hopstep_protocol::peer::{Abort, Message, Resolved, ReturnedRef, Run, Verdict};
 use hopstep_protocol::saved::JobStatus;
 use hopstep_protocol::worker::{FromWorker, Launch, Offer, Waiting};
-use hopstep_protocol::{JobId, Lapse, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{Call, JobId, Lapse, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
 use rustc_hash::FxHashSet;
 
 pub use self::none::NoAgent;
@@ -46,7 +47,7 @@ hooks! {
     fn has_leftovers(rt: &Runtime<H>) -> bool;
 
     // The owner.
-    fn new_task(rt: &mut Runtime<H>, by: Ticket) -> <H::Agent as Records>::Task;
+    fn new_task(rt: &mut Runtime<H>, by: Ticket, call: &Call) -> <H::Agent as Records>::Task;
     /// For a launch by a retry, or by an attempt with a timeout.
     fn extend_origin(rt: &mut Runtime<H>, launch: &mut Launch);
     #[cfg(feature = "debugger")]
@@ -57,8 +58,8 @@ hooks! {
     fn choose_node(rt: &mut Runtime<H>, task: TaskId) -> Option<PeerId>;
     /// Adds the task's marker, and says whether it has one.
     fn dispatching(rt: &mut Runtime<H>, run: &mut Run, node: PeerId) -> bool;
-    fn dispatched(rt: &mut Runtime<H>, task: TaskId, node: PeerId);
-    fn verdict_received(rt: &mut Runtime<H>, task: TaskId, attempt: u32);
+    fn dispatched(rt: &mut Runtime<H>, task: TaskId, returns: u32, node: PeerId);
+    fn verdict_received(rt: &mut Runtime<H>, task: TaskId, returns: u32, attempt: u32);
     fn launcher_changed(rt: &mut Runtime<H>, task: TaskId, old: Option<Ticket>);
     /// True makes the retry free for now. `cost` is the error to fail with if it cannot be paid for later.
     fn defers_retry(rt: &mut Runtime<H>, task: TaskId, end: AttemptEnd, cost: Option<&Outcome>) -> bool;
@@ -93,6 +94,13 @@ hooks! {
     /// It may change or keep the verdict that the owner is to get.
     fn concluding(rt: &mut Runtime<H>, ticket: Ticket, verdict: &mut Option<Verdict>);
 
+    // Actors.
+    /// Its route or its mailbox may have changed.
+    fn actor_changed(rt: &mut Runtime<H>, actor: TaskId);
+    fn call_arrived(rt: &mut Runtime<H>, instance: Ticket, call: Ticket);
+    /// `is_idle` says that the instance has answered all its earlier calls.
+    fn delivering(rt: &mut Runtime<H>, instance: Ticket, letters: &mut [Letter], is_idle: bool);
+
     // The objects.
     fn put(rt: &mut Runtime<H>, by: Ticket, id: ObjectId);
     fn new_waiter(rt: &mut Runtime<H>, id: ObjectId, waiter: Waiter);
@@ -117,9 +125,9 @@ hooks! {
 
     // `get` and `wait`.
     fn new_request(rt: &Runtime<H>, waiting: &Waiting) -> <H::Agent as Records>::Request;
-    fn requested(rt: &mut Runtime<H>, key: u64, timeout: Option<Duration>);
+    fn requested(rt: &mut Runtime<H>, by: Ticket, key: u64, timeout: Option<Duration>);
     fn request_waits(rt: &mut Runtime<H>, key: u64);
-    /// True keeps a request open although one of its refs is lost.
+    /// For an asker that the agent may have touched. True keeps a request open although one of its refs is lost.
     fn defers_lost_read(rt: &mut Runtime<H>, key: u64) -> bool;
     /// For a `wait` that keeps order and has enough results. True if the agent has replied.
     fn finish_in_order(rt: &mut Runtime<H>, key: u64) -> bool;
@@ -168,6 +176,8 @@ pub trait Records: Default {
 
     /// No task or attempt here is of interest to a session.
     fn is_dormant(&self) -> bool;
+    /// False only if the debugger has had no part in the attempt. It is cheaper than finding that in its table.
+    fn may_have_touched(&self, ticket: Ticket) -> bool;
 }
 
 pub trait DebugTask: Default {

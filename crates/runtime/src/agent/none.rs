@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 
 use hopstep_protocol::peer::{Message, Resolved};
-use hopstep_protocol::{ObjectId, PeerId};
+use hopstep_protocol::{ObjectId, PeerId, Ticket};
 
 use super::{DebugAttempt, DebugObject, DebugRequest, DebugTask, Records};
 
@@ -42,6 +42,11 @@ impl Records for NoAgent {
     #[inline]
     fn is_dormant(&self) -> bool {
         true
+    }
+
+    #[inline]
+    fn may_have_touched(&self, _: Ticket) -> bool {
+        false
     }
 }
 

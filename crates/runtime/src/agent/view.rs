@@ -1,8 +1,12 @@
 //! All that an agent may call. It reads the parts' tables through `Runtime`'s public fields, and changes their
 //! `debug` records through `debug_mut`.
 
+pub mod actors {
+    pub use crate::actors::{Route, calls_in_mailbox, instance_of, lender, route};
+}
+
 pub mod balance {
-    pub use crate::cluster::balance::{LIGHT_CLIENT, has_room, lags_by, pressure};
+    pub use crate::cluster::balance::{LIGHT_CLIENT, has_room, is_slow, lags_by, pressure};
 }
 
 pub mod executor {

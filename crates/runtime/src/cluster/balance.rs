@@ -357,7 +357,10 @@ fn shed_load(rt: &mut Runtime<impl Host>) {
         rt.lanes.production_queues().flat_map(|queue| queue.iter().take(QUEUE_PER_SLOT as usize)).filter(
             |ticket| {
                 let (options, leeway) = (&rt.executor[ticket].spec.call.options, rt.executor[ticket].leeway);
-                leeway == Leeway::PassOn && options.node.is_none() && options.milli_cpus <= 1000
+                leeway == Leeway::PassOn
+                    && options.node.is_none()
+                    && options.milli_cpus <= 1000
+                    && crate::resources::are_elsewhere(rt, &options.process().resources)
             },
         );
     let (mut waited, fresh): (Vec<_>, Vec<_>) = movable.partition(|ticket| {

@@ -17,6 +17,8 @@ const RETURN_PATIENCE: Duration = Duration::from_secs(300);
 pub struct Node {
     pub name: String,
     pub zone: Zone,
+    pub address: String,
+    pub resources: hopstep_protocol::actors::Resources,
     pub slots: u32,
     /// 0 if it is not known.
     pub memory: u64,
@@ -35,6 +37,7 @@ impl Node {
 /// A name's last life, until it has another.
 pub struct Absence {
     pub life: PeerId,
+    pub resources: hopstep_protocol::actors::Resources,
     pub slots: u32,
     /// This peer, or one that has told it, knew it alive. Any other may have been gone for months.
     pub was_witnessed: bool,
@@ -44,6 +47,8 @@ pub struct Absence {
 #[derive(Default)]
 pub struct Peers {
     pub live: FxHashMap<PeerId, Node>,
+    /// Those of them that declare resources.
+    pub equipped: std::collections::BTreeSet<PeerId>,
     /// Every name that has ever joined, with its life if it has one.
     names: BTreeMap<String, Option<PeerId>>,
     /// Lives that are over, with their names and zones.
@@ -169,6 +174,7 @@ pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
         return;
     }
     survey::note_fate(rt, member);
+    crate::actors::choose_registrar(rt, member);
     let peers = &mut rt.peers;
     if member.peer == rt.me {
         let address = member.address.parse::<SocketAddr>();
@@ -181,6 +187,8 @@ pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
         let node = Node {
             name: member.name.clone(),
             zone: member.zone.clone(),
+            address: member.address.clone(),
+            resources: member.resources.clone(),
             slots: member.size(),
             memory: member.memory,
             quiet: false,
@@ -189,6 +197,7 @@ pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
         };
         peers.absences.remove(&member.name);
         peers.note_sizes(member);
+        peers.equipped.extend((!member.resources.is_empty()).then_some(member.peer));
         // A debugger's own node has no slots either, and takes as little work.
         let is_new = !peers.live.contains_key(&member.peer);
         peers.live.entry(member.peer).or_insert(node).is_draining = member.slots == 0;
@@ -205,12 +214,19 @@ pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
         if life.is_none() && member.name != Member::DEBUGGERS && !(is_only_in_backup && rt.me.is_guest()) {
             let known = peers.live.get(&member.peer).map(|node| node.slots);
             let (slots, until) = (known.unwrap_or(member.size()), rt.now + RETURN_PATIENCE);
-            let absence = Absence { life: member.peer, slots, was_witnessed: known.is_some(), until };
+            let absence = Absence {
+                life: member.peer,
+                resources: member.resources.clone(),
+                slots,
+                was_witnessed: known.is_some(),
+                until,
+            };
             peers.absences.insert(member.name.clone(), absence);
             peers.note_sizes(member);
         }
         peers.gone.insert(member.peer, (member.name.clone(), member.zone.clone()));
         peers.live.remove(&member.peer);
+        peers.equipped.remove(&member.peer);
         rt.on_peer_lost(member.peer);
     }
 }

@@ -47,6 +47,8 @@ fn movable(rt: &Runtime<impl Host>) -> impl Iterator<Item = (Ticket, PeerId, Sha
     queued.chain(rt.executor.short_of_memory(most)).filter_map(|ticket| {
         let attempt = &rt.executor[&ticket];
         let is_free = attempt.leeway == Leeway::PassOn && attempt.spec.call.options.node.is_none();
+        let is_free =
+            is_free && crate::resources::are_elsewhere(rt, &attempt.spec.call.options.process().resources);
         let is_due = is_free && attempt.lane().is_production() && rt.now >= attempt.arrived + LONG_WAIT;
         is_due.then(|| (ticket, attempt.owner, Shape::of(&attempt.spec)))
     })

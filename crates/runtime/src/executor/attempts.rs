@@ -26,6 +26,8 @@ use crate::timers::Alarm;
 use crate::workers::Circle;
 use crate::{Host, Runtime, agent, blobs, failures, objects, owner, workers};
 
+const FEW_CHILDREN: usize = 128;
+
 pub struct Attempt<A: Records> {
     pub spec: Arc<Spec>,
     pub number: u32,
@@ -188,6 +190,12 @@ impl<A: Records> Attempt<A> {
         self.sharing.may_hold_up_reservation || self.need >= Need::Awaited
     }
 
+    /// Always true of one with many, which would take long to go through.
+    pub fn has_children_left(&self, owner: &owner::Owner<A>) -> bool {
+        self.children.len() > FEW_CHILDREN
+            || self.children.iter().rev().any(|child| owner.contains_key(child))
+    }
+
     pub fn is_runnable(&self) -> bool {
         self.waits == 0 && !self.given_up
     }
@@ -217,7 +225,9 @@ pub fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run, has_argu
         rt.send(owner, Message::Arrived(call.task, run.attempt));
     }
     let mut missing = 1 + u32::from(awaits_start) + u32::from(!has_arguments);
-    for blob in [call.code, call.function.group] {
+    // A method's code is its instance's.
+    let callee = call.options.callee();
+    for blob in [call.code, call.function.group].into_iter().filter(|_| callee.is_none()) {
         missing += u32::from(blobs::await_blob(rt, blob, owner, call.options.tenant.client, ticket));
     }
     let mut deps = Vec::with_capacity(run.deps.len());
@@ -256,7 +266,10 @@ pub fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run, has_argu
     {
         abort_attempt(rt, owner, call.task, Abort::Cancelled);
     }
-    drain::put_off_unless_awaited(rt, ticket);
+    match callee {
+        Some(actor) => crate::actors::accept_call(rt, owner, actor, ticket),
+        None => drain::put_off_unless_awaited(rt, ticket),
+    }
     prerequisite_ready(rt, ticket);
 }
 
@@ -275,6 +288,7 @@ pub fn prerequisite_ready(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     if *missing > 0 {
         return;
     }
+    let is_plain = attempt.spec.call.options.process.is_none();
     let (mut deps, mut bytes) = (std::mem::take(&mut attempt.deps), attempt.spec.call.args.bytes.len());
     for (index, dep) in deps.iter_mut().enumerate() {
         let id = rt.executor.attempts[&ticket].spec.call.deps[index];
@@ -293,6 +307,9 @@ pub fn prerequisite_ready(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         return give_up(rt, ticket, Some(Verdict::Failed(Failure::Refused, why)));
     }
     rt.executor.attempts.entry(ticket).and_modify(|attempt| attempt.deps = deps);
+    if !is_plain && crate::actors::takes_attempt(rt, ticket) {
+        return;
+    }
     if !agent::delays_start(rt, ticket) {
         agent::prepared(rt, ticket);
         slots::enqueue(rt, ticket, false);
@@ -394,9 +411,15 @@ fn conclude(rt: &mut Runtime<impl Host>, ticket: Ticket, mut verdict: Option<Ver
     let Some(attempt) = rt.executor.attempts.get(&ticket) else { return };
     let (owner, known_as) = (attempt.owner, attempt.known_as);
     let is_saved_job = attempt.spec.depth == 0 && !owner.is_guest();
-    if attempt.spec.call.options.timeout.is_some() {
+    let may_have_tape = rt.tapes.concern(attempt);
+    if attempt.spec.call.options.actor().is_some() {
+        crate::actors::note_concluded(rt, ticket, verdict.as_ref());
+    } else if attempt.spec.call.options.timeout.is_some() {
         rt.timers.cancel(Alarm::Attempt(ticket));
         rt.timers.cancel(Alarm::Loading(ticket));
+    }
+    if may_have_tape {
+        crate::tapes::keep(rt, ticket, verdict.as_ref());
     }
     unlist(rt, ticket, owner, known_as.0);
     trails::lay(rt, ticket, verdict.is_some());
@@ -492,7 +515,10 @@ pub fn give_up(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<Verd
         for child in children.unwrap_or_default() {
             // Another's task becomes its child if a child returns that ref.
             let is_below = |spec: &Spec| spec.job == job && spec.may_be_below(task, depth);
-            if trails::is_unfinished_child(rt, ticket, child) && is_below(&rt.owner[&child].spec) {
+            if trails::is_unfinished_child(rt, ticket, child)
+                && is_below(&rt.owner[&child].spec)
+                && !rt.owner[&child].is_given_away
+            {
                 // An abandoned attempt tells nobody of the trail that it leaves.
                 if rt.owner[&child].may_have_launched() {
                     trails::note_broken(rt, ticket);
@@ -511,6 +537,9 @@ pub fn remove_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let Some(attempt) = rt.executor.attempts.remove(&ticket) else { return };
     if matches!(attempt.state, AttemptState::Preparing(_)) {
         attempt.spec.call.deps.iter().for_each(|id| objects::stop_waiting(rt, *id, Waiter::Attempt(ticket)));
+    }
+    if attempt.spec.call.options.process.is_some() {
+        crate::resources::release(rt, ticket);
     }
     objects::release_all(rt, attempt.borrowed);
 }

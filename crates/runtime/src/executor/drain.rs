@@ -30,7 +30,7 @@ pub fn hand_on_queue(rt: &mut Runtime<impl Host>) {
 /// Tasks that only this node can run would keep it from ever leaving, if it took them all.
 pub(super) fn put_off_unless_awaited(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let may_wait =
-        || !rt.owner.is_empty() || rt.objects.is_relied_on() || rt.executor.values().any(|it| it.waits > 0);
+        || !rt.owner.is_empty() || rt.is_relied_on() || rt.executor.values().any(|it| it.waits > 0);
     if rt.executor.get(&ticket).is_some_and(|it| it.leeway == Leeway::PutOff) && !may_wait() {
         attempts::give_up(rt, ticket, Some(Verdict::Bounced(None)));
     }
@@ -40,7 +40,10 @@ pub fn has_work(rt: &Runtime<impl Host>) -> bool {
     !rt.outbox.is_empty()
         || !rt.executor.attempts.is_empty()
         || !rt.executor.survivors.is_empty()
-        || rt.owner.keys().any(|task| !waits_for_a_fit(rt, JobId(*task)))
+        || rt
+            .owner
+            .keys()
+            .any(|task| !waits_for_a_fit(rt, JobId(*task)) && !crate::actors::is_heritable(rt, *task))
         || rt.saved.unfinished().any(|job| !waits_for_a_fit(rt, job))
 }
 

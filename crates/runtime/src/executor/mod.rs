@@ -165,6 +165,14 @@ impl<A: Records> Executor<A> {
         }
     }
 
+    /// Sets an environment variable for an attempt that is yet to be queued.
+    pub fn set_variable(&mut self, ticket: Ticket, name: &str, value: String) {
+        if let Some(attempt) = self.attempts.get_mut(&ticket) {
+            let options = &mut std::sync::Arc::make_mut(&mut attempt.spec).call.options;
+            options.change_process(|process| _ = process.env.insert(name.into(), value));
+        }
+    }
+
     /// An attempt that is preparing waits for one more `prerequisite_ready`.
     pub fn add_prerequisite(&mut self, ticket: Ticket) {
         if let Some(AttemptState::Preparing(missing)) = self.attempts.get_mut(&ticket).map(|it| &mut it.state)

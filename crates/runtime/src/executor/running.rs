@@ -7,6 +7,7 @@ use hopstep_protocol::worker::{CLEAN_UP_TIME, Profile, Readiness, ToWorker};
 use hopstep_protocol::{Failure, Ticket, WorkerId};
 
 use super::{Attempt, AttemptState, admission, attempts, slots};
+use crate::agent::DebugAttempt;
 use crate::lanes::LaneId;
 use crate::saved::Submits;
 use crate::timers::Alarm;
@@ -71,10 +72,19 @@ pub fn end_wait(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         milli_cpus: call.options.milli_cpus,
         is_brief: rt.executor.blocking_history.of(call.function).is_brief(),
     };
+    if waking.is_brief
+        && rt.arrival_rate.is_at_longest_run()
+        && !attempt.debug.is_touched()
+        && !attempt.has_children_left(&rt.owner)
+    {
+        rt.workers.note_ending(id);
+    }
     let worker = rt.workers.note_woken(id, waking, rt.now, &mut rt.lanes);
     if worker.interrupted > 0 {
         rt.host.tell(id, ToWorker::Nudge);
-    } else if worker.runnable > u32::from(waking.is_runnable) {
+    } else if worker.runnable > u32::from(waking.is_runnable)
+        || worker.is_aside && rt.arrival_rate.is_at_longest_run()
+    {
         slots::keep_ticking(rt);
     }
 }

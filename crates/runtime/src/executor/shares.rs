@@ -19,6 +19,8 @@ pub struct Share {
     pub is_low: bool,
     /// The first of its user's lanes.
     user: usize,
+    /// In that one, the sum of their usage, but for those of low priority.
+    users_usage: f32,
     /// Its fair number of slots.
     slots: f32,
     /// How many it has had lately, and has now.
@@ -55,10 +57,16 @@ pub struct Shares(SmallVec<[Share; 4]>);
 impl Shares {
     /// The lane to serve next, of those that are still open.
     pub fn next(&mut self) -> Option<&mut Share> {
-        let rank = |share: &Share| {
-            let its_users = self.0.iter().filter(|other| other.user == share.user && !other.is_low);
-            (share.is_low, its_users.map(Share::usage).sum::<f32>(), share.usage())
-        };
+        if self.0.len() == 1 {
+            return self.0.first_mut().filter(|share| share.is_open);
+        }
+        // A user's first lane comes before their others.
+        for index in 0..self.0.len() {
+            let share @ Share { user, is_low, .. } = self.0[index];
+            self.0[index].users_usage = 0.0;
+            self.0[user].users_usage += if is_low { 0.0 } else { share.usage() };
+        }
+        let rank = |share: &Share| (share.is_low, self.0[share.user].users_usage, share.usage());
         let open = self.0.iter().enumerate().filter(|(_, share)| share.is_open);
         let first = open.min_by(|(_, a), (_, b)| rank(a).partial_cmp(&rank(b)).expect("no usage is NaN"));
         first.map(|(index, _)| index).map(|index| &mut self.0[index])
@@ -87,6 +95,7 @@ pub(super) fn shares(rt: &Runtime<impl Host>) -> Shares {
             lane,
             is_low,
             user,
+            users_usage: 0.0,
             slots: 0.0,
             recent,
             running,
@@ -95,15 +104,15 @@ pub(super) fn shares(rt: &Runtime<impl Host>) -> Shares {
             is_open,
         });
     }
-    for index in 0..shares.len() {
-        let Share { lane, user, is_low, .. } = shares[index];
-        let rivals =
-            shares.iter().filter(|other| other.lane.shares_slots_with(lane) && other.is_low == is_low);
-        let mut users: SmallVec<[usize; 4]> = rivals.map(|other| other.user).collect();
-        let its_lanes = users.iter().filter(|other| **other == user).count();
-        users.sort_unstable();
-        users.dedup();
-        shares[index].slots = rt.slots as f32 / (users.len() * its_lanes) as f32;
+    // Lanes are rivals if they want the same slots at the same priority.
+    let field = |share: &Share| 2 * usize::from(share.lane.is_production()) + usize::from(share.is_low);
+    let (mut users, mut lanes) = ([0; 4], SmallVec::<[[u32; 4]; 4]>::from_elem([0; 4], shares.len()));
+    for share in &shares {
+        users[field(share)] += u32::from(lanes[share.user][field(share)] == 0);
+        lanes[share.user][field(share)] += 1;
+    }
+    for share in &mut shares {
+        share.slots = rt.slots as f32 / (users[field(share)] * lanes[share.user][field(share)]) as f32;
     }
     Shares(shares)
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use hopstep_protocol::wire::SHARED_BYTES;
 use hopstep_protocol::worker::{Offer, Readiness, ToWorker};
 use hopstep_protocol::{Outcome, Ticket, WorkerId};
+use smallvec::SmallVec;
 
 use super::blocking_history::BlockingHistory;
 use super::shares::Share;
@@ -35,7 +36,7 @@ const MOST_UNSENT_BYTES: usize = 64 << 20;
 const UNSENT_POLL: Duration = Duration::from_millis(5);
 
 /// What the workers that share a set of slots are doing.
-#[derive(Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 struct SlotUse {
     /// Those that count against the slots.
     busy: u32,
@@ -47,10 +48,40 @@ struct SlotUse {
     lasting_milli_cpus: u64,
     /// The same for the lane that asks.
     own_lasting_milli_cpus: u64,
-    /// Whether any may keep its slot for long.
-    has_long_tasks: bool,
+    /// Those that may keep their slots for long.
+    long_tasks: u32,
     /// The asking lane's tasks that are under way without a slot.
     brief: u32,
+}
+
+/// One look at the busy workers, which serves a run of offers in one lane. A look for each would grow with the slots.
+struct Census {
+    lane: LaneId,
+    usage: SlotUse,
+    /// The lane's workers that an offer might go behind, and how many runnable attempts each has.
+    open: SmallVec<[(WorkerId, u32); 8]>,
+}
+
+impl Census {
+    fn take(rt: &Runtime<impl Host>, share: &Share) -> Self {
+        let mut census = Self { lane: share.lane, usage: SlotUse::default(), open: SmallVec::new() };
+        for (id, worker) in busy_workers(rt, share.lane) {
+            census.usage.count(worker, 1, share.lane, share.is_low, rt.now);
+            if worker.lane == share.lane && !worker.may_block {
+                census.open.push((id, worker.runnable));
+            }
+        }
+        census
+    }
+
+    /// Counts a worker that has just had an offer.
+    fn count_again(&mut self, id: WorkerId, worker: &Worker, is_low: bool, now: Duration) {
+        self.usage.count(worker, 1, self.lane, is_low, now);
+        match self.open.iter_mut().find(|(other, _)| *other == id) {
+            Some((_, runnable)) => *runnable = worker.runnable,
+            None => self.open.extend((!worker.may_block).then_some((id, worker.runnable))),
+        }
+    }
 }
 
 enum Spot {
@@ -122,8 +153,9 @@ fn fill_lanes(rt: &mut Runtime<impl Host>) {
         return;
     }
     let mut shares = shares::shares(rt);
+    let mut census = None;
     while let Some(share) = shares.next() {
-        if !fill_one(rt, share) {
+        if !fill_one(rt, share, &mut census) {
             let lane = share.lane;
             shares.close(lane, rt.lanes.peek(lane).is_some());
         }
@@ -131,8 +163,10 @@ fn fill_lanes(rt: &mut Runtime<impl Host>) {
 }
 
 /// Deals with the lane's first attempt. False if that has to wait, or there is none.
-fn fill_one(rt: &mut Runtime<impl Host>, share: &mut Share) -> bool {
+fn fill_one(rt: &mut Runtime<impl Host>, share: &mut Share, last_census: &mut Option<Census>) -> bool {
     let lane = share.lane;
+    // It is put back only after a plain offer, as anything else may change any worker.
+    let census = last_census.take().filter(|census| census.lane == lane && lane.is_production());
     let Some(ticket) = rt.lanes.peek(lane) else { return false };
     if deadlines::drops_if_late(rt, ticket) {
         return true;
@@ -153,11 +187,13 @@ fn fill_one(rt: &mut Runtime<impl Host>, share: &mut Share) -> bool {
     if !admission::admit(rt, lane, ticket, history) {
         return true;
     }
-    let (usage, attempt) = (usage_of(rt, lane, share.is_low), &rt.executor.attempts[&ticket]);
+    let mut census = census.unwrap_or_else(|| Census::take(rt, share));
+    debug_assert_eq!(census.usage, usage_of(rt, lane, share.is_low));
+    let attempt = &rt.executor.attempts[&ticket];
     let must_claim = reads_marked_result(attempt);
-    let mut spot = find_spot(rt, attempt, history, share, &usage, attempt.debug.is_awaited());
+    let mut spot = find_spot(rt, attempt, history, share, &census, attempt.debug.is_awaited());
     if spot.is_none() && running::is_shared(rt, attempt) && may_be_deadlocked(rt, lane, attempt.spec.depth) {
-        spot = find_spot(rt, &rt.executor.attempts[&ticket], history, share, &usage, true);
+        spot = find_spot(rt, &rt.executor.attempts[&ticket], history, share, &census, true);
     }
     let Some(spot) = spot else { return false };
     if matches!(spot, Spot::NewWorker) && workers::thrift::puts_off_fork(rt, lane, ticket) {
@@ -175,7 +211,14 @@ fn fill_one(rt: &mut Runtime<impl Host>, share: &mut Share) -> bool {
         Spot::Idle(worker) | Spot::Aside(worker) | Spot::Behind(worker) => worker,
         Spot::NewWorker => running::start_worker(rt, lane, ticket),
     };
+    if rt.workers[&worker].runnable > 0 {
+        census.usage.count(&rt.workers[&worker], -1, lane, share.is_low, rt.now);
+    }
     offer_to(rt, worker, ticket, history, matches!(spot, Spot::Aside(_)));
+    if !must_claim && !matches!(spot, Spot::NewWorker) {
+        census.count_again(worker, &rt.workers[&worker], share.is_low, rt.now);
+        *last_census = Some(census);
+    }
     true
 }
 
@@ -188,33 +231,40 @@ pub fn busy_in_production(rt: &Runtime<impl Host>) -> impl Iterator<Item = (Work
     busy_workers(rt, LaneId::Client(0))
 }
 
-/// Work of low priority holds no slot against other work.
 fn usage_of(rt: &Runtime<impl Host>, lane: LaneId, is_low: bool) -> SlotUse {
     let mut usage = SlotUse::default();
-    for (_, worker) in busy_workers(rt, lane).filter(|(_, worker)| is_low || !worker.profile.is_low) {
+    busy_workers(rt, lane).for_each(|(_, worker)| usage.count(worker, 1, lane, is_low, rt.now));
+    usage
+}
+
+impl SlotUse {
+    /// Adds a busy worker, or with a `sign` of -1 takes it out. Work of low priority holds no slot against other work.
+    #[inline]
+    fn count(&mut self, worker: &Worker, sign: i32, lane: LaneId, is_low: bool, now: Duration) {
         // An import holds a slot only against its own client, whose other new workers would import too.
         // A worker that is slow to start waits for a fork server's import.
-        let is_long = worker.is_in_long_turn(rt.now);
+        let (is_long, is_own) = (worker.is_in_long_turn(now), worker.lane == lane);
         let is_importing =
             worker.readiness == Readiness::Importing || worker.readiness == Readiness::Starting && is_long;
-        if is_importing && worker.lane != lane {
-            continue;
+        if is_importing && !is_own || worker.profile.is_low && !is_low {
+            return;
         }
+        let one = |sum: &mut u32, counts: bool| *sum = sum.wrapping_add_signed(sign * i32::from(counts));
         if worker.is_aside && !is_long {
-            usage.brief += u32::from(worker.lane == lane);
-            continue;
+            return one(&mut self.brief, is_own);
         }
-        usage.busy += 1;
-        usage.leaves += u32::from(!worker.may_block);
-        usage.leaf_milli_cpus += u64::from(worker.milli_cpus) * u64::from(!worker.may_block);
-        usage.milli_cpus += u64::from(worker.milli_cpus);
-        if is_long || !worker.may_block {
-            usage.lasting_milli_cpus += u64::from(worker.milli_cpus);
-            usage.own_lasting_milli_cpus += u64::from(worker.milli_cpus) * u64::from(worker.lane == lane);
-            usage.has_long_tasks |= is_long || !worker.is_quick;
-        }
+        let milli_cpus = i64::from(sign) * i64::from(worker.milli_cpus);
+        let cpus =
+            |sum: &mut u64, counts: bool| *sum = sum.wrapping_add_signed(milli_cpus * i64::from(counts));
+        let is_lasting = is_long || !worker.may_block;
+        one(&mut self.busy, true);
+        one(&mut self.leaves, !worker.may_block);
+        one(&mut self.long_tasks, is_long || is_lasting && !worker.is_quick);
+        cpus(&mut self.milli_cpus, true);
+        cpus(&mut self.leaf_milli_cpus, !worker.may_block);
+        cpus(&mut self.lasting_milli_cpus, is_lasting);
+        cpus(&mut self.own_lasting_milli_cpus, is_lasting && is_own);
     }
-    usage
 }
 
 fn has_slot(rt: &Runtime<impl Host>, usage: &SlotUse, milli_cpus: u32) -> bool {
@@ -238,7 +288,7 @@ fn may_borrow(rt: &Runtime<impl Host>, share: &Share, usage: &SlotUse, milli_cpu
         && !share.is_low
         && !share.has_all(rt.slots)
         && (usage.leaves < most || share.running == 0 && usage.leaf_milli_cpus < u64::from(most) * 1000)
-        && (share.is_light() || (share.has_short_tasks || !usage.has_long_tasks) && !share.must_yield)
+        && (share.is_light() || (share.has_short_tasks || usage.long_tasks == 0) && !share.must_yield)
 }
 
 /// Whether each slot may be waiting for a lock that a blocked task in the same shared worker holds. Only a
@@ -265,7 +315,7 @@ fn find_spot<H: Host>(
     attempt: &Attempt<H::Agent>,
     history: BlockingHistory,
     share: &Share,
-    usage: &SlotUse,
+    Census { usage, open, .. }: &Census,
     awaited: bool,
 ) -> Option<Spot> {
     let (lane, call, is_shared) = (attempt.lane(), &attempt.spec.call, running::is_shared(rt, attempt));
@@ -279,6 +329,11 @@ fn find_spot<H: Host>(
     let must_shrink =
         share.must_yield && !share.is_light() || is_over_share && usage.lasting_milli_cpus > capacity;
     if !is_shared && history.is_brief() && milli_cpus <= 1000 && !must_shrink {
+        if let Some((id, _)) = rt.workers.ending(rt.now).filter(|(_, it)| it.lane == lane).find(fits)
+            && may_queue_in_worker(attempt)
+        {
+            return Some(Spot::Aside(id));
+        }
         let for_parents = idle.clone().find(|(_, worker)| worker.may_block);
         if let Some((id, _)) = for_parents.filter(|_| usage.brief < BRIEF_PER_SLOT * rt.slots) {
             return Some(Spot::Aside(id));
@@ -302,22 +357,31 @@ fn find_spot<H: Host>(
         };
         return Some(idle.map_or(Spot::NewWorker, |(id, _)| Spot::Idle(id)));
     }
-    // In a session's lane, the task in front may pause at any moment.
-    let waits_for_idle = history.may_block() && !is_shared
-        || !lane.is_production()
-        || call.options.process().memory > 0
-        || reads_marked_result(attempt)
-        || has_large_inputs(attempt);
-    if must_shrink || waits_for_idle {
+    if must_shrink || history.may_block() && !is_shared || !may_queue_in_worker(attempt) {
         return None;
     }
-    let open = busy_workers(rt, lane).filter(|(_, it)| it.lane == lane && it.takes_offer_behind(milli_cpus));
-    open.filter(fits).min_by_key(|(_, worker)| worker.runnable).map(|(id, _)| Spot::Behind(id))
+    let (mut best, mut fewest) = (None, u32::MAX);
+    for &(id, runnable) in open {
+        let is_open = |worker| fits(&(id, worker)) && worker.takes_offer_behind(milli_cpus);
+        if runnable < fewest && is_open(&rt.workers[&id]) {
+            (best, fewest) = (Some(Spot::Behind(id)), runnable);
+        }
+    }
+    best
+}
+
+/// In a session's lane, the task in front may pause at any moment.
+fn may_queue_in_worker(attempt: &Attempt<impl Records>) -> bool {
+    attempt.lane().is_production()
+        && attempt.spec.call.options.process().memory == 0
+        && !reads_marked_result(attempt)
+        && !has_large_inputs(attempt)
 }
 
 /// With a slot free, takes back half of what waits behind production's busiest worker.
 fn steal(rt: &mut Runtime<impl Host>) -> bool {
-    let crowded = busy_in_production(rt).filter(|(_, it)| it.runnable > 1 && !it.offers.is_empty());
+    let crowded =
+        busy_in_production(rt).filter(|(_, it)| it.runnable > 1 && !it.offers.is_empty() && !it.is_aside);
     let Some((id, worker)) = crowded.max_by_key(|(_, worker)| worker.runnable) else { return false };
     has_slot(rt, &usage_of(rt, worker.lane, worker.profile.is_low), worker.milli_cpus)
         && take_offers_back(rt, id, worker.runnable as usize / 2)
@@ -347,7 +411,7 @@ pub(super) fn offer_to(
         debug: None,
         repeats: None,
     };
-    if worker.runnable > 1 {
+    if worker.runnable > 1 || is_aside && rt.arrival_rate.is_at_longest_run() {
         keep_ticking(rt);
     }
     workers::ship_functions(rt, id, offer.spec.call.function.group);
@@ -365,7 +429,8 @@ pub fn is_ticking(rt: &Runtime<impl Host>) -> bool {
 pub fn is_stocked(rt: &Runtime<impl Host>) -> bool {
     is_ticking(rt)
         && !has_light_client(rt)
-        && busy_in_production(rt).filter(|(_, it)| it.runnable > 1).count() >= rt.slots as usize
+        && busy_in_production(rt).filter(|(_, it)| it.runnable > 1 && !it.is_aside).count()
+            >= rt.slots as usize
 }
 
 /// Such a client's work is waited for one hop at a time.

@@ -141,7 +141,8 @@ fn keep_failure(rt: &mut Runtime<impl Host>, ticket: Ticket, error: &Outcome, ca
 
 /// It takes only the values that are here, which are all that the attempt has read and still holds refs to.
 fn failed_call<H: Host>(rt: &Runtime<H>, attempt: &Attempt<H::Agent>) -> Option<FailedCall> {
-    let call = attempt.spec.call.clone();
+    // A replay would start a real actor, or call one.
+    let call = attempt.spec.call.options.actor().is_none().then(|| attempt.spec.call.clone())?;
     let blobs = [call.code, call.function.group].map(|id| rt.blobs.get(id).cloned());
     let blobs = blobs.into_iter().collect::<Option<_>>()?;
     let (mut objects, mut seen) = (Vec::new(), FxHashSet::default());

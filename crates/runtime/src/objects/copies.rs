@@ -29,6 +29,8 @@ const CATCH_UP_BYTES: usize = 4 * PIECE_BYTES;
 /// Pieces are queued for a peer only while less than this waits for it, so that other messages get their turn.
 pub const BACKLOG_BYTES: usize = 4 << 20;
 pub const SEND_EVERY: Duration = Duration::from_millis(1);
+/// While no peer takes a piece, the looks become as rare as this.
+const SEND_AT_LEAST_EVERY: Duration = Duration::from_millis(16);
 const CHILDREN: usize = 2;
 /// A node that waits for pieces, or for room to send them, tells its children so this often.
 /// So only a lost node's own children stall.
@@ -79,6 +81,8 @@ pub struct Copies {
     /// By source too, as code can be on its way from several.
     incoming: FxHashMap<(CopyId, PeerId), Incoming>,
     outgoing: Vec<Outgoing>,
+    /// When a piece of those was last sent.
+    sent_at: Duration,
 }
 
 impl<A: crate::Records> super::Objects<A> {
@@ -207,10 +211,12 @@ pub fn send_pieces(rt: &mut Runtime<impl Host>) {
         while !rest.is_empty() && rt.host.backlog(to) < BACKLOG_BYTES {
             let offset = label.total as usize - rest.len();
             send_piece(rt, to, label, offset, rest.split_to(rest.len().min(PIECE_BYTES)));
+            rt.objects.copies.sent_at = rt.now;
         }
         if !rest.is_empty() {
             rt.objects.copies.outgoing.push(Outgoing { to, label, rest });
-            rt.timers.set(Alarm::Pieces, rt.now + SEND_EVERY);
+            let stood_still = rt.now.saturating_sub(rt.objects.copies.sent_at);
+            rt.timers.set(Alarm::Pieces, rt.now + (stood_still / 2).clamp(SEND_EVERY, SEND_AT_LEAST_EVERY));
         }
     }
 }

@@ -207,7 +207,7 @@ pub fn prefer_to_draining(rt: &mut Runtime<impl Host>, loan: Loan) {
     }
 }
 
-fn turn(rt: &mut Runtime<impl Host>, id: ObjectId, from: PeerId, to: PeerId) {
+pub fn turn(rt: &mut Runtime<impl Host>, id: ObjectId, from: PeerId, to: PeerId) {
     let is_coming = |it: &Object<_>| it.asked.is_some() && it.outcome.is_none();
     if let Some(object) = rt.objects.table.get_mut(&id).filter(|it| it.owner == from && !is_coming(it)) {
         object.owner = to;

@@ -26,7 +26,7 @@ pub use self::held::Replacer;
 pub use self::invariants::assert_invariants;
 pub use self::loans::{
     become_owner, borrow, lend, lend_directly, lend_to_child, prefer_to_draining, repay_lender,
-    settle_loans_with, switch_lender, take_loan, take_repayment, turn_from_draining,
+    settle_loans_with, switch_lender, take_loan, take_repayment, turn, turn_from_draining,
 };
 pub use self::nesting::values_around;
 pub use self::owner_chain::{
@@ -121,9 +121,9 @@ impl<A: Records> Objects<A> {
     }
 
     /// Whether a borrower would lose a value with this peer. A client fetches each as soon as it exists.
-    pub fn is_relied_on(&self) -> bool {
-        let is_pending = |id| self.is_pending(id);
-        self.loans.iter().any(|(peer, loans)| loans.keys().any(|id| !peer.is_guest() || is_pending(id)))
+    pub fn is_relied_on(&self, outlives_it: impl Fn(ObjectId) -> bool) -> bool {
+        let is_needed = |peer: &PeerId, id| (!peer.is_guest() || self.is_pending(id)) && !outlives_it(id);
+        self.loans.iter().any(|(peer, loans)| loans.keys().any(|id| is_needed(peer, id)))
     }
 
     pub fn is_settled(&self) -> bool {

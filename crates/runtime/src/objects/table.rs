@@ -59,6 +59,7 @@ impl<A: Records> Shelved<A> {
             asked: None,
             is_ownerless: false,
             is_error_read: false,
+            was_handed_out: _,
             provenance: Provenance::Original,
             has_later_owners: false,
             receipts: None,
@@ -102,6 +103,7 @@ impl<A: Records> Shelved<A> {
             maker: Some(self.maker).filter(|maker| *maker != Ticket::NONE),
             task: self.result.checked_sub(1).map(task),
             debug: self.debug.unwatched_copy().unwrap_or_default(),
+            was_handed_out: true,
             ..Object::new(me)
         }
     }

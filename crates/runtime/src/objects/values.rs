@@ -37,6 +37,8 @@ pub struct Object<A: Records> {
     pub is_ownerless: bool,
     /// Its lender has heard that its error was read.
     pub is_error_read: bool,
+    /// A reader, a task or a peer has been given its outcome, or may have been.
+    pub was_handed_out: bool,
     /// What its owner has, until it is ownerless.
     pub provenance: Provenance,
     /// It was passed on while it was pending.
@@ -113,6 +115,7 @@ impl<A: Records> Object<A> {
             asked: None,
             is_ownerless: false,
             is_error_read: false,
+            was_handed_out: false,
             provenance: Provenance::Original,
             has_later_owners: false,
             receipts: None,
@@ -219,6 +222,7 @@ pub fn free_unheld(rt: &mut Runtime<impl Host>) {
         rt.objects.nesting.forget(id);
         titles::stop_wanting(rt, id);
         agent::freed(rt, &object);
+        crate::actors::note_freed(rt, id);
         unread::report_if_unread(rt, id, &object);
         if let Some(receipts) = &object.receipts {
             receipts::give_last_receipt(rt, id, receipts);
@@ -358,13 +362,17 @@ pub fn hand_out_argument(rt: &mut Runtime<impl Host>, id: ObjectId) -> Resolved 
 }
 
 fn resolved(rt: &mut Runtime<impl Host>, id: ObjectId, to: Recipient) -> Resolved {
-    let object = rt.objects.table.get_mut(&id);
+    let mut object = rt.objects.table.get_mut(&id);
+    object.iter_mut().for_each(|object| object.was_handed_out = true);
     let outcome = object.as_ref().and_then(|object| object.outcome.clone()).unwrap_or_else(|| lost(id));
     Resolved::new(outcome, object.and_then(|object| object.debug.hand_out(to)))
 }
 
 pub fn serve_value(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) {
-    if wait_for(rt, id, Waiter::Borrower(to)) {
+    if crate::actors::is_handle(rt, id) {
+        let value = Resolved::new(crate::actors::NO_VALUE, None);
+        rt.send(to, Message::Value { object: id, value, transfer: Transfer::default() });
+    } else if wait_for(rt, id, Waiter::Borrower(to)) {
         owner::note_needed(rt, id);
     } else {
         send_value(rt, to, id, false);

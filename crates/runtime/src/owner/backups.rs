@@ -70,6 +70,7 @@ impl<A: Records> Owned<A> {
     fn node_to_back_up(&self) -> Option<PeerId> {
         let (OwnedState::Sent(node), options) = (self.state, &self.spec.call.options) else { return None };
         let is_free = options.node.is_none() && options.milli_cpus <= 1000 && !self.debug.is_touched();
+        let is_free = is_free && options.actor().is_none() && options.process().resources.is_empty();
         (is_free && !self.cancelled && self.retries_used < options.max_retries).then_some(node)
     }
 }

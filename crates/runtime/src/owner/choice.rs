@@ -132,12 +132,18 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
                 return Choice::Later;
             }
             Some(Some(node)) if !rt.peers.live[&node].keeps_pinned_tasks() => {}
+            Some(Some(node)) if !rt.peers.live[&node].has(&options.process().resources) => {
+                return Choice::Impossible(format!("node {name} does not have {}", in_words(options)));
+            }
             Some(Some(node)) if fits(rt.peers.live[&node].slots) => return Choice::Node(node),
             Some(Some(_)) => {
                 return Choice::Impossible(format!("node {name} has fewer than {cpus} slots"));
             }
             Some(None) => {}
         }
+    }
+    if !options.process().resources.is_empty() {
+        return choose_by_resources(rt, owned);
     }
     let no_past = Avoided::default();
     let avoided = owned.avoided.as_deref().unwrap_or(&no_past);
@@ -292,5 +298,51 @@ pub(super) fn leeway<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>, node: Pe
         Some(it) if it.paused.is_some_and(|paused| paused != node) => Leeway::Detour,
         Some(it) if !it.declined.is_empty() || !it.detours.is_empty() => Leeway::Decline,
         _ => Leeway::PassOn,
+    }
+}
+
+fn in_words(options: &hopstep_protocol::Options) -> String {
+    let each = options
+        .process()
+        .resources
+        .iter()
+        .map(|(name, amount)| format!("{} of {name:?}", *amount as f64 / 1000.0));
+    Vec::from_iter(each).join(" and ")
+}
+
+/// Any node that has them will do, as one where they are in use soon gives the task back.
+#[cold]
+fn choose_by_resources<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choice {
+    let (call, wanted) = (&owned.spec.call, &owned.spec.call.options.process().resources);
+    let mut nodes = Vec::from_iter(crate::resources::nodes_with(rt, wanted));
+    // A node is listed with no slots from when it begins to drain.
+    let may_return = nodes.iter().any(|peer| rt.peers.live[peer].slots == 0);
+    nodes.retain(|peer| u64::from(rt.peers.live[peer].slots) * 1000 >= call.options.milli_cpus.max(1).into());
+    let rank = |peer: &&PeerId| {
+        let luck = std::hash::BuildHasher::hash_one(&rustc_hash::FxBuildHasher, (call.task, rt.now, peer));
+        let has_declined = owned.avoided.as_ref().is_some_and(|it| it.declined.contains(peer));
+        let is_shunned = **peer == rt.me && crate::actors::shuns_its_owner(rt, call.task);
+        (has_declined, rt.peers.live[peer].is_draining, is_shunned, luck)
+    };
+    // A draining node cannot leave while its own work waits for this task. Nor could it with a new actor.
+    let is_open = |node: &Node| !node.quiet && (!node.is_draining || call.options.life().is_none());
+    let open = nodes.iter().filter(|peer| is_open(&rt.peers.live[peer]));
+    let had_them = |node: &Absence| {
+        wanted.iter().all(|(name, amount)| {
+            name == hopstep_protocol::actors::CPU && u64::from(node.slots) * 1000 >= *amount
+                || node.resources.get(name) >= Some(amount)
+        })
+    };
+    match open.min_by_key(rank) {
+        Some(node) if owned.spec.depth == 0 && may_put_off(rt, owned, *node) => Choice::Later,
+        Some(node) => Choice::Node(*node),
+        None if may_return || !nodes.is_empty() || rt.peers.lately_lost(rt.now).any(had_them) => {
+            Choice::Later
+        }
+        None => Choice::Impossible(format!(
+            "{} needs {}, and no node has that and its CPUs",
+            rt.blobs.function_name(call),
+            in_words(&call.options)
+        )),
     }
 }

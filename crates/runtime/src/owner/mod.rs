@@ -5,6 +5,7 @@ mod backlog;
 mod backups;
 mod choice;
 mod deadlines;
+mod home_share;
 mod inherited;
 mod invariants;
 mod kept_refs;
@@ -40,12 +41,13 @@ pub use self::invariants::assert_invariants;
 pub use self::kept_refs::{note_put, note_returned, retire_keepers};
 pub use self::large_arguments::{LARGE_BYTES, send_arguments};
 pub use self::large_results::{Cargo, drop_download_from, expect_pieces, take_piece};
-pub use self::placement::{place_for_the_last_time, place_tasks};
+pub use self::placement::{dispatch, place_for_the_last_time, place_tasks};
 pub use self::slow_start::{note_transfer, refill_window};
 pub use self::tasks::{
     AttemptEnd, Owned, OwnedMut, OwnedState, allow_start, argument_ready, await_arguments,
-    await_other_arguments, cancelled, change_launcher, fail, inherit_options, judge_lost_ref, launch,
-    may_mend_refs, note_needed, own_job, replace_call, retry_ended, retry_tasks_on, take_verdict,
+    await_other_arguments, cancelled, change_launcher, fail, give_away, inherit_options, judge_lost_ref,
+    launch, may_mend_refs, note_needed, own_for_actor, own_job, replace_call, retry_ended, retry_tasks_on,
+    take_verdict,
 };
 pub use self::unfit::note_unfit;
 use crate::agent::Records;
@@ -70,12 +72,17 @@ pub struct Owner<A: Records> {
     turn: usize,
     last_node: crate::workers::thrift::LastNode,
     /// The share of the tasks to be spread that have lately stayed here.
-    home_share: f32,
+    home_share: home_share::HomeShare,
 }
 
 read_only!(Owner<A>.tasks: FxHashMap<TaskId, Box<Owned<A>>>);
 
 impl<A: Records> Owner<A> {
+    /// Light clients keep to the node that they tried first, so they must not all begin at the same rank.
+    pub fn new(me: PeerId) -> Self {
+        Self { turn: usize::from((me.0 >> 16) as u16), ..Self::default() }
+    }
+
     pub fn argument_bytes(&self) -> usize {
         self.argument_bytes
     }
@@ -118,6 +125,21 @@ impl<A: Records> Owner<A> {
 
     pub fn forbid_to_run(&mut self, task: TaskId) {
         self.tasks.entry(task).and_modify(|owned| owned.may_run = false);
+    }
+
+    /// This attempt of the task is running on the node already, and each earlier one has used a retry.
+    pub fn take_over(&mut self, task: TaskId, node: PeerId, attempt: u32) {
+        if let Some(owned) = self.tasks.get_mut(&task) {
+            (owned.state, owned.attempt, owned.retries_used) =
+                (OwnedState::Sent(node), attempt, attempt.saturating_sub(1));
+        }
+    }
+
+    /// The task goes to this node only if no other will do.
+    pub fn avoid(&mut self, task: TaskId, node: PeerId) {
+        self.tasks
+            .entry(task)
+            .and_modify(|owned| owned.avoided.get_or_insert_default().note_failed(node, false));
     }
 
     /// Uses up one of the task's retries. False if none is left.

@@ -1,7 +1,7 @@
 //! Choosing a node for each task that is ready, and sending it there.
 
 use hopstep_protocol::peer::{Dep, Haste, Message, Run, Shape};
-use hopstep_protocol::{Failure, Outcome, PeerId, TaskId};
+use hopstep_protocol::{Call, Failure, Outcome, PeerId, TaskId};
 use rand::RngExt;
 
 use super::choice::{Choice, JOIN_PATIENCE};
@@ -21,13 +21,10 @@ const INLINE_TOTAL_BYTES: usize = 1 << 20;
 
 /// A far neighbour is likely to need a fork, which takes as long as this much pressure.
 const FAR_COST: u64 = 16 * FULL;
-/// While short tasks go in batches, a packet of its own counts as this much pressure. A task that is to be spread
-/// pays half of it for staying here, so it takes a packet that is leaving anyway.
+/// While short tasks go in batches, a packet of its own counts as this much pressure.
 const PACKET_COST: u64 = 4 * FULL;
-const HOME_COST: u64 = PACKET_COST / 2;
-/// Spreading means that most tasks leave. Past this share of the last `HOME_SHARE_TASKS`, staying costs more than a packet.
-const MOST_AT_HOME: f32 = 0.4;
-const HOME_SHARE_TASKS: f32 = 64.0;
+/// And so does copying the values of a task's ref arguments to another node.
+const VALUES_COST: u64 = 16 * FULL;
 /// Batches keep to this many neighbours. A packet to another costs double, so it goes only under imbalance.
 const NEAR: usize = 6;
 /// Each parent needs a process, and a node keeps as many as it has ever needed at once. So no more than this
@@ -70,11 +67,16 @@ fn place_queue(rt: &mut Runtime<impl Host>, client: u64, queue: &mut DepthQueue<
             let (depth, call) = (owned.spec.depth + u32::from(owned.is_needed), &owned.spec.call);
             let is_parent = rt.arrival_rate.is_batching() && rt.executor.may_block(call.function);
             let (spread, siblings) = (call.options.spread, if is_parent { &parents[..] } else { &[] });
+            let has_values = has_values_here(rt, call);
             let next = run
+                .filter(|_| !has_values)
                 .filter(|(node, left)| *left > 0 && !is_parent && balance::has_room(rt, *node, client, depth))
-                .filter(|(node, _)| spread || *node != rt.me)
+                .filter(|(node, _)| *node != rt.me || spread && rt.owner.home_share.excess().is_none())
                 .or_else(|| {
-                    Some((least_loaded(rt, client, depth, spread, siblings)?, rt.arrival_rate.longest_run()))
+                    Some((
+                        least_loaded(rt, client, depth, spread, has_values, siblings)?,
+                        rt.arrival_rate.longest_run(),
+                    ))
                 })
                 .or_else(|| Some((vacancies::find(rt, Shape::of(&rt.owner.tasks[&task].spec))?, 1)));
             let Some((node, left)) = next else { break };
@@ -84,12 +86,18 @@ fn place_queue(rt: &mut Runtime<impl Host>, client: u64, queue: &mut DepthQueue<
             }
             parents.extend(is_parent.then_some(node));
             if spread {
-                rt.owner.home_share += (f32::from(node == rt.me) - rt.owner.home_share) / HOME_SHARE_TASKS;
+                rt.owner.home_share.note(node == rt.me);
             }
             dispatch(rt, task, node);
         }
         queue.pop();
     }
+}
+
+/// Whether a busy node would have to copy the values of the call's ref arguments into its packet.
+fn has_values_here(rt: &Runtime<impl Host>, call: &Call) -> bool {
+    let is_inline = |id: &_| rt.objects.outcome(*id).is_some_and(|it| it.size() <= INLINE_BYTES);
+    rt.arrival_rate.is_batching() && call.deps.iter().any(is_inline)
 }
 
 fn place_unblocked(rt: &mut Runtime<impl Host>, task: TaskId) {
@@ -100,6 +108,11 @@ fn place_unblocked(rt: &mut Runtime<impl Host>, task: TaskId) {
     if let Some(error) = arguments.find(|outcome| !outcome.is_value()) {
         return tasks::fail(rt, task, error.clone());
     }
+    let owned = match owned.spec.call.options.actor().is_some() {
+        false => owned,
+        true if crate::actors::takes_placement(rt, task) => return,
+        true => &rt.owner.tasks[&task],
+    };
     let (depth, client) = (owned.spec.depth, owned.spec.call.options.tenant.client);
     let choice = choice::choose(rt, owned);
     if agent::withholds(rt, task) {
@@ -159,8 +172,8 @@ pub(super) fn place_bounced(rt: &mut Runtime<impl Host>, task: TaskId, from: Pee
 fn can_take(rt: &Runtime<impl Host>, idle: PeerId, task: TaskId) -> bool {
     let Some(owned) = rt.owner.tasks.get(&task).filter(|_| rt.peers.is_willing(idle)) else { return false };
     let (depth, client) = (owned.spec.depth, owned.spec.call.options.tenant.client);
-    let node = &rt.peers.live[&idle];
-    let fits = node.slots >= owned.spec.call.options.milli_cpus.div_ceil(1000);
+    let (node, options) = (&rt.peers.live[&idle], &owned.spec.call.options);
+    let fits = node.slots >= options.milli_cpus.div_ceil(1000) && node.has(&options.process().resources);
     let is_avoided = owned.avoided.as_ref().is_some_and(|it| it.has(idle) || it.has_zone(&node.zone));
     fits && !is_avoided && balance::has_room(rt, idle, client, depth) && !balance::is_slow(rt, idle)
 }
@@ -171,6 +184,7 @@ fn least_loaded(
     client: u64,
     depth: u32,
     spread: bool,
+    has_values: bool,
     parents: &[PeerId],
 ) -> Option<PeerId> {
     let neighbours = &rt.peers.neighbours;
@@ -190,13 +204,16 @@ fn least_loaded(
     }
     rt.owner.turn = (rt.owner.turn + 1) % rt.peers.near;
     if outbox::may_batch(rt, LaneId::Client(client)) {
-        return cheapest(rt, client, depth, spread, parents);
+        return cheapest(rt, client, depth, spread, has_values, parents);
     }
     let offset = rt.random.random_range(1..rt.peers.near.max(2));
     let (near, far) = rt.peers.neighbours.split_at(rt.peers.near);
+    // Only a node with very few neighbours comes to keep more than its share by chance.
+    let home = rt.owner.home_share.excess().filter(|_| spread).map_or(0, |tasks| tasks * FULL / 4);
+    let cost = |peer| balance::pressure(rt, peer, client) + home * u64::from(peer == rt.me);
     let best_of = |peers: &[PeerId], are_far: bool| {
         let open = peers.iter().filter(|peer| is_open(rt, **peer, client, depth, are_far));
-        open.map(|peer| (balance::pressure(rt, *peer, client), *peer)).min_by_key(|(pressure, _)| *pressure)
+        open.map(|peer| (cost(*peer), *peer)).min_by_key(|(pressure, _)| *pressure)
     };
     let best = |peers: &[PeerId]| best_of(peers, false);
     let (there, node) = if far.is_empty() {
@@ -225,25 +242,28 @@ fn cheapest(
     client: u64,
     depth: u32,
     spread: bool,
+    has_values: bool,
     parents: &[PeerId],
 ) -> Option<PeerId> {
     let ranked = rt.peers.neighbours.iter().copied().enumerate();
     let in_turn = ranked.clone().skip(rt.owner.turn).chain(ranked.take(rt.owner.turn));
+    // Past its share, a task that is to be spread takes a packet that is leaving anyway, and soon one of its own.
+    let excess = rt.owner.home_share.excess().filter(|_| spread);
+    let home = excess.map_or(0, |tasks| PACKET_COST / 2 + tasks * FULL);
+    let move_cost = |peer| if peer == rt.me { home } else { VALUES_COST * u64::from(has_values) };
     let cost = |rank, peer| match peer {
         _ if parents.iter().filter(|it| **it == peer).count() >= PARENTS_TOGETHER => 2 * PACKET_COST,
-        _ if peer == rt.me && spread && rt.owner.home_share > MOST_AT_HOME => PACKET_COST + HOME_COST,
-        _ if peer == rt.me => HOME_COST * u64::from(spread),
-        _ if rt.outbox.is_holding_for(peer) => 0,
+        _ if peer == rt.me || rt.outbox.is_holding_for(peer) => 0,
         _ if rank <= NEAR => PACKET_COST,
         _ if rank < rt.peers.near => 2 * PACKET_COST,
         _ => 2 * PACKET_COST + FAR_COST,
     };
     let open = in_turn.filter(|&(rank, peer)| is_open(rt, peer, client, depth, rank >= rt.peers.near));
-    open.min_by_key(|&(rank, peer)| balance::pressure(rt, peer, client) + cost(rank, peer))
+    open.min_by_key(|&(rank, peer)| balance::pressure(rt, peer, client) + cost(rank, peer) + move_cost(peer))
         .map(|(_, peer)| peer)
 }
 
-fn dispatch(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
+pub fn dispatch(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
     let Some(leeway) = rt.owner.tasks.get(&task).map(|owned| choice::leeway(rt, owned, node)) else { return };
     let left = deadlines::time_left(rt, task);
     let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
@@ -278,11 +298,14 @@ fn dispatch(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
     }
     run.loans = lent.into_iter().flat_map(|id| objects::lend_to_child(rt, node, launcher, id)).collect();
     backups::watch_executors(rt);
+    if run.spec.call.options.life().is_some() {
+        crate::actors::note_sent(rt, task, node);
+    }
     rt.balance.note_sent(node, rt.now);
     if rt.me.is_guest() {
         rt.owner.last_node.note(node, rt.now);
     }
-    let is_marked = agent::dispatching(rt, &mut run, node);
+    let (is_marked, returns) = (agent::dispatching(rt, &mut run, node), run.spec.call.options.returns);
     let unstarted = (node != rt.me && run.asks_to_start()).then_some((node, run.attempt));
     rt.owner.tasks.entry(task).and_modify(|owned| owned.unstarted = unstarted);
     let lane = (!is_marked).then_some(LaneId::Client(run.spec.call.options.tenant.client));
@@ -295,5 +318,5 @@ fn dispatch(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
     if rt.owner.tasks[&task].is_needed {
         rt.send(node, Message::Needed(task));
     }
-    agent::dispatched(rt, task, node);
+    agent::dispatched(rt, task, returns, node);
 }

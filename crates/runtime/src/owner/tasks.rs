@@ -4,11 +4,13 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hopstep_protocol::actors::{GPU, VISIBLE_DEVICES};
 use hopstep_protocol::limits::MAX_DEPTH;
 use hopstep_protocol::peer::{Abort, CancelMode, Company, Message, Resolved, Sharing, Transfer, Verdict};
+use hopstep_protocol::tapes::Taping;
 use hopstep_protocol::worker::Launch;
 use hopstep_protocol::{Call, Failure, JobId, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId};
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::choice::Avoided;
 use super::{Deadline, aborts, backups, deadlines, inherited, kept_refs, placement, rushes, unfit};
@@ -76,6 +78,8 @@ pub struct Owned<A: Records> {
     pub(super) excused: Option<PeerId>,
     /// A live task other than its parent waits for it.
     pub is_needed: bool,
+    /// An actor's method has returned its ref, so it is not abandoned with the instance.
+    pub is_given_away: bool,
     pub debug: A::Task,
 }
 
@@ -165,6 +169,7 @@ impl<A: Records> Owned<A> {
             has_strays: false,
             excused: None,
             is_needed: false,
+            is_given_away: false,
             debug: Default::default(),
         }
     }
@@ -238,9 +243,14 @@ pub fn inherit_options(rt: &mut Runtime<impl Host>, launch: &mut Launch) {
         return;
     };
     let inherited = &launcher.spec.call.options;
+    let taping = options.tenant.taping;
     options.tenant.clone_from(&inherited.tenant);
+    if taping != Taping::Unasked {
+        options.tenant.taping = taping;
+    }
     options.origin.clone_from(&inherited.origin);
-    for (name, value) in &inherited.process().env {
+    let is_its_own = |name: &str| name == VISIBLE_DEVICES && inherited.process().resources.contains_key(GPU);
+    for (name, value) in inherited.process().env.iter().filter(|(name, _)| !is_its_own(name)) {
         options
             .change_process(|process| _ = process.env.entry(name.clone()).or_insert_with(|| value.clone()));
     }
@@ -253,7 +263,10 @@ pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch)
     inherit_options(rt, &mut launch);
     let (by, task) = (launch.by, launch.call.task);
     executor::note_started(rt, by);
-    let debug = agent::new_task(rt, by);
+    if launch.call.options.actor().is_some() {
+        return crate::actors::launch(rt, worker, launch);
+    }
+    let debug = agent::new_task(rt, by, &launch.call);
     let parent = rt.executor.get(&by).filter(|_| by != Ticket::CLIENT);
     let is_cancelled = |job| rt.cancelled_jobs.covers(job, &launch.call.options.tenant.user);
     let unwanted = parent.is_some_and(|parent| parent.given_up || is_cancelled(parent.spec.job));
@@ -322,6 +335,9 @@ pub(super) fn disown<H: Host>(rt: &mut Runtime<H>, task: TaskId) -> Option<Box<O
     }
     if owned.spec.depth == 0 {
         rt.saved.note_top_ended(owned.spec.job, owned.attempt);
+    }
+    if owned.spec.call.options.actor().is_some() {
+        crate::actors::note_disowned(rt, &owned.spec.call);
     }
     agent::task_removed(rt, &owned);
     Some(owned)
@@ -404,9 +420,10 @@ pub fn take_verdict(
         return objects::decline_transfer(rt, from, transfer);
     };
     let (launcher, is_excused) = (owned.launcher, owned.excused.take() == Some(from) && !owned.cancelled);
+    let returns = owned.spec.call.options.returns;
     objects::accept_transfer(rt, from, Some(task), launcher, transfer);
     let Some(verdict) = objects::unless_only_lent(rt, from, (task, attempt), verdict) else { return };
-    agent::verdict_received(rt, task, attempt);
+    agent::verdict_received(rt, task, returns, attempt);
     match verdict {
         Verdict::Raised { .. } if is_excused => unfit::wait_for_fit(rt, task),
         verdict => act_on_verdict(rt, from, task, verdict),
@@ -423,6 +440,9 @@ fn act_on_verdict(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, verdi
             retry_or_fail(rt, task, AttemptEnd::TimedOut, failed(Failure::TimedOut, &why))
         }
         Verdict::Failed(failure @ (Failure::Crashed | Failure::OutOfMemory), why) => {
+            retry_or_fail(rt, task, AttemptEnd::Crashed, failed(failure, &why))
+        }
+        Verdict::Failed(failure @ Failure::ActorUnavailable, why) => {
             retry_or_fail(rt, task, AttemptEnd::Crashed, failed(failure, &why))
         }
         Verdict::Failed(Failure::Late, why) => {
@@ -500,11 +520,15 @@ fn complete(rt: &mut Runtime<impl Host>, task: TaskId, outcomes: impl IntoIterat
     let Some(owned) = disown(rt, task) else { return };
     // Fewer outcomes than results must not leave a reader hanging.
     let missing = std::iter::repeat_with(|| Outcome::Failed(Failure::Refused, "too few results".into()));
+    let is_given_away = owned.is_given_away;
     let mut results = owned.spec.call.results().zip(outcomes.into_iter().chain(missing)).peekable();
     if owned.spec.depth == 0 && results.peek().is_some_and(|(_, outcome)| !outcome.refs().is_empty()) {
         saved::keep_ended_top(rt, owned);
     }
     for (id, outcome) in results {
+        if is_given_away {
+            give_away(rt, outcome.refs());
+        }
         objects::resolve_result(rt, id, task, outcome);
     }
 }
@@ -519,7 +543,10 @@ pub fn fail(rt: &mut Runtime<impl Host>, task: TaskId, error: Outcome) {
     if let Some(mode) = rt.owner.tasks.get(&task).filter(|it| it.has_strays).and_then(|it| it.cancel) {
         executor::cancel_everywhere(rt, task, mode);
     }
-    objects::expect_reader_of_task(rt, task, &error);
+    // An actor's end is told to its callers.
+    if rt.owner.tasks.get(&task).is_none_or(|owned| owned.spec.call.options.life().is_none()) {
+        objects::expect_reader_of_task(rt, task, &error);
+    }
     let error = kept_refs::outcome_for_readers(rt, task, error);
     complete(rt, task, std::iter::repeat(error));
 }
@@ -548,6 +575,8 @@ pub(super) fn retry_or_fail(rt: &mut Runtime<impl Host>, task: TaskId, end: Atte
     {
         owned.avoided.get_or_insert_default().note_failed(node, end == AttemptEnd::MachineLost);
     }
+    // An actor's node tells by the attempt's number whether another may follow.
+    let free = free && owned.spec.call.options.actor().is_none();
     let has_retries = owned.retries_used < max_retries;
     let free = agent::defers_retry(rt, task, end, (!free).then_some(&error)) || free;
     let retry = free || has_retries;
@@ -590,7 +619,9 @@ pub fn retry_tasks_on(rt: &mut Runtime<impl Host>, peer: PeerId) {
         } else {
             format!("task {task} was lost with machine {}", rt.peers.name_of(peer))
         };
-        retry_or_fail(rt, task, AttemptEnd::MachineLost, Outcome::Failed(Failure::Crashed, why));
+        let is_method = rt.owner.tasks.get(&task).is_some_and(|it| it.spec.call.options.callee().is_some());
+        let failure = if is_method { Failure::ActorUnavailable } else { Failure::Crashed };
+        retry_or_fail(rt, task, AttemptEnd::MachineLost, Outcome::Failed(failure, why));
     }
 }
 
@@ -617,4 +648,40 @@ pub fn own_job(rt: &mut Runtime<impl Host>, spec: Arc<Spec>, attempt: u32, waite
     let deadline =
         Deadline::new(spec.call.options.deadline.map(|it| it.saturating_sub(waited)), None, rt.now);
     own(rt, Owned { attempt, deadline, ..Owned::new(spec, None) });
+}
+
+/// Takes on an actor's life, or a call of its method. Each is a job of its own, which only a client's can be the top of.
+pub fn own_for_actor(rt: &mut Runtime<impl Host>, call: Call) {
+    let (task, is_detached) = (call.task, call.options.life().is_some_and(|life| life.is_detached));
+    // What a job prints goes to the client that its id names.
+    let origin = if is_detached { rt.me.0 } else { call.options.tenant.client };
+    let (top, depth) = if rt.me.is_guest() {
+        (task, 0)
+    } else {
+        (TaskId { origin, serial: FxBuildHasher.hash_one(task) | 1 << 63 }, 1)
+    };
+    call.results().for_each(|id| objects::add_result(rt, id, task, None));
+    if is_detached {
+        objects::retain(rt, task.result(0));
+    }
+    let spec = Spec { call, job: JobId(top), depth, callers: 0, lineage: Default::default() };
+    // Nothing says who waits for an actor, so its start is never deferred.
+    own(rt, Owned { is_needed: spec.call.options.life().is_some(), ..Owned::new(Arc::new(spec), None) });
+}
+
+/// For the refs in a method's result, and all that they need.
+#[cold]
+pub fn give_away(rt: &mut Runtime<impl Host>, refs: &[ObjectId]) {
+    let (mut unvisited, mut seen) = (refs.to_vec(), FxHashSet::default());
+    while let Some(id) = unvisited.pop() {
+        let Some(object) = rt.objects.get(&id).filter(|_| seen.insert(id)) else { continue };
+        unvisited.extend(object.outcome.iter().flat_map(Outcome::refs));
+        if let Some(owned) = object.task.and_then(|task| rt.owner.tasks.get_mut(&task))
+            && let Some(launcher) = owned.launcher.and_then(|it| rt.executor.get(&it))
+            && launcher.spec.call.options.life().is_some()
+        {
+            owned.is_given_away = true;
+            unvisited.extend(owned.spec.call.refs());
+        }
+    }
 }

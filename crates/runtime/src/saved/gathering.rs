@@ -77,7 +77,8 @@ pub fn advance_gathering(rt: &mut Runtime<impl Host>, key: u64, mut unvisited: V
     unvisited.iter().for_each(|id| _ = gathering.awaited.remove(id));
     let mut pending = Vec::new();
     while let Some(id) = unvisited.pop() {
-        if gathering.seen.contains(&id) || gathering.awaited.contains(&id) {
+        if gathering.seen.contains(&id) || gathering.awaited.contains(&id) || crate::actors::is_handle(rt, id)
+        {
             continue;
         }
         if rt.objects.is_pending(id) {

@@ -149,6 +149,7 @@ fn answer_question(
             let share = bytes / rt.peers.live.len().max(1) as u64;
             Answer::Failures(rt.failures.list(asker, share as usize, rt.now))
         }
+        Question::Logs(id, after) => rt.logs.page(asker, id, after.get(&rt.me).copied().unwrap_or(0)),
         Question::Failure(task) => rt.failures.row(asker, task, rt.now),
         Question::FailedCall(task) => rt.failures.call(asker, task),
         Question::KeptRefs(refs) => Answer::Refs(rt.failures.values(asker, &refs).into_keys().collect()),
@@ -158,6 +159,7 @@ fn answer_question(
             let jobs = tasks.map(|owned| owned.spec.job).chain(rt.saved.unfinished());
             Answer::Count(jobs.collect::<BTreeSet<_>>().len() as u64)
         }
+        Question::Tapes(wanted) => crate::tapes::answer(rt, asker, wanted),
         Question::Inherit => Answer::Unknown,
         Question::StoreCancel { .. } | Question::IsSaved(_) if rt.me.is_guest() => Answer::Unknown,
         Question::StoreCancel { target: Target::AllOf(Whose::User(user)), .. }

@@ -20,6 +20,7 @@ pub use self::turns::{Leaving, Turn, Waking};
 pub use self::worker::{Circle, Life, Worker};
 
 pub struct Workers {
+    ending: Vec<WorkerId>,
     /// A worker is here from its fork until its exit has been dealt with.
     table: FxHashMap<WorkerId, Worker>,
     /// How many have ever been started.
@@ -32,7 +33,7 @@ impl Workers {
     /// A client's own process counts as a worker.
     pub fn new(me: PeerId) -> Self {
         let own_process = me.is_guest().then(|| (WorkerId::CLIENT, Worker::client()));
-        Self { table: own_process.into_iter().collect(), started: 0 }
+        Self { table: own_process.into_iter().collect(), started: 0, ending: Vec::new() }
     }
 
     /// The worker gets one more hold on the ref. False if it has exited.

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::worker::OfferCell;
+use hopstep_protocol::worker::{BRIEF_TURN, OfferCell};
 use hopstep_protocol::{Call, JobId, Ticket, WorkerId};
 
 use super::{Circle, Worker, Workers};
 use crate::lanes::Lanes;
+
+/// Any that was woken before so many others has probably run.
+const MOST_ENDING: usize = 8;
 
 /// How an offered attempt is to run.
 #[derive(Clone, Copy)]
@@ -51,6 +54,7 @@ impl Workers {
         turn: Turn,
         lanes: &mut Lanes,
     ) -> (OfferCell, &Worker) {
+        self.ending.retain(|it| *it != id);
         let worker = self.with_attempt(id);
         let cell = worker.cell(ticket, call, turn.now);
         worker.circle = turn.circle;
@@ -73,6 +77,7 @@ impl Workers {
         now: Duration,
         lanes: &mut Lanes,
     ) -> &Worker {
+        self.ending.retain(|it| *it != id);
         let worker = self.with_attempt(id);
         worker.runnable -= u32::from(was_runnable);
         worker.end_turn(now);
@@ -119,7 +124,27 @@ impl Workers {
     }
 
     pub fn end_turn(&mut self, id: WorkerId, now: Duration) {
-        self.with_attempt(id).end_turn(now);
+        self.ending.retain(|it| *it != id);
+        let worker = self.with_attempt(id);
+        let is_next_aside = worker.is_aside && worker.runnable > 1;
+        worker.end_turn(now);
+        worker.is_aside = is_next_aside;
+    }
+
+    /// Its task is waking with no child left to wait for, so it is likely to end at once.
+    pub fn note_ending(&mut self, id: WorkerId) {
+        if self.ending.len() == MOST_ENDING {
+            self.ending.remove(0);
+        }
+        self.ending.push(id);
+    }
+
+    /// Such workers, the latest first. One that has yet to wake starts its next task with no second wake-up.
+    pub fn ending(&self, now: Duration) -> impl Iterator<Item = (WorkerId, &Worker)> {
+        let all = self.ending.iter().rev().filter_map(|id| Some((*id, self.table.get(id)?)));
+        all.filter(move |(_, it)| {
+            now < it.turn_began + BRIEF_TURN && it.is_aside && it.alive == 1 && it.takes_offers()
+        })
     }
 
     /// Gives the number of ticks for which one task has kept the worker's slot.

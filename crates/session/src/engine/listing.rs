@@ -220,6 +220,7 @@ impl Engine {
                 age,
                 waits_for,
                 session,
+                ended: None,
             });
         }
         tasks

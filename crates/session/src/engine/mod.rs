@@ -174,6 +174,7 @@ impl Engine {
             Request::Wait { timeout } => self.wait(call, timeout),
             Request::Step { from, motion, timeout } => self.step(call, from, motion, timeout)?,
             Request::Pause { task, timeout } => self.pause(call, task, timeout),
+            Request::Revisit { goal, timeout } => self.revisit(call, goal, timeout)?,
             Request::CancelStep(step) => self.cancel_step(call, step),
             Request::Resume(key) => self.resume(call, key)?,
             Request::ResumeAll => self.resume_all(call),

@@ -256,6 +256,7 @@ impl Engine {
             Remark::CannotStop(why) if why == Remark::THREAD_RUNS_ON => {
                 self.event(EventKind::BreakpointsDropped, task, node, why);
             }
+            Remark::Released(why) => self.event(EventKind::SharedActor, task, node, why),
             Remark::CannotStop(why) => {
                 let news = (self.points.last_id, why.clone());
                 if !self.points.told.contains(&news) {

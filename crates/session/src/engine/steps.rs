@@ -2,6 +2,7 @@
 
 pub(crate) mod askers;
 pub(crate) mod failures;
+mod past;
 pub(crate) mod permits;
 pub(crate) mod vouching;
 pub(crate) mod waiters;
@@ -10,6 +11,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hopstep_protocol::actors::NEVER_STOPS;
 use hopstep_protocol::debug::{
     AttemptAt, Candidate, Command, Motion, Progress, Query, Reason, StepError, StepId, Target,
 };
@@ -30,6 +32,7 @@ pub(crate) struct Step {
     /// The peers whose loss ends the step.
     pub depends: BTreeSet<PeerId>,
     pub waiting_for: String,
+    has_called_actor: bool,
     pub began: Duration,
     pub poll_at: Duration,
     /// `None` for a `pause`.
@@ -71,6 +74,7 @@ impl Step {
         Self {
             depends,
             waiting_for,
+            has_called_actor: false,
             began,
             poll_at,
             from,
@@ -296,6 +300,7 @@ impl Engine {
         step.involved.insert(from);
         match progress {
             Progress::Waiting { on, what } => {
+                step.has_called_actor |= what.ends_with(NEVER_STOPS);
                 step.waiting_for = what;
 
                 // Late word from the step's own node must not undo `Produced`.
@@ -319,6 +324,7 @@ impl Engine {
                     step.depends.remove(&producer);
                 }
             }
+            Progress::Recorded(child) => return self.enter_recorded(id, child),
             Progress::DroppedUnread => step.dropped += 1,
             Progress::CutOff(peers) => return self.fail_if_cut_off(id, from, &peers),
             Progress::Failed(kind, why) => {
@@ -327,6 +333,7 @@ impl Engine {
                     StepError::TaskFinished => Error::TaskFinished(why),
                     StepError::Invalid => Error::Invalid(why),
                     StepError::Forbidden => Error::Forbidden(why),
+                    StepError::SharedActor => Error::SharedActor(why),
                 };
                 return self.fail_step(id, error);
             }
@@ -361,6 +368,7 @@ impl Engine {
         let is_own = step.origin().is_some_and(|from| from.at() == stop.at());
         let ambiguity = match &stop.reason {
             Reason::Ambiguous(candidates) if is_own => {
+                stop.has_passed_actor = step.has_called_actor && candidates.is_empty();
                 Some((ambiguity(&step, candidates), candidates.clone()))
             }
             _ => None,
@@ -385,6 +393,9 @@ impl Engine {
 
 fn ambiguity(step: &Step, candidates: &[Candidate]) -> String {
     if candidates.is_empty() {
+        if step.has_called_actor {
+            return format!("the task is paused after the line, and its call runs as usual: {NEVER_STOPS}");
+        }
         let wanted = match &step.from {
             Some((_, Motion::Into(Target::Name(name)))) => format!("no task that matches {name:?}"),
             Some((_, Motion::Into(Target::Index(index)))) => format!("no task with index {index}"),

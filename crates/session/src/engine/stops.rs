@@ -27,6 +27,8 @@ pub(crate) struct Stops {
     pub leaving: BTreeSet<(PeerId, StopId)>,
     /// Steps that have come to a stop which is not yet shown.
     pub early: Vec<(StopKey, Stopped)>,
+    /// The jobs that each run a task from its tape.
+    pub pasts: BTreeMap<hopstep_protocol::JobId, Arc<crate::Past>>,
     pub last_key: u64,
     /// Hits that ran on because of the limit.
     pub passed: u64,

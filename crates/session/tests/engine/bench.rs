@@ -48,7 +48,7 @@ pub fn paused(chain: &[Who], serial: u32, reason: Reason, step: Option<StepId>) 
     let frames = vec![Frame { function: who.function.clone(), file: "tasks.py".into(), line: 1 }];
     let stop = StopId { ticket: who.at.ticket, serial };
     Notice::Paused(Box::new(Stopped {
-        paused: Paused { stop, reason, step, frames, args: String::new() },
+        paused: Paused { stop, reason, step, frames, args: String::new(), call: None },
         who: who.clone(),
         job: JOB,
         lineage: ancestors.iter().map(|who| Arc::new(Hop { who: who.clone(), frames: Vec::new() })).collect(),
@@ -58,6 +58,8 @@ pub fn paused(chain: &[Who], serial: u32, reason: Reason, step: Option<StepId>) 
         unattached: false,
         is_over_budget: false,
         has_more: false,
+        callers: Vec::new(),
+        method: None,
     }))
 }
 

@@ -85,8 +85,14 @@ fn holds(scene: &Scene) -> impl Iterator<Item = (Hold, bool)> {
 fn an_adopted_task_is_not_charged_for_its_wait_for_a_frozen_client() {
     let (mut scene, worker, ticket, given) = start();
     let stop = StopId { ticket, serial: 1 };
-    let paused =
-        Paused { stop, reason: Reason::Hardcoded, step: None, frames: Vec::new(), args: String::new() };
+    let paused = Paused {
+        stop,
+        reason: Reason::Hardcoded,
+        step: None,
+        frames: Vec::new(),
+        args: String::new(),
+        call: None,
+    };
     scene.tracer_says(worker, FromTracer::Paused(paused));
     scene.tracer_says(worker, FromTracer::Resumed(stop));
     let (objects, timeout) = (vec![given], Some(20 * SECOND));
@@ -157,7 +163,7 @@ fn a_paused_result_that_is_borrowed_again_is_held_until_its_owner_has_spoken() {
     let (frames, args) = Default::default();
     scene.tracer_says(
         worker,
-        FromTracer::Paused(Paused { stop, reason: Reason::Hardcoded, step: None, frames, args }),
+        FromTracer::Paused(Paused { stop, reason: Reason::Hardcoded, step: None, frames, args, call: None }),
     );
     scene.tracer_says(worker, FromTracer::Resumed(stop));
     let (objects, timeout) = (vec![given], Some(SECOND));

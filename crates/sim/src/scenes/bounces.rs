@@ -112,3 +112,15 @@ fn a_bounced_task_goes_to_the_idle_node_though_that_is_no_neighbour() {
     let placed = placements(&mut client)[0];
     assert_eq!(bounce(&mut client, placed, stranger), [stranger]);
 }
+
+#[test]
+fn a_bounced_task_does_not_go_to_a_node_that_lacks_its_resources() {
+    let (mut client, equipped) = (client_with(0), PeerId::node(NODES + 1));
+    let mut call = call(Mint::new(CLIENT, WorkerId::CLIENT).task(1));
+    call.options.change_process(|process| process.resources = [("crane".into(), 1000)].into());
+    let resources = call.options.process().resources.clone();
+    client.on_member(&Member { peer: equipped, resources, ..the_node() });
+    client.on_worker(WorkerId::CLIENT, FromWorker::Launch(Launch { by: Ticket::CLIENT, call, debug: None }));
+    let placed = placements(&mut client)[0];
+    assert_eq!(bounce(&mut client, placed, NODE), [equipped]);
+}

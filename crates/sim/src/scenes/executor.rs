@@ -87,8 +87,14 @@ impl Scene {
         let (worker, ticket) = self.offered();
         self.node.host.workers.values_mut().for_each(|worker| worker.cells.clear());
         let stop = StopId { ticket, serial: 1 };
-        let paused =
-            Paused { stop, reason: Reason::Hardcoded, step: None, frames: Vec::new(), args: String::new() };
+        let paused = Paused {
+            stop,
+            reason: Reason::Hardcoded,
+            step: None,
+            frames: Vec::new(),
+            args: String::new(),
+            call: None,
+        };
         self.tracer_says(worker, FromTracer::Paused(paused));
         self.node.host.told.clear();
         (worker, stop)
@@ -379,7 +385,7 @@ fn two_words_on_one_stop_reach_the_session_in_order() {
     scene.owner = PeerId::node(2);
     let (worker, stop) = scene.pause_a_task();
     let (frames, args) = Default::default();
-    let again = Paused { stop, reason: Reason::Pause, step: Some(StepId(1)), frames, args };
+    let again = Paused { stop, reason: Reason::Pause, step: Some(StepId(1)), frames, args, call: None };
     scene.tracer_says(worker, FromTracer::Paused(again));
     let probe = scene.debug_messages().filter_map(|message| match message {
         Debug::Agent(AgentMessage::Probe { id, .. }) => Some(*id),

@@ -66,7 +66,7 @@ impl Scene {
 
     fn land(&mut self, worker: WorkerId, stop: StopId) {
         let (frames, args) = Default::default();
-        let paused = Paused { stop, reason: Reason::Step, step: Some(STEP), frames, args };
+        let paused = Paused { stop, reason: Reason::Step, step: Some(STEP), frames, args, call: None };
         self.tracer_says(worker, FromTracer::Paused(paused));
     }
 }

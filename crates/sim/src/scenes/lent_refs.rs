@@ -55,7 +55,7 @@ fn hear_the_verdict() -> (Scene, TaskId) {
     let (stop, (frames, args)) = (StopId { ticket: by, serial: 1 }, Default::default());
     scene.tracer_says(
         worker,
-        FromTracer::Paused(Paused { stop, reason: Reason::Hardcoded, step: None, frames, args }),
+        FromTracer::Paused(Paused { stop, reason: Reason::Hardcoded, step: None, frames, args, call: None }),
     );
     assert_eq!(scene.node.owner[&child].state, OwnedState::Sent(CHILDS));
 

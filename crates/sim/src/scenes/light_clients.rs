@@ -47,8 +47,12 @@ fn send(scene: &mut Scene, mint: &mut Mint, client: u64) {
 }
 
 fn client_of(nodes: u64) -> Runtime<SimHost> {
-    let settings = Settings { me: CLIENT, name: "client".into(), slots: 0, user: String::new(), seed: 0 };
-    let mut client = Runtime::new(settings, SimHost::new(CLIENT, NODE));
+    client_named(CLIENT, nodes)
+}
+
+fn client_named(me: PeerId, nodes: u64) -> Runtime<SimHost> {
+    let settings = Settings { me, name: "client".into(), slots: 0, user: String::new(), seed: 0 };
+    let mut client = Runtime::new(settings, SimHost::new(me, NODE));
     for number in 1..=nodes {
         client.on_member(&Member { name: format!("n{number}"), peer: PeerId::node(number), ..the_node() });
     }
@@ -90,4 +94,19 @@ fn a_client_that_seldom_launches_returns_to_its_node_unless_that_is_busy() {
         assert_eq!(launch(&mut client, 2 * count, report(count, 0)), home);
     }
     assert_ne!(launch(&mut client, 20, report(5, 9)), home);
+}
+
+#[test]
+fn the_first_tasks_of_many_clients_go_to_all_nodes_alike() {
+    let mut counts = [0; 3];
+    for number in 1..=600u64 {
+        let me = PeerId::guest(number.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        let (mut client, call) = (client_named(me, 3), call(Mint::new(me, WorkerId::CLIENT).task(1)));
+        client.on_worker(
+            WorkerId::CLIENT,
+            FromWorker::Launch(Launch { by: Ticket::CLIENT, call, debug: None }),
+        );
+        counts[super::bounces::placements(&mut client)[0].0.0 as usize - 1] += 1;
+    }
+    assert!(counts.iter().all(|count| (150..250).contains(count)), "{counts:?}");
 }

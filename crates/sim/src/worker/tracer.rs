@@ -144,6 +144,7 @@ impl Worker {
             | ToTracer::Watch { .. }
             | ToTracer::Take { .. } => {}
             ToTracer::Disarm(step) => self.each_thread(cx, |turn| turn.disarm(step)),
+            ToTracer::PauseCall { .. } => {}
             ToTracer::Ask { id, .. } => self.process.report(FromTracer::Answer { id, answer: Answer::Gone }),
         }
     }
@@ -310,7 +311,7 @@ impl Turn<'_> {
         if let Some(step) = step {
             self.cx.oracle.note_landing(run, step, &reason, (line, self.thread.begun) == (0, Some(0)));
         }
-        let paused = Paused { stop, reason, step, frames, args: run.to_string() };
+        let paused = Paused { stop, reason, step, frames, args: run.to_string(), call: None };
         self.process.report(FromTracer::Paused(paused.clone()));
         (self.thread.trace.stop, self.thread.has_slot) = (Some(paused), false);
     }
@@ -394,6 +395,8 @@ impl Turn<'_> {
             *made += 1;
         }
         Some(LaunchDebug {
+            call: None,
+            wants_snapshot: false,
             edits: 0,
             marking: None,
             frames: Vec::new(),

@@ -33,8 +33,9 @@ fn around(line: u32, context: u32) -> RangeInclusive<u32> {
     line.saturating_sub(context)..=line.saturating_add(context)
 }
 
-fn frame_row(index: usize, frame: &Frame) -> Text {
+fn frame_row(index: usize, frame: &Frame, stop: &hopstep_session::Stop) -> Text {
     let at = match frame.line {
+        0 if stop.past.is_some() => "(`up` runs it as far as the launch)".into(),
         0 => "(launched before the attach)".into(),
         line => format!("at {}", position(&frame.file, line)),
     };
@@ -66,17 +67,35 @@ impl Debugger {
                 self.screen.show(Text::new(PLAIN, format!("{by}{whose} on ")).and(MACHINE, &frame.node));
             }
             self.screen.show(
-                Text::new(STRONG, if index == focus.frame { "> " } else { "  " })
-                    .join(frame_row(index, frame)),
+                Text::new(STRONG, if index == focus.frame { "> " } else { "  " }).join(frame_row(
+                    index,
+                    frame,
+                    &focus.stop,
+                )),
             );
         }
         Ok(())
+    }
+
+    pub(super) fn exceptions(&mut self, number: Option<u32>) -> Result<()> {
+        let stop = &self.focus()?.stop;
+        let errors = answer(self.session.errors(stop.key))?;
+        let Some(number) = number else {
+            return Ok(stop.list_errors(&errors).map(|it| self.screen.show(it))?);
+        };
+        stop.choose_error(&errors, number)?;
+        // The old index may be past the new frames, and `select` can be interrupted.
+        self.focus.iter_mut().for_each(|focus| focus.frame = 0);
+        self.select(0)
     }
 
     /// Moves towards the callers, or with a negative count away from them, as far as there are frames.
     pub(super) fn climb(&mut self, count: i64) -> Result<()> {
         let focus = self.focus()?;
         let index = (focus.frame as i64 + count).clamp(0, self.frames()?.len() as i64 - 1) as usize;
+        if count > 0 && index == focus.frame && focus.stop.past.is_some() && focus.stop.parent.is_some() {
+            return self.go_up(1);
+        }
         let end = if count > 0 { "outermost" } else { "innermost" };
         ensure!(index != focus.frame || count == 0, "this is the {end} frame");
         self.select(index)
@@ -86,7 +105,10 @@ impl Debugger {
         let stop = self.focus()?.stop.clone();
         let frame =
             self.frames()?.into_iter().nth(index).with_context(|| format!("there is no frame {index}"))?;
-        let mut row = frame_row(index, &frame).and(PLAIN, " on ").and(MACHINE, &frame.node);
+        if stop.past.is_some() && frame.hops > 0 {
+            return self.go_up(frame.hops);
+        }
+        let mut row = frame_row(index, &frame, &stop).and(PLAIN, " on ").and(MACHINE, &frame.node);
         if frame.hops > 0 {
             let live = answer(self.session.locals(stop.key, index))?.live;
             row = row.and(FAINT, format!(" ({})", if live { "live variables" } else { AS_AT_LAUNCH }));

@@ -2,6 +2,7 @@
 
 mod looking;
 mod moving;
+mod past;
 mod points;
 mod replays;
 mod stops;
@@ -88,6 +89,9 @@ struct Debugger {
     others: stops::Others,
     last_job: Option<JobId>,
     replays: replays::Replays,
+    /// The run that has just been come to, and the tasks whose runs have been said to differ.
+    uncompared: Option<Arc<hopstep_session::Past>>,
+    differing: Vec<hopstep_session::TaskId>,
     displays: Vec<String>,
     /// Two jobs may run different versions of one file.
     /// By stop, as a job can reload a file.
@@ -108,9 +112,11 @@ pub fn run(args: DebugArgs, cluster: Option<&Path>, python: &Path) -> Result<u8>
     ctrlc::set_handler(|| INTERRUPTED.store(true, Ordering::Relaxed))?;
     let (sender, inputs) = mpsc::channel();
     let (happened, read) = (sender.clone(), move |read| drop(sender.send(Input::Read(read))));
-    let debuggee = Debuggee::connect(cluster, python, script.as_ref(), move |it| {
-        drop(happened.send(Input::Happened(it)))
-    })?;
+    let tell = move |it| drop(happened.send(Input::Happened(it)));
+    let debuggee = match &args.job {
+        Some(record) => Debuggee::connect_for_record(cluster, python, record, tell)?,
+        None => Debuggee::connect(cluster, python, script.as_ref(), tell)?,
+    };
     let mut debugger = Debugger {
         session: debuggee.session.clone(),
         debuggee,
@@ -127,13 +133,17 @@ pub fn run(args: DebugArgs, cluster: Option<&Path>, python: &Path) -> Result<u8>
         others: stops::Others::default(),
         last_job: None,
         replays: Default::default(),
+        uncompared: None,
+        differing: Vec::new(),
         displays: Vec::new(),
         sources: HashMap::new(),
         leaving: false,
     };
+    debugger.replays.code = args.code;
     match (script, args.attach) {
         (Some(script), _) => debugger.start(&script)?,
         (None, Some(job)) => debugger.attach(&job)?,
+        (None, None) if args.job.is_some() => debugger.begin_with_record(args.job.unwrap_or_default())?,
         (None, None) if args.replay.is_some() => debugger.replay(args.replay.as_deref())?,
         (None, None) => {
             debugger.screen.show("Connected. Try `jobs`, `attach JOB`, `catch FUNCTION` or `help`.")
@@ -178,6 +188,7 @@ impl Debugger {
     /// Shows what happens until there is a line.
     fn read(&mut self) -> Read {
         while self.pump(Duration::ZERO) {}
+        self.await_comparison();
         self.announce_others(true);
         let (line, typed) = match self.queued.pop_front() {
             Some(line) => (Some(line), false),
@@ -222,6 +233,10 @@ impl Debugger {
             Command::Pause(task) => self.pause(&task),
             Command::Attach(job) => self.attach(&job),
             Command::Replay(task) => self.replay(task.as_deref()),
+            Command::Open(what) => self.open(&what),
+            Command::Back(expression) => self.back(expression),
+            Command::Keep(file) => self.keep(&file),
+            Command::Finished => self.list_finished(),
             Command::Break(spec) => self.add_point(spec),
             Command::Breakpoints => self.list_points(),
             Command::Condition(id, condition) => {
@@ -237,6 +252,7 @@ impl Debugger {
             Command::Catch(spec) => self.catch(spec),
             Command::Snapshots(number) => self.show_snapshots(number),
             Command::Uncatch => self.uncatch(),
+            Command::Exceptions(number) => self.exceptions(number),
             Command::Where => self.backtrace(),
             Command::Up(count) => self.climb(count.into()),
             Command::Down(count) => self.climb(-i64::from(count)),
@@ -257,6 +273,9 @@ impl Debugger {
             Command::Switch(which) => self.switch(&which),
             Command::Resume(which) => self.resume(which.as_deref()),
             Command::Jobs => self.list_jobs(),
+            Command::Failures(rest) => {
+                self.debuggee.listing("failures", &rest).map(|it| self.screen.show(it))
+            }
             Command::Tasks(job) => self.list_tasks(job),
             Command::Help(name) => self.help(name),
             Command::Quit | Command::Kill => {

@@ -59,7 +59,7 @@ impl Debugger {
         self.wait()
     }
 
-    fn begin_step(&mut self) -> Result<()> {
+    pub(super) fn begin_step(&mut self) -> Result<()> {
         ensure!(!self.stepping, "another step is under way: `wait` for it or `cancel` it");
         self.stepping = true;
         Ok(())
@@ -135,6 +135,7 @@ impl Debugger {
                 && self.debuggee.jobs().is_empty()
                 && !self.catching
                 && self.replays.running == 0
+                && !self.session.has_runs()
     }
 
     fn leave_if_over(&mut self) {
@@ -175,6 +176,7 @@ impl Debugger {
             Happening::Update(Update::Resumed(stop)) => self.resumed(&stop),
             Happening::Update(Update::Event(event)) => {
                 self.catching &= event.kind != EventKind::CatchEnded || !self.session.catches().is_empty();
+                self.differing.extend(event.task.filter(|_| event.kind == EventKind::Differs));
                 self.show_event(&event);
             }
             Happening::Update(Update::Snapshot { snapshot, is_last }) => {
@@ -185,7 +187,9 @@ impl Debugger {
                 self.screen.error(why);
                 (self.leaving, self.stepping) = (true, false);
             }
-            Happening::StepEnded { from: None, outcome: Ok(stop) } if self.stepping => {
+            Happening::StepEnded { from: None, outcome: Ok(stop) }
+                if self.stepping && stop.past.is_none() =>
+            {
                 self.stepping = false;
                 self.go_to(stop);
             }

@@ -8,6 +8,8 @@ use super::Debugger;
 #[derive(Default)]
 pub(super) struct Replays {
     last: Option<TaskId>,
+    /// From `--code`. Each replay reads it afresh.
+    pub code: Option<std::path::PathBuf>,
     pub running: usize,
     /// The top-level task of each run.
     tasks: Vec<TaskId>,
@@ -27,7 +29,7 @@ impl Debugger {
     pub(super) fn replay(&mut self, task: Option<&str>) -> Result<()> {
         let task = task.map(str::parse).transpose()?.or(self.replays.last);
         let task = task.context("name a task: see `hopstep failures`")?;
-        let job = self.debuggee.replay(task)?;
+        let job = self.debuggee.replay(task, self.replays.code.as_deref())?;
         (self.last_job, self.replays.last, self.focus) = (Some(job), Some(task), None);
         self.replays.tasks.push(job.0);
         let before = self.replays.running;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use hopstep_frontend::python::is_library;
 use hopstep_frontend::{call, distinct_calls, in_script};
-use hopstep_session::{Candidate, Reason, Stop, StopKey};
+use hopstep_session::{Candidate, Reason, Stop, StopKey, Tree};
 
 use super::{Debugger, Focus, ScriptState, answer};
 use crate::listing::{self, some_of};
@@ -50,7 +50,7 @@ impl Debugger {
     pub(super) fn stopped(&mut self, stop: Arc<Stop>) {
         let landing = stop.step.is_some() || matches!(stop.reason, Reason::Ambiguous(_));
         self.others.newest = self.others.newest.max(Some(stop.key));
-        if self.script == ScriptState::None && !in_script(&stop.node) {
+        if self.script == ScriptState::None && !in_script(&stop.node) && stop.past.is_none() {
             self.debuggee.watch(stop.job);
         }
         self.catching &=
@@ -99,7 +99,7 @@ impl Debugger {
         }
         self.focus = Some(Focus { stop: stop.clone(), frame: 0, listed: None });
         if let Reason::Ambiguous(candidates) = &stop.reason {
-            self.show_candidates(candidates);
+            self.show_candidates(candidates, stop.has_passed_actor);
         }
         self.screen.show(headline(&stop));
         if let Reason::Raised(error) = &stop.reason {
@@ -108,11 +108,12 @@ impl Debugger {
         } else {
             self.show_line(stop.reason != Reason::Step);
         }
-        if stop.reason == Reason::Caught {
+        if matches!(stop.reason, Reason::Caught | Reason::Back) {
             // There is none unless it was caught by its result.
             let _ = self.show_returned("Returning: ");
         }
         self.show_displays();
+        self.uncompared = stop.past.clone().filter(|_| stop.reason != Reason::Step);
     }
 
     /// Selects the user's own frame, as most exceptions are raised inside a library.
@@ -129,7 +130,10 @@ impl Debugger {
         }
     }
 
-    fn show_candidates(&self, candidates: &[Candidate]) {
+    fn show_candidates(&self, candidates: &[Candidate], has_passed_actor: bool) {
+        if has_passed_actor {
+            return self.screen.error("that line called a shared actor, which never stops");
+        }
         if candidates.is_empty() {
             return self.screen.error("that line launched no matching task");
         }
@@ -210,9 +214,15 @@ impl Debugger {
     pub(super) fn list_tasks(&self, job: Option<String>) -> Result<()> {
         let job =
             job.map(|job| job.parse()).transpose()?.or(self.last_job).context("name a job: see `jobs`")?;
-        let tasks = answer(self.session.tasks(job))?;
-        ensure!(!tasks.is_empty(), "job {job} is not running");
-        self.screen.show(listing::tasks(&tasks));
+        let mut tree = match self.focus().is_ok_and(|it| it.stop.past.is_some() && it.stop.job == job) {
+            true => self.session.all_tasks(job)?,
+            false => Tree { tasks: answer(self.session.tasks(job))?, missing: None },
+        };
+        if tree.tasks.is_empty() {
+            tree = self.session.all_tasks(job).unwrap_or_default();
+        }
+        ensure!(!tree.tasks.is_empty(), "job {job} is not running");
+        self.screen.show(listing::tasks(&tree));
         Ok(())
     }
 }
@@ -257,6 +267,8 @@ fn headline(stop: &Stop) -> Text {
         Reason::Follow => "Followed the result to".into(),
         Reason::Pause | Reason::Ambiguous(_) => "Paused in".into(),
         Reason::Caught => "Caught".into(),
+        Reason::Back => "Went back to".into(),
+        Reason::Up => "Went up to".into(),
         Reason::Entry => "Starting in".into(),
         Reason::Raised(_) => "Exception in".into(),
     };
@@ -269,5 +281,5 @@ fn headline(stop: &Stop) -> Text {
         .and(STRONG, &stop.function)
         .and(PLAIN, format!(" at {} on ", position(&stop.file, stop.line)))
         .and(MACHINE, &stop.node)
-        .and(FAINT, format!(" ({whose})"))
+        .and(FAINT, format!(" ({whose}{})", if stop.past.is_some() { ", from its record" } else { "" }))
 }

@@ -14,6 +14,7 @@ use pyo3::prelude::*;
 use crate::ThreadHandle;
 use crate::frames::Shared;
 use crate::state::{self, State};
+use crate::versions::python_version;
 
 struct Needs {
     /// The threads that could stop.
@@ -50,7 +51,7 @@ pub(crate) fn forget(thread: ThreadHandle) {
 
 /// Brings CPython's tracing into line with the state. Call it after a change, before the thread can run on.
 pub(crate) fn sync(py: Python<'_>) -> PyResult<()> {
-    if py.version_info() >= (3, 12) {
+    if python_version(py) >= (3, 12) {
         // Even if nothing is needed yet: the first look gives up Python's lock, and a resumed thread would run on.
         let api = monitoring::api(py)?;
         return monitoring::sync(py, api, &state::with(State::needs));

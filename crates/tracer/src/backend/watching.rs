@@ -15,6 +15,7 @@ use super::{arguments, evaluator};
 use crate::frames::{Live, Shared, address, share};
 use crate::guard::contained;
 use crate::sites::Sites;
+use crate::versions::python_version;
 use crate::watches;
 
 /// Set while the process has such a catch.
@@ -38,11 +39,11 @@ fn api(py: Python<'_>) -> PyResult<Option<&Api>> {
         ];
         Api::new(py, &["PY_START", "PY_RESUME"], named)
     };
-    (py.version_info() >= (3, 12)).then(|| API.get_or_try_init(py, make)).transpose()
+    (python_version(py) >= (3, 12)).then(|| API.get_or_try_init(py, make)).transpose()
 }
 
 pub(crate) fn note_attempts(py: Python<'_>) {
-    if py.version_info() < (3, 12) {
+    if python_version(py) < (3, 12) {
         evaluator::sync(py);
     }
 }

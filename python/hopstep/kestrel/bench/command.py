@@ -66,6 +66,7 @@ def _add_traffic_options(parser: argparse.ArgumentParser) -> None:
     add("--depth", type=number(int, 1), help="jobs in flight in a closed loop")
     add("--size", choices=MEDIAN_TASK_MS, default="typical", help="median task: 1, 0.1 or 0 ms")
     add("--entry", choices=ENTRIES, default="remote", help="by .remote(), or as saved jobs")
+    add("--record", type=float, default=0.0, metavar="SHARE", help="record this share of the jobs")
     add("--duration", type=number(float, 0.5), default=15.0, help="seconds measured (default: 15)")
     add("--warmup", type=number(float, 0), default=2.0, help="seconds before that (default: 2)")
     add("--seed", type=int, default=1)
@@ -135,6 +136,8 @@ def _check(args: argparse.Namespace) -> None:
             args.rush and fixed_load,
             "--rush finds saturation, so it cannot go with --rate or --closed",
         ),
+        (not 0 <= args.record <= 1, "--record takes a share from 0 to 1"),
+        (args.record and not has_debugger(), "this build has no debugger, so it records nothing"),
         (args.rush and args.entry == "saved", "--rush needs --entry remote"),
         ("table" in args.beside and args.entry == "saved", "each saved job would store the table"),
     ]
@@ -167,6 +170,7 @@ def _plan(args: argparse.Namespace, local: LocalCluster | None) -> Plan:
         seed=args.seed,
         size=args.size,
         entry=args.entry,
+        record=args.record,
         rate=args.rate,
         depth=args.depth or slots * JOBS_PER_SLOT[args.size],
         warmup=args.warmup,

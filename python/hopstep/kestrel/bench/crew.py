@@ -18,10 +18,10 @@ Casting = tuple[Callable[[], Role], str]
 """How to make a role, and the node that its client connects through."""
 
 
-def _play(casting: Casting, cluster: str, pipe: Connection) -> None:
+def _play(casting: Casting, cluster: str, record: float, pipe: Connection) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     make, node = casting
-    hopstep.init(cluster, node=node)
+    hopstep.init(cluster, node=node, record=record)
     role = make()
     # A full collection over the prepared orders would show up as job latency.
     gc.freeze()
@@ -48,14 +48,16 @@ class Crew:
 
 
 @contextlib.contextmanager
-def hire(castings: list[Casting], cluster: str) -> Iterator[Crew]:
+def hire(castings: list[Casting], cluster: str, record: float) -> Iterator[Crew]:
     """Gives the crew once all of it is connected and prepared."""
     context = multiprocessing.get_context("spawn")
     processes, pipes = [], []
     try:
         for casting in castings:
             ours, theirs = context.Pipe()
-            process = context.Process(target=_play, args=(casting, cluster, theirs), daemon=True)
+            process = context.Process(
+                target=_play, args=(casting, cluster, record, theirs), daemon=True
+            )
             process.start()
             theirs.close()
             processes.append(process)

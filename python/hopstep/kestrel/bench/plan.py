@@ -48,6 +48,8 @@ class Plan:
     """Processes in each shard."""
     outside_faults: bool = False
     """Whether something else takes nodes out during the run."""
+    record: float = 0.0
+    """The share of jobs that are recorded."""
     beside: tuple[str, ...] = ()
     """Of `NEIGHBOURS`."""
     cold_steps: bool = False

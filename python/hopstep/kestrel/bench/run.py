@@ -77,7 +77,7 @@ def run(plan: Plan, stage: Stage) -> Tally:
     mine = nodes[stage.shard :: plan.shards]
     with (
         tempfile.TemporaryDirectory(prefix="kestrel-") as checkouts,
-        hire(_castings(plan, stage, nodes, Path(checkouts)), stage.cluster) as crew,
+        hire(_castings(plan, stage, nodes, Path(checkouts)), stage.cluster, plan.record) as crew,
     ):
         cpu.sample_nodes(mine)  # The first one starts workers, which is no part of the run.
         if stage.start_unix and (late := time.time() - stage.start_unix) > 0:

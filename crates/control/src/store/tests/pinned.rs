@@ -57,8 +57,17 @@ fn options() -> Options {
         name: Some("route".into()),
         timeout: Some(Duration::new(15, 16)),
         deadline: None,
-        process: Some(ProcessOptions { shared: false, memory: 1 << 40, max_calls: 17, env }.into()),
-        tenant: Tenant { client: 18, user: "ada".into(), is_low: false, is_engineer: true, began_at: 0 },
+        process: Some(
+            ProcessOptions { shared: false, memory: 1 << 40, max_calls: 17, env, ..Default::default() }
+                .into(),
+        ),
+        tenant: Tenant {
+            client: 18,
+            user: "ada".into(),
+            is_low: false,
+            is_engineer: true,
+            ..Default::default()
+        },
         origin: Some(Origin::below(None, parent)),
     }
 }

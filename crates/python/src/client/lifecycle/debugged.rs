@@ -77,7 +77,9 @@ pub(super) fn borrow(py: Python<'_>, wanted: &Wanted, named: Option<&Path>) -> P
         None => {
             let python: PathBuf = imported!(py, "sys", "executable")?.extract()?;
             let scope = key_scope().map(|scope| (KEY_SCOPE_VARIABLE, scope));
-            let started = py.detach(|| Embedded::start_beside(&python, wanted.num_cpus, file, scope));
+            let started = py.detach(|| {
+                Embedded::start_beside(&python, wanted.num_cpus, &wanted.node_options, file, scope)
+            });
             let node = started.map_err(|error| PyConnectionError::new_err(error.to_string()))?;
             await_nodes(py, &link, 2)?;
             Some(node)

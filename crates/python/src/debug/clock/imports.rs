@@ -23,38 +23,55 @@ fn segments(library: &LoadedLibrary<'_>, kind: u32) -> impl Iterator<Item = Rang
     })
 }
 
-pub(super) fn redirect() {
-    static DONE: Mutex<Vec<usize>> = Mutex::new(Vec::new());
-    let (mut done, page) = (DONE.lock(), rustix::param::page_size());
+/// A library's entries that have a stand-in.
+struct Table {
+    base: usize,
+    /// The pages that the loader made read-only.
+    sealed: Range<usize>,
+    /// The address of each that has yet to be changed, and of its stand-in.
+    entries: Vec<(usize, usize)>,
+}
+
+static TABLES: Mutex<Vec<Table>> = Mutex::new(Vec::new());
+
+/// It changes nothing, so a fork server does it once for all its debug workers.
+pub fn read_tables() {
+    let (mut all, page) = (TABLES.lock(), rustix::param::page_size());
     for library in collect_modules().into_iter().filter(is_pythons) {
         let base = library.addr();
-        if done.contains(&base) {
+        if all.iter().any(|it| it.base == base) {
             continue;
         }
-        done.push(base);
         let sealed = segments(&library, libc::PT_GNU_RELRO).next().unwrap_or_default();
-        let (start, end) = (sealed.start / page * page, sealed.end / page * page);
-        // SAFETY: these are the pages that the loader made read-only.
-        let protect = |how| unsafe { libc::mprotect(start as *mut _, end - start, how) == 0 };
         let Ok(tables) = DynamicLibrary::initialize(library) else { continue };
         let lazy = match tables.plt() {
             Some(RelocationTable::WithAddend(table)) => Some(table),
             _ => None,
         };
-        if !protect(libc::PROT_READ | libc::PROT_WRITE) {
-            continue;
-        }
         let entries = lazy.into_iter().chain(tables.addend_relocs()).flat_map(|table| table.entries());
-        for entry in entries.filter(|entry| entry.symbol_index() != 0) {
-            let name = tables
-                .symbols()
-                .and_then(|it| it.resolve_name(entry.symbol_index() as usize, tables.string_table()));
-            if let Some(stand_in) = name.and_then(|name| waits::stand_in(&name)) {
+        let entries = entries.filter(|entry| entry.symbol_index() != 0).filter_map(|entry| {
+            let name =
+                tables.symbols()?.resolve_name(entry.symbol_index() as usize, tables.string_table())?;
+            Some((base + entry.r_offset as usize, waits::stand_in(&name)? as usize))
+        });
+        let sealed = sealed.start / page * page..sealed.end / page * page;
+        all.push(Table { base, sealed, entries: entries.collect() });
+    }
+}
+
+pub(super) fn redirect() {
+    read_tables();
+    for Table { sealed, entries, .. } in TABLES.lock().iter_mut().filter(|it| !it.entries.is_empty()) {
+        // SAFETY: these are the pages that the loader made read-only.
+        let protect =
+            |how| unsafe { libc::mprotect(sealed.start as *mut _, sealed.end - sealed.start, how) == 0 };
+        if protect(libc::PROT_READ | libc::PROT_WRITE) {
+            for (entry, stand_in) in entries.drain(..) {
                 // SAFETY: the entry holds the address of a function with the stand-in's signature.
-                unsafe { ((base + entry.r_offset as usize) as *mut *const ()).write_volatile(stand_in) };
+                unsafe { (entry as *mut usize).write_volatile(stand_in) };
             }
+            protect(libc::PROT_READ);
         }
-        protect(libc::PROT_READ);
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use hopstep_protocol::debug::{AttemptAt, KeptStack, KeptVariables};
+use hopstep_protocol::debug::{AttemptAt, Catch, KeptStack, KeptVariables};
 use hopstep_protocol::{JobId, TaskId};
 
 use crate::engine::Engine;
@@ -31,7 +31,8 @@ impl Engine {
     pub(crate) fn on_snapshot(&mut self, at: AttemptAt, job: JobId, task: TaskId, stack: KeptStack) {
         let KeptStack { catch, frames, variables, awaits_reprs } = stack;
         self.catches.note_seen(catch);
-        if !self.catch_has_room(catch) || frames.is_empty() || frames.len() != variables.len() {
+        let is_wanted = catch == Catch::OF_STEP || self.catch_has_room(catch);
+        if !is_wanted || frames.is_empty() || frames.len() != variables.len() {
             return;
         }
         let node = self.peers.name(at.peer);
@@ -63,7 +64,8 @@ impl Engine {
         kept.push_back(snapshot.clone());
         let Snapshot { number, job, task, node, frames, .. } = &*snapshot;
         let (function, tally) = (&frames[0].function, self.count_against_catch(catch));
-        let detail = format!("catch {catch} kept snapshot {number}, in {function} of job {job}{tally}");
+        let keeper = if catch == Catch::OF_STEP { "a step".into() } else { format!("catch {catch}") };
+        let detail = format!("{keeper} kept snapshot {number}, in {function} of job {job}{tally}");
         self.event(EventKind::Snapshot, Some(*task), Some(node.clone()), detail);
         self.update(Update::Snapshot { snapshot, is_last: self.catches().is_empty() });
         self.push_catches_if_changed();

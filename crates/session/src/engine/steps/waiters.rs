@@ -95,9 +95,12 @@ impl Engine {
     pub fn put_back(&mut self, reply: Result<Reply>) {
         let outcome = match reply {
             Ok(Reply::Stop(stop)) => Ok(stop),
-            Err(error @ (Error::Ambiguous { .. } | Error::MachineLost(_) | Error::TaskFinished(_))) => {
-                Err(error)
-            }
+            Err(
+                error @ (Error::Ambiguous { .. }
+                | Error::MachineLost(_)
+                | Error::TaskFinished(_)
+                | Error::SharedActor(_)),
+            ) => Err(error),
             _ => return,
         };
         let queued = Queued { outcome, overdue: false };

@@ -37,9 +37,12 @@ impl Engine {
         if known.is_some() || self.stops.leaving.contains(&(from, id)) && !is_stale() {
             return self.land_on_known(known, stopped);
         }
-        let Some(stop) = Stop::new(StopKey(self.stops.last_key + 1), stopped) else {
+        let Some(mut stop) = Stop::new(StopKey(self.stops.last_key + 1), stopped) else {
             return self.let_go(from, id);
         };
+        if let Some(past) = self.stops.pasts.get(&stop.job) {
+            stop.set_past(past.clone());
+        }
         // A match spends its catch, so it must not be held and then passed for what a sweep finds.
         if stop.step.is_none()
             && self.matches.has(stop.at())
@@ -117,10 +120,12 @@ impl Engine {
         };
         let counts = match stop.reason {
             Reason::Breakpoint(_) => !hit.is_empty(),
-            Reason::Hardcoded | Reason::Caught | Reason::Entry => true,
-            Reason::Raised(_) => is_caught || self.wants_exception(stop),
+            Reason::Hardcoded | Reason::Caught => true,
+            Reason::Entry => stop.past.is_none(),
+            Reason::Raised(_) => is_caught || stop.past.is_some() || self.wants_exception(stop),
             // The landing of a step that has ended.
             Reason::Step | Reason::Into | Reason::Follow | Reason::Pause | Reason::Ambiguous(_) => false,
+            Reason::Back | Reason::Up => false,
         };
         let is_full = self.stops.held.len() >= MAX_PAUSED || stop.raw.is_over_budget;
         if stop.step.is_none() && !is_caught && counts && is_full {

@@ -16,7 +16,7 @@ const MAX_ASKED: usize = 64;
 impl Engine {
     /// Calls `then` once the stop's backtrace is as whole as it will get. It does not change after that.
     pub(crate) fn find_ancestors(&mut self, stop: Arc<Stop>, then: impl FnOnce(&mut Self) + Send + 'static) {
-        let lineage = stop.raw.lineage.clone();
+        let lineage = stop.hops.clone();
         let bare = lineage.iter().enumerate().filter(|(_, hop)| hop.frames.is_empty());
         let asked: Vec<_> = bare.rev().take(MAX_ASKED).map(|(index, hop)| (index, hop.who.at)).collect();
         if asked.is_empty() || stop.found_lineage.get().is_some() {

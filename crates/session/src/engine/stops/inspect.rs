@@ -32,7 +32,9 @@ impl Engine {
             (&what, stop.step.and_then(|it| self.points.returned_in(it)))
         {
             self.reply(call, Ok(scope(vec![value.clone()], true)));
-        } else if matches!(what, Inspection::Ancestors) || frame >= stop.raw.paused.frames.len() {
+        } else if matches!(what, Inspection::Ancestors)
+            || !matches!(stop.origin(frame), Some(Origin::Paused(_)))
+        {
             self.find_ancestors(stop, move |engine| {
                 let asked = engine.inspect_frame(call, key, frame, what);
                 asked.unwrap_or_else(|error| engine.reply(call, Err(error)));
@@ -47,10 +49,14 @@ impl Engine {
         let stop = self.stops.usable(key)?;
         match origin(&stop, frame)? {
             _ if matches!(what, Inspection::Ancestors) => self.reply(call, Ok(Reply::Done)),
-            Origin::Paused { index } => {
-                let frame = FrameOf::Stop { serial: stop.raw.paused.stop.serial, index };
-                self.ask_paused(call, &stop, query(frame, what));
+            _ if matches!(what, Inspection::Errors) => {
+                self.ask_paused(
+                    call,
+                    &stop,
+                    query(FrameOf::Stop { serial: stop.id().serial, index: 0 }, what),
+                );
             }
+            Origin::Paused(frame) => self.ask_paused(call, &stop, query(frame, what)),
             Origin::Launch { hop, index } => self.ask_launcher(call, key, hop, index, what),
         }
         Ok(())
@@ -109,7 +115,7 @@ impl Engine {
     ) -> Result<()> {
         let stop = self.stops.usable(key)?;
         let holder = match origin(&stop, frame)? {
-            Origin::Paused { .. } => stop.at().peer,
+            Origin::Paused(_) => stop.at().peer,
             Origin::Launch { hop, .. } => hop.who.at.peer,
         };
         self.ask_about(holder, object, Some(key), move |engine, row| match row {
@@ -154,6 +160,8 @@ fn query(frame: FrameOf, what: Inspection) -> Query {
     match what {
         Inspection::Ancestors => Query::Stack,
         Inspection::Returned => Query::Returned(frame),
+        Inspection::Given => Query::Given(frame),
+        Inspection::Errors => Query::Errors(frame),
         Inspection::Locals => Query::Locals(frame),
         Inspection::Eval(expression) => Query::Eval(frame, expression),
         Inspection::Exec(input) => Query::Exec(frame, input),
@@ -173,6 +181,7 @@ fn answer(mut gathered: Gathered) -> Option<Result<Reply>> {
         Answer::Value(variable) => live(vec![variable]),
         Answer::Ran(outcome) => Some(Ok(Reply::Ran(outcome))),
         Answer::Source(text) => Some(Ok(Reply::Source(text))),
+        Answer::Errors(all) => Some(Ok(Reply::Errors(all))),
         Answer::Error(why) => Some(Err(Error::Evaluation(why))),
         Answer::NotUnderstood(why) => Some(Err(Error::NotUnderstood(why))),
         Answer::Stack(_) | Answer::Gone => None,

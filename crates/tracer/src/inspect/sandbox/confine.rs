@@ -14,6 +14,7 @@ use super::{check, descriptors, opening, threads};
 /// Allocators reserve a gigabyte at a time and use little of it. What the copy really uses is watched from outside.
 const RESERVE_LIMIT_BYTES: u64 = 6 << 30;
 const MAX_PRINTED_BYTES: u64 = 64 << 20;
+const CHANGES_FILE: u64 = (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) as u64;
 
 /// The system calls that change nothing outside the copy, which has no descriptor of the job's.
 const HARMLESS_CALLS: &[libc::c_long] = &[
@@ -136,18 +137,20 @@ fn protect_shared_memory() -> io::Result<()> {
     Ok(())
 }
 
-fn filters() -> Result<[BpfProgram; 3], BackendError> {
+type Rules = BTreeMap<libc::c_long, Vec<SeccompRule>>;
+
+pub(super) fn allowed() -> Result<Rules, BackendError> {
     use SeccompCmpOp::{Eq, MaskedEq, Ne};
     let only_if = |argument, test: SeccompCmpOp, values: &[libc::c_int]| -> Result<Vec<_>, BackendError> {
         let condition = |value| SeccompCondition::new(argument, SeccompCmpArgLen::Dword, test.clone(), value);
         values.iter().map(|value| SeccompRule::new(vec![condition(*value as u64)?])).collect()
     };
-    let changes_file = (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) as u64;
+
     let own_flags = [libc::F_GETFD, libc::F_SETFD, libc::F_GETFL, libc::F_SETFL, libc::F_DUPFD_CLOEXEC];
     let only_reads = SeccompCondition::new(2, SeccompCmpArgLen::Qword, Eq, 0)?;
     let mut allowed: BTreeMap<_, _> = HARMLESS_CALLS.iter().map(|call| (*call, Vec::new())).collect();
     allowed.extend([
-        (libc::SYS_openat, only_if(2, MaskedEq(changes_file), &[0])?),
+        (libc::SYS_openat, only_if(2, MaskedEq(CHANGES_FILE), &[0])?),
         (libc::SYS_clone, only_if(0, MaskedEq(libc::CLONE_THREAD as u64), &[libc::CLONE_THREAD])?),
         // That one advice frees pages of shared memory.
         (libc::SYS_madvise, only_if(2, Ne, &[libc::MADV_REMOVE])?),
@@ -156,18 +159,31 @@ fn filters() -> Result<[BpfProgram; 3], BackendError> {
         (libc::SYS_ioctl, only_if(1, Eq, &[libc::FIONBIO as _, libc::FIOCLEX as _])?),
         (libc::SYS_prlimit64, vec![SeccompRule::new(vec![only_reads])?]),
     ]);
+    Ok(allowed)
+}
+
+pub(super) fn allow_only(allowed: Rules) -> Result<[BpfProgram; 2], BackendError> {
     let arch = std::env::consts::ARCH.try_into()?;
     let fails = |error: libc::c_int| SeccompAction::Errno(error as u32);
     // A filter cannot see the flags of `clone3`. On this error, the C library falls back on `clone`.
     let missing = BTreeMap::from([(libc::SYS_clone3, Vec::new())]);
+    Ok([
+        SeccompFilter::new(missing, SeccompAction::Allow, fails(libc::ENOSYS), arch)?.try_into()?,
+        SeccompFilter::new(allowed, fails(libc::EPERM), SeccompAction::Allow, arch)?.try_into()?,
+    ])
+}
+
+fn filters() -> Result<[BpfProgram; 3], BackendError> {
+    use SeccompCmpOp::{MaskedEq, Ne};
     let unchecked = SeccompRule::new(vec![
-        SeccompCondition::new(2, SeccompCmpArgLen::Dword, MaskedEq(changes_file), 0)?,
+        SeccompCondition::new(2, SeccompCmpArgLen::Dword, MaskedEq(CHANGES_FILE), 0)?,
         SeccompCondition::new(3, SeccompCmpArgLen::Dword, Ne, opening::CHECKED as u64)?,
     ])?;
     let trapped = BTreeMap::from([(libc::SYS_openat, vec![unchecked])]);
+    let ([missing, allowed], arch) = (allow_only(allowed()?)?, std::env::consts::ARCH.try_into()?);
     Ok([
         SeccompFilter::new(trapped, SeccompAction::Allow, SeccompAction::Trap, arch)?.try_into()?,
-        SeccompFilter::new(missing, SeccompAction::Allow, fails(libc::ENOSYS), arch)?.try_into()?,
-        SeccompFilter::new(allowed, fails(libc::EPERM), SeccompAction::Allow, arch)?.try_into()?,
+        missing,
+        allowed,
     ])
 }

@@ -1,0 +1,106 @@
+//! No unmarked call waits on a pause.
+//!
+//! When one is in the mailbox of an actor that a pause holds, a *release* goes back along the path of the hold, and
+//! resumes each pause that it finds. It is repeated until the hold has ended, as a new pause may hide behind an old one.
+
+use std::time::Duration;
+
+use hopstep_protocol::debug::{AgentMessage, Notice, Pace, Remark};
+use hopstep_protocol::{ObjectId, PeerId, Ticket};
+use hopstep_runtime::view::actors::route;
+use hopstep_runtime::{DebugAttempt, Runtime};
+
+use super::{calls_of, instance_for, lines, pace_of};
+use crate::holds::{object_pace, showing};
+use crate::runtime::Host;
+use crate::send::{relay, set_alarm, tell_agent};
+use crate::state::{attempt_state, route_of};
+use crate::subscriptions::leases;
+use crate::{Alarm, marking};
+
+const AGAIN_AFTER: Duration = Duration::from_millis(20);
+
+pub(super) fn look_again_soon(rt: &mut Runtime<impl Host>) {
+    set_alarm(rt, Alarm::Release, AGAIN_AFTER);
+}
+
+pub(crate) fn look_again(rt: &mut Runtime<impl Host>) {
+    rt.agent.actors.released.clear();
+    std::mem::take(&mut rt.agent.actors.pressed).into_iter().for_each(|instance| review(rt, instance));
+    lines::report_again(rt);
+}
+
+pub(super) fn review(rt: &mut Runtime<impl Host>, instance: Ticket) {
+    if pace_of(rt, instance).pace == Pace::Paused
+        && !rt.agent.actors.pressed.contains(&instance)
+        && calls_of(rt, instance).iter().any(|call| rt.executor[call].debug.lane().is_none())
+    {
+        rt.agent.actors.pressed.insert(instance);
+        let awaited = resume(rt, instance);
+        release(rt, awaited);
+    }
+}
+
+pub(crate) fn take_release(rt: &mut Runtime<impl Host>, from: PeerId, id: ObjectId) {
+    let is_waiter = rt.objects.get(&id).is_some_and(|it| it.waiters.iter().any(|it| it.peer() == Some(from)));
+    let awaited = match rt.executor.ticket_of(from, id.0) {
+        Some(ticket) => resume(rt, instance_for(rt, ticket).unwrap_or(ticket)),
+        None => Vec::from_iter((is_waiter || !from.is_guest()).then_some(id)),
+    };
+    release(rt, awaited);
+}
+
+pub(super) fn release(rt: &mut Runtime<impl Host>, mut results: Vec<ObjectId>) {
+    look_again_soon(rt);
+    while let Some(id) = results.pop() {
+        if object_pace(rt, id) != Pace::Paused || !rt.agent.actors.released.insert(id) {
+            continue;
+        }
+        let object = &rt.objects[&id];
+        let Some(owned) = object.task.and_then(|task| rt.owner.get(&task)) else {
+            let source = object.debug.watch.as_ref().and_then(|watch| watch.paced_by);
+            source.into_iter().for_each(|source| tell_agent(rt, source, AgentMessage::Release(id)));
+            continue;
+        };
+        if let Some(peer) = owned.peer() {
+            let id = if owned.is_inherited() { id } else { owned.spec.call.task.result(0) };
+            tell_agent(rt, peer, AgentMessage::Release(id));
+            continue;
+        }
+        results.extend(&owned.spec.call.deps);
+        if let Some(actor) = owned.spec.call.options.callee() {
+            let unsent = route(rt, actor).into_iter().flat_map(|route| route.unsent());
+            results
+                .extend(unsent.filter_map(|(_, task)| rt.owner.get(&task)).flat_map(|it| &it.spec.call.deps));
+            lines::release_ahead(rt, actor);
+        }
+    }
+}
+
+/// Gives the results that the attempt waits for.
+fn resume(rt: &mut Runtime<impl Host>, ticket: Ticket) -> Vec<ObjectId> {
+    let why = "an actor waits for the task, and has calls that are not this session's, so the task runs on";
+    if let Some(route) = route_of(rt, ticket).filter(|_| announce(rt, ticket, why)) {
+        let pauses = attempt_state(rt, ticket).map(|state| state.pauses.clone());
+        pauses.into_iter().flatten().for_each(|stop| leases::resume_unasked(rt, route.session, stop));
+    }
+    let requests = rt.requests.values().filter(|request| request.by == ticket && request.blocks);
+    let mut awaited: Vec<_> = requests.flat_map(|request| &request.objects).copied().collect();
+    awaited.sort_unstable();
+    awaited
+}
+
+/// Tells the session that the attempt's pauses are over, before its tracer can. False if there is none to tell of.
+pub(super) fn announce(rt: &mut Runtime<impl Host>, ticket: Ticket, why: &str) -> bool {
+    let who = marking::who(rt, ticket);
+    let state = rt.executor.debug_mut(ticket).and_then(|attempt| attempt.debug.record.as_mut());
+    let Some((who, state)) = who.zip(state.filter(|it| it.pauses.iter().max() > it.released.as_ref())) else {
+        return false;
+    };
+    state.released = state.pauses.iter().max().copied();
+    let pauses = state.pauses.clone();
+    showing::show_stops_of(rt, ticket);
+    relay(rt, ticket, Notice::Remark(who, Remark::Released(why.into())));
+    pauses.into_iter().for_each(|stop| relay(rt, ticket, Notice::Resumed(stop)));
+    true
+}

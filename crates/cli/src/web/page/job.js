@@ -1,0 +1,112 @@
+// One job, as a tree beside a timeline, and one task.
+
+// As in style.css.
+const ROW_HEIGHT = 24;
+const ROWS_DRAWN = 120;
+
+// Only the rows in sight exist, so a job of any size scrolls alike.
+function tree(all, chosen, choose) {
+  let tasks = all;
+  const first = tasks.reduce((time, it) => Math.min(time, it.from), Infinity);
+  const length = tasks.reduce((time, it) => Math.max(time, it.to), first) - first || 1;
+  const row = (task, index) => {
+    const bar = tag("span.bar");
+    bar.style.marginLeft = `${(99 * (task.from - first)) / length}%`;
+    bar.style.width = `${(99 * (task.to - task.from)) / length}%`;
+    const element = link(
+      ["job", task.job_id, task.task_id],
+      tag("span", "  ".repeat(Math.min(task.depth, 20)), call(task)),
+      tag("span.faint", task.node),
+      tag("span.outcome", task.error ?? task.result ?? task.state),
+      tag("span", bar),
+      tag("span.faint", span(task.to - task.from)),
+    );
+    element.className = `row ${task.state} ${task === chosen ? "chosen" : ""}`;
+    element.style.top = `${index * ROW_HEIGHT}px`;
+    element.onclick = (event) => {
+      if (event.ctrlKey || event.metaKey) return;
+      event.preventDefault();
+      history.replaceState(null, "", element.href);
+      choose((chosen = task));
+      draw();
+    };
+    return element;
+  };
+  const rows = tag("div");
+  const element = tag("div.tree", rows);
+  const draw = () => {
+    rows.style.height = `${tasks.length * ROW_HEIGHT}px`;
+    const top = Math.max(0, Math.floor(element.scrollTop / ROW_HEIGHT) - ROWS_DRAWN / 4);
+    rows.replaceChildren(...tasks.slice(top, top + ROWS_DRAWN).map((task, index) => row(task, top + index)));
+  };
+  // The browser's own search cannot see the other rows.
+  const hint = "Find by call, result, machine or state";
+  const search = Object.assign(tag("input"), { type: "search", size: 40, placeholder: hint, ariaLabel: hint });
+  search.oninput = () => {
+    const text = (it) => [call(it), it.node, it.state, it.error, it.result, it.task_id].join("\n").toLowerCase();
+    tasks = all.filter((it) => text(it).includes(search.value.toLowerCase()));
+    element.scrollTop = 0;
+    draw();
+  };
+  element.onscroll = draw;
+  requestAnimationFrame(() => (element.scrollTop = (tasks.indexOf(chosen) - 4) * ROW_HEIGHT));
+  draw();
+  return [tag("p", search), element];
+}
+
+async function stackOf(id) {
+  const answer = await ask("stack", id);
+  const text = (frames) => frames.toReversed().map((it) => `File "${it.file}", line ${it.line}, in ${it.function}\n`);
+  const row = answer.tasks.find((it) => it.task_id === id);
+  const stacks = row && [
+    tag("p.faint", `On ${row.node}, pid ${row.pid}, for ${span(row.running_seconds)}, in `, link(["job", row.job_id, id], "its job")),
+    tag("pre", row.error ?? text(row.frames)),
+    row.threads.map((it) => [tag("h3", "Another thread"), tag("pre", text(it.frames))]),
+  ];
+  return { row, shown: [stacks ?? tag("p.faint", "It is not running."), gaps(answer)] };
+}
+
+async function logsOf(id) {
+  const answer = await ask("logs", id);
+  const line = (it) => [tag("span.faint", clock(it.time), " "), link(["job", it.job_id, it.task_id], it.node), ` ${it.text}\n`];
+  return [answer.lines.length ? tag("pre.logs", answer.lines.map(line)) : tag("p.faint", "No lines are kept."), gaps(answer)];
+}
+
+function details(task) {
+  const facts = [`Task ${task.task_id}`, `attempt ${task.attempt}`, task.state, task.node, task.session && `debugged by ${task.session}`];
+  return [
+    tag("h2", task.function),
+    tag("p.faint", facts.filter(Boolean).join(" · ")),
+    tag("pre", call(task), task.ended && `\n→ ${task.error ?? task.result}`),
+    tag("h3", "Open it in the debugger"),
+    command(task.ended ? `debug --job ${task.task_id}` : `debug --attach ${task.job_id}`),
+    !task.ended && [tag("h3", "Stack"), part(stackOf(task.task_id).then((it) => it.shown), "p.faint")],
+    tag("h3", task.task_id === task.job_id ? "Logs of the whole job" : "Logs"),
+    part(logsOf(task.task_id)),
+  ];
+}
+
+async function jobView(id, taskId = id) {
+  let answer;
+  try {
+    answer = await ask("tasks", id);
+  } catch (error) {
+    return [tag("h1", `Job ${id}`), tag("p.problem", error.message), tag("h2", "Logs"), part(logsOf(id))];
+  }
+  const tasks = answer.tasks.map((it) => ({ ...it, from: it.started ?? answer.time - it.age_seconds, to: it.ended ?? answer.time }));
+  const chosen = tasks.findLast((it) => it.task_id === taskId) ?? tasks[0];
+  const below = tag("div", details(chosen));
+  const nodes = new Set(tasks.map((it) => it.node).filter(Boolean));
+  return [
+    tag("h1", `${tasks[0].function}: job ${id}`),
+    tag("p.faint", `User ${tasks[0].user} · tasks: ${count(tasks.length)} · machines: ${nodes.size}`),
+    answer.missing && tag("p.problem", `Warning: ${answer.missing}.`),
+    tree(tasks, chosen, (task) => below.replaceChildren(tag("div", details(task)))),
+    below,
+  ];
+}
+
+function taskView(id) {
+  const withCommand = ({ row, shown }) => [shown, row && command(`debug --attach ${row.job_id}`)];
+  return [tag("h1", `Task ${id}`), part(stackOf(id).then(withCommand)), tag("h2", "Logs"), part(logsOf(id))];
+}

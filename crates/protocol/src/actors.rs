@@ -1,0 +1,228 @@
+//! Actors. An actor is a task that does not return, and it goes by that task's id. A handle is a ref to its result.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::peer::Loan;
+use crate::usage::Spent;
+use crate::worker::{Ending, RequestId};
+use crate::{Blob, Call, ObjectId, Outcome, Payload, PeerId, Spec, TaskId, Ticket};
+
+/// Thousandths of each resource.
+pub type Resources = BTreeMap<String, u64>;
+pub const CPU: &str = "CPU";
+pub const GPU: &str = "GPU";
+pub const VISIBLE_DEVICES: &str = "CUDA_VISIBLE_DEVICES";
+pub const MAX_GPUS: u32 = 1024;
+
+/// Checks the amounts that a user has named, and leaves out those of zero.
+pub fn custom_resources(amounts: BTreeMap<String, f64>) -> Result<Resources, String> {
+    let checked = |(name, amount): (String, f64)| match &*name {
+        CPU | GPU | "memory" => Err(format!("{name:?} has an option of its own, and cannot be in resources")),
+        _ if (0.0..=1e12).contains(&amount) => Ok((name, ((amount * 1000.0).round() as u64).max(1))),
+        _ => Err(format!("the amount of {name:?} must be from 0 to 1e12, not {amount}")),
+    };
+    amounts.into_iter().filter(|(_, amount)| *amount != 0.0).map(checked).collect()
+}
+
+/// What a call has to do with an actor.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Part {
+    /// It makes the instance, and serves its calls. A retry is a restart.
+    Life(Box<Life>),
+    Method(TaskId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Life {
+    pub name: Option<Name>,
+    pub is_detached: bool,
+    /// What a handle knows of the class. Only Python reads it.
+    pub description: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Name {
+    /// The runtime sets this.
+    pub user: String,
+    pub namespace: String,
+    pub name: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Place {
+    /// The epoch is the number of the attempt.
+    At {
+        node: PeerId,
+        epoch: u32,
+        /// How many calls it runs at once.
+        concurrency: u32,
+        /// Its owner and that one's gateway, if it is a client.
+        client: Option<(PeerId, PeerId)>,
+    },
+    Dead(String),
+}
+
+/// Who wants a handle, and its number for the question.
+pub type Seeker = (PeerId, u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ActorMessage {
+    /// Towards the owner, by way of the handle's lenders. Answered once there is a later epoch, or never will be.
+    Locate {
+        actor: TaskId,
+        after: u32,
+    },
+    Located(TaskId, Place),
+    /// The same way.
+    Kill {
+        actor: TaskId,
+        restarts: bool,
+    },
+    /// Executor to owner: the constructor has returned.
+    Started {
+        actor: TaskId,
+        epoch: u32,
+        concurrency: u32,
+    },
+    /// Owner to executor: kill any instance. Answered by `Stopped`.
+    Stop {
+        actor: TaskId,
+        restarts: bool,
+    },
+    Stopped(TaskId),
+    /// Caller to executor: the calls that follow are for this epoch.
+    Open {
+        actor: TaskId,
+        epoch: u32,
+    },
+    Close(TaskId),
+    /// Executor to caller, ahead of the verdicts of the calls that were left.
+    Over {
+        actor: TaskId,
+        epoch: u32,
+    },
+    /// To the registrar: own this detached actor, and count the sender as a borrower of its handle.
+    Keep {
+        call: Box<Call>,
+        blobs: Vec<Blob>,
+        loans: Vec<Loan>,
+    },
+    /// Owner to registrar. Answered by `Registered`.
+    Register(Name, TaskId),
+    Registered {
+        actor: TaskId,
+        is_granted: bool,
+    },
+    /// The same, for a name that the actor had from an earlier registrar, or over an earlier channel.
+    Restore(Name, TaskId),
+    Unregister(Name, TaskId),
+    /// To the registrar. Answered by `Found`.
+    Find(Name, u64),
+    /// To an owner. Answered by `Found`, which the sender passes on.
+    Lend(TaskId, Seeker),
+    Found(Seeker, Option<(Loan, Bytes)>),
+    /// To a node. Answered by `Free`.
+    AskFree(u64),
+    Free(u64, Resources),
+    /// Executor to a node: own this detached actor, which is running here, as its owner has been evicted.
+    Inherit {
+        call: Box<Call>,
+        epoch: u32,
+        blobs: Vec<Blob>,
+        loans: Vec<Loan>,
+        /// Those of its constructor's ref arguments.
+        values: Vec<(ObjectId, Outcome)>,
+    },
+    /// As `Find`, for a handle whose lender is lost.
+    Seek(TaskId, u64),
+}
+
+/// From a Python process to its runtime.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ActorRequest {
+    /// From an instance. Answered by `Mail`, once there is some.
+    Next {
+        by: Ticket,
+        request: RequestId,
+        aside: bool,
+        concurrency: u32,
+    },
+    Answer {
+        by: Ticket,
+        call: Ticket,
+        ending: Ending,
+        spent: Spent,
+    },
+    /// The instance ends, and is not restarted.
+    Exit {
+        by: Ticket,
+        why: String,
+    },
+    Kill {
+        actor: TaskId,
+        restarts: bool,
+    },
+    /// This process has a handle.
+    Hold(TaskId),
+    /// With no name, the asker's own actor. Answered by `Handle`.
+    Find {
+        by: Ticket,
+        request: RequestId,
+        name: Option<Name>,
+    },
+    /// Answered by `Nodes`, with all that each has or with what is free.
+    Resources {
+        request: RequestId,
+        only_free: bool,
+    },
+    /// As `FromWorker::Output`, from a method.
+    Output {
+        by: Ticket,
+        call: Ticket,
+        stream: crate::Stream,
+        text: String,
+    },
+}
+
+impl ActorRequest {
+    pub fn request(&self) -> Option<RequestId> {
+        match self {
+            Self::Next { request, .. } | Self::Find { request, .. } | Self::Resources { request, .. } => {
+                Some(*request)
+            }
+            Self::Answer { .. }
+            | Self::Hold(_)
+            | Self::Exit { .. }
+            | Self::Kill { .. }
+            | Self::Output { .. } => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ActorReply {
+    /// New calls in order, and the earlier ones that nobody wants any more.
+    Mail(Vec<Letter>, Vec<Ticket>),
+    /// It grants a ref to the actor's result.
+    Handle(Option<(TaskId, Bytes)>),
+    /// The name, address and resources of each.
+    Nodes(Vec<(String, String, Resources)>),
+}
+
+/// A method's call, as its instance gets it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Letter {
+    pub ticket: Ticket,
+    #[serde(deserialize_with = "crate::wire::shared")]
+    pub spec: Arc<Spec>,
+    pub deps: Vec<Payload>,
+    #[cfg(feature = "debugger")]
+    pub debug: Option<Box<crate::debug::OfferDebug>>,
+}
+
+/// Ends what a step says when its target is a shared actor.
+pub const NEVER_STOPS: &str = "a shared actor never stops, as its other callers would wait";

@@ -1,0 +1,217 @@
+//! The calls that an actor's instance serves. `hopstep._workers._actors` has its threads and its event loop.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use hopstep_protocol::actors::{self, ActorReply, ActorRequest};
+use hopstep_protocol::usage::Spent;
+use hopstep_protocol::worker::{Ending, FromWorker};
+use hopstep_protocol::{JobId, Spec, TaskId, Ticket};
+use pyo3::exceptions::PyValueError;
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::{PyDict, PyTuple};
+use smallvec::SmallVec;
+
+use super::{Attempt, Worker, attempts, output, task};
+use crate::link::Caller;
+use crate::pickling::{self, Pickled, Received};
+use crate::trace_context;
+
+/// One call of a method.
+#[pyclass(module = "hopstep._core")]
+pub struct Letter {
+    worker: &'static Worker,
+    instance: Arc<Attempt>,
+    ticket: Ticket,
+    spec: Arc<Spec>,
+    inputs: SmallVec<[Received; 1]>,
+    began: Instant,
+    trace: Option<trace_context::Entered>,
+    /// Until its method has ended.
+    #[cfg(feature = "debugger")]
+    debug: Option<Box<hopstep_protocol::debug::OfferDebug>>,
+}
+
+/// A `ContextVar`, as an event loop's calls share a thread. It is made at the first call.
+static CALL: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+
+/// The call that the calling code works for, if this is an actor. It may have been answered.
+#[inline]
+pub fn current_call_in_full(py: Python<'_>) -> Option<(Ticket, TaskId, JobId)> {
+    let call = CALL.get(py)?.call_method1(py, intern!(py, "get"), (py.None(),)).ok()?;
+    Some(call.cast_bound::<CallIds>(py).ok()?.get().0)
+}
+
+pub fn current_call(py: Python<'_>) -> Option<Ticket> {
+    current_call_in_full(py).map(|(ticket, ..)| ticket)
+}
+
+#[pyclass(frozen, module = "hopstep._core")]
+struct CallIds((Ticket, TaskId, JobId));
+
+/// The constructor has returned, or has raised this.
+#[pyfunction]
+#[pyo3(signature = (_error, /))]
+pub fn end_constructor(_py: Python<'_>, _error: Option<Bound<'_, PyAny>>) -> PyResult<()> {
+    #[cfg(feature = "debugger")]
+    hopstep_tracer::leave_constructor(
+        _py,
+        _error.map(PyErr::from_value).filter(|it| is_failure(_py, it)).as_ref(),
+    )?;
+    Ok(())
+}
+
+/// Whether the debugger may stop for it. `exit_actor` and `kill` raise others.
+#[cfg(feature = "debugger")]
+fn is_failure(py: Python<'_>, error: &PyErr) -> bool {
+    error.is_instance_of::<pyo3::exceptions::PyException>(py)
+}
+
+/// Waits for new calls, or for the numbers of earlier ones that are cancelled.
+#[pyfunction]
+pub fn next_mail(py: Python<'_>, concurrency: u32) -> PyResult<(Vec<Letter>, Vec<u64>)> {
+    let (instance, caller) = (attempts::required()?, Caller::here(py)?);
+    let worker = Worker::get().expect("an attempt has a worker");
+    let (by, aside) = (instance.ticket, attempts::is_side_thread());
+    let (letters, withdrawn) = match crate::actors::ask(py, &caller, |request| ActorRequest::Next {
+        by,
+        request,
+        aside,
+        concurrency,
+    })? {
+        ActorReply::Mail(letters, withdrawn) => (letters, withdrawn),
+        other => return Err(crate::actors::unexpected(other)),
+    };
+    let began = Instant::now();
+    let open = |letter: actors::Letter| {
+        let (ticket, mut spec, deps) = (letter.ticket, letter.spec, letter.deps);
+        let payloads = [std::mem::take(&mut Arc::make_mut(&mut spec).call.args)].into_iter().chain(deps);
+        let inputs = payloads.map(|it| Received::new(py, &caller.link, it)).collect::<PyResult<_>>()?;
+        Ok(Letter {
+            worker,
+            instance: instance.clone(),
+            ticket,
+            spec,
+            inputs,
+            began,
+            trace: None,
+            #[cfg(feature = "debugger")]
+            debug: letter.debug,
+        })
+    };
+    Ok((letters.into_iter().map(open).collect::<PyResult<_>>()?, withdrawn.iter().map(|it| it.0).collect()))
+}
+
+/// Ends this actor for good. Its attempt is then interrupted.
+#[pyfunction]
+pub fn end_actor(py: Python<'_>, why: String) -> PyResult<()> {
+    let (instance, worker) = (attempts::required()?, Worker::get().expect("an attempt has a worker"));
+    output::flush_wrappers(py);
+    output::flush(worker, &instance);
+    worker.send(&FromWorker::Actors(Box::new(ActorRequest::Exit { by: instance.ticket, why })));
+    Ok(())
+}
+
+impl Letter {
+    fn name(&self) -> &str {
+        self.spec.call.options.name.as_deref().unwrap_or_default()
+    }
+
+    #[cfg(feature = "debugger")]
+    fn leave(&mut self, py: Python<'_>, error: Option<&PyErr>) -> PyResult<()> {
+        let Some(debug) = self.debug.take() else { return Ok(()) };
+        let error = error.filter(|error| is_failure(py, error));
+        crate::debug::actors::leave_method(py, self.instance.ticket, self.ticket, &debug, error)
+    }
+
+    fn end(&mut self, py: Python<'_>, ending: Ending) {
+        drop(self.trace.take().map(|it| it.leave(py)));
+        output::flush_wrappers(py);
+        output::flush_call(self.worker, &self.instance, Some(self.ticket));
+        let spent = Spent { call_micros: self.began.elapsed().as_micros() as u64, ..Spent::default() };
+        let answer = ActorRequest::Answer { by: self.instance.ticket, call: self.ticket, ending, spent };
+        self.worker.send(&FromWorker::Actors(Box::new(answer)));
+        self.inputs.clear();
+    }
+}
+
+#[pymethods]
+impl Letter {
+    #[getter]
+    fn number(&self) -> u64 {
+        self.ticket.0
+    }
+
+    /// The instance's method, and its arguments.
+    fn open<'py>(
+        &mut self,
+        instance: &Bound<'py, PyAny>,
+    ) -> PyResult<(Bound<'py, PyAny>, Bound<'py, PyTuple>, Bound<'py, PyDict>)> {
+        self.began = Instant::now();
+        self.instance.check_alive(instance.py())?;
+        let py = instance.py();
+        #[cfg(feature = "debugger")]
+        let unseen = hopstep_tracer::unseen();
+        let make =
+            || py.import("contextvars")?.call_method1("ContextVar", ("hopstep_call",)).map(Bound::unbind);
+        let ids = CallIds((self.ticket, self.spec.call.task, self.spec.job));
+        CALL.get_or_try_init(py, make)?.call_method1(py, intern!(py, "set"), (ids,))?;
+        let (mut args, kwargs) = task::load_arguments(instance.py(), &mut self.inputs, |_, _, _| ())?;
+        let method = match self.name().rsplit('.').next().unwrap_or_default() {
+            name @ ("__ray_ready__" | "__ray_terminate__") => {
+                crate::imported!(instance.py(), "hopstep._workers._actors", "BUILT_IN")?.get_item(name)?
+            }
+            "__ray_call__" => {
+                let function = args.get_item(0)?;
+                args = PyTuple::new(
+                    py,
+                    Vec::from_iter([instance.clone()].into_iter().chain(args.iter().skip(1))),
+                )?;
+                function
+            }
+            name => instance.getattr(name)?,
+        };
+        self.trace = trace_context::enter(instance.py(), &self.spec.call.options)?;
+        let loaded = task::Loaded { function: method, args, kwargs };
+        #[cfg(feature = "debugger")]
+        if let Some(debug) = &self.debug {
+            drop(unseen);
+            crate::debug::actors::enter_method(self.ticket, debug, &loaded)?;
+        }
+        Ok((loaded.function, loaded.args, loaded.kwargs))
+    }
+
+    fn answer(&mut self, value: &Bound<'_, PyAny>) -> PyResult<()> {
+        #[cfg(feature = "debugger")]
+        let _unseen = self.leave(value.py(), None).map(|()| hopstep_tracer::unseen())?;
+        let (name, returns) = (self.name(), self.spec.call.options.returns as usize);
+        let pickle =
+            |value: &Bound<'_, PyAny>| pickling::dump_value(value, || format!("the result of {name}"));
+        let mut results: SmallVec<[Pickled; 1]> = match returns {
+            0 | 1 => (0..returns).map(|_| pickle(value)).collect::<PyResult<_>>()?,
+            _ => value.try_iter()?.take(returns + 1).map(|item| pickle(&item?)).collect::<PyResult<_>>()?,
+        };
+        if results.len() != returns {
+            return Err(PyValueError::new_err(format!(
+                "{name} has num_returns={returns}, but returned another number"
+            )));
+        }
+        task::check_total_size(name, &results)?;
+        self.end(value.py(), Ending::Returned(results.iter_mut().map(Pickled::take_payload).collect()));
+        Ok(())
+    }
+
+    /// Raises if the instance itself is to end.
+    fn fail(&mut self, error: Bound<'_, PyAny>) -> PyResult<()> {
+        let (py, error) = (error.py(), PyErr::from_value(error));
+        self.instance.check_alive(py)?;
+        #[cfg(feature = "debugger")]
+        let _unseen = self.leave(py, Some(&error)).map(|()| hopstep_tracer::unseen())?;
+        let retry = task::is_retried(py, self.worker, &self.spec.call.options, &error).unwrap_or(false);
+        let mut pickled = task::pickle_error(py, error, self.name(), self.worker);
+        self.end(py, Ending::Raised { error: pickled.take_payload(), retry });
+        Ok(())
+    }
+}

@@ -1,0 +1,226 @@
+//! The owner's side of an actor: its creation, its restarts and its end.
+//!
+//! A lost channel does not show that an instance has ended. So a restart waits for its node's word, or its eviction.
+
+use std::time::Duration;
+
+use hopstep_protocol::actors::{ActorMessage, Name, Place, Seeker};
+use hopstep_protocol::peer::{Abort, Loan, Provenance};
+use hopstep_protocol::{Blob, Call, Failure, Outcome, PeerId, TaskId, WorkerId};
+
+use super::{names, routes, send};
+use crate::timers::Alarm;
+use crate::{Host, Runtime, blobs, objects, owner};
+
+pub(super) const KILLED: &str = "it was killed by kill()";
+/// After so many lost channels to a node that is not evicted, its actor is given up.
+const MOST_UNANSWERED: u32 = 3;
+const LOOK_FOR_LEASE: Duration = Duration::from_millis(100);
+const TRIES_ELSEWHERE: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Life {
+    name: Option<Name>,
+    is_registered: bool,
+    /// Where an instance may still be.
+    last_node: Option<PeerId>,
+    /// How many `Stop`s that node has yet to answer, and how many channels were lost with one.
+    stops: u32,
+    unanswered: u32,
+    /// How often it has been sent out since it last started.
+    tries: u32,
+}
+
+pub(super) fn create(rt: &mut Runtime<impl Host>, worker: WorkerId, call: Call) {
+    let handle = call.task.result(0);
+    own(rt, call, None);
+    objects::grant(rt, worker, handle);
+}
+
+pub(super) fn create_detached(rt: &mut Runtime<impl Host>, worker: WorkerId, call: Call) {
+    let handle = call.task.result(0);
+    match rt.actors.names.registrar.filter(|registrar| *registrar != rt.me) {
+        Some(owner) => {
+            let blobs = code_of(rt, &call);
+            let loans = call.refs().map(|id| objects::lend(rt, owner, id)).collect();
+            send(rt, owner, ActorMessage::Keep { call: Box::new(call), blobs, loans });
+            objects::borrow(rt, owner, Loan { object: handle, owner, provenance: Provenance::Original });
+        }
+        None => {
+            own(rt, call, None);
+            owner::await_arguments(rt, handle.0);
+        }
+    }
+    objects::grant(rt, worker, handle);
+}
+
+pub(super) fn keep(
+    rt: &mut Runtime<impl Host>,
+    from: PeerId,
+    mut call: Call,
+    code: Vec<Blob>,
+    loans: Vec<Loan>,
+) {
+    let handle = call.task.result(0);
+    let is_known = rt.objects.contains_key(&handle) || rt.owner.contains_key(&call.task);
+    if rt.me.is_guest() || is_known || call.options.life().is_none() || call.options.returns != 1 {
+        return;
+    }
+    call.options.tenant.user = names::user_of(rt, from, &call.options.tenant.user).into();
+    loans.into_iter().for_each(|loan| objects::borrow(rt, from, loan));
+    own(rt, call, None);
+    owner::await_arguments(rt, handle.0);
+    code.into_iter().for_each(|blob| blobs::store_blob(rt, blob));
+    objects::lend(rt, from, handle);
+}
+
+pub(super) fn code_of(rt: &Runtime<impl Host>, call: &Call) -> Vec<Blob> {
+    [call.code, call.function.group].iter().filter_map(|id| rt.blobs.get(*id).cloned()).collect()
+}
+
+/// Whether this is an actor that is owned here, and would get an heir if this node left.
+pub fn is_heritable(rt: &Runtime<impl Host>, actor: TaskId) -> bool {
+    is_detached(rt, actor) && routes::node_of(rt, actor).is_some_and(|node| node != rt.me)
+}
+
+/// `last_node` has the instance of an actor that had another owner.
+pub(super) fn own(rt: &mut Runtime<impl Host>, call: Call, last_node: Option<PeerId>) {
+    let (actor, user) = (call.task, call.options.tenant.user.to_string());
+    let name = call.options.life().and_then(|life| life.name.clone()).map(|name| Name { user, ..name });
+    rt.actors
+        .lives
+        .insert(actor, Life { name, is_registered: last_node.is_some(), last_node, ..Life::default() });
+    rt.actors.routes.entry(actor).or_default();
+    owner::own_for_actor(rt, call);
+    register(rt, actor);
+}
+
+fn register(rt: &mut Runtime<impl Host>, actor: TaskId) {
+    let life = &rt.actors.lives[&actor];
+    if let Some((name, registrar)) = life.name.clone().zip(rt.actors.names.registrar) {
+        let message = if life.is_registered { ActorMessage::Restore } else { ActorMessage::Register };
+        names::tell(rt, registrar, message(name, actor));
+    }
+}
+
+pub(super) fn register_all(rt: &mut Runtime<impl Host>) {
+    Vec::from_iter(rt.actors.lives.keys().copied()).into_iter().for_each(|actor| register(rt, actor));
+}
+
+pub(super) fn take_name(rt: &mut Runtime<impl Host>, from: PeerId, actor: TaskId, is_granted: bool) {
+    let life = rt.actors.lives.get_mut(&actor).filter(|_| rt.actors.names.registrar == Some(from));
+    let Some(life) = life else { return };
+    life.is_registered = is_granted;
+    if is_granted { rt.owner.unblock(actor) } else { end(rt, actor, "another actor has its name") }
+}
+
+pub(super) fn must_wait(rt: &mut Runtime<impl Host>, actor: TaskId) -> bool {
+    let Some(life) = rt.actors.lives.get_mut(&actor) else { return false };
+    life.last_node.take_if(|node| rt.peers.is_gone(*node));
+    let waits = life.last_node.is_some() || life.name.is_some() && !life.is_registered;
+    if life.stops == 0 {
+        stop(rt, actor, true);
+    }
+    routes::note_restart(rt, actor);
+    if shuns_its_owner(rt, actor) {
+        rt.owner.avoid(actor, rt.me);
+    }
+    // An owner that has been evicted may have an heir.
+    let lacks_lease = is_detached(rt, actor) && rt.owner[&actor].attempt > 1 && !rt.host.has_lease();
+    if lacks_lease {
+        rt.timers.set(Alarm::Unplaceable(actor), rt.now + LOOK_FOR_LEASE);
+    }
+    waits || lacks_lease
+}
+
+/// One loss must not take both a detached actor and all that could restart it, unless other nodes keep giving it back.
+pub fn shuns_its_owner(rt: &Runtime<impl Host>, actor: TaskId) -> bool {
+    is_detached(rt, actor) && rt.actors.lives.get(&actor).is_some_and(|life| life.tries < TRIES_ELSEWHERE)
+}
+
+fn is_detached(rt: &Runtime<impl Host>, actor: TaskId) -> bool {
+    rt.owner.get(&actor).and_then(|it| it.spec.call.options.life()).is_some_and(|life| life.is_detached)
+}
+
+pub fn note_sent(rt: &mut Runtime<impl Host>, actor: TaskId, node: PeerId) {
+    if let Some(life) = rt.actors.lives.get_mut(&actor).filter(|life| life.last_node != Some(node)) {
+        (life.last_node, life.stops, life.tries) = (Some(node), 0, life.tries.saturating_add(1));
+    }
+}
+
+pub(super) fn stop(rt: &mut Runtime<impl Host>, actor: TaskId, restarts: bool) {
+    if let Some(Life { last_node: Some(node), stops, .. }) = rt.actors.lives.get_mut(&actor) {
+        *stops += 1;
+        let node = *node;
+        send(rt, node, ActorMessage::Stop { actor, restarts });
+    }
+}
+
+pub(super) fn note_stopped(rt: &mut Runtime<impl Host>, from: PeerId, actor: TaskId) {
+    let Some(life) = rt.actors.lives.get_mut(&actor).filter(|it| it.last_node == Some(from)) else { return };
+    (life.stops, life.unanswered) = (life.stops.saturating_sub(1), 0);
+    if life.stops == 0 {
+        life.last_node = None;
+        rt.owner.unblock(actor);
+    }
+}
+
+pub(super) fn lose_node(rt: &mut Runtime<impl Host>, node: PeerId) {
+    let mut hopeless = Vec::new();
+    for (&actor, life) in rt.actors.lives.iter_mut().filter(|(_, life)| life.last_node == Some(node)) {
+        life.unanswered += u32::from(std::mem::take(&mut life.stops) > 0);
+        hopeless.extend((life.unanswered >= MOST_UNANSWERED && !rt.peers.is_gone(node)).then_some(actor));
+        rt.owner.unblock(actor);
+    }
+    hopeless.into_iter().for_each(|actor| end(rt, actor, "its owner cannot reach its node"));
+}
+
+pub(super) fn note_started(
+    rt: &mut Runtime<impl Host>,
+    node: PeerId,
+    actor: TaskId,
+    epoch: u32,
+    concurrency: u32,
+) {
+    if rt.owner.get(&actor).is_some_and(|owned| owned.peer() == Some(node) && owned.attempt == epoch) {
+        rt.actors.lives.entry(actor).and_modify(|life| life.tries = 0);
+        let client = rt.me.is_guest().then(|| (rt.me, rt.host.gateway()));
+        routes::set_place(rt, actor, Place::At { node, epoch, concurrency, client });
+    }
+}
+
+pub(super) fn end(rt: &mut Runtime<impl Host>, actor: TaskId, why: &str) {
+    stop(rt, actor, false);
+    owner::fail(rt, actor, Outcome::Failed(Failure::ActorDied, why.into()));
+    // Its name may be asked for again in this very turn.
+    bury_if_ended(rt, actor);
+}
+
+/// Its last handle has gone.
+pub(super) fn end_unused(rt: &mut Runtime<impl Host>, actor: TaskId) {
+    if rt.actors.lives.contains_key(&actor) {
+        owner::abort_task(rt, actor, Abort::Abandoned);
+    }
+}
+
+pub(super) fn bury_if_ended(rt: &mut Runtime<impl Host>, actor: TaskId) {
+    if rt.owner.contains_key(&actor) {
+        return;
+    }
+    let Some(life) = rt.actors.lives.remove(&actor) else { return };
+    if let Some((name, registrar)) = life.name.zip(rt.actors.names.registrar) {
+        names::tell(rt, registrar, ActorMessage::Unregister(name, actor));
+    }
+    let why = match rt.objects.outcome(actor.result(0)) {
+        Some(Outcome::Failed(_, why)) => why.clone(),
+        _ => "its class or an argument of its constructor could not be had".into(),
+    };
+    routes::set_place(rt, actor, Place::Dead(why));
+}
+
+pub(super) fn lend_handle(rt: &mut Runtime<impl Host>, to: PeerId, actor: TaskId, seeker: Seeker) {
+    let life = rt.owner.get(&actor).filter(|_| !to.is_guest()).and_then(|it| it.spec.call.options.life());
+    let description = life.map(|life| life.description.clone());
+    let found = description.map(|description| (objects::lend(rt, to, actor.result(0)), description));
+    send(rt, to, ActorMessage::Found(seeker, found));
+}

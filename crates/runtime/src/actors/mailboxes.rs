@@ -1,0 +1,293 @@
+//! The executor's side of an actor: the calls that wait for its instance, and its answers.
+//!
+//! A call's attempt is never offered to a worker. The instance asks for its mail, and all that a method does is done
+//! by the instance's own attempt. An actor that can restart takes and answers calls only under its node's lease.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use hopstep_protocol::actors::{ActorMessage, ActorReply, Letter};
+use hopstep_protocol::peer::{CancelMode, Verdict};
+use hopstep_protocol::usage::Spent;
+use hopstep_protocol::worker::{Ending, Reply, RequestId, ToWorker};
+use hopstep_protocol::{Failure, PeerId, TaskId, Ticket, WorkerId};
+
+use super::{lives, names, send};
+use crate::agent::DebugAttempt;
+use crate::executor::AttemptState;
+use crate::timers::Alarm;
+use crate::{Host, Runtime, agent, executor, objects, owner, resources};
+
+const MOST_LETTERS: usize = 128;
+const MOST_MAIL_BYTES: usize = 1 << 20;
+const LOOK_AGAIN: Duration = Duration::from_millis(50);
+/// Calls fail once their node has had no lease for this long.
+const LEASE_PATIENCE: Duration = Duration::from_secs(15);
+/// After that they fail only this often, or those with retries would go to and fro without a rest.
+const FAIL_EVERY: Duration = Duration::from_secs(1);
+/// A drain keeps an instance's mail back, so that it falls idle. But a call that has begun may need a later one, so
+/// that is only for the first part of each round.
+const DRAIN_HOLD_SECONDS: u64 = 5;
+const DRAIN_ROUND_SECONDS: u64 = 20;
+
+pub(super) struct Mailbox {
+    instance: Ticket,
+    worker: WorkerId,
+    epoch: u32,
+    concurrency: u32,
+    can_restart: bool,
+    callers: BTreeSet<PeerId>,
+    /// In the order of arrival. It may list calls that have been withdrawn.
+    waiting: VecDeque<Ticket>,
+    /// The instance has these, so each may have run.
+    delivered: BTreeSet<Ticket>,
+    withdrawn: Vec<Ticket>,
+    request: Option<(RequestId, bool)>,
+    answers: Vec<(Ticket, Ending, Spent)>,
+    /// When its calls are next to fail, while the node has no lease.
+    fails_at: Option<Duration>,
+    draining_since: Option<Duration>,
+}
+
+/// Once its constructor has returned.
+pub fn instance_of(rt: &Runtime<impl Host>, actor: TaskId) -> Option<Ticket> {
+    rt.actors.mailboxes.get(&actor).map(|mailbox| mailbox.instance)
+}
+
+pub(super) fn concurrency_of(rt: &Runtime<impl Host>, actor: TaskId) -> Option<u32> {
+    rt.actors.mailboxes.get(&actor).map(|mailbox| mailbox.concurrency)
+}
+
+/// The calls that have no verdict yet, and whether the instance has fetched each.
+pub fn calls_in_mailbox(rt: &Runtime<impl Host>, actor: TaskId) -> impl Iterator<Item = (Ticket, bool)> {
+    let calls =
+        rt.actors.mailboxes.get(&actor).into_iter().flat_map(|Mailbox { delivered, waiting, .. }| {
+            delivered.iter().map(|call| (*call, true)).chain(waiting.iter().map(|call| (*call, false)))
+        });
+    calls.filter(|(call, _)| rt.executor.is_working(*call))
+}
+
+pub(super) fn ask_for_mail(
+    rt: &mut Runtime<impl Host>,
+    worker: WorkerId,
+    by: Ticket,
+    request: RequestId,
+    aside: bool,
+    concurrency: u32,
+) {
+    let attempt = rt.executor.get(&by).filter(|it| !it.given_up && it.spec.call.options.life().is_some());
+    let Some(attempt) = attempt else { return };
+    let (actor, owner, epoch) = (attempt.spec.call.task, attempt.owner, attempt.number);
+    let can_restart = attempt.spec.call.options.max_retries >= epoch;
+    if !rt.actors.mailboxes.contains_key(&actor) {
+        // This wait never ends, so the instance holds no slot.
+        executor::begin_wait(rt, by);
+        send(rt, owner, ActorMessage::Started { actor, epoch, concurrency });
+    }
+    let mailbox = rt.actors.mailboxes.entry(actor).or_insert_with(|| {
+        let (callers, waiting, delivered, withdrawn, request, answers) = Default::default();
+        Mailbox {
+            instance: by,
+            worker,
+            epoch,
+            concurrency,
+            can_restart,
+            callers,
+            waiting,
+            delivered,
+            withdrawn,
+            request,
+            answers,
+            fails_at: None,
+            draining_since: None,
+        }
+    });
+    mailbox.request = Some((request, aside));
+    rt.actors.changed.insert(actor);
+}
+
+pub(super) fn add_caller(rt: &mut Runtime<impl Host>, caller: PeerId, actor: TaskId, epoch: u32) {
+    match rt.actors.mailboxes.get_mut(&actor).filter(|mailbox| mailbox.epoch == epoch) {
+        Some(mailbox) => _ = mailbox.callers.insert(caller),
+        None => send(rt, caller, ActorMessage::Over { actor, epoch }),
+    }
+}
+
+pub(super) fn remove_caller(rt: &mut Runtime<impl Host>, caller: PeerId, actor: TaskId) {
+    rt.actors.mailboxes.entry(actor).and_modify(|mailbox| _ = mailbox.callers.remove(&caller));
+}
+
+pub(super) fn lose_caller(rt: &mut Runtime<impl Host>, caller: PeerId) {
+    rt.actors.mailboxes.values_mut().for_each(|mailbox| _ = mailbox.callers.remove(&caller));
+}
+
+pub fn accept_call(rt: &mut Runtime<impl Host>, caller: PeerId, actor: TaskId, ticket: Ticket) {
+    let user = |ticket| rt.executor.get(&ticket).map(|it| &it.spec.call.options.tenant.user);
+    let verdict = match rt.actors.mailboxes.get_mut(&actor).filter(|it| it.callers.contains(&caller)) {
+        Some(mailbox) if user(mailbox.instance) == user(ticket) => {
+            let instance = mailbox.instance;
+            mailbox.waiting.push_back(ticket);
+            return agent::call_arrived(rt, instance, ticket);
+        }
+        Some(_) => Verdict::Failed(Failure::Forbidden, format!("actor {actor} is another user's")),
+        None => Verdict::Bounced(None),
+    };
+    executor::give_up(rt, ticket, Some(verdict));
+}
+
+/// The call has its verdict. If that is not the instance's own answer, the instance is told.
+pub(super) fn withdraw(rt: &mut Runtime<impl Host>, actor: TaskId, ticket: Ticket) {
+    if let Some(mailbox) = rt.actors.mailboxes.get_mut(&actor) {
+        mailbox.withdrawn.extend(mailbox.delivered.take(&ticket));
+        rt.actors.changed.insert(actor);
+    }
+}
+
+pub(super) fn take_answer(
+    rt: &mut Runtime<impl Host>,
+    by: Ticket,
+    call: Ticket,
+    ending: Ending,
+    spent: Spent,
+) {
+    let Some(actor) = rt.executor.get(&by).map(|attempt| attempt.spec.call.task) else { return };
+    if let Some(mailbox) = rt.actors.mailboxes.get_mut(&actor).filter(|mailbox| mailbox.instance == by) {
+        mailbox.answers.push((call, ending, spent));
+        rt.actors.changed.insert(actor);
+    }
+}
+
+/// False if another instance may have taken this one's place.
+fn send_answers(rt: &mut Runtime<impl Host>, actor: TaskId) -> bool {
+    let mailbox = rt.actors.mailboxes.get_mut(&actor).filter(|it| !it.can_restart || rt.host.has_lease());
+    let Some(mailbox) = mailbox else { return false };
+    mailbox.fails_at = None;
+    let mut answers = std::mem::take(&mut mailbox.answers);
+    answers.retain(|(call, ..)| mailbox.delivered.remove(call));
+    for (call, ending, spent) in answers {
+        if let Ending::Returned(values) = &ending {
+            values.iter().filter(|it| !it.refs.is_empty()).for_each(|it| owner::give_away(rt, &it.refs));
+        }
+        executor::finish(rt, call, ending, spent);
+    }
+    true
+}
+
+fn await_lease(rt: &mut Runtime<impl Host>, actor: TaskId) {
+    let Some(mailbox) = rt.actors.mailboxes.get_mut(&actor) else { return };
+    rt.timers.set(Alarm::Actors, rt.now + LOOK_AGAIN);
+    if rt.now >= *mailbox.fails_at.get_or_insert(rt.now + LEASE_PATIENCE) {
+        mailbox.fails_at = Some(rt.now + FAIL_EVERY);
+        let why = format!("actor {actor} is unavailable: {} cannot reach the voters", rt.name);
+        for call in Vec::from_iter(mailbox.delivered.iter().copied().chain(mailbox.waiting.drain(..))) {
+            executor::give_up(rt, call, Some(Verdict::Failed(Failure::ActorUnavailable, why.clone())));
+        }
+    }
+}
+
+pub fn look_again(rt: &mut Runtime<impl Host>) {
+    rt.actors.changed.extend(rt.actors.mailboxes.keys());
+    names::serve_deferred(rt);
+    resources::pass_on_waiting(rt);
+}
+
+pub(super) fn deliver(rt: &mut Runtime<impl Host>, actor: TaskId) {
+    if !send_answers(rt, actor) {
+        return await_lease(rt, actor);
+    }
+    let Some(mailbox) = rt.actors.mailboxes.get_mut(&actor) else { return };
+    let must_move = mailbox.can_restart && rt.peers.live.get(&rt.me).is_some_and(|node| node.is_draining);
+    if must_move && rt.peers.live.values().any(|node| !node.is_draining) {
+        if mailbox.delivered.is_empty() && !rt.executor[&mailbox.instance].debug.is_protected() {
+            let (instance, why) = (mailbox.instance, format!("{} is draining", rt.name));
+            return executor::give_up(rt, instance, Some(Verdict::Failed(Failure::Crashed, why)));
+        }
+        let drained_for = rt.now - *mailbox.draining_since.get_or_insert(rt.now);
+        rt.timers.set(Alarm::Actors, rt.now + LOOK_AGAIN);
+        if drained_for.as_secs() % DRAIN_ROUND_SECONDS < DRAIN_HOLD_SECONDS {
+            return;
+        }
+    }
+    let Some((request, aside)) = mailbox.request else { return };
+    let (mut letters, mut bytes, is_idle) = (Vec::new(), 0, mailbox.delivered.is_empty());
+    // A call that still lacks something holds back only those from the same peer.
+    let (mut slow_callers, mut passed) = (Vec::new(), Vec::new());
+    while let Some(&ticket) = mailbox.waiting.front().filter(|_| letters.len() < MOST_LETTERS) {
+        if let Some(attempt) = rt.executor.get(&ticket) {
+            if attempt.state != AttemptState::Preparing(0) && !slow_callers.contains(&attempt.owner) {
+                slow_callers.push(attempt.owner);
+            }
+            if slow_callers.contains(&attempt.owner) {
+                passed.extend(mailbox.waiting.pop_front());
+                continue;
+            }
+            let deps = attempt.deps.iter().flatten().filter_map(|value| value.outcome.payload());
+            bytes += deps.clone().chain([&attempt.spec.call.args]).map(|it| it.bytes.len()).sum::<usize>();
+            if bytes > MOST_MAIL_BYTES && !letters.is_empty() {
+                break;
+            }
+            letters.push(Letter {
+                ticket,
+                spec: attempt.spec.clone(),
+                deps: deps.cloned().collect(),
+                #[cfg(feature = "debugger")]
+                debug: None,
+            });
+            mailbox.delivered.insert(ticket);
+        }
+        mailbox.waiting.pop_front();
+    }
+    passed.into_iter().rev().for_each(|call| mailbox.waiting.push_front(call));
+    if letters.is_empty() && mailbox.withdrawn.is_empty() {
+        return;
+    }
+    mailbox.request = None;
+    let (worker, withdrawn) = (mailbox.worker, std::mem::take(&mut mailbox.withdrawn));
+    let instance = mailbox.instance;
+    agent::delivering(rt, instance, &mut letters, is_idle);
+    let payloads = letters.iter().flat_map(|letter| letter.deps.iter().chain([&letter.spec.call.args]));
+    payloads.flat_map(|payload| &payload.refs).for_each(|id| objects::grant(rt, worker, *id));
+    let reply = Reply::Actors(Box::new(ActorReply::Mail(letters, withdrawn)));
+    rt.host.tell(worker, ToWorker::Reply { request, reply, aside });
+}
+
+/// The instance's attempt is over. The calls that it never got go back to their callers, at no cost.
+pub(super) fn close(rt: &mut Runtime<impl Host>, instance: Ticket, verdict: Option<&Verdict>) {
+    let actor = rt.executor[&instance].spec.call.task;
+    if rt.actors.mailboxes.get(&actor).is_none_or(|mailbox| mailbox.instance != instance) {
+        return;
+    }
+    send_answers(rt, actor);
+    let Some(Mailbox { epoch, can_restart, callers, waiting, delivered, .. }) =
+        rt.actors.mailboxes.remove(&actor)
+    else {
+        return;
+    };
+    callers.into_iter().for_each(|caller| send(rt, caller, ActorMessage::Over { actor, epoch }));
+    let (may_return, why) = match verdict {
+        Some(Verdict::Failed(how, why)) => (matches!(how, Failure::Crashed | Failure::OutOfMemory), &**why),
+        _ => (true, "its owner has gone"),
+    };
+    let failed = match may_return && can_restart {
+        true => Verdict::Failed(
+            Failure::ActorUnavailable,
+            format!("actor {actor} was lost during the call: {why}"),
+        ),
+        false => Verdict::Failed(Failure::ActorDied, format!("actor {actor} has died: {why}")),
+    };
+    delivered.into_iter().for_each(|call| executor::give_up(rt, call, Some(failed.clone())));
+    waiting.into_iter().for_each(|call| executor::give_up(rt, call, Some(Verdict::Bounced(None))));
+}
+
+pub(super) fn exit(rt: &mut Runtime<impl Host>, instance: Ticket, why: String) {
+    executor::give_up(rt, instance, Some(Verdict::Failed(Failure::ActorDied, why)));
+}
+
+pub(super) fn stop(rt: &mut Runtime<impl Host>, owner: PeerId, actor: TaskId, restarts: bool) {
+    if let Some(instance) = rt.executor.ticket_of(owner, actor) {
+        rt.executor.set_cancel_mode(owner, actor, CancelMode { is_forced: true, keeps_children: false });
+        let failure = if restarts { Failure::Crashed } else { Failure::ActorDied };
+        executor::give_up(rt, instance, Some(Verdict::Failed(failure, lives::KILLED.into())));
+    }
+    send(rt, owner, ActorMessage::Stopped(actor));
+}

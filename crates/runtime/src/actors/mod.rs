@@ -1,0 +1,194 @@
+//! Actors. An actor's life is a task that its creator owns, and a method's call is a task that its caller owns.
+//!
+//! Neither has a launcher or a maker. So neither is passed to a later owner, or abandoned with a parent.
+
+mod heirs;
+mod lives;
+mod mailboxes;
+mod names;
+mod routes;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopstep_protocol::actors::{ActorMessage, ActorReply, ActorRequest, Part};
+use hopstep_protocol::peer::{Message, Verdict};
+use hopstep_protocol::worker::{Launch, Reply, RequestId};
+use hopstep_protocol::{Call, ObjectId, Outcome, Payload, PeerId, TaskId, Ticket, WorkerId};
+
+pub use self::heirs::find_heirs;
+pub use self::lives::{is_heritable, note_sent, shuns_its_owner};
+pub use self::mailboxes::{accept_call, calls_in_mailbox, instance_of, look_again};
+pub use self::names::choose_registrar;
+pub use self::routes::{Route, lender, route};
+use crate::{Host, Runtime, agent, owner, requests, resources};
+
+#[derive(Default)]
+pub struct Actors {
+    lives: BTreeMap<TaskId, lives::Life>,
+    routes: BTreeMap<TaskId, routes::Route>,
+    mailboxes: BTreeMap<TaskId, mailboxes::Mailbox>,
+    names: names::Names,
+    /// Those to look at before the turn ends.
+    changed: BTreeSet<TaskId>,
+}
+
+impl Actors {
+    #[inline]
+    pub fn is_settled(&self) -> bool {
+        self.changed.is_empty()
+    }
+}
+
+pub fn send(rt: &mut Runtime<impl Host>, to: PeerId, message: ActorMessage) {
+    rt.send(to, Message::Actors(Box::new(message)));
+}
+
+pub fn answer(rt: &mut Runtime<impl Host>, worker: WorkerId, request: RequestId, reply: ActorReply) {
+    requests::answer(rt, worker, request, Reply::Actors(Box::new(reply)));
+}
+
+#[inline]
+pub fn settle(rt: &mut Runtime<impl Host>) {
+    while let Some(actor) = rt.actors.changed.pop_first() {
+        lives::bury_if_ended(rt, actor);
+        routes::advance(rt, actor);
+        mailboxes::deliver(rt, actor);
+        agent::actor_changed(rt, actor);
+    }
+}
+
+pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, launch: Launch) {
+    let (by, task, mut call) = (launch.by, launch.call.task, launch.call);
+    // A method depends on its instance, so no record could run it again.
+    (call.options.origin, call.options.tenant.taping) = Default::default();
+    call.options.tenant.is_for_actor = true;
+    match call.options.actor() {
+        Some(&Part::Method(actor)) => routes::call(rt, worker, by, actor, call),
+        // It outlives any session, so it is never marked.
+        Some(Part::Life(life)) if life.is_detached => return lives::create_detached(rt, worker, call),
+        _ => lives::create(rt, worker, call),
+    }
+    #[cfg(feature = "debugger")]
+    agent::launched(rt, by, task, launch.debug);
+    owner::await_arguments(rt, task);
+}
+
+/// For a call whose arguments are ready. False if it is to be placed as any task is.
+pub fn takes_placement(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
+    match rt.owner[&task].spec.call.options.actor() {
+        Some(&Part::Method(actor)) => {
+            routes::note_ready(rt, actor, task);
+            true
+        }
+        _ => lives::must_wait(rt, task),
+    }
+}
+
+pub fn note_disowned(rt: &mut Runtime<impl Host>, call: &Call) {
+    match call.options.actor() {
+        Some(&Part::Method(actor)) => routes::note_ended(rt, actor, call.task),
+        _ => {
+            rt.actors.changed.insert(call.task);
+            if call.options.life().is_some_and(|life| life.is_detached)
+                && rt.actors.lives.contains_key(&call.task)
+            {
+                crate::objects::release(rt, call.task.result(0));
+            }
+        }
+    }
+}
+
+/// Nothing here holds the ref any more.
+#[inline]
+pub fn note_freed(rt: &mut Runtime<impl Host>, id: ObjectId) {
+    if !rt.actors.routes.is_empty() && routes::forget(rt, id.0) {
+        lives::end_unused(rt, id.0);
+    }
+}
+
+/// For an attempt that has all its inputs. False if it is to be queued as any task is.
+pub fn takes_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
+    match rt.executor[&ticket].spec.call.options.actor() {
+        Some(&Part::Method(actor)) => {
+            if !agent::claims_arguments(rt, ticket) {
+                rt.actors.changed.insert(actor);
+            }
+            true
+        }
+        _ => resources::must_wait(rt, ticket),
+    }
+}
+
+pub fn note_concluded(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<&Verdict>) {
+    match rt.executor[&ticket].spec.call.options.actor() {
+        Some(&Part::Method(actor)) => mailboxes::withdraw(rt, actor, ticket),
+        _ => mailboxes::close(rt, ticket, verdict),
+    }
+}
+
+pub fn on_message(rt: &mut Runtime<impl Host>, from: PeerId, message: ActorMessage) {
+    match message {
+        ActorMessage::Locate { actor, after } => routes::locate(rt, from, actor, after),
+        ActorMessage::Located(actor, place) => routes::take_place(rt, from, actor, place),
+        ActorMessage::Kill { actor, restarts } => routes::kill(rt, actor, restarts),
+        ActorMessage::Started { actor, epoch, concurrency } => {
+            lives::note_started(rt, from, actor, epoch, concurrency)
+        }
+        ActorMessage::Stop { actor, restarts } => mailboxes::stop(rt, from, actor, restarts),
+        ActorMessage::Stopped(actor) => lives::note_stopped(rt, from, actor),
+        ActorMessage::Open { actor, epoch } => mailboxes::add_caller(rt, from, actor, epoch),
+        ActorMessage::Close(actor) => mailboxes::remove_caller(rt, from, actor),
+        ActorMessage::Over { actor, epoch } => routes::note_over(rt, actor, epoch),
+        ActorMessage::Keep { call, blobs, loans } => lives::keep(rt, from, *call, blobs, loans),
+        ActorMessage::Inherit { call, epoch, blobs, loans, values } => {
+            heirs::inherit(rt, (from, epoch), *call, blobs, loans, values)
+        }
+        ActorMessage::Registered { actor, is_granted } => lives::take_name(rt, from, actor, is_granted),
+        ActorMessage::Register(..)
+        | ActorMessage::Unregister(..)
+        | ActorMessage::Find(..)
+        | ActorMessage::Seek(..)
+        | ActorMessage::Restore(..) => names::serve(rt, from, message),
+        ActorMessage::Lend(actor, seeker) => lives::lend_handle(rt, from, actor, seeker),
+        ActorMessage::Found(seeker, found) => names::take_found(rt, from, seeker, found),
+        ActorMessage::AskFree(count) => resources::tell_free(rt, from, count),
+        ActorMessage::Free(count, free) => resources::take_free(rt, from, count, Some(free)),
+    }
+}
+
+pub fn on_worker(rt: &mut Runtime<impl Host>, worker: WorkerId, message: ActorRequest) {
+    match message {
+        ActorRequest::Next { by, request, aside, concurrency } => {
+            mailboxes::ask_for_mail(rt, worker, by, request, aside, concurrency)
+        }
+        ActorRequest::Answer { by, call, ending, spent } => {
+            mailboxes::take_answer(rt, by, call, ending, spent)
+        }
+        ActorRequest::Output { by, call, stream, text } => {
+            crate::output::print(rt, by, Some(call), stream, text)
+        }
+        ActorRequest::Hold(actor) => routes::hold(rt, actor),
+        ActorRequest::Exit { by, why } => mailboxes::exit(rt, by, why),
+        ActorRequest::Kill { actor, restarts } => routes::kill(rt, actor, restarts),
+        ActorRequest::Find { by, request, name } => names::find(rt, worker, by, request, name),
+        ActorRequest::Resources { request, only_free } => resources::list(rt, worker, request, only_free),
+    }
+}
+
+/// After the peer's tasks and loans have been dealt with.
+pub fn actors_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
+    mailboxes::lose_caller(rt, peer);
+    routes::lose_peer(rt, peer);
+    lives::lose_node(rt, peer);
+    names::lose_peer(rt, peer);
+    resources::lose_node(rt, peer);
+}
+
+/// What a borrower gets if it fetches a handle's ref. No pickle begins so.
+pub const NO_VALUE: Outcome =
+    Outcome::Value(Payload { bytes: bytes::Bytes::from_static(b"\0actor"), refs: Vec::new() });
+
+/// Nothing may wait for such a ref, or store it.
+pub fn is_handle(rt: &Runtime<impl Host>, id: ObjectId) -> bool {
+    rt.actors.lives.contains_key(&id.0) || rt.objects.outcome(id) == Some(&NO_VALUE)
+}

@@ -1,0 +1,172 @@
+//! GPUs and custom resources. An attempt takes all of its own before it is queued, and keeps them until it has ended.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hopstep_protocol::actors::{ActorMessage, ActorReply, CPU, GPU, Resources, VISIBLE_DEVICES};
+use hopstep_protocol::peer::{Leeway, Verdict};
+use hopstep_protocol::worker::RequestId;
+use hopstep_protocol::{PeerId, Ticket, WorkerId};
+
+use crate::cluster::peers::Node;
+use crate::timers::Alarm;
+use crate::{Host, Runtime, actors, executor};
+
+/// After this long, the newest few attempts that wait try another node.
+const PATIENCE: Duration = Duration::from_millis(100);
+const PASSED_ON: usize = 16;
+
+#[derive(Default)]
+pub struct Ledger {
+    used: Resources,
+    /// The thousandths of each GPU that are in use.
+    devices: BTreeMap<u64, u64>,
+    held: BTreeMap<Ticket, (Resources, Vec<u64>)>,
+    waiting: BTreeMap<Resources, BTreeSet<Ticket>>,
+    counts: BTreeMap<u64, Count>,
+}
+
+/// A question to every node, of what is free there.
+struct Count {
+    asker: (WorkerId, RequestId),
+    unanswered: BTreeSet<PeerId>,
+    rows: Vec<(String, String, Resources)>,
+}
+
+impl Node {
+    fn amount(&self, name: &str) -> u64 {
+        if name == CPU {
+            u64::from(self.slots) * 1000
+        } else {
+            self.resources.get(name).copied().unwrap_or(0)
+        }
+    }
+
+    pub fn has(&self, wanted: &Resources) -> bool {
+        wanted.iter().all(|(name, amount)| self.amount(name) >= *amount)
+    }
+
+    fn all(&self) -> Resources {
+        self.resources.clone().into_iter().chain([(CPU.into(), self.amount(CPU))]).collect()
+    }
+}
+
+/// The nodes that could ever run such a task. Only a demand for CPUs alone looks at nodes that declare nothing.
+pub fn nodes_with(rt: &Runtime<impl Host>, wanted: &Resources) -> impl Iterator<Item = PeerId> {
+    let nodes: Box<dyn Iterator<Item = &PeerId>> = match wanted.keys().all(|name| name == CPU) {
+        true => Box::new(rt.peers.live.keys()),
+        false => Box::new(rt.peers.equipped.iter()),
+    };
+    nodes.copied().filter(|peer| rt.peers.live.get(peer).is_some_and(|node| node.has(wanted)))
+}
+
+/// Whether another node could take a task that wants these.
+#[inline]
+pub fn are_elsewhere(rt: &Runtime<impl Host>, wanted: &Resources) -> bool {
+    wanted.is_empty() || nodes_with(rt, wanted).any(|it| it != rt.me && rt.peers.is_willing(it))
+}
+
+/// Takes all that is wanted, or nothing.
+fn take(rt: &mut Runtime<impl Host>, ticket: Ticket, wanted: &Resources) -> bool {
+    let (ledger, Some(node)) = (&mut rt.ledger, rt.peers.live.get(&rt.me)) else { return false };
+    let free = |name: &str| node.amount(name).saturating_sub(ledger.used.get(name).copied().unwrap_or(0));
+    if wanted.iter().any(|(name, amount)| free(name) < *amount) {
+        return false;
+    }
+    let gpus = wanted.get(GPU).copied().unwrap_or(0);
+    let (count, share) = (gpus.div_ceil(1000) as usize, gpus.min(1000));
+    let has_room = |device: &u64| ledger.devices.get(device).unwrap_or(&0) + share <= 1000;
+    let devices: Vec<_> = (0..node.amount(GPU) / 1000).filter(has_room).take(count).collect();
+    if devices.len() < count {
+        return false;
+    }
+    wanted.iter().for_each(|(name, amount)| *ledger.used.entry(name.clone()).or_default() += amount);
+    devices.iter().for_each(|device| *ledger.devices.entry(*device).or_default() += share);
+    if count > 0 {
+        let visible = Vec::from_iter(devices.iter().map(|device| rt.host.name_of_gpu(*device))).join(",");
+        rt.executor.set_variable(ticket, VISIBLE_DEVICES, visible);
+    }
+    ledger.held.insert(ticket, (wanted.clone(), devices));
+    true
+}
+
+pub fn must_wait(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
+    let wanted = rt.executor[&ticket].spec.call.options.process().resources.clone();
+    if wanted.is_empty() || rt.ledger.held.contains_key(&ticket) || take(rt, ticket, &wanted) {
+        return false;
+    }
+    rt.executor.prepare_again(ticket);
+    rt.ledger.waiting.entry(wanted).or_default().insert(ticket);
+    rt.timers.set(Alarm::Actors, rt.now + PATIENCE);
+    true
+}
+
+pub fn release(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let ledger = &mut rt.ledger;
+    ledger.waiting.retain(|_, queue| !(queue.remove(&ticket) && queue.is_empty()));
+    let Some((held, devices)) = ledger.held.remove(&ticket) else { return };
+    devices.into_iter().for_each(|it| *ledger.devices.entry(it).or_default() -= held[GPU].min(1000));
+    held.into_iter().for_each(|(name, amount)| *ledger.used.entry(name).or_default() -= amount);
+    start_waiting(rt);
+}
+
+/// The kind of demand that has waited longest goes first.
+fn start_waiting(rt: &mut Runtime<impl Host>) {
+    let mut queues = Vec::from_iter(std::mem::take(&mut rt.ledger.waiting));
+    queues.sort_unstable_by_key(|(_, queue)| queue.first().copied());
+    let mut started = Vec::new();
+    for (wanted, queue) in &mut queues {
+        while queue.first().is_some_and(|first| take(rt, *first, wanted)) {
+            started.extend(queue.pop_first());
+        }
+    }
+    rt.ledger.waiting.extend(queues.into_iter().filter(|(_, queue)| !queue.is_empty()));
+    started.into_iter().for_each(|ticket| executor::prerequisite_ready(rt, ticket));
+}
+
+pub fn pass_on_waiting(rt: &mut Runtime<impl Host>) {
+    start_waiting(rt);
+    let may_move = |ticket: &Ticket| rt.executor.get(ticket).is_some_and(|it| it.leeway != Leeway::None);
+    let queues = rt.ledger.waiting.iter().filter(|(wanted, _)| are_elsewhere(rt, wanted));
+    let moved = queues.flat_map(|(_, queue)| queue.iter().rev().take(PASSED_ON).copied().filter(may_move));
+    Vec::from_iter(moved).into_iter().for_each(|it| executor::give_up(rt, it, Some(Verdict::Bounced(None))));
+    if !rt.ledger.waiting.is_empty() {
+        rt.timers.set(Alarm::Actors, rt.now + PATIENCE);
+    }
+}
+
+pub fn list(rt: &mut Runtime<impl Host>, worker: WorkerId, request: RequestId, only_free: bool) {
+    if !only_free || rt.peers.live.is_empty() {
+        let rows = rt.peers.live.values().map(|it| (it.name.clone(), it.address.clone(), it.all())).collect();
+        return actors::answer(rt, worker, request, ActorReply::Nodes(rows));
+    }
+    let (id, unanswered) = (rt.next_serial(), BTreeSet::from_iter(rt.peers.live.keys().copied()));
+    unanswered.iter().for_each(|node| actors::send(rt, *node, ActorMessage::AskFree(id)));
+    rt.ledger.counts.insert(id, Count { asker: (worker, request), unanswered, rows: Vec::new() });
+}
+
+pub fn tell_free(rt: &mut Runtime<impl Host>, to: PeerId, id: u64) {
+    let mut free = rt.peers.live.get(&rt.me).filter(|it| !it.is_draining).map(Node::all).unwrap_or_default();
+    let running: u64 = executor::busy_in_production(rt).map(|(_, worker)| u64::from(worker.milli_cpus)).sum();
+    for (name, amount) in &mut free {
+        let used = rt.ledger.used.get(name).unwrap_or(&0) + if name == CPU { running } else { 0 };
+        *amount = amount.saturating_sub(used);
+    }
+    actors::send(rt, to, ActorMessage::Free(id, free));
+}
+
+pub fn take_free(rt: &mut Runtime<impl Host>, from: PeerId, id: u64, free: Option<Resources>) {
+    let Some(mut count) = rt.ledger.counts.remove(&id) else { return };
+    let was_asked = count.unanswered.remove(&from);
+    let answer = rt.peers.live.get(&from).zip(free).filter(|_| was_asked);
+    count.rows.extend(answer.map(|(node, free)| (node.name.clone(), node.address.clone(), free)));
+    if count.unanswered.is_empty() {
+        actors::answer(rt, count.asker.0, count.asker.1, ActorReply::Nodes(count.rows));
+    } else {
+        rt.ledger.counts.insert(id, count);
+    }
+}
+
+pub fn lose_node(rt: &mut Runtime<impl Host>, node: PeerId) {
+    Vec::from_iter(rt.ledger.counts.keys().copied()).into_iter().for_each(|id| take_free(rt, node, id, None));
+}

@@ -1,0 +1,330 @@
+//! The player finds a tape, and launches the runs of it: one that stops for a step, and one that is only compared.
+//!
+//! All of this blocks, so each step has a thread.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use hopstep_client::recordings::{self, NoRecord, Search, file};
+use hopstep_protocol::debug::{LaunchDebug, StepId, Variable};
+use hopstep_protocol::survey::{Response, Survey};
+use hopstep_protocol::tapes::{Halt, Playback, Recording, Row, Tape, Taping, Wanted, is_among};
+use hopstep_protocol::worker::{self, FromWorker, Launch, Waiting};
+use hopstep_protocol::{Call, Failure, JobId, ObjectId, Outcome, Payload, TaskId, Ticket, wire};
+use parking_lot::Mutex;
+
+use super::connection::Connection;
+use super::tree::{self, Parents, Tree};
+use super::{Comparison, Goal, Past};
+use crate::shared::Shared;
+use crate::{
+    Error, EventKind, Inspection, Options, Pending, Reply, Request, Result, Stop, StopKey, TaskInfo,
+};
+
+/// The unseen run may take this long, and three times as long as the task did.
+const COMPARED_WITHIN: Duration = Duration::from_secs(20);
+
+pub(crate) struct Player {
+    options: Options,
+    /// Made when it is first needed. An error once the session has ended.
+    connection: Mutex<Option<Result<Arc<Connection>>>>,
+    /// The files that have been opened. Their tapes come before the cluster's.
+    files: Mutex<BTreeMap<JobId, Arc<Recording>>>,
+}
+
+impl From<NoRecord> for Error {
+    fn from(why: NoRecord) -> Self {
+        match why {
+            NoRecord::Forbidden(why) => Self::Forbidden(why),
+            NoRecord::Lost(why) => Self::MachineLost(why),
+            NoRecord::Gone(why) => Self::TaskFinished(why),
+            NoRecord::Unreachable(why) => Self::Connect(why),
+        }
+    }
+}
+
+impl Player {
+    pub fn new(options: Options) -> Self {
+        Self { options, connection: Mutex::default(), files: Mutex::default() }
+    }
+
+    /// It does not wait, as a detach must not take longer for this.
+    pub fn close(shared: Arc<Shared>) {
+        thread::spawn(move || {
+            let ended = Err(Error::Closed("the session has ended".into()));
+            let connection = shared.player.connection.lock().replace(ended);
+            connection.into_iter().flatten().for_each(|it| it.close());
+        });
+    }
+
+    fn in_file(&self, id: ObjectId) -> Option<(Arc<Recording>, usize)> {
+        let has = |tape: &Tape| is_among(id.0, tape.row.task, tape.returns.max(1).into());
+        self.files.lock().values().find_map(|file| Some((file.clone(), file.tapes.iter().position(has)?)))
+    }
+
+    fn load(&self, path: &Path) -> Result<JobId> {
+        let recording = tree::read(path)?;
+        let job = recording.tapes.first().map(|tape| tape.row.job);
+        let job = job.ok_or_else(|| Error::Invalid(format!("{} holds no task", path.display())))?;
+        self.files.lock().insert(job, Arc::new(recording));
+        Ok(job)
+    }
+}
+
+type Surveyed = std::result::Result<Vec<Response>, String>;
+
+impl Shared {
+    fn connection(self: &Arc<Self>) -> Result<Arc<Connection>> {
+        let shared = Arc::downgrade(self);
+        let show = move |printed: hopstep_protocol::Printed| {
+            let Some(shared) = shared.upgrade() else { return };
+            shared.act(|state| state.engine.on_run_printed(JobId(printed.task), &printed.text));
+        };
+        let mut known = self.player.connection.lock();
+        match &*known {
+            Some(known) => known.clone(),
+            None => known.insert(Ok(Arc::new(Connection::open(&self.player.options, show)?))).clone(),
+        }
+    }
+
+    fn search(self: &Arc<Self>) -> Result<Search<impl FnMut(Survey) -> Surveyed>> {
+        let connection = self.connection()?;
+        Ok(Search::new(move |survey| connection.survey(survey)))
+    }
+
+    pub(crate) fn finished_jobs(self: &Arc<Self>) -> Result<Vec<TaskInfo>> {
+        let rows = self.search()?.rows(Wanted::Finished)?.0;
+        let mut jobs: Vec<_> = rows.iter().map(|row| tree::task_info(row, None)).collect();
+        jobs.sort_by_key(|job| Reverse(job.ended.as_ref().map(|it| it.ended)));
+        Ok(jobs)
+    }
+
+    /// `live` comes first, so that a task which ends meanwhile is in one list or the other.
+    pub(crate) fn all_tasks(self: &Arc<Self>, job: JobId, mut live: Pending<Vec<TaskInfo>>) -> Result<Tree> {
+        if let Some((file, _)) = self.player.in_file(job.0.result(0)) {
+            return Ok(Tree::of_file(&file));
+        }
+        // A silent node holds up both questions, which then wait together.
+        let early = live.poll(Duration::from_secs(1));
+        let mut search = self.search()?;
+        let (rows, omitted) = search.rows(Wanted::Rows(job))?;
+        if omitted > 0 {
+            let why = format!("job {job} has too many records to list: keep it, and list the file");
+            return Err(Error::Invalid(why));
+        }
+        let live = match early.unwrap_or_else(|| live.wait()) {
+            // Records outlive their client.
+            Err(_) if !rows.is_empty() => Vec::new(),
+            live => live?,
+        };
+        if rows.is_empty() && live.is_empty() {
+            return Err(search.why_none(&format!("job {job}"), None).into());
+        }
+        Ok(Tree::of(&rows, live, |time| search.lost_within(time)))
+    }
+
+    pub(crate) fn keep(self: &Arc<Self>, job: JobId, path: &Path) -> Result<Option<String>> {
+        let recording = match self.player.in_file(job.0.result(0)) {
+            Some((file, _)) => file,
+            None => Arc::new(self.search()?.job(job)?),
+        };
+        file::write(path, &recording)
+            .map_err(|why| Error::Invalid(format!("cannot write {}: {why}", path.display())))?;
+        Ok(recordings::gaps(&recording))
+    }
+
+    /// The ref that `expression` gives, or that the parameter which it names was given as.
+    fn ref_of(self: &Arc<Self>, stop: StopKey, frame: usize, expression: &str) -> Result<ObjectId> {
+        let look = |what| -> Result<Vec<Variable>> {
+            let unpack = |reply| match reply {
+                Reply::Scope(scope) => scope.variables,
+                Reply::Ran(outcome) => outcome.value.into_iter().collect(),
+                _ => Vec::new(),
+            };
+            Pending::start(self.clone(), Request::Inspect { stop, frame, what }, unpack).wait()
+        };
+        let value = look(Inspection::Eval(expression.to_owned().into()))?.pop();
+        if let Some(id) = value.and_then(|it| it.object) {
+            return Ok(id);
+        }
+        let name = expression.replace(' ', "").replace('"', "'");
+        let given = look(Inspection::Given)?.into_iter().find(|it| it.name == name);
+        given.and_then(|it| it.object).ok_or_else(|| {
+            Error::Invalid(format!(
+                "{expression} is not a ref, nor a parameter that a recorded task was given as one"
+            ))
+        })
+    }
+}
+
+/// Begins the run that is to land the step, or fails the step.
+pub(crate) fn revisit(shared: Arc<Shared>, step: StepId, goal: Goal, from: Option<Arc<Stop>>) {
+    thread::spawn(move || {
+        if let Err(error) = play(&shared, step, &goal, from.map(Stop::as_shown).as_deref()) {
+            shared.act(|state| state.engine.fail_step(step, error));
+        }
+    });
+}
+
+/// A tape, and the rows of its job's launchers.
+struct Chosen {
+    recording: Arc<Recording>,
+    index: usize,
+    launchers: Vec<Row>,
+    /// Its own node has the files and libraries that it had.
+    node: Option<Box<str>>,
+}
+
+impl Chosen {
+    fn find(shared: &Arc<Shared>, id: ObjectId) -> Result<Self> {
+        if let Some((recording, index)) = shared.player.in_file(id) {
+            return Ok(Self { launchers: tree::rows_of(&recording), recording, index, node: None });
+        }
+        let mut search = shared.search()?;
+        let row = search.maker(id)?;
+        let recording = Arc::new(search.tape(&row)?);
+        let launchers = if row.depth == 0 { Vec::new() } else { search.rows(Wanted::Parents(row.job))?.0 };
+        Ok(Self { recording, index: 0, launchers, node: Some(row.node.into()) })
+    }
+
+    fn tape(&self) -> &Tape {
+        &self.recording.tapes[self.index]
+    }
+
+    /// The nearest first, as far as they have tapes.
+    fn ancestors(&self, parents: &Parents) -> Vec<&Row> {
+        let rows: BTreeMap<_, _> = self.launchers.iter().map(|row| (row.task, row)).collect();
+        let parent = |row: &&Row| rows.get(&parents.of(row)?).copied().filter(|it| it.depth < row.depth);
+        std::iter::successors(Some(&self.tape().row), parent).skip(1).collect()
+    }
+}
+
+fn play(shared: &Arc<Shared>, step: StepId, goal: &Goal, from: Option<&Stop>) -> Result<()> {
+    let (id, halt) = match goal {
+        Goal::Open(name) => match name.parse::<TaskId>() {
+            Ok(task) => (task.result(0), Halt::Entry),
+            Err(why) if !Path::new(name).exists() => {
+                return Err(Error::Invalid(format!("there is no such file, and {why}")));
+            }
+            Err(_) => (shared.player.load(Path::new(name))?.0.result(0), Halt::Entry),
+        },
+        Goal::Child(id) => (*id, Halt::Into),
+        Goal::Back { from, frame, expression } => (shared.ref_of(*from, *frame, expression)?, Halt::Return),
+        Goal::Up(_) => match from.and_then(|stop| Some((stop.parent?, stop.task))) {
+            Some((parent, child)) => (parent.result(0), Halt::Launch(child)),
+            None => return Err(Error::Invalid("no task that has a record launched this one".into())),
+        },
+    };
+    let chosen = Chosen::find(shared, id)?;
+    let (tape, connection) = (chosen.tape(), shared.connection()?);
+    if !tape.is_whole {
+        let Row { function, task, .. } = &tape.row;
+        return Err(Error::TaskFinished(format!(
+            "the record of {function} (task {task}) was too large to keep"
+        )));
+    }
+    let frames_of = |row: &Row| {
+        let (from, past) =
+            from.and_then(|stop| Some((stop, stop.past.as_ref()?))).filter(|_| halt != Halt::Return)?;
+        let known = past.ancestors.iter().find(|(it, _)| it.task == row.task).map(|(_, frames)| frames);
+        known.or((from.task == row.task).then_some(&from.raw.paused.frames)).cloned()
+    };
+    let parents =
+        Parents::among(&chosen.launchers, from.map(|stop| stop.task).into_iter().chain([tape.row.job.0]));
+    let ancestors = chosen.ancestors(&parents).into_iter();
+    let ancestors = ancestors.map(|row| (row.clone(), frames_of(row).unwrap_or_default())).collect();
+    let (row, parent) = (tape.row.clone(), parents.of(&tape.row));
+    let past = Arc::new(Past { row, parent, ancestors, comparison: Comparison::default() });
+
+    let [seen, unseen] = [(); 2].map(|()| connection.mint.lock().task(1));
+    let marking = shared.act(|state| {
+        let (marking, edits) = (Some(state.engine.route()), state.engine.config_version());
+        let is_wanted = state.engine.expect_run(step, JobId(seen), past.clone());
+        is_wanted.then(|| LaunchDebug { marking, edits, ..Default::default() })
+    });
+    let Some(marking) = marking else { return Ok(()) };
+    let runs = Runs { connection: &connection, chosen: &chosen, marking };
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            let difference = runs.compare(unseen);
+            if let Some(how) = &difference {
+                let detail = format!("the run of {past} differs from its record: {how}");
+                shared.act(|state| state.engine.tell_of_run(&past, EventKind::Differs, detail));
+            }
+            past.comparison.conclude(difference);
+        });
+        let error = match runs.run(seen, Some((step, halt)), None) {
+            Ok(None) => Error::TaskFinished(format!("the run of {past} has ended with no line to stop on")),
+            Ok(Some(how)) => Error::TaskFinished(format!("the run of {past} has ended early: {how}")),
+            Err(error) => error,
+        };
+        shared.act(|state| state.engine.end_run(step, JobId(seen), error));
+    });
+    Ok(())
+}
+
+struct Runs<'a> {
+    connection: &'a Connection,
+    chosen: &'a Chosen,
+    marking: LaunchDebug,
+}
+
+impl Runs<'_> {
+    fn compare(&self, task: TaskId) -> Option<String> {
+        let row = &self.chosen.tape().row;
+        let Some([started, ended]) = row.times else {
+            let error = row.outcome.as_ref().map_or_else(String::as_str, String::as_str);
+            return Some(format!("only its arguments were recorded, as it did not end by itself ({error})"));
+        };
+        let timeout = ended.saturating_sub(started).saturating_mul(3).saturating_add(COMPARED_WITHIN);
+        self.run(task, None, Some(timeout))
+            .unwrap_or_else(|why| Some(format!("it could not be compared: {why}")))
+    }
+
+    /// Waits for the run's end, and gives its first difference.
+    fn run(
+        &self,
+        task: TaskId,
+        stop: Option<(StepId, Halt)>,
+        timeout: Option<Duration>,
+    ) -> Result<Option<String>> {
+        let (tape, recording, client) = (self.chosen.tape(), &self.chosen.recording, &self.connection.client);
+        let mut options = hopstep_protocol::Options {
+            max_retries: 0,
+            // A smaller machine must be able to open a file.
+            milli_cpus: if self.chosen.node.is_some() { tape.milli_cpus } else { tape.milli_cpus.min(1000) },
+            node: self.chosen.node.clone(),
+            name: tape.name.clone(),
+            timeout,
+            ..Default::default()
+        };
+        options.tenant.taping = Taping::Replay;
+        // Its process is confined for good.
+        options.change_process(|it| {
+            (it.max_calls, it.env, it.trace) = (1, tape.env.clone(), tape.trace.clone())
+        });
+        let playback = Playback { tape: tape.clone(), values: recording.values.clone(), stop };
+        let args = Payload { bytes: wire::encode_one(&playback).into(), refs: Vec::new() };
+        let call = Call { task, code: tape.code, function: tape.function, args, deps: Vec::new(), options };
+        for blob in [tape.code, tape.function.group].iter().filter_map(|id| recording.blobs.get(id)) {
+            client.send(FromWorker::Define(blob.clone()));
+        }
+        let debug = Some(Box::new(self.marking.clone()));
+        client.send(FromWorker::Launch(Launch { by: Ticket::CLIENT, call, debug }));
+        let get = |request| FromWorker::Get(Waiting::aside(Ticket::CLIENT, request, task.result(0), None));
+        let reply = self.connection.ask(get).map_err(Error::MachineLost)?;
+        client.send(FromWorker::Release(task.result(0)));
+        let worker::Reply::Got(outcomes) = reply else { unreachable!("a get was answered with {reply:?}") };
+        let unread = || Error::Invalid("its worker could not read the record".into());
+        match outcomes.into_iter().next() {
+            Some(Outcome::Value(value)) => wire::decode_one(&value.bytes).map_err(|_| unread()),
+            Some(Outcome::Failed(Failure::Crashed, why)) => Err(Error::MachineLost(why)),
+            Some(Outcome::Failed(_, why)) => Err(Error::TaskFinished(why)),
+            _ => Err(unread()),
+        }
+    }
+}

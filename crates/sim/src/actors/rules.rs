@@ -1,0 +1,77 @@
+//! What the manual promises of actors.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopstep_protocol::peer::Verdict;
+use hopstep_protocol::{Call, Outcome, PeerId, TaskId};
+use hopstep_runtime::Runtime;
+
+use crate::Counts;
+use crate::host::SimHost;
+
+pub struct Made {
+    pub caller: PeerId,
+    pub actor: TaskId,
+    pub is_marked: bool,
+}
+
+#[derive(Default)]
+pub struct Rules {
+    pub calls: BTreeMap<TaskId, Made>,
+    pub counts: Counts,
+    /// Each actor's latest instance to have begun.
+    epochs: BTreeMap<TaskId, u32>,
+    ran: BTreeSet<TaskId>,
+    /// By actor, epoch and caller.
+    last_run: BTreeMap<(TaskId, u32, PeerId), TaskId>,
+}
+
+impl Rules {
+    pub fn count(&mut self, what: &'static str) {
+        *self.counts.entry(what).or_default() += 1;
+    }
+
+    pub fn note_instance(&mut self, actor: TaskId, epoch: u32) {
+        let latest = self.epochs.entry(actor).or_default();
+        *latest = epoch.max(*latest);
+        self.count(if epoch > 1 { "restarts" } else { "actors" });
+    }
+
+    pub fn note_run(&mut self, call: &Call, epoch: u32, is_traced: bool) {
+        let Made { caller, actor, is_marked } = self.calls[&call.task];
+        assert!(is_marked || !is_traced, "an unmarked call is never traced");
+        if call.options.max_retries == 0 {
+            assert!(self.ran.insert(call.task), "a call with no retries runs at most once");
+            let last = self.last_run.insert((actor, epoch, caller), call.task);
+            assert!(last < Some(call.task), "a caller's calls start in order");
+        }
+    }
+
+    /// A node is sending this verdict.
+    pub fn note_verdict(&mut self, task: TaskId, verdict: &Verdict) {
+        if let (Some(made), Verdict::Returned(values)) = (self.calls.get(&task), verdict) {
+            let epoch = values[0].payload().map(|it| u32::from(it.bytes[0]));
+            assert_eq!(
+                epoch,
+                Some(self.epochs[&made.actor]),
+                "no instance answers once a later one has begun"
+            );
+        }
+    }
+
+    /// Nothing moves, and nobody has resumed a pause.
+    pub fn check_at_rest(&mut self, task: TaskId, caller: &Runtime<SimHost>, is_session_over: bool) {
+        let id = task.result(0);
+        let Some(is_held) = hopstep_agent::is_result_held(caller, id) else {
+            return self.count(if caller.objects.outcome(id).is_some_and(Outcome::is_value) {
+                "answers"
+            } else {
+                "errors"
+            });
+        };
+        assert!(!is_session_over, "every call ends, but {task} has not");
+        assert!(self.calls[&task].is_marked, "no unmarked call waits on a pause, but {task} does");
+        assert!(is_held, "the timeouts on a call that is behind a pause stand still, but not on {task}");
+        self.count("held calls");
+    }
+}

@@ -1,0 +1,29 @@
+//! The listings, for the web view.
+
+use std::path::Path;
+use std::time::UNIX_EPOCH;
+
+use anyhow::{Result, ensure};
+use hopstep_session::{JobId, Options, Session};
+use serde_json::{Value, json};
+
+use crate::listing::{task_json, tree_json};
+
+fn connect(cluster: &Path) -> Result<Session> {
+    Ok(Session::connect(Options { cluster: cluster.into(), tool: true, ..Options::default() })?)
+}
+
+pub fn jobs_as_json(cluster: &Path, finished: bool) -> Result<Value> {
+    let session = connect(cluster)?;
+    let jobs = if finished { session.finished_jobs()? } else { session.jobs().wait()? };
+    Ok(json!({"jobs": jobs.iter().map(task_json).collect::<Value>()}))
+}
+
+/// With the time from which the ages count back.
+pub fn tasks_as_json(cluster: &Path, job: JobId) -> Result<Value> {
+    let tree = connect(cluster)?.all_tasks(job)?;
+    ensure!(!tree.tasks.is_empty(), "job {job} is not running, and was not recorded");
+    let mut answer = tree_json(&tree);
+    answer["time"] = UNIX_EPOCH.elapsed()?.as_secs_f64().into();
+    Ok(answer)
+}

@@ -1,0 +1,121 @@
+"""An actor's instance, with the threads or the event loop that run its methods."""
+
+import asyncio
+import concurrent.futures
+import contextlib
+import inspect
+import os
+import threading
+import traceback
+from typing import Any
+
+from hopstep import _context, _core, actor
+
+_ASYNC_CONCURRENCY = 1000
+# Methods that every actor has.
+BUILT_IN = {"__ray_ready__": lambda: True, "__ray_terminate__": actor.exit_actor}
+
+
+def live(remote_class: type, concurrency: int | None, /, *args: Any, **kwargs: Any) -> None:
+    """Serves calls until the attempt is interrupted."""
+    plain = remote_class.__bases__[0]
+    _context.is_actor = True
+    concurrency = concurrency and min(concurrency, 1 << 30)
+    if inspect.getmembers(plain, inspect.iscoroutinefunction):
+        asyncio.run(_serve_async(plain, concurrency or _ASYNC_CONCURRENCY, args, kwargs))
+    elif concurrency and concurrency > 1:
+        _serve_threaded(_construct(plain, args, kwargs), concurrency)
+    else:
+        instance = _construct(plain, args, kwargs)
+        while True:
+            for letter in _core.next_mail(1)[0]:
+                _run(instance, letter)
+
+
+def _construct(plain: type, args: tuple[Any, ...], kwargs: dict[str, Any]) -> object:
+    try:
+        instance = plain(*args, **kwargs)
+    except BaseException as error:
+        _core.end_constructor(error)
+        below = error.__traceback__ and error.__traceback__.tb_next
+        text = "".join(traceback.format_exception(type(error), error, below))
+        _core.end_actor(
+            f"its constructor raised an exception\n\n{text}".encode(errors="replace").decode()
+        )
+        raise
+    _core.end_constructor(None)
+    return instance
+
+
+def _fail(letter: _core.Letter, error: BaseException) -> None:
+    if isinstance(error, SystemExit) and not _context.is_exiting:
+        os._exit(1)
+    letter.fail(error.with_traceback(error.__traceback__ and error.__traceback__.tb_next))
+    if isinstance(error, SystemExit):
+        raise error
+
+
+def _run(instance: object, letter: _core.Letter) -> None:
+    try:
+        method, args, kwargs = letter.open(instance)
+        letter.answer(method(*args, **kwargs))
+    except BaseException as error:
+        _fail(letter, error)
+
+
+def _serve_threaded(instance: object, threads: int) -> None:
+    pool = concurrent.futures.ThreadPoolExecutor(threads)
+    calls: dict[int, Any] = {}
+    try:
+        while True:
+            _start(
+                calls, lambda letter: pool.submit(_run, instance, letter), *_core.next_mail(threads)
+            )
+    finally:
+        pool.shutdown(wait=False, cancel_futures=True)
+
+
+def _start(
+    calls: dict[int, Any], start: Any, letters: list[_core.Letter], cancelled: list[int]
+) -> None:
+    for letter in letters:
+        number = letter.number
+        calls[number] = future = start(letter)
+        future.add_done_callback(lambda _, number=number: calls.pop(number))
+    for number in cancelled:
+        if future := calls.get(number):
+            future.cancel()
+
+
+async def _serve_async(
+    plain: type, most: int, args: tuple[Any, ...], kwargs: dict[str, Any]
+) -> None:
+    instance, turns, loop = (
+        _construct(plain, args, kwargs),
+        asyncio.Semaphore(most),
+        asyncio.get_running_loop(),
+    )
+    calls: dict[int, Any] = {}
+
+    async def run(letter: _core.Letter) -> None:
+        try:
+            async with turns:
+                method, args, kwargs = letter.open(instance)
+                value = method(*args, **kwargs)
+                letter.answer(await value if inspect.iscoroutine(value) else value)
+        except BaseException as error:
+            # The instance is ending, and `asyncio.run` has cancelled its calls.
+            with contextlib.suppress(
+                *[KeyboardInterrupt] * isinstance(error, asyncio.CancelledError)
+            ):
+                _fail(letter, error)
+
+    def fetch() -> None:
+        with contextlib.suppress(KeyboardInterrupt, RuntimeError):  # The instance has ended.
+            while True:
+                loop.call_soon_threadsafe(
+                    _start, calls, lambda it: loop.create_task(run(it)), *_core.next_mail(most)
+                )
+
+    threading.Thread(target=fetch, name="hopstep-mail", daemon=True).start()
+    await loop.create_future()

@@ -1,0 +1,176 @@
+"""`hopstep web`, over HTTP and in a real browser."""
+
+import contextlib
+import ctypes
+import http.client
+import json
+import re
+import shutil
+import subprocess
+import time
+from urllib.parse import urlsplit
+
+import pytest
+
+import hopstep
+from support import HOPSTEP, PATIENCE, eventually
+
+pytestmark = pytest.mark.debugger
+
+MARKUP = "<img src=x><b>bold</b>"
+
+
+@contextlib.contextmanager
+def serving(cluster):
+    command = [*HOPSTEP, "web", "--cluster", cluster]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
+        try:
+            yield server.stdout.readline().strip()
+        finally:
+            server.kill()
+
+
+def fetch(site, path, **headers):
+    with contextlib.closing(http.client.HTTPConnection(urlsplit(site).netloc)) as connection:
+        connection.request("GET", path.replace("TOKEN", urlsplit(site).query), headers=headers)
+        response = connection.getresponse()
+        return response.status, response.read().decode()
+
+
+@pytest.fixture
+def site(make_cluster):
+    with serving(make_cluster(2, 2)) as url:
+        yield url
+
+
+@pytest.fixture
+def page(site):
+    api = pytest.importorskip("playwright.sync_api")
+    chromium = shutil.which("chromium") or pytest.skip("chromium is not on the PATH")
+    with api.sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=chromium).new_page()
+        page.set_default_timeout(60_000)
+        errors, requests = [], []
+        page.on("pageerror", lambda error: errors.append(error))
+        page.on("request", lambda request: requests.append(request.url))
+        yield page
+    assert not errors and {urlsplit(it).netloc for it in requests} == {urlsplit(site).netloc}
+
+
+def see(page, text):
+    page.get_by_text(text).first.wait_for()
+
+
+@hopstep.remote
+def quote(lane):
+    print("quoting", lane)
+    return lane
+
+
+@hopstep.remote
+def price(lanes):
+    return len(hopstep.get([quote.options(node="n1").remote(lane) for lane in lanes]))
+
+
+def wait_for_the_carrier():
+    time.sleep(3600)
+
+
+@hopstep.remote
+def hang():
+    print("calling the carrier", flush=True)
+    wait_for_the_carrier()
+
+
+@hopstep.remote(max_retries=0)
+def crash(note):
+    ctypes.memset(0, 0, 1)
+
+
+def test_nothing_is_served_without_the_token_or_to_another_host(site):
+    for path in ("/", "/app.js", "/api/cluster", "/api/failures/all", "/chart/rate"):
+        assert fetch(site, f"{path}?TOKEN")[0] == 200
+        assert fetch(site, f"{path}?TOKEN", Host="localhost:9")[0] == 200
+        assert fetch(site, f"{path}?TOKEN", Host="127.0.0.1.example")[0] == 403
+        assert {fetch(site, path + it)[0] for it in ("", "?token=", "?TOKEN0")} == {403}
+    status, text = fetch(site, "/api/tasks/nonsense?TOKEN")
+    assert status == 404 and "nonsense" in json.loads(text)["error"]
+
+
+def test_it_shows_a_lost_node_and_outlives_a_restart_of_the_cluster(make_cluster):
+    cluster = make_cluster(3, 1, connect=False)
+    with serving(cluster) as site:
+
+        def answering():
+            view = json.loads(fetch(site, "/api/cluster?TOKEN")[1])
+            loads = {it["name"] for it in view.get("top", {"nodes": []})["nodes"] if it["answered"]}
+            nodes = view.get("status", {"nodes": []})["nodes"]
+            return [it["pid"] for it in nodes if it["state"] == "up" and it["name"] in loads]
+
+        cluster.kill("n2")
+        eventually(lambda: answering() == [cluster.pid("n0"), cluster.pid("n1")], timeout=45)
+        cluster.kill("n0", "n1")
+        cluster.up()
+        eventually(lambda: answering() == [cluster.pid(f"n{it}") for it in range(3)], timeout=60)
+
+
+def test_a_hang_leads_from_the_first_page_to_its_line_and_its_log(site, page):
+    job = hopstep.job(_ref := hang.remote()).id
+    page.goto(site)
+    page.get_by_role("link", name="hang").click()
+    for text in ("in wait_for_the_carrier", "calling the carrier", f"debug --attach {job}"):
+        see(page, text)
+    page.get_by_role("link", name="its job").click()
+    page.locator(".row.running").wait_for()
+
+
+def test_a_crash_leads_to_its_line_and_its_text_stays_text(site, page):
+    hopstep.wait([crash.remote(MARKUP)], timeout=PATIENCE)
+    page.goto(site)
+    page.get_by_role("link", name="Failures").click()
+    for text in (re.compile(r"line \d+, in crash"), MARKUP, "hopstep debug --replay"):
+        see(page, text)
+    assert page.locator("main img, main b").count() == 0
+
+
+def test_a_slow_function_shows_where_its_time_goes(site, page):
+    @hopstep.remote
+    def ask_customs():
+        time.sleep(1.2)
+
+    page.goto(site)
+    hopstep.get(ask_customs.remote(), timeout=PATIENCE)
+    waits = page.locator("tr:has(td:first-child:text-is('ask_customs')) td:last-child")
+    waits.filter(has_text=re.compile(r"\d s$")).wait_for()
+    page.locator("img").first.evaluate("image => image.decode().catch(() => image.decode())")
+
+
+def test_any_task_of_a_recorded_job_has_a_link_of_its_own(site, page):
+    ref = price.options(record=True, node="n0").remote([*range(500), MARKUP])
+    hopstep.get(ref, timeout=PATIENCE)
+    page.goto(f"{site}#/jobs")
+    page.get_by_role("link", name="price(").click()
+    see(page, "tasks: 502 · machines: 2")
+    assert page.locator(".row").count() < 200
+    page.evaluate("new Promise(requestAnimationFrame)")
+    page.locator(".tree").evaluate("tree => tree.scrollTop = tree.scrollHeight")
+    page.locator(".row", has_text=f"quote('{MARKUP}')").click()
+    page.reload()
+    for text in (f"→ '{MARKUP}'", f"quoting {MARKUP}", f"debug --job {page.url.split('/')[-1]}"):
+        see(page, text)
+    page.locator(".row.chosen .bar").wait_for()
+    assert page.locator("main img, main b").count() == 0
+    page.get_by_role("searchbox").fill("QUOTE(317")
+    assert [it[:10] for it in map(str.strip, page.locator(".row").all_inner_texts())] == [
+        "quote(317)"
+    ]
+
+
+def test_a_jobs_page_says_which_tasks_it_lacks(site, page):
+    @hopstep.remote(record=True)
+    def hides_its_child():
+        hopstep.get(quote.options(record=False).remote(1))
+
+    hopstep.get(ref := hides_its_child.remote(), timeout=PATIENCE)
+    page.goto(f"{site}#/job/{hopstep.job(ref).id}")
+    see(page, "the list lacks 1 of the job's tasks")

@@ -1,0 +1,98 @@
+"""A detached actor outlives the node that owns it, and a handle the node that lent it."""
+
+import os
+
+import pytest
+from actor_classes import Ledger
+
+import hopstep
+from hopstep import get
+from hopstep.exceptions import ActorDiedError, RayActorError
+from support import PATIENCE, eventually, is_running, run_hopstep, run_script
+
+
+@pytest.fixture
+def grown(make_cluster):
+    """Its oldest nodes are n0, n1 and n2, in that order."""
+    cluster = make_cluster(1, 1, connect=False)
+    for names in ["n1"], ["n2"], ["n3", "n4"]:
+        cluster.names += names
+        cluster.up()
+    hopstep.init(cluster.file, node="n4")
+    return cluster
+
+
+def lose(cluster, name, how="kill"):
+    cluster.kill(name) if how == "kill" else run_hopstep("drain", name, cluster=cluster)
+    eventually(lambda: name not in hopstep.nodes(), PATIENCE)
+
+
+def detached(node):
+    options = Ledger.options(name="ledger", lifetime="detached", max_restarts=1, node=node)
+    return options.remote(hopstep.put("first"))
+
+
+@pytest.mark.parametrize(("how", "node"), [("kill", "n1"), ("drain", "n2")])
+def test_it_keeps_its_state_its_name_and_its_restarts(grown, how, node):
+    ledger = detached(node)
+    assert get(ledger.add.remote("before")) == 2
+    lose(grown, "n0", how)
+    assert get(ledger.add.remote("after")) == 3
+    find = hopstep.remote(lambda: get(hopstep.get_actor("ledger").read.remote()))
+    assert get(find.remote()) == ["first", "before", "after"]
+    with pytest.raises(RayActorError):
+        get(ledger.apply.remote(os._exit, 1))
+    assert get(ledger.read.remote()) == ["first"]
+    with pytest.raises(ActorDiedError):
+        get(ledger.apply.remote(os._exit, 1))
+
+
+def test_a_kill_reaches_it_while_it_changes_owner(grown):
+    ledger = detached("n2")
+    assert get(ledger.add.remote("before")) == 2
+    lose(grown, "n0")
+    hopstep.kill(ledger, no_restart=False)
+    assert get(ledger.read.remote()) == ["first"]
+
+
+GUEST = """
+import hopstep, os, signal, sys, time
+hopstep.init(node="n1", namespace="shop")
+clerk = hopstep.get_actor("clerk")
+pid = hopstep.get(clerk.apply.remote(os.getpid))
+os.kill(int(sys.argv[1]), signal.SIGKILL)
+while "n0" in hopstep.nodes():
+    time.sleep(0.05)
+os.kill(pid, signal.SIGKILL)
+while os.path.exists(f"/proc/{pid}"):
+    time.sleep(0.05)
+try:
+    print(hopstep.get(clerk.apply.remote(os.getpid)) > 0)
+except hopstep.exceptions.ActorDiedError:
+    print("died")
+"""
+
+
+def test_another_clients_handle_outlives_the_oldest_node(grown, write_script):
+    options = {"name": "clerk", "namespace": "shop", "max_restarts": -1, "max_task_retries": -1}
+    clerk = Ledger.options(node="n2", **options).remote()
+    get(clerk.read.remote())
+    assert run_script(write_script(GUEST), grown.pid("n0"), cluster=grown).stdout == "True\n"
+    assert get(clerk.read.remote()) == []
+
+
+def test_a_kill_that_is_lost_with_the_owner_is_sent_again(grown):
+    ledger = detached("n2")
+    pid = get(ledger.apply.remote(os.getpid))
+    grown.freeze("n0")
+    hopstep.kill(ledger)
+    del ledger
+    grown.kill("n0")
+    eventually(lambda: not is_running(pid), PATIENCE)
+
+
+def test_it_keeps_its_name_through_the_loss_of_its_heir(grown):
+    assert get(detached("n1").read.remote()) == ["first"]
+    for owner in "n0", "n2":
+        grown.kill(owner)
+        assert get(hopstep.get_actor("ledger").read.remote()) == ["first"]
