@@ -122,13 +122,13 @@ impl Crowd {
                 .dial(
                     self.leader(),
                     false,
-                    Purpose::Join(Joiner {
+                    Purpose::Join(Box::new(Joiner {
                         member: me.clone(),
                         log: None,
                         store: None,
                         may_follow: false,
                         is_directed: true,
-                    }),
+                    })),
                 )
                 .await
                 .recv()

@@ -38,7 +38,7 @@ async fn serve(life: &Arc<Life>, mut connection: Connection) -> io::Result<()> {
     let Hello { cluster, purpose } = within(HELLO_WITHIN, connection.recv()).await?;
     let is_foreign = cluster.zip(life.cluster()).is_some_and(|(theirs, ours)| theirs != ours);
     match purpose {
-        Purpose::Join(joiner) => connection.send(Box::pin(welcome(life, cluster, joiner)).await?).await,
+        Purpose::Join(joiner) => connection.send(Box::pin(welcome(life, cluster, *joiner)).await?).await,
         Purpose::Recover { asker, is_sealed } => {
             if cluster.is_some() && !is_foreign {
                 life.note_sighting(&asker.name, asker.address, is_sealed);

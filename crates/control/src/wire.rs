@@ -34,7 +34,7 @@ pub struct Hello {
 #[derive(Serialize, Deserialize)]
 pub enum Purpose {
     /// Answered by a `Welcome`.
-    Join(Joiner),
+    Join(Box<Joiner>),
     /// From a founder, or a replica with no leader. Answered by a `ReplicaStatus`; a `Floor` may follow,
     /// with any `Handover`.
     Recover { asker: RaftNode, is_sealed: bool },

@@ -194,7 +194,7 @@ async fn ask(life: &Arc<Life>, contact: &String, turns: &Turns) -> io::Result<We
             may_follow: life.supervisor.floor().is_none(),
             is_directed: is_named(life, contact) || disk.is_some_and(|disk| disk.seal == Seal::Copied),
         };
-        let (began, connection) = (Instant::now(), life.dial(address, Purpose::Join(joiner)).await);
+        let (began, connection) = (Instant::now(), life.dial(address, Purpose::Join(joiner.into())).await);
         let failure = connection.as_ref().err().map(io::Error::kind);
         // It keeps the turn meanwhile, or each of the other contacts would send it back here.
         if let Some(pause) = sheds.pause_after(began.elapsed(), failure) {
