@@ -31,7 +31,7 @@ enum Field {
     Version(SmolStr),
     SlotsBeforeDrain(u32),
     HasDrained,
-    /// From format 7, as are the rest.
+    /// From format 7, as are the next three.
     Memory(u64),
     FormerSize(u32, u64, u64),
     RetiredAt(u64),
