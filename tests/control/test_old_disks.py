@@ -4,7 +4,6 @@ import contextlib
 import re
 import resource
 import signal
-import socket
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -16,28 +15,10 @@ import hopstep
 from hopstep.exceptions import GetTimeoutError
 from support import PATIENCE, eventually, run_hopstep
 from support.machines import TOKEN, Machines, connected, snapshot_now
-from support.proxied_links import Links
+from support.proxied_links import Links, RejectingLinks
 
 pytestmark = pytest.mark.timeout(280)
 GIVEN_UP = "out of their reach before they boot"
-
-
-class RejectingLinks(Links):
-    """A cut closes each connection, as a firewall that rejects does."""
-
-    def cut(self, one, other):
-        super().cut(one, other)
-        for flow in self.flows:
-            self._reject(flow)
-
-    def _pass_on(self, flow, source, sink):
-        self._reject(flow)
-        super()._pass_on(flow, source, sink)
-
-    def _reject(self, flow):
-        for end in flow.sockets if flow.ends in self.cuts else ():
-            with contextlib.suppress(OSError):
-                end.shutdown(socket.SHUT_RDWR)
 
 
 @pytest.mark.parametrize("kind", [Links, RejectingLinks], ids=["short silence", "long rejection"])

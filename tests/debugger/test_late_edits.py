@@ -1,6 +1,7 @@
 """An edit that a stall holds up is not passed in silence."""
 
 import contextlib
+import os
 import threading
 
 import pytest
@@ -19,10 +20,8 @@ class Stalling(RelayedNodes):
         super().__enter__()
         hopstep.shutdown()
         hopstep.init(str(self._machines.through("n0")))
+        self.name_process("session", os.getpid())
         return self
-
-    def _caller(self, inode):
-        return "session"
 
 
 @hopstep.remote

@@ -8,7 +8,7 @@ import signal
 import socket
 import subprocess
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import hopstep
@@ -29,6 +29,8 @@ class Machines:
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         # Most tests are of what holds without it, as on a new or wholly rolled back machine.
         self.keeps_given_up_file = False
+        self.on_start: Callable[[str, int], None] | None = None
+        """Is told each node's name and process."""
         self._ports: list[socket.socket] = []
         self.move(*self.names)
         nodes = [f"--node={name}={self.addresses[name]}" for name in self.names[:listed]]
@@ -66,6 +68,8 @@ class Machines:
                     stderr=output,
                     start_new_session=True,
                 )
+            if self.on_start:
+                self.on_start(name, self.processes[name].pid)
 
     def found(self, count: int | None = None, options: tuple[str, ...] = ()) -> None:
         self.start("n0", options=("--found", *options))

@@ -1,30 +1,53 @@
 """A proxy in front of each node, which can lose what passes between two of them."""
 
-import contextlib
 import socket
-import threading
-import time
-from dataclasses import dataclass, field
+from collections.abc import MutableSet
 
-from .callers import inode_of_far_end, owner_of
+from .relays import Relay
 
 
-@dataclass
-class Flow:
-    ends: frozenset
-    sockets: tuple
-    active_at: float = field(default_factory=time.monotonic)
-    is_lost: bool = False
+class Cuts(MutableSet):
+    """The pairs of names that are cut apart. A change takes effect at once."""
+
+    def __init__(self, relay):
+        self._relay, self._pairs = relay, frozenset()
+
+    def __contains__(self, pair):
+        return pair in self._pairs
+
+    def __iter__(self):
+        return iter(self._pairs)
+
+    def __len__(self):
+        return len(self._pairs)
+
+    def add(self, pair):
+        self.update([pair])
+
+    def update(self, pairs):
+        self._set(self._pairs.union(pairs))
+
+    def discard(self, pair):
+        self._set(self._pairs - {pair})
+
+    def clear(self):
+        self._set(frozenset())
+
+    def _set(self, pairs):
+        self._pairs = pairs
+        self._relay.call("set_cuts", pairs)
 
 
 class Links:
+    _kind = "Losing"
+
     def __init__(self, machines):
-        self.machines, self.flows, self.cuts = machines, [], set()
-        self.bytes_per_second = float("inf")
-        """For each connection."""
+        self.machines = machines
         self.ports = {name: socket.create_server(("127.0.0.1", 0)) for name in machines.names}
-        for name in machines.names:
-            threading.Thread(target=self._accept, args=(name,), daemon=True).start()
+        self._relay = Relay(self._kind, self.ports, machines.addresses)
+        self.cuts = Cuts(self._relay)
+        assert not machines.processes, "the proxy learns of nodes as they start"
+        machines.on_start = lambda name, pid: self._relay.call("name_process", name, pid)
 
     def found(self, count=None):
         for name in self.machines.names[:count]:
@@ -42,57 +65,30 @@ class Links:
         result = self.machines.order(key, others[0])
         self.machines.kill(*others)
         # What is still on its way must not arrive.
-        for flow in self.flows:
-            flow.is_lost |= flow.ends in self.cuts
+        self._relay.call("lose_cut_flows")
         self.cuts.clear()
         return result
 
     def cut(self, one, other):
         ends = frozenset((one, other))
-        assert any(flow.ends == ends for flow in self.flows)
+        assert self._relay.call("has_flow", ends)
         self.cuts.add(ends)
 
     def forget(self, idle_for):
         """As a firewall does: with no word to either end."""
-        for flow in self.flows:
-            flow.is_lost |= time.monotonic() - flow.active_at > idle_for
+        self._relay.call("lose_idle_flows", idle_for)
+
+    def _set_rate(self, bytes_per_second):
+        self._relay.call("set_rate", bytes_per_second)
+
+    bytes_per_second = property(fset=_set_rate, doc="For each connection.")
 
     def close(self):
-        for port in [*self.ports.values(), *(end for flow in self.flows for end in flow.sockets)]:
-            with contextlib.suppress(OSError):
-                port.shutdown(socket.SHUT_RDWR)
-            port.close()
+        self.machines.on_start = None
+        self._relay.close()
 
-    def _accept(self, name):
-        host, port = self.machines.addresses[name].split(":")
-        with contextlib.suppress(OSError):
-            while True:
-                near, _ = self.ports[name].accept()
-                try:
-                    ends = frozenset((name, self._owner_of(near)))
-                    far = socket.create_connection((host, int(port)))
-                except OSError:
-                    near.close()
-                    continue
-                flow = Flow(ends, (near, far))
-                self.flows.append(flow)
-                for way in ((near, far), (far, near)):
-                    threading.Thread(target=self._pass_on, args=(flow, *way), daemon=True).start()
 
-    def _owner_of(self, near):
-        if not (inode := inode_of_far_end(near)):
-            # Its caller has given up. Searching for each such would keep a starved proxy behind.
-            return None
-        return owner_of(inode, self.machines.pids())
+class RejectingLinks(Links):
+    """A cut closes each connection, as a firewall that rejects does."""
 
-    def _pass_on(self, flow, source, sink):
-        with contextlib.suppress(OSError):
-            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            while data := source.recv(1 << 16):
-                flow.active_at = time.monotonic()
-                time.sleep(len(data) / self.bytes_per_second)
-                if not flow.is_lost and flow.ends not in self.cuts:
-                    sink.sendall(data)
-        if not flow.is_lost and flow.ends not in self.cuts:
-            with contextlib.suppress(OSError):
-                sink.shutdown(socket.SHUT_WR)
+    _kind = "Rejecting"
