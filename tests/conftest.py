@@ -4,12 +4,9 @@ Test files have no package, so each needs a name that no other folder uses.
 """
 
 import contextlib
-import gc
 import importlib
 import os
 import signal
-import subprocess
-import sys
 import textwrap
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -28,6 +25,17 @@ except ImportError:
 collect_ignore = [] if HAS_DEBUGGER else ["tracer", "debugger", "front"]
 
 
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption(
+        "--shard", default="1/1", metavar="I/N", help="run every Nth test, from the Ith"
+    )
+
+
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
+    first, step = map(int, config.getoption("shard").split("/"))
+    items[:] = items[first - 1 :: step]
+
+
 def pytest_report_header() -> str:
     return f"hopstep: {'with' if HAS_DEBUGGER else 'WITHOUT'} the debugger, from {hopstep.__file__}"
 
@@ -40,16 +48,8 @@ def pytest_runtest_setup(item: pytest.Item) -> None:
 
 
 def pytest_configure(config: pytest.Config) -> None:
-    config.addinivalue_line("markers", "alone: runs in a process that has loaded no other test")
     # A shell's background job ignores it, and so would every process that a test interrupts.
     signal.signal(signal.SIGINT, signal.default_int_handler)
-    # A full collection of this process takes half a second, in which a test's relays are silent.
-    gc.set_threshold(*gc.get_threshold()[:2], 1 << 30)
-
-
-def pytest_runtest_logfinish() -> None:
-    if gc.get_count()[2] > 100:
-        gc.collect()
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)
@@ -63,17 +63,6 @@ def pytest_runtest_makereport(item: pytest.Item, call: pytest.CallInfo):
                 if log.name in files and log.stat().st_mtime >= call.start:
                     report.sections.append((str(log), log.read_text(errors="replace")[-2000:]))
     return report
-
-
-@pytest.hookimpl(tryfirst=True)
-def pytest_pyfunc_call(pyfuncitem: pytest.Function) -> bool | None:
-    """Every test module is part of this client's code, and some of them bar warm starts."""
-    if not pyfuncitem.get_closest_marker("alone") or "TEST_IS_ALONE" in os.environ:
-        return None
-    command = [sys.executable, "-m", "pytest", "-q", "-p", "no:cacheprovider", pyfuncitem.nodeid]
-    env = os.environ | {"TEST_IS_ALONE": "1"}
-    subprocess.run(command, cwd=pyfuncitem.config.rootpath, env=env, check=True)
-    return True
 
 
 @pytest.fixture(autouse=True)

@@ -135,7 +135,6 @@ def test_a_backup_outlasts_its_leader_and_one_that_is_stopped_replaces_nothing(
     file.unlink()
 
 
-@pytest.mark.alone  # Or the code of every test is in the backup too.
 def test_a_backup_gets_through_a_slow_link(tmp_path):
     with RelayedNodes(tmp_path, 1) as nodes:
         hopstep.submit(noise, 0, 3 << 20).result(PATIENCE)

@@ -64,7 +64,6 @@ def await_imports(log, count):
 
 
 @pytest.mark.parametrize("strategy", ["SPREAD", "DEFAULT"])
-@pytest.mark.alone
 def test_a_step_lands_in_a_worker_that_was_ready_before_it(session, make_tasks, log, strategy):
     tasks = make_tasks(strategy)
     _, stop = stop_in(session, at("launch", tasks), tasks.parent)
@@ -74,7 +73,6 @@ def test_a_step_lands_in_a_worker_that_was_ready_before_it(session, make_tasks, 
     assert child.eval("PID") in ready
 
 
-@pytest.mark.alone
 def test_a_spare_ends_with_its_session(session, make_tasks, log):
     tasks = make_tasks()
     stop_in(session, at("launch", tasks), tasks.parent)
@@ -83,7 +81,6 @@ def test_a_spare_ends_with_its_session(session, make_tasks, log):
     eventually(lambda: not any(is_running(int(pid)) for pid in pids), what="the debug workers' end")
 
 
-@pytest.mark.alone
 def test_an_import_that_asks_for_its_task_is_left_to_one(session, make_tasks, log):
     tasks = make_tasks(on_import="seen = hopstep.get_runtime_context().get_node_id()")
     ref, stop = stop_in(session, at("launch", tasks), tasks.parent)

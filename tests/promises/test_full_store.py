@@ -29,7 +29,6 @@ def machines(tmp_path):
         machines.signal(list(machines.processes), signal.SIGKILL)
 
 
-@pytest.mark.alone  # Or the code of every test takes half of the store.
 def test_a_full_store_refuses_jobs_and_loses_none_with_its_leaders_disk(machines):
     accepted, refused, done = {}, threading.Event(), threading.Event()
 

@@ -42,7 +42,6 @@ def test_the_backup_answers_and_the_ref_keeps_its_value(cluster, tmp_path):
     assert hopstep.get(ref) == other
 
 
-@pytest.mark.alone
 def test_the_original_goes_on_when_its_machine_speaks_first(cluster, tmp_path):
     ref, first, other = launch(tmp_path)
     cluster.freeze(first)

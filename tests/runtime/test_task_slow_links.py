@@ -4,8 +4,6 @@ import os
 import subprocess
 import sys
 
-import pytest
-
 import hopstep
 from support import PATIENCE, environment, eventually
 from support.relayed import RelayedNodes
@@ -26,7 +24,6 @@ def test_results_that_come_down_a_slow_link_start_no_backups(tmp_path):
         assert (tmp_path / "runs").read_text() == "." * 10
 
 
-@pytest.mark.alone  # Or the code of every test counts as upload too.
 def test_a_client_that_fills_its_link_sends_its_arguments_once(tmp_path):
     @hopstep.remote
     def size(data):

@@ -168,7 +168,6 @@ def test_dropped_closures_leave_the_node_and_its_workers(make_cluster, write_scr
     assert int(run_script(script, cluster=cluster).stdout) < 250
 
 
-@pytest.mark.alone
 def test_workers_that_come_during_an_import_do_not_repeat_it(run, libraries, tmp_path):
     importers, go = tmp_path / "importers", tmp_path / "go"
     importers.mkdir()
@@ -194,7 +193,6 @@ def test_workers_that_come_during_an_import_do_not_repeat_it(run, libraries, tmp
     assert len(list(importers.iterdir())) == 2
 
 
-@pytest.mark.alone
 def test_a_library_that_never_loads_holds_up_no_task_for_good(run, libraries, tmp_path):
     importers = tmp_path / "importers"
     importers.mkdir()
@@ -211,7 +209,6 @@ def test_a_library_that_never_loads_holds_up_no_task_for_good(run, libraries, tm
     hopstep.cancel(stuck, force=True)
 
 
-@pytest.mark.alone
 def test_a_young_worker_gives_way_to_one_that_has_its_libraries(run, libraries):
     (libraries / "late.py").write_text(SLOW + "import colorsys")
     hopstep.init(run.cluster)
