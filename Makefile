@@ -4,12 +4,10 @@ PYTHON ?= python3
 VENV := .venv
 BIN := $(VENV)/bin
 TOOLS := $(VENV)/.tools
-# Each test process runs a cluster of its own, so give it two cores.
-TEST_JOBS ?= $(shell n=$$(($$(nproc) / 2)); echo $$((n < 1 ? 1 : n > 12 ? 12 : n)))
 
 export VIRTUAL_ENV := $(abspath $(VENV))
 
-.PHONY: help demo test test-rust test-python bench overhead sessions instructions layout train lint format build release tools clean
+.PHONY: help demo test test-rust test-python matrix bench overhead sessions instructions layout train lint format build release tools clean
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "make %-14s%s\n", $$1, $$2 }' Makefile
@@ -17,13 +15,17 @@ help: ## List the targets
 demo: build ## Play the Kestrel Freight story (options in ARGS)
 	$(BIN)/hopstep demo $(ARGS)
 
-test: test-rust test-python ## Run the Rust tests and the end-to-end tests (pytest's options in ARGS)
+test: build ## Run the Rust tests and the end-to-end tests (options of tests/run.py in ARGS)
+	$(BIN)/python tests/run.py --rust $(ARGS)
 
 test-rust: build
 	cargo test --workspace --locked
 
 test-python: build
-	$(BIN)/pytest -n $(TEST_JOBS) --dist worksteal $(ARGS)
+	$(BIN)/python tests/run.py $(ARGS)
+
+matrix: ## Run all of CI, with the whole suite on every build (needs Node.js and micromamba)
+	.ci/run --matrix
 
 bench: release ## Run the Kestrel benchmark (options in ARGS)
 	$(BIN)/hopstep bench $(ARGS)
