@@ -859,6 +859,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2056 [psycopg2's `set_session` did not reach tasks](2056-psycopg2s-session-stayed-at-home.md)
 - 2240 [Carrying psycopg2's session was undone](2240-carrying-psycopg2s-session-was-undone.md)
 - 2241 [A cursor misses its connection's autocommit](2241-a-cursor-missed-its-connections-autocommit.md)
+- 2440 [A connection's settings are compared, and not carried](2440-connections-are-compared.md)
 
 ### Links and clients
 

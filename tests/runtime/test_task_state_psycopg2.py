@@ -16,40 +16,41 @@ def add(): execute('insert into u values (1)')
 def is_read_only(): return execute('show transaction_read_only').fetchall()
 """
 NEW_TABLE = "m.execute('drop table if exists u; create table u (a int unique)'), m.db.commit()\n"
-BY_METHOD = known("only an attribute that the program assigns travels")
+# The client's session differs, which is refused unless the program allows it.
+APART = "import hopstep, m; hopstep.per_worker('m.db')\n"
 
 
 @pytest.mark.parametrize(
-    "change",
+    ("change", "outcome"),
     [
-        "autocommit = True",
-        pytest.param("set_session(autocommit=True)", marks=BY_METHOD),
-        pytest.param("set_isolation_level(0)", marks=BY_METHOD),
+        ("autocommit = True", "ran (1,)"),
+        ("set_session(autocommit=True)", "StateError"),
+        ("set_isolation_level(0)", "StateError"),
     ],
 )
-def test_a_connection_keeps_the_clients_autocommit(run, postgres, change):
-    script = f"{NEW_TABLE}m.db.{change}\ncall(m.add), print(*m.execute('select a from u'))"
-    expect(run(TRIED + script, "", {"m": ADDS.format(postgres)}), "(1,)\n")
+def test_a_connection_has_the_clients_autocommit_or_raises(run, postgres, change, outcome):
+    script = f"{NEW_TABLE}m.db.{change}\nprint(tried(m.add), *m.execute('select a from u'))"
+    assert run(TRIED + script, "", {"m": ADDS.format(postgres)}) == f"{outcome}\n"
 
 
 def test_a_task_reads_though_the_imports_transaction_is_open(run, postgres):
     script = "m.db.commit(), m.db.set_session(autocommit=True), print(tried(m.is_read_only))"
     module = ADDS.format(postgres) + "execute('select 1')"
-    assert run(TRIED + script, "", {"m": module}) == "[('off',)]\n"
+    assert run(TRIED + script, "", {"m": module}) == "StateError\n"
+    assert run(APART + TRIED + script, "", {"m": module}) == "[('off',)]\n"
 
 
-@known("a launch does not look for a change in a psycopg2 connection")
 def test_a_connection_keeps_an_autocommit_from_after_a_launch(run, postgres):
     script = f"{NEW_TABLE}f = lambda adds: adds and m.add()\ncall(f, False)\n"
     script += "m.db.autocommit = True; call(f, True)\n"
     script += "print(*m.execute('select a from u'))"
-    expect(run(TRIED + script, "", {"m": ADDS.format(postgres)}), "(1,)\n")
+    assert run(TRIED + script, "", {"m": ADDS.format(postgres)}) == "(1,)\n"
 
 
-@BY_METHOD
-def test_a_connection_stays_read_only(run, postgres):
-    script = "m.db.set_session(readonly=True), print(*call(m.is_read_only))"
-    expect(run(TRIED + script, "", {"m": ADDS.format(postgres)}), "('on',)\n")
+def test_no_task_writes_on_a_connection_that_the_client_has_made_read_only(run, postgres):
+    script = f"{NEW_TABLE}m.db.set_session(readonly=True)\n"
+    script += "print(tried(lambda: (m.add(), m.db.commit())), *m.execute('select a from u'))"
+    assert run(TRIED + script, "", {"m": ADDS.format(postgres)}) == "StateError\n"
 
 
 @pytest.mark.parametrize(
@@ -123,7 +124,7 @@ def look():
         "m.execute('select 1')",
         "m.db.close()",
         "m.use('AUTOCOMMIT')",
-        "m.db.set_isolation_level(0), m.execute('analyze pg_am'), m.db.set_isolation_level(1)",
+        "m.db.set_isolation_level(0), m.execute('analyze pg_am'), m.db.set_isolation_level(None)",
         "m.POOL.getconn().set_session(autocommit=True)",
     ],
 )
@@ -197,7 +198,7 @@ def f():
     except m.psycopg2.ProgrammingError: return 'failed'
     return late.RATE
 print(call(f))"""
-    assert run(script, "", {"m": ADDS.format(postgres), "late": late}) == "4\n"
+    assert run(APART + script, "", {"m": ADDS.format(postgres), "late": late}) == "4\n"
 
 
 def test_a_row_that_a_second_import_rolls_back_stays_out(run, postgres):
@@ -208,7 +209,7 @@ RATE = 4"""
 m.db.set_session(autocommit=True)
 call(lambda: (m.execute('select 1').rowcount, second.RATE))
 print(m.execute('table u').fetchall())"""
-    assert run(TRIED + script, "", {"m": ADDS.format(postgres), "second": second}) == "[]\n"
+    assert run(APART + script, "", {"m": ADDS.format(postgres), "second": second}) == "[]\n"
 
 
 def test_a_late_import_leaves_the_clients_autocommit(run, postgres):
@@ -229,7 +230,7 @@ def test_a_launch_in_the_clients_transaction_loses_no_row(run, postgres):
 with m.db: m.execute('insert into u values (2)'), call(m.add)
 print(*m.execute('select a from u order by 1'))"""
     module = ADDS.format(postgres) + "db.set_session(autocommit=True)"
-    assert run(TRIED + script, "", {"m": module}) == "(1,) (2,)\n"
+    assert run(APART + script, "", {"m": module}) == "(1,) (2,)\n"
 
 
 def test_a_closed_connections_autocommit_commits_no_row(run, postgres):
@@ -249,7 +250,7 @@ def zone():
     execute("set local timezone = 'Etc/GMT+3'")
     return execute('show timezone').fetchone()[0], db.commit()"""
     script = "m.zone(), m.db.set_session(autocommit=True), print(call(lambda: m.zone()[0]))"
-    assert run(TRIED + script, "", {"m": ADDS.format(postgres) + module}) == "Etc/GMT+3\n"
+    assert run(APART + script, "", {"m": ADDS.format(postgres) + module}) == "Etc/GMT+3\n"
 
 
 def test_a_set_up_makes_its_table_before_it_turns_read_only(run, postgres):
@@ -261,11 +262,10 @@ def f():
     try: return begin() or 'ran'
     except psycopg2.errors.ReadOnlySqlTransaction: return 'failed'"""
     script = "m.begin(), print(call(m.f))"
-    assert run(TRIED + script, "", {"m": ADDS.format(postgres) + module}) == "ran\n"
+    assert run(APART + script, "", {"m": ADDS.format(postgres) + module}) == "ran\n"
 
 
-@known("a getter's connection is the worker's own")
-def test_a_lazy_connection_keeps_its_autocommit(run, postgres):
+def test_a_lazy_connection_loses_no_row_in_silence(run, postgres):
     module = ROWS.format(postgres, "lazy") + "_own = None\ndef get():\n"
     module += "    global _own\n    if _own is None: _own = connect()\n    return _own"
     script = """import hopstep, m
@@ -273,4 +273,4 @@ m.get().set_session(autocommit=True)
 try: call(lambda: m.get().cursor().execute('insert into lazy values (2)'))
 except hopstep.exceptions.StateError: print('refused')
 else: print(m.apart('table lazy').fetchall())"""
-    expect(run(script, "", {"m": module}), "[(2,)]\n", "refused\n")
+    assert run(script, "", {"m": module}) == "refused\n"

@@ -46,6 +46,11 @@ def first_results(cached: Any) -> list[object]:
     return results(cached)[:1000]
 
 
+def first_entries(cached: Any, most: int) -> list[tuple[Any, Any]]:
+    """By the cache's own keys."""
+    return _insides(cached)[1][:most]
+
+
 def watched(cached: Any) -> list[object]:
     return [table(cached), *results(cached)] if is_shared(cached) else []
 

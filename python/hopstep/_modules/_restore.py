@@ -162,6 +162,10 @@ def refuse_tasks(why: str) -> None:
     _state.refusal = why
 
 
+def expect_connections(described: list[Any]) -> None:
+    _core.expect_connections(described)
+
+
 def set_hook(pickled: bytes) -> None:
     _state.hook = pickled
 
@@ -280,6 +284,7 @@ def _outermost() -> Iterator[None]:
                 _this_thread.unfilled.close()
             _settings.undo_levels(_state.settings, levels)
         _state.is_behind = False
+        _core.pass_connections()
 
 
 @contextlib.contextmanager

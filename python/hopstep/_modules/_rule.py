@@ -76,6 +76,9 @@ class Verdict(NamedTuple):
     # What the task's code assigns in libraries' classes.
     patched: list[Place]
     lent: list[_lent.Lent]
+    # No connection is compared behind what `per_worker` names, nor in what the task's code assigns.
+    declared: list[Place]
+    stored: list[Place]
 
 
 def judge(function: object, passed: list[Any], reach: Reach) -> Verdict:
@@ -125,9 +128,9 @@ def judge(function: object, passed: list[Any], reach: Reach) -> Verdict:
     watched += [Place(it[2], None) for it in found["lent"] if lent]
     labels += map(repr, lent)
     key = repr((errors[:1], labels, sorted({*map(id, along)}), sorted(connections), set_apart[1:]))
-    return Verdict(
-        key, at_home, along, watched, found["reloaded"], *set_apart, errors, reasons, patched, lent
-    )
+    places = key, at_home, along, watched, found["reloaded"]
+    stored = [Place(*it) for it in found["stored"]]
+    return Verdict(*places, *set_apart, errors, reasons, patched, lent, declared, stored)
 
 
 def is_data(value: object) -> bool:

@@ -548,6 +548,10 @@ def pack(
     return (state, of_hook()), moving
 
 
+def with_connections(state: object, described: list[Any]) -> object:
+    return (Call(_restore.expect_connections, described), state) if described else state
+
+
 def of_hook() -> Call | None:
     """All the state that there is with `module_state="fresh"`."""
     return _declared.hook and Call(_restore.set_hook, _declared.hook[1])

@@ -9,6 +9,7 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use rustc_hash::FxHashMap;
 
+use super::connections::Connections;
 use super::counters::Counters;
 use super::loaded::{self, Loaded};
 use super::reach::{self, Scope, Watches};
@@ -61,6 +62,7 @@ struct Judged {
     watch: Watch,
     reloads: Vec<Arc<Loaded>>,
     settings_serial: u64,
+    connections: Connections,
 }
 
 impl Code {
@@ -87,6 +89,8 @@ impl State {
         let (packed, moving) =
             imported!(py, "hopstep._modules._snapshot", "pack")?.call1(arguments)?.extract()?;
         let counters = Counters::take(moving, &mut reached)?;
+        let packed = imported!(py, "hopstep._modules._snapshot", "with_connections")?
+            .call1::<(Bound<PyAny>, _)>((packed, verdict.connections.describe(py)))?;
         let code = Code::new(&bundle::current(py)?, &packed)?;
         if stamp != stamp_now(py)? {
             return Ok(None);
@@ -146,7 +150,9 @@ pub fn code(function: &Bound<'_, RemoteFunction>, scope: &Scope, has_refs: bool)
         match judged.state.for_launch(py, stamp_now(py)?, checked)? {
             None => judged.state.retire(py),
             Some(found)
-                if judged.settings_serial == settings::serial(py)? && !judged.watch.has_changed(py) =>
+                if judged.settings_serial == settings::serial(py)?
+                    && !judged.watch.has_changed(py)
+                    && !judged.connections.have_changed(py) =>
             {
                 return Ok(found);
             }
@@ -196,6 +202,7 @@ fn judge(
         watch: verdict.watch,
         reloads: verdict.reloads,
         settings_serial: settings.serial,
+        connections: verdict.connections,
     });
     let mut states = STATES.lock();
     let earlier = states.by_verdict.insert(verdict.key, state);

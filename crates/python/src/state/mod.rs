@@ -5,6 +5,7 @@
 
 mod clears;
 mod code;
+mod connections;
 mod counters;
 mod digest;
 mod doubles;
@@ -36,6 +37,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 pub use code::{importable_as, is_from_script, is_function};
+pub use connections::check as check_connections;
 use hopstep_protocol::ObjectId;
 pub use latest::{code, release_state};
 pub use origins::{note_import_began, record, record_late, reloads};
@@ -110,6 +112,8 @@ pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
         wrap_pyfunction!(steps::steps, module),
         wrap_pyfunction!(verdict::survey_state, module),
         wrap_pyfunction!(check_ref, module),
+        wrap_pyfunction!(connections::expect_connections, module),
+        wrap_pyfunction!(connections::pass_connections, module),
         wrap_pyfunction!(counters::set_count, module),
         wrap_pyfunction!(parse, module),
         wrap_pyfunction!(quietly, module),
@@ -207,7 +211,7 @@ pub fn end_task(py: Python<'_>) -> PyResult<()> {
     if INSTALLED.get().is_some() && imported!(py, "hopstep._modules._lent", "unchecked")?.is_truthy()? {
         imported!(py, "hopstep._modules._lent", "check")?.call0()?;
     }
-    Ok(())
+    check_connections(py)
 }
 
 /// In a worker, as each import begins and ends.

@@ -396,6 +396,18 @@ impl<'py> Reached<'py> {
         }
     }
 
+    /// Each with its module's name and its module. Those that are the worker's own are among them.
+    pub fn globals_in_reach(&self) -> Vec<(String, Bound<'py, PyModule>, String)> {
+        let mut found = Vec::new();
+        for (home, module) in self.imported.iter().filter(|(it, _)| self.globals.contains_key(it)) {
+            let names = module.dict().keys().into_iter().filter_map(|it| it.extract::<String>().ok());
+            found.extend(
+                names.filter(|it| self.reach.has(home, it)).map(|it| (home.clone(), module.clone(), it)),
+            );
+        }
+        found
+    }
+
     /// Notes the changed globals that are out of reach.
     pub fn sort_unreached(&mut self, left: &Left<'py>) -> PyResult<()> {
         for (name, module) in &self.imported {

@@ -9,6 +9,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyCFunction, PyModule, PyString, PyTuple, PyType, PyWeakrefMethods, PyWeakrefReference};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::connections::Connections;
 use super::loaded::{self, Loaded};
 use super::part::{Part, dict_of, parts};
 use super::reach::Scope;
@@ -62,13 +63,14 @@ pub struct Verdict<'py> {
     /// It calls for new workers.
     pub reloads: Vec<Arc<Loaded>>,
     pub is_refusal: bool,
+    pub connections: Connections,
 }
 
 impl<'py> Verdict<'py> {
     pub fn of(function: &Bound<'py, RemoteFunction>, scope: &Scope) -> PyResult<Self> {
-        let (py, scope) = (function.py(), scope.clone());
+        let (py, copy) = (function.py(), scope.clone());
         let reach = PyCFunction::new_closure(py, None, None, move |args, _| {
-            scope.addresses(args.py(), &Left::of(args.get_item(0)?.extract()?, Vec::new()))
+            copy.addresses(args.py(), &Left::of(args.get_item(0)?.extract()?, Vec::new()))
         })?;
         let object =
             imported!(py, "hopstep._modules._rule", "judge")?.call1((function, passed(py), reach))?;
@@ -76,8 +78,11 @@ impl<'py> Verdict<'py> {
         let left = Left::of(places.concat(), object.getattr("along")?.extract()?);
         let watch = watch(&object.getattr("watched")?)?;
         let reloads = loaded::watch(object.getattr("reloaded")?.extract()?)?;
-        let (key, is_refusal) = (object.getattr("key")?.extract()?, object.getattr("errors")?.is_truthy()?);
-        Ok(Self { object, key, left, watch, reloads, is_refusal })
+        let places = |name| PyResult::Ok(Left::of(object.getattr(name)?.extract()?, Vec::new()));
+        let connections = Connections::of(py, scope, [&left, &places("declared")?, &places("stored")?])?;
+        let key = format!("{} {:?}", object.getattr("key")?, connections.describe(py));
+        let is_refusal = object.getattr("errors")?.is_truthy()?;
+        Ok(Self { object, key, left, watch, reloads, is_refusal, connections })
     }
 }
 

@@ -248,6 +248,7 @@ impl<'py> Task<'py> {
                 kwargs,
             });
         }
+        crate::state::check_connections(py)?;
         Ok(Loaded { function, args, kwargs })
     }
 

@@ -47,6 +47,8 @@ pub struct Findings<'py> {
     reloaded: Vec<super::loaded::Place<'py>>,
     /// The connections in which the task's code stores something.
     connections: Vec<Bound<'py, PyAny>>,
+    /// The attributes of libraries' objects that it assigns, other than in a set-up.
+    stored: Vec<Place<'py>>,
     /// Those that a worker repeats: a file, a function, two offsets, a label, whether it must add no rows, and the
     /// loggers whose level it sets.
     set_ups: Vec<(String, String, usize, usize, String, bool, String)>,
@@ -154,6 +156,11 @@ pub fn find_own<'py>(
     });
     let in_libraries: FxHashSet<_> = in_libraries.collect();
     found.patched = in_libraries.into_iter().filter_map(|it| place_of(&things, it)).collect();
+    let in_set_ups: FxHashSet<_> = work_of(&set_ups, &task).writes.iter().map(|it| it.time).collect();
+    let stores = task.writes.iter().filter(|it| it.how != How::Uses && !in_set_ups.contains(&it.time));
+    let stores =
+        stores.map(|it| it.place).filter(|it| it.1.is_some() && things.shape(it.0) == Some(Shape::Opaque));
+    found.stored = stores.filter_map(|it| place_of(&things, it)).collect();
     found.returned = task.returned.iter().filter_map(|it| things.object(*it)).collect();
     for set_up in set_ups.iter().filter(|it| left.contains(&it.guard)) {
         let SetUp { guard, frame, block, .. } = set_up;

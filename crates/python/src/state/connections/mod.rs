@@ -1,0 +1,145 @@
+//! A connection is the worker's own, so a task raises if its settings are not those of the client's.
+//!
+//! They are only compared, as setting them broke programs. See journal/2440-connections-are-compared.md.
+
+mod search;
+mod settings;
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use pyo3::types::PyDict;
+use pyo3::{intern, types::PyModule};
+
+use self::search::Path;
+use self::settings::{Setting, summary};
+use super::made::is_made;
+use super::reach::Scope;
+use super::verdict::Left;
+use crate::errors::StateError;
+use crate::imported;
+
+/// A path, the name of the connection's class, and each setting's name and summary. Saved jobs store this.
+pub type Described = (Vec<String>, String, Vec<(String, String)>);
+
+/// In a worker: the client's, until the worker's own has been seen to agree. After that, tasks may change it.
+static UNCHECKED: Mutex<Vec<Described>> = Mutex::new(Vec::new());
+static HAS_UNCHECKED: AtomicBool = AtomicBool::new(false);
+
+/// In a client: those that one function can reach. It holds none of them, as one must end when the program drops it.
+#[derive(Default)]
+pub struct Connections(Vec<Seen>);
+
+struct Seen {
+    path: Path,
+    class: String,
+    settings: Vec<Setting>,
+}
+
+impl Connections {
+    /// `left` is what stays at home, `declared` what `per_worker` names, and `stored` what the task's code assigns.
+    pub fn of<'py>(
+        py: Python<'py>,
+        scope: &Scope,
+        [left, declared, stored]: [&Left<'py>; 3],
+    ) -> PyResult<Self> {
+        if !has_driver(py)? {
+            return Ok(Self::default());
+        }
+        let mut all = Vec::new();
+        for (path, connection) in search::find(scope.explore(py, left)?.globals_in_reach(), declared)? {
+            let settings = settings::of(&connection, |name| !stored.has(&connection, name))?;
+            let class = connection.get_type().name()?.to_string();
+            all.extend((!settings.is_empty()).then(|| Seen { path: Path::new(py, &path), class, settings }));
+        }
+        Ok(Self(all))
+    }
+
+    pub fn describe(&self, py: Python<'_>) -> Vec<Described> {
+        let describe = |it: &Seen| {
+            let settings = it.settings.iter().map(|it| it.describe(py));
+            (it.path.steps(), it.class.clone(), settings.collect())
+        };
+        let mut all: Vec<Described> = self.0.iter().map(describe).collect();
+        // The number of a pool's connections must not call for new workers.
+        all.sort_unstable();
+        all.dedup();
+        all
+    }
+
+    pub fn have_changed(&self, py: Python<'_>) -> bool {
+        self.0.iter().any(|seen| {
+            let found = seen.path.follow(py);
+            let has_changed = |it| seen.settings.iter().any(|setting| setting.has_changed(it));
+            found.iter().any(has_changed) || found.iter().all(settings::is_closed) && !seen.path.is_pooled()
+        })
+    }
+}
+
+/// PEP 249 gives each driver's module this global.
+fn has_driver(py: Python<'_>) -> PyResult<bool> {
+    let modules = imported!(py, "sys", "modules")?.cast::<PyDict>()?.values();
+    let is_driver = |it: Bound<'_, PyModule>| it.dict().contains(intern!(py, "apilevel")).unwrap_or(false);
+    Ok(modules.iter().filter_map(|it| it.cast_into().ok()).any(is_driver))
+}
+
+/// In a new worker. Saved jobs' pickles name it.
+#[pyfunction]
+pub fn expect_connections(theirs: Vec<Described>) {
+    HAS_UNCHECKED.store(!theirs.is_empty(), Relaxed);
+    *UNCHECKED.lock() = theirs;
+}
+
+/// In a worker, before a task and after it. One that the task itself opens can be compared only after.
+pub fn check(py: Python<'_>) -> PyResult<()> {
+    if HAS_UNCHECKED.load(Relaxed) {
+        compare(py).map_or(Ok(()), |it| Err(StateError::new_err(it)))
+    } else {
+        Ok(())
+    }
+}
+
+/// In a worker, as an import ends: the task that made it may go on to change its connections.
+#[pyfunction]
+pub fn pass_connections(py: Python<'_>) {
+    if HAS_UNCHECKED.load(Relaxed) {
+        compare(py);
+    }
+}
+
+/// Forgets those that agree, and gives a difference.
+fn compare(py: Python<'_>) -> Option<String> {
+    let (due, mut first) = (UNCHECKED.lock().clone(), None);
+    for theirs in due.iter().filter(|(path, ..)| is_made(&path[0])) {
+        let (path, class, settings) = theirs;
+        let mut ours = Path::new(py, path).follow(py);
+        // With `env_vars`, it may be another driver's.
+        ours.retain(|it| {
+            it.get_type().name().is_ok_and(|it| it == class.as_str()) && !settings::is_closed(it)
+        });
+        let difference = ours.iter().find_map(|connection| {
+            settings.iter().find_map(|(name, theirs)| {
+                let ours = summary(&connection.getattr(name).ok()?)?;
+                (ours != *theirs).then(|| problem(path, name, theirs, &ours))
+            })
+        });
+        if difference.is_none() && !ours.is_empty() {
+            let mut unchecked = UNCHECKED.lock();
+            unchecked.retain(|it| it != theirs);
+            HAS_UNCHECKED.store(!unchecked.is_empty(), Relaxed);
+        }
+        first = first.or(difference);
+    }
+    first
+}
+
+fn problem(path: &[String], name: &str, theirs: &str, ours: &str) -> String {
+    format!(
+        "the connection {} has {name}={theirs} in the client, and {name}={ours} in a worker, which opens its own. \
+         Set that where the module connects, or call hopstep.per_worker(\"{}\") if they may differ",
+        path.concat(),
+        path[..2].concat()
+    )
+}

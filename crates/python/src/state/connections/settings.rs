@@ -1,0 +1,96 @@
+//! What a connection is, and which of its attributes are settings. No library is known by its name.
+
+use std::ffi::{CStr, c_char};
+
+use pyo3::prelude::*;
+use pyo3::types::{PyCFunction, PyString, PyType};
+use pyo3::{ffi, intern};
+
+use crate::imported;
+use crate::state::code::is_function;
+use crate::state::shape::{is_constant, is_own};
+
+pub struct Setting {
+    name: Py<PyString>,
+    value: Py<PyAny>,
+    summary: String,
+}
+
+impl Setting {
+    pub fn describe(&self, py: Python<'_>) -> (String, String) {
+        (self.name.bind(py).to_string(), self.summary.clone())
+    }
+
+    /// Another thread may not be allowed to ask.
+    pub fn has_changed(&self, connection: &Bound<'_, PyAny>) -> bool {
+        let now = connection.getattr(self.name.bind(connection.py()));
+        now.is_ok_and(|it| !it.is(&self.value) && summary(&it).as_ref() != Some(&self.summary))
+    }
+}
+
+/// It has the methods that PEP 249 asks for.
+pub fn is_connection(class: &Bound<'_, PyType>) -> bool {
+    let py = class.py();
+    [intern!(py, "commit"), intern!(py, "cursor")].iter().all(|it| class.hasattr(it).unwrap_or(false))
+}
+
+pub fn is_closed(connection: &Bound<'_, PyAny>) -> bool {
+    let closed = connection.getattr(intern!(connection.py(), "closed"));
+    closed.is_ok_and(|it| is_constant(&it) && it.is_truthy().unwrap_or(false))
+}
+
+/// The `wanted` attributes that a library's class lets its users set, and whose values have a summary.
+pub fn of(connection: &Bound<'_, PyAny>, wanted: impl Fn(&str) -> bool) -> PyResult<Vec<Setting>> {
+    let (py, mut names) = (connection.py(), Vec::new());
+    for class in connection.get_type().mro().iter().filter(|it| !is_own(it)) {
+        names.extend(native_fields(class.cast()?));
+        for entry in class.getattr(intern!(py, "__dict__"))?.call_method0("items")?.try_iter()? {
+            let (name, it): (Bound<PyAny>, Bound<PyAny>) = entry?.extract()?;
+            if it.get_type().is(imported!(py, "builtins", "property")?) && !it.getattr("fset")?.is_none() {
+                names.push(name.to_string());
+            }
+        }
+    }
+    names.retain(|it| !it.starts_with('_') && wanted(it));
+    names.sort_unstable();
+    names.dedup();
+    let read = |name: &String| {
+        let (name, value) = (PyString::intern(py, name), connection.getattr(name).ok()?);
+        Some(Setting { summary: summary(&value)?, name: name.unbind(), value: value.unbind() })
+    };
+    Ok(names.iter().filter_map(read).collect())
+}
+
+/// Those that can be set. Any other is a status.
+fn native_fields(class: &Bound<'_, PyType>) -> Vec<String> {
+    let mut names = Vec::<*const c_char>::new();
+    // SAFETY: each slot is null or an array that ends with a null name, and lives as long as the class.
+    unsafe {
+        let mut pair = ffi::PyType_GetSlot(class.as_type_ptr(), ffi::Py_tp_getset).cast::<ffi::PyGetSetDef>();
+        while let Some(it) = pair.as_ref().filter(|it| !it.name.is_null()) {
+            names.extend(it.set.map(|_| it.name));
+            pair = pair.add(1);
+        }
+        let mut member =
+            ffi::PyType_GetSlot(class.as_type_ptr(), ffi::Py_tp_members).cast::<ffi::PyMemberDef>();
+        while let Some(it) = member.as_ref().filter(|it| !it.name.is_null()) {
+            names.extend((it.flags & ffi::Py_READONLY == 0).then_some(it.name));
+            member = member.add(1);
+        }
+        names.into_iter().map(|it| CStr::from_ptr(it).to_string_lossy().into_owned()).collect()
+    }
+}
+
+/// The same in each process that has the same. `None` for what the library works on, such as a list of notices.
+pub fn summary(value: &Bound<'_, PyAny>) -> Option<String> {
+    let py = value.py();
+    let is_member = value.get_type().is_subclass(imported!(py, "enum", "Enum").ok()?).ok()?;
+    if is_constant(value) || is_member {
+        Some(value.repr().ok()?.to_string())
+    } else if value.is_instance_of::<PyType>() || value.is_instance_of::<PyCFunction>() || is_function(value)
+    {
+        value.getattr(intern!(py, "__qualname__")).ok()?.extract().ok()
+    } else {
+        None
+    }
+}
