@@ -33,6 +33,8 @@ pub struct ResultTime {
     pub held_by: Trail,
     set_by: Trail,
     ended: Option<Time>,
+    /// For how long before that it may have waited to be read, through a stall of this process.
+    pub unread_for: Time,
     /// A value has come, and no source has dated it since. Fetching that again after a fault does not make it later.
     has_come: bool,
     /// The clock counts every pause that came before the result. Otherwise it is only the real time.
@@ -58,10 +60,10 @@ pub struct ResultTime {
 }
 
 impl ResultTime {
-    pub fn end(&mut self, now: Duration, is_lost: bool) {
+    pub fn end(&mut self, now: Duration, unread_for: Duration, is_lost: bool) {
         self.clock.set_pace(Pace::Normal, now);
         if !self.has_come || is_lost {
-            self.ended = Some(self.clock.read(now));
+            (self.ended, self.unread_for) = (Some(self.clock.read(now)), time(unread_for));
         }
         self.has_come = !is_lost;
     }

@@ -355,7 +355,7 @@ pub(crate) fn on_resolved(rt: &mut Runtime<impl Host>, id: ObjectId, waiters: &[
     let (old, is_lost) = (paced(rt, id), rt.objects.outcome(id).is_some_and(is_lost));
     let Some(watch) = rt.objects.debug_mut(id).map(|object| object.debug.watch_mut()) else { return };
     let was_late = watch.time.clock.is_late(rt.now);
-    watch.time.end(rt.now, is_lost);
+    watch.time.end(rt.now, rt.timers.unread_for(rt.now), is_lost);
     watch.was_lost_while_held = is_lost && stands_still(old.pace);
     if let Some(token) = watch.token {
         report_waiting(rt, token, None, "a reader of the result, which is ready".into());
@@ -452,6 +452,7 @@ fn settle_request(rt: &mut Runtime<impl Host>, key: u64) {
     let old = std::mem::replace(&mut state.told, pace);
     state.timer.set_pace(pace.pace, Alarm::Request(key), &mut rt.timers, rt.now);
     let (by, aside, keeps_order) = (request.by, request.aside, request.debug.keeps_order());
+    race::note_timeout(rt, key);
     shift_wait(rt, by, aside, old, pace);
     if (old.pace == Pace::Paused) != (pace.pace == Pace::Paused) {
         race::tell_client_of_hold(rt, key, pace.pace == Pace::Paused);

@@ -189,8 +189,8 @@ impl<H: Host> Runtime<H> {
     /// `set_time`, for a driver with sockets. A process that wakes from a freeze sees the time before it sees those,
     /// where a result or a hold may wait.
     pub fn wake(&mut self, now: Duration) {
+        self.timers.put_off_if_stalled(self.now, now);
         self.set_time(now);
-        self.timers.put_off_if_stalled(now);
     }
 
     /// Fires due timers, places ready tasks and fills workers.

@@ -62,11 +62,14 @@ pub struct Timers<A> {
     due: FxHashMap<Alarm<A>, Duration>,
     /// Until when timeouts were last put off.
     put_off_until: Duration,
+    /// The last turn before that stall.
+    stalled_since: Duration,
 }
 
 impl<A> Default for Timers<A> {
     fn default() -> Self {
-        Self { in_order: BTreeSet::new(), due: FxHashMap::default(), put_off_until: Duration::ZERO }
+        let (in_order, due, put_off_until, stalled_since) = Default::default();
+        Self { in_order, due, put_off_until, stalled_since }
     }
 }
 
@@ -106,8 +109,13 @@ impl<A: Copy + Ord + Hash> Timers<A> {
         Some(alarm)
     }
 
+    /// For how long what is read now may have waited for this process. No timeout counts that against it.
+    pub fn unread_for(&self, now: Duration) -> Duration {
+        if now <= self.put_off_until { now - self.stalled_since } else { Duration::ZERO }
+    }
+
     /// Puts off the timeouts that have come due during a stall.
-    pub fn put_off_if_stalled(&mut self, now: Duration) {
+    pub fn put_off_if_stalled(&mut self, last_turn: Duration, now: Duration) {
         if self.next().is_none_or(|at| now <= at.saturating_add(STALL)) || self.put_off_until > now {
             return;
         }
@@ -117,7 +125,7 @@ impl<A: Copy + Ord + Hash> Timers<A> {
             matches!(it, Alarm::Request(_) | Alarm::Attempt(_) | Alarm::Loading(_) | Alarm::Deadline(_))
         });
         let timeouts: Vec<_> = timeouts.collect();
-        self.put_off_until = now + STALL;
+        (self.stalled_since, self.put_off_until) = (last_turn, now + STALL);
         for alarm in timeouts {
             self.cancel(alarm);
             self.set(alarm, self.put_off_until);

@@ -15,7 +15,7 @@ use super::guesses::Guesses;
 use super::jobs::Submitted;
 use super::polls::Polls;
 use super::replay::follow_replay;
-use super::stalls::note_clock_runs;
+use super::stalls::note_clock;
 use super::turns::Turns;
 use super::uncharged::Uncharged;
 use super::{begin_keeping_order, reader, release_futures, renew};
@@ -297,7 +297,6 @@ pub(crate) fn clock_settled(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         }
         _ => None,
     };
-    let is_running = worker.is_some() && state.time.clock.pace == Pace::Normal;
     if let Some(worker) = worker
         && std::mem::take(&mut state.time.has_changed)
     {
@@ -306,8 +305,8 @@ pub(crate) fn clock_settled(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         let is_near_pause = state.time.polls.is_some();
         tell_tracer(rt, worker, ToTracer::Clock { ticket, pace, lag_nanos: lag.0, is_near_pause });
     }
-    if is_running {
-        note_clock_runs(rt, ticket);
+    if worker.is_some() {
+        note_clock(rt, ticket);
     }
     release_futures(rt, ticket);
 }

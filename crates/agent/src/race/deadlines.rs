@@ -2,6 +2,7 @@
 //!
 //! A request's timer stands still while a result that it waits for does, so nothing times out during a pause.
 //! The results' own times have the last word, as the others go on meanwhile.
+//! As with no debugger, a result that is read just after a stall of this process is in time if the stall began in time.
 
 use hopstep_protocol::ObjectId;
 use hopstep_protocol::worker::FromWorker;
@@ -20,13 +21,13 @@ pub(crate) fn is_too_late(rt: &Runtime<impl Host>, request: &Request, id: Object
     let Some((order, timeout)) = order_of(request).and_then(|it| Some((it, it.timeout?))) else {
         return false;
     };
-    let at_launch = credit::result_time(rt, id).map(|result| (result.inherited, result.sure_lag));
-    let (inherited, sure_then) = at_launch.unwrap_or_default();
+    let result = credit::result_time(rt, id).map(|it| (it.inherited, it.sure_lag, it.unread_for));
+    let (inherited, sure_then, unread_for) = result.unwrap_or_default();
     // Lag from before the launch is the result's too, guessed or not. Of the rest, only what is sure counts.
     let since = order.sure_lag.map_or(ZERO, |sure| (sure - sure_then).max(ZERO));
     let began = order.asked_at - (inherited + since).min(order.lag);
     let came = arrival_for(rt, reader(rt, request.by), id).earliest(order.lag);
-    !rt.objects.is_pending(id) && came > began + timeout + TOLERANCE
+    !rt.objects.is_pending(id) && came - unread_for > began + timeout + TOLERANCE
 }
 
 /// For a `get` that has all its values, or its first error.

@@ -23,18 +23,20 @@ use crate::state::{attempt_state, attempts_where, change_attempt};
 
 /// The start of a stall is known to within this, while the debugger is at work here.
 const BEAT: Duration = Duration::from_millis(20);
-/// The same while an attempt's clock runs. What this is out by is work that an adopted attempt is not charged for.
+/// The same while an attempt has a clock, or a timeout is held. What this is out by is work that an adopted attempt is
+/// not charged for. The runtime too sees a stall only by an alarm that is late.
 const RUNNING_BEAT: Duration = Duration::from_millis(100);
 /// The same at other times.
 const SLOW_BEAT: Duration = Duration::from_secs(1);
 
-/// The heartbeat runs only while a session is known here, or the debugger is at work.
+/// The heartbeat runs only while a session is known here, a timeout has been held, or the debugger is at work.
 #[derive(Default)]
 pub struct Stalls {
     /// The attempts whose clocks only that work holds back.
     worked_on: BTreeSet<Ticket>,
-    /// Those whose clocks have run since the last beat.
-    running: BTreeSet<Ticket>,
+    /// Those that have had clocks since the last beat, and the requests whose timeouts have been held.
+    clocks: BTreeSet<Ticket>,
+    timeouts: BTreeSet<u64>,
     last_beat: Duration,
     next_beat: Option<Duration>,
     /// When the last stall ended, and how long it was.
@@ -71,9 +73,16 @@ pub(crate) fn note_work_on(rt: &mut Runtime<impl Host>, ticket: Ticket, is_worke
     }
 }
 
-pub(super) fn note_clock_runs(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+pub(super) fn note_clock(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let stalls = &mut rt.agent.stalls;
-    if stalls.next_beat.is_some() && stalls.running.insert(ticket) && stalls.running.len() == 1 {
+    if stalls.next_beat.is_some() && stalls.clocks.insert(ticket) && stalls.clocks.len() == 1 {
+        beat(rt);
+    }
+}
+
+pub(crate) fn note_timeout(rt: &mut Runtime<impl Host>, key: u64) {
+    let (is_timed, stalls) = (rt.requests.get(&key).is_some_and(|it| it.timed), &mut rt.agent.stalls);
+    if is_timed && stalls.timeouts.insert(key) && stalls.timeouts.len() == 1 {
         beat(rt);
     }
 }
@@ -154,18 +163,18 @@ fn beat(rt: &mut Runtime<impl Host>) {
     if outage > ZERO {
         count_outage(rt, outage);
     }
-    let mut running = std::mem::take(&mut rt.agent.stalls.running);
-    running.retain(|ticket| {
-        rt.executor.is_working(*ticket) && clock_of(rt, *ticket).is_some_and(|it| it.pace == Pace::Normal)
-    });
+    let mut clocks = std::mem::take(&mut rt.agent.stalls.clocks);
+    clocks.retain(|ticket| rt.executor.is_working(*ticket) && clock_of(rt, *ticket).is_some());
+    let mut timeouts = std::mem::take(&mut rt.agent.stalls.timeouts);
+    timeouts.retain(|key| rt.requests.contains_key(key));
     let (now, stalls) = (rt.now, &mut rt.agent.stalls);
     stalls.worked_on.retain(|ticket| rt.executor.get(ticket).is_some_and(|it| !it.given_up));
     let began = std::mem::replace(&mut stalls.last_beat, now);
     let missed = stalls.next_beat.take().filter(|due| time(now) - time(*due) > TOLERANCE);
-    if !stalls.worked_on.is_empty() || !rt.agent.sessions.is_empty() {
-        let longest = if running.is_empty() { SLOW_BEAT } else { RUNNING_BEAT };
+    if !stalls.worked_on.is_empty() || !timeouts.is_empty() || !rt.agent.sessions.is_empty() {
+        let longest = if clocks.is_empty() && timeouts.is_empty() { SLOW_BEAT } else { RUNNING_BEAT };
         let period = if stalls.worked_on.is_empty() { longest } else { BEAT };
-        stalls.running = running;
+        (stalls.clocks, stalls.timeouts) = (clocks, timeouts);
         stalls.next_beat = Some(now + period);
         set_alarm(rt, Alarm::Beat, period);
     }
