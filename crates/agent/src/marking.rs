@@ -257,7 +257,7 @@ fn trace_in_place(rt: &mut Runtime<impl Host>, ticket: Ticket, session: PeerId) 
     change_attempt(rt, ticket, |state| state.traced = true);
     subscriptions::introduce(rt, session, worker);
     tell_tracer(rt, worker, ToTracer::Trace { ticket, session });
-    workers::drain(rt, worker);
+    workers::set_aside(rt, worker);
 }
 
 #[cold]

@@ -45,7 +45,9 @@ pub(crate) use self::polls::{
     hear_of_pause_above, note_poll, note_turn, tell_children_of_pause, watch_polls_below,
 };
 pub(crate) use self::replay::bound_replay;
-pub(crate) use self::stalls::{beat_if_due, is_undisturbed, note_sleep, note_timeout, note_work_on, stall_just_ended};
+pub(crate) use self::stalls::{
+    beat_if_due, is_undisturbed, note_sleep, note_timeout, note_work_on, stall_just_ended,
+};
 pub(crate) use self::timelines::{arrival_for, reader, renew, renew_work_of, take_renewed};
 use self::turns::{begin_turn, finish_turn, take_turn};
 pub(crate) use self::turns::{end_late_await, end_turns, expect_turn, hold_late_await, tell_client_of_hold};

@@ -281,7 +281,9 @@ pub(crate) fn drop_subscription(rt: &mut Runtime<impl Host>, session: PeerId) {
     for worker in workers::workers_where(rt, |worker| worker.lane == lane && worker.alive > 0) {
         tell_tracer(rt, worker, ToTracer::End { session });
     }
-    workers::drain_lane(rt, lane);
+    for worker in workers::workers_where(rt, |worker| worker.lane == lane) {
+        workers::set_aside(rt, worker);
+    }
     attach::resume_attaches(rt);
 }
 

@@ -1,5 +1,6 @@
 //! The world as a node's runtime sees it.
 
+use std::fs;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -128,9 +129,15 @@ impl Host for NodeHost {
     }
 
     fn is_frozen(&self, worker: WorkerId) -> bool {
-        let pid = self.workers.pid(worker);
-        let stat = pid.and_then(|pid| std::fs::read_to_string(format!("/proc/{pid}/stat")).ok());
-        stat.is_some_and(|stat| stat.rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with('T')))
+        self.workers.pid(worker).and_then(state_of) == Some('T')
+    }
+
+    fn has_subprocesses(&self, worker: WorkerId) -> bool {
+        let threads = self.workers.pid(worker).and_then(|pid| fs::read_dir(format!("/proc/{pid}/task")).ok());
+        let threads = threads.into_iter().flatten().flatten();
+        let lists: String =
+            threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();
+        lists.split_whitespace().filter_map(|pid| state_of(pid.parse().ok()?)).any(|state| state != 'Z')
     }
 
     fn unanswering(&self, at_least: Duration) -> Vec<PeerId> {
@@ -203,4 +210,9 @@ impl Host for NodeHost {
     fn has_lease(&self) -> bool {
         self.control.has_lease()
     }
+}
+
+/// The letter by which the kernel says what a process is doing.
+fn state_of(pid: i32) -> Option<char> {
+    fs::read_to_string(format!("/proc/{pid}/stat")).ok()?.rsplit_once(") ")?.1.chars().next()
 }

@@ -75,6 +75,11 @@ pub trait Host: Sized {
         false
     }
 
+    /// Whether a process that the worker's tasks have started is still running.
+    fn has_subprocesses(&self, _worker: WorkerId) -> bool {
+        false
+    }
+
     /// The peers that have left a message unanswered for this long.
     fn unanswering(&self, at_least: Duration) -> Vec<PeerId>;
 

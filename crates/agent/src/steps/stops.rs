@@ -50,7 +50,7 @@ pub(crate) fn note_paused(rt: &mut Runtime<impl Host>, worker: WorkerId, paused:
     twin_jobs::review_attempt(rt, ticket);
     // No other task starts beside a paused one in a shared worker, as it could keep Python's lock for ever.
     if rt.workers.get(&worker).is_some_and(|it| it.profile.is_shared) {
-        workers::drain(rt, worker);
+        workers::set_aside(rt, worker);
     }
     // Its session may have ended since, and another may have marked it as passive.
     if rt.executor.is_working(ticket) && rt.executor[&ticket].debug.lane().is_some() {

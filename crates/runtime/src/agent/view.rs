@@ -60,5 +60,5 @@ pub mod timers {
 }
 
 pub mod workers {
-    pub use crate::workers::{drain, drain_lane, fork_worker, kill, workers_where};
+    pub use crate::workers::{drain, fork_worker, kill, set_aside, workers_where};
 }

@@ -60,7 +60,7 @@ pub fn on_memory(rt: &mut Runtime<impl Host>, memory: MemoryUse) {
         let worker = &rt.workers[&id];
         let is_unused = is_pressed || rt.now >= worker.idle_since + IN_USE_FOR;
         if worker.alive == 0
-            && worker.life == Life::Serving
+            && (worker.life == Life::Serving || worker.life == Life::Draining && worker.is_set_aside)
             && is_unused
             && memory.used > BUDGET * (memory.left + freed) + freed
         {

@@ -86,14 +86,38 @@ fn move_on(rt: &mut Runtime<impl Host>, id: WorkerId, life: Life) -> bool {
 pub fn drain(rt: &mut Runtime<impl Host>, id: WorkerId) {
     let Some(worker) = rt.workers.table.get_mut(&id).filter(|_| id != WorkerId::CLIENT) else { return };
     worker.drain();
+    close(rt, id);
+}
+
+/// As `drain`, for a worker that would have served on with no debugger. Its subprocesses would end with it, so if it
+/// has any it stays for as long as an unused one does.
+pub fn set_aside(rt: &mut Runtime<impl Host>, id: WorkerId) {
+    let Some(worker) = rt.workers.table.get_mut(&id).filter(|_| id != WorkerId::CLIENT) else { return };
+    if worker.life == Life::Serving {
+        (worker.is_set_aside, worker.idle_since) = (true, rt.now);
+    }
+    close(rt, id);
+}
+
+fn close(rt: &mut Runtime<impl Host>, id: WorkerId) {
+    let Some(worker) = rt.workers.table.get_mut(&id) else { return };
+    worker.life = worker.life.max(Life::Draining);
     worker.relist(id, &mut rt.lanes);
     if worker.alive == 0 {
-        retire(rt, id);
+        retire_unless_set_aside(rt, id);
     }
     executor::take_offers_back(rt, id, MAX_OFFERS);
 }
 
-/// For a client or a session that has gone. A client's workers in sessions' lanes end too.
+fn retire_unless_set_aside(rt: &mut Runtime<impl Host>, id: WorkerId) {
+    let Some(worker) = rt.workers.table.get_mut(&id) else { return };
+    worker.is_set_aside = worker.is_set_aside && rt.host.has_subprocesses(id);
+    if !worker.is_set_aside {
+        retire(rt, id);
+    }
+}
+
+/// For a client that has gone. Its workers in sessions' lanes end too.
 pub fn drain_lane(rt: &mut Runtime<impl Host>, lane: LaneId) {
     let is_its = |worker: &Worker| worker.lane == lane || LaneId::Client(worker.profile.client) == lane;
     workers_where(rt, is_its).into_iter().for_each(|id| drain(rt, id));
@@ -108,7 +132,13 @@ pub fn workers_where(rt: &Runtime<impl Host>, is_wanted: impl Fn(&Worker) -> boo
 
 pub fn reap_workers(rt: &mut Runtime<impl Host>) {
     let unused = workers_where(rt, |worker| worker.alive == 0 && rt.now >= worker.idle_since + IDLE_LIFE);
-    unused.into_iter().for_each(|id| drain(rt, id));
+    for id in unused {
+        // A pause may be all that has kept its job from using them.
+        let Worker { lane, life, .. } = rt.workers[&id];
+        if lane.is_production() || life != Life::Serving || !rt.host.has_subprocesses(id) {
+            drain(rt, id);
+        }
+    }
     if !rt.workers.table.is_empty() {
         rt.timers.set(Alarm::Reap, rt.now + IDLE_LIFE / 2);
     }
@@ -132,7 +162,7 @@ pub fn note_empty(rt: &mut Runtime<impl Host>, id: WorkerId) {
     let Some(worker) = rt.workers.table.get_mut(&id) else { return };
     worker.idle_since = rt.now;
     if worker.life == Life::Draining {
-        retire(rt, id);
+        retire_unless_set_aside(rt, id);
     }
 }
 

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 
 pub use self::life::{
     check_stuck, drain, drain_lane, fork_worker, kill, note_empty, note_exit, reap_workers, remove_worker,
-    ship_functions, workers_where,
+    set_aside, ship_functions, workers_where,
 };
 pub use self::turns::{Leaving, Turn, Waking};
 pub use self::worker::{Circle, Life, Worker};

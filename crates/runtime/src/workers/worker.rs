@@ -83,6 +83,8 @@ pub struct Worker {
     pub idle_since: Duration,
     /// It is running its exit handlers, so a kill could lose what its tasks wrote.
     pub is_cleaning_up: bool,
+    /// It is draining only for the debugger's sake.
+    pub is_set_aside: bool,
     pub circle: Circle,
     /// That of its latest attempt, and since when it has been offered no other's.
     pub(super) last_job: Option<(JobId, Duration)>,
@@ -123,6 +125,7 @@ impl Worker {
             is_unresponsive: false,
             idle_since: now,
             is_cleaning_up: false,
+            is_set_aside: false,
             circle: Circle::Any,
             last_job: None,
         }
@@ -148,7 +151,7 @@ impl Worker {
     }
 
     pub(super) fn drain(&mut self) {
-        self.life = self.life.max(Life::Draining);
+        (self.life, self.is_set_aside) = (self.life.max(Life::Draining), false);
     }
 
     /// Call this after any change to its counts or its life.
