@@ -10,7 +10,7 @@ import sys
 import threading
 import types
 from collections.abc import Callable
-from importlib.machinery import SourceFileLoader
+from importlib.machinery import PathFinder, SourceFileLoader
 from importlib.util import decode_source
 
 from hopstep import _core
@@ -20,6 +20,23 @@ from hopstep._debugged import _hardcoded
 def _search_first(folder: str) -> None:
     if not os.environ.get("PYTHONSAFEPATH"):
         sys.path.insert(0, folder)
+
+
+def _forget_shadowed(last_at_start: str) -> None:
+    """Forgets the standard modules that only hopstep has imported, if the script has its own."""
+    if os.environ.get("PYTHONSAFEPATH"):
+        return
+    # A module goes to the end of this as its import finishes.
+    names = list(sys.modules)
+    if last_at_start in names:
+        del names[: names.index(last_at_start) + 1]
+    for name in sys.stdlib_module_names.intersection(names):
+        loaded = getattr(sys.modules[name], "__spec__", None)
+        own = PathFinder.find_spec(name, sys.path[:1])
+        # A built-in or frozen module comes before any folder, and any file before a bare folder.
+        if loaded and loaded.has_location and own and own.origin not in (None, loaded.origin):
+            for part in [it for it in names if it.partition(".")[0] == name]:
+                del sys.modules[part]
 
 
 def _as_main(script: str) -> types.ModuleType:
@@ -79,8 +96,10 @@ def main() -> None:
         sys.exit("hopstep: run a script with `hopstep debug SCRIPT`")
     _hardcoded.install()
     _trace_new_threads()
+    is_module = sys.argv[0] == "-m"
+    prepare = functools.partial(_forget_shadowed, "runpy" if is_module else "site")
     try:
-        _core.run_enlisted(route, own_cluster, _module() if sys.argv[0] == "-m" else _file())
+        _core.run_enlisted(route, own_cluster, prepare, _module() if is_module else _file())
     except SystemExit:
         raise
     except BaseException as error:

@@ -195,6 +195,15 @@ def test_the_search_path_is_pythons(shared_cluster, write_script, monkeypatch, s
     assert "elsewhere" not in path
 
 
+def test_a_script_gets_its_own_module_of_a_standard_name(shared_cluster, write_script):
+    # Python has the last two before it looks in any folder.
+    names = "queue, json.decoder, time, os"
+    for path in "queue.py", "json/__init__.py", "json/decoder.py", "time.py", "os.py":
+        write_script("OURS = True\n", path)
+    script = write_script(f"import {names}\nprint('=', *[hasattr(it, 'OURS') for it in ({names})])")
+    assert both_ways(script, shared_cluster) == ["True True False False"]
+
+
 def test_a_script_that_is_edited_during_a_pause_is_shown_as_it_runs(shared_cluster, write_script):
     script = write_script("""
         import hopstep

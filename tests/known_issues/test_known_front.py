@@ -22,13 +22,6 @@ def test_a_debugged_script_can_choose_another_cluster(shared_cluster, write_scri
     expect(debugged(script, shared_cluster), ["n0"])
 
 
-@known("the debugger has imported the standard module before the script begins")
-def test_a_debugged_script_gets_its_own_module_of_a_standard_name(shared_cluster, write_script):
-    write_script("OURS = True\n", "queue.py")
-    script = write_script("import queue\nprint('=', hasattr(queue, 'OURS'))\n")
-    expect(debugged(script, shared_cluster), ["True"])
-
-
 @known("a live frame's expressions run on a thread of the debugger's")
 def test_an_expression_in_a_live_frame_has_the_tasks_thread(shared_cluster, write_script):
     script = write_script("""

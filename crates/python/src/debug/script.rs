@@ -12,9 +12,14 @@ use pyo3::prelude::*;
 static ENLISTED: AtomicBool = AtomicBool::new(false);
 
 /// Calls `script` as marked work of the session that `route` names, as "session:via" in hex.
-/// `own_cluster` is the debugger's, if no other was named.
+/// `own_cluster` is the debugger's, if no other was named. `prepare` is called once the debugger has made its imports.
 #[pyfunction]
-pub fn run_enlisted(route: &str, own_cluster: Option<PathBuf>, script: &Bound<'_, PyAny>) -> PyResult<()> {
+pub fn run_enlisted(
+    route: &str,
+    own_cluster: Option<PathBuf>,
+    prepare: &Bound<'_, PyAny>,
+    script: &Bound<'_, PyAny>,
+) -> PyResult<()> {
     let py = script.py();
     hopstep_tracer::check_python(py).map_err(PyRuntimeError::new_err)?;
     hopstep_discreet::guard_tracemalloc(py)?;
@@ -31,6 +36,7 @@ pub fn run_enlisted(route: &str, own_cluster: Option<PathBuf>, script: &Bound<'_
     py.import("hopstep._debugged._paced")?;
     super::clock::arm(py)?;
     super::subprocesses::watch(py)?;
+    prepare.call0()?;
     ENLISTED.store(true, Relaxed);
     hopstep_tracer::enlist(py, route);
     let result = script.call0();
