@@ -54,6 +54,7 @@ def test_a_marked_tasks_subprocess_outlasts_a_detach(make_cluster):
 
 def test_another_jobs_subprocess_outlasts_a_catch(make_cluster):
     make_cluster(1, 1)
+    result(own_pid.remote())
     served = result(serve.remote())
     with Session() as s:
         s.catch("own_pid", returns=True)

@@ -239,6 +239,56 @@ def test_the_script_can_read_the_terminal(terminal, write_script):
     assert "hello kestrel" in debugger.exits_with(0)
 
 
+def test_what_is_typed_at_the_prompt_is_not_the_scripts_input(terminal, write_script):
+    debugger = terminal(write_script("print('hello', input('name? '))\n"))
+    debugger.sendline("continue")
+    debugger.expect_exact("name? ")
+    debugger.sendintr()
+    debugger.prompt()
+    assert "logpoint" in debugger.run("help")
+    debugger.sendline("continue")
+    debugger.expect_exact("\x1b[?2004l")
+    debugger.sendline("kestrel")
+    assert "hello kestrel" in debugger.exits_with(0)
+
+
+def test_the_scripts_input_is_a_terminal_with_its_own_modes(terminal, write_script):
+    script = write_script("""
+        import getpass, sys
+        secret = getpass.getpass("key? ")
+        print("got", secret[::-1], sys.stdin.isatty())
+        print("then", sys.stdin.read().split())
+    """)
+    debugger = terminal(script)
+    debugger.sendline("continue")
+    debugger.expect_exact("key? ")
+    assert debugger.waitnoecho(PATIENCE)
+    debugger.sendline("kestrel")
+    debugger.expect_exact("got lertsek True")
+    assert "kestrel" not in debugger.before
+    debugger.send("a\nb\n\x04")
+    assert "then ['a', 'b']" in debugger.exits_with(0)
+
+
+def test_commands_that_are_typed_ahead_reach_the_prompt(terminal, write_script, tmp_path):
+    script = write_script("""
+        import os, time
+        print("waits")
+        while not os.path.exists("open"):
+            time.sleep(0.01)
+        breakpoint()
+        print("over")
+    """)
+    debugger = terminal(script)
+    debugger.sendline("continue")
+    debugger.expect_exact("waits\r")
+    debugger.send("p 6 * 7\np 7 * 8\n")
+    debugger.expect_exact("7 * 8")
+    (tmp_path / "open").touch()
+    debugger.expect_exact("\n42\r")
+    debugger.expect_exact("\n56\r")
+
+
 def test_catch_takes_one_task_out_of_live_traffic(terminal, shared_cluster):
     debugger = terminal()
     assert "Catch 1 for tiny" in debugger.run("catch tiny if number == 23")

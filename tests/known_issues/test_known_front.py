@@ -1,10 +1,9 @@
 """Open bugs: a script differs under a debugger, or a stop shows too little."""
 
-import pexpect
 import pytest
 from open_bugs import expect, known
 
-from support import HOPSTEP, PATIENCE, environment, run_hopstep
+from support import run_hopstep
 
 pytestmark = pytest.mark.debugger
 
@@ -39,18 +38,6 @@ def test_an_expression_in_a_live_frame_has_the_tasks_thread(shared_cluster, writ
     shown = run_hopstep("debug", script, cluster=shared_cluster, input=typed).stdout
     [answer] = {"True", "False"} & set(shown.splitlines())
     expect(answer, "True")
-
-
-@known("the prompt and the script read one terminal", always=False)
-def test_what_is_typed_at_the_prompt_is_not_the_scripts_input(shared_cluster, write_script):
-    script = write_script("print('got', repr(input('name? ')), 'in all')\n")
-    env = environment(shared_cluster) | {"TERM": "xterm", "XDG_STATE_HOME": str(script.parent)}
-    command, *words = map(str, [*HOPSTEP, "debug", script])
-    with pexpect.spawn(command, words, env=env, encoding="utf8", timeout=PATIENCE) as terminal:
-        for shown, typed in [("(hopstep) ", "c\r"), ("name? ", "\x03"), ("(hopstep) ", "help\n")]:
-            terminal.expect_exact(shown)
-            terminal.send(typed)
-        expect(terminal.expect(["logpoint", "in all", pexpect.TIMEOUT, pexpect.EOF]), 0)
 
 
 @known("old and new functions share their module's globals, by which the text is found")

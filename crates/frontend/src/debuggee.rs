@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use hopstep_client::{Embedded, Tool};
 use hopstep_session::{
     Error, JobId, Motion, Options, Pending, Session, Stop, StopKey, Target, TaskId, Update,
@@ -14,7 +14,7 @@ use hopstep_session::{
 use parking_lot::Mutex;
 
 use crate::script::Process;
-use crate::{Script, in_script};
+use crate::{Keyboard, Script, Streams, in_script};
 
 /// A wait that lasts this long says what it is for.
 pub const EXPLAIN_AFTER: Duration = Duration::from_millis(600);
@@ -48,6 +48,8 @@ pub(crate) type Tell = Arc<dyn Fn(Happening) + Send + Sync>;
 /// Dropping it ends the script, detaches, and stops an embedded cluster.
 pub struct Debuggee {
     pub session: Session,
+    /// Once a script that shares the terminal has started.
+    pub keyboard: Option<Keyboard>,
     process: Option<Process>,
     watched: Arc<Mutex<BTreeSet<JobId>>>,
     cluster: PathBuf,
@@ -86,6 +88,7 @@ impl Debuggee {
         thread::spawn(move || watch_jobs(&watcher.0, &watcher.1, &watcher.2));
         Ok(Self {
             session,
+            keyboard: None,
             process: None,
             watched,
             cluster,
@@ -119,6 +122,12 @@ impl Debuggee {
             None => command.env("HOPSTEP_CLUSTER", &self.cluster),
             Some(_) => command.envs(debugged.then_some(("HOPSTEP_DEBUG_CLUSTER", &self.cluster))),
         };
+        if script.streams == Streams::Shared {
+            let (keyboard, input) =
+                Keyboard::open().context("cannot make a terminal for the script's input")?;
+            self.keyboard = Some(keyboard);
+            command.stdin(input);
+        }
         self.process = Some(Process::spawn(command, self.embedded.is_some(), self.tell.clone())?);
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! What the terminal and the editor adapter share: the program under debug, and the words for what it does.
 
 mod debuggee;
+mod keyboard;
 pub mod python;
 mod replay;
 mod script;
@@ -8,6 +9,7 @@ mod words;
 
 pub use debuggee::{Debuggee, EXPLAIN_AFTER, Happening};
 pub use hopstep_protocol::printable;
+pub use keyboard::Keyboard;
 pub use script::{Script, Streams};
 pub use words::{
     call, catch_spec, distinct_calls, in_script, into_target, is_at, snapshot_text, snapshots, values,

@@ -29,7 +29,7 @@ const MAX_LINE_BYTES: u64 = 64 << 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Streams {
-    /// It shares the debugger's input and output.
+    /// It shares the debugger's terminal, and reads that while the [`Keyboard`](crate::Keyboard) is lent.
     Shared,
     /// It shares the output. The input holds debugger commands, so it gets none.
     OutputOnly,
@@ -106,7 +106,7 @@ impl Process {
         // SAFETY: between fork and exec this makes only system calls, and installs no handler.
         unsafe {
             command.pre_exec(move || {
-                // Ctrl-C is for the debugger. A background group can read a terminal that is not its controlling one.
+                // Ctrl-C is for the debugger. A background group can use a terminal that is not its controlling one.
                 nix::unistd::setpgid(Pid::from_raw(0), Pid::from_raw(0))?;
                 if let terminal @ 0.. = libc::open(c"/dev/tty".as_ptr(), libc::O_RDWR | libc::O_CLOEXEC) {
                     libc::ioctl(terminal, libc::TIOCNOTTY);

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use hopstep_frontend::{EXPLAIN_AFTER, Happening, Script, snapshot_text};
+use hopstep_frontend::{EXPLAIN_AFTER, Happening, Keyboard, Script, snapshot_text};
 use hopstep_session::{Error, Event, EventKind, JobId, Motion, Update};
 
 use super::{Debugger, ScriptState, TICK, answer, interrupted};
@@ -109,8 +109,11 @@ impl Debugger {
         why: impl Fn(&Self) -> Option<String>,
     ) -> bool {
         let (mut explain_at, mut said) = (Instant::now() + EXPLAIN_AFTER, None);
+        self.debuggee.keyboard.iter().for_each(Keyboard::lend);
         while !done(self) {
             if interrupted() {
+                // Ctrl-C discards what was typed ahead.
+                self.debuggee.keyboard.as_ref().and_then(Keyboard::take_back);
                 self.screen.show("");
                 return false;
             }
@@ -126,6 +129,7 @@ impl Debugger {
                 }
             }
         }
+        self.queued.extend(self.debuggee.keyboard.as_ref().and_then(Keyboard::take_back));
         true
     }
 
@@ -148,6 +152,7 @@ impl Debugger {
     pub(super) fn leave(&mut self) -> u8 {
         (self.leaving, self.focus) = (true, None);
         self.session.detach();
+        self.debuggee.keyboard.iter().for_each(Keyboard::lend);
         let (deadline, mut hinted) = (Instant::now() + EXPLAIN_AFTER, !self.interactive);
         loop {
             match self.script {
