@@ -34,7 +34,7 @@ def own_pid():
 
 
 def assert_serves_until_the_client_leaves(worker, server, port):
-    # A worker that is told to leave later, and has no subprocess, shows that the first has had time to.
+    # A later worker with no subprocess shows that the first has had time to leave.
     with Session() as s:
         other = result(launch(s, own_pid))
     eventually(lambda: not is_running(other), PATIENCE)

@@ -1,6 +1,5 @@
 """An open bug: a catch misses a task."""
 
-
 import pytest
 from open_bugs import expect, known, new_session, result, says_that_a_task_passed
 
@@ -8,6 +7,7 @@ import hopstep
 from traces import until
 
 pytestmark = pytest.mark.debugger
+
 
 @known("a node tests no catch on a task that another session has")
 def test_a_catch_says_that_its_match_is_another_sessions(cluster):
