@@ -174,6 +174,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2082 [A debugged task's worker outlived its client](2082-a-debugged-worker-outlived-its-client.md)
 - 2110 [Debugging ended a worker's subprocesses (open)](2110-debugging-ended-a-workers-subprocesses.md)
 - 2112 [A catch misses another session's tasks in silence](2112-a-catch-misses-another-sessions-tasks.md)
+- 2472 [A debugged worker's subprocesses](2472-a-debugged-workers-subprocesses.md)
 
 ### Holds, timeouts and races
 
@@ -246,6 +247,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1802 [A late task returned its fallback after a pause](1802-a-late-task-returned-its-fallback.md)
 - 1803 [A child's long timeout failed its paused parent](1803-a-childs-long-limit-failed-its-parent.md)
 - 1804 [A watchdog was taken for a heartbeat](1804-a-watchdog-was-taken-for-a-heartbeat.md)
+- 2470 [A result that waited for its reader](2470-a-result-that-waited-for-its-reader.md)
 
 ### Adoption and second copies
 
@@ -390,6 +392,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1801 [Three differences at the prompt (open)](1801-three-differences-at-the-prompt.md)
 - 1805 [An editor's chosen target landed in another task](1805-a-chosen-target-landed-elsewhere.md)
 - 2002 [An editor's target went by a bare name](2002-an-editors-target-went-by-a-bare-name.md)
+- 2471 [A terminal for the script](2471-a-terminal-for-the-script.md)
 
 ### Scheduling, retries and cancelling
 
