@@ -382,7 +382,7 @@ def test_a_paused_task_outlives_its_clients_long_absence(
             else:
                 assert_no_stop(s, 2)
             stop.resume()
-            assert client.communicate(timeout=PATIENCE)[0] == "8\n"
+            assert (client.communicate(timeout=PATIENCE)[0], client.returncode) == ("8\n", 0)
         finally:
             client.kill()
     assert notes(log) == ["began", "ended"]
