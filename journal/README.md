@@ -100,6 +100,9 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1250 [A vote belongs to one store](1250-a-vote-belongs-to-one-store.md)
 - 1270 [The debugger in actors](1270-the-debugger-in-actors.md)
 - 1271 [Heirs of detached actors](1271-heirs-of-detached-actors.md)
+- 2510 [Wills of detached actors, and kills that are confirmed](2510-wills-and-confirmed-kills.md)
+- 2511 [Names at a thaw](2511-names-at-a-thaw.md)
+- 2512 [Actors' refs, paused resources, and what Ray does](2512-actors-refs-paused-resources-and-ray.md)
 
 ### The marker, steps and `follow`
 

@@ -50,6 +50,12 @@ class RuntimeContext:
     def get_accelerator_ids(self) -> dict[str, list[str]]:
         return {"GPU": [str(it) for it in _resources.get_gpu_ids()]}
 
+    def get_assigned_resources(self) -> dict[str, float]:
+        """What this task or actor has asked for."""
+        if (assigned := _core.assigned_resources()) is None:
+            raise RuntimeError("get_assigned_resources() works only inside a task or an actor")
+        return {name: amount / 1000 for name, amount in assigned.items()}
+
     @property
     def namespace(self) -> str:
         return namespace()

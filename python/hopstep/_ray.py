@@ -39,18 +39,27 @@ def alias_ray() -> None:
 
 
 def nodes() -> list[dict[str, Any]]:
-    return [
-        {
-            "NodeID": name,
-            "NodeName": name,
-            "Alive": True,
-            "alive": True,
-            "NodeManagerAddress": address.rpartition(":")[0].strip("[]"),
-            "Resources": {resource: amount / 1000 for resource, amount in resources.items()},
-            "Labels": {},
-        }
-        for name, address, resources in _core.node_resources(False)
-    ]
+    return [_row(*node) for node in _core.node_resources(False)]
+
+
+def _row(name: str, address: str, resources: dict[str, int]) -> dict[str, Any]:
+    """A node has one port. It has none of Ray's agents and sockets."""
+    host, _, port = address.rpartition(":")
+    return {
+        "NodeID": name,
+        "NodeName": name,
+        "Alive": True,
+        "alive": True,
+        "DeathReason": 0,
+        "DeathReasonMessage": "",
+        "Resources": {resource: amount / 1000 for resource, amount in resources.items()},
+        "Labels": {"ray.io/node-id": name},
+        **dict.fromkeys(["NodeManagerAddress", "NodeManagerHostname"], host.strip("[]")),
+        **dict.fromkeys(["NodeManagerPort", "ObjectManagerPort"], int(port)),
+        **dict.fromkeys(["ObjectStoreSocketName", "RayletSocketName"], ""),
+        **dict.fromkeys(["MetricsExportPort", "MetricsAgentPort"], -1),
+        **dict.fromkeys(["DashboardAgentListenPort", "RuntimeEnvAgentPort"], -1),
+    }
 
 
 class Alias:

@@ -14,7 +14,7 @@ def _total(only_free: bool) -> dict[str, float]:
 
 
 def cluster_resources() -> dict[str, float]:
-    """The CPUs, GPUs and custom resources of the live nodes. A CPU is a slot."""
+    """The CPUs, bytes of memory, GPUs and custom resources of the live nodes. A CPU is a slot."""
     return _total(only_free=False)
 
 
@@ -25,5 +25,6 @@ def available_resources() -> dict[str, float]:
 
 def get_gpu_ids() -> list[int | str]:
     """The GPUs that this task or actor was given."""
-    devices = os.environ.get("CUDA_VISIBLE_DEVICES", "").split(",") if _core.has_gpus() else []
+    has_gpus = "GPU" in (_core.assigned_resources() or {})
+    devices = os.environ.get("CUDA_VISIBLE_DEVICES", "").split(",") if has_gpus else []
     return [int(it) if it.isdigit() else it for it in devices]

@@ -149,14 +149,12 @@ class ActorClass(metaclass=_ActorClasses):
         )
         keywords = {key: options[key] for key in _AS_FOR_TASKS & options.keys()}
         keywords["max_retries"] = options.get("max_restarts", 0)
-        is_detached, args = (
-            options.get("lifetime") == "detached",
-            (options.get("max_concurrency"), *args),
-        )
+        concurrency = options.get("max_concurrency")
+        manner = options.get("lifetime") == "detached", concurrency and min(concurrency, 1 << 30)
         while True:
-            ref = _core.create_actor(life, keywords, name, is_detached, description, args, kwargs)
+            ref = _core.create_actor(life, keywords, name, manner, description, args, kwargs)
             found = _core.find_actor(name) if name else None
-            if found or not name or not _was_refused_its_name(ActorHandle(ref, description)):
+            if found or not name or not _was_never_made(ActorHandle(ref, description)):
                 break
         if found is None or found[0] == ref:
             return ActorHandle(ref, description)
@@ -167,12 +165,12 @@ class ActorClass(metaclass=_ActorClasses):
         )
 
 
-def _was_refused_its_name(dead: ActorHandle) -> bool:
-    """Then it never started, and the actor that had the name has ended since."""
+def _was_never_made(dead: ActorHandle) -> bool:
+    """The actor that had its name has ended since, or the node that was to own it is lost."""
     try:
         _core.get(dead.__ray_ready__.remote())
     except RayActorError as error:
-        return str(error).endswith("another actor has its name")
+        return str(error).endswith(("another actor has its name", "that lent this handle"))
     return False
 
 
@@ -185,7 +183,7 @@ def get_actor(name: str, namespace: str | None = None) -> ActorHandle:
 
 
 def kill(actor: ActorHandle, *, no_restart: bool = True) -> None:
-    """Ends an actor's process at once. Its unfinished calls fail."""
+    """Ends an actor's process, and returns once no fault can undo that. Its calls fail."""
     if not isinstance(actor, ActorHandle):
         raise ValueError(f"kill() takes an actor's handle, not {actor!r}: for a task, use cancel()")
     _core.kill_actor(actor._hopstep_ref, not no_restart)

@@ -6,32 +6,26 @@ import pytest
 from open_bugs import expect, known, new_session, outcome, result
 
 import hopstep
-from hopstep.exceptions import RayActorError
 from hopstep.util.queue import Empty, Queue
 from support import PATIENCE, eventually
 from support.sessions import launch, stop_in
 
 
-@known("its owner is a node, and not the store")
-def test_a_detached_actor_on_its_owners_node_is_restarted(make_cluster):
-    @hopstep.remote(name="clerk", lifetime="detached", max_restarts=-1, node="n0")
+@known("its will is in three nodes' memory, and not in the store")
+def test_a_detached_actor_is_restarted_after_every_node_has_stopped(make_cluster):
+    @hopstep.remote(name="clerk", namespace="shop", lifetime="detached", max_restarts=-1)
     class Clerk:
         def greet(self):
             return "hello"
 
-    cluster = make_cluster(1, connect=False)
-    cluster.names += ["n1", "n2"]
-    cluster.up()
-    hopstep.init(cluster.file, node="n1")
+    cluster = make_cluster()
     assert result(Clerk.remote().greet.remote()) == "hello"
-    cluster.kill("n0")
-    eventually(lambda: "n0" not in hopstep.nodes())
-    expect(
-        outcome(
-            lambda: result(hopstep.get_actor("clerk").greet.remote()), ValueError, RayActorError
-        ),
-        "hello",
-    )
+    hopstep.shutdown()
+    for name in cluster.names:
+        cluster.kill(name)
+    cluster.up()
+    hopstep.init(cluster.file, namespace="shop")
+    expect(outcome(lambda: result(hopstep.get_actor("clerk").greet.remote()), ValueError), "hello")
 
 
 @hopstep.remote

@@ -1,6 +1,7 @@
 """Actors on a healthy cluster."""
 
 import asyncio
+import json
 import os
 import threading
 
@@ -169,6 +170,31 @@ def test_running_calls_do_not_keep_out_the_one_that_they_wait_for(cluster, tmp_p
     assert get(refs) == [1] * 1100
 
 
+def test_a_forced_cancel_of_a_method_is_refused_and_ends_nothing(cluster, tmp_path):
+    ledger = Ledger.remote()
+    ref = ledger.stall.remote(tmp_path)
+    force = hopstep.remote(lambda refs: hopstep.cancel(refs[0], force=True))
+    for cancel in (lambda: hopstep.cancel(ref, force=True), lambda: get(force.remote([ref]))):
+        with pytest.raises(ValueError, match="force=True"):
+            cancel()
+    (tmp_path / "go").touch()
+    assert get([ref, ledger.add.remote(0)]) == [None, 1]
+
+
+def test_a_constructor_can_be_async(cluster):
+    @hopstep.remote
+    class Tariff:
+        async def __init__(self, refs):
+            self.rate = 1 / await refs[0]
+
+        def read(self):
+            return self.rate
+
+    assert get(Tariff.remote([hopstep.put(4)]).read.remote()) == 0.25
+    with pytest.raises(ActorDiedError, match="ZeroDivisionError"):
+        get(Tariff.remote([hopstep.put(0)]).read.remote())
+
+
 def test_threaded_methods_overlap_and_launch_tasks(cluster):
     @hopstep.remote(max_concurrency=3)
     class Crew:
@@ -251,7 +277,7 @@ def test_a_pool_and_a_queue(cluster):
 def test_alias_ray_reaches_tasks_and_names_what_is_missing(shared_cluster, write_script):
     write_script(
         "import ray\nfrom ray.util.queue import Queue\n"
-        "def count():\n    return len(ray.nodes()[0]['Resources'])",
+        "def count():\n    return [*ray.nodes()[0]['Resources']]",
         "backend.py",
     )
     script = write_script("""
@@ -266,8 +292,29 @@ def test_alias_ray_reaches_tasks_and_names_what_is_missing(shared_cluster, write
     """)
     assert (
         run_script(script, cluster=shared_cluster).stdout
-        == "1\nhopstep stands in for Ray, and has no ray.data\n"
+        == "['CPU', 'memory']\nhopstep stands in for Ray, and has no ray.data\n"
     )
+
+
+ROW_KEYS = """
+    NodeID Alive alive NodeName NodeManagerAddress NodeManagerHostname NodeManagerPort
+    ObjectManagerPort ObjectStoreSocketName RayletSocketName MetricsExportPort MetricsAgentPort
+    DashboardAgentListenPort RuntimeEnvAgentPort DeathReason DeathReasonMessage Resources Labels
+"""
+
+
+def test_a_nodes_row_has_all_of_rays_keys(shared_cluster, write_script):
+    script = write_script("""
+        import hopstep, json
+        hopstep.alias_ray()
+        import ray
+        print(json.dumps(ray.nodes()[0]))
+    """)
+    row = json.loads(run_script(script, cluster=shared_cluster).stdout)
+    assert row.keys() == {*ROW_KEYS.split()}
+    nodes = json.loads(run_hopstep("status", "--json", cluster=shared_cluster).stdout)["nodes"]
+    address = "{NodeManagerAddress}:{NodeManagerPort}".format(**row)
+    assert [it["name"] for it in nodes if it["address"] == address] == [row["NodeID"]]
 
 
 def test_logs_find_a_methods_lines_by_its_call_and_by_its_actor(cluster):

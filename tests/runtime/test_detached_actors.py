@@ -3,7 +3,7 @@
 import os
 
 import pytest
-from actor_classes import Ledger
+from actor_classes import Ledger, await_file
 
 import hopstep
 from hopstep import get
@@ -96,3 +96,91 @@ def test_it_keeps_its_name_through_the_loss_of_its_heir(grown):
     for owner in "n0", "n2":
         grown.kill(owner)
         assert get(hopstep.get_actor("ledger").read.remote()) == ["first"]
+
+
+@pytest.mark.parametrize(("node", "others"), [("n0", []), ("n3", ["n3"]), ("n1", ["n1"])])
+def test_it_restarts_when_its_instance_and_its_owner_are_lost_together(grown, node, others):
+    ledger = detached(node)
+    assert get(ledger.add.remote("before")) == 2
+    for name in "n0", *others:
+        grown.kill(name)
+    eventually(lambda: not {"n0", *others} & {*hopstep.nodes()}, PATIENCE)
+    assert get(hopstep.get_actor("ledger").read.remote()) == ["first"]
+    assert get(ledger.add.remote("after")) == 2
+    with pytest.raises(ActorDiedError):
+        get(ledger.apply.remote(os._exit, 1))
+
+
+def test_it_restarts_though_its_owner_is_lost_between_two_instances(grown):
+    ledger = detached("n3")
+    pid = get(ledger.apply.remote(os.getpid))
+    grown.kill("n0")
+    os.kill(pid, 9)
+    eventually(lambda: not is_running(pid) and "n0" not in hopstep.nodes(), PATIENCE)
+    assert get(ledger.read.remote()) == ["first"]
+
+
+def test_a_constructor_goes_on_through_the_loss_of_the_owner(grown, tmp_path):
+    @hopstep.remote(name="slow", lifetime="detached", node="n3")
+    class Slow:
+        def __init__(self):
+            (tmp_path / "began").mkdir()
+            await_file(tmp_path / "go")
+
+    slow = Slow.remote()
+    eventually((tmp_path / "began").exists, PATIENCE)
+    lose(grown, "n0")
+    (tmp_path / "go").touch()
+    assert get(slow.__ray_ready__.remote()) is True
+
+
+def test_one_that_exits_while_it_has_no_owner_is_not_restarted(grown):
+    ledger = detached("n3")
+    get(ledger.read.remote())
+    grown.kill("n0")
+    with pytest.raises(ActorDiedError, match="exit_actor"):
+        get(ledger.apply.remote(hopstep.actor.exit_actor))
+    eventually(lambda: "n0" not in hopstep.nodes(), PATIENCE)
+    with pytest.raises(ActorDiedError):
+        get(ledger.read.remote())
+
+
+def test_one_that_is_made_as_the_oldest_node_is_lost_starts(grown):
+    grown.kill("n0")
+    assert get(detached("n3").read.remote()) == ["first"]
+
+
+def test_a_killed_one_does_not_come_back_with_an_heir(grown):
+    ledger = detached("n3")
+    get(ledger.read.remote())
+    hopstep.kill(ledger)
+    for owner in "n0", "n1":
+        grown.kill(owner)
+    with pytest.raises(ValueError, match="Failed to look up"):
+        hopstep.get_actor("ledger")
+
+
+KILLER = """
+import hopstep, os, signal, sys
+hopstep.init(node="n4", namespace="shop")
+ledger = hopstep.get_actor("ledger")
+hopstep.get(ledger.read.remote())
+os.kill(int(sys.argv[1]), signal.SIGKILL)
+hopstep.kill(ledger, no_restart=sys.argv[2] == "True")
+os._exit(0)
+"""
+
+
+@pytest.mark.parametrize("no_restart", [True, False])
+def test_a_kill_outlasts_both_the_owner_and_the_killer(grown, write_script, no_restart):
+    options = {"name": "ledger", "namespace": "shop", "lifetime": "detached", "max_restarts": 1}
+    ledger = Ledger.options(node="n3", **options).remote()
+    get(ledger.add.remote("before"))
+    pid = get(ledger.apply.remote(os.getpid))
+    run_script(write_script(KILLER), grown.pid("n0"), no_restart, cluster=grown)
+    eventually(lambda: not is_running(pid), PATIENCE)
+    if no_restart:
+        with pytest.raises(ValueError, match="Failed to look up"):
+            hopstep.get_actor("ledger", "shop")
+    else:
+        assert get(ledger.read.remote()) == []

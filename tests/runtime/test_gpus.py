@@ -2,6 +2,7 @@
 
 import os
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import ANY
 
 import pytest
 from actor_classes import Ledger, await_file
@@ -19,7 +20,8 @@ def equipped(make_cluster):
     run_hopstep(
         "up", "--nodes", 3, "--dir", cluster.dir, "--gpus", 2, "--resources", '{"crane": 1}'
     )
-    eventually(lambda: hopstep.cluster_resources() == {"CPU": 6, "GPU": 4, "crane": 2})
+    total = {"CPU": 6, "GPU": 4, "crane": 2, "memory": ANY}
+    eventually(lambda: hopstep.cluster_resources() == total)
     yield
     hopstep.shutdown()
     cluster.down()
@@ -58,6 +60,30 @@ def test_gpus_are_given_out_whole_or_in_parts_and_children_inherit_none(equipped
         actors.append(Ledger.options(num_gpus=share, node="n1").remote())
         given.append(get(actors[-1].apply.remote(devices)))
     assert given == [([0], None), ([1], None), ([0], None)]
+
+
+def test_tasks_and_actors_know_what_they_were_given(equipped):
+    def assigned():
+        return hopstep.get_runtime_context().get_assigned_resources()
+
+    asked = {"num_cpus": 0.5, "num_gpus": 0.25, "memory": 10**8, "resources": {"crane": 1}}
+    given = {"CPU": 0.5, "GPU": 0.25, "memory": 1e8, "crane": 1}
+    assert get(hopstep.remote(assigned).remote()) == {"CPU": 1}
+    assert get(hopstep.remote(assigned).options(**asked).remote()) == given
+    assert get(Ledger.remote().apply.remote(assigned)) == {}
+    assert get(Ledger.options(**asked).remote().apply.remote(assigned)) == given
+    with pytest.raises(RuntimeError, match="inside a task"):
+        assigned()
+
+
+def test_memory_is_a_resource(make_cluster):
+    make_cluster(2, memory=str(10**10))
+    holder = Ledger.options(memory=10**9).remote()
+    get(holder.read.remote())
+    assert hopstep.cluster_resources()["memory"] == 2e10
+    assert hopstep.available_resources()["memory"] == 1.9e10
+    hopstep.kill(holder)
+    eventually(lambda: hopstep.available_resources()["memory"] == 2e10)
 
 
 def test_a_draining_node_runs_the_child_that_needs_its_resource(make_cluster, tmp_path):

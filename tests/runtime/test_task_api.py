@@ -7,6 +7,7 @@ import functools
 import gc
 import pickle
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import ANY
 
 import numpy
 import pytest
@@ -254,7 +255,7 @@ def test_current_names_the_task_and_its_job():
 
 def test_nodes_and_placement(cluster):
     assert sorted(hopstep.nodes()) == cluster.names
-    assert hopstep.cluster_resources() == {"CPU": 8.0}
+    assert hopstep.cluster_resources() == {"CPU": 8.0, "memory": ANY}
     assert sorted(hopstep.get(hopstep.remote(lambda: hopstep.nodes()).remote())) == cluster.names
     for name in cluster.names:
         assert hopstep.get(whoami.options(node=name).remote()).node == name

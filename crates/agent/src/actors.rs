@@ -8,6 +8,7 @@
 
 pub(crate) mod lines;
 pub(crate) mod release;
+pub(crate) mod resources;
 pub(crate) mod sharing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ use hopstep_protocol::debug::{
 use hopstep_protocol::worker::RequestId;
 use hopstep_protocol::{Call, Failure, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
 use hopstep_runtime::view::actors::{calls_in_mailbox, instance_of};
+use hopstep_runtime::view::resources::is_holder;
 use hopstep_runtime::{DebugAttempt, Runtime};
 use rustc_hash::FxHashSet;
 
@@ -39,6 +41,8 @@ pub struct Actors {
     /// The instances whose unmarked calls have lately been behind a pause, and the results that were released for any.
     pressed: BTreeSet<Ticket>,
     released: FxHashSet<ObjectId>,
+    /// The attempts that wait for a resource which a paused one holds.
+    behind_holders: BTreeSet<Ticket>,
     /// The tracers that wait to hear whether an actor is private.
     questions: BTreeMap<u64, (WorkerId, RequestId)>,
 }
@@ -167,7 +171,16 @@ fn calls_of(rt: &Runtime<impl Host>, instance: Ticket) -> Vec<Ticket> {
     actor.into_iter().flat_map(|actor| calls_in_mailbox(rt, actor)).map(|(call, _)| call).collect()
 }
 
-pub(crate) fn on_instance_paced(rt: &mut Runtime<impl Host>, instance: Ticket) {
+pub(crate) fn on_paced(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    if is_holder(rt, ticket) {
+        resources::review(rt);
+    }
+    if rt.executor[&ticket].spec.call.options.life().is_some() {
+        on_instance_paced(rt, ticket);
+    }
+}
+
+fn on_instance_paced(rt: &mut Runtime<impl Host>, instance: Ticket) {
     let pace = pace_of(rt, instance);
     calls_of(rt, instance).into_iter().for_each(|call| set_pace(rt, call, pace));
     release::review(rt, instance);

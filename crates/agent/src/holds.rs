@@ -104,8 +104,8 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     deadlines::set_pace(&mut state.deadline, hold, rt.now);
     state.time.set_pace(own, result.pace, state.timer.pace, state.marker.is_some(), rt.now);
     let is_owed = std::mem::take(&mut state.unreported);
-    if attempt.spec.call.options.life().is_some() && old.of_result() != hold.of_result() {
-        actors::on_instance_paced(rt, ticket);
+    if attempt.spec.call.options.process.is_some() && old.of_result() != hold.of_result() {
+        actors::on_paced(rt, ticket);
     }
     race::note_work_on(rt, ticket, work != Pace::Normal && held.max(awaited.pace) == Pace::Normal);
     reports::report_if_news(rt, ticket, is_owed);

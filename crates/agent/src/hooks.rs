@@ -309,6 +309,13 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     }
 
     #[inline]
+    fn resources_changed(rt: &mut Runtime<H>) {
+        if !rt.agent.census.is_empty() {
+            actors::resources::review(rt)
+        }
+    }
+
+    #[inline]
     fn call_arrived(rt: &mut Runtime<H>, instance: Ticket, call: Ticket) {
         if rt.agent.census.may_have(instance) || rt.agent.census.may_have(call) {
             actors::on_call(rt, instance, call)

@@ -8,6 +8,7 @@ use std::time::Duration;
 use hopstep_protocol::debug::{AgentMessage, Notice, ObjectRow, SessionRoute, TaskRow, TaskState};
 use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, Spec, Ticket};
 use hopstep_runtime::Runtime;
+use hopstep_runtime::view::actors::{calls_in_mailbox, instance_of};
 use hopstep_runtime::view::executor::AttemptState;
 use hopstep_runtime::view::objects;
 use hopstep_runtime::view::owner::OwnedState;
@@ -76,7 +77,10 @@ fn job_rows(rt: &Runtime<impl Host>, asker: &Asker) -> Vec<TaskRow> {
     // A top-level task's owner may not answer, as when its script is suspended.
     let here = rt.executor.iter().filter(|(ticket, it)| {
         **ticket != Ticket::CLIENT
-            && (it.debug.is_paused() || it.spec.depth == 0 && !it.given_up && it.worker().is_some())
+            && (it.debug.is_paused()
+                || (it.spec.depth == 0 || it.spec.call.options.life().is_some())
+                    && !it.given_up
+                    && it.worker().is_some())
     });
     let here = here.map(|(ticket, _)| attempt_row(rt, asker, *ticket));
     here.chain(tops.into_values().map(|owned| owned_row(rt, asker, owned))).take(MAX_ROWS).collect()
@@ -171,9 +175,12 @@ fn owned_row(rt: &Runtime<impl Host>, asker: &Asker, owned: &Owned) -> TaskRow {
 
 fn attempt_row(rt: &Runtime<impl Host>, asker: &Asker, ticket: Ticket) -> TaskRow {
     let attempt = &rt.executor[&ticket];
+    // An actor's wait for mail never ends.
+    let is_actor = instance_of(rt, attempt.spec.call.task) == Some(ticket);
     let state = match attempt.state {
         _ if attempt.debug.is_paused() => TaskState::Paused,
-        _ if attempt.waits > 0 => TaskState::Blocked,
+        _ if attempt.waits > u32::from(is_actor) => TaskState::Blocked,
+        _ if is_actor && calls_in_mailbox(rt, attempt.spec.call.task).next().is_none() => TaskState::Idle,
         AttemptState::Running(_) => TaskState::Running,
         AttemptState::Offered { worker, .. } if rt.host.running(worker) == Some(ticket) => TaskState::Running,
         _ => TaskState::Queued,

@@ -40,6 +40,8 @@ pub enum Command {
     Status(StatusArgs),
     /// Show what the cluster is doing, and for whom
     Top(TopArgs),
+    /// List the live actors
+    Actors(crate::actors::ActorsArgs),
     /// Show where a running task is, or each task of a job, without stopping it
     Stack(StackArgs),
     /// Show what a task or a job has lately printed and logged

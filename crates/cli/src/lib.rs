@@ -1,5 +1,6 @@
 //! The hopstep command.
 
+mod actors;
 mod args;
 mod backup;
 mod cancel;
@@ -69,6 +70,7 @@ fn run(cli: Cli, args: &[OsString], python: &Path) -> Result<u8> {
         Command::Logs(logs) => logs::logs(logs, cluster)?,
         #[cfg(feature = "debugger")]
         Command::Web(web) => web::web(web, cluster)?,
+        Command::Actors(args) => actors::actors(args, cluster)?,
         Command::Failures(failures) => failures::failures(failures, cluster)?,
         Command::Cancel(cancel) => cancel::cancel(cancel, cluster)?,
         Command::Node(node) => block_on(node::node(*node, cluster, python, args))?,

@@ -15,13 +15,14 @@ use crate::{Blob, Call, ObjectId, Outcome, Payload, PeerId, Spec, TaskId, Ticket
 pub type Resources = BTreeMap<String, u64>;
 pub const CPU: &str = "CPU";
 pub const GPU: &str = "GPU";
+pub const MEMORY: &str = "memory";
 pub const VISIBLE_DEVICES: &str = "CUDA_VISIBLE_DEVICES";
 pub const MAX_GPUS: u32 = 1024;
 
 /// Checks the amounts that a user has named, and leaves out those of zero.
 pub fn custom_resources(amounts: BTreeMap<String, f64>) -> Result<Resources, String> {
     let checked = |(name, amount): (String, f64)| match &*name {
-        CPU | GPU | "memory" => Err(format!("{name:?} has an option of its own, and cannot be in resources")),
+        CPU | GPU | MEMORY => Err(format!("{name:?} has an option of its own, and cannot be in resources")),
         _ if (0.0..=1e12).contains(&amount) => Ok((name, ((amount * 1000.0).round() as u64).max(1))),
         _ => Err(format!("the amount of {name:?} must be from 0 to 1e12, not {amount}")),
     };
@@ -40,6 +41,8 @@ pub enum Part {
 pub struct Life {
     pub name: Option<Name>,
     pub is_detached: bool,
+    /// `max_concurrency`, if that was given.
+    pub concurrency: Option<u32>,
     /// What a handle knows of the class. Only Python reads it.
     pub description: Bytes,
 }
@@ -66,6 +69,51 @@ pub enum Place {
     Dead(String),
 }
 
+/// All that a new owner of a detached actor needs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Will {
+    pub call: Call,
+    pub blobs: Vec<Blob>,
+    pub loans: Vec<Loan>,
+    /// Those of its constructor's ref arguments.
+    pub values: Vec<(ObjectId, Outcome)>,
+    /// Its latest attempt, and where that was sent.
+    pub epoch: u32,
+    pub node: Option<PeerId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum WillChange {
+    Deposit(Box<Will>),
+    Moved {
+        actor: TaskId,
+        epoch: u32,
+        node: PeerId,
+    },
+    Revoke(TaskId),
+    /// All other wills are revoked.
+    Only(Vec<TaskId>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Kill {
+    pub actor: TaskId,
+    pub victim: Victim,
+    /// The killer's number for it.
+    pub id: u64,
+    /// The peers that it has come through, from the killer on.
+    pub path: Vec<PeerId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Victim {
+    Actor,
+    /// Only asks which that is.
+    PresentInstance,
+    /// The one of this epoch.
+    Instance(u32),
+}
+
 /// Who wants a handle, and its number for the question.
 pub type Seeker = (PeerId, u64);
 
@@ -77,10 +125,12 @@ pub enum ActorMessage {
         after: u32,
     },
     Located(TaskId, Place),
-    /// The same way.
-    Kill {
-        actor: TaskId,
-        restarts: bool,
+    /// The same way. Answered by `Killed`, or not at all.
+    Kill(Kill),
+    /// Back along its path. One that is not done has its victim filled in.
+    Killed {
+        kill: Kill,
+        is_done: bool,
     },
     /// Executor to owner: the constructor has returned.
     Started {
@@ -128,17 +178,35 @@ pub enum ActorMessage {
     /// To a node. Answered by `Free`.
     AskFree(u64),
     Free(u64, Resources),
-    /// Executor to a node: own this detached actor, which is running here, as its owner has been evicted.
-    Inherit {
-        call: Box<Call>,
+    /// Owner to deputy, with the change's number. Answered by `Noted`.
+    Will(u64, WillChange),
+    Noted(u64),
+    /// Executor to owner: a detached actor's attempt has all its inputs. Answered by `Begin`, once its will names it.
+    MayBegin(TaskId, Ticket),
+    Begin(Ticket),
+    /// Executor to heir: this detached actor is running here, and its owner has been evicted. Answered by `Disown`.
+    Inherit(Box<Will>),
+    /// Heir to executor: this instance is mine. Answered as its own attempt would be.
+    Claim {
+        actor: TaskId,
         epoch: u32,
-        blobs: Vec<Blob>,
-        loans: Vec<Loan>,
-        /// Those of its constructor's ref arguments.
-        values: Vec<(ObjectId, Outcome)>,
     },
+    /// Heir to executor: end any instance that I have not claimed.
+    Disown(TaskId),
     /// As `Find`, for a handle whose lender is lost.
     Seek(TaskId, u64),
+}
+
+impl ActorMessage {
+    pub fn name_mut(&mut self) -> Option<&mut Name> {
+        match self {
+            Self::Register(name, _)
+            | Self::Restore(name, _)
+            | Self::Unregister(name, _)
+            | Self::Find(name, _) => Some(name),
+            _ => None,
+        }
+    }
 }
 
 /// From a Python process to its runtime.
@@ -166,6 +234,11 @@ pub enum ActorRequest {
         actor: TaskId,
         restarts: bool,
     },
+    /// Answered by `Killed`, once the `Kill` before it cannot be lost.
+    AwaitKill {
+        actor: TaskId,
+        request: RequestId,
+    },
     /// This process has a handle.
     Hold(TaskId),
     /// With no name, the asker's own actor. Answered by `Handle`.
@@ -191,9 +264,10 @@ pub enum ActorRequest {
 impl ActorRequest {
     pub fn request(&self) -> Option<RequestId> {
         match self {
-            Self::Next { request, .. } | Self::Find { request, .. } | Self::Resources { request, .. } => {
-                Some(*request)
-            }
+            Self::Next { request, .. }
+            | Self::Find { request, .. }
+            | Self::Resources { request, .. }
+            | Self::AwaitKill { request, .. } => Some(*request),
             Self::Answer { .. }
             | Self::Hold(_)
             | Self::Exit { .. }
@@ -211,6 +285,7 @@ pub enum ActorReply {
     Handle(Option<(TaskId, Bytes)>),
     /// The name, address and resources of each.
     Nodes(Vec<(String, String, Resources)>),
+    Killed,
 }
 
 /// A method's call, as its instance gets it.
@@ -222,6 +297,41 @@ pub struct Letter {
     pub deps: Vec<Payload>,
     #[cfg(feature = "debugger")]
     pub debug: Option<Box<crate::debug::OfferDebug>>,
+}
+
+/// One node's part of `hopstep actors`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Listing {
+    pub rows: Vec<ActorRow>,
+    /// Those that are other users'.
+    pub hidden: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ActorRow {
+    pub actor: TaskId,
+    pub user: String,
+    pub class: String,
+    pub name: Option<Name>,
+    pub is_detached: bool,
+    /// False if this node only owns it.
+    pub is_placed: bool,
+    pub pid: Option<u32>,
+    pub state: ActorState,
+    pub restarts: u32,
+    pub max_restarts: u32,
+    /// Those in its mailbox that have no answer yet.
+    pub calls: u64,
+    pub resources: Resources,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ActorState {
+    /// For a node, its arguments, its resources or a process.
+    Waiting,
+    /// Its constructor has yet to return.
+    Starting,
+    Alive,
 }
 
 /// Ends what a step says when its target is a shared actor.

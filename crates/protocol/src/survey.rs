@@ -77,6 +77,7 @@ pub enum Question {
     Tapes(crate::tapes::Wanted),
     /// What this task or job has printed, after these serials.
     Logs(TaskId, BTreeMap<PeerId, u64>),
+    Actors,
 }
 
 /// A cancel that a client may have missed. The voters keep the latest, and each gateway shows them to its guests.
@@ -142,6 +143,7 @@ pub enum Answer {
     Nodes(Vec<String>),
     Tapes(Box<crate::tapes::Found>),
     Logs(crate::logs::Page),
+    Actors(crate::actors::Listing),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

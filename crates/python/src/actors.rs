@@ -20,11 +20,11 @@ pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<Methods>()?;
     module.add_class::<mailbox::Letter>()?;
     let functions = [
+        wrap_pyfunction!(assigned_resources, module),
         wrap_pyfunction!(check_options, module),
         wrap_pyfunction!(client_id, module),
         wrap_pyfunction!(create_actor, module),
         wrap_pyfunction!(find_actor, module),
-        wrap_pyfunction!(has_gpus, module),
         wrap_pyfunction!(kill_actor, module),
         wrap_pyfunction!(life_of, module),
         wrap_pyfunction!(node_resources, module),
@@ -73,24 +73,25 @@ fn life_of<'py>(remote_class: &Bound<'py, PyAny>) -> PyResult<Bound<'py, RemoteF
     RemoteFunction::wrap(remote_class, Options::default())
 }
 
-/// Gives the ref that keeps the actor alive.
+/// Gives the ref that keeps the actor alive. `manner` says whether it is detached, and its `max_concurrency`.
 #[pyfunction]
 fn create_actor(
     life: &Bound<'_, RemoteFunction>,
     keywords: &Bound<'_, PyDict>,
     name: Option<(String, String)>,
-    is_detached: bool,
+    manner: (bool, Option<u32>),
     description: &Bound<'_, PyAny>,
     args: &Bound<'_, PyTuple>,
     kwargs: &Bound<'_, PyDict>,
 ) -> PyResult<Py<PyAny>> {
+    let (is_detached, concurrency) = manner;
     let defaults = Options { milli_cpus: 0, spread: true, ..Options::default() };
     let mut options = options::parse(&defaults, Some(keywords))?;
     let description = pickling::dump(description, || "the options of an actor's methods".into())?.bytes;
     let name = name.map(|(namespace, name)| Name { user: String::new(), namespace, name });
     let cpus = u64::from(options.milli_cpus);
     options.change_process(|process| {
-        process.actor = Some(Part::Life(Box::new(Life { name, is_detached, description })));
+        process.actor = Some(Part::Life(Box::new(Life { name, is_detached, concurrency, description })));
         process.resources.extend((cpus > 0).then(|| (CPU.into(), cpus)));
         process.max_calls = 1;
     });
@@ -118,11 +119,15 @@ fn find_actor(
     }
 }
 
+/// Returns once no fault can undo it. The order is given first, as a task that is being cancelled cannot wait.
 #[pyfunction]
-fn kill_actor(handle: &ObjectRef, restarts: bool) -> PyResult<()> {
+fn kill_actor(py: Python<'_>, handle: &ObjectRef, restarts: bool) -> PyResult<()> {
     let actor = handle.live_id()?.0;
     handle.link.send(FromWorker::Actors(Box::new(ActorRequest::Kill { actor, restarts })));
-    Ok(())
+    match Caller::on(handle.link.clone()).ok().filter(|caller| caller.live_ticket(py).is_ok()) {
+        Some(caller) => ask(py, &caller, |request| ActorRequest::AwaitKill { actor, request }).map(drop),
+        None => Ok(()),
+    }
 }
 
 /// So that `submit` can refuse it, and the runtime can find its owner.
@@ -221,7 +226,8 @@ impl Methods {
     }
 }
 
+/// `None` outside a task.
 #[pyfunction]
-fn has_gpus() -> bool {
-    crate::worker::attempts::of_this_thread().is_some_and(|attempt| attempt.has_gpus)
+fn assigned_resources() -> Option<Resources> {
+    crate::worker::attempts::of_this_thread().map(|attempt| attempt.assigned())
 }

@@ -42,7 +42,11 @@ pub fn launch(
 
 #[inline]
 pub fn results(py: Python<'_>, caller: &Caller, task: TaskId, options: &Options) -> PyResult<Py<PyAny>> {
-    let result = |index| ObjectRef::of_launch(&caller.link, task, index).untracked(py);
+    let result = |index| {
+        let mut result = ObjectRef::of_launch(&caller.link, task, index);
+        *result.is_of_method.get_mut() = options.callee().is_some();
+        result.untracked(py)
+    };
     match options.returns {
         0 => Ok(py.None()),
         1 => result(0),

@@ -126,6 +126,10 @@ fn dump_plain(value: &Bound<'_, PyAny>) -> Option<Pickled> {
 fn noting(refs: &mut Vec<Py<ObjectRef>>) -> impl FnMut(&Bound<'_, PyAny>) -> Option<[u8; 16]> {
     |other| {
         let found = other.cast_exact::<ObjectRef>().ok().filter(|found| found.get().link.is_open())?;
+        // Its pickle says so, which a plain one cannot.
+        if found.get().is_of_method.load(std::sync::atomic::Ordering::Relaxed) {
+            return None;
+        }
         refs.push(found.clone().unbind());
         Some(found.get().id.0.to_bytes())
     }

@@ -10,7 +10,7 @@ use hopstep_protocol::worker::FromWorker;
 use hopstep_protocol::{ObjectId, TaskId};
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyType};
+use pyo3::types::{PyBytes, PyTuple, PyType};
 
 #[cfg(feature = "debugger")]
 use crate::debug::names;
@@ -31,6 +31,8 @@ pub struct ObjectRef {
     pub is_ready: AtomicBool,
     /// It is inside an actor's handle.
     pub is_handle: AtomicBool,
+    /// It is the result of an actor's method.
+    pub is_of_method: AtomicBool,
     pub definitions: Definitions,
     /// Which of its task's results it is, if a `.remote()` in this process gave it.
     pub result_index: Option<u16>,
@@ -98,6 +100,7 @@ impl ObjectRef {
             granted: granted.into(),
             is_ready: AtomicBool::new(false),
             is_handle: AtomicBool::new(false),
+            is_of_method: AtomicBool::new(false),
             definitions: Definitions::RECEIVED,
             result_index: None,
             #[cfg(feature = "debugger")]
@@ -213,10 +216,14 @@ impl ObjectRef {
         slf
     }
 
-    fn __reduce__<'py>(slf: &Bound<'py, Self>) -> PyResult<(Bound<'py, PyAny>, (Bound<'py, PyBytes>,))> {
+    fn __reduce__<'py>(slf: &Bound<'py, Self>) -> PyResult<(Bound<'py, PyAny>, Bound<'py, PyTuple>)> {
         pickling::record_ref(slf)?;
         let id = PyBytes::new(slf.py(), &slf.get().id.0.to_bytes());
-        Ok((imported!(slf.py(), "hopstep._core", "_ref")?.clone(), (id,)))
+        let args = match slf.get().is_of_method.load(Relaxed) {
+            true => (id, true).into_pyobject(slf.py())?,
+            false => (id,).into_pyobject(slf.py())?,
+        };
+        Ok((imported!(slf.py(), "hopstep._core", "_ref")?.clone(), args))
     }
 
     #[classmethod]
@@ -227,6 +234,9 @@ impl ObjectRef {
 
 /// Restores a pickled ref.
 #[pyfunction]
-pub fn _ref(py: Python<'_>, id: [u8; 16]) -> PyResult<Py<ObjectRef>> {
-    pickling::restore_ref(py, ObjectId(TaskId::from_bytes(id)))
+#[pyo3(signature = (id, is_of_method=false))]
+pub fn _ref(py: Python<'_>, id: [u8; 16], is_of_method: bool) -> PyResult<Py<ObjectRef>> {
+    let restored = pickling::restore_ref(py, ObjectId(TaskId::from_bytes(id)))?;
+    restored.get().is_of_method.store(is_of_method, Relaxed);
+    Ok(restored)
 }

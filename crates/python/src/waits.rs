@@ -342,6 +342,11 @@ pub fn put(value: &Bound<'_, PyAny>) -> PyResult<ObjectRef> {
 #[pyfunction]
 #[pyo3(signature = (object_ref, *, force=false, recursive=true))]
 pub fn cancel(object_ref: &ObjectRef, force: bool, recursive: bool) -> PyResult<()> {
+    if force && object_ref.is_of_method.load(Relaxed) {
+        return Err(PyValueError::new_err(
+            "force=True cannot cancel an actor's method, as it would end the actor: use kill() for that",
+        ));
+    }
     let cancel_mode = CancelMode { is_forced: force, keeps_children: !recursive };
     let id = object_ref.live_id()?;
     object_ref.link.send(if cancel_mode == CancelMode::default() {

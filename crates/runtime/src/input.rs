@@ -178,7 +178,6 @@ impl<H: Host> Runtime<H> {
         self.peers.note_lost_channel(peer, self.now);
         agent::peer_lost(self, peer);
         executor::survivors_lost_peer(self, peer);
-        crate::actors::find_heirs(self, peer);
         executor::abandon_attempts_of(self, peer);
         executor::fence_lost_peer(self, peer);
         executor::trails_lost_peer(self, peer);

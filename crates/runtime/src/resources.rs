@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hopstep_protocol::actors::{ActorMessage, ActorReply, CPU, GPU, Resources, VISIBLE_DEVICES};
+use hopstep_protocol::actors::{ActorMessage, ActorReply, CPU, GPU, MEMORY, Resources, VISIBLE_DEVICES};
 use hopstep_protocol::peer::{Leeway, Verdict};
 use hopstep_protocol::worker::RequestId;
 use hopstep_protocol::{PeerId, Ticket, WorkerId};
 
 use crate::cluster::peers::Node;
 use crate::timers::Alarm;
-use crate::{Host, Runtime, actors, executor};
+use crate::{Host, Runtime, actors, agent, executor};
 
 /// After this long, the newest few attempts that wait try another node.
 const PATIENCE: Duration = Duration::from_millis(100);
@@ -47,7 +47,8 @@ impl Node {
     }
 
     fn all(&self) -> Resources {
-        self.resources.clone().into_iter().chain([(CPU.into(), self.amount(CPU))]).collect()
+        let own = [(CPU.into(), self.amount(CPU)), (MEMORY.into(), self.memory.saturating_mul(1000))];
+        self.resources.clone().into_iter().chain(own).collect()
     }
 }
 
@@ -64,6 +65,18 @@ pub fn nodes_with(rt: &Runtime<impl Host>, wanted: &Resources) -> impl Iterator<
 #[inline]
 pub fn are_elsewhere(rt: &Runtime<impl Host>, wanted: &Resources) -> bool {
     wanted.is_empty() || nodes_with(rt, wanted).any(|it| it != rt.me && rt.peers.is_willing(it))
+}
+
+pub fn holders<H: Host>(rt: &Runtime<H>) -> impl Iterator<Item = (Ticket, &Resources)> {
+    rt.ledger.held.iter().map(|(ticket, (held, _))| (*ticket, held))
+}
+
+pub fn is_holder(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
+    rt.ledger.held.contains_key(&ticket)
+}
+
+pub fn waiters<H: Host>(rt: &Runtime<H>) -> impl Iterator<Item = (&Resources, &BTreeSet<Ticket>)> {
+    rt.ledger.waiting.iter()
 }
 
 /// Takes all that is wanted, or nothing.
@@ -98,6 +111,7 @@ pub fn must_wait(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
     rt.executor.prepare_again(ticket);
     rt.ledger.waiting.entry(wanted).or_default().insert(ticket);
     rt.timers.set(Alarm::Actors, rt.now + PATIENCE);
+    agent::resources_changed(rt);
     true
 }
 
@@ -121,6 +135,7 @@ fn start_waiting(rt: &mut Runtime<impl Host>) {
         }
     }
     rt.ledger.waiting.extend(queues.into_iter().filter(|(_, queue)| !queue.is_empty()));
+    agent::resources_changed(rt);
     started.into_iter().for_each(|ticket| executor::prerequisite_ready(rt, ticket));
 }
 
@@ -149,7 +164,10 @@ pub fn tell_free(rt: &mut Runtime<impl Host>, to: PeerId, id: u64) {
     let mut free = rt.peers.live.get(&rt.me).filter(|it| !it.is_draining).map(Node::all).unwrap_or_default();
     let running: u64 = executor::busy_in_production(rt).map(|(_, worker)| u64::from(worker.milli_cpus)).sum();
     for (name, amount) in &mut free {
-        let used = rt.ledger.used.get(name).unwrap_or(&0) + if name == CPU { running } else { 0 };
+        let used = match name.as_str() {
+            MEMORY => rt.executor.reserved().saturating_mul(1000),
+            name => rt.ledger.used.get(name).unwrap_or(&0) + if name == CPU { running } else { 0 },
+        };
         *amount = amount.saturating_sub(used);
     }
     actors::send(rt, to, ActorMessage::Free(id, free));

@@ -195,6 +195,7 @@ impl TaskInfo {
             TaskState::Queued => "queued",
             TaskState::Running => "running",
             TaskState::Blocked => "blocked",
+            TaskState::Idle => "idle",
             TaskState::Paused => "paused",
         }
     }

@@ -20,7 +20,6 @@ def live(remote_class: type, concurrency: int | None, /, *args: Any, **kwargs: A
     """Serves calls until the attempt is interrupted."""
     plain = remote_class.__bases__[0]
     _context.is_actor = True
-    concurrency = concurrency and min(concurrency, 1 << 30)
     if inspect.getmembers(plain, inspect.iscoroutinefunction):
         asyncio.run(_serve_async(plain, concurrency or _ASYNC_CONCURRENCY, args, kwargs))
     elif concurrency and concurrency > 1:
@@ -36,15 +35,31 @@ def _construct(plain: type, args: tuple[Any, ...], kwargs: dict[str, Any]) -> ob
     try:
         instance = plain(*args, **kwargs)
     except BaseException as error:
-        _core.end_constructor(error)
-        below = error.__traceback__ and error.__traceback__.tb_next
-        text = "".join(traceback.format_exception(type(error), error, below))
-        _core.end_actor(
-            f"its constructor raised an exception\n\n{text}".encode(errors="replace").decode()
-        )
+        _fail_to_construct(error)
         raise
     _core.end_constructor(None)
     return instance
+
+
+async def _construct_async(plain: Any, args: tuple[Any, ...], kwargs: dict[str, Any]) -> object:
+    if not inspect.iscoroutinefunction(plain.__init__):
+        return _construct(plain, args, kwargs)
+    try:
+        instance = plain.__new__(plain, *args, **kwargs)
+        await instance.__init__(*args, **kwargs)
+    except BaseException as error:
+        _fail_to_construct(error)
+        raise
+    _core.end_constructor(None)
+    return instance
+
+
+def _fail_to_construct(error: BaseException) -> None:
+    _core.end_constructor(error)
+    below = error.__traceback__ and error.__traceback__.tb_next
+    text = "".join(traceback.format_exception(type(error), error, below))
+    why = f"its constructor raised an exception\n\n{text}"
+    _core.end_actor(why.encode(errors="replace").decode())
 
 
 def _fail(letter: _core.Letter, error: BaseException) -> None:
@@ -91,7 +106,7 @@ async def _serve_async(
     plain: type, most: int, args: tuple[Any, ...], kwargs: dict[str, Any]
 ) -> None:
     instance, turns, loop = (
-        _construct(plain, args, kwargs),
+        await _construct_async(plain, args, kwargs),
         asyncio.Semaphore(most),
         asyncio.get_running_loop(),
     )

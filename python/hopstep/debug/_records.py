@@ -116,7 +116,7 @@ class TaskInfo:
     pid: int | None
     """Of its worker on that node, once it has started."""
     state: str
-    """`needs arguments`, `held`, `sent`, `queued`, `running`, `blocked` or `paused`.
+    """`needs arguments`, `held`, `sent`, `queued`, `running`, `blocked`, `paused` or `idle`.
     Once it has ended, `finished` or `failed`."""
     age: float
     waits_for: list[str]

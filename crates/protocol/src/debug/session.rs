@@ -352,6 +352,8 @@ pub enum TaskState {
     Running,
     Blocked,
     Paused,
+    /// An actor that has no call.
+    Idle,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

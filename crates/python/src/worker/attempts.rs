@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
+use hopstep_protocol::actors::{CPU, MEMORY, Resources};
 use hopstep_protocol::worker::Offer;
 use hopstep_protocol::{BadId, JobId, Mint, Series, TaskId, Tenant, Ticket};
 use parking_lot::Mutex;
@@ -30,7 +31,9 @@ pub struct Attempt {
     number: u32,
     /// It needs one core, and its function has done whatever it does on its first calls.
     pub is_routine: bool,
-    pub has_gpus: bool,
+    milli_cpus: u32,
+    memory: u64,
+    resources: Resources,
     /// Python's id for the attempt's own thread while that may be interrupted, or else 0.
     interruptible: AtomicU64,
     interrupted: AtomicBool,
@@ -72,7 +75,9 @@ impl Attempt {
             tenant: offer.spec.call.options.tenant.clone(),
             number: offer.attempt,
             is_routine,
-            has_gpus: offer.spec.call.options.process().resources.contains_key(hopstep_protocol::actors::GPU),
+            milli_cpus: offer.spec.call.options.milli_cpus,
+            memory: offer.spec.call.options.process().memory,
+            resources: offer.spec.call.options.process().resources.clone(),
             interruptible: AtomicU64::new(0),
             interrupted: AtomicBool::new(false),
             is_unwinding: AtomicBool::new(false),
@@ -88,6 +93,12 @@ impl Attempt {
             #[cfg(feature = "debugger")]
             tape: Tape::of(offer),
         }
+    }
+
+    /// The thousandths of all that it has asked for.
+    pub fn assigned(&self) -> Resources {
+        let own = [(CPU.into(), self.milli_cpus.into()), (MEMORY.into(), self.memory.saturating_mul(1000))];
+        own.into_iter().chain(self.resources.clone()).filter(|(_, amount)| *amount > 0).collect()
     }
 
     pub fn new_id(&self, workers: &Mutex<Mint>, returns: u32) -> TaskId {

@@ -240,8 +240,9 @@ impl<'py> Task<'py> {
                 .iter()
                 .for_each(|tape| tape.note_given(_place, offer.spec.call.deps[_index], _value));
         })?;
-        if offer.spec.call.options.actor().is_some() {
-            let args = PyTuple::new(py, Vec::from_iter([function].into_iter().chain(args)))?;
+        if let Some(life) = offer.spec.call.options.life() {
+            let own = [function, life.concurrency.into_pyobject(py)?];
+            let args = PyTuple::new(py, Vec::from_iter(own.into_iter().chain(args)))?;
             return Ok(Loaded {
                 function: imported!(py, "hopstep._workers._actors", "live")?.clone(),
                 args,

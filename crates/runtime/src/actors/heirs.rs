@@ -1,66 +1,238 @@
-//! A detached actor outlives its owner. Its instance's node has all that a restart needs, and gives that to an *heir*.
+//! When a detached actor's owner is evicted, the oldest node that is left is its *heir*.
 //!
-//! Only the one live instance can do so, and only once the owner is evicted. So an actor never has two owners.
+//! The heir has the will as a deputy, or gets one from the instance's node. It then *claims* the instance, which answers
+//! its callers all the while.
 
-use hopstep_protocol::actors::ActorMessage;
-use hopstep_protocol::peer::Loan;
-use hopstep_protocol::{Blob, Call, ObjectId, Outcome, PeerId, Ticket};
+use std::collections::{BTreeMap, VecDeque};
 
-use super::{lives, mailboxes, send};
-use crate::executor::AttemptState;
+use hopstep_protocol::actors::{ActorMessage, Will, WillChange};
+use hopstep_protocol::peer::{Message, Transfer, Verdict};
+use hopstep_protocol::{Failure, ObjectId, PeerId, TaskId, Ticket};
+
+use super::{lives, mailboxes, send, wills};
 use crate::{Host, Runtime, blobs, executor, objects};
 
-/// Before the lost peer's attempts are abandoned.
-pub fn find_heirs(rt: &mut Runtime<impl Host>, lost: PeerId) {
-    if lost.is_guest() || !rt.peers.is_gone(lost) {
-        return;
-    }
-    let is_whole = |ticket: &Ticket| {
-        let attempt = &rt.executor[ticket];
-        attempt.spec.call.options.life().is_some_and(|life| life.is_detached)
-            && !matches!(attempt.state, AttemptState::Preparing(1..))
-    };
-    let orphans = rt.executor.listed().filter(|((owner, _), _)| *owner == lost).map(|(_, ticket)| ticket);
-    let mut instances = Vec::from_iter(orphans.filter(is_whole));
-    instances.sort_unstable();
-    instances.into_iter().for_each(|instance| bequeath(rt, instance));
+const MOST_REMEMBERED: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Heirs {
+    /// Each with its owner. They hold the refs that they were lent.
+    wills: BTreeMap<TaskId, (PeerId, Box<Will>)>,
+    /// The youngest node that has spoken as an owner.
+    owner: Option<PeerId>,
+    /// From nodes that heard of an eviction before this one did.
+    offers: Vec<(PeerId, Will)>,
+    /// Those here that their wills name.
+    instances: BTreeMap<TaskId, Ticket>,
+    /// The latest wills that were revoked, as an instance's node may yet send one.
+    revoked: VecDeque<TaskId>,
+    /// The latest actors whose instances here have ended for good, as an heir may yet claim one.
+    exited: VecDeque<TaskId>,
 }
 
-fn bequeath(rt: &mut Runtime<impl Host>, instance: Ticket) {
-    // On another node, the heir can restart it when this one is lost.
-    let is_fit = |node: &PeerId| *node != rt.me && rt.peers.live.get(node).is_some_and(|it| !it.is_draining);
-    let heir = rt.actors.names.by_age().find(is_fit).unwrap_or(rt.me);
-    let attempt = &rt.executor[&instance];
-    let (call, epoch) = (Box::new(attempt.spec.call.clone()), attempt.number);
-    let values = attempt.deps.iter().flatten().map(|value| value.outcome.clone());
-    let values = call.deps.iter().copied().zip(values).collect();
-    let refs = Vec::from_iter(attempt.given_refs());
-    let loans = refs.into_iter().map(|id| objects::lend(rt, heir, id)).collect();
-    let (actor, blobs) = (call.task, lives::code_of(rt, &call));
-    executor::change_owner(rt, instance, heir, (actor, epoch));
-    send(rt, heir, ActorMessage::Inherit { call, epoch, blobs, loans, values });
-    if let Some(concurrency) = mailboxes::concurrency_of(rt, actor) {
-        send(rt, heir, ActorMessage::Started { actor, epoch, concurrency });
+fn remember(latest: &mut VecDeque<TaskId>, actor: TaskId) {
+    latest.drain(..(latest.len() + 1).saturating_sub(MOST_REMEMBERED));
+    latest.push_back(actor);
+}
+
+pub(super) fn note_revoked(rt: &mut Runtime<impl Host>, actor: TaskId) {
+    remember(&mut rt.actors.heirs.revoked, actor);
+}
+
+pub(super) fn wills_held<H: Host>(rt: &Runtime<H>) -> impl Iterator<Item = TaskId> {
+    rt.actors.heirs.wills.keys().copied()
+}
+
+/// A younger node acts as the owner only once it has heard of the older one's eviction, which may be news here.
+fn succeeds(rt: &Runtime<impl Host>, node: PeerId, owner: PeerId) -> bool {
+    let first = rt.actors.names.by_age().find(|it| [node, owner].contains(it));
+    !node.is_guest() && (rt.peers.is_gone(owner) || first == Some(owner))
+}
+
+fn refs_of(will: &Will) -> impl Iterator<Item = ObjectId> {
+    will.loans.iter().map(|loan| loan.object)
+}
+
+fn keep(rt: &mut Runtime<impl Host>, from: PeerId, will: &Will) {
+    for loan in &will.loans {
+        objects::borrow(rt, from, *loan);
+        objects::retain(rt, loan.object);
     }
 }
 
-pub(super) fn inherit(
-    rt: &mut Runtime<impl Host>,
-    (node, epoch): (PeerId, u32),
-    call: Call,
-    code: Vec<Blob>,
-    loans: Vec<Loan>,
-    values: Vec<(ObjectId, Outcome)>,
-) {
-    let is_life = call.options.life().is_some_and(|life| life.is_detached) && call.options.returns == 1;
-    if rt.me.is_guest() || node.is_guest() || !is_life || rt.owner.contains_key(&call.task) {
+fn discard(rt: &mut Runtime<impl Host>, actor: TaskId) {
+    if let Some((_, will)) = rt.actors.heirs.wills.remove(&actor) {
+        objects::release_all(rt, refs_of(&will));
+        note_revoked(rt, actor);
+    }
+}
+
+pub(super) fn take_change(rt: &mut Runtime<impl Host>, from: PeerId, number: u64, change: WillChange) {
+    if rt.me.is_guest() || from.is_guest() {
         return;
     }
+    let deposit = if let WillChange::Deposit(will) = &change { Some(&**will) } else { None };
+    deposit.into_iter().for_each(|will| keep(rt, from, will));
+    if rt.actors.heirs.owner.is_some_and(|owner| !succeeds(rt, from, owner)) {
+        return objects::release_all(rt, deposit.into_iter().flat_map(refs_of));
+    }
+    rt.actors.heirs.owner = Some(from);
+    match change {
+        WillChange::Deposit(will) => {
+            let old = rt.actors.heirs.wills.insert(will.call.task, (from, will));
+            old.into_iter().for_each(|(_, will)| objects::release_all(rt, refs_of(&will)));
+        }
+        WillChange::Moved { actor, epoch, node } => {
+            rt.actors
+                .heirs
+                .wills
+                .entry(actor)
+                .and_modify(|(_, it)| (it.epoch, it.node) = (epoch, Some(node)));
+        }
+        WillChange::Revoke(actor) => discard(rt, actor),
+        WillChange::Only(mut actors) => {
+            actors.sort_unstable();
+            let stale = Vec::from_iter(wills_held(rt).filter(|actor| actors.binary_search(actor).is_err()));
+            stale.into_iter().for_each(|actor| discard(rt, actor));
+        }
+    }
+    send(rt, from, ActorMessage::Noted(number));
+}
+
+/// After the loss of a node, or of the channel to one.
+pub(super) fn seek_heirs(rt: &mut Runtime<impl Host>) {
+    let Some(heir) = rt.actors.names.registrar else { return };
+    let ownerless = rt.actors.heirs.wills.iter().filter(|(_, (owner, _))| rt.peers.is_gone(*owner));
+    let ownerless = Vec::from_iter(ownerless.map(|(actor, _)| *actor));
+    if heir == rt.me {
+        for actor in ownerless {
+            // First, or the new deputies would hear that this will is revoked.
+            wills::want_deputies(rt);
+            rt.actors.heirs.wills.remove(&actor).into_iter().for_each(|(_, will)| inherit(rt, *will));
+        }
+        take_offers(rt);
+    } else if !ownerless.is_empty() {
+        // The heir then says which wills still hold, though it may have none.
+        send(rt, heir, ActorMessage::Noted(0));
+    }
+    for instance in Vec::from_iter(rt.actors.heirs.instances.values().copied()) {
+        if awaits_heir(rt, instance) {
+            let attempt = &rt.executor[&instance];
+            let (call, place) = (attempt.spec.call.clone(), (attempt.number, Some(rt.me)));
+            let values = attempt.deps.iter().flatten().map(|value| value.outcome.clone());
+            let values = call.deps.iter().copied().zip(values).collect();
+            let will = wills::draw_up(rt, heir, call, values, place);
+            send(rt, heir, ActorMessage::Inherit(will));
+        }
+    }
+}
+
+/// Such an attempt is not abandoned with its owner.
+pub fn awaits_heir(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
+    let attempt = &rt.executor[&ticket];
+    rt.actors.heirs.instances.get(&attempt.spec.call.task) == Some(&ticket)
+        && !attempt.owner.is_guest()
+        && rt.peers.is_gone(attempt.owner)
+}
+
+pub(super) fn take_will(rt: &mut Runtime<impl Host>, node: PeerId, will: Will) {
+    if !rt.me.is_guest() && !node.is_guest() {
+        keep(rt, node, &will);
+        rt.actors.heirs.offers.push((node, will));
+        if rt.actors.names.registrar == Some(rt.me) {
+            take_offers(rt);
+        }
+    }
+}
+
+fn take_offers(rt: &mut Runtime<impl Host>) {
+    for (node, will) in std::mem::take(&mut rt.actors.heirs.offers) {
+        let actor = will.call.task;
+        match rt.actors.heirs.revoked.contains(&actor) {
+            true => objects::release_all(rt, refs_of(&will)),
+            false => inherit(rt, will),
+        }
+        // It follows any claim, and then finds nothing to end.
+        send(rt, node, ActorMessage::Disown(actor));
+    }
+}
+
+fn inherit(rt: &mut Runtime<impl Host>, will: Will) {
+    let refs = Vec::from_iter(refs_of(&will));
+    let Will { call, blobs: code, values, epoch, node, .. } = will;
     let actor = call.task;
-    loans.into_iter().for_each(|loan| objects::borrow(rt, node, loan));
-    objects::load_stored(rt, values);
-    objects::become_owner(rt, actor.result(0));
-    lives::own(rt, call, Some(node));
-    rt.owner.take_over(actor, node, epoch);
-    code.into_iter().for_each(|blob| blobs::store_blob(rt, blob));
+    if call.options.life().is_some_and(|life| life.is_detached)
+        && call.options.returns == 1
+        && !rt.owner.contains_key(&actor)
+    {
+        objects::load_stored(rt, values);
+        objects::become_owner(rt, actor.result(0));
+        lives::own_again(rt, call, node);
+        rt.owner.take_over(actor, node, epoch);
+        code.into_iter().for_each(|blob| blobs::store_blob(rt, blob));
+        lives::deposit_will(rt, actor);
+        match node {
+            Some(node) if rt.peers.is_gone(node) => crate::owner::retry_tasks_on(rt, node),
+            Some(node) => send(rt, node, ActorMessage::Claim { actor, epoch }),
+            None => crate::owner::await_arguments(rt, actor),
+        }
+    }
+    objects::release_all(rt, refs);
+}
+
+/// The instance that has yet to pass to this heir.
+fn unclaimed(rt: &Runtime<impl Host>, heir: PeerId, actor: TaskId) -> Option<Ticket> {
+    let is_left = |owner| owner != heir && succeeds(rt, heir, owner);
+    rt.actors.heirs.instances.get(&actor).copied().filter(|it| is_left(rt.executor[it].owner))
+}
+
+pub(super) fn take_claim(rt: &mut Runtime<impl Host>, heir: PeerId, actor: TaskId, epoch: u32) {
+    if let Some(instance) = unclaimed(rt, heir, actor).filter(|it| rt.executor[it].number == epoch) {
+        executor::change_owner(rt, instance, heir, (actor, epoch));
+        if let Some(concurrency) = mailboxes::concurrency_of(rt, actor) {
+            send(rt, heir, ActorMessage::Started { actor, epoch, concurrency });
+        }
+        return;
+    }
+    end_unclaimed(rt, heir, actor);
+    let failure = if rt.actors.heirs.exited.contains(&actor) { Failure::ActorDied } else { Failure::Crashed };
+    let verdict = Verdict::Failed(failure, "its instance ended as its owner was lost".into());
+    rt.send(heir, Message::Done { task: actor, attempt: epoch, verdict, transfer: Transfer::default() });
+}
+
+pub(super) fn end_unclaimed(rt: &mut Runtime<impl Host>, heir: PeerId, actor: TaskId) {
+    unclaimed(rt, heir, actor).into_iter().for_each(|instance| executor::give_up(rt, instance, None));
+}
+
+/// For a detached actor's attempt that has all its inputs. No heir may be unaware of an instance.
+pub(super) fn must_wait(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
+    let (actor, owner) = (rt.executor[&ticket].spec.call.task, rt.executor[&ticket].owner);
+    if rt.actors.heirs.instances.get(&actor) == Some(&ticket) {
+        return false;
+    }
+    rt.executor.prepare_again(ticket);
+    send(rt, owner, ActorMessage::MayBegin(actor, ticket));
+    true
+}
+
+pub(super) fn begin(rt: &mut Runtime<impl Host>, owner: PeerId, ticket: Ticket) {
+    let attempt = rt.executor.get(&ticket).filter(|it| it.owner == owner && !it.given_up);
+    let Some(actor) = attempt.filter(|it| it.spec.call.options.life().is_some()).map(|it| it.spec.call.task)
+    else {
+        return;
+    };
+    end_unclaimed(rt, owner, actor);
+    if rt.actors.heirs.instances.insert(actor, ticket) != Some(ticket) {
+        executor::prerequisite_ready(rt, ticket);
+    }
+}
+
+pub(super) fn note_concluded(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<&Verdict>) {
+    let actor = rt.executor[&ticket].spec.call.task;
+    if rt.actors.heirs.instances.get(&actor) == Some(&ticket) {
+        rt.actors.heirs.instances.remove(&actor);
+        if matches!(verdict, Some(Verdict::Failed(Failure::ActorDied | Failure::Cancelled, _))) {
+            remember(&mut rt.actors.heirs.exited, actor);
+        }
+    }
 }

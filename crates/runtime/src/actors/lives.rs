@@ -5,18 +5,17 @@
 use std::time::Duration;
 
 use hopstep_protocol::actors::{ActorMessage, Name, Place, Seeker};
-use hopstep_protocol::peer::{Abort, Loan, Provenance};
-use hopstep_protocol::{Blob, Call, Failure, Outcome, PeerId, TaskId, WorkerId};
+use hopstep_protocol::peer::{Abort, Loan, Provenance, Verdict};
+use hopstep_protocol::{Blob, Call, Failure, Outcome, PeerId, TaskId, Ticket, WorkerId};
 
-use super::{names, routes, send};
+use super::wills::{self, Then};
+use super::{heirs, names, routes, send};
+use crate::owner::OwnedState;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, blobs, objects, owner};
 
 pub(super) const KILLED: &str = "it was killed by kill()";
-/// After so many lost channels to a node that is not evicted, its actor is given up.
-const MOST_UNANSWERED: u32 = 3;
 const LOOK_FOR_LEASE: Duration = Duration::from_millis(100);
-const TRIES_ELSEWHERE: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Life {
@@ -24,17 +23,37 @@ pub(super) struct Life {
     is_registered: bool,
     /// Where an instance may still be.
     last_node: Option<PeerId>,
-    /// How many `Stop`s that node has yet to answer, and how many channels were lost with one.
+    /// How many `Stop`s that node has yet to answer.
     stops: u32,
-    unanswered: u32,
-    /// How often it has been sent out since it last started.
-    tries: u32,
+    /// The task or the instance that made it.
+    maker: Option<Ticket>,
+    /// The number of the latest change to its will, once it has one.
+    will: Option<u64>,
 }
 
-pub(super) fn create(rt: &mut Runtime<impl Host>, worker: WorkerId, call: Call) {
-    let handle = call.task.result(0);
-    own(rt, call, None);
-    objects::grant(rt, worker, handle);
+pub(super) fn create(rt: &mut Runtime<impl Host>, worker: WorkerId, by: Ticket, call: Call) {
+    let (actor, maker) = (call.task, Some(by).filter(|by| *by != Ticket::CLIENT));
+    rt.actors.made.extend(maker.map(|maker| (maker, actor)));
+    own(rt, call, Life { maker, ..Life::default() });
+    objects::grant(rt, worker, actor.result(0));
+}
+
+/// As in Ray, a task's actors end only if its process does.
+#[inline]
+pub fn note_given_up(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<&Verdict>) {
+    let Some(Verdict::Failed(failure, _)) = verdict.filter(|_| !rt.actors.made.is_empty()) else { return };
+    let attempt = &rt.executor[&ticket];
+    let is_killed = matches!(failure, Failure::Crashed | Failure::OutOfMemory | Failure::TimedOut)
+        || *failure == Failure::Cancelled && attempt.cancel_mode.is_forced;
+    if is_killed && attempt.spec.call.options.actor().is_none() {
+        end_made_by(rt, ticket, "the task that made it has lost its process");
+    }
+}
+
+pub(super) fn end_made_by(rt: &mut Runtime<impl Host>, maker: Ticket, why: &str) {
+    let made = rt.actors.made.range((maker, TaskId { origin: 0, serial: 0 })..);
+    let made = Vec::from_iter(made.take_while(|(its, _)| *its == maker).map(|(_, actor)| *actor));
+    made.into_iter().for_each(|actor| end(rt, actor, why));
 }
 
 pub(super) fn create_detached(rt: &mut Runtime<impl Host>, worker: WorkerId, call: Call) {
@@ -47,7 +66,7 @@ pub(super) fn create_detached(rt: &mut Runtime<impl Host>, worker: WorkerId, cal
             objects::borrow(rt, owner, Loan { object: handle, owner, provenance: Provenance::Original });
         }
         None => {
-            own(rt, call, None);
+            own(rt, call, Life::default());
             owner::await_arguments(rt, handle.0);
         }
     }
@@ -68,7 +87,7 @@ pub(super) fn keep(
     }
     call.options.tenant.user = names::user_of(rt, from, &call.options.tenant.user).into();
     loans.into_iter().for_each(|loan| objects::borrow(rt, from, loan));
-    own(rt, call, None);
+    own(rt, call, Life::default());
     owner::await_arguments(rt, handle.0);
     code.into_iter().for_each(|blob| blobs::store_blob(rt, blob));
     objects::lend(rt, from, handle);
@@ -83,13 +102,15 @@ pub fn is_heritable(rt: &Runtime<impl Host>, actor: TaskId) -> bool {
     is_detached(rt, actor) && routes::node_of(rt, actor).is_some_and(|node| node != rt.me)
 }
 
-/// `last_node` has the instance of an actor that had another owner.
-pub(super) fn own(rt: &mut Runtime<impl Host>, call: Call, last_node: Option<PeerId>) {
+/// For an heir. The actor has had its name, and may have an instance on that node.
+pub(super) fn own_again(rt: &mut Runtime<impl Host>, call: Call, last_node: Option<PeerId>) {
+    own(rt, call, Life { is_registered: true, last_node, ..Life::default() });
+}
+
+fn own(rt: &mut Runtime<impl Host>, call: Call, life: Life) {
     let (actor, user) = (call.task, call.options.tenant.user.to_string());
     let name = call.options.life().and_then(|life| life.name.clone()).map(|name| Name { user, ..name });
-    rt.actors
-        .lives
-        .insert(actor, Life { name, is_registered: last_node.is_some(), last_node, ..Life::default() });
+    rt.actors.lives.insert(actor, Life { name, ..life });
     rt.actors.routes.entry(actor).or_default();
     owner::own_for_actor(rt, call);
     register(rt, actor);
@@ -111,20 +132,36 @@ pub(super) fn take_name(rt: &mut Runtime<impl Host>, from: PeerId, actor: TaskId
     let life = rt.actors.lives.get_mut(&actor).filter(|_| rt.actors.names.registrar == Some(from));
     let Some(life) = life else { return };
     life.is_registered = is_granted;
-    if is_granted { rt.owner.unblock(actor) } else { end(rt, actor, "another actor has its name") }
+    if !is_granted {
+        return end(rt, actor, "another actor has its name");
+    }
+    rt.owner.unblock(actor);
+    deposit_will(rt, actor);
+}
+
+/// A detached actor gets one as soon as it has its name and its arguments.
+pub(super) fn deposit_will(rt: &mut Runtime<impl Host>, actor: TaskId) {
+    let is_due = |life: &Life| life.will.is_none() && (life.name.is_none() || life.is_registered);
+    if is_detached(rt, actor)
+        && rt.actors.lives.get(&actor).is_some_and(is_due)
+        && !matches!(rt.owner[&actor].state, OwnedState::Needs(_))
+    {
+        let number = wills::deposit(rt, actor);
+        rt.actors.lives.entry(actor).and_modify(|life| life.will = Some(number));
+    }
+}
+
+pub(super) fn with_wills(rt: &Runtime<impl Host>) -> Vec<TaskId> {
+    rt.actors.lives.iter().filter(|(_, life)| life.will.is_some()).map(|(actor, _)| *actor).collect()
 }
 
 pub(super) fn must_wait(rt: &mut Runtime<impl Host>, actor: TaskId) -> bool {
     let Some(life) = rt.actors.lives.get_mut(&actor) else { return false };
     life.last_node.take_if(|node| rt.peers.is_gone(*node));
     let waits = life.last_node.is_some() || life.name.is_some() && !life.is_registered;
-    if life.stops == 0 {
-        stop(rt, actor, true);
-    }
-    routes::note_restart(rt, actor);
-    if shuns_its_owner(rt, actor) {
-        rt.owner.avoid(actor, rt.me);
-    }
+    stop_once(rt, actor);
+    routes::note_killed(rt, actor, u32::MAX);
+    deposit_will(rt, actor);
     // An owner that has been evicted may have an heir.
     let lacks_lease = is_detached(rt, actor) && rt.owner[&actor].attempt > 1 && !rt.host.has_lease();
     if lacks_lease {
@@ -133,22 +170,29 @@ pub(super) fn must_wait(rt: &mut Runtime<impl Host>, actor: TaskId) -> bool {
     waits || lacks_lease
 }
 
-/// One loss must not take both a detached actor and all that could restart it, unless other nodes keep giving it back.
-pub fn shuns_its_owner(rt: &Runtime<impl Host>, actor: TaskId) -> bool {
-    is_detached(rt, actor) && rt.actors.lives.get(&actor).is_some_and(|life| life.tries < TRIES_ELSEWHERE)
-}
-
-fn is_detached(rt: &Runtime<impl Host>, actor: TaskId) -> bool {
+pub(super) fn is_detached(rt: &Runtime<impl Host>, actor: TaskId) -> bool {
     rt.owner.get(&actor).and_then(|it| it.spec.call.options.life()).is_some_and(|life| life.is_detached)
 }
 
 pub fn note_sent(rt: &mut Runtime<impl Host>, actor: TaskId, node: PeerId) {
-    if let Some(life) = rt.actors.lives.get_mut(&actor).filter(|life| life.last_node != Some(node)) {
-        (life.last_node, life.stops, life.tries) = (Some(node), 0, life.tries.saturating_add(1));
+    let Some(life) = rt.actors.lives.get_mut(&actor) else { return };
+    if life.last_node.replace(node) != Some(node) {
+        life.stops = 0;
+    }
+    if life.will.is_some() {
+        let number = wills::note_move(rt, actor, rt.owner[&actor].attempt, node);
+        rt.actors.lives.entry(actor).and_modify(|life| life.will = Some(number));
     }
 }
 
-pub(super) fn stop(rt: &mut Runtime<impl Host>, actor: TaskId, restarts: bool) {
+/// Stops an instance so that it can restart, unless that order is on its way.
+pub(super) fn stop_once(rt: &mut Runtime<impl Host>, actor: TaskId) {
+    if rt.actors.lives.get(&actor).is_some_and(|life| life.stops == 0) {
+        stop(rt, actor, true);
+    }
+}
+
+fn stop(rt: &mut Runtime<impl Host>, actor: TaskId, restarts: bool) {
     if let Some(Life { last_node: Some(node), stops, .. }) = rt.actors.lives.get_mut(&actor) {
         *stops += 1;
         let node = *node;
@@ -158,21 +202,19 @@ pub(super) fn stop(rt: &mut Runtime<impl Host>, actor: TaskId, restarts: bool) {
 
 pub(super) fn note_stopped(rt: &mut Runtime<impl Host>, from: PeerId, actor: TaskId) {
     let Some(life) = rt.actors.lives.get_mut(&actor).filter(|it| it.last_node == Some(from)) else { return };
-    (life.stops, life.unanswered) = (life.stops.saturating_sub(1), 0);
-    if life.stops == 0 {
+    life.stops = life.stops.saturating_sub(1);
+    // The node may have given the attempt back before the order came, and have been sent it again.
+    if life.stops == 0 && rt.owner.get(&actor).is_none_or(|owned| owned.peer() != Some(from)) {
         life.last_node = None;
         rt.owner.unblock(actor);
     }
 }
 
 pub(super) fn lose_node(rt: &mut Runtime<impl Host>, node: PeerId) {
-    let mut hopeless = Vec::new();
     for (&actor, life) in rt.actors.lives.iter_mut().filter(|(_, life)| life.last_node == Some(node)) {
-        life.unanswered += u32::from(std::mem::take(&mut life.stops) > 0);
-        hopeless.extend((life.unanswered >= MOST_UNANSWERED && !rt.peers.is_gone(node)).then_some(actor));
+        life.stops = 0;
         rt.owner.unblock(actor);
     }
-    hopeless.into_iter().for_each(|actor| end(rt, actor, "its owner cannot reach its node"));
 }
 
 pub(super) fn note_started(
@@ -183,7 +225,6 @@ pub(super) fn note_started(
     concurrency: u32,
 ) {
     if rt.owner.get(&actor).is_some_and(|owned| owned.peer() == Some(node) && owned.attempt == epoch) {
-        rt.actors.lives.entry(actor).and_modify(|life| life.tries = 0);
         let client = rt.me.is_guest().then(|| (rt.me, rt.host.gateway()));
         routes::set_place(rt, actor, Place::At { node, epoch, concurrency, client });
     }
@@ -208,6 +249,11 @@ pub(super) fn bury_if_ended(rt: &mut Runtime<impl Host>, actor: TaskId) {
         return;
     }
     let Some(life) = rt.actors.lives.remove(&actor) else { return };
+    life.maker.into_iter().for_each(|maker| _ = rt.actors.made.remove(&(maker, actor)));
+    if life.will.is_some() {
+        wills::revoke(rt, actor);
+        heirs::note_revoked(rt, actor);
+    }
     if let Some((name, registrar)) = life.name.zip(rt.actors.names.registrar) {
         names::tell(rt, registrar, ActorMessage::Unregister(name, actor));
     }
@@ -216,6 +262,12 @@ pub(super) fn bury_if_ended(rt: &mut Runtime<impl Host>, actor: TaskId) {
         _ => "its class or an argument of its constructor could not be had".into(),
     };
     routes::set_place(rt, actor, Place::Dead(why));
+}
+
+/// At once, if it has none.
+pub(super) fn once_will_is_noted(rt: &mut Runtime<impl Host>, actor: TaskId, then: Then) {
+    let will = rt.actors.lives.get(&actor).and_then(|life| life.will);
+    wills::once_noted(rt, will.unwrap_or(0), then);
 }
 
 pub(super) fn lend_handle(rt: &mut Runtime<impl Host>, to: PeerId, actor: TaskId, seeker: Seeker) {

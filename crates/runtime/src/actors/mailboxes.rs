@@ -10,9 +10,9 @@ use hopstep_protocol::actors::{ActorMessage, ActorReply, Letter};
 use hopstep_protocol::peer::{CancelMode, Verdict};
 use hopstep_protocol::usage::Spent;
 use hopstep_protocol::worker::{Ending, Reply, RequestId, ToWorker};
-use hopstep_protocol::{Failure, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{Failure, ObjectId, PeerId, TaskId, Ticket, WorkerId};
 
-use super::{lives, names, send};
+use super::{heirs, kills, lives, names, send};
 use crate::agent::DebugAttempt;
 use crate::executor::AttemptState;
 use crate::timers::Alarm;
@@ -52,6 +52,13 @@ pub(super) struct Mailbox {
 /// Once its constructor has returned.
 pub fn instance_of(rt: &Runtime<impl Host>, actor: TaskId) -> Option<Ticket> {
     rt.actors.mailboxes.get(&actor).map(|mailbox| mailbox.instance)
+}
+
+/// Whether the second attempt is a call of the first, an instance.
+pub fn is_answering(rt: &Runtime<impl Host>, instance: Ticket, call: Option<Ticket>) -> bool {
+    let callee = call.and_then(|call| rt.executor.get(&call)?.spec.call.options.callee());
+    let made = rt.executor.get(&instance).map(|it| it.spec.call.task);
+    callee.is_some() && callee == made
 }
 
 pub(super) fn concurrency_of(rt: &Runtime<impl Host>, actor: TaskId) -> Option<u32> {
@@ -152,8 +159,19 @@ pub(super) fn take_answer(
 ) {
     let Some(actor) = rt.executor.get(&by).map(|attempt| attempt.spec.call.task) else { return };
     if let Some(mailbox) = rt.actors.mailboxes.get_mut(&actor).filter(|mailbox| mailbox.instance == by) {
+        let refs = refs_in(&ending);
         mailbox.answers.push((call, ending, spent));
+        // The instance lets go of them now, and the answer may have to wait for a lease.
+        refs.into_iter().for_each(|id| objects::retain(rt, id));
         rt.actors.changed.insert(actor);
+    }
+}
+
+fn refs_in(ending: &Ending) -> Vec<ObjectId> {
+    match ending {
+        Ending::Returned(values) => values.iter().flat_map(|value| &value.refs).copied().collect(),
+        Ending::Raised { error, .. } => error.refs.clone(),
+        _ => Vec::new(),
     }
 }
 
@@ -162,13 +180,15 @@ fn send_answers(rt: &mut Runtime<impl Host>, actor: TaskId) -> bool {
     let mailbox = rt.actors.mailboxes.get_mut(&actor).filter(|it| !it.can_restart || rt.host.has_lease());
     let Some(mailbox) = mailbox else { return false };
     mailbox.fails_at = None;
-    let mut answers = std::mem::take(&mut mailbox.answers);
-    answers.retain(|(call, ..)| mailbox.delivered.remove(call));
-    for (call, ending, spent) in answers {
-        if let Ending::Returned(values) = &ending {
-            values.iter().filter(|it| !it.refs.is_empty()).for_each(|it| owner::give_away(rt, &it.refs));
+    for (call, ending, spent) in std::mem::take(&mut mailbox.answers) {
+        let refs = refs_in(&ending);
+        if rt.actors.mailboxes.get_mut(&actor).is_some_and(|mailbox| mailbox.delivered.remove(&call)) {
+            if !refs.is_empty() {
+                owner::give_away(rt, &refs);
+            }
+            executor::finish(rt, call, ending, spent);
         }
-        executor::finish(rt, call, ending, spent);
+        objects::release_all(rt, refs);
     }
     true
 }
@@ -188,6 +208,7 @@ fn await_lease(rt: &mut Runtime<impl Host>, actor: TaskId) {
 pub fn look_again(rt: &mut Runtime<impl Host>) {
     rt.actors.changed.extend(rt.actors.mailboxes.keys());
     names::serve_deferred(rt);
+    kills::repeat(rt);
     resources::pass_on_waiting(rt);
 }
 
@@ -258,11 +279,12 @@ pub(super) fn close(rt: &mut Runtime<impl Host>, instance: Ticket, verdict: Opti
         return;
     }
     send_answers(rt, actor);
-    let Some(Mailbox { epoch, can_restart, callers, waiting, delivered, .. }) =
+    let Some(Mailbox { epoch, can_restart, callers, waiting, delivered, answers, .. }) =
         rt.actors.mailboxes.remove(&actor)
     else {
         return;
     };
+    answers.iter().for_each(|(_, ending, _)| objects::release_all(rt, refs_in(ending)));
     callers.into_iter().for_each(|caller| send(rt, caller, ActorMessage::Over { actor, epoch }));
     let (may_return, why) = match verdict {
         Some(Verdict::Failed(how, why)) => (matches!(how, Failure::Crashed | Failure::OutOfMemory), &**why),
@@ -284,6 +306,7 @@ pub(super) fn exit(rt: &mut Runtime<impl Host>, instance: Ticket, why: String) {
 }
 
 pub(super) fn stop(rt: &mut Runtime<impl Host>, owner: PeerId, actor: TaskId, restarts: bool) {
+    heirs::end_unclaimed(rt, owner, actor);
     if let Some(instance) = rt.executor.ticket_of(owner, actor) {
         rt.executor.set_cancel_mode(owner, actor, CancelMode { is_forced: true, keeps_children: false });
         let failure = if restarts { Failure::Crashed } else { Failure::ActorDied };

@@ -1,12 +1,15 @@
 //! Actors. An actor's life is a task that its creator owns, and a method's call is a task that its caller owns.
 //!
-//! Neither has a launcher or a maker. So neither is passed to a later owner, or abandoned with a parent.
+//! Neither has a launcher. So neither is passed to a later owner, or abandoned with a parent.
 
 mod heirs;
+mod kills;
+mod listing;
 mod lives;
 mod mailboxes;
 mod names;
 mod routes;
+mod wills;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,11 +18,13 @@ use hopstep_protocol::peer::{Message, Verdict};
 use hopstep_protocol::worker::{Launch, Reply, RequestId};
 use hopstep_protocol::{Call, ObjectId, Outcome, Payload, PeerId, TaskId, Ticket, WorkerId};
 
-pub use self::heirs::find_heirs;
-pub use self::lives::{is_heritable, note_sent, shuns_its_owner};
-pub use self::mailboxes::{accept_call, calls_in_mailbox, instance_of, look_again};
+pub use self::heirs::awaits_heir;
+pub use self::listing::list;
+pub use self::lives::{is_heritable, note_given_up, note_sent};
+pub use self::mailboxes::{accept_call, calls_in_mailbox, instance_of, is_answering, look_again};
 pub use self::names::choose_registrar;
-pub use self::routes::{Route, lender, route};
+pub use self::routes::{Route, caller_of, lender, route};
+use self::wills::Then;
 use crate::{Host, Runtime, agent, owner, requests, resources};
 
 #[derive(Default)]
@@ -28,6 +33,11 @@ pub struct Actors {
     routes: BTreeMap<TaskId, routes::Route>,
     mailboxes: BTreeMap<TaskId, mailboxes::Mailbox>,
     names: names::Names,
+    kills: kills::Orders,
+    deputies: wills::Deputies,
+    heirs: heirs::Heirs,
+    /// The actors that are owned here, by the attempt that made each.
+    made: BTreeSet<(Ticket, TaskId)>,
     /// Those to look at before the turn ends.
     changed: BTreeSet<TaskId>,
 }
@@ -66,7 +76,7 @@ pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, launch: Launch) {
         Some(&Part::Method(actor)) => routes::call(rt, worker, by, actor, call),
         // It outlives any session, so it is never marked.
         Some(Part::Life(life)) if life.is_detached => return lives::create_detached(rt, worker, call),
-        _ => lives::create(rt, worker, call),
+        _ => lives::create(rt, worker, by, call),
     }
     #[cfg(feature = "debugger")]
     agent::launched(rt, by, task, launch.debug);
@@ -115,6 +125,9 @@ pub fn takes_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
             }
             true
         }
+        Some(Part::Life(life)) if life.is_detached => {
+            heirs::must_wait(rt, ticket) || resources::must_wait(rt, ticket)
+        }
         _ => resources::must_wait(rt, ticket),
     }
 }
@@ -122,7 +135,11 @@ pub fn takes_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
 pub fn note_concluded(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<&Verdict>) {
     match rt.executor[&ticket].spec.call.options.actor() {
         Some(&Part::Method(actor)) => mailboxes::withdraw(rt, actor, ticket),
-        _ => mailboxes::close(rt, ticket, verdict),
+        _ => {
+            heirs::note_concluded(rt, ticket, verdict);
+            mailboxes::close(rt, ticket, verdict);
+            lives::end_made_by(rt, ticket, "the actor that made it has ended");
+        }
     }
 }
 
@@ -130,7 +147,8 @@ pub fn on_message(rt: &mut Runtime<impl Host>, from: PeerId, message: ActorMessa
     match message {
         ActorMessage::Locate { actor, after } => routes::locate(rt, from, actor, after),
         ActorMessage::Located(actor, place) => routes::take_place(rt, from, actor, place),
-        ActorMessage::Kill { actor, restarts } => routes::kill(rt, actor, restarts),
+        ActorMessage::Kill(kill) => kills::pass_on(rt, kill),
+        ActorMessage::Killed { kill, is_done } => kills::pass_back(rt, kill, is_done),
         ActorMessage::Started { actor, epoch, concurrency } => {
             lives::note_started(rt, from, actor, epoch, concurrency)
         }
@@ -140,16 +158,24 @@ pub fn on_message(rt: &mut Runtime<impl Host>, from: PeerId, message: ActorMessa
         ActorMessage::Close(actor) => mailboxes::remove_caller(rt, from, actor),
         ActorMessage::Over { actor, epoch } => routes::note_over(rt, actor, epoch),
         ActorMessage::Keep { call, blobs, loans } => lives::keep(rt, from, *call, blobs, loans),
-        ActorMessage::Inherit { call, epoch, blobs, loans, values } => {
-            heirs::inherit(rt, (from, epoch), *call, blobs, loans, values)
+        ActorMessage::Will(number, change) => heirs::take_change(rt, from, number, change),
+        ActorMessage::Noted(number) => wills::take_noted(rt, from, number),
+        ActorMessage::MayBegin(actor, ticket) => {
+            lives::once_will_is_noted(rt, actor, Then::Begin(from, ticket))
         }
+        ActorMessage::Begin(ticket) => heirs::begin(rt, from, ticket),
+        ActorMessage::Inherit(will) => heirs::take_will(rt, from, *will),
+        ActorMessage::Claim { actor, epoch } => heirs::take_claim(rt, from, actor, epoch),
+        ActorMessage::Disown(actor) => heirs::end_unclaimed(rt, from, actor),
         ActorMessage::Registered { actor, is_granted } => lives::take_name(rt, from, actor, is_granted),
         ActorMessage::Register(..)
         | ActorMessage::Unregister(..)
         | ActorMessage::Find(..)
         | ActorMessage::Seek(..)
         | ActorMessage::Restore(..) => names::serve(rt, from, message),
-        ActorMessage::Lend(actor, seeker) => lives::lend_handle(rt, from, actor, seeker),
+        ActorMessage::Lend(actor, seeker) => {
+            lives::once_will_is_noted(rt, actor, Then::Lend(from, actor, seeker))
+        }
         ActorMessage::Found(seeker, found) => names::take_found(rt, from, seeker, found),
         ActorMessage::AskFree(count) => resources::tell_free(rt, from, count),
         ActorMessage::Free(count, free) => resources::take_free(rt, from, count, Some(free)),
@@ -169,7 +195,8 @@ pub fn on_worker(rt: &mut Runtime<impl Host>, worker: WorkerId, message: ActorRe
         }
         ActorRequest::Hold(actor) => routes::hold(rt, actor),
         ActorRequest::Exit { by, why } => mailboxes::exit(rt, by, why),
-        ActorRequest::Kill { actor, restarts } => routes::kill(rt, actor, restarts),
+        ActorRequest::Kill { actor, restarts } => kills::kill(rt, actor, restarts),
+        ActorRequest::AwaitKill { actor, request } => kills::await_kill(rt, worker, request, actor),
         ActorRequest::Find { by, request, name } => names::find(rt, worker, by, request, name),
         ActorRequest::Resources { request, only_free } => resources::list(rt, worker, request, only_free),
     }
@@ -180,6 +207,10 @@ pub fn actors_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
     mailboxes::lose_caller(rt, peer);
     routes::lose_peer(rt, peer);
     lives::lose_node(rt, peer);
+    if !peer.is_guest() {
+        wills::choose_deputies(rt, Some(peer));
+        heirs::seek_heirs(rt);
+    }
     names::lose_peer(rt, peer);
     resources::lose_node(rt, peer);
 }

@@ -1,17 +1,18 @@
 //! Actors' names. The oldest live node is the *registrar*, which knows each name's owner.
 //!
 //! Its table is only a copy: owners tell a new registrar their names, and it decides nothing until they have had time to.
+//! That time counts only while it runs and has a lease, as nothing may have been able to reach it otherwise.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use hopstep_protocol::actors::{ActorMessage, ActorReply, Name, Seeker};
 use hopstep_protocol::peer::Loan;
 use hopstep_protocol::worker::RequestId;
-use hopstep_protocol::{Member, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{Call, Member, PeerId, TaskId, Ticket, WorkerId};
 
-use super::{answer, lives, mailboxes, routes, send};
+use super::{answer, lives, mailboxes, routes, send, wills};
 use crate::timers::Alarm;
 use crate::{Host, Runtime, objects};
 
@@ -22,7 +23,7 @@ const LOOK_AGAIN: Duration = Duration::from_millis(100);
 pub(super) struct Names {
     pub registrar: Option<PeerId>,
     /// The live nodes, oldest first.
-    nodes: std::collections::BTreeSet<(u64, PeerId)>,
+    nodes: BTreeSet<(u64, PeerId)>,
     searches: BTreeMap<u64, Search>,
     /// The handles that seek a new lender, and who was asked.
     seeks: BTreeMap<u64, (TaskId, PeerId)>,
@@ -32,8 +33,13 @@ pub(super) struct Names {
     relayed: BTreeMap<Seeker, (PeerId, ActorMessage)>,
     /// The names of a lost owner, until it or an heir has had time to restore them.
     kept: BTreeMap<Name, (TaskId, Duration)>,
+    /// These two times are by `clock`, which was last moved at `looked_at`.
     decides_from: Duration,
+    clock: Duration,
+    looked_at: Duration,
     deferred: Vec<(PeerId, ActorMessage)>,
+    /// The names in those. What is said of one name keeps its order.
+    deferred_names: BTreeSet<Name>,
 }
 
 impl Names {
@@ -45,7 +51,8 @@ impl Names {
 struct Search {
     worker: WorkerId,
     request: RequestId,
-    name: Option<Name>,
+    /// What to ask a registrar, if that is who was asked.
+    question: Option<ActorMessage>,
     asked: PeerId,
 }
 
@@ -67,7 +74,14 @@ pub fn choose_registrar(rt: &mut Runtime<impl Host>, member: &Member) {
     }
     let oldest = names.by_age().next();
     if std::mem::replace(&mut names.registrar, oldest) != oldest {
-        if member.up { lives::register_all(rt) } else { names.decides_from = rt.now + TAKE_OVER }
+        if !member.up && oldest == Some(rt.me) {
+            names.decides_from = names.clock + TAKE_OVER;
+            look_again_soon(rt);
+        }
+        lives::register_all(rt);
+    }
+    if member.up {
+        wills::choose_deputies(rt, None);
     }
     if member.peer == rt.me {
         rt.actors.changed.extend(rt.actors.mailboxes.keys());
@@ -79,47 +93,53 @@ pub(super) fn tell(rt: &mut Runtime<impl Host>, registrar: PeerId, message: Acto
     if registrar == rt.me { serve(rt, registrar, message) } else { send(rt, registrar, message) }
 }
 
-pub(super) fn serve(rt: &mut Runtime<impl Host>, from: PeerId, message: ActorMessage) {
-    rt.actors.names.kept.retain(|_, (_, until)| rt.now < *until);
-    let (kept, checked) =
-        (&rt.actors.names.kept, |name: &Name| Name { user: user_of(rt, from, &name.user), ..name.clone() });
-    let is_kept = match &message {
-        ActorMessage::Register(name, _) | ActorMessage::Find(name, _) => kept.contains_key(&checked(name)),
-        ActorMessage::Seek(actor, _) => kept.values().any(|(its, _)| its == actor),
-        _ => false,
-    };
-    let names = &mut rt.actors.names;
-    let can_decide = !is_kept
-        && names.registrar == Some(rt.me)
-        && rt.now >= names.decides_from
-        && names.deferred.is_empty();
-    if !can_decide && !matches!(message, ActorMessage::Restore(..)) {
-        names.deferred.push((from, message));
-        rt.timers.set(Alarm::Actors, rt.now + LOOK_AGAIN);
-        return;
+pub(super) fn serve(rt: &mut Runtime<impl Host>, from: PeerId, mut message: ActorMessage) {
+    if let Some(name) = message.name_mut() {
+        name.user = user_of(rt, from, &name.user);
     }
-    let checked = |name: Name| Name { user: user_of(rt, from, &name.user), ..name };
+    if must_wait(rt, &message) {
+        rt.actors.names.deferred_names.extend(message.name_mut().cloned());
+        rt.actors.names.deferred.push((from, message));
+        return look_again_soon(rt);
+    }
+    let names = &mut rt.actors.names;
     match message {
         ActorMessage::Register(name, actor) | ActorMessage::Restore(name, actor) => {
-            let name = checked(name);
-            rt.actors.names.kept.remove(&name);
-            let is_granted = *rt.actors.names.table.entry(name).or_insert((from, actor)) == (from, actor);
+            names.kept.remove(&name);
+            let is_granted = *names.table.entry(name).or_insert((from, actor)) == (from, actor);
             send(rt, from, ActorMessage::Registered { actor, is_granted });
         }
-        ActorMessage::Unregister(name, actor) => {
-            let name = checked(name);
-            if rt.actors.names.table.get(&name) == Some(&(from, actor)) {
-                rt.actors.names.table.remove(&name);
-            }
+        ActorMessage::Unregister(name, actor) if names.table.get(&name) == Some(&(from, actor)) => {
+            names.table.remove(&name);
         }
         ActorMessage::Find(ref name, search) => {
-            relay(rt, (from, search), rt.actors.names.table.get(&checked(name.clone())).copied(), message)
+            let found = names.table.get(name).copied();
+            relay(rt, (from, search), found, message)
         }
         ActorMessage::Seek(actor, search) => {
             let owner = owner_of(rt, actor).filter(|(_, user)| user_of(rt, from, user) == *user);
             relay(rt, (from, search), owner.map(|(owner, _)| (owner, actor)), message)
         }
         _ => {}
+    }
+}
+
+fn must_wait(rt: &Runtime<impl Host>, message: &ActorMessage) -> bool {
+    let names = &rt.actors.names;
+    // With no lease it may have been replaced, and not know of a name.
+    let knows_all = || names.clock >= names.decides_from && rt.host.has_lease();
+    match message {
+        ActorMessage::Restore(..) => false,
+        _ if names.registrar != Some(rt.me) => true,
+        ActorMessage::Register(name, _) | ActorMessage::Find(name, _) => {
+            names.deferred_names.contains(name)
+                || !names.table.contains_key(name) && (names.kept.contains_key(name) || !knows_all())
+        }
+        ActorMessage::Unregister(name, _) => names.deferred_names.contains(name),
+        ActorMessage::Seek(actor, _) => {
+            names.kept.values().any(|(its, _)| its == actor) || owner_of(rt, *actor).is_none() && !knows_all()
+        }
+        _ => false,
     }
 }
 
@@ -152,7 +172,21 @@ pub(super) fn seek(rt: &mut Runtime<impl Host>, actor: TaskId) {
     send(rt, registrar, ActorMessage::Seek(actor, search));
 }
 
+fn look_again_soon(rt: &mut Runtime<impl Host>) {
+    rt.timers.set(Alarm::Actors, rt.now + LOOK_AGAIN);
+}
+
 pub(super) fn serve_deferred(rt: &mut Runtime<impl Host>) {
+    let names = &mut rt.actors.names;
+    let passed = rt.now - std::mem::replace(&mut names.looked_at, rt.now);
+    if rt.host.has_lease() {
+        names.clock += passed.min(2 * LOOK_AGAIN);
+    }
+    names.deferred_names.clear();
+    names.kept.retain(|_, (_, until)| names.clock < *until);
+    if !names.kept.is_empty() || names.clock < names.decides_from {
+        look_again_soon(rt);
+    }
     std::mem::take(&mut rt.actors.names.deferred).into_iter().for_each(|(from, it)| serve(rt, from, it));
 }
 
@@ -166,16 +200,23 @@ pub(super) fn find(
     let search = rt.next_serial();
     let attempt = rt.executor.get(&by).filter(|_| by != Ticket::CLIENT);
     let user = attempt.map_or(rt.user.clone(), |it| it.spec.call.options.tenant.user.to_string());
-    let name = name.map(|name| Name { user, ..name });
-    let question = match name.clone() {
-        Some(name) => rt.actors.names.registrar.map(|it| (it, ActorMessage::Find(name, search))),
+    let is_detached = |call: &&Call| call.options.life().is_some_and(|life| life.is_detached);
+    let question = match name {
+        Some(name) => Some(ActorMessage::Find(Name { user, ..name }, search)),
+        // Its owner may change.
+        None => {
+            attempt.map(|it| &it.spec.call).filter(is_detached).map(|it| ActorMessage::Seek(it.task, search))
+        }
+    };
+    let first = match question.clone() {
+        Some(question) => rt.actors.names.registrar.map(|it| (it, question)),
         None => attempt.map(|it| (it.owner, ActorMessage::Lend(it.spec.call.task, (rt.me, search)))),
     };
-    let Some((asked, question)) = question else {
+    let Some((asked, first)) = first else {
         return answer(rt, worker, request, ActorReply::Handle(None));
     };
-    rt.actors.names.searches.insert(search, Search { worker, request, name, asked });
-    send(rt, asked, question);
+    rt.actors.names.searches.insert(search, Search { worker, request, question, asked });
+    send(rt, asked, first);
 }
 
 pub(super) fn take_found(
@@ -201,27 +242,29 @@ pub(super) fn take_found(
 
 pub(super) fn lose_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
     let names = &mut rt.actors.names;
-    names.kept.retain(|_, (_, until)| rt.now < *until);
     let dropped = names.table.extract_if(.., |_, (owner, _)| *owner == peer);
-    names.kept.extend(dropped.map(|(name, (_, actor))| (name, (actor, rt.now + TAKE_OVER))));
+    names.kept.extend(dropped.map(|(name, (_, actor))| (name, (actor, names.clock + TAKE_OVER))));
+    // It asks again. A guest's user is known only with its channel, so its old questions would find no name.
     names.deferred.retain(|(from, _)| *from != peer);
+    names.relayed.retain(|(asker, _), _| *asker != peer);
     let unanswered = Vec::from_iter(names.relayed.extract_if(.., |_, (owner, _)| *owner == peer));
     let searches = Vec::from_iter(names.searches.extract_if(.., |_, search| search.asked == peer));
     let seeks = Vec::from_iter(names.seeks.extract_if(.., |_, (_, asked)| *asked == peer));
     let registrar = names.registrar;
-    if registrar == Some(peer) || rt.now < names.decides_from {
+    if !names.kept.is_empty() {
+        look_again_soon(rt);
+    }
+    if registrar == Some(peer) {
         lives::register_all(rt);
     }
     unanswered.into_iter().for_each(|((asker, _), (_, question))| serve(rt, asker, question));
-    for (_, (actor, _)) in seeks {
-        if registrar == Some(peer) { routes::end_search(rt, actor) } else { seek(rt, actor) }
-    }
+    seeks.into_iter().for_each(|(_, (actor, _))| seek(rt, actor));
     for (id, search) in searches {
-        let Some((name, asked)) = search.name.clone().zip(registrar) else {
+        let Some((question, asked)) = search.question.clone().zip(registrar) else {
             answer(rt, search.worker, search.request, ActorReply::Handle(None));
             continue;
         };
         rt.actors.names.searches.insert(id, Search { asked, ..search });
-        send(rt, asked, ActorMessage::Find(name, id));
+        send(rt, asked, question);
     }
 }

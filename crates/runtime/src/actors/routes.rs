@@ -6,7 +6,7 @@ use hopstep_protocol::actors::{ActorMessage, Place};
 use hopstep_protocol::{Call, Failure, Outcome, PeerId, TaskId, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
 
-use super::{lives, names, send};
+use super::{names, send};
 use crate::owner::OwnedState;
 use crate::{Host, Runtime, agent, objects, owner};
 
@@ -33,10 +33,6 @@ pub struct Route {
     unsent: BTreeMap<Turn, TaskId>,
     sent_bytes: usize,
     search: Search,
-    /// A `kill` that waits for that, and whether it allows a restart.
-    kill: Option<bool>,
-    /// The lender that has yet to confirm a final `kill`. The handle is kept until then, to send it again.
-    killing: Option<PeerId>,
 }
 
 /// A handle whose lender is lost asks the registrar for another, once.
@@ -94,6 +90,12 @@ pub(super) fn call(rt: &mut Runtime<impl Host>, worker: WorkerId, by: Ticket, ac
     rt.actors.changed.insert(actor);
 }
 
+/// The attempt that made a method's call. The refs in its result are that one's to pass on.
+pub fn caller_of(rt: &Runtime<impl Host>, call: TaskId) -> Option<Ticket> {
+    let route = route(rt, rt.owner.get(&call)?.spec.call.options.callee()?)?;
+    route.calls.get(&call).map(|((by, _), _)| *by)
+}
+
 /// A call that was sent before takes its old turn.
 pub(super) fn note_ready(rt: &mut Runtime<impl Host>, actor: TaskId, task: TaskId) {
     if let Some(route) = change(rt, actor)
@@ -123,21 +125,8 @@ pub(super) fn advance(rt: &mut Runtime<impl Host>, actor: TaskId) {
     }
     if lender.is_some() || is_own {
         route.search = Search::None;
-        if let Some(restarts) = route.kill.take() {
-            kill(rt, actor, restarts);
-            change(rt, actor);
-            return;
-        }
-    } else if route.search == Search::None
-        && (route.kill.is_some() || !matches!(route.place, Some(Place::Dead(_))))
-    {
-        route.search = Search::Open;
-        objects::retain(rt, actor.result(0));
-        change(rt, actor);
-        return names::seek(rt, actor);
-    }
-    if route.kill.is_some() && route.search == Search::Open {
-        return;
+    } else if route.search == Search::None && !matches!(route.place, Some(Place::Dead(_))) {
+        return begin_search(rt, actor);
     }
     if route.place.is_none() && route.search == Search::Failed {
         return lose_way(rt, actor);
@@ -158,10 +147,25 @@ pub(super) fn advance(rt: &mut Runtime<impl Host>, actor: TaskId) {
     }
 }
 
+fn begin_search(rt: &mut Runtime<impl Host>, actor: TaskId) {
+    rt.actors.routes.entry(actor).or_default().search = Search::Open;
+    objects::retain(rt, actor.result(0));
+    change(rt, actor);
+    names::seek(rt, actor);
+}
+
+/// For a handle with no lender: whether the search for another has failed. It begins one if need be.
+pub(super) fn has_sought(rt: &mut Runtime<impl Host>, actor: TaskId) -> bool {
+    if route(rt, actor).is_none_or(|route| route.search == Search::None) {
+        begin_search(rt, actor);
+    }
+    route(rt, actor).is_some_and(|route| route.search == Search::Failed)
+}
+
 pub(super) fn end_search(rt: &mut Runtime<impl Host>, actor: TaskId) {
     let is_found = lender(rt, actor).is_some() || rt.actors.lives.contains_key(&actor);
     if let Some(route) = change(rt, actor).filter(|_| !is_found) {
-        (route.search, route.kill) = (Search::Failed, None);
+        route.search = Search::Failed;
     }
     objects::release(rt, actor.result(0));
 }
@@ -252,10 +256,6 @@ pub(super) fn hold(rt: &mut Runtime<impl Host>, actor: TaskId) {
 }
 
 pub(super) fn take_place(rt: &mut Runtime<impl Host>, from: PeerId, actor: TaskId, place: Place) {
-    let route = change(rt, actor).filter(|_| matches!(place, Place::Dead(_)));
-    if route.is_some_and(|route| route.killing.take_if(|lender| *lender == from).is_some()) {
-        objects::release(rt, actor.result(0));
-    }
     if change(rt, actor).is_some_and(|route| route.asked.take_if(|asked| *asked == from).is_some()) {
         if let Place::At { client: Some((client, gateway)), .. } = place
             && !rt.me.is_guest()
@@ -285,36 +285,13 @@ pub(super) fn note_over(rt: &mut Runtime<impl Host>, actor: TaskId, epoch: u32) 
     change(rt, actor).into_iter().for_each(|route| route.over = route.over.max(epoch));
 }
 
-/// The instance that is known here is over, or is about to be.
-pub(super) fn note_restart(rt: &mut Runtime<impl Host>, actor: TaskId) {
-    if let Some(&Route { place: Some(Place::At { epoch, .. }), .. }) = rt.actors.routes.get(&actor) {
+/// Instances up to this one are over, or are about to be. Only one that has started counts, as no other has an epoch yet.
+pub(super) fn note_killed(rt: &mut Runtime<impl Host>, actor: TaskId, last: u32) {
+    if let Some(&Route { place: Some(Place::At { epoch, .. }), .. }) = rt.actors.routes.get(&actor)
+        && epoch <= last
+    {
         note_over(rt, actor, epoch);
     }
-}
-
-/// No call that is made here from now on reaches the instance, though the order has yet to.
-pub(super) fn kill(rt: &mut Runtime<impl Host>, actor: TaskId, restarts: bool) {
-    match lender(rt, actor) {
-        Some(lender) => {
-            send(rt, lender, ActorMessage::Kill { actor, restarts });
-            if !restarts {
-                send(rt, lender, ActorMessage::Locate { actor, after: 0 });
-                if rt.actors.routes.entry(actor).or_default().killing.replace(lender).is_none() {
-                    objects::retain(rt, actor.result(0));
-                }
-            }
-        }
-        None if !rt.actors.lives.contains_key(&actor) => {
-            let route = rt.actors.routes.entry(actor).or_default();
-            route.kill = (route.search != Search::Failed).then_some(restarts && route.kill != Some(false));
-            change(rt, actor);
-            return;
-        }
-        None if restarts => lives::stop(rt, actor, true),
-        None => lives::end(rt, actor, lives::KILLED),
-    }
-    rt.actors.routes.entry(actor).or_default();
-    if restarts { note_restart(rt, actor) } else { set_place(rt, actor, Place::Dead(lives::KILLED.into())) }
 }
 
 /// False if there was no route.
@@ -325,19 +302,10 @@ pub(super) fn forget(rt: &mut Runtime<impl Host>, actor: TaskId) -> bool {
 }
 
 pub(super) fn lose_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
-    let mut unconfirmed = Vec::new();
     for (actor, route) in &mut rt.actors.routes {
-        if route.killing.take_if(|lender| *lender == peer).is_some() {
-            route.kill = Some(false);
-            unconfirmed.push(actor.result(0));
-        }
-        if route.asked.take_if(|asked| *asked == peer).is_some() {
-            // A `Kill` may have been lost too, and then no later epoch would come. Its node says if one is over.
-            route.over = 0;
-        }
+        route.asked.take_if(|asked| *asked == peer);
         route.opened.take_if(|(node, _)| *node == peer);
         route.askers.retain(|(asker, ..)| *asker != peer);
         rt.actors.changed.insert(*actor);
     }
-    objects::release_all(rt, unconfirmed);
 }

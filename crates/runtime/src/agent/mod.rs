@@ -97,6 +97,8 @@ hooks! {
     // Actors.
     /// Its route or its mailbox may have changed.
     fn actor_changed(rt: &mut Runtime<H>, actor: TaskId);
+    /// Who holds GPUs and resources here, or who waits for them.
+    fn resources_changed(rt: &mut Runtime<H>);
     fn call_arrived(rt: &mut Runtime<H>, instance: Ticket, call: Ticket);
     /// `is_idle` says that the instance has answered all its earlier calls.
     fn delivering(rt: &mut Runtime<H>, instance: Ticket, letters: &mut [Letter], is_idle: bool);

@@ -43,6 +43,10 @@ pub mod requests {
     };
 }
 
+pub mod resources {
+    pub use crate::resources::{holders, is_holder, waiters};
+}
+
 pub mod room {
     pub use crate::room::{Children, HeldShare};
 }

@@ -471,7 +471,10 @@ pub fn abandon_attempts_of(rt: &mut Runtime<impl Host>, owner: PeerId) {
     let mut orphans: Vec<_> = listed.map(|((_, task), ticket)| (*ticket, *task)).collect();
     orphans.sort_unstable();
     for (ticket, task) in orphans {
-        if rt.executor.is_working(ticket) && !survivors::survives(rt, ticket) {
+        if rt.executor.is_working(ticket)
+            && !survivors::survives(rt, ticket)
+            && !crate::actors::awaits_heir(rt, ticket)
+        {
             abort_attempt(rt, owner, task, Abort::Abandoned);
         }
     }
@@ -503,6 +506,7 @@ pub fn give_up(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<Verd
     let cancel_mode = rt.executor.attempts[&ticket].cancel_mode;
     let Spec { job, depth, call: Call { task, .. }, .. } = *rt.executor.attempts[&ticket].spec;
     verdict.iter().for_each(|verdict| failures::record_ending(rt, ticket, verdict, None));
+    crate::actors::note_given_up(rt, ticket, verdict.as_ref());
     conclude(rt, ticket, verdict);
     let children = rt.executor.attempts.get_mut(&ticket).map(|attempt| std::mem::take(&mut attempt.children));
     // First, or the failure of a child would answer one of its waits.

@@ -133,6 +133,11 @@ impl<A: Records> Executor<A> {
         self.admission.reservations.left()
     }
 
+    /// The bytes that attempts have reserved with `memory=`.
+    pub fn reserved(&self) -> u64 {
+        self.admission.reservations.total().try_into().unwrap_or(u64::MAX)
+    }
+
     /// Of the first `most` deferred attempts, those that lack memory.
     pub fn short_of_memory(&self, most: usize) -> impl Iterator<Item = Ticket> {
         let lacks = |it: &Ticket| !self.admission.reservations.has_room(*it, &self.attempts[it].spec);

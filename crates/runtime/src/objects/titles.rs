@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hopstep_protocol::peer::{Message, TitleMessage, Transfer, Verdict};
-use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
+use hopstep_protocol::{ObjectId, PeerId, Spec, TaskId, Ticket};
 
 use super::{is_lost, receipts, transfer, values};
 use crate::executor::refs_in;
@@ -99,14 +99,16 @@ fn answer(rt: &mut Runtime<impl Host>, client: PeerId, id: ObjectId) -> Option<T
         return None;
     }
     let Some(object) = object.filter(|it| it.owner == rt.me) else { return Some(TitleMessage::Unknown) };
-    // A saved job's own result is the store's.
-    let Some(task) = object.task.filter(|it| rt.owner.get(it).is_some_and(|owned| owned.spec.depth > 0))
+    // A saved job's own result is the store's. An actor and its calls have one owner.
+    let can_pass = |spec: &Spec| spec.depth > 0 && spec.call.options.actor().is_none();
+    let Some(task) = object.task.filter(|it| rt.owner.get(it).is_some_and(|owned| can_pass(&owned.spec)))
     else {
         return Some(TitleMessage::Refuse);
     };
     if !receipts::has_other_line(rt, id, client) {
         let holder = object.maker.map(|it| rt.executor.get(&it).map_or(&rt.owner[&task].spec, |it| &it.spec));
-        let may_run = holder.is_some_and(|it| it.job.client().is_some());
+        let may_run =
+            holder.is_some_and(|it| it.job.client().is_some() || it.call.options.tenant.is_for_actor);
         let Ok(transfer) = transfer::transfer_title(rt, client, id, task) else {
             return Some(TitleMessage::Refuse);
         };

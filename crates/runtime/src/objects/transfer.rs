@@ -55,9 +55,14 @@ pub fn transfer_refs(
                 && object.maker.is_some_and(|maker| !rt.executor.is_working(maker))
                 && !receipts::has_other_line(rt, id, later_owner)
                 && !given.get_or_init(|| given_to(rt, maker)).contains(&id);
+            // An actor may give one ref to several callers. The first gets the call, and the rest a loan.
+            let is_an_actors = object.outcome.is_none()
+                && object.maker.is_some_and(|its_maker| crate::actors::is_answering(rt, its_maker, maker))
+                && !receipts::has_other_line(rt, id, later_owner);
             maker.is_some()
                 && object.owner == rt.me
                 && (is_anyones
+                    || is_an_actors
                     || is_left_over
                     || object.maker == maker && !receipts::would_fork(rt, id, later_owner, outer))
         });

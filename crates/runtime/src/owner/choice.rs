@@ -321,8 +321,7 @@ fn choose_by_resources<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Cho
     let rank = |peer: &&PeerId| {
         let luck = std::hash::BuildHasher::hash_one(&rustc_hash::FxBuildHasher, (call.task, rt.now, peer));
         let has_declined = owned.avoided.as_ref().is_some_and(|it| it.declined.contains(peer));
-        let is_shunned = **peer == rt.me && crate::actors::shuns_its_owner(rt, call.task);
-        (has_declined, rt.peers.live[peer].is_draining, is_shunned, luck)
+        (has_declined, rt.peers.live[peer].is_draining, luck)
     };
     // A draining node cannot leave while its own work waits for this task. Nor could it with a new actor.
     let is_open = |node: &Node| !node.quiet && (!node.is_draining || call.options.life().is_none());

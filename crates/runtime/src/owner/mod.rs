@@ -127,19 +127,12 @@ impl<A: Records> Owner<A> {
         self.tasks.entry(task).and_modify(|owned| owned.may_run = false);
     }
 
-    /// This attempt of the task is running on the node already, and each earlier one has used a retry.
-    pub fn take_over(&mut self, task: TaskId, node: PeerId, attempt: u32) {
+    /// This attempt of the task is next, or is on the node already, and each earlier one has used a retry.
+    pub fn take_over(&mut self, task: TaskId, node: Option<PeerId>, attempt: u32) {
         if let Some(owned) = self.tasks.get_mut(&task) {
             (owned.state, owned.attempt, owned.retries_used) =
-                (OwnedState::Sent(node), attempt, attempt.saturating_sub(1));
+                (node.map_or(OwnedState::Ready, OwnedState::Sent), attempt, attempt.saturating_sub(1));
         }
-    }
-
-    /// The task goes to this node only if no other will do.
-    pub fn avoid(&mut self, task: TaskId, node: PeerId) {
-        self.tasks
-            .entry(task)
-            .and_modify(|owned| owned.avoided.get_or_insert_default().note_failed(node, false));
     }
 
     /// Uses up one of the task's retries. False if none is left.

@@ -421,6 +421,7 @@ pub fn take_verdict(
     };
     let (launcher, is_excused) = (owned.launcher, owned.excused.take() == Some(from) && !owned.cancelled);
     let returns = owned.spec.call.options.returns;
+    let launcher = launcher.or_else(|| crate::actors::caller_of(rt, task));
     objects::accept_transfer(rt, from, Some(task), launcher, transfer);
     let Some(verdict) = objects::unless_only_lent(rt, from, (task, attempt), verdict) else { return };
     agent::verdict_received(rt, task, returns, attempt);

@@ -144,6 +144,7 @@ fn answer_question(
 ) -> Option<Answer> {
     Some(match question {
         Question::Stacks(id) => stacks::order_stacks(rt, asker, id, reply_to)?,
+        Question::Actors => Answer::Actors(crate::actors::list(rt, asker)),
         Question::Usage => Answer::Usage(Box::new(usage::report_usage(rt))),
         Question::Failures { bytes } => {
             let share = bytes / rt.peers.live.len().max(1) as u64;

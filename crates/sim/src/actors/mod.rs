@@ -114,6 +114,7 @@ impl World {
             runtime.settle();
         }
         runtime.assert_invariants();
+        self.rules.note_attempts(runtime);
         hopstep_agent::assert_invariants(runtime);
         for (worker, message) in std::mem::take(&mut runtime.host.told) {
             if runtime.host.workers.contains_key(&worker) {
@@ -122,6 +123,7 @@ impl World {
                 && let ActorReply::Handle(Some((actor, _))) = *reply
             {
                 self.clients.entry(me).and_modify(|client| client.handles.push(actor));
+                self.rules.detached.entry(actor).and_modify(|it| it.is_found = true);
             }
         }
         for (to, message) in std::mem::take(&mut runtime.host.sent) {
@@ -244,6 +246,9 @@ impl World {
         if let Some(Part::Method(actor)) = part {
             self.rules.calls.insert(call.task, Made { caller: me, actor, is_marked });
         }
+        if matches!(&part, Some(Part::Life(life)) if life.is_detached) && call.refs().next().is_none() {
+            self.rules.detached.insert(call.task, Default::default());
+        }
         let max_calls = u32::from(matches!(part, Some(Part::Life(_))));
         call.options.change_process(|process| (process.actor, process.max_calls) = (part, max_calls));
         let marking = Some(SessionRoute { session: SESSION, via: GATEWAY });
@@ -258,6 +263,7 @@ impl World {
             (0..18, Some(actor)) => self.launch(me, Some(Part::Method(actor))),
             (18, Some(actor)) => {
                 let restarts = self.rng.random_bool(0.7);
+                self.rules.killed.extend((!restarts).then_some(actor));
                 self.says(me, FromWorker::Actors(ActorRequest::Kill { actor, restarts }.into()))
             }
             (0..26, _) if self.names > 0 => {
@@ -270,7 +276,12 @@ impl World {
             (0..30, _) => {
                 self.names += 1;
                 let (name, is_detached) = (name(self.names - 1), self.rng.random_bool(0.3));
-                self.launch(me, Some(Part::Life(Life { name, is_detached, description: "".into() }.into())))
+                self.launch(
+                    me,
+                    Some(Part::Life(
+                        Life { name, is_detached, concurrency: None, description: "".into() }.into(),
+                    )),
+                )
             }
             (30..36, _) => self.launch(me, None),
             _ => self.strike(),
@@ -321,6 +332,8 @@ impl World {
         self.check_calls(false);
         NODES.into_iter().chain(CLIENTS).for_each(|peer| self.command(peer, Command::End));
         self.check_calls(true);
+        let nodes = NODES.iter().map(|node| &self.peers[node]).filter(|node| node.host.has_lease);
+        self.rules.check_detached(&Vec::from_iter(nodes));
         self.rules.counts
     }
 }
@@ -339,14 +352,14 @@ fn run_seeds(seeds: impl IntoIterator<Item = u64>) {
     }
     println!("{counts:?}");
     assert!(broken.is_empty(), "these seeds broke a rule: {broken:?}");
-    for what in ["answers", "restarts", "evictions", "held calls", "releases"] {
+    for what in ["answers", "restarts", "evictions", "held calls", "releases", "detached survivors"] {
         assert!(counts.get(what) > Some(&50), "too few {what} for the rules to have been tried");
     }
 }
 
 #[test]
 fn actors_keep_their_promises() {
-    run_seeds((0..1000).chain([8035, 13083, 16258]));
+    run_seeds((0..1000).chain([3982, 8035, 12129, 13083, 16258]));
 }
 
 #[test]

@@ -15,8 +15,17 @@ pub struct Made {
     pub is_marked: bool,
 }
 
+/// A detached actor whose constructor needs no ref.
+#[derive(Default)]
+pub struct Detached {
+    pub is_found: bool,
+    pub is_on_last_attempt: bool,
+}
+
 #[derive(Default)]
 pub struct Rules {
+    pub detached: BTreeMap<TaskId, Detached>,
+    pub killed: BTreeSet<TaskId>,
     pub calls: BTreeMap<TaskId, Made>,
     pub counts: Counts,
     /// Each actor's latest instance to have begun.
@@ -56,6 +65,30 @@ impl Rules {
                 Some(self.epochs[&made.actor]),
                 "no instance answers once a later one has begun"
             );
+        }
+    }
+
+    pub fn note_attempts(&mut self, owner: &Runtime<SimHost>) {
+        for (actor, detached) in &mut self.detached {
+            let owned = owner.owner.get(actor);
+            detached.is_on_last_attempt |=
+                owned.is_some_and(|it| it.attempt > it.spec.call.options.max_retries);
+        }
+    }
+
+    /// At rest, with the nodes that are not evicted.
+    pub fn check_detached(&mut self, nodes: &[&Runtime<SimHost>]) {
+        let has_lost_two_at_most = self.counts.get("evictions") <= Some(&2);
+        for (actor, detached) in std::mem::take(&mut self.detached).into_iter().filter(|(_, it)| it.is_found)
+        {
+            let owners = nodes.iter().filter(|node| node.owner.contains_key(&actor)).count();
+            if self.killed.contains(&actor) {
+                assert_eq!(owners, 0, "a kill is never lost, but that of {actor} was");
+                self.count("detached kills");
+            } else if has_lost_two_at_most && !detached.is_on_last_attempt {
+                assert_eq!(owners, 1, "a detached actor with restarts left has one owner, unlike {actor}");
+                self.count("detached survivors");
+            }
         }
     }
 

@@ -38,7 +38,10 @@ impl Actor {
     fn new() -> Self {
         let (mut scene, mut tasks) = (Scene::new(), Mint::new(CLIENT, WorkerId::CLIENT));
         scene.node.on_member(&Member { name: "other".into(), peer: PeerId::node(2), ..the_node() });
-        let (id, life) = (tasks.task(1), Life { name: None, is_detached: false, description: "".into() });
+        let (id, life) = (
+            tasks.task(1),
+            Life { name: None, is_detached: false, concurrency: None, description: "".into() },
+        );
         send(&mut scene, id, Part::Life(life.into()));
         let mut actor = Self { instance: scene.offered(), scene, tasks, id };
         actor.fetch();

@@ -21,6 +21,7 @@ mod loans;
 mod lost_holds;
 mod mailboxes;
 mod moves;
+mod names;
 mod needs;
 mod owner;
 mod pins;

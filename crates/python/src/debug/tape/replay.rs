@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};
 
+use hopstep_protocol::actors::{ActorReply, ActorRequest};
 use hopstep_protocol::debug::{FromTracer, OfferDebug, Progress, Reason, StepError, StepId};
 use hopstep_protocol::survey::Question;
 use hopstep_protocol::tapes::{Entry, Halt, Playback, Row, Taping};
@@ -162,6 +163,9 @@ impl Replay {
         let Some((key, refs)) = key_of_request(message) else {
             return match message {
                 FromWorker::AskRoom(_) => Ok(Reply::Room(true)),
+                FromWorker::Actors(asked) if matches!(**asked, ActorRequest::AwaitKill { .. }) => {
+                    Ok(Reply::Actors(ActorReply::Killed.into()))
+                }
                 FromWorker::Survey { survey, .. } if matches!(survey.question, Question::MayRead(_)) => {
                     Ok(Reply::Responses(Vec::new()))
                 }
@@ -181,9 +185,7 @@ impl Replay {
             Some(Entry::Saved(saved)) => Reply::Saved(saved),
             Some(Entry::SavedAsShared) => Reply::SavedAsShared,
             Some(Entry::Nodes(names)) => Reply::Nodes(names.into_owned()),
-            Some(Entry::Resources(nodes)) => {
-                Reply::Actors(hopstep_protocol::actors::ActorReply::Nodes(nodes).into())
-            }
+            Some(Entry::Resources(nodes)) => Reply::Actors(ActorReply::Nodes(nodes).into()),
             _ => {
                 let what = refs.first().map_or("an answer".into(), |id| format!("ref {id}"));
                 return Err(refusals::refuse(
