@@ -7,7 +7,6 @@ import pytest
 
 import hopstep
 from hopstep.exceptions import DeadlineExceededError
-from known_issues.open_bugs import expect, known
 from support import PATIENCE, eventually
 from traces import lines, note, until
 
@@ -93,7 +92,6 @@ def test_another_jobs_turn_spares_the_reader_of_a_ref_with_its_own_deadline(make
     assert book_after_other_jobs(tmp_path, deadline=3600) == ["list price"]
 
 
-@known("a process that holds a ref for its task's sake is taken to keep it", always=False)
 def test_another_jobs_turn_spares_the_reader_of_a_late_ref(make_cluster, tmp_path):
     make_cluster(2, 2, node="n0")
-    expect(book_after_other_jobs(tmp_path), ["list price"])
+    assert book_after_other_jobs(tmp_path) == ["list price"]

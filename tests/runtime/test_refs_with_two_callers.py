@@ -1,4 +1,4 @@
-"""A pending ref that a module keeps serves a second caller, whatever befalls the first."""
+"""A module keeps a pending ref, and a second caller gets its value whatever befalls the first."""
 
 import functools
 
@@ -70,7 +70,7 @@ def test_a_kept_ref_outlives_the_node_of_another_caller_that_had_it_first(nodes,
         nodes.freeze("n2")
     ref = hopstep.get(price.remote(tmp_path), timeout=PATIENCE)
     if when == "afterwards":
-        assert [ref.hex()] == lines(tmp_path / "held")
+        assert [ref.hex()] != lines(tmp_path / "held")
         nodes.kill("n2")
     note(tmp_path / "go")
     assert value_of(ref) == 120
@@ -80,7 +80,7 @@ def test_a_saved_job_does_not_wait_for_a_second_caller_that_has_left(nodes, tmp_
     job = hopstep.submit(hold, tmp_path).id
     assert until(lambda: lines(tmp_path / "held"))
     ref = hopstep.get(price.remote(tmp_path), timeout=PATIENCE)
-    assert [ref.hex()] == lines(tmp_path / "held")
+    assert [ref.hex()] != lines(tmp_path / "held")
     hopstep.shutdown()
     note(tmp_path / "go")
     hopstep.init(nodes.file)
@@ -91,7 +91,7 @@ def test_a_kept_ref_that_a_saved_job_had_first_outlives_its_makers_node(nodes, t
     hopstep.submit(hold, tmp_path)
     assert until(lambda: lines(tmp_path / "held"))
     ref = hopstep.get(price.remote(tmp_path), timeout=PATIENCE)
-    assert [ref.hex()] == lines(tmp_path / "held")
+    assert [ref.hex()] != lines(tmp_path / "held")
     nodes.kill("n1")
     note(tmp_path / "go")
     assert value_of(ref) == 120
@@ -126,7 +126,7 @@ def test_a_saved_job_does_not_wait_for_a_second_caller_that_is_killed(
         print(hopstep.submit(hold).id, flush=True)
         await_file("held")
         ref = hopstep.get(rate.remote())
-        os._exit(not (folder / ref.hex()).exists())
+        os._exit((folder / ref.hex()).exists())
     """)
     job = run_script(script, tmp_path, cluster=nodes).stdout.strip()
     note(tmp_path / "go")
@@ -195,15 +195,11 @@ def test_a_deadline_interrupts_no_late_reader_of_a_kept_ref(nodes, tmp_path):
     assert lines(tmp_path / "errors") == ["DeadlineExceededError"]
 
 
-@pytest.mark.parametrize("way", ["a child returned it", "they share a process"])
-def test_a_deadline_spares_a_job_that_waits_beside_the_late_one(nodes, tmp_path, way):
+def test_a_deadline_spares_a_job_that_waits_beside_the_late_one(nodes, tmp_path):
     # The variable keeps its caller out of its process.
-    keeper = price.options(
-        shares_process=way == "they share a process", runtime_env={"env_vars": {"KEEPS": "rates"}}
-    )
+    keeper = price.options(runtime_env={"env_vars": {"KEEPS": "rates"}})
     quote = hopstep.remote(node="n1")(lambda folder, _: value_of(keeper.remote(folder)))
-    top = quote if way == "a child returned it" else keeper
-    first = top.options(deadline=5).remote(tmp_path, "waits")
+    first = quote.options(deadline=5).remote(tmp_path, "waits")
     assert until(lambda: (tmp_path / "loading").exists() or hopstep.wait([first], timeout=0)[0])
     second = hopstep.submit(keeper, tmp_path, "waits")
     with pytest.raises(DeadlineExceededError):
@@ -212,13 +208,15 @@ def test_a_deadline_spares_a_job_that_waits_beside_the_late_one(nodes, tmp_path,
     assert second.result(PATIENCE) == 120
 
 
-def test_a_cancel_of_the_kept_ref_itself_reaches_its_readers(nodes, tmp_path):
+def test_a_cancel_of_the_kept_ref_itself_spares_a_second_caller(nodes, tmp_path):
     ref = hopstep.get(price.remote(tmp_path), timeout=PATIENCE)
     second = price.remote(tmp_path, "waits")
     assert until(lambda: len(lines(tmp_path / "callers")) == 2)
     hopstep.cancel(ref)
     with pytest.raises(TaskCancelledError):
-        value_of(second)
+        value_of(ref)
+    note(tmp_path / "go")
+    assert value_of(second) == 120
 
 
 def test_a_job_that_was_given_a_cancelled_jobs_ref_reads_that_cancel(nodes, tmp_path):
@@ -269,7 +267,7 @@ def test_a_cancel_leaves_no_ref_inside_a_kept_one_to_later_jobs(nodes, tmp_path,
     assert value_of(hopstep.submit(total).result(PATIENCE)) == 120
 
 
-def test_a_users_cancel_ends_a_job_that_has_returned_another_jobs_ref(make_cluster, tmp_path):
+def test_a_users_cancel_ends_jobs_that_have_returned_kept_refs(make_cluster, tmp_path):
     @hopstep.remote(node="n0", max_retries=0)
     def order():
         refs = [hopstep.get(price.remote(tmp_path))]

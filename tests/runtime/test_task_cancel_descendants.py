@@ -102,15 +102,18 @@ def cancel_a_request(folder, is_returned):
     await_line(folder / "interrupted", "own")
 
 
-def test_another_jobs_task_is_spared_though_its_ref_was_returned(make_cluster, tmp_path):
-    make_cluster(3, 2)
-    # With all in reach from the start, they have one state, and so one process.
+def test_another_jobs_task_is_spared_though_a_module_keeps_its_ref(make_cluster, tmp_path):
+    make_cluster(3, 3)
+    # With all in reach from the start, they have one state, and so the same processes.
     hopstep.put((lookup, request))
-    hopstep.get(lookup.remote(tmp_path, False))
-    cancel_a_request(tmp_path, True)
+    others = hopstep.get(lookup.remote(tmp_path, True))
+    ref = request.remote(tmp_path, True)
+    eventually(lambda: len(lines(tmp_path / "began")) == 3, PATIENCE, "all three to begin")
+    cancel(ref)
+    eventually(lambda: len(lines(tmp_path / "interrupted")) == 2, PATIENCE, "the job's two to end")
     note(tmp_path / "go")
-    assert hopstep.get(hopstep.get(lookup.remote(tmp_path, True)), timeout=PATIENCE) == ["export"]
-    assert lines(tmp_path / "interrupted") == ["own"]
+    assert hopstep.get(others, timeout=PATIENCE) == ["export"]
+    assert sorted(lines(tmp_path / "interrupted")) == ["export", "own"]
 
 
 def test_a_later_job_does_not_find_the_ref_that_a_cancelled_one_has_cached(make_cluster, tmp_path):

@@ -46,17 +46,15 @@ def test_a_kept_ref_that_is_returned_outlives_its_node(make_cluster, tmp_path, s
 
 
 @pytest.mark.parametrize("source", [current_rates, pass_on], ids=["directly", "by another node"])
-def test_a_kept_ref_outlives_its_node_after_an_earlier_caller_dropped_it(
+def test_a_second_caller_gets_a_ref_of_its_own_that_outlives_its_node(
     make_cluster, tmp_path, source
 ):
     cluster, gate = make_cluster(3, 1, node="n0"), tmp_path / "gate"
     # With all in reach from the start, they have one state, and so one process.
     hopstep.put((warm_up, current_rates, pass_on))
     first = hopstep.get(current_rates.remote(gate)).hex()
-    # This follows the news of the drop to the ref's node.
-    hopstep.get(warm_up.remote(gate))
     ref = hopstep.get(source.remote(gate))
-    assert ref.hex() == first
+    assert ref.hex() != first
     cluster.kill("n1")
     gate.touch()
     assert hopstep.get(ref, timeout=PATIENCE) == 120
@@ -71,7 +69,7 @@ def quote(gate, has_ref):
 
 
 @pytest.mark.parametrize("other", ["holds it", "has dropped it since"])
-def test_a_kept_ref_that_another_caller_had_first_outlives_its_node(make_cluster, tmp_path, other):
+def test_it_does_so_beside_a_task_that_got_the_first(make_cluster, tmp_path, other):
     @hopstep.remote(node="n2", max_retries=0)
     def hold():
         ref = hopstep.get(current_rates.remote(gate))
@@ -84,7 +82,7 @@ def test_a_kept_ref_that_another_caller_had_first_outlives_its_node(make_cluster
     holder = hold.remote()
     eventually((tmp_path / "held").exists, PATIENCE)
     ref = hopstep.get(current_rates.remote(gate))
-    assert ref.hex() == (tmp_path / "held").read_text()
+    assert ref.hex() != (tmp_path / "held").read_text()
     if other == "has dropped it since":
         (tmp_path / "drop").touch()
         hopstep.get(holder)

@@ -1,4 +1,4 @@
-"""A job returns a ref that a module has kept, just after that ref's node has fallen silent."""
+"""A job returns a ref that another node has made, just after that ref's node has fallen silent."""
 
 import functools
 
@@ -20,12 +20,15 @@ def table():
     return shelf().setdefault("table", hopstep.put(120))
 
 
+@hopstep.remote(node="n0", num_cpus=0)
+class Loader:
+    def load(self, folder):
+        return until((folder / "go").exists) and 120
+
+
 @hopstep.remote(node="n1")
 def loading_table(folder):
-    if not shelf():
-        load = hopstep.remote(node="n0", num_cpus=0)(lambda: until((folder / "go").exists) and 120)
-        shelf()["table"] = load.remote()
-    return shelf()["table"]
+    return Loader.remote().load.remote(folder)
 
 
 @hopstep.remote(node="n0", num_cpus=0)
@@ -59,18 +62,11 @@ def test_a_kept_value_goes_with_the_result_that_refers_to_it(make_cluster, tmp_p
 
 
 def lose_a_borrowed_ref(cluster, folder, max_retries):
-    """The job only borrows the ref, as the client had it first."""
-    # With all in reach from the start, they have one state, and so one process.
-    hopstep.put((order, loading_table))
-    held = hopstep.get(loading_table.remote(folder), timeout=PATIENCE)
+    """The job only borrows the ref, as the call of an actor stays with the node that made it."""
     job = hopstep.submit(order.options(max_retries=max_retries), folder, loading_table, folder)
-    assert until(lambda: lines(folder / "has") == [held.hex()])
+    assert until(lambda: lines(folder / "has"))
     silence(cluster, folder)
-    job.result(PATIENCE)
-    # This client has the ref from elsewhere.
-    hopstep.shutdown()
-    hopstep.init(cluster.file, node="n2")
-    return hopstep.job(job.id).result(PATIENCE)
+    return job.result(PATIENCE)
 
 
 def test_a_job_runs_again_rather_than_save_a_lost_ref(make_cluster, tmp_path):

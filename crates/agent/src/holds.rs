@@ -396,7 +396,7 @@ pub(crate) fn shift_waiter(
                 None => {}
             }
         }
-        Waiter::Attempt(_) | Waiter::Agent => {}
+        Waiter::Attempt(_) | Waiter::Parked(_) | Waiter::Agent => {}
     }
 }
 

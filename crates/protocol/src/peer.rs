@@ -110,8 +110,6 @@ pub enum Message {
         object: ObjectId,
         why: Abort,
         mode: CancelMode,
-        /// A user has named this very ref, and not its job or an ancestor.
-        is_by_ref: bool,
     },
     /// Ahead of an `Abort`, if the cancel has other keywords than the defaults.
     CancelMode(TaskId, CancelMode),

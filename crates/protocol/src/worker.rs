@@ -94,6 +94,8 @@ pub enum ToWorker {
     Exit,
     /// One task has run for long: wake the tasks whose replies have come, though the slot is taken.
     Nudge,
+    /// Answers this many `Kept`s: all those refs have values, or have been released.
+    Unpark(u32),
     /// For a client only.
     Print(Printed),
     /// Answers `LongImport`: a fork server is making the same imports, so give way if that is still harmless.
@@ -259,6 +261,8 @@ pub enum FromWorker {
     Readiness(Readiness),
     /// For the fork servers, which the runtime knows nothing of. With the CPU time that imports took since the last.
     Imports(Vec<crate::Import>, Duration),
+    /// These refs have outlived their task. It starts no other until `Unpark`.
+    Kept(Vec<ObjectId>),
     /// It starts no more tasks, as one has left a thread running.
     Leaving,
     /// It is exiting, and its threads have ended. What is left is to run exit handlers and to flush files.

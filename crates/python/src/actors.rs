@@ -1,7 +1,5 @@
 //! Making actors, finding them and calling them. `hopstep.actor` has the public types.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use hopstep_protocol::actors::{ActorReply, ActorRequest, CPU, Life, Name, Part, Resources};
 use hopstep_protocol::worker::{FromWorker, Reply, RequestId};
 use hopstep_protocol::{BlobId, Call, Function, Options, Payload};
@@ -133,7 +131,7 @@ fn kill_actor(py: Python<'_>, handle: &ObjectRef, restarts: bool) -> PyResult<()
 /// So that `submit` can refuse it, and the runtime can find its owner.
 #[pyfunction]
 fn note_handle(handle: &ObjectRef) {
-    if !handle.is_handle.swap(true, Relaxed) {
+    if handle.become_handle() {
         handle.link.note(FromWorker::Actors(Box::new(ActorRequest::Hold(handle.id.0))));
     }
 }

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use hopstep_protocol::debug::{FromTracer, Look};
 use hopstep_protocol::worker::FromWorker;
 use hopstep_protocol::{ObjectId, TaskId};
+use parking_lot::Mutex;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple, PyType};
@@ -16,8 +17,10 @@ use pyo3::types::{PyBytes, PyTuple, PyType};
 use crate::debug::names;
 use crate::definitions::Definitions;
 use crate::link::Link;
+use crate::worker::attempts::enter_in_ledger;
 #[cfg(feature = "debugger")]
 use crate::worker::attempts::ticket_of_this_thread;
+use crate::worker::ledger::Entry;
 use crate::{imported, pickling};
 
 /// Names a task's result or a `put` value, and keeps it alive.
@@ -27,6 +30,7 @@ pub struct ObjectRef {
     pub link: Arc<Link>,
     /// False for a ref that a shipped function captured: each call of the function holds that one, until one keeps it.
     granted: AtomicBool,
+    entry: Mutex<Option<Entry>>,
     /// An earlier `wait` has found it ready.
     pub is_ready: AtomicBool,
     /// It is inside an actor's handle.
@@ -98,6 +102,7 @@ impl ObjectRef {
             id,
             link: link.clone(),
             granted: granted.into(),
+            entry: granted.then(|| enter_in_ledger(id)).flatten().into(),
             is_ready: AtomicBool::new(false),
             is_handle: AtomicBool::new(false),
             is_of_method: AtomicBool::new(false),
@@ -135,6 +140,12 @@ impl ObjectRef {
         Ok(object)
     }
 
+    /// False if it was one already. A module may keep a handle, though its ref is pending for as long as the actor lives.
+    pub fn become_handle(&self) -> bool {
+        self.entry.lock().take();
+        !self.is_handle.swap(true, Relaxed)
+    }
+
     pub fn is_granted(&self) -> bool {
         self.granted.load(Relaxed)
     }
@@ -142,6 +153,7 @@ impl ObjectRef {
     /// Gets a captured ref a grant of its own. A call must still hold it.
     pub fn keep(&self) {
         if !self.granted.swap(true, Relaxed) {
+            *self.entry.lock() = (!self.is_handle.load(Relaxed)).then(|| enter_in_ledger(self.id)).flatten();
             self.link.note(FromWorker::Keep(self.id));
         }
     }

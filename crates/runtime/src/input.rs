@@ -78,9 +78,7 @@ impl<H: Host> Runtime<H> {
                 agent::read_by_borrower(self, object);
                 objects::take_repayment(self, from, object);
             }
-            Message::Cancel { object, why, mode, is_by_ref } => {
-                owner::take_cancel(self, object, why, mode, is_by_ref)
-            }
+            Message::Cancel { object, why, mode } => owner::abort_producer(self, object, why, mode),
             Message::Echo(echo) => saved::take_echo(self, from, *echo),
             Message::Title(object, message) => objects::on_title_message(self, from, object, message),
             Message::CancelMode(task, mode) => self.executor.set_cancel_mode(from, task, mode),
@@ -160,6 +158,7 @@ impl<H: Host> Runtime<H> {
             FromWorker::Imports(..) | FromWorker::LongImport(_) | FromWorker::Pulse => {}
             FromWorker::GivesWay(_) => executor::start_elsewhere(self, worker),
             FromWorker::Taped(taped) => crate::tapes::on_taped(self, *taped),
+            FromWorker::Kept(refs) => workers::park(self, worker, refs),
             FromWorker::Leaving => workers::drain(self, worker),
             FromWorker::CleaningUp => self.workers.note_cleaning_up(worker),
             FromWorker::Interrupted(_) => self.workers.note_responsive(worker),

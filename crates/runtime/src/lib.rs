@@ -243,6 +243,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Waiting => waiting::tell_owners(self),
             Alarm::Vacancies => vacancies::look_again(self),
             Alarm::Stuck(worker) => workers::check_stuck(self, worker),
+            Alarm::Parked(worker) => workers::look_at_parked(self, worker),
             Alarm::Admission => executor::admit_if_stalled(self),
             Alarm::Actors => actors::look_again(self),
             Alarm::Fence => executor::look_for_lease(self),

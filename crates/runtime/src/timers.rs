@@ -23,6 +23,7 @@ pub enum Alarm<A> {
     Vacancies,
     Deadlock,
     Stuck(WorkerId),
+    Parked(WorkerId),
     Admission,
     Fence,
     Actors,

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use hopstep_protocol::actors::{CPU, MEMORY, Resources};
 use hopstep_protocol::worker::Offer;
-use hopstep_protocol::{BadId, JobId, Mint, Series, TaskId, Tenant, Ticket};
+use hopstep_protocol::{BadId, JobId, Mint, ObjectId, Series, TaskId, Tenant, Ticket};
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyKeyboardInterrupt, PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
@@ -17,6 +17,7 @@ use pyo3::types::{PyDict, PyString, PyTuple};
 use pyo3::{PyTraverseError, PyVisit, ffi};
 
 use super::Worker;
+use super::ledger::{Entry, Ledger};
 use super::output::Unsent;
 #[cfg(feature = "debugger")]
 use crate::debug::tape::{Tape, replay};
@@ -44,6 +45,7 @@ pub struct Attempt {
     /// Shared with each thread or job that runs the task's own code, until that is over.
     side_work: OnceLock<Arc<()>>,
     pub ration: Ration,
+    pub ledger: Ledger,
     repeats: Option<Series>,
     /// Made at its first launch or `put`.
     mint: Mutex<Option<Mint>>,
@@ -85,6 +87,7 @@ impl Attempt {
             is_late: AtomicBool::new(false),
             side_work: OnceLock::new(),
             ration: Ration::default(),
+            ledger: Ledger::default(),
             repeats: offer.repeats,
             mint: Mutex::default(),
             unsent: Mutex::default(),
@@ -235,6 +238,11 @@ pub fn ticket_of_this_thread() -> Option<Ticket> {
 #[cfg(feature = "debugger")]
 pub fn with_tape<T>(look: impl FnOnce(&Tape) -> T) -> Option<T> {
     with_owner(|owner| owner.attempt.tape.as_deref().map(look))?
+}
+
+/// `None` in a client.
+pub fn enter_in_ledger(id: ObjectId) -> Option<Entry> {
+    with_owner(|owner| owner.attempt.ledger.enter(id))
 }
 
 pub fn required() -> PyResult<Arc<Attempt>> {

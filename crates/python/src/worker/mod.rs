@@ -14,6 +14,7 @@ mod holes;
 pub mod imports;
 mod interpreter;
 pub mod late_variables;
+pub mod ledger;
 mod loading;
 pub mod mailbox;
 mod midway;
@@ -405,7 +406,12 @@ impl Worker {
             {
                 die("the task's user cannot be put in the environment");
             }
-            let finished = started.take().map(|started| task::run(py, self, &seat, *started));
+            let finished = started.take().map(|started| {
+                let attempt = started.attempt.clone();
+                let ticket = task::run(py, self, &seat, *started);
+                self.park_if_kept(py, &attempt.ledger);
+                ticket
+            });
             seat.end();
             self.schedule.lock().rest(finished, me);
             // A handler that a task has left behind has nobody to raise to.
@@ -461,6 +467,7 @@ impl Worker {
                 }
                 ToWorker::GiveWay => imports::ask_to_give_way(),
                 ToWorker::Nudge => self.schedule.lock().resume_all(),
+                ToWorker::Unpark(reports) => self.schedule.lock().unanswered_parks -= reports,
                 ToWorker::Pulse => {
                     self.post(&FromWorker::Pulse);
                     self.announce();

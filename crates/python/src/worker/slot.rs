@@ -112,6 +112,8 @@ pub struct Schedule {
     main: Option<Sleeper>,
     /// No more tasks start, and the worker ends with its last.
     is_closed: bool,
+    /// No task starts until the node has answered each `Kept`.
+    pub unanswered_parks: u32,
     #[cfg(feature = "debugger")]
     imports: Option<Vec<String>>,
     /// Deepest first, then oldest first.
@@ -370,7 +372,7 @@ impl Schedule {
             if self.is_closed {
                 self.idle.clear();
                 self.tell(Asker::Thread(main), Wake::Over);
-            } else if let Some(queued) = self.offers.pop_front() {
+            } else if let Some(queued) = self.offers.pop_front_if(|_| self.unanswered_parks == 0) {
                 self.start(queued, signals);
             } else {
                 break;
@@ -393,11 +395,15 @@ impl Schedule {
     fn settle_shared(&mut self, me: Option<&Sleeper>, signals: &Signals) -> bool {
         let is_me = |sleeper: &Sleeper| me.is_some_and(|me| Arc::ptr_eq(me, sleeper));
         while self.unblocked.is_empty() {
-            if let Some(queued) = self.take_partner(is_me) {
+            if self.unanswered_parks == 0
+                && let Some(queued) = self.take_partner(is_me)
+            {
                 self.start(queued, signals);
             } else if let Some(Answer { request, reply, .. }) = self.answered.pop_front() {
                 self.resume(request, reply);
-            } else if let Some(queued) = self.offers.pop_front_if(|_| !self.is_closed) {
+            } else if let Some(queued) =
+                self.offers.pop_front_if(|_| !self.is_closed && self.unanswered_parks == 0)
+            {
                 self.start(queued, signals);
             } else {
                 break;

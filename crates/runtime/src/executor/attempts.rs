@@ -527,7 +527,7 @@ pub fn give_up(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<Verd
                 if rt.owner[&child].may_have_launched() {
                     trails::note_broken(rt, ticket);
                 }
-                owner::abandon_unless_kept(rt, child);
+                owner::abort_task(rt, child, Abort::Abandoned);
             }
         }
     } else if !cancel_mode.keeps_children {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hopstep_protocol::peer::{Message, TrailMessage};
+use hopstep_protocol::peer::{Abort, Message, TrailMessage};
 use hopstep_protocol::{JobId, PeerId};
 
 use super::trails;
@@ -116,7 +116,7 @@ pub fn end_departed_work(rt: &mut Runtime<impl Host>) {
             && !owned.launcher.is_some_and(|it| rt.executor.is_working(it))
     });
     let parentless: BTreeSet<_> = parentless.map(|(task, _)| *task).collect();
-    parentless.into_iter().for_each(|task| owner::abandon_unless_kept(rt, task));
+    parentless.into_iter().for_each(|task| owner::abort_task(rt, task, Abort::Abandoned));
     let Departures { jobs, last_jobs, .. } = &mut rt.executor.departures;
     jobs.retain(|_, at| rt.now < *at + REMEMBERED_FOR);
     last_jobs.retain(|_, at| rt.now < *at + REMEMBERED_FOR);

@@ -395,8 +395,7 @@ pub(super) fn offer_to(
     is_aside: bool,
 ) {
     let Some(attempt) = rt.executor.attempts.get_mut(&ticket) else { return };
-    let (job, circle) = (attempt.spec.job, attempt.circle());
-    let turn = Turn { may_block: history.may_block(), is_aside, job, circle, now: rt.now };
+    let turn = Turn { may_block: history.may_block(), is_aside, circle: attempt.circle(), now: rt.now };
     let (cell, worker) = rt.workers.note_offer(id, ticket, &attempt.spec.call, turn, &mut rt.lanes);
     rt.executor.admission.reservations.reserve(ticket, &attempt.spec);
     attempt.state = AttemptState::Offered { worker: id, cell };

@@ -50,7 +50,7 @@ pub fn cancel_below(rt: &mut Runtime<impl Host>, from: PeerId, tasks: Vec<(TaskI
     let named =
         tasks.into_iter().filter(|(task, _)| rt.owner.get(task).is_some_and(|it| may_cancel(it.spec.job)));
     for (task, mode) in BTreeMap::from_iter(named.chain(below)) {
-        owner::cancel_descendant(rt, task, mode);
+        owner::cancel_task(rt, task, mode);
     }
     trails::cancel_where(rt, mode_below);
 }

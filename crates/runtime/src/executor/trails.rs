@@ -201,7 +201,7 @@ pub(super) fn cancel(rt: &mut Runtime<impl Host>, ticket: Ticket, mode: CancelMo
     }
     rt.executor.trails.all.entry(ticket).and_modify(|trail| trail.cancelled = Some(mode));
     rt.executor.trails_below(ticket).into_iter().for_each(|place| cancel_at(rt, place, mode));
-    children.into_iter().for_each(|child| owner::cancel_descendant(rt, child, mode));
+    children.into_iter().for_each(|child| owner::cancel_task(rt, child, mode));
 }
 
 fn cancel_at(rt: &mut Runtime<impl Host>, (node, ticket): Place, mode: CancelMode) {

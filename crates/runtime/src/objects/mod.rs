@@ -5,7 +5,6 @@ mod copies;
 mod held;
 mod invariants;
 mod loans;
-mod nesting;
 mod owner_chain;
 mod receipts;
 mod table;
@@ -28,12 +27,11 @@ pub use self::loans::{
     become_owner, borrow, lend, lend_directly, lend_to_child, prefer_to_draining, repay_lender,
     settle_loans_with, switch_lender, take_loan, take_repayment, turn, turn_from_draining,
 };
-pub use self::nesting::values_around;
 pub use self::owner_chain::{
     ask_again_for_value, ask_earlier_owner_for, keep_returned_refs_of, lack_room_for,
     release_returned_refs_of, serve_later_owner,
 };
-pub use self::receipts::{ask_again_for_receipts, take_ask_for_receipt, take_receipt, tell_later_owners};
+pub use self::receipts::{ask_again_for_receipts, take_ask_for_receipt, take_receipt};
 use self::table::Table;
 pub use self::titles::{
     ask_again_for_titles, give_up_titles, on_title_message, release_secured_results, titles_lost_peer,
@@ -71,7 +69,6 @@ pub struct Objects<A: Records> {
     /// How often an object has been given a lost outcome.
     losses: u64,
     copies: copies::Copies,
-    nesting: nesting::Nesting,
     titles: titles::Titles,
     unread: unread::Unread,
 }

@@ -3,8 +3,8 @@
 //! Until then a later owner may run the call again. So each earlier owner withholds the value from all but its later owners, and
 //! waits for their receipts. A value that is lost on its way has then been read by nobody.
 
-use hopstep_protocol::peer::{Message, Resolved, TitleMessage};
-use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId};
+use hopstep_protocol::peer::{Message, TitleMessage};
+use hopstep_protocol::{ObjectId, PeerId, TaskId};
 use smallvec::SmallVec;
 
 use super::{Object, Waiter, is_lost, loans, lost, values};
@@ -134,17 +134,6 @@ pub(super) fn forget_later_owner(rt: &mut Runtime<impl Host>, former: PeerId, id
 
 pub(super) fn waive_receipt(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: ObjectId) {
     rt.objects.table.change(id, |object| object.receipts.get_or_insert_default().waived = Some(later_owner));
-}
-
-/// Gives them an outcome with no refs in it, though the object is about to be lost here.
-pub fn tell_later_owners(rt: &mut Runtime<impl Host>, id: ObjectId, outcome: &Outcome) {
-    let Some(object) = rt.objects.table.get(&id) else { return };
-    let waiters = object.waiters.iter().filter(|it| matches!(it, Waiter::LaterOwner(_)));
-    for owner in Vec::from_iter(waiters.filter_map(|it| it.peer())) {
-        values::stop_waiting(rt, id, Waiter::LaterOwner(owner));
-        let value = Resolved::new(outcome.clone(), None);
-        rt.send(owner, Message::Value { object: id, value, transfer: Default::default() });
-    }
 }
 
 /// The ref has been returned to this peer again, so its later owners so far are now earlier owners.

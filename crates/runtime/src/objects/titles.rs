@@ -117,13 +117,7 @@ fn answer(rt: &mut Runtime<impl Host>, client: PeerId, id: ObjectId) -> Option<T
         }
         return Some(TitleMessage::Grant { transfer: transfer.into(), may_run });
     }
-    Some(receipts::heir_of(rt, id).map_or_else(
-        || {
-            owner::retire_keepers(rt, task);
-            TitleMessage::Broken
-        },
-        TitleMessage::AskNext,
-    ))
+    Some(receipts::heir_of(rt, id).map_or(TitleMessage::Broken, TitleMessage::AskNext))
 }
 
 fn ask_later(rt: &mut Runtime<impl Host>, id: ObjectId) {

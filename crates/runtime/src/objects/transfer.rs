@@ -195,7 +195,6 @@ pub fn accept_transfer(
     maker: Option<Ticket>,
     transfer: Transfer,
 ) {
-    let lent = Vec::from_iter(transfer.lent());
     for loan in transfer.loans {
         loans::borrow(rt, from, loan);
         if rt.me.is_guest() {
@@ -221,7 +220,6 @@ pub fn accept_transfer(
         agent::taking_ref(rt, from, &mut returned_ref);
         fill_returned_ref(rt, from, maker, returned_ref.object, returned_ref.state);
     }
-    source.into_iter().for_each(|source| owner::note_returned(rt, source, &lent));
     transfer.blobs.into_iter().for_each(|blob| blobs::store_blob(rt, blob));
     back.into_iter().for_each(|id| receipts::take_ref_back(rt, id));
     if let Some(source) = source.filter(|_| !objects.is_empty()) {

@@ -7,11 +7,11 @@ use hopstep_protocol::{Failure, JobId, ObjectId, Outcome, Payload, PeerId, TaskI
 use smallvec::SmallVec;
 
 use super::receipts::Receipts;
-use super::{copies, loans, nesting, receipts, titles, transfer, unread};
+use super::{copies, loans, receipts, titles, transfer, unread};
 use crate::agent::{DebugObject, Recipient, Records};
 use crate::ref_map::Holds;
 use crate::timers::Alarm;
-use crate::{Host, Runtime, agent, executor, owner, requests, saved};
+use crate::{Host, Runtime, agent, executor, owner, requests, saved, workers};
 
 /// A larger value does not travel inside a submission.
 pub const INLINE_BYTES: usize = 32 << 10;
@@ -91,6 +91,8 @@ pub enum Waiter {
     Gathering(u64),
     /// The saved job whose top-level task produces it.
     Job(JobId),
+    /// A worker that keeps the ref, and takes no task meanwhile.
+    Parked(WorkerId),
     /// The agent, which wants the value for itself.
     Agent,
 }
@@ -219,7 +221,6 @@ pub fn free_unheld(rt: &mut Runtime<impl Host>) {
     while let Some(id) = rt.objects.unheld.pop() {
         let Some(object) = rt.objects.table.remove_if_unheld(id) else { continue };
         copies::drop_own_copy(rt, id);
-        rt.objects.nesting.forget(id);
         titles::stop_wanting(rt, id);
         agent::freed(rt, &object);
         crate::actors::note_freed(rt, id);
@@ -246,15 +247,17 @@ pub fn grant(rt: &mut Runtime<impl Host>, worker: WorkerId, id: ObjectId) {
 }
 
 pub fn take_grant_back(rt: &mut Runtime<impl Host>, worker: WorkerId, id: ObjectId) {
-    if rt.workers.remove_grant(worker, id) {
+    if let Some(is_parked) = rt.workers.remove_grant(worker, id) {
         release(rt, id);
+        if is_parked {
+            workers::look_soon(rt, worker);
+        }
     }
 }
 
 pub fn put(rt: &mut Runtime<impl Host>, worker: WorkerId, by: Ticket, id: ObjectId, value: Payload) {
     object_or_new(rt, id, rt.me).maker = Some(by);
     grant(rt, worker, id);
-    owner::note_put(rt, worker, id, &value.refs);
     agent::put(rt, by, id);
     resolve(rt, id, Outcome::Value(value));
 }
@@ -322,13 +325,7 @@ pub fn resolve(rt: &mut Runtime<impl Host>, id: ObjectId, mut outcome: Outcome) 
     }
     rt.objects.table.note_resolved(id);
     titles::stop_wanting(rt, id);
-    if inner.is_empty() {
-        rt.objects.nesting.forget(id);
-    }
-    for inner in inner {
-        retain(rt, inner);
-        nesting::note_inside(rt, id, inner);
-    }
+    inner.into_iter().for_each(|inner| retain(rt, inner));
     if is_error {
         unread::expect_reader_of_ref(rt, id);
     }
@@ -345,6 +342,7 @@ pub(super) fn wake(rt: &mut Runtime<impl Host>, id: ObjectId, waiters: SmallVec<
             Waiter::LaterOwner(peer) => send_value(rt, peer, id, true),
             Waiter::Gathering(gathering) => saved::advance_gathering(rt, gathering, vec![id]),
             Waiter::Job(job) => saved::gather_result(rt, job),
+            Waiter::Parked(worker) => workers::look_soon(rt, worker),
             Waiter::Agent => agent::woken(rt),
         }
     }

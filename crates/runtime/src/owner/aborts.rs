@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use hopstep_protocol::peer::{Abort, CancelMode, Message};
 use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, TaskId};
 
-use super::kept_refs::{keepers, retire_keepers};
 use super::{OwnedState, cancelled, fail, rushes};
 use crate::objects::lost;
 use crate::{Host, Runtime, executor};
@@ -18,21 +17,14 @@ pub fn cancel_producer(rt: &mut Runtime<impl Host>, id: ObjectId, mode: CancelMo
         let loans = rt.executor.values().flat_map(|it| it.loans.iter()).filter(|it| it.object == id);
         for owner in BTreeSet::from_iter(loans.map(|it| it.owner)) {
             if ![first, rt.me].contains(&owner) && !rt.peers.is_gone(owner) {
-                rt.send(owner, Message::Cancel { object: id, why: Abort::Cancelled, mode, is_by_ref: true });
+                rt.send(owner, Message::Cancel { object: id, why: Abort::Cancelled, mode });
             }
         }
     }
-    abort_producer(rt, id, Abort::Cancelled, mode, true);
+    abort_producer(rt, id, Abort::Cancelled, mode);
 }
 
-/// For another peer's wish, of which no process here knows.
-pub fn take_cancel(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort, mode: CancelMode, is_by_ref: bool) {
-    let task = rt.objects.get(&id).and_then(|object| object.task).filter(|_| why == Abort::Cancelled);
-    task.into_iter().for_each(|task| retire_keepers(rt, task));
-    abort_producer(rt, id, why, mode, is_by_ref);
-}
-
-fn abort_producer(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort, mode: CancelMode, is_by_ref: bool) {
+pub fn abort_producer(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort, mode: CancelMode) {
     let Some(object) = rt.objects.get(&id) else { return };
     // A late task may still be running, and so may those below it.
     let is_late = matches!(object.outcome, Some(Outcome::Failed(Failure::Late, _)));
@@ -40,17 +32,16 @@ fn abort_producer(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort, mode: C
         return;
     }
     if object.task.is_none() && object.owner != rt.me {
-        return rt.send(object.owner, Message::Cancel { object: id, why, mode, is_by_ref });
+        return rt.send(object.owner, Message::Cancel { object: id, why, mode });
     }
     let task = object.task.unwrap_or(id.0);
     if why == Abort::Abandoned {
         // A client may have joined the line of a ref that a task or a saved job here still has.
         if object.maker.is_some_and(|maker| !rt.executor.is_working(maker)) {
-            abandon_unless_kept(rt, task);
+            abort_task(rt, task, Abort::Abandoned);
         }
         return;
     }
-    rt.owner.tasks.entry(task).and_modify(|owned| owned.is_cancelled_by_ref |= is_by_ref);
     if is_late {
         executor::cancel_everywhere(rt, task, mode);
     }
@@ -58,15 +49,10 @@ fn abort_producer(rt: &mut Runtime<impl Host>, id: ObjectId, why: Abort, mode: C
     cancel_task(rt, task, mode);
 }
 
-fn cancel_task(rt: &mut Runtime<impl Host>, task: TaskId, mode: CancelMode) {
+pub fn cancel_task(rt: &mut Runtime<impl Host>, task: TaskId, mode: CancelMode) {
     if rt.owner.tasks.get_mut(&task).is_some_and(|owned| owned.cancel.replace(mode) != Some(mode)) {
         abort_task(rt, task, Abort::Cancelled);
     }
-}
-
-pub fn cancel_descendant(rt: &mut Runtime<impl Host>, task: TaskId, mode: CancelMode) {
-    retire_keepers(rt, task);
-    cancel_task(rt, task, mode);
 }
 
 /// Without a mode, the attempt is abandoned.
@@ -83,13 +69,6 @@ pub(super) fn send_abort(
     rt.send(executor, Message::Abort { task, why });
 }
 
-pub fn abandon_unless_kept(rt: &mut Runtime<impl Host>, task: TaskId) {
-    let Some(owned) = rt.owner.tasks.get(&task) else { return };
-    if !keepers(rt, owned).any(|worker| Some(worker) == owned.launched_in) {
-        abort_task(rt, task, Abort::Abandoned);
-    }
-}
-
 pub fn abort_task(rt: &mut Runtime<impl Host>, task: TaskId, why: Abort) {
     let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
     owned.cancelled = true;
@@ -102,8 +81,7 @@ pub fn abort_task(rt: &mut Runtime<impl Host>, task: TaskId, why: Abort) {
         }
         OwnedState::Inherited(maker) => {
             if let Some(object) = owned.spec.call.results().find(|id| rt.objects.is_pending(*id)) {
-                let is_by_ref = owned.is_cancelled_by_ref;
-                rt.send(maker, Message::Cancel { object, why, mode, is_by_ref });
+                rt.send(maker, Message::Cancel { object, why, mode });
             }
         }
         OwnedState::Needs(_) | OwnedState::Ready => {}

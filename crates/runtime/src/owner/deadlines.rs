@@ -7,7 +7,7 @@ use std::time::Duration;
 use hopstep_protocol::peer::{Message, TrailMessage};
 use hopstep_protocol::{Call, Failure, Outcome, PeerId, TaskId};
 
-use super::{OwnedState, inherited, kept_refs, rushes, tasks};
+use super::{OwnedState, inherited, rushes, tasks};
 use crate::agent::DebugTask;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, agent, objects};
@@ -113,7 +113,6 @@ fn miss_deadline(rt: &mut Runtime<impl Host>, task: TaskId) {
     // It is owned until its attempt ends, so that a cancel or its client's end still reaches that.
     rt.owner.tasks.entry(task).and_modify(|owned| owned.cancelled = true);
     rt.send(executor, Message::Late(task));
-    let error = kept_refs::outcome_for_readers(rt, task, error);
     results.for_each(|id| objects::resolve_result(rt, id, task, error.clone()));
 }
 
@@ -124,10 +123,7 @@ pub(super) fn note_late(rt: &mut Runtime<impl Host>, task: TaskId) {
     match owned.deadline.take() {
         Some(Deadline { is_own: true, .. }) => rushes::note_miss(rt, task),
         // Only the task whose deadline it was is reported if nobody reads its error.
-        _ => {
-            owned.cancelled = true;
-            kept_refs::retire_keepers(rt, task);
-        }
+        _ => owned.cancelled = true,
     }
     rt.timers.cancel(Alarm::Deadline(task));
     trails.into_iter().for_each(|(node, ticket)| rt.send(node, Message::Trail(TrailMessage::Late(ticket))));

@@ -8,7 +8,7 @@ use std::time::Duration;
 use hopstep_protocol::peer::{Abort, Resolved, ReturnedRefState};
 use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket};
 
-use super::{AttemptEnd, Deadline, Owned, OwnedState, aborts, kept_refs, tasks};
+use super::{AttemptEnd, Deadline, Owned, OwnedState, aborts, tasks};
 use crate::agent::Records;
 use crate::{Host, Runtime, objects};
 
@@ -34,11 +34,7 @@ pub fn inherit_task(
     line.retain(|owner| *owner != rt.me);
     line.push(rt.me);
     let (state, deadline) = (OwnedState::Inherited(from), Deadline::new(None, left, rt.now));
-    let returned_to = Vec::from_iter(launcher.and_then(|it| rt.executor.get(&it)?.worker()));
-    tasks::own(
-        rt,
-        Owned { returned_to, attempt, state, deadline, owners: line, ..Owned::new(spec, launcher) },
-    );
+    tasks::own(rt, Owned { attempt, state, deadline, owners: line, ..Owned::new(spec, launcher) });
     true
 }
 
@@ -102,17 +98,11 @@ pub fn unless_early(
     rt: &mut Runtime<impl Host>,
     from: PeerId,
     id: ObjectId,
-    mut value: Resolved,
+    value: Resolved,
 ) -> Option<Resolved> {
     let has_more =
         |it: &&mut Box<Owned<_>>| it.state == OwnedState::Inherited(from) && it.spec.call.options.returns > 1;
     let task = rt.objects.get(&id).and_then(|object| object.task);
-    if matches!(value.outcome, Outcome::Failed(Failure::Late, _)) {
-        task.into_iter().for_each(|task| kept_refs::retire_keepers(rt, task));
-    }
-    if let Some(task) = task {
-        value.outcome = kept_refs::outcome_for_readers(rt, task, value.outcome);
-    }
     let Some(owned) = task.and_then(|task| rt.owner.tasks.get_mut(&task)).filter(has_more) else {
         return Some(value);
     };
@@ -141,7 +131,6 @@ fn take_early_results(rt: &mut Runtime<impl Host>, task: TaskId) {
 
 /// Fails an inherited task without its earlier owner's word.
 pub fn overrule(rt: &mut Runtime<impl Host>, task: TaskId, error: Outcome) {
-    kept_refs::retire_keepers(rt, task);
     let Some(owned) = tasks::disown(rt, task) else { return };
     for id in owned.spec.call.results() {
         if rt.objects.get(&id).is_some_and(|it| it.task == Some(task) && it.outcome.is_none()) {

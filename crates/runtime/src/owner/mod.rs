@@ -8,7 +8,6 @@ mod deadlines;
 mod home_share;
 mod inherited;
 mod invariants;
-mod kept_refs;
 mod large_arguments;
 mod large_results;
 mod placement;
@@ -23,8 +22,7 @@ use hopstep_protocol::{PeerId, TaskId, Ticket};
 use rustc_hash::FxHashMap;
 
 pub use self::aborts::{
-    abandon_namesake, abandon_owned, abandon_unless_kept, abort_task, cancel_descendant, cancel_producer,
-    take_cancel,
+    abandon_namesake, abandon_owned, abort_producer, abort_task, cancel_producer, cancel_task,
 };
 pub use self::backups::{
     backups_lost_peer, keep_only_attempt, look_at_executors, start_backups, take_over_attempt,
@@ -38,7 +36,6 @@ pub use self::inherited::{
     unless_early,
 };
 pub use self::invariants::assert_invariants;
-pub use self::kept_refs::{note_put, note_returned, retire_keepers};
 pub use self::large_arguments::{LARGE_BYTES, send_arguments};
 pub use self::large_results::{Cargo, drop_download_from, expect_pieces, take_piece};
 pub use self::placement::{dispatch, place_for_the_last_time, place_tasks};

@@ -13,7 +13,7 @@ use hopstep_protocol::{Call, Failure, JobId, ObjectId, Outcome, PeerId, Spec, Ta
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::choice::Avoided;
-use super::{Deadline, aborts, backups, deadlines, inherited, kept_refs, placement, rushes, unfit};
+use super::{Deadline, aborts, backups, deadlines, inherited, placement, rushes, unfit};
 use crate::agent::{DebugTask, Records};
 use crate::executor::{Attempt, Executor};
 use crate::objects::Waiter;
@@ -28,14 +28,6 @@ const MOST_SHARED_LOSSES: u8 = 4;
 pub struct Owned<A: Records> {
     pub spec: Arc<Spec>,
     pub launcher: Option<Ticket>,
-    /// The process that launched it, which may keep its refs for later tasks.
-    pub(super) launched_in: Option<WorkerId>,
-    /// Those to which its refs were returned, and which may do the same.
-    pub(super) returned_to: Vec<WorkerId>,
-    /// Processes that may keep its refs inside the value of another, each with that.
-    pub(super) kept_inside: Vec<(WorkerId, ObjectId)>,
-    /// Another job has returned its ref, which a process had kept.
-    pub(super) came_by_other_job: bool,
     /// Its arguments' size, and its closure's if a task has made that for it.
     pub bytes: usize,
     pub state: OwnedState,
@@ -68,8 +60,6 @@ pub struct Owned<A: Records> {
     pub cancelled: bool,
     /// How a user has cancelled it.
     pub(super) cancel: Option<CancelMode>,
-    /// That user named its ref, and not its job or an ancestor.
-    pub(super) is_cancelled_by_ref: bool,
     /// Those of its attempts that have ended before their descendants.
     pub(super) trails: Vec<(PeerId, Ticket)>,
     /// An earlier attempt may have left descendants, which no cancel of the current one reaches.
@@ -143,10 +133,6 @@ impl<A: Records> Owned<A> {
             bytes: spec.call.args.bytes.len(),
             spec,
             launcher,
-            launched_in: None,
-            returned_to: Vec::new(),
-            kept_inside: Vec::new(),
-            came_by_other_job: false,
             state: OwnedState::Ready,
             owners: Vec::new(),
             may_run: true,
@@ -164,7 +150,6 @@ impl<A: Records> Owned<A> {
             is_rushed: false,
             cancelled: false,
             cancel: None,
-            is_cancelled_by_ref: false,
             trails: Vec::new(),
             has_strays: false,
             excused: None,
@@ -285,14 +270,12 @@ pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch)
         objects::add_result(rt, id, task, Some(by));
         objects::grant(rt, worker, id);
     }
-    let launched_in = Some(worker).filter(|worker| *worker != WorkerId::CLIENT);
     let bytes = launch.call.args.bytes.len() + rt.blobs.charge(launch.call.function.group);
     own(
         rt,
         Owned {
             debug,
             bytes,
-            launched_in,
             deadline,
             ..Owned::new(Arc::new(Spec { call: launch.call, job, depth, callers, lineage }), Some(by))
         },
@@ -347,7 +330,6 @@ pub(super) fn disown<H: Host>(rt: &mut Runtime<H>, task: TaskId) -> Option<Box<O
 pub fn change_launcher(rt: &mut Runtime<impl Host>, task: TaskId, launcher: Option<Ticket>) {
     let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
     let old = std::mem::replace(&mut owned.launcher, launcher);
-    owned.returned_to.extend(launcher.and_then(|it| rt.executor.get(&it)?.worker()));
     executor::add_child(rt, launcher, task);
     agent::launcher_changed(rt, task, old);
 }
@@ -548,7 +530,6 @@ pub fn fail(rt: &mut Runtime<impl Host>, task: TaskId, error: Outcome) {
     if rt.owner.tasks.get(&task).is_none_or(|owned| owned.spec.call.options.life().is_none()) {
         objects::expect_reader_of_task(rt, task, &error);
     }
-    let error = kept_refs::outcome_for_readers(rt, task, error);
     complete(rt, task, std::iter::repeat(error));
 }
 

@@ -268,7 +268,6 @@ fn abort_where(rt: &mut Runtime<impl Host>, asker: &Identity, test: impl Fn(&Spe
         return refusal;
     }
     let answer = ended(rt, &tasks, !attempts.is_empty());
-    tasks.iter().for_each(|task| owner::retire_keepers(rt, *task));
     attempts
         .into_iter()
         .for_each(|(_, (owner, task))| executor::abort_attempt(rt, owner, task, Abort::Cancelled));

@@ -6,7 +6,7 @@ use hopstep_protocol::limits::MAX_OFFERS;
 use hopstep_protocol::worker::{CLEAN_UP_TIME, Profile, ToWorker};
 use hopstep_protocol::{BlobId, Mint, Needs, Ticket, WorkerId};
 
-use super::{Life, Worker};
+use super::{Life, Worker, parking};
 use crate::agent::DebugAttempt;
 use crate::lanes::LaneId;
 use crate::timers::Alarm;
@@ -167,6 +167,7 @@ pub fn note_empty(rt: &mut Runtime<impl Host>, id: WorkerId) {
 }
 
 pub fn note_exit(rt: &mut Runtime<impl Host>, id: WorkerId) {
+    parking::stop_waiting(rt, id);
     move_on(rt, id, Life::Exited);
     rt.timers.cancel(Alarm::Stuck(id));
 }

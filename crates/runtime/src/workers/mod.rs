@@ -2,6 +2,7 @@
 
 mod life;
 mod loaded;
+mod parking;
 pub mod thrift;
 mod turns;
 mod worker;
@@ -16,6 +17,7 @@ pub use self::life::{
     check_stuck, drain, drain_lane, fork_worker, kill, note_empty, note_exit, reap_workers, remove_worker,
     set_aside, ship_functions, workers_where,
 };
+pub use self::parking::{look_at_parked, look_soon, park};
 pub use self::turns::{Leaving, Turn, Waking};
 pub use self::worker::{Circle, Life, Worker};
 
@@ -41,9 +43,10 @@ impl Workers {
         self.table.get_mut(&id).map(|worker| worker.grants.count_up(object)).is_some()
     }
 
-    /// False if the worker had no hold on the ref.
-    pub fn remove_grant(&mut self, id: WorkerId, object: ObjectId) -> bool {
-        self.table.get_mut(&id).is_some_and(|worker| worker.grants.count_down(object))
+    /// Says whether the worker is parked. `None` if it had no hold on the ref.
+    pub fn remove_grant(&mut self, id: WorkerId, object: ObjectId) -> Option<bool> {
+        let worker = self.table.get_mut(&id)?;
+        worker.grants.count_down(object).then_some(worker.parked.is_some())
     }
 
     pub fn note_defined(&mut self, id: WorkerId, blob: BlobId) {

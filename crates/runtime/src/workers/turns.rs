@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::worker::{BRIEF_TURN, OfferCell};
-use hopstep_protocol::{Call, JobId, Ticket, WorkerId};
+use hopstep_protocol::{Call, Ticket, WorkerId};
 
 use super::{Circle, Worker, Workers};
 use crate::lanes::Lanes;
@@ -17,7 +17,6 @@ pub struct Turn {
     pub may_block: bool,
     /// It takes no slot.
     pub is_aside: bool,
-    pub job: JobId,
     pub circle: Circle,
     pub now: Duration,
 }
@@ -58,7 +57,6 @@ impl Workers {
         let worker = self.with_attempt(id);
         let cell = worker.cell(ticket, call, turn.now);
         worker.circle = turn.circle;
-        worker.last_job = worker.last_job.filter(|(job, _)| *job == turn.job).or(Some((turn.job, turn.now)));
         (worker.may_block, worker.is_aside) = (turn.may_block && !worker.profile.is_shared, turn.is_aside);
         worker.relist(id, lanes);
         (cell, worker)

@@ -9,6 +9,7 @@ use hopstep_protocol::{BlobId, Call, Function, JobId, Ticket, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::loaded::LoadedGroups;
+use super::parking::Parked;
 use crate::lanes::{LaneId, Lanes, Listing};
 
 /// A turn that has lasted this long counts against the slots, however it began.
@@ -86,8 +87,8 @@ pub struct Worker {
     /// It is draining only for the debugger's sake.
     pub is_set_aside: bool,
     pub circle: Circle,
-    /// That of its latest attempt, and since when it has been offered no other's.
-    pub(super) last_job: Option<(JobId, Duration)>,
+    /// While a ref that has outlived its task here may have no value.
+    pub(super) parked: Option<Box<Parked>>,
 }
 
 impl Worker {
@@ -127,7 +128,7 @@ impl Worker {
             is_cleaning_up: false,
             is_set_aside: false,
             circle: Circle::Any,
-            last_job: None,
+            parked: None,
         }
     }
 
@@ -140,14 +141,9 @@ impl Worker {
     /// The process of a task that is blocked is that task's alone.
     pub fn takes_offers(&self) -> bool {
         self.life == Life::Serving
+            && self.parked.is_none()
             && self.offers.len() < MAX_OFFERS
             && (self.profile.is_shared || self.runnable == self.alive)
-    }
-
-    /// Whether a task of another job may have run in it since then.
-    pub fn has_served_others(&self, job: JobId, since: Duration) -> bool {
-        self.last_job.is_some_and(|(last, from)| last != job || from > since)
-            || self.profile.is_shared && self.circle != Circle::Job(job) && self.alive > self.interrupted
     }
 
     pub(super) fn drain(&mut self) {
