@@ -29,8 +29,8 @@ BYTES_PER_SECOND = 100
 """The guess for a file that has no recorded time."""
 USUAL_CORES = 2
 """With one, a node takes no home core and no two processes truly race."""
-CORES: dict[str, int] = {}
-"""For the files that need more."""
+CORES = {"tests/promises/test_fault_run.py": 6, "tests/kestrel/test_kestrel_commands.py": 4}
+"""These send jobs at a fixed rate, so on too few cores their clusters fall ever further behind."""
 NO_TEST_RAN = 5
 """pytest's exit code, as for a file that is skipped whole."""
 
