@@ -36,7 +36,9 @@ def texts(cluster, subject):
     return [line["text"] for line in lines(cluster, subject)]
 
 
-def test_a_jobs_lines_come_from_each_node_in_order_after_its_client_has_gone(cluster):
+def test_a_jobs_lines_come_from_each_node_in_order_after_its_client_has_gone(cluster, monkeypatch):
+    # The test runner's own handlers would take the record.
+    monkeypatch.setattr(logging.root, "handlers", [])
     began = time.time()
     job, _other = run(parent, node="n0"), run(say, "another job's", node="n1")
     hopstep.shutdown()

@@ -63,20 +63,3 @@ def test_an_import_that_the_client_has_barred_fails_in_a_task(run):
     """
     script = "import sys\nsys.modules['colorsys'] = None\nprint(call(m.f))"
     expect(run(module, script), "barred", "StateError")
-
-
-@known("a filter's closure is not checked again at a launch")
-def test_a_log_filter_has_its_closures_present_values(run):
-    script = """
-import logging, sys
-def main():
-    def tag(record):
-        record.msg = stage
-        return True
-    logging.basicConfig(stream=sys.stdout, format="%(message)s")
-    logging.root.handlers[0].addFilter(tag)
-    for stage in "load", "save":
-        call(m.f)
-main()
-"""
-    expect(run("import logging\ndef f(): logging.warning('')", script), "save", "StateError")

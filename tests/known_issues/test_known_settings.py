@@ -26,33 +26,6 @@ def compare(shared_cluster, write_script):
     return compare
 
 
-@known("only levels, formats, filters and the factory travel")
-@pytest.mark.parametrize(
-    ("setting", "task"),
-    [
-        ("logging.addLevelName(35, 'ALERT')", "logging.log(35, 'late')"),
-        ("logging.captureWarnings(True)", "warnings.warn_explicit('late', UserWarning, 'a', 1)"),
-        ("logging.root.handlers[0].terminator = ';\\n'", "logging.error('late')"),
-    ],
-    ids=["addLevelName", "captureWarnings", "terminator"],
-)
-def test_every_setting_of_logging_reaches_a_task(compare, setting, task):
-    compare(f"logging.basicConfig(stream=sys.stdout)\n{setting}\ncall(lambda: {task})")
-
-
-@known("such a handler has no stand-in")
-@pytest.mark.parametrize(
-    "handler", ["StreamHandler(open('log', 'w'))", "FileHandler('log', mode='w', delay=True)"]
-)
-def test_a_file_behind_any_plain_handler_gets_a_tasks_record(compare, handler):
-    compare(f"""
-open("log", "w").close()
-logging.basicConfig(handlers=[logging.{handler}])
-call(lambda: logging.error("late"))
-print(repr(open("log").read()))
-""")
-
-
 @known("what a pointer leads to is not looked at")
 def test_a_change_behind_a_ctypes_handle_reaches_a_task(compare, write_script):
     module = """

@@ -90,7 +90,7 @@ call(lambda: logging.info('task'))
 hopstep.shutdown()
 print(repr(open(__file__ + '.out').read()))
 """
-    assert run(script, "", {}) == "INFO:root:task\n'INFO:root:task\\n'\n"
+    assert run(script, "", {}) == "'INFO:root:task\\n'\n"
 
 
 @pytest.mark.parametrize(

@@ -331,8 +331,8 @@ PLACES = {
     "buffer": ("IT = io.StringIO()", "IT.write('b')", "IT.getvalue()"),
     "temporary": ("IT = tempfile.TemporaryFile('a+')", "IT.write('b')", "IT.seek(0) or IT.read()"),
     "log": (
-        "(IT := logging.getLogger('m')).addHandler(logging.handlers.BufferingHandler(9))",
-        "IT.error('b')",
+        "IT = logging.getLogger('m')",
+        "IT.addHandler(logging.handlers.BufferingHandler(9)), IT.error('b')",
         "''.join(it.msg for at in IT.handlers for it in getattr(at, 'buffer', ()))",
     ),
     "equal hash": ("IT = [-1]", "IT[0] = -2", "'b' * (-1 - IT[0])"),

@@ -1,13 +1,12 @@
 """The client's handlers treat tasks' records as they would those of plain calls."""
 
 import pytest
-from state_scripts import checker, runner
+from state_scripts import checker
 from test_task_state_effects import CLEAN, HEAD
 
-from known_issues.open_bugs import expect, known
 from support import run_script
 
-check, run = pytest.fixture(checker), pytest.fixture(runner)
+check = pytest.fixture(checker)
 
 MODULE = (
     HEAD
@@ -71,19 +70,17 @@ logging.root.handlers[0].addFilter(m.tag), call(m.{task})
     check(script, "", {"m": MODULE + NEEDS_THE_TASK}, None)
 
 
-def test_a_saved_jobs_warning_is_printed_if_only_the_client_has_a_handler(
+def test_a_saved_jobs_warning_reaches_a_handler_that_only_the_client_has(
     shared_cluster, write_script
 ):
     script = write_script("""
         import hopstep, logging.handlers
-        logging.root.addHandler(logging.handlers.BufferingHandler(9))
-        def job():
-            import contextlib, io
-            with contextlib.redirect_stderr(io.StringIO()) as it: logging.getLogger("a").error("b")
-            return it.getvalue()
-        print(hopstep.submit(job).result())
+        logging.root.addHandler(kept := logging.handlers.BufferingHandler(9))
+        hopstep.submit(lambda: logging.getLogger("a").error("b")).result()
+        print([it.msg for it in kept.buffer])
     """)
-    assert run_script(script, cluster=shared_cluster).stdout == "b\n\n"
+    done = run_script(script, cluster=shared_cluster)
+    assert (done.stdout, done.stderr) == ("['b']\n", "")
 
 
 CONSOLE = "log.addHandler(console := logging.StreamHandler(sys.stdout)), log.setLevel('INFO')\n"
@@ -143,8 +140,7 @@ logging.setLogRecordFactory(make), logging.basicConfig(filename=m.PATH, format='
     check(script + SHOW, CLEAN, {"m": MODULE}, None)
 
 
-@known("the factory runs with new context variables")
-def test_a_filter_passes_a_record_by_its_factorys_context_variable(run):
+def test_a_filter_passes_a_record_by_its_factorys_context_variable(check):
     script = f"""{START}REQUEST = contextvars.ContextVar('request', default=None)
 def make(*args):
     (record := logging.LogRecord(*args)).request = REQUEST.get()
@@ -153,7 +149,7 @@ logging.setLogRecordFactory(make), logging.basicConfig(stream=sys.stdout, format
 logging.root.handlers[0].addFilter(lambda it: getattr(it, 'request', 1) is not None)
 REQUEST.set(7), call(m.add)
 """
-    expect(run(script, "", {"m": MODULE}), "key 4111\n")
+    check(script, "", {"m": MODULE}, None)
 
 
 @pytest.mark.parametrize("give", ["secrets.append", "keep"])

@@ -340,7 +340,8 @@ def shown(make_cluster, write_script):
         eventually(lambda: "the end" in printed + log.read_text(), what="the worker's end")
         text = printed + log.read_text()
         assert "private" not in text and "card secret" not in text
-        return text
+        # What is printed outside a task is in the node's log, and at the client if it is there.
+        return max(printed, log.read_text(), key=lambda it: it.count("card ****"))
 
     return shown
 
@@ -388,6 +389,22 @@ def test_a_log_file_has_the_filtered_record_of_a_job_with_no_client(
         def job(path=__file__):
             while not os.path.exists(path + ".go"): time.sleep(0.01)
             logging.error("secret"), logging.error("paid"), os.mkdir(path + ".done")
+        hopstep.submit(job)
+    """)
+    run_script(script, cluster=shared_cluster)
+    script.with_suffix(".py.go").touch()
+    eventually(script.with_suffix(".py.done").exists, what="the job's end")
+    expect(script.with_suffix(".py.log").read_text(), "paid\n")
+
+
+@known("only the client has such a handler")
+def test_the_scripts_own_handler_writes_for_a_job_with_no_client(shared_cluster, write_script):
+    script = write_script("""
+        import hopstep, logging, os, time
+        logging.basicConfig(stream=open(__file__ + ".log", "a"), format="%(msg)s")
+        def job(path=__file__):
+            while not os.path.exists(path + ".go"): time.sleep(0.01)
+            logging.error("paid"), os.mkdir(path + ".done")
         hopstep.submit(job)
     """)
     run_script(script, cluster=shared_cluster)

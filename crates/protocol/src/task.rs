@@ -200,6 +200,8 @@ pub enum Stream {
     Notice,
     /// An encoded log record that has yet to pass the client's filters, so nothing else may show it.
     Record,
+    /// What `hopstep logs` may show of a record that was not printed. It stays on its node.
+    Logged,
 }
 
 /// Text that a task printed.

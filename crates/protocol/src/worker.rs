@@ -274,6 +274,12 @@ pub enum FromWorker {
         stream: Stream,
         text: String,
     },
+    /// The text of a `Stream::Record`. Its attempt may have ended.
+    Record {
+        by: Ticket,
+        job: crate::JobId,
+        text: String,
+    },
     /// For the fork servers too: its imports have cost much, and these are still to come.
     LongImport(Vec<crate::Import>),
     /// It waits to be killed, having called no task, and another worker is to have them.

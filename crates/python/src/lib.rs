@@ -123,7 +123,12 @@ mod _core {
         function::{_function, _with_options, RemoteFunction, WithOptions, remote},
         launch::{Job, job, submit},
         log_records::{
-            inputs::LogInputs, needs_spare, note_log_filters, send_record, spool::expect_forked_records,
+            errors::{pack_error, unpack_error},
+            has_client,
+            inputs::LogInputs,
+            is_in_task, needs_spare, note_log_filters, note_waiting_records, send_record, show_record,
+            spool::{expect_forked_records, watch_forked_records},
+            stand_in_for_task,
         },
         main,
         pickling::{_dump_plain, _load_plain},

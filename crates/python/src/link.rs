@@ -209,8 +209,11 @@ impl Caller {
     ) -> PyResult<Reply> {
         match (&self.link.port, &self.attempt) {
             (Port::Client(client), _) => {
-                let _admitted = client.admit(&message)?;
-                client.ask(py, request, message)
+                let admitted = client.admit(&message)?;
+                let reply = client.ask(py, request, message);
+                drop(admitted);
+                crate::log_records::take_waiting(py);
+                reply
             }
             (Port::Worker(worker), Some(attempt)) => {
                 let ask = || worker.ask(py, attempt, request, &message, slot);

@@ -1,31 +1,38 @@
-//! A log record that a worker cannot filter, or put in its file, goes to the client's own logging.
+//! The way of a log record from a task to its client's handlers.
 //!
-//! It takes the way of printing, but nothing else may show it. See journal/1558-records-go-to-the-clients-filters.md.
+//! It is that of printing, but nothing else may show a record. See journal/2430-records-reach-the-clients-handlers.md.
 
-mod errors;
+pub mod errors;
 pub mod inputs;
 pub mod spool;
 
 use std::collections::VecDeque;
+use std::io::{self, Write};
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-use hopstep_protocol::{Printed, TaskId};
+use hopstep_protocol::{Printed, Stream, TaskId};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
-use pyo3::types::PyDict;
+use pyo3::sync::PyOnceLock;
+use pyo3::types::PyBytes;
 
 use crate::imported;
-use crate::worker::output;
+use crate::worker::attempts::{self, TaskContext};
+use crate::worker::{mailbox, output};
 
 /// The first task that had it, the addresses of its values, and itself.
 type Context = (TaskId, Vec<usize>, Py<PyAny>);
 
-const MOST_CONTEXTS: usize = 64;
+const MOST_CONTEXTS: usize = 1024;
 
 static HAS_FILTERS: AtomicBool = AtomicBool::new(false);
 /// A filter may need the request that a launch was made for.
 static CONTEXTS: Mutex<VecDeque<Context>> = Mutex::new(VecDeque::new());
+/// Some records wait for the client's main thread.
+static HAS_WAITING: AtomicBool = AtomicBool::new(false);
+/// A `ContextVar`: the task whose record the client's logging is handling.
+static TASK: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
 
 /// In a client.
 #[pyfunction]
@@ -65,66 +72,90 @@ fn context_of(py: Python<'_>, task: TaskId) -> PyResult<Bound<'_, PyAny>> {
     }
 }
 
+/// In a worker: whether this thread's task would end with its client. A saved job or an actor may outlive it.
+#[pyfunction]
+pub fn has_client() -> bool {
+    attempts::of_this_thread().is_some_and(|it| !it.has_ended() && !it.is_actor && it.job.client().is_some())
+}
+
+/// In a worker: whether what this thread prints goes to a client.
+#[pyfunction]
+pub fn is_in_task() -> bool {
+    output::live_attempt().is_some()
+}
+
 /// In a worker: whether a record might not reach the client. If it can, only an exact copy of a filter will do.
 #[pyfunction]
 pub fn needs_spare(is_exact: bool) -> bool {
-    match output::live_attempt() {
-        Some((_, attempt)) => is_exact && attempt.job.client().is_none(),
-        None => is_exact || spool::of_parent().is_none(),
-    }
+    if is_in_task() { is_exact && !has_client() } else { is_exact || spool::of_parent().is_none() }
 }
 
-/// In a worker. `place` says which of the client's loggers or handlers is to have a record with these fields.
+/// In a worker.
 #[pyfunction]
-pub fn send_record<'py>(place: &Bound<'py, PyAny>, fields: &Bound<'py, PyDict>) -> PyResult<()> {
-    let (py, fields) = (place.py(), fields.copy()?);
-    let dump = |it: &Bound<'py, PyAny>| imported!(py, "pickle", "dumps")?.call1((it,));
-    let record = imported!(py, "logging", "makeLogRecord")?.call1((&fields,))?;
-    if let Some(error) = fields.get_item("exc_info")?.filter(|it| it.is_truthy().unwrap_or(false)) {
-        let formatter = imported!(py, "logging", "Formatter")?.call0()?;
-        fields.set_item("exc_text", formatter.call_method1("formatException", (&error,))?)?;
-        fields.set_item("exc_info", errors::pack(error.get_item(1)?, error.get_item(2)?).ok())?;
+pub fn send_record(packed: &Bound<'_, PyBytes>) -> PyResult<()> {
+    // Nothing that is typed in the debugger may leave a trace.
+    #[cfg(feature = "debugger")]
+    if hopstep_tracer::in_sandbox() {
+        return Ok(());
     }
-    // Each has its text too, in case it has no pickle or that does not load.
-    let fields = fields.iter().map(|(name, it)| (name, dump(&it).ok(), it.str().ok()));
-    let all = (place, record.call_method0("getMessage").ok(), Vec::from_iter(fields)).into_pyobject(py)?;
-    let text = dump(&all)?.call_method0("hex")?.extract()?;
-    match spool::of_parent() {
-        Some(spool) => spool::add(spool, text)?,
-        None => output::send_record(text),
-    }
-    Ok(())
+    let encoded = imported!(packed.py(), "binascii", "b2a_base64")?.call1((packed,))?;
+    Ok(spool::send(String::from_utf8_lossy(encoded.extract()?).into_owned())?)
 }
 
-/// In the client. Gives what is to be said in its place, if a filter has raised.
-pub fn take<'py>(py: Python<'py>, printed: &Printed) -> PyResult<Option<String>> {
-    let load = |it: &Bound<'py, PyAny>| imported!(py, "pickle", "loads")?.call1((it,));
-    let (place, message, sent): (Bound<PyAny>, Bound<PyAny>, Vec<[Bound<PyAny>; 3]>) =
-        load(&imported!(py, "binascii", "unhexlify")?.call1((&printed.text,))?)?.extract()?;
-    let (fields, mut is_whole) = (PyDict::new(py), true);
-    for [name, pickled, text] in sent {
-        let value = load(&pickled);
-        is_whole &= value.is_ok() || !(name.eq("msg")? || name.eq("args")?);
-        fields.set_item(name, value.unwrap_or(text))?;
+/// In a worker: `text` holds nothing that has yet to pass a filter. The node's log has it too if the record itself
+/// may find no client.
+#[pyfunction]
+pub fn show_record(py: Python<'_>, text: String, is_sent: bool) {
+    if is_sent && !has_client() {
+        _ = io::stderr().write_all(text.as_bytes());
     }
-    let error = fields.get_item("exc_info")?.and_then(|it| errors::unpack(&it).ok());
-    // A formatter would take that text in place of its own.
-    if error.is_some() {
-        fields.set_item("exc_text", py.None())?;
+    if let Some((worker, attempt)) = output::live_attempt() {
+        worker.send(&output::message(attempt.ticket, mailbox::current_call(py), Stream::Logged, text));
     }
-    fields.set_item("exc_info", error)?;
-    if !is_whole {
-        fields.set_item("msg", message)?;
-        fields.set_item("args", ())?;
-    }
-    let record = imported!(py, "logging", "makeLogRecord")?.call1((fields,))?;
-    let take = imported!(py, "hopstep._process._logging", "take")?;
-    let Err(error) = context_of(py, printed.task)?.call_method1("run", (take, place, &record)) else {
-        return Ok(None);
+}
+
+/// In the client. Gives what is to be said of any failure.
+pub fn take(py: Python<'_>, printed: &Printed, drops_printing: bool) -> String {
+    let run = || -> PyResult<String> {
+        let packed = imported!(py, "binascii", "a2b_base64")?.call1((&printed.text,))?;
+        let take = imported!(py, "hopstep._process._log_records", "take")?;
+        context_of(py, printed.task)?.call_method1("run", (take, packed, drops_printing))?.extract()
     };
-    let (file, line) = (record.getattr("pathname")?, record.getattr("lineno")?);
-    let kind = error.get_type(py).name()?;
-    Ok(Some(format!(
-        "hopstep: a task's log record from {file}:{line} is left out, as a filter raised {kind}\n"
-    )))
+    run().unwrap_or_else(|error| {
+        let kind = error.get_type(py).name().map(|it| it.to_string()).unwrap_or_default();
+        format!("hopstep: a task's log record is left out, as its handling raised {kind}\n")
+    })
+}
+
+/// In the client: `current()` gives this in the present context.
+#[pyfunction]
+pub fn stand_in_for_task(task: &Bound<'_, PyAny>) -> PyResult<()> {
+    let py = task.py();
+    let new = || imported!(py, "contextvars", "ContextVar")?.call1(("hopstep_record",)).map(Bound::unbind);
+    TASK.get_or_try_init(py, new)?.call_method1(py, "set", (task,)).map(drop)
+}
+
+pub fn task_of_record(py: Python<'_>) -> PyResult<Option<TaskContext>> {
+    let Some(variable) = TASK.get(py) else { return Ok(None) };
+    let task = variable.bind(py).call_method1("get", (py.None(),))?;
+    Ok(task.cast::<TaskContext>().ok().map(|it| it.get().clone_ref(py)))
+}
+
+#[pyfunction]
+pub fn note_waiting_records() {
+    HAS_WAITING.store(true, SeqCst);
+}
+
+/// In the client, as a wait ends.
+#[inline]
+pub fn take_waiting(py: Python<'_>) {
+    if !HAS_WAITING.load(SeqCst) {
+        return;
+    }
+    HAS_WAITING.store(false, SeqCst);
+    if let Err(error) =
+        imported!(py, "hopstep._process._log_records", "take_waiting").and_then(|it| it.call0())
+    {
+        error.write_unraisable(py, None);
+    }
 }

@@ -163,6 +163,7 @@ impl<H: Host> Runtime<H> {
             FromWorker::CleaningUp => self.workers.note_cleaning_up(worker),
             FromWorker::Interrupted(_) => self.workers.note_responsive(worker),
             FromWorker::Output { by, stream, text } => output::print(self, by, None, stream, text),
+            FromWorker::Record { by, job, text } => output::pass_on_record(self, by, job, text),
             #[cfg(feature = "debugger")]
             FromWorker::Debug(message) => agent::tracer_message(self, worker, *message),
         }

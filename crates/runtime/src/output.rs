@@ -18,13 +18,10 @@ pub(crate) fn print(
 ) {
     let serial = rt.next_serial();
     let Some(attempt) = rt.executor.get(&by) else {
-        if stream != Stream::Record {
-            tracing::info!("a worker printed {text:?}");
-        }
+        tracing::info!("a worker printed {text:?}");
         return;
     };
-    // A record has yet to pass the client's filters, so it may hold secrets.
-    if matches!(stream, Stream::Stdout | Stream::Stderr) {
+    if matches!(stream, Stream::Stdout | Stream::Stderr | Stream::Logged) {
         let (call, job, time) = (&attempt.spec.call, attempt.spec.job, rt.host.date());
         let entry = Entry {
             serial,
@@ -38,10 +35,21 @@ pub(crate) fn print(
         };
         rt.logs.add(&call.options.tenant.user, entry);
     }
-    // The client knows only its own launch.
-    let task = if stream == Stream::Record { attempt.spec.job.0 } else { attempt.spec.call.task };
-    let printed = Printed { task, node: rt.name.clone(), stream, text };
+    if stream == Stream::Logged {
+        return;
+    }
+    let printed = Printed { task: attempt.spec.call.task, node: rt.name.clone(), stream, text };
     rt.send(attempt.owner, Message::Output { job: attempt.spec.job, below: attempt.known_as.0, printed });
+}
+
+/// It has yet to pass the client's filters and may hold secrets, so no node keeps it.
+pub(crate) fn pass_on_record(rt: &mut Runtime<impl Host>, by: Ticket, job: JobId, text: String) {
+    // The client knows only its own launch.
+    let printed = Printed { task: job.0, node: rt.name.clone(), stream: Stream::Record, text };
+    match rt.executor.get(&by) {
+        Some(attempt) => rt.send(attempt.owner, Message::Output { job, below: attempt.known_as.0, printed }),
+        None => pass_output_up(rt, job, job.0, printed),
+    }
 }
 
 pub(crate) fn pass_output_up(rt: &mut Runtime<impl Host>, job: JobId, below: TaskId, printed: Printed) {

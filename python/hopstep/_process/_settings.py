@@ -13,7 +13,7 @@ from collections.abc import Iterator, Mapping
 from typing import Any, NamedTuple
 
 from hopstep import _core
-from hopstep._process import _locales, _logging, _options, _variables
+from hopstep._process import _locales, _log_set_up, _logging, _options, _variables
 
 _DEFAULT_DECIMAL = (28, "ROUND_HALF_EVEN", -999999, 999999, 1, 0)
 _DEFAULT_TRAPS = ["DivisionByZero", "InvalidOperation", "Overflow"]
@@ -217,7 +217,7 @@ def apply_to_process(settings: Settings) -> None:
         settings.folders.clear()
         _go_to(folder)
     if settings.loggers:
-        _logging.apply(settings.loggers, contextlib.ExitStack())
+        _log_set_up.apply(settings.loggers, contextlib.ExitStack())
     if settings.locales:
         _locales.apply(settings.locales[""])
     if settings.options:
@@ -401,9 +401,9 @@ def apply_to_thread(settings: Settings) -> None:
         _this_thread.given = _of_thread()
 
 
-def levels() -> dict[logging.Logger, _logging.Found]:
-    return _logging.before_import()
+def levels() -> dict[logging.Logger, _log_set_up.Found]:
+    return _log_set_up.before_import()
 
 
-def undo_levels(settings: Settings | None, before: dict[logging.Logger, _logging.Found]) -> None:
-    _logging.after_import(settings.loggers if settings else None, before)
+def undo_levels(settings: Settings | None, before: dict[logging.Logger, _log_set_up.Found]) -> None:
+    _log_set_up.after_import(settings.loggers if settings else None, before)

@@ -20,7 +20,7 @@ from typing import Any, NamedTuple
 from hopstep import _core
 from hopstep._modules._contents import queued
 from hopstep._modules._native import reader
-from hopstep._process import _logging, _variables
+from hopstep._process import _log_set_up, _logging, _variables
 
 
 class Unset:
@@ -85,7 +85,7 @@ def _enter(
             _applied.undo.callback(_write, "item", os.environ, name, os.environ.get(name, Unset))
             _write("item", os.environ, name, Unset if variables[name] is None else variables[name])
         if loggers:
-            _logging.apply(loggers, _applied.undo)
+            _log_set_up.apply(loggers, _applied.undo)
         with importing(None):
             pass
     except BaseException:

@@ -316,6 +316,7 @@ impl ClientPort {
             self.client.close();
         });
         let printed = await_printing(py, &self.replies);
+        crate::log_records::take_waiting(py);
         py.detach(|| {
             self.replies.end(SHUT_DOWN.into());
             let embedded = self.embedded.lock().take();

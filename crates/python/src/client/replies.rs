@@ -128,6 +128,7 @@ impl Replies {
             let is_wanted = match printed.stream {
                 Stream::Notice => self.notices.lock().insert(printed.text.clone()),
                 Stream::Record => true,
+                Stream::Logged => false,
                 Stream::Stdout | Stream::Stderr => !self.drops_printing.load(SeqCst),
             };
             is_wanted && self.printer.admit(printed)
@@ -151,7 +152,7 @@ impl Replies {
                         while let Some(ToWorker::Print(next)) = messages.next_if(goes_on) {
                             lines.push(next);
                         }
-                        this.printer.show(stream, lines);
+                        this.printer.show(stream, lines, this.drops_printing.load(SeqCst));
                     }
                     #[cfg(feature = "debugger")]
                     ToWorker::Debug(message) => crate::debug::deliver(py, *message),

@@ -21,7 +21,8 @@ fn members<'py>(error: &Bound<'py, PyAny>) -> PyResult<Vec<Bound<'py, PyAny>>> {
 }
 
 /// The error comes first, and then those that it leads to.
-pub fn pack<'py>(error: Bound<'py, PyAny>, traceback: Bound<'py, PyAny>) -> PyResult<Vec<Packed<'py>>> {
+#[pyfunction]
+pub fn pack_error<'py>(error: Bound<'py, PyAny>, traceback: Bound<'py, PyAny>) -> PyResult<Vec<Packed<'py>>> {
     let pickles_of = imported!(error.py(), "hopstep._pickles._errors", "_pickles_of")?;
     let mut errors = Vec::from_iter(Some(error).filter(|it| !it.is_none()));
     let (mut packed, mut given) = (Vec::new(), Some(traceback));
@@ -62,7 +63,8 @@ fn frames(mut traceback: Bound<'_, PyAny>) -> PyResult<Vec<Frame<'_>>> {
 }
 
 /// As `sys.exc_info` gives it.
-pub fn unpack<'py>(packed: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyTuple>> {
+#[pyfunction]
+pub fn unpack_error<'py>(packed: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyTuple>> {
     let (py, packed) = (packed.py(), packed.extract::<Vec<Packed>>()?);
     let restore = imported!(py, "hopstep._pickles._errors", "_restore")?;
     let mut errors = packed.iter().map(|it| restore.call1((&it.0,))).collect::<PyResult<Vec<_>>>()?;

@@ -28,9 +28,9 @@ const MUTATORS: [&str; 12] = [
     "update",
 ];
 
-/// Each is a name in an object's or the script's variables.
+/// Each is a name in an object's or the script's variables, or else a closure's cell.
 #[pyclass(frozen, module = "hopstep._core")]
-pub struct LogInputs(Vec<(Py<PyDict>, String)>);
+pub struct LogInputs(Vec<(Py<PyAny>, String)>);
 
 #[derive(Default)]
 struct Names {
@@ -62,9 +62,11 @@ impl Names {
             let path = steps[..at].iter().filter(|it| it.2 == *start && it.0.starts_with("LOAD_"));
             if verb.ends_with("E_SUBSCR") || is_load && MUTATORS.contains(&&**name) {
                 self.written.extend(path.map(|it| it.1.clone()));
-            } else if verb == "STORE_GLOBAL"
+            } else if matches!(&**verb, "STORE_GLOBAL" | "STORE_DEREF")
                 || verb == "STORE_ATTR"
-                    && path.chain([&steps[at - 1]]).any(|it| it.0 == "LOAD_GLOBAL" || it.1 == "self")
+                    && path
+                        .chain([&steps[at - 1]])
+                        .any(|it| matches!(&*it.0, "LOAD_GLOBAL" | "LOAD_DEREF") || it.1 == "self")
             {
                 self.written.insert(name.clone());
             } else if is_load {
@@ -94,7 +96,13 @@ impl LogInputs {
                 let globals = object.getattr("__globals__")?.cast_into::<PyDict>()?;
                 for name in names.add(&object.getattr("__code__")?)? {
                     found.extend(globals.get_item(&name)?);
-                    places.push((globals.clone().unbind(), name));
+                    places.push((globals.clone().into_any().unbind(), name));
+                }
+                let free: Vec<String> = object.getattr("__code__")?.getattr("co_freevars")?.extract()?;
+                let cells: Option<Vec<Bound<PyAny>>> = object.getattr("__closure__")?.extract()?;
+                for (cell, name) in cells.into_iter().flatten().zip(free) {
+                    found.extend(cell.getattr("cell_contents"));
+                    places.push((cell.unbind(), name));
                 }
                 let name: String = object.getattr("__name__")?.extract()?;
                 let is_method = object
@@ -112,7 +120,7 @@ impl LogInputs {
         }
         // A constructor, or a method such as `add_secret`, does not run for a record.
         let is_run = |it: &String| {
-            matches!(&**it, "filter" | "__call__")
+            matches!(&**it, "filter" | "__call__" | "emit")
                 || it.starts_with("format")
                 || given.contains(it)
                 || it != "__init__" && names.read.contains(it)
@@ -122,7 +130,7 @@ impl LogInputs {
         // An object may yet get its own value in place of its class's.
         names.read.retain(|name| holders.iter().any(|it| it.contains(name).unwrap_or(false)));
         for holder in holders {
-            places.extend(names.read.iter().map(|it| (holder.clone().unbind(), it.clone())));
+            places.extend(names.read.iter().map(|it| (holder.clone().into_any().unbind(), it.clone())));
         }
         places.retain(|(_, name)| !names.written.contains(name));
         Ok(Self(places))
@@ -131,7 +139,10 @@ impl LogInputs {
     /// It runs none of the program's code.
     fn digest(&self, py: Python<'_>) -> PyResult<u64> {
         let mut found =
-            Vec::from_iter(self.0.iter().filter_map(|(it, name)| it.bind(py).get_item(name).ok()?));
+            Vec::from_iter(self.0.iter().filter_map(|(it, name)| match it.cast_bound::<PyDict>(py) {
+                Ok(variables) => variables.get_item(name).ok()?,
+                Err(_) => it.bind(py).getattr(pyo3::intern!(py, "cell_contents")).ok(),
+            }));
         let mut hasher = FxHasher::default();
         for at in 0..MOST_OBJECTS {
             let Some(value) = found.get(at).cloned() else { break };

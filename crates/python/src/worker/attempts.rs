@@ -35,6 +35,7 @@ pub struct Attempt {
     milli_cpus: u32,
     memory: u64,
     resources: Resources,
+    pub is_actor: bool,
     /// Python's id for the attempt's own thread while that may be interrupted, or else 0.
     interruptible: AtomicU64,
     interrupted: AtomicBool,
@@ -80,6 +81,7 @@ impl Attempt {
             milli_cpus: offer.spec.call.options.milli_cpus,
             memory: offer.spec.call.options.process().memory,
             resources: offer.spec.call.options.process().resources.clone(),
+            is_actor: offer.spec.call.options.actor().is_some(),
             interruptible: AtomicU64::new(0),
             interrupted: AtomicBool::new(false),
             is_unwinding: AtomicBool::new(false),
@@ -330,6 +332,12 @@ pub struct TaskContext {
     attempt: u32,
 }
 
+impl TaskContext {
+    pub fn clone_ref(&self, py: Python<'_>) -> Self {
+        Self { node: self.node.clone_ref(py), ..*self }
+    }
+}
+
 #[pymethods]
 impl TaskContext {
     #[new]
@@ -374,7 +382,8 @@ pub fn launch_depth() -> u32 {
 pub fn current(py: Python<'_>) -> PyResult<TaskContext> {
     static NODE: PyOnceLock<Py<PyString>> = PyOnceLock::new();
     let (Some(attempt), Some(worker)) = (of_this_thread(), Worker::get()) else {
-        return Err(no_task("current() works only inside a task"));
+        return crate::log_records::task_of_record(py)?
+            .ok_or_else(|| no_task("current() works only inside a task"));
     };
     #[cfg(feature = "debugger")]
     if let Some(row) = replay::get().map(|it| &it.row) {

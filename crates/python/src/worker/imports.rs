@@ -246,6 +246,7 @@ pub(super) fn commits(message: &FromWorker) -> bool {
             | LongImport(_)
             | Loading(..)
             | Output { .. }
+            | FromWorker::Record { .. }
             | Keep(_)
             | Release(_)
             | Pulse

@@ -8,7 +8,7 @@ pub mod attempts;
 pub mod awaits;
 mod context;
 pub mod core_pin;
-mod ending;
+pub mod ending;
 pub mod executable;
 mod holes;
 pub mod imports;

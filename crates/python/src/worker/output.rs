@@ -36,12 +36,6 @@ pub fn print_for_task(is_stderr: bool, text: &Bound<'_, PyString>, flush: bool) 
     true
 }
 
-pub fn send_record(text: String) {
-    if let Some((worker, attempt)) = live_attempt() {
-        worker.send(&FromWorker::Output { by: attempt.ticket, stream: Stream::Record, text });
-    }
-}
-
 /// Flushes what a task has put in place of `sys.stdout` and `sys.stderr`, as a script's end would.
 pub fn flush_wrappers(py: Python<'_>) {
     /// That of the module's globals, when both were last seen to be ours.
@@ -71,9 +65,7 @@ pub fn flush(worker: &Worker, attempt: &Attempt) {
 
 /// `call` is the one that an actor is about to answer.
 pub fn flush_call(worker: &Worker, attempt: &Attempt, call: Option<Ticket>) {
-    for record in spool::take().unwrap_or_default().lines() {
-        worker.send(&FromWorker::Output { by: attempt.ticket, stream: Stream::Record, text: record.into() });
-    }
+    spool::end_task(worker, attempt);
     if attempt.unsent.lock().0.iter().all(String::is_empty) {
         return;
     }

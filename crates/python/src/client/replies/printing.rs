@@ -54,7 +54,7 @@ impl Printer {
     }
 
     /// Returns at once. They are of one stream.
-    pub fn show(self: &Arc<Self>, stream: Stream, lines: Vec<Printed>) {
+    pub fn show(self: &Arc<Self>, stream: Stream, lines: Vec<Printed>, drops_printing: bool) {
         let mut backlog = self.backlog.lock();
         backlog.writes += 1;
         backlog.last_progress.get_or_insert_with(Instant::now);
@@ -62,7 +62,7 @@ impl Printer {
         self.thread.run(move |py| {
             let bytes: usize = lines.iter().map(Printed::size).sum();
             // A closed or broken stream loses the text, and nothing else.
-            drop(write(py, stream, lines));
+            drop(write(py, stream, lines, drops_printing));
             let mut backlog = this.backlog.lock();
             (backlog.bytes, backlog.writes) = (backlog.bytes - bytes, backlog.writes - 1);
             backlog.last_progress = (backlog.writes > 0).then(Instant::now);
@@ -102,11 +102,14 @@ impl Printer {
     }
 }
 
-fn write(py: Python<'_>, stream: Stream, lines: Vec<Printed>) -> PyResult<()> {
+fn write(py: Python<'_>, stream: Stream, lines: Vec<Printed>, drops_printing: bool) -> PyResult<()> {
     let name = if stream == Stream::Stdout { "stdout" } else { "stderr" };
     let text: String = match stream {
-        Stream::Record => lines.iter().filter_map(|it| log_records::take(py, it).ok()?).collect(),
+        Stream::Record => lines.iter().map(|it| log_records::take(py, it, drops_printing)).collect(),
         _ => lines.into_iter().map(|line| line.text).collect(),
     };
+    if text.is_empty() {
+        return Ok(());
+    }
     imported!(py, "hopstep._workers._output", "show")?.call1((name, text)).map(drop)
 }
