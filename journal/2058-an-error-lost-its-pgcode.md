@@ -8,4 +8,6 @@
 
 **A wrong turn.** Another model's subclass had a `__setstate__` of its own, which failed on that state, so `except` no longer caught it. Such a class is now given neither field.
 
+**Later.** An error inside another, such as SQLAlchemy's `orig`, still went by its own pickle. So the pickler now adds the fields, wherever it meets such an error.
+
 **Tests.** `test_an_error_keeps_its_code` and `test_an_error_with_its_own_state_keeps_its_class`.

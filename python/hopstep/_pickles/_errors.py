@@ -12,7 +12,14 @@ from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 from hopstep._pickles import _pickler
-from hopstep._pickles._exception_parts import assemble, builtin_base, fill, has_own_pickle, parts
+from hopstep._pickles._exception_parts import (
+    assemble,
+    builtin_base,
+    fill,
+    has_own_pickle,
+    parts,
+    server_fields,
+)
 from hopstep.exceptions import (
     DeadlineExceededError,
     HopstepError,
@@ -211,18 +218,10 @@ class _OwnPickle:
     def __init__(self, error: BaseException) -> None:
         self._error = error
 
-    def __reduce__(self) -> tuple[Any, ...]:
+    def __reduce__(self) -> Reduced:
         state = {"args": self._error.args, **vars(self._error)}
         state = {name: it for name, it in state.items() if _picklable(it) is it}
-        return fill, (self._error, state), _server_fields(self._error)
-
-
-def _server_fields(error: BaseException) -> dict[str, object] | None:
-    """psycopg2's own pickle leaves them out once anything has looked at the error's `__dict__`."""
-    kind: Any = getattr(sys.modules.get("psycopg2._psycopg"), "Error", ())
-    if isinstance(error, kind) and type(error).__setstate__ is kind.__setstate__:
-        return {it: getattr(error, it) for it in ("pgcode", "pgerror")}
-    return None
+        return fill, (self._error, state)
 
 
 def _picklable(value: object) -> object:
@@ -257,7 +256,7 @@ def _unpack(
     if original is not None and not _ends_silently(original):
         both = _as_task_error(original)
         error = _noted(pickles, text) if both is None else both
-        if fields := _server_fields(original):
+        if fields := server_fields(original):
             error.__setstate__(fields)
         vars(error)["_remote_message"] = message
         fill(error, {"__cause__": original.__cause__} if causes else {})

@@ -4,6 +4,7 @@ import builtins
 import contextlib
 import copyreg
 import os
+import sys
 import types
 from typing import Any
 
@@ -67,9 +68,19 @@ def has_own_pickle(kind: type[BaseException]) -> bool:
     return kind.__reduce__ is not base.__reduce__ or kind.__reduce_ex__ is not base.__reduce_ex__
 
 
+def server_fields(error: BaseException) -> dict[str, object] | None:
+    """psycopg2's own pickle leaves them out once anything has looked at the error's `__dict__`."""
+    kind: Any = getattr(sys.modules.get("psycopg2._psycopg"), "Error", ())
+    if isinstance(error, kind) and type(error).__setstate__ is kind.__setstate__:
+        return {it: getattr(error, it) for it in ("pgcode", "pgerror")}
+    return None
+
+
 def reduce(error: BaseException) -> object:
     """For one inside a value. pickle would give a constructor of the program's its own message."""
     kind = type(error)
+    if fields := server_fields(error):
+        return *error.__reduce__()[:2], fields
     is_builtin = types.FunctionType not in (type(kind.__init__), type(kind.__new__))
     if is_builtin or has_own_pickle(kind) or kind in copyreg.dispatch_table:
         return NotImplemented
