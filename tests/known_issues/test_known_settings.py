@@ -53,15 +53,6 @@ print(call(lambda: tempfile.gettempdir()))
 """)
 
 
-@known("its copy takes the third argument for a file's name")
-def test_a_blocked_writes_error_names_no_file(compare):
-    compare("""
-def write(): raise BlockingIOError(11, "full", 5)
-try: call(write)
-except BlockingIOError as error: print(error.filename, error.characters_written)
-""")
-
-
 @known("a ref can be awaited, but is no future")
 def test_asyncio_waits_for_a_ref(shared_cluster, write_script):
     script = write_script("""

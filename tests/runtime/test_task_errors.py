@@ -327,3 +327,14 @@ def test_an_error_keeps_built_in_fields_that_were_assigned(kind, fields):
     with pytest.raises(kind) as raised:
         hopstep.get(refuse.remote())
     assert {name: getattr(raised.value, name) for name in fields} == fields
+
+
+def test_a_blocked_writes_error_names_no_file():
+    @hopstep.remote
+    def write():
+        raise BlockingIOError(11, "full", 5)
+
+    with pytest.raises(BlockingIOError) as raised:
+        hopstep.get(write.remote())
+    error = raised.value
+    assert (error.filename, error.characters_written, error.args) == (None, 5, (11, "full", 5))

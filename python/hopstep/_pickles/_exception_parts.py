@@ -20,6 +20,9 @@ def parts(error: BaseException) -> tuple[tuple[Any, ...], dict[str, Any]]:
     args, state = reduced[1], {**(reduced[2] or {} if len(reduced) > 2 else {}), **vars(error)}
     if isinstance(error, BaseExceptionGroup):
         args = (error.message, error.exceptions)
+    # A subclass would take the count of written characters for a file's name.
+    if isinstance(error, BlockingIOError) and vars(OSError)["filename"].__get__(error) is None:
+        args = args[:2]
     for kind in type(error).__mro__:
         if "__slots__" in vars(kind):
             slots = (n for n, v in vars(kind).items() if isinstance(v, types.MemberDescriptorType))
