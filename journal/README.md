@@ -741,6 +741,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2061 [Records are not withheld, and a factory gets new context variables](2061-withheld-records.md)
 - 2304 [A filter can drop a record whose factory saw a default](2304-a-factorys-defaults-drop-a-record.md)
 - 2430 [A record runs in its task for as long as it can, and the client does the rest](2430-records-reach-the-clients-handlers.md)
+- 2431 [An enum may gain members, and six differences that stay](2431-a-grown-enum-and-differences-that-stay.md)
 - 2062 [A worker's exit handler archives the client's open log (open)](2062-a-handler-archives-the-clients-open-log.md)
 - 2063 [More differences in shipping and logs (open)](2063-more-differences-in-shipping.md)
 

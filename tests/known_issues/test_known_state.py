@@ -87,12 +87,15 @@ def test_a_result_holds_no_stand_in(compare):
 
 
 @known("a class whose definition has been edited is another class")
-def test_an_edited_script_knows_its_enum_in_a_saved_result(shared_cluster, write_script):
+def test_an_edited_script_knows_its_class_in_a_saved_result(shared_cluster, write_script):
     script = """
-import enum, hopstep
-Status = enum.Enum("Status", {!r})
-print(hopstep.submit(lambda: Status.PAID, key=__file__).result() == Status.PAID)
+import dataclasses, hopstep
+@dataclasses.dataclass
+class Quote:
+    total: int
+    def fee(self): return {}
+print(hopstep.submit(lambda: Quote(6), key=__file__).result() == Quote(6))
 """
-    for members in "PAID", "PAID LATE":
-        done = run_script(write_script(script.format(members)), cluster=shared_cluster)
+    for fee in 1, 2:
+        done = run_script(write_script(script.format(fee)), cluster=shared_cluster)
     expect(done.stdout, "True\n")

@@ -199,6 +199,27 @@ def test_a_rerun_of_a_script_gets_its_own_classes_from_a_saved_result(cluster, w
         assert run(BOOKING.replace(*edit), 3) == ["True False True True", "caught 6 3"]
 
 
+STATUS = """
+import enum, sys
+import hopstep
+
+Status = enum.{}("Status", {!r})
+status = hopstep.submit(lambda: Status.PAID, key=sys.argv[1]).result()
+print(status is Status.PAID, status.value)
+"""
+
+
+@pytest.mark.parametrize("kind", ["Enum", "IntEnum"])
+def test_a_saved_result_is_of_the_scripts_enum_that_has_gained_members(cluster, write_script, kind):
+    key = uuid.uuid4()
+
+    def run(**members):
+        return run_script(write_script(STATUS.format(kind, members)), key, cluster=cluster).stdout
+
+    assert run(OPEN=1, PAID=2) == run(LATE=3, PAID=2, OPEN=1) == "True 2\n"
+    assert run(OPEN=1, LATE=2, PAID=3) == run(PAID=2, LATE=3) == "False 2\n"
+
+
 FACTORY = """
 import gc, sys
 import hopstep

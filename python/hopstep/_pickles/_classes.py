@@ -216,7 +216,8 @@ def _find(
     if found is None and subscript:
         found = _subscribe(*subscript)
     if found is None and origin and not _core.installed_bundle():
-        found = _namesakes.own(qualname, origin)
+        members = [it for it in body if it[:2] != "__"] if make is _body_of_enum else []
+        found = _namesakes.own(qualname, origin, members)
     if found is None:
         is_entered = is_clients and _core.installed_bundle()
         new = _hooks.copy_clients_class if is_entered else _hooks.new_class

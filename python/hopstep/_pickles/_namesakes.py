@@ -1,7 +1,7 @@
 """A saved result may hold a class of an earlier run of the script that reads it.
 
 A copy of that class would equal nothing of the reader's, and no `except` would catch it. So the
-reader uses its own, if that has the same name and definition.
+reader uses its own, if that has the same name and definition. An enum may have gained members.
 """
 
 import enum
@@ -26,21 +26,28 @@ _origins: weakref.WeakKeyDictionary[type, Origin | None] = weakref.WeakKeyDictio
 def origin(cls: type) -> Origin | None:
     """`None` unless the script has it under its name. A factory gives many classes one name."""
     if cls not in _origins and cls.__module__ == "__main__" and _named(cls.__qualname__) is cls:
-        text = ascii([_definition(it) for it in cls.__mro__]).encode()
-        _origins[cls] = _RUN, hashlib.blake2b(text, digest_size=12).digest()
+        _origins[cls] = _RUN, _digest(cls, [*_members(cls)])
     return _origins.get(cls)
+
+
+def _digest(cls: type, members: list[str]) -> bytes:
+    """As if it had only those members, in that order."""
+    text = ascii([_definition(it, members) for it in cls.__mro__]).encode()
+    return hashlib.blake2b(text, digest_size=12).digest()
 
 
 def note_copy(cls: type, of_original: Origin | None) -> None:
     _origins[cls] = of_original
 
 
-def own(qualname: str, wanted: Origin) -> type | None:
+def own(qualname: str, wanted: Origin, members: list[str]) -> type | None:
     """Within one run, a class that has been defined again is another class."""
     run, digest = wanted
     found = _named(qualname)
-    is_same = run != _RUN and isinstance(found, type) and origin(found) == (_RUN, digest)
-    return found if is_same else None
+    if run == _RUN or not isinstance(found, type) or not (ours := origin(found)) or ours[0] != _RUN:
+        return None
+    has_grown = members and _members(found).keys() >= {*members}
+    return found if digest == (_digest(found, members) if has_grown else ours[1]) else None
 
 
 def is_of_another_run(copy: type, wanted: Origin) -> bool:
@@ -55,17 +62,21 @@ def _named(qualname: str) -> Any:
     return found
 
 
-def _definition(cls: type) -> object:
+def _members(cls: type) -> dict[str, Any]:
+    return cls._member_map_ if isinstance(cls, enum.EnumType) else {}
+
+
+def _definition(cls: type, members: list[str]) -> object:
     if cls.__module__ != "__main__":
         return cls.__module__, cls.__qualname__
     names = vars(cls).copy()
     fields = _annotations.of(cls) if _annotations.ARE_LAZY else names.get("__annotations__")
-    members = cls._member_map_ if isinstance(cls, enum.EnumType) else {}
+    values = {name: _constant(it._value_) for name, it in _members(cls).items()}
     methods = {name: _method(it) for name, it in names.items() if name != "__annotate_func__"}
     return (
         cls.__qualname__,
         isinstance(fields, dict) and list(fields),
-        [(name, _constant(it._value_)) for name, it in members.items()],
+        [(name, values[name]) for name in members if name in values],
         sorted((name, _constant(it)) for name, it in _constants.among(names).items()),
         sorted((name, code) for name, code in methods.items() if code),
     )
