@@ -3,6 +3,7 @@
 //! The hooks are native, so they add no frame to a traceback, and a launch that follows no write runs no Python.
 
 pub mod drivers;
+pub mod fence;
 pub mod folders;
 pub mod news;
 mod shelves;

@@ -36,6 +36,7 @@ _began_ns = 0
 _start = range(0)
 _early_paths: set[str] = set()
 _natively_made: set[str] = set()
+_unfenced: set[int] = set()
 
 
 def begin() -> None:
@@ -51,6 +52,11 @@ def begin() -> None:
     _new.update((path, (*early,), True) for _, path in _open_files() if early or path in logs)
     if early or _new:
         _core.settle_files_soon()
+
+
+def lift_fence(module: str) -> None:
+    _unfenced.add(writers.key(module))
+    _core.settle_files_soon()
 
 
 def _imported() -> list[int]:
@@ -123,6 +129,7 @@ def describe() -> bytes:
         (*sorted(_natively_made),),
         checks_seeds=True,
         script=(script, stamp) if stamp else None,
+        unfenced=(*sorted(_unfenced),),
     )
     # Later versions' bytes depend on counts of references.
     return marshal.dumps(tuple(written), 2)

@@ -143,6 +143,10 @@ def has_pid(text: str) -> bool:
     return bool(re.search(rf"(?<!\d){os.getpid()}(?!\d)", text))
 
 
+def private_paths() -> list[str]:
+    return [*_private]
+
+
 def is_private(path: str) -> bool:
     return has_pid(path) or not _private.isdisjoint([path, *map(str, PurePath(path).parents)])
 

@@ -113,6 +113,7 @@ def spare(new: writers.Written) -> None:
         unlisted=list({*new.unlisted, *_written.unlisted}),
         imported=list({*new.imported, *_written.imported}),
         natively_made=tuple({*new.natively_made, *_written.natively_made}),
+        unfenced=None if new.unfenced is None else (*{*new.unfenced, *(_written.unfenced or ())},),
     )
     _all_writers.update(new.unlisted, *(known for _, known in new.files.values()))
     versions.begin(new.began_ns)
@@ -571,6 +572,44 @@ def importing(name: str) -> Iterator[None]:
         # A library may have turned it into an error of its own, or the module have caught it.
         if refusal := vars(_this_thread).pop("refusal", None):
             raise refusal
+
+
+def is_held(module: str | None = None) -> bool:
+    """To the fence, and to the other checks that came with it."""
+    lifted = _written.unfenced
+    return lifted is not None and not (module and writers.key(module) in lifted)
+
+
+def _fence() -> _core.Fence | None:
+    """`None` on a machine whose files the client has not set up."""
+    disk = None
+    if _written.host != os.uname().nodename and not is_ahead_of_task:
+        if not (_written.script and versions.stamp(_written.script[0]) == _written.script[1]):
+            return None
+        disk = os.stat(_written.script[0]).st_dev
+    return _core.Fence(_written.began_ns, disk, [*_own, *versions.private_paths()])
+
+
+@contextlib.contextmanager
+def fencing(name: str) -> Iterator[None]:
+    """Round a module's own code, within `importing`."""
+    is_due = is_ahead_of_task or (writers.key(name) in _written.unlisted and is_held(name))
+    if not (fence := is_due and _fence()):
+        yield
+        return
+    try:
+        with fence:
+            yield
+    finally:
+        if is_ahead_of_task and (fence.refused or fence.has_left_out):
+            os._exit(0)
+        if fence.refused:
+            error = StateError(
+                f"the client has imported {name}, and a worker's import would {fence.refused}. "
+                "Move that to a function which only the client calls, or call "
+                f'hopstep.per_worker("{name}") if each worker is meant to do it'
+            )
+            refuse_import(error)
 
 
 def is_importing() -> bool:

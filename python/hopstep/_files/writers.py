@@ -30,6 +30,8 @@ class Written(NamedTuple):
     checks_seeds: bool = False
     # Its path and stamp, by which another machine knows that it has the same disk.
     script: tuple[str, tuple[int, ...]] | None = None
+    # The modules that `per_worker` has named. `None` in a job from before the fence.
+    unfenced: tuple[int, ...] | None = None
 
 
 def key(text: str) -> int:

@@ -6,6 +6,7 @@ import sys
 from typing import Any
 
 from hopstep import _core
+from hopstep._files import client
 from hopstep._modules import _caches, _contents
 
 _STEP = r"\.\w+|\[.+?\]"
@@ -29,8 +30,27 @@ def per_worker(name: str) -> None:
     """The client's value of this global or attribute, such as `"db.POOL"`, is never sent.
 
     Each worker has what its own import and its tasks have made.
+
+    The name of a module says that each worker's import of it is meant to change files again.
     """
-    _declare(name, False)
+    if not _is_module(name):
+        _declare(name, False)
+    elif not _core.installed_bundle():
+        if _core.is_library(name.partition(".")[0]) or name == "__main__":
+            raise ValueError(f"{name} is not one of the modules that workers import for the program")
+        client.lift_fence(name)
+
+
+def _is_module(name: object) -> bool:
+    if type(name) is not str or not re.fullmatch(r"\w+(\.\w+)*", name):
+        return False
+    package = name.rpartition(".")[0]
+    # To look in a package would import it.
+    may_look = not package or hasattr(sys.modules.get(package), "__path__")
+    is_shadowed = hasattr(sys.modules.get(package), last := name.rpartition(".")[2])
+    if is_shadowed:
+        return getattr(sys.modules[package], last) is sys.modules.get(name, False)
+    return name in sys.modules or (may_look and bool(importlib.util.find_spec(name)))
 
 
 def _declare(name: str, is_shared: bool) -> None:

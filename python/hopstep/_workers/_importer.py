@@ -66,7 +66,9 @@ class _Loader(SourceFileLoader):
     def get_code(self, fullname: str) -> CodeType:
         """Never from `__pycache__`, which may be another version's."""
         path = self._clients_path
-        return _bundle.code(path, lambda: self.source_to_code(self.get_data(self.path), path))
+        return _core.unfenced(
+            lambda: _bundle.code(path, lambda: self.source_to_code(self.get_data(self.path), path))
+        )
 
     def exec_module(self, module: ModuleType) -> None:
         name = self.name
@@ -75,6 +77,7 @@ class _Loader(SourceFileLoader):
             tables.importing(),
             v0_4.importing(name),
             _restore.importing(module, name),
+            _files.fencing(name),
         ):
             super().exec_module(module)
         _folders.update(sys.path)

@@ -17,6 +17,7 @@ use std::task::Context;
 use std::task::Poll::Ready;
 use std::time::{Duration, Instant};
 
+use hopstep_fence::Tracers;
 use hopstep_net::Credential;
 use hopstep_protocol::worker::{Misfit, Profile};
 use hopstep_protocol::{BlobId, Import, Needs, PeerId, Variables, WorkerId};
@@ -131,6 +132,7 @@ pub struct ForkServers {
     files: PathBuf,
     /// The node's working folder, by the name that it had at the start.
     folder: PathBuf,
+    tracers: Tracers,
     all: Vec<Server>,
     lessons: Lessons,
     uses: u64,
@@ -161,6 +163,7 @@ impl ForkServers {
             authority: credential.authority(),
             files,
             folder: std::env::current_dir().unwrap_or_default(),
+            tracers: Tracers::listen(|pid, why| warn!("the worker with pid {pid} is ended, as {why}"))?,
             all,
             lessons,
             uses,
@@ -201,6 +204,7 @@ impl ForkServers {
             .envs(&environment.variables)
             .env(GIVEN_VARIABLE, encode_given(&environment.given))
             .env(FILES_VARIABLE, &self.files)
+            .env(hopstep_fence::ADDRESS_VARIABLE, self.tracers.address())
             .env(hopstep_protocol::TASK_AUTHORITY_VARIABLE, &self.authority)
             .env("HOPSTEP_NODE_FOLDER", &self.folder);
         let process = watch(ForkServer::spawn(command)?)?;

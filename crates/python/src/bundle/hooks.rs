@@ -6,6 +6,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyCFunction, PyDict};
 
 use super::collect::{keep_text, modules, notice_import, notice_imports};
+use crate::files::fence;
 use crate::worker::{Worker, late_variables, variables};
 
 /// Stands in for `ModuleSpec._initializing`, which importlib clears as an import ends. Unlike a loader's wrapper,
@@ -22,31 +23,43 @@ impl Initializing {
             .cast::<PyDict>()?
             .set_item(intern!(py, "_initializing"), value)?;
         let is_beginning = value.is_truthy()?;
-        match Worker::get() {
-            Some(worker) => late_variables::hide_from_import(worker, spec, is_beginning)?,
-            None => {
-                // A module need not have a file.
-                _ = late_variables::note_import(spec, is_beginning);
-                variables::note_import(spec, is_beginning)?;
-            }
+        if is_beginning {
+            fence::note_import_began();
         }
-        match (Worker::get(), is_beginning) {
-            (Some(worker), true) => worker.note_import_began(spec)?,
-            (Some(worker), false) => {
-                worker.note_import_ended();
-                crate::files::note_import(spec)?;
-            }
-            // It only spares a later error, so it must not fail the import.
-            (None, true) => _ = crate::state::note_import_began(spec),
-            (None, false) => ended(spec)?,
+        let noted = note(spec, is_beginning);
+        // An import that cannot begin is not told to end.
+        if !is_beginning || noted.is_err() {
+            fence::note_import_ended();
         }
-        crate::state::note_workers_import(spec, is_beginning)
+        noted
     }
 
     /// What a spec without the flag gives.
     fn __bool__(&self) -> bool {
         false
     }
+}
+
+fn note(spec: &Bound<'_, PyAny>, is_beginning: bool) -> PyResult<()> {
+    match Worker::get() {
+        Some(worker) => late_variables::hide_from_import(worker, spec, is_beginning)?,
+        None => {
+            // A module need not have a file.
+            _ = late_variables::note_import(spec, is_beginning);
+            variables::note_import(spec, is_beginning)?;
+        }
+    }
+    match (Worker::get(), is_beginning) {
+        (Some(worker), true) => worker.note_import_began(spec)?,
+        (Some(worker), false) => {
+            worker.note_import_ended();
+            crate::files::note_import(spec)?;
+        }
+        // It only spares a later error, so it must not fail the import.
+        (None, true) => _ = crate::state::note_import_began(spec),
+        (None, false) => ended(spec)?,
+    }
+    crate::state::note_workers_import(spec, is_beginning)
 }
 
 fn ended(spec: &Bound<'_, PyAny>) -> PyResult<()> {

@@ -180,6 +180,12 @@ impl Worker {
             || imported!(py, "sys", "_current_frames")?.call0()?.len()? > own)
     }
 
+    /// Whether no thread but the caller can be working for a task.
+    pub fn has_no_tasks_threads(&self, py: Python<'_>) -> PyResult<bool> {
+        Ok(self.is_on_main_thread()
+            && !(self.is_committed.load(Relaxed) && self.may_have_other_threads(py)?))
+    }
+
     /// With Python's lock or that of `MISSED`, so that no other thread commits the worker meanwhile.
     fn give_way(&self, why: Misfit) -> ! {
         self.post(&FromWorker::GivesWay(why));

@@ -108,6 +108,7 @@ struct Incoming {
 pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
     hopstep_discreet::guard_tracemalloc(py)?;
     variables::take_given(py)?;
+    crate::files::fence::prepare();
     let WorkerEnd { sender, mut receiver, signals, crash_report } =
         hopstep_ring::serve(interpreter::Interpreter::new(py))?;
     let first = loop {

@@ -147,8 +147,10 @@ impl Child {
             let held = pools::Held::new(&pools);
             // A bare `clone` runs no at-fork handler in the job's process (OpenBLAS's can hang it). The copy's
             // end sends no `SIGCHLD`, and is invisible to the job's `os.wait()`.
-            // SAFETY: with no flags and no stack this is `fork`. The child never returns from `serve`.
-            match check(unsafe { libc::syscall(libc::SYS_clone, 0usize, 0usize, 0usize, 0usize, 0usize) })? {
+            // What is typed in a fenced import is not that import's doing, so its tracer must not see it.
+            let flags = libc::CLONE_UNTRACED as usize;
+            // SAFETY: with no other flag and no stack this is `fork`. The child never returns from `serve`.
+            match check(unsafe { libc::syscall(libc::SYS_clone, flags, 0usize, 0usize, 0usize, 0usize) })? {
                 0 => {
                     let revive = || take_locals(py).and_then(|()| interpreter::revive(py, dice, ids));
                     serve(theirs, &output, &held, revive, || work(&scope))
