@@ -7,7 +7,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::calls::{Call, Data, Name};
 use crate::tracee::{OpenFile, Tracee};
@@ -21,6 +21,8 @@ const COMPARED_AT_ONCE: u64 = 1 << 20;
 pub enum Verdict {
     Pass,
     OpenWith(i32),
+    /// It seems to work, and does nothing.
+    LeaveOut,
     /// With an error that the caller can meet anywhere.
     Fail(i32),
     Refuse(String),
@@ -34,6 +36,11 @@ pub struct Policy {
     made: Vec<PathBuf>,
     /// The code believes that it has emptied these, and may only write what they hold.
     unemptied: FxHashSet<PathBuf>,
+    /// It believes that it has removed these, which were empty. One may be a flag, or about to get another's rows.
+    unremoved: FxHashSet<PathBuf>,
+    /// By thread: what its call makes if it works. Only that shows who has taken a lock.
+    making: FxHashMap<i32, PathBuf>,
+    has_left_out: bool,
 }
 
 fn refuse(verb: &str, path: &Path) -> Verdict {
@@ -45,11 +52,21 @@ impl Policy {
         let outputs = [1, 2].into_iter().filter_map(|it| Some(worker.file(it)?.path));
         let own =
             own.into_iter().map(path_of).chain(outputs).chain(["/proc".into(), "/sys".into()]).collect();
-        Self { began_ns, disk, own, made: Vec::new(), unemptied: FxHashSet::default() }
+        let (made, unemptied, unremoved, making, has_left_out) = Default::default();
+        Self { began_ns, disk, own, made, unemptied, unremoved, making, has_left_out }
     }
 
     pub fn judge(&mut self, caller: Tracee, call: Call) -> Verdict {
-        self.objection(caller, call).unwrap_or(Verdict::Pass)
+        let verdict = self.objection(caller, call).unwrap_or(Verdict::Pass);
+        self.has_left_out |= matches!(verdict, Verdict::LeaveOut | Verdict::OpenWith(_));
+        verdict
+    }
+
+    /// As each call ends.
+    pub fn note_result(&mut self, caller: Tracee, has_worked: bool) {
+        if let Some(path) = self.making.remove(&caller.0).filter(|_| has_worked) {
+            self.note_made(path);
+        }
     }
 
     /// As the code leaves the fence, after which nothing would keep it from writing to such a file.
@@ -59,10 +76,9 @@ impl Policy {
             may_write && self.unemptied.contains(&it.path)
         };
         let kept_open = || Some(format!("empty {}", worker.files().find(is_at_risk)?.path.display()));
-        let has_left_out = !self.unemptied.is_empty();
         Outcome {
-            refused: refused.or_else(|| has_left_out.then(kept_open)?),
-            has_left_out,
+            refused: refused.or_else(|| (!self.unemptied.is_empty()).then(kept_open)?),
+            has_left_out: self.has_left_out,
             made: self.made.into_iter().map(|it| it.into_os_string().into_vec()).collect(),
         }
     }
@@ -70,6 +86,12 @@ impl Policy {
     fn objection(&mut self, caller: Tracee, call: Call) -> Option<Verdict> {
         match call {
             Call::Reads | Call::Local | Call::Starts | Call::Signals | Call::Sends | Call::Labels => None,
+            Call::Opens { name, flags } if flags & libc::O_CREAT != 0 && flags & libc::O_EXCL != 0 => self
+                .making(
+                    caller,
+                    caller.entry(name)?,
+                    Verdict::OpenWith(flags & !(libc::O_EXCL | libc::O_TRUNC)),
+                ),
             Call::Opens { name, flags } => self.opening(caller.target(name)?, flags),
             Call::Writes { descriptor, data, offset } => self.writing(caller, descriptor, data, offset),
             Call::Copies { descriptor } => {
@@ -86,11 +108,8 @@ impl Policy {
                 (size < found.len() && !self.is_own(&path, &found)).then(|| refuse("shorten", &path))
             }
             Call::Alters { descriptor } => Some(refuse("change", &self.guarded(caller, descriptor)?.path)),
-            Call::Makes(name) => {
-                self.note_made(caller.entry(name).filter(|it| fs::symlink_metadata(it).is_err())?);
-                None
-            }
-            Call::Removes(name) => self.removing(caller, &caller.entry(name)?),
+            Call::Makes(name) => self.making(caller, caller.entry(name)?, Verdict::LeaveOut),
+            Call::Removes(name) => self.removing(caller, caller.entry(name)?),
             Call::Moves { from, to, flags } => self.moving(caller, from, to, flags),
             // As on a kernel that lacks it, for which programs have other ways.
             Call::Unlisted => Some(Verdict::Fail(libc::ENOSYS)),
@@ -124,13 +143,21 @@ impl Policy {
         }
     }
 
+    fn making(&mut self, caller: Tracee, path: PathBuf, if_still_there: Verdict) -> Option<Verdict> {
+        if self.unremoved.remove(&path) && path.exists() {
+            return Some(if_still_there);
+        }
+        self.making.insert(caller.0, path);
+        None
+    }
+
     fn opening(&mut self, path: PathBuf, flags: i32) -> Option<Verdict> {
         let (makes, empties) = (flags & libc::O_CREAT != 0, flags & libc::O_TRUNC != 0);
         let Ok(found) = fs::metadata(&path) else {
             makes.then(|| self.note_made(path));
             return None;
         };
-        if !found.is_file() || flags & libc::O_EXCL != 0 || self.is_own(&path, &found) {
+        if !found.is_file() || self.is_own(&path, &found) {
             return None;
         }
         // The code would have made such a file if it were not there, as it does a lock.
@@ -166,15 +193,21 @@ impl Policy {
         !self.unemptied.contains(path) && LOG_ENDINGS.into_iter().any(is_filled)
     }
 
-    fn removing(&self, caller: Tracee, path: &Path) -> Option<Verdict> {
-        let found = fs::symlink_metadata(path).ok()?;
-        if self.is_own(path, &found) || is_own_log(caller, path) {
+    fn removing(&mut self, caller: Tracee, path: PathBuf) -> Option<Verdict> {
+        let found = fs::symlink_metadata(&path).ok()?;
+        let is_data = found.is_file() || found.is_dir() || found.is_symlink();
+        if !is_data || self.is_own(&path, &found) || is_own_log(caller, &path) {
             return None;
         }
-        if found.is_dir() && fs::read_dir(path).is_ok_and(|mut it| it.next().is_some()) {
+        if !found.is_dir() && found.len() > 0 {
+            return Some(refuse("remove", &path));
+        }
+        if fs::read_dir(&path).into_iter().flatten().flatten().any(|it| !self.unremoved.contains(&it.path()))
+        {
             return Some(Verdict::Fail(libc::ENOTEMPTY));
         }
-        (found.is_file() || found.is_dir() || found.is_symlink()).then(|| refuse("remove", path))
+        self.unremoved.insert(path);
+        Some(Verdict::LeaveOut)
     }
 
     fn moving(&mut self, caller: Tracee, from: Name, to: Name, flags: u32) -> Option<Verdict> {

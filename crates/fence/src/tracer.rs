@@ -179,16 +179,16 @@ impl Tracer {
     }
 
     fn judge(&mut self, thread: i32) -> io::Result<()> {
-        if let Some(changes) = self.due.remove(&thread) {
-            change(thread, changes);
-            return Ok(());
-        }
         // SAFETY: it writes no more than the size that it is told.
         let info = unsafe { fetch::<libc::ptrace_syscall_info>(libc::PTRACE_GET_SYSCALL_INFO, thread) };
-        let Some(info) = info.ok().filter(|it| it.op == libc::PTRACE_SYSCALL_INFO_ENTRY) else {
+        let Ok(info) = info else { return Ok(()) };
+        if info.op == libc::PTRACE_SYSCALL_INFO_EXIT {
+            change(thread, self.due.remove(&thread).unwrap_or_default());
+            // SAFETY: `op` says which of the union's fields is filled.
+            self.policy.note_result(Tracee(thread), unsafe { info.u.exit.is_error } == 0);
             return Ok(());
-        };
-        // SAFETY: `op` says which of the union's fields is filled.
+        }
+        // SAFETY: the other stop at a call is its entry.
         let (number, args) = unsafe { (info.u.entry.nr as c_long, info.u.entry.args) };
         let call = if info.arch == registers::ARCHITECTURE { Call::of(number, args) } else { Call::Unlisted };
         match self.policy.judge(Tracee(thread), call) {
@@ -197,6 +197,7 @@ impl Tracer {
                 change(thread, registers::to_open_with(number, args, flags));
                 self.due.insert(thread, registers::to_restore(args));
             }
+            Verdict::LeaveOut => change(thread, registers::to_skip(0)),
             Verdict::Fail(error) => change(thread, registers::to_skip(-i64::from(error))),
             Verdict::Refuse(what) => {
                 change(thread, registers::to_skip(-i64::from(libc::EPERM)));
