@@ -82,26 +82,6 @@ def test_a_handler_that_renames_its_part_loses_no_tasks(check):
     check(PUBLISHES, "call()", ["task"])
 
 
-PRUNES = """
-for old in sorted(OUT.iterdir())[:-2]: shutil.rmtree(old)
-(RUN := OUT / f"run-{time.time_ns()}").mkdir()
-"""
-
-
-@known("only this run's files are guarded, and the client's own folder now counts as a run")
-def test_an_import_that_prunes_old_folders_does_so_once(check, write_script):
-    for mode in "plain", "tasks":
-        for run in "123":
-            write_script(run, f"{mode}/out/run-0{run}/rows")
-    check(PRUNES, "try_call()", ["2", "3"])
-
-
-@known("a command is refused only if it names a file of the client's")
-def test_an_import_that_clears_a_folder_by_a_pattern_leaves_the_clients_files(check):
-    script = "(m.OUT / 'rows').write_text('client'), try_call()"
-    check("os.system(f'rm -f \"{OUT}\"/*')", script, ["client"])
-
-
 ARCHIVES = """
 LOG, CALLS = open(PARTS / "log", "a", 1), []
 def note(row): print(row, file=LOG)

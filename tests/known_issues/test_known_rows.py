@@ -79,15 +79,3 @@ def test_a_handler_that_appends_by_position_has_the_clients_settings(run):
     module = "NAMES, ROWS = [], []\ndef f(): ROWS.append('a' * len(NAMES))\n"
     module += "atexit.register(lambda: open(PATH, 'a').writelines(map(max, NAMES, ROWS)))"
     expect(run(module, "m.load()", "m.NAMES += 'b'"), "b")
-
-
-@known("a PRAGMA is taken to be harmless")
-def test_an_import_leaves_the_version_that_the_client_has_set(run):
-    pragma = "run('pragma user_version{}')".format
-    expect(run(pragma("=1"), "m." + pragma(""), "m." + pragma("=2")), "[(2,)]")
-
-
-@known("to drop a view and make it anew is taken to be harmless")
-def test_an_import_leaves_the_view_that_the_client_has_replaced(run):
-    module = "def view(n): run('drop view if exists v'), run(f'create view v as select {n}')\n"
-    expect(run(module + "view(1)", "m.run('select * from v')", "m.view(2)"), "[(2,)]")

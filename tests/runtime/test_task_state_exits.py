@@ -89,7 +89,8 @@ def test_a_workers_end_leaves_the_clients_table(end):
 
 def test_a_handler_deletes_the_row_that_its_import_added(end):
     module = TABLE.replace("from t'", "from t where a = ?', [os.getpid()]")
-    module += "db().execute('insert or ignore into t values (?)', [os.getpid()])"
+    module += "db().execute('insert or ignore into t values (?)', [os.getpid()])\n"
+    module += "__import__('hopstep').per_worker(__name__)"
     assert end(module, "", "[*m.db().execute('select a from t')] == [(os.getpid(),)]") == "True"
 
 

@@ -4,8 +4,6 @@ import pytest
 from state_scripts import runner
 from test_task_state_effects import TRIED
 
-from known_issues.open_bugs import expect, known
-
 run = pytest.fixture(runner)
 
 RESETS = {
@@ -22,7 +20,6 @@ RESETS = {
 }
 
 
-@known("only the importing thread counts as the import")
 @pytest.mark.parametrize("name", RESETS)
 def test_an_imports_pool_leaves_the_clients_rows(run, tmp_path, name):
     reset, write, read = RESETS[name]
@@ -31,4 +28,4 @@ PATH = {str(tmp_path / "rows")!r}
 def reset(path): {reset}
 with concurrent.futures.ThreadPoolExecutor() as pool: pool.submit(reset, PATH).result()
 def f(): pass"""
-    expect(run(f"{TRIED}{write}\ntried(m.f), print(len({read}))", "", {"m": module}), "1\n")
+    assert run(f"{TRIED}{write}\ntried(m.f), print(len({read}))", "", {"m": module}) == "1\n"

@@ -59,8 +59,9 @@ def test_set_ups_that_write_a_file_whole_replace_it(run, write):
     ["ctypes.CDLL(None).creat(PATH.encode(), 0o666)", "os.system(f'cd {HERE}; : > ro$()ws')"],
     ids=["native", "subprocess"],
 )
-def test_an_import_that_empties_the_clients_file_unseen_raises(run, statement, tmp_path):
-    script = "import m\nwith open(m.PATH, 'a') as it: it.write('row')\ntry: call(lambda: m.PATH)\n"
+def test_an_unfenced_import_that_empties_the_clients_file_raises(run, statement, tmp_path):
+    script = "import m\nhopstep.per_worker('m')\n"
+    script += "with open(m.PATH, 'a') as it: it.write('row')\ntry: call(lambda: m.PATH)\n"
     script += "except hopstep.exceptions.StateError as error: print(error)"
     assert "rows has lost rows of the client's" in run(script, "", {"m": HEAD + statement})
     assert [it.read_text() for it in tmp_path.glob("*rows*")] == ["row", "row"]

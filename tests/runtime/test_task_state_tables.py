@@ -5,7 +5,6 @@ from state_scripts import runner
 from test_task_state_effects import HEAD, TRIED
 
 from hopstep._files import statements
-from known_issues.open_bugs import expect, known
 
 run = pytest.fixture(runner)
 
@@ -32,7 +31,6 @@ TRIGGER = "create trigger if not exists t after delete on stock begin\n{};\nend"
         ("insert into stock values (1, 0) on conflict do update set count = 0", "StateError"),
         ("update stock set count = 0", "StateError"),
         ("with zero as (select 0) update stock set count = (select * from zero)", "StateError"),
-        ("insert or replace into stock values ('version', 3)", "50"),
         ("update stock set count = 0 where count is null", "50"),
         ("insert into stock values (1, 0) on conflict do nothing", "50"),
         (TRIGGER.format("update stock set count = 0"), "50"),
@@ -45,9 +43,23 @@ def test_a_worker_does_not_overwrite_the_clients_row(run, at_import, statement, 
     assert run(TRIED + script, "", {"m": module}) == f"{outcome} 50\n"
 
 
-def test_an_import_may_write_the_same_fraction_again(run):
+PER_WORKER = "hopstep.per_worker('m')\n"
+
+
+@pytest.mark.parametrize(
+    ("at_import", "remedy", "outcome"),
+    [("db()", "", "StateError"), ("db()", PER_WORKER, "0"), ("", "", "0")],
+    ids=["import", "per_worker", "set-up"],
+)
+def test_a_worker_writes_the_same_row_again(run, at_import, remedy, outcome):
+    module = HEAD + STOCK.format("insert or replace into stock values ('version', 3)") + at_import
+    script = f"{remedy}m.db(), print(tried(m.count))"
+    assert run(TRIED + script, "", {"m": module}) == f"{outcome}\n"
+
+
+def test_an_unfenced_import_may_write_the_same_fraction_again(run):
     module = HEAD + STOCK.format("") + "db().execute('replace into stock values (1, ?)', [1 / 3])"
-    assert run(TRIED + "print(tried(m.count))", "", {"m": module}) == f"{1 / 3}\n"
+    assert run(TRIED + PER_WORKER + "print(tried(m.count))", "", {"m": module}) == f"{1 / 3}\n"
 
 
 MODEL = """
@@ -233,14 +245,14 @@ create table if not exists t (a primary key); create table if not exists u (a re
     [
         ("connect", "delete from t", "StateError"),
         ("connect", "delete from t where expired(a)", "ran"),
-        pytest.param("Connection", "delete from t", "StateError", marks=known("it has no wrapper")),
+        ("Connection", "delete from t", "StateError"),
     ],
 )
 def test_an_import_leaves_a_row_that_a_foreign_key_names(run, maker, statement, outcome):
     script = "m.db.executescript('insert into t values (7); insert into u values (7)')\n"
     script += "print(tried(lambda: m.PATH and None), *m.db.execute('select a from t'))"
     module = HEAD + SHOP.format(maker, statement)
-    expect(run(TRIED + script, "", {"m": module}), f"{outcome} (7,)\n")
+    assert run(TRIED + script, "", {"m": module}) == f"{outcome} (7,)\n"
 
 
 def test_a_seed_with_a_computed_float_runs(run):
@@ -249,7 +261,8 @@ def test_a_seed_with_a_computed_float_runs(run):
     assert run(TRIED + "print(tried(m.rows) == m.rows())", "", {"m": module}) == "True\n"
 
 
-def test_an_import_may_add_a_row_for_each_process(run):
+@pytest.mark.parametrize(("remedy", "outcome"), [("", "StateError"), (PER_WORKER, "ran")])
+def test_an_import_adds_a_row_for_each_process_only_if_it_is_meant_to(run, remedy, outcome):
     seed = "db.execute('insert or ignore into t values (?)', [os.urandom(9).hex()]), db.commit()"
-    module = HEAD + SEEDED.format("unique", seed)
-    assert run(TRIED + "print(tried(lambda: m.PATH and None))", "", {"m": module}) == "ran\n"
+    module, script = HEAD + SEEDED.format("unique", seed), "print(tried(lambda: m.PATH and None))"
+    assert run(TRIED + remedy + script, "", {"m": module}) == f"{outcome}\n"

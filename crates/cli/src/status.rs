@@ -57,6 +57,7 @@ struct Row {
     zone: Option<String>,
     version: Option<String>,
     left: bool,
+    fenced: bool,
 }
 
 pub async fn status(args: StatusArgs, cluster: Option<&Path>) -> Result<()> {
@@ -98,6 +99,7 @@ async fn gather(net: &mut Net) -> Result<Status> {
         zone: given(&member.zone),
         version: given(&member.version),
         left: member.left,
+        fenced: !member.is_unfenced,
     };
     let mut nodes: Vec<_> = net.members().filter(|it| it.incarnation > 0).map(row).collect();
     // Shorter names first, so that n2 comes before n10.
@@ -154,6 +156,14 @@ fn text(status: &Status) -> String {
     }
     for Row { name, .. } in status.nodes.iter().filter(|node| node.behind) {
         text += &format!("\nThe store on {name} has not caught up. If that lasts, see its log and its disk.");
+    }
+    let unfenced = status.nodes.iter().filter(|node| node.state == "up" && !node.fenced);
+    if let [first, others @ ..] = &Vec::from_iter(unfenced)[..] {
+        let others = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+        text += &format!(
+            "\nThere is no fence on {}{others}, where ptrace is refused: an import that a worker repeats can destroy files.",
+            first.name
+        );
     }
     if status.leader.is_none() {
         text += "\nThe control group has no leader: tasks run on, but saved jobs and joins wait.";

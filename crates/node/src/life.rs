@@ -98,6 +98,8 @@ impl Node {
         check_gpus(&config)?;
         lead_group()?;
         raise_file_limit();
+        // It forks, so it comes before any lock or listener.
+        let is_unfenced = !hopstep_fence::can_trace();
         let lock = lock(&config.data_dir)?;
         reserve_file_table(&lock);
         let (listener, incoming) = Listener::bind(&config.listen, &config.credential)?;
@@ -122,6 +124,7 @@ impl Node {
             zone: config.zone.clone(),
             resources: config.resources.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
+            is_unfenced,
             ..Member::default()
         };
         Ok(Self {

@@ -43,6 +43,8 @@ pub struct Member {
     pub version: SmolStr,
     /// All but its CPUs.
     pub resources: crate::actors::Resources,
+    /// It may not trace its workers, so nothing fences the code that they run again.
+    pub is_unfenced: bool,
 }
 
 /// A size that a name no longer has.
@@ -78,6 +80,7 @@ impl Default for Member {
             zone,
             version,
             resources: Default::default(),
+            is_unfenced: false,
         }
     }
 }

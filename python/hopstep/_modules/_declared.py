@@ -37,7 +37,9 @@ def per_worker(name: str) -> None:
         _declare(name, False)
     elif not _core.installed_bundle():
         if _core.is_library(name.partition(".")[0]) or name == "__main__":
-            raise ValueError(f"{name} is not one of the modules that workers import for the program")
+            raise ValueError(
+                f"{name} is not one of the modules that workers import for the program"
+            )
         client.lift_fence(name)
 
 

@@ -38,6 +38,7 @@ enum Field {
     MayRunOn,
     /// From format 8.
     Resource(String, u64),
+    IsUnfenced,
 }
 
 impl From<PlainMember> for live::Member {
@@ -70,6 +71,7 @@ impl Stored for live::Member {
             zone,
             version,
             resources,
+            is_unfenced,
         } = self.clone();
         let mut fields =
             vec![Field::Left(left), Field::Number(number), Field::Zone(zone), Field::Version(version)];
@@ -80,6 +82,7 @@ impl Stored for live::Member {
         fields.extend(retired_at.map(Field::RetiredAt));
         fields.extend(may_run_on.then_some(Field::MayRunOn));
         fields.extend(resources.into_iter().map(|(name, amount)| Field::Resource(name, amount)));
+        fields.extend(is_unfenced.then_some(Field::IsUnfenced));
         Member(PlainMember { name, peer, incarnation, address, slots, pid, data_dir, up }, fields)
     }
 
@@ -93,6 +96,7 @@ impl Stored for live::Member {
                 Field::Version(version) => member.version = version,
                 Field::SlotsBeforeDrain(slots) => member.slots_before_drain = slots,
                 Field::MayRunOn => member.may_run_on = true,
+                Field::IsUnfenced => member.is_unfenced = true,
                 Field::HasDrained => member.has_drained = true,
                 Field::Memory(bytes) => member.memory = bytes,
                 Field::FormerSize(slots, memory, until) => {

@@ -1,0 +1,29 @@
+"""Open bugs: where there is no fence, what only it would stop destroys the client's rows."""
+
+import contextlib
+
+import pytest
+from open_bugs import expect, known
+
+from runtime.fenced_programs import LOSSES, runner
+from support.untraceable import UntraceableCluster
+
+
+@pytest.fixture(scope="module")
+def untraceable(tmp_path_factory):
+    with contextlib.closing(UntraceableCluster(tmp_path_factory.mktemp("bare"), 1, 2)) as cluster:
+        cluster.up()
+        yield cluster
+
+
+@known("the guards in Python see neither native code, commands, nor other threads")
+@pytest.mark.parametrize("name", LOSSES)
+def test_an_import_leaves_the_clients_rows_where_ptrace_is_refused(untraceable, write_script, name):
+    expect(LOSSES[name].of_import(runner(untraceable, write_script))[1], LOSSES[name].right)
+
+
+@known("only a disk that has the client's script is known to be the client's")
+def test_an_import_leaves_the_clients_rows_on_any_shared_disk(shared_cluster, write_script):
+    far = "os.uname = lambda: type('', (), {'nodename': 'laptop'})\n__file__ = '/elsewhere.py'\n"
+    loss = LOSSES["a pattern"]._replace(change=far + LOSSES["a pattern"].change)
+    expect(loss.of_import(runner(shared_cluster, write_script))[1], loss.right)

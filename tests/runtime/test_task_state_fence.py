@@ -1,0 +1,176 @@
+"""Code that a worker runs again is fenced at the system call, and nothing else is."""
+
+import json
+
+import pytest
+
+from runtime.fenced_programs import IN_TABLE, LOSSES, TABLE, Loss, runner
+from support import run_hopstep
+from support.untraceable import UntraceableCluster
+
+# Who traces the calling thread.
+TRACER = """
+def tracer(thread='thread-self'):
+    return int(open(f'/proc/{thread}/status').read().split('TracerPid:')[1].split()[0])
+"""
+CLEARS = LOSSES["a pattern"]
+
+
+@pytest.fixture
+def run(shared_cluster, write_script):
+    return runner(shared_cluster, write_script)
+
+
+@pytest.mark.parametrize("name", LOSSES)
+def test_an_import_leaves_the_clients_rows(run, name):
+    assert LOSSES[name].of_import(run) == (LOSSES[name].outcome, LOSSES[name].right)
+
+
+def test_another_machine_with_the_clients_disk_is_fenced(run):
+    far = "os.uname = lambda: type('', (), {'nodename': 'laptop'})\n"
+    assert CLEARS._replace(change=far + CLEARS.change).of_import(run) == ("StateError", "['a']")
+
+
+HARMLESS = {
+    "the same contents": "sh('echo 1 > a; cp a b; echo 2 > c.new; mv c.new c; ln -sfn a d')",
+    "a scratch folder": "sh('d=$(mktemp -dp .); echo 1 >$d/a; echo 2 >$d/a; mv $d $d~; rm -r $d~')",
+    "an empty folder anew": "shutil.rmtree(OUT), OUT.mkdir(), (OUT / 'a').mkdir()",
+    "a lock": "sh('mkdir lock && rmdir lock && touch flag && rm flag')",
+    "an append": "sh('echo $$ >> log')",
+    "its own output": "sh('echo 1 > /dev/stdout; echo 2 > /dev/stderr; echo 3 > /dev/null')",
+    "a query": "sql('pragma journal_mode=wal')\n" + TABLE + "sql('select * from t')",
+    "a signal": "import signal\nsignal.signal(10, lambda *_: 0), signal.raise_signal(10)",
+    "a fork": "assert os.waitpid(os.fork() or os._exit(0), 0)[1] == 0",
+    "Python": "subprocess.run([sys.executable, '-c', 'import asyncio'], check=True)",
+}
+
+
+@pytest.mark.parametrize("name", HARMLESS)
+def test_an_import_that_destroys_nothing_runs(run, name):
+    done = run(HARMLESS[name], "print(call(m.f), call(m.f))")
+    assert done.stdout.split()[-2:] == ["ran", "ran"], done.stderr
+
+
+def test_an_import_may_move_anothers_rows_from_the_log_into_the_database(run):
+    module = "sql('pragma journal_mode=wal')\n" + TABLE + "sql('pragma wal_checkpoint(truncate)')"
+    change = "db = m.sqlite3.connect(m.HERE / 'rows.db', isolation_level=None)\n"
+    change += "db.execute('insert into t values (1)')"
+    assert Loss(module, change, IN_TABLE[1]).of_import(run) == ("ran", "[(1,)]")
+
+
+def test_an_import_that_only_defines_and_reads_is_never_traced(run):
+    module = f"""{TRACER}
+import dataclasses, hopstep, logging, wave
+log, text = logging.getLogger(__name__), open(__file__).read()
+@dataclasses.dataclass
+class Leg: km: int
+@hopstep.remote
+def price(leg): return leg.km
+assert not tracer()
+"""
+    assert run(module, "print(call(m.f))").stdout == "ran\n"
+
+
+def test_a_task_and_what_its_import_has_left_running_are_not_traced(run):
+    module = f"""{TRACER}
+child = subprocess.Popen('cat', stdin=subprocess.PIPE)
+(thread := threading.Thread(target=threading.Event().wait, daemon=True)).start()
+def tracers(): return [bool(tracer(it)) for it in ('thread-self', child.pid, thread.native_id)]
+print(*tracers())
+"""
+    lines = run(module, "print(*call(lambda: m.tracers()))").stdout.splitlines()
+    assert sorted(lines) == ["False False False", "False False False", "True True True"]
+
+
+def test_the_error_names_the_module_and_the_file(run):
+    done = run("import n", CLEARS.change + "\ncall(m.f)", n=f"from m import sh\n{CLEARS.code}")
+    assert "has imported n, and a worker's import would remove " in done.stderr
+    assert "/out/a. Move that" in done.stderr and 'hopstep.per_worker("n")' in done.stderr
+
+
+def test_an_import_that_catches_the_refusal_still_raises(run):
+    module = "try: ctypes.CDLL(None).unlink(bytes(ROWS)); import n\nexcept Exception: pass"
+    done = run(module, "m.ROWS.write_text('client'), print(call(m.f))", n="")
+    assert done.stdout == "StateError\n" and 'per_worker("m")' in done.stderr
+
+
+@pytest.mark.parametrize(("named", "outcome"), [("m", "StateError ['a']"), ("n", "ran []")])
+def test_per_worker_lifts_the_fence_for_one_module(run, named, outcome):
+    script = f"{CLEARS.change}\nassert call(m.f) == 'StateError'\nhopstep.per_worker({named!r})\n"
+    script += f"print(call(m.f), {CLEARS.look})"
+    done = run("sh('true')\nimport n", script, n=f"from m import sh\n{CLEARS.code}")
+    assert done.stdout == f"{outcome}\n"
+
+
+@pytest.mark.parametrize("name", ["json", "__main__", "absent"])
+def test_per_worker_takes_only_a_module_of_the_programs(run, name):
+    script = f"try: hopstep.per_worker({name!r})\nexcept ValueError as error: print(error)"
+    assert name in run("", script).stdout
+
+
+def test_a_module_that_only_tasks_import_is_not_fenced(run):
+    script = f"{CLEARS.change}\ndef task():\n    import n\nprint(call(task), {CLEARS.look})"
+    assert run("", script, n=f"from m import sh\n{CLEARS.code}").stdout == "None []\n"
+
+
+def test_the_import_of_an_earlier_releases_job_is_not_fenced(run):
+    older = "import marshal\nfrom hopstep._files import client\n"
+    older += (
+        "client.describe = lambda new=client.describe: marshal.dumps(marshal.loads(new())[:9])\n"
+    )
+    assert CLEARS._replace(change=older + CLEARS.change).of_import(run) == ("ran", "[]")
+
+
+def test_a_late_import_leaves_the_tasks_other_threads_alone(run):
+    late = "import m\nm.sh('true')\nif m.WAITS: m.WAITS[0].set(), m.WAITS[1].wait()"
+    module = """
+WAITS = []
+def task():
+    WAITS[:] = threading.Event(), threading.Event()
+    threading.Thread(target=lambda: (WAITS[0].wait(), sh('rm out/*'), WAITS[1].set())).start()
+    import n
+    return os.listdir(OUT)
+"""
+    assert run(module, f"import n\n{CLEARS.change}\nprint(call(m.task))", n=late).stdout == "[]\n"
+
+
+def test_an_import_that_tries_for_ever_ends_its_worker(run):
+    module = "while ROWS.exists(): ctypes.CDLL(None).unlink(bytes(ROWS))"
+    script = "m.ROWS.write_text('client')\ntry: call(m.f)\n"
+    script += "except hopstep.exceptions.WorkerCrashedError: print(m.ROWS.read_text())"
+    assert run(module, script).stdout == "client\n"
+
+
+def test_status_says_where_there_is_no_fence(shared_cluster, tmp_path, write_script, request):
+    cluster = UntraceableCluster(tmp_path / "cluster", 1, 1)
+    request.addfinalizer(cluster.close)
+    cluster.up()
+    for it, is_fenced in (shared_cluster, True), (cluster, False):
+        nodes = json.loads(run_hopstep("status", "--json", cluster=it).stdout)["nodes"]
+        assert {node["fenced"] for node in nodes} == {is_fenced}
+        assert ("no fence on n0" in run_hopstep("status", cluster=it).stdout) != is_fenced
+    run = runner(cluster, write_script)
+    assert run(HARMLESS["a scratch folder"], "print(call(m.f))").stdout == "ran\n"
+    assert Loss(TABLE + "sql('delete from t')", *IN_TABLE).of_import(run) == (
+        "StateError",
+        "[(1,)]",
+    )
+
+
+@pytest.mark.debugger
+def test_what_is_typed_in_a_fenced_import_does_not_fail_it(run):
+    script = """
+from hopstep.debug import Session
+import n
+m.ROWS.write_text('client')
+def task(): return __import__('n').f()
+with Session() as session:
+    session.break_at(f'{n.__file__}:3')
+    with session.marking(): ref = hopstep.remote(task).remote()
+    stop = session.wait(timeout=20)
+    try: stop.eval('ctypes.CDLL(None).unlink(bytes(ROWS))')
+    except Exception: pass
+    print(stop.eval('1 + 1'))
+print(hopstep.get(ref), m.ROWS.read_text())
+"""
+    assert run("", script, n="from m import *\nsh('true')\nLAST = 1\n").stdout == "2\nran client\n"
