@@ -56,7 +56,7 @@ pub struct Config {
 }
 
 #[derive(Debug)]
-#[expect(clippy::large_enum_variant, reason = "the large variant is also a common one")]
+#[allow(clippy::large_enum_variant, reason = "the large variant is also a common one")]
 pub enum Event {
     /// Every known name before `Joined`, this node's too, then each change.
     /// A name's old life is reported down before its new one is reported.

@@ -209,3 +209,36 @@ impl Call {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_open_that_cannot_lead_to_a_change_reads() {
+        let open = |flags: i32| Call::of(libc::SYS_openat, [3, 64, flags as u64, 0, 0, 0]);
+        assert_eq!(open(libc::O_RDONLY | libc::O_CLOEXEC), Call::Reads);
+        for flags in [libc::O_WRONLY, libc::O_RDWR, libc::O_RDONLY | libc::O_TRUNC, libc::O_CREAT] {
+            assert_eq!(open(flags), Call::Opens { name: Name { folder: 3, address: 64 }, flags });
+        }
+    }
+
+    #[test]
+    fn only_a_shared_mapping_that_can_be_written_alters_its_file() {
+        let map =
+            |access: i32, flags: i32| Call::of(libc::SYS_mmap, [0, 1, access as u64, flags as u64, 7, 0]);
+        assert_eq!(map(libc::PROT_WRITE, libc::MAP_SHARED), Call::Alters { descriptor: 7 });
+        assert_eq!(map(libc::PROT_WRITE, libc::MAP_SHARED_VALIDATE), Call::Alters { descriptor: 7 });
+        assert_eq!(map(libc::PROT_WRITE, libc::MAP_PRIVATE), Call::Reads);
+        assert_eq!(map(libc::PROT_READ, libc::MAP_SHARED), Call::Reads);
+    }
+
+    #[test]
+    fn the_ways_round_the_listed_calls_are_unlisted() {
+        for number in
+            [libc::SYS_io_uring_setup, libc::SYS_io_submit, libc::SYS_openat2, libc::SYS_mount, 9999]
+        {
+            assert_eq!(Call::of(number, [0; 6]), Call::Unlisted);
+        }
+    }
+}

@@ -6,7 +6,7 @@ import sys
 from typing import Any
 
 from hopstep import _core
-from hopstep._files import client
+from hopstep._files import client, writers
 from hopstep._modules import _caches, _contents
 
 _STEP = r"\.\w+|\[.+?\]"
@@ -33,26 +33,29 @@ def per_worker(name: str) -> None:
 
     The name of a module says that each worker's import of it is meant to change files again.
     """
-    if not _is_module(name):
+    if not (file := _file_of(name)):
         _declare(name, False)
-    elif not _core.installed_bundle():
-        if _core.is_library(name.partition(".")[0]) or name == "__main__":
-            raise ValueError(
-                f"{name} is not one of the modules that workers import for the program"
-            )
+    elif _core.installed_bundle():
+        return
+    elif writers.is_programs(file):
         client.lift_fence(name)
+    else:
+        raise ValueError(f"{name} is not one of the program's own modules")
 
 
-def _is_module(name: object) -> bool:
-    if type(name) is not str or not re.fullmatch(r"\w+(\.\w+)*", name):
-        return False
-    package = name.rpartition(".")[0]
+def _file_of(name: object) -> str | None:
+    """If it names a module, and nothing else in that one's package."""
+    if type(name) is not str or name == "__main__" or not re.fullmatch(r"\w+(\.\w+)*", name):
+        return None
+    package, _, last = name.rpartition(".")
+    around, module = _core.variables_of(sys.modules.get(package)), sys.modules.get(name)
+    if around.get(last, module) is not module:
+        return None
+    if module:
+        return getattr(module, "__file__", None)
     # To look in a package would import it.
-    may_look = not package or hasattr(sys.modules.get(package), "__path__")
-    is_shadowed = hasattr(sys.modules.get(package), last := name.rpartition(".")[2])
-    if is_shadowed:
-        return getattr(sys.modules[package], last) is sys.modules.get(name, False)
-    return name in sys.modules or (may_look and bool(importlib.util.find_spec(name)))
+    spec = importlib.util.find_spec(name) if not package or "__path__" in around else None
+    return spec.origin if spec and spec.has_location else None
 
 
 def _declare(name: str, is_shared: bool) -> None:
