@@ -12,4 +12,4 @@ The client notes a file that it is about to write for the first time, if it has 
 
 **Left.** A lazy set-up, an import that comes before hopstep's, a longer rewrite and a removal are not seen. If the client itself shortens such a file just then, the error is needless.
 
-**Tests.** `test_an_import_that_empties_the_clients_file_unseen_raises`, and `test_an_imports_native_code_leaves_the_clients_rows`, which is expected to fail.
+**Tests.** `test_an_unfenced_import_that_empties_the_clients_file_raises`, and `test_an_imports_native_code_leaves_the_clients_rows`, which is expected to fail.

@@ -8,4 +8,4 @@
 
 **Left.** Rows that were added during the import, and all that 1375 does not see. If the client itself empties such a file just then, its rows come back.
 
-**Test.** `test_an_import_that_empties_the_clients_file_unseen_raises`.
+**Test.** `test_an_unfenced_import_that_empties_the_clients_file_raises`.
