@@ -67,13 +67,6 @@ def test_an_exit_handlers_native_code_leaves_the_clients_rows(run):
     expect(run(module, "m.load()", "m.put('client')"), "client")
 
 
-@known("only a file that shrinks during an import is noticed")
-def test_a_set_ups_native_code_leaves_the_clients_rows(run):
-    module = "import ctypes, functools\n@functools.cache\n"
-    module += "def f(): ctypes.CDLL(None).creat(PATH.encode(), 0o666)"
-    expect(run(module, "m.load()", "m.f(), m.put('client')"), "client")
-
-
 @known("all that a function reads beside an append is taken for a buffer of the client's")
 def test_a_handler_that_appends_by_position_has_the_clients_settings(run):
     module = "NAMES, ROWS = [], []\ndef f(): ROWS.append('a' * len(NAMES))\n"

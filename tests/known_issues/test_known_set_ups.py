@@ -30,13 +30,6 @@ def run(shared_cluster, write_script):
     return run
 
 
-@known("a set-up repeats its effects in each worker")
-def test_a_set_up_that_the_client_has_run_appends_only_once(run):
-    module = "@functools.cache\ndef begin():\n    with open(PATH, 'a') as it: it.write('head')"
-    script = "m.begin()\ncall(lambda: m.begin())\nprint(open(m.PATH).read())"
-    expect(run(module, script).stdout, "head\n")
-
-
 @known("a copy that a task has changed is finalised, and only files are spared")
 def test_a_changed_copys_finaliser_leaves_the_clients_lease(run):
     script = """

@@ -5,7 +5,7 @@ import contextlib
 import pytest
 from open_bugs import expect, known
 
-from runtime.fenced_programs import LOSSES, runner
+from runtime.fenced_programs import LOSSES, Loss, runner
 from support.untraceable import UntraceableCluster
 
 
@@ -20,6 +20,20 @@ def untraceable(tmp_path_factory):
 @pytest.mark.parametrize("name", LOSSES)
 def test_an_import_leaves_the_clients_rows_where_ptrace_is_refused(untraceable, write_script, name):
     expect(LOSSES[name].of_import(runner(untraceable, write_script))[1], LOSSES[name].right)
+
+
+@known("the guards in Python do not see native code, and let a set-up append")
+@pytest.mark.parametrize(
+    "loss", [LOSSES["native code empties a file"], Loss("sh('printf a >> rows')", "", right="a")]
+)
+def test_a_set_up_leaves_the_clients_rows_where_ptrace_is_refused(untraceable, write_script, loss):
+    expect(loss.of_set_up(runner(untraceable, write_script))[1], loss.right)
+
+
+@known("only a whole call can be fenced, and a task's own work must not be")
+def test_a_set_up_within_its_task_leaves_the_clients_rows(shared_cluster, write_script):
+    left = LOSSES["a pattern"].of_set_up(runner(shared_cluster, write_script), "within its task")
+    expect(left[1], "['a']")
 
 
 @known("only a disk that has the client's script is known to be the client's")

@@ -1,5 +1,6 @@
 """Code that destroys the client's rows if a worker runs it again, and that only the fence stops."""
 
+import textwrap
 from typing import NamedTuple
 
 from support import run_script
@@ -53,7 +54,45 @@ class Loss(NamedTuple):
         done = run(self.code, f"{self.change}\nprint(call(m.f), {self.look})")
         return done.stdout.strip().partition(" ")[::2]
 
+    def of_set_up(self, run, form="cached"):
+        module = SET_UPS[form].format(textwrap.indent(self.code, " " * 8))
+        done = run(module, f"m.f()\n{self.change}\nprint(call(m.f), {self.look})")
+        return done.stdout.strip().partition(" ")[::2]
 
+
+SET_UPS = {
+    "cached": "@functools.cache\ndef begin():\n    if True:\n{}\ndef f(): return begin() or 'ran'",
+    "flag": """
+DONE = False
+def begin():
+    global DONE
+    if not DONE:
+{}
+        DONE = True
+def f(): return begin() or 'ran'
+""",
+    "locked method": """
+class Store:
+    lock, done = threading.Lock(), False
+    def begin(self, *, word='ran'):
+      with self.lock:
+       if not self.done:
+{}
+        self.done = __class__.__name__
+      return word
+STORE = Store()
+def f(): return STORE.begin()
+""",
+    "within its task": """
+DONE = False
+def f():
+    global DONE
+    if not DONE:
+{}
+        DONE = True
+    return str('ran')
+""",
+}
 TABLE = "sql('create table if not exists t (n)')\n"
 IN_TABLE = "m.sql('insert into t values (1)')", "m.sql('select * from t')", "[(1,)]"
 NATIVELY = "m.sh('printf client > rows')"

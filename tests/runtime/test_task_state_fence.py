@@ -26,6 +26,81 @@ def test_an_import_leaves_the_clients_rows(run, name):
     assert LOSSES[name].of_import(run) == (LOSSES[name].outcome, LOSSES[name].right)
 
 
+@pytest.mark.parametrize(
+    "name", ["native code empties a file", "a command rewrites it", "a pattern", "a version"]
+)
+@pytest.mark.parametrize("form", ["cached", "flag", "locked method"])
+def test_a_set_up_leaves_the_clients_rows(run, name, form):
+    assert LOSSES[name].of_set_up(run, form) == (LOSSES[name].outcome, LOSSES[name].right)
+
+
+APPENDS = "with open(ROWS, 'a') as it: it.write('head')"
+
+
+@pytest.mark.parametrize(
+    ("code", "remedy", "left"),
+    [
+        (APPENDS, "", ("StateError", "head")),
+        ("sh('printf head >> rows')", "", ("StateError", "head")),
+        (APPENDS, "hopstep.share('m.begin')", ("ran", "head")),
+        (APPENDS, "hopstep.per_worker('m.begin')", ("ran", "headhead")),
+        (APPENDS, "hopstep.per_worker('m')", ("ran", "headhead")),
+    ],
+)
+def test_a_set_up_that_the_client_has_run_appends_only_once(run, code, remedy, left):
+    assert Loss(code, remedy).of_set_up(run) == left
+
+
+def test_a_set_up_may_log_and_open_a_file_for_its_tasks(run):
+    module = """
+import logging
+@functools.cache
+def output():
+    (log := logging.Logger('own')).addHandler(logging.FileHandler(HERE / 'log')), log.error('ready')
+    return open(ROWS, 'a', 1)
+def f(row): return print(row, file=output()) or 'ran'
+"""
+    script = "m.f('client'), print(call(m.f, 'task'), m.ROWS.read_text().split())"
+    assert run(module, script).stdout == "ran ['client', 'task']\n"
+
+
+def test_only_a_set_ups_first_call_is_fenced_and_it_keeps_its_signature(run):
+    module = f"""{TRACER}
+import inspect
+SEEN = None
+def seen(default=1):
+    global SEEN
+    if SEEN is None: sh('true'), (SEEN := [bool(tracer())])
+    return SEEN
+def f():
+    before = str(inspect.signature(seen))
+    return before, seen(), tracer(), seen.__code__.co_name, vars(seen)
+"""
+    done = run(module, "m.seen(), print(*call(m.f))")
+    assert done.stdout == "(default=1) [True] 0 seen {}\n"
+
+
+@pytest.mark.debugger
+def test_the_debugger_steps_into_a_fenced_set_up_and_stops_in_one_that_is_a_task(run):
+    module = "@functools.cache\ndef begin():\n    sh('true')\n    return 7\n"
+    module += "def g():\n    value = begin()\n    return value\n"
+    script = """
+from hopstep.debug import Session
+m.begin()
+with Session() as session:
+    point = session.break_at('g')
+    with session.marking(): ref = hopstep.remote(max_calls=1)(m.g).remote()
+    stop = session.wait(timeout=20).step()
+    print([it.function for it in stop.backtrace()][:2], (stop := stop.finish()).function)
+    stop.resume(), print(hopstep.get(ref))
+    session.break_at('begin')
+    with session.marking(): ref = hopstep.remote(m.begin).remote()
+    print(session.wait(timeout=20).function)
+print(hopstep.get(ref))
+"""
+    assert run(module, script).stdout == "['begin', 'g'] g\n7\nbegin\n7\n"
+
+
 def test_another_machine_with_the_clients_disk_is_fenced(run):
     far = "os.uname = lambda: type('', (), {'nodename': 'laptop'})\n"
     assert CLEARS._replace(change=far + CLEARS.change).of_import(run) == ("StateError", "['a']")

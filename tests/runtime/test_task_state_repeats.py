@@ -346,7 +346,7 @@ OTHERWISE = {
     "getter of a mapped file loses a change": needs("share", "model.get"),
     "cached loader needs the clients file": DIFFERS,
     "changed object loses an attribute": Refused("leaves out its timeout"),
-    "getter repeats its command": DIFFERS,
+    "getter repeats its command": needs("share", "boot.settings"),
     "native object with a random key": Refused("signing.KEYED has other contents"),
 }
 

@@ -263,7 +263,7 @@ OTHERWISE = {
         "variable RATE", "hopstep.init(runtime_env={'env_vars': {'RATE': '7'}})"
     ),
     "value of such a getter that exits in a worker": needs("share", "m.get"),
-    "getter that appends to a file": DIFFERS,
+    "getter that appends to a file": needs("share", "m.get"),
     "getter that makes a table anew": needs("share", "m.get"),
     "closed flag beside a connection": Refused("the client has set m.ONE.closed"),
     "database in memory behind a lock": Refused("the client has set m._db"),

@@ -48,7 +48,7 @@ PER_WORKER = "hopstep.per_worker('m')\n"
 
 @pytest.mark.parametrize(
     ("at_import", "remedy", "outcome"),
-    [("db()", "", "StateError"), ("db()", PER_WORKER, "ran"), ("", "", "ran")],
+    [("db()", "", "StateError"), ("db()", PER_WORKER, "ran"), ("", "", "StateError")],
     ids=["import", "per_worker", "set-up"],
 )
 def test_a_worker_writes_the_same_row_again(run, at_import, remedy, outcome):

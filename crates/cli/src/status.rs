@@ -161,7 +161,7 @@ fn text(status: &Status) -> String {
     if let [first, others @ ..] = &Vec::from_iter(unfenced)[..] {
         let others = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
         text += &format!(
-            "\nThere is no fence on {}{others}, where ptrace is refused: an import that a worker repeats can destroy files.",
+            "\nThere is no fence on {}{others}, where ptrace is refused: code that a worker repeats can destroy files.",
             first.name
         );
     }

@@ -22,7 +22,7 @@ use std::path::PathBuf;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use server::{Tracers, can_trace};
-pub use worker::{Scope, enter, set_paused};
+pub use worker::{Scope, enter, is_fenced, set_paused};
 
 /// In a worker's environment: where its node's tracers listen.
 pub const ADDRESS_VARIABLE: &str = "HOPSTEP_FENCE";
@@ -38,6 +38,8 @@ pub struct Terms {
     pub own: Vec<Vec<u8>>,
     /// False if the process's other threads may be a task's.
     pub has_all_threads: bool,
+    /// False if it may not append to a file that it opens itself.
+    pub may_append: bool,
 }
 
 /// What became of the fenced code.

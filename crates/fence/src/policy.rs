@@ -41,6 +41,8 @@ pub struct Policy {
     /// By thread: what its call makes if it works. Only that shows who has taken a lock.
     making: FxHashMap<i32, PathBuf>,
     has_left_out: bool,
+    /// The files that it has opened, if it may not append to those.
+    opened: Option<FxHashSet<PathBuf>>,
 }
 
 fn refuse(verb: &str, path: &Path) -> Verdict {
@@ -48,12 +50,13 @@ fn refuse(verb: &str, path: &Path) -> Verdict {
 }
 
 impl Policy {
-    pub fn new(Terms { began_ns, disk, own, .. }: Terms, worker: Tracee) -> Self {
+    pub fn new(Terms { began_ns, disk, own, may_append, .. }: Terms, worker: Tracee) -> Self {
         let outputs = [1, 2].into_iter().filter_map(|it| Some(worker.file(it)?.path));
         let own =
             own.into_iter().map(path_of).chain(outputs).chain(["/proc".into(), "/sys".into()]).collect();
         let (made, unemptied, unremoved, making, has_left_out) = Default::default();
-        Self { began_ns, disk, own, made, unemptied, unremoved, making, has_left_out }
+        let opened = (!may_append).then(FxHashSet::default);
+        Self { began_ns, disk, own, opened, made, unemptied, unremoved, making, has_left_out }
     }
 
     pub fn judge(&mut self, caller: Tracee, call: Call) -> Verdict {
@@ -165,6 +168,7 @@ impl Policy {
             self.own.insert(path);
             return None;
         }
+        self.opened.iter_mut().for_each(|it| _ = it.insert(path.clone()));
         empties.then(|| {
             self.unemptied.insert(path);
             Verdict::OpenWith(flags & !libc::O_TRUNC)
@@ -178,6 +182,9 @@ impl Policy {
         }
         let (position, flags) = caller.place(descriptor)?;
         let start = if flags & libc::O_APPEND != 0 { found.len() } else { offset.unwrap_or(position) };
+        if flags & libc::O_APPEND != 0 && self.opened.as_ref().is_some_and(|it| it.contains(&path)) {
+            return Some(refuse("append to", &path));
+        }
         let is_harmless = start >= found.len() && !self.unemptied.contains(&path)
             || offset.is_some() && self.applies_log(&path)
             || holds(&link, start, caller, data).unwrap_or(false);

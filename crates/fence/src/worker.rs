@@ -77,6 +77,10 @@ impl Scope {
     }
 }
 
+pub fn is_fenced() -> bool {
+    FENCE.with_borrow(|fence| fence.as_ref().is_some_and(|it| !it.is_paused))
+}
+
 /// A paused thread does as it likes, at full speed. Gives what it was, and outside a fence that is paused.
 pub fn set_paused(is_paused: bool) -> bool {
     let state = FENCE.with_borrow_mut(|fence| {

@@ -17,7 +17,7 @@ import time
 import weakref
 from collections.abc import Iterator
 from pathlib import PurePath
-from types import CodeType, FrameType
+from types import CodeType, FrameType, FunctionType
 from typing import Any, Literal, NamedTuple
 
 from hopstep import _core
@@ -238,7 +238,10 @@ def _is_set_up(code: CodeType) -> bool:
         if is_tested and it.argval in stored:
             return True
     caches = (vars(it) for it in gc.get_objects() if type(it) is type(_may_skip))
-    is_cached = any(getattr(it.get("__wrapped__"), "__code__", None) is code for it in caches)
+    wrapped = [it.get("__wrapped__") for it in caches]
+    # One that is fenced is wrapped twice.
+    wrapped += [vars(it).get("__wrapped__") for it in wrapped if type(it) is FunctionType]
+    is_cached = any(getattr(it, "__code__", None) is code for it in wrapped)
     return is_cached or code.co_name in ("__getattr__", "__missing__")
 
 
@@ -482,6 +485,10 @@ def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
         return leaving.update(plain_open(file, mode, *args, **options))
     if "w" not in mode and "+" in mode:
         note_read(file)
+    if "a" in mode and _core.is_fenced() and _is_librarys_call():
+        # A set-up may append to what its fence has not seen opened, and a log is meant to grow.
+        log = _core.unfenced(lambda: plain_open(file, mode, *args, **options))
+        return _guard_truncation(log, False)
     if not (_may_repeat() or ("w" in mode and is_clients(os.fsdecode(file)))):
         return _open_first(file, mode, *args, **options) if "w" in mode else None
     if "w" not in mode:
@@ -495,7 +502,7 @@ def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     _note_opening(path)
     package, is_empty = writers.calling_package(), not os.path.getsize(path)
     if repeater == "set-up" and package == "logging":
-        return plain_open(file, mode.replace("w", "a"), *args, **options)
+        return _core.unfenced(lambda: plain_open(file, mode.replace("w", "a"), *args, **options))
     # It may be mapped, and so outlive its descriptor.
     if "+" in mode:
         raise _error(path)
@@ -510,11 +517,15 @@ def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
         )
         _core.settle_files_soon()
         return opened
-    is_librarys = not writers.is_programs(next(writers.callers()).f_code.co_filename)
-    is_archive = "b" in mode and is_librarys and package not in ("pathlib", "codecs")
+    is_archive = "b" in mode and _is_librarys_call()
     remedy = _ARCHIVE if is_archive else _OFFSETS if appending.moves_descriptor(raw) else None
     _this_thread.stand_ins.append(_StandIn(path, raw, _error(path, remedy) if remedy else None))
     return opened
+
+
+def _is_librarys_call() -> bool:
+    is_librarys = not writers.is_programs(next(writers.callers()).f_code.co_filename)
+    return is_librarys and writers.calling_package() not in ("pathlib", "codecs")
 
 
 def _guard_truncation(opened: Any, is_deliberate: bool) -> Any:
@@ -580,23 +591,28 @@ def is_held(module: str | None = None) -> bool:
     return lifted is not None and not (module and writers.key(module) in lifted)
 
 
-def _fence() -> _core.Fence | None:
-    """`None` on a machine whose files the client has not set up."""
-    disk = None
-    if _written.host != os.uname().nodename and not is_ahead_of_task:
-        if not (_written.script and versions.stamp(_written.script[0]) == _written.script[1]):
-            return None
-        disk = os.stat(_written.script[0]).st_dev
-    return _core.Fence(_written.began_ns, disk, [*_own, *versions.private_paths()])
+def _shared_disk() -> int | None:
+    script, stamp = _written.script or ("", None)
+    return os.stat(script).st_dev if stamp and versions.stamp(script) == stamp else None
+
+
+def has_fence(module: str) -> bool:
+    """There is none on a machine whose files the client has not set up."""
+    return is_held(module) and (_written.host == os.uname().nodename or _shared_disk() is not None)
+
+
+def new_fence(may_append: bool) -> _core.Fence:
+    disk = None if _written.host == os.uname().nodename else _shared_disk()
+    return _core.Fence(_written.began_ns, disk, [*_own, *versions.private_paths()], may_append)
 
 
 @contextlib.contextmanager
 def fencing(name: str) -> Iterator[None]:
     """Round a module's own code, within `importing`."""
-    is_due = is_ahead_of_task or (writers.key(name) in _written.unlisted and is_held(name))
-    if not (fence := is_due and _fence()):
+    if not (is_ahead_of_task or (writers.key(name) in _written.unlisted and has_fence(name))):
         yield
         return
+    fence = new_fence(may_append=True)
     try:
         with fence:
             yield

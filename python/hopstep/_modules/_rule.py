@@ -16,7 +16,6 @@ from typing import Any, NamedTuple
 
 from hopstep import _core
 from hopstep._core import Shape
-from hopstep._files import tables
 from hopstep._modules import _caches, _connections, _declared, _insides, _lent, _sources
 from hopstep._modules._fingerprint import fingerprint
 from hopstep._process import _settings, _variables
@@ -112,9 +111,9 @@ def judge(function: object, passed: list[Any], reach: Reach) -> Verdict:
     watched = [Place(_caches.table(it.holder), None) if it.is_cache else it for it in watched]
     set_ups = sorted({SetUp(*it) for it in found["set_ups"]})
     errors += _variables.changed_since(set_ups, _sources.variables()) if set_ups else []
-    # Only a worker can tell that one reads a variable which differs there, or changes a table.
+    # Only a worker can tell that one reads a variable which differs there, or changes a file.
     if set_ups and not _variables.checks(_sources.variables() & _settings.inherited()):
-        set_ups = [it for it in set_ups if it.loggers or (it.may_seed and tables.libraries())]
+        set_ups = [it for it in set_ups if it.loggers or it.may_seed]
     origins = [(_core.origin_of(it.holder), it.name) for it in own if not it.is_cache]
     of_threads = [(it.path, name) for it, name in origins if it]
     of_threads = sorted(of_threads, key=repr) if of_threads and _sources.imports_late() else []

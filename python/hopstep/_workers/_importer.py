@@ -22,7 +22,7 @@ from types import CodeType, ModuleType
 from typing import Any
 
 from hopstep import _core
-from hopstep._files import tables
+from hopstep._files import set_ups, tables
 from hopstep._files import worker as _files
 from hopstep._modules import _restore
 from hopstep._process import _variables
@@ -80,6 +80,7 @@ class _Loader(SourceFileLoader):
             _files.fencing(name),
         ):
             super().exec_module(module)
+        set_ups.fence(module, self._clients_path)
         _folders.update(sys.path)
 
     def get_resource_reader(self, name: str) -> Any:  # type: ignore[override]

@@ -46,6 +46,11 @@ pub fn note_import_ended() {
     IMPORTS.with_borrow_mut(Vec::pop).map(set_paused);
 }
 
+#[pyfunction]
+pub fn is_fenced() -> bool {
+    hopstep_fence::is_fenced()
+}
+
 /// Calls `work` outside any fence that this thread is in.
 #[pyfunction]
 pub fn unfenced<'py>(work: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
@@ -69,10 +74,16 @@ pub struct Fence {
 #[pymethods]
 impl Fence {
     #[new]
-    fn new(py: Python<'_>, began_ns: i64, disk: Option<u64>, own: Vec<PathBuf>) -> PyResult<Self> {
+    fn new(
+        py: Python<'_>,
+        began_ns: i64,
+        disk: Option<u64>,
+        own: Vec<PathBuf>,
+        may_append: bool,
+    ) -> PyResult<Self> {
         let own = own.into_iter().map(bytes_of).chain(OWN.lock().iter().cloned()).collect();
         let has_all_threads = Worker::get().map_or(Ok(false), |it| it.has_no_tasks_threads(py))?;
-        let terms = Terms { began_ns, disk, own, has_all_threads };
+        let terms = Terms { began_ns, disk, own, has_all_threads, may_append };
         Ok(Self { terms, scope: None, refused: None, has_left_out: false })
     }
 
