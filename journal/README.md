@@ -744,6 +744,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2431 [An enum may gain members, and six differences that stay](2431-a-grown-enum-and-differences-that-stay.md)
 - 2062 [A worker's exit handler archives the client's open log (open)](2062-a-handler-archives-the-clients-open-log.md)
 - 2063 [More differences in shipping and logs (open)](2063-more-differences-in-shipping.md)
+- 2420 [A fence at the system call](2420-a-fence-at-the-system-call.md)
+- 2421 [Set-ups behind the fence](2421-set-ups-behind-the-fence.md)
 
 ### Module state
 
