@@ -40,6 +40,9 @@ All the tests on real processes passed with each of these mistakes in place.
 After these, 20,999 of the 21,000 seeds passed, with 5,374 detached actors that had to survive and 551 that had to stay dead.
 In 17591, three of four nodes are evicted, and the last one loses the new instance's worker before that is ready. The actor then waits for a lost node to return, as a task would for up to five minutes, and the simulation rests for only ten seconds.
 
+A repeated test on real processes then found an older fault, in one run of 20 under load. A detached actor with no name was made with no answer from its owner. So its handle could be passed on, and borrowed from the owner, before the actor had arrived there.
+The owner then dropped the actor. Its maker now waits for the owner, as that of a named one did, and makes it again if the owner is lost first.
+
 ## What is left
 
 A will is only in memory. So a stop of the whole cluster ends every detached actor, as does the loss of the three oldest nodes together with the instance's. The deputies are chosen by age, and not by zone.

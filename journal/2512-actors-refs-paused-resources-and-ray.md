@@ -21,6 +21,19 @@ Two more faults were found by reading. An answer that waited for its node's leas
 An attempt that waits for a resource now goes at the pace of the slowest holder on its node, while that is paused. It reuses the field by which a call goes at its instance's pace.
 Only a pause counts, so a marked task's start-up holds no timer of production's. A waiter still tries another node every 100 ms, and its timeouts run while it is on the way, or waits where no holder is paused.
 
+## Timeouts inside a method
+
+`Queue.get(timeout=)` waits for a call that has not been made, so no hold can come along the path of a result.
+
+| option | outcome |
+|---|---|
+| Time it in the caller | The caller's `get` has no hold either, and a late item would have to be put back. Not built |
+| Any private actor stands still while a holder of its handle is paused | Its sleeps would stand still too. With two tasks at one breakpoint, a step of one over a call that sleeps would wait for the other's resume. Not built, so an actor's own timeouts stay a known issue |
+| **The same, for the actor of a `Queue` only** | Built. It has no sleeps. A process says which of its handles are queues', and a holder that is held tells the actor's node |
+
+A consumer is a holder too, and is held by the queue, so paces go round a ring. The trail ends that, and is now also checked on the way from an instance to its call.
+A shared queue is never held, as production's calls would wait.
+
 ## What Ray 2.61 does
 
 A script asked a local Ray, and the tests assert the same.

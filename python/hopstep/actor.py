@@ -132,7 +132,7 @@ class ActorClass(metaclass=_ActorClasses):
         return ActorClass(self._class, self._options | options)
 
     def remote(self, /, *args: Any, **kwargs: Any) -> ActorHandle:
-        """Starts an actor, and returns at once. One with a name waits until it has that."""
+        """Starts an actor, and returns at once, or once it is registered if named or detached."""
         options = {key: value for key, value in self._options.items() if value is not None}
         life, check_arguments, (title, methods) = _prepared(self._class)
         check_arguments(None, *args, **kwargs)
@@ -153,8 +153,11 @@ class ActorClass(metaclass=_ActorClasses):
         manner = options.get("lifetime") == "detached", concurrency and min(concurrency, 1 << 30)
         while True:
             ref = _core.create_actor(life, keywords, name, manner, description, args, kwargs)
-            found = _core.find_actor(name) if name else None
-            if found or not name or not _was_never_made(ActorHandle(ref, description)):
+            if not name and not manner[0]:
+                return ActorHandle(ref, description)
+            # Or a handle that is passed on could reach that node before the actor does.
+            found = _core.find_actor(name, ref)
+            if found or not _was_never_made(ActorHandle(ref, description)):
                 break
         if found is None or found[0] == ref:
             return ActorHandle(ref, description)

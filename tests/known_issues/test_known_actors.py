@@ -1,12 +1,12 @@
 """Open bugs of actors."""
 
+import asyncio
 import contextlib
 
 import pytest
 from open_bugs import expect, known, new_session, outcome, result
 
 import hopstep
-from hopstep.util.queue import Empty, Queue
 from support import PATIENCE, eventually
 from support.sessions import launch, stop_in
 
@@ -29,19 +29,31 @@ def test_a_detached_actor_is_restarted_after_every_node_has_stopped(make_cluster
 
 
 @hopstep.remote
-def send_parcel(queue):
-    queue.put("parcel")
+class Door:
+    def __init__(self):
+        self.has_rung = asyncio.Event()
+
+    def ring(self):
+        self.has_rung.set()
+
+    async def answer(self):
+        return await asyncio.wait_for(self.has_rung.wait(), 1)
+
+
+@hopstep.remote
+def ring_bell(door):
+    hopstep.get(door.ring.remote())
 
 
 @pytest.mark.debugger
 @known("no hold passes from a later call of an actor to an earlier one")
-def test_a_queues_timeout_waits_for_a_paused_producer(cluster):
+def test_a_methods_timeout_waits_for_a_paused_caller(cluster):
     with new_session() as session:
         with session.marking():
-            queue = Queue()
-        _, stop = stop_in(session, "send_parcel", send_parcel, queue)
-        taken = launch(session, hopstep.remote(lambda queue: queue.get(timeout=1)), queue)
+            door = Door.remote()
+        _, stop = stop_in(session, "ring_bell", ring_bell, door)
+        answered = launch(session, door.answer)
         with contextlib.suppress(AssertionError):
-            eventually(lambda: hopstep.wait([taken], timeout=0)[0], PATIENCE)
+            eventually(lambda: hopstep.wait([answered], timeout=0)[0], PATIENCE)
         stop.resume()
-        expect(outcome(lambda: result(taken), Empty), "parcel")
+        expect(outcome(lambda: result(answered), TimeoutError), True)

@@ -145,9 +145,11 @@ def test_one_that_exits_while_it_has_no_owner_is_not_restarted(grown):
         get(ledger.read.remote())
 
 
-def test_one_that_is_made_as_the_oldest_node_is_lost_starts(grown):
-    grown.kill("n0")
-    assert get(detached("n3").read.remote()) == ["first"]
+@pytest.mark.parametrize("name", ["ledger", None])
+def test_one_that_is_made_as_the_oldest_node_is_lost_starts(grown, name):
+    grown.freeze("n0")
+    ledger = Ledger.options(name=name, lifetime="detached").remote("first")
+    assert get(ledger.read.remote()) == ["first"]
 
 
 def test_a_killed_one_does_not_come_back_with_an_heir(grown):

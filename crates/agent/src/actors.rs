@@ -7,6 +7,7 @@
 //! Equal calls of an actor are not interchangeable, so no call or instance is ever kept as an orphan or adopted.
 
 pub(crate) mod lines;
+pub(crate) mod queues;
 pub(crate) mod release;
 pub(crate) mod resources;
 pub(crate) mod sharing;
@@ -41,6 +42,7 @@ pub struct Actors {
     /// The instances whose unmarked calls have lately been behind a pause, and the results that were released for any.
     pressed: BTreeSet<Ticket>,
     released: FxHashSet<ObjectId>,
+    queues: queues::Queues,
     /// The attempts that wait for a resource which a paused one holds.
     behind_holders: BTreeSet<Ticket>,
     /// The tracers that wait to hear whether an actor is private.
@@ -54,6 +56,7 @@ pub(crate) fn on_news(rt: &mut Runtime<impl Host>, from: PeerId, actor: TaskId, 
         ActorNews::Shared => {
             rt.executor.ticket_of(from, actor).into_iter().for_each(|it| sharing::share_instance(rt, it))
         }
+        ActorNews::Holder(holder, held) => queues::hear(rt, (from, holder), actor, held),
         ActorNews::AskPrivate { id, session, path } => {
             sharing::pass_question_on(rt, actor, id, session, path)
         }
@@ -172,6 +175,9 @@ fn calls_of(rt: &Runtime<impl Host>, instance: Ticket) -> Vec<Ticket> {
 }
 
 pub(crate) fn on_paced(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    if hopstep_runtime::view::actors::queues(rt).next().is_some() {
+        queues::on_paced(rt, ticket);
+    }
     if is_holder(rt, ticket) {
         resources::review(rt);
     }

@@ -84,7 +84,8 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let at = AttemptAt { peer: rt.me, ticket };
     let waits =
         if state.time.is_working_beside_futures() { Paced::default() } else { state.waits.slowest_for(at) };
-    let awaited = waits.max(state.launching.into()).max(state.instance);
+    let ahead = if state.instance.trail.has_come_back_to(at) { Paced::default() } else { state.instance };
+    let awaited = waits.max(state.launching.into()).max(ahead);
     state.has_awaited_pause |= awaited.pace == Pace::Paused;
     // A twin waits for a pause as a reader does, and tasks' own clocks leave out only pauses.
     let twin = pace_if(is_twin && !is_sleeping, Pace::Paused);
@@ -104,7 +105,7 @@ fn settle_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     deadlines::set_pace(&mut state.deadline, hold, rt.now);
     state.time.set_pace(own, result.pace, state.timer.pace, state.marker.is_some(), rt.now);
     let is_owed = std::mem::take(&mut state.unreported);
-    if attempt.spec.call.options.process.is_some() && old.of_result() != hold.of_result() {
+    if old.of_result() != hold.of_result() {
         actors::on_paced(rt, ticket);
     }
     race::note_work_on(rt, ticket, work != Pace::Normal && held.max(awaited.pace) == Pace::Normal);

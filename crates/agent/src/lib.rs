@@ -121,5 +121,6 @@ pub enum Alarm {
     Turn(TaskId),
     Prefork(PeerId),
     Private(u64),
+    Queues,
     Release,
 }

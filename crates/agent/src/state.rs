@@ -274,7 +274,7 @@ pub struct AttemptRecord {
     pub waits: Tally,
     /// The pace of the children that have it blocked in a launch.
     pub launching: Pace,
-    /// For a call of an actor: the pace of its instance.
+    /// For a call of an actor, the pace of its instance. For others, that of who holds their resource or their queue.
     pub instance: Paced,
     /// The session whose step could not land in that call, as the actor is shared.
     pub snapshot_for: Option<PeerId>,

@@ -241,11 +241,13 @@ pub enum ActorRequest {
     },
     /// This process has a handle.
     Hold(TaskId),
-    /// With no name, the asker's own actor. Answered by `Handle`.
+    /// The same, for the actor of a `Queue`.
+    HoldQueue(TaskId),
+    /// Answered by `Handle`.
     Find {
         by: Ticket,
         request: RequestId,
-        name: Option<Name>,
+        sought: Sought,
     },
     /// Answered by `Nodes`, with all that each has or with what is free.
     Resources {
@@ -261,6 +263,14 @@ pub enum ActorRequest {
     },
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Sought {
+    Named(Name),
+    Detached(TaskId),
+    /// The asker's own actor.
+    Own,
+}
+
 impl ActorRequest {
     pub fn request(&self) -> Option<RequestId> {
         match self {
@@ -270,6 +280,7 @@ impl ActorRequest {
             | Self::AwaitKill { request, .. } => Some(*request),
             Self::Answer { .. }
             | Self::Hold(_)
+            | Self::HoldQueue(_)
             | Self::Exit { .. }
             | Self::Kill { .. }
             | Self::Output { .. } => None,

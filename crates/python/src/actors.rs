@@ -1,6 +1,6 @@
 //! Making actors, finding them and calling them. `hopstep.actor` has the public types.
 
-use hopstep_protocol::actors::{ActorReply, ActorRequest, CPU, Life, Name, Part, Resources};
+use hopstep_protocol::actors::{ActorReply, ActorRequest, CPU, Life, Name, Part, Resources, Sought};
 use hopstep_protocol::worker::{FromWorker, Reply, RequestId};
 use hopstep_protocol::{BlobId, Call, Function, Options, Payload};
 use pyo3::prelude::*;
@@ -27,6 +27,7 @@ pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
         wrap_pyfunction!(life_of, module),
         wrap_pyfunction!(node_resources, module),
         wrap_pyfunction!(note_handle, module),
+        wrap_pyfunction!(note_queue, module),
         wrap_pyfunction!(mailbox::end_actor, module),
         wrap_pyfunction!(mailbox::end_constructor, module),
         wrap_pyfunction!(mailbox::next_mail, module),
@@ -96,15 +97,20 @@ fn create_actor(
     launch::launch(life, &options, args, Some(kwargs))
 }
 
-/// The ref and the description of the actor with this name, or of the caller's own.
+/// The ref and the description of the actor with this name, or else of this detached one, or else of the caller's own.
 #[pyfunction]
-fn find_actor(
-    py: Python<'_>,
+#[pyo3(signature = (name, detached=None))]
+fn find_actor<'py>(
+    py: Python<'py>,
     name: Option<(String, String)>,
-) -> PyResult<Option<(ObjectRef, Bound<'_, PyAny>)>> {
+    detached: Option<&ObjectRef>,
+) -> PyResult<Option<(ObjectRef, Bound<'py, PyAny>)>> {
     let caller = Caller::here(py)?;
-    let name = name.map(|(namespace, name)| Name { user: String::new(), namespace, name });
-    match ask(py, &caller, |request| ActorRequest::Find { by: caller.ticket(), request, name })? {
+    let sought = match name {
+        Some((namespace, name)) => Sought::Named(Name { user: String::new(), namespace, name }),
+        None => detached.map_or(Sought::Own, |it| Sought::Detached(it.id.0)),
+    };
+    match ask(py, &caller, |request| ActorRequest::Find { by: caller.ticket(), request, sought })? {
         ActorReply::Handle(None) => Ok(None),
         ActorReply::Handle(Some((actor, bytes))) => {
             let handle = ObjectRef::granted(&caller.link, actor.result(0));
@@ -133,6 +139,14 @@ fn kill_actor(py: Python<'_>, handle: &ObjectRef, restarts: bool) -> PyResult<()
 fn note_handle(handle: &ObjectRef) {
     if handle.become_handle() {
         handle.link.note(FromWorker::Actors(Box::new(ActorRequest::Hold(handle.id.0))));
+    }
+}
+
+/// So that its timeouts can stand still while this process is paused.
+#[pyfunction]
+fn note_queue(handle: &ObjectRef) {
+    if cfg!(feature = "debugger") {
+        handle.link.note(FromWorker::Actors(Box::new(ActorRequest::HoldQueue(handle.id.0))));
     }
 }
 

@@ -70,6 +70,12 @@ class Queue:
     def __init__(self, maxsize: int = 0, actor_options: dict[str, Any] | None = None) -> None:
         self.maxsize = maxsize
         self.actor = _Actor.options(**actor_options or {}).remote(maxsize)
+        _core.note_queue(self.actor._hopstep_ref)
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        vars(self).update(state)
+        if self.actor is not None:
+            _core.note_queue(self.actor._hopstep_ref)
 
     def qsize(self) -> int:
         return int(_core.get(self.actor.size.remote()))

@@ -11,7 +11,7 @@ use hopstep_runtime::view::actors::lender;
 use hopstep_runtime::view::requests;
 use hopstep_runtime::{DebugAttempt, Runtime};
 
-use super::{calls_of, lines, never_stops, release, review_steps};
+use super::{calls_of, lines, never_stops, queues, release, review_steps};
 use crate::runtime::Host;
 use crate::send::{cancel_alarm, fail_step, relay, set_alarm, tell_agent, tell_tracer};
 use crate::state::{attempt_state, route_of};
@@ -43,6 +43,7 @@ pub(super) fn share_instance(rt: &mut Runtime<impl Host>, instance: Ticket) {
         fail_step(rt, Token::new(route, step), error, why);
     }
     subscriptions::let_attempt_go(rt, session, instance);
+    queues::review(rt, instance);
     // The process runs nothing else, so the session can end there.
     if let Some(worker) = rt.executor.get(&instance).and_then(|it| it.worker()) {
         tell_tracer(rt, worker, ToTracer::End { session });

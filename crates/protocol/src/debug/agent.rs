@@ -368,6 +368,8 @@ pub enum ActorNews {
     Called(Option<PeerId>),
     /// Owner to executor: it is no longer its session's alone.
     Shared,
+    /// To a queue's node: this attempt has its handle, and is held in this session, or no longer is.
+    Holder(Ticket, Option<(PeerId, Paced)>),
     /// Towards its owner: whether only this session uses it. `path` is the way back.
     AskPrivate {
         id: u64,

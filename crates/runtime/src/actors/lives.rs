@@ -68,6 +68,7 @@ pub(super) fn create_detached(rt: &mut Runtime<impl Host>, worker: WorkerId, cal
         None => {
             own(rt, call, Life::default());
             owner::await_arguments(rt, handle.0);
+            deposit_will(rt, handle.0);
         }
     }
     objects::grant(rt, worker, handle);
@@ -90,6 +91,7 @@ pub(super) fn keep(
     own(rt, call, Life::default());
     owner::await_arguments(rt, handle.0);
     code.into_iter().for_each(|blob| blobs::store_blob(rt, blob));
+    deposit_will(rt, handle.0);
     objects::lend(rt, from, handle);
 }
 

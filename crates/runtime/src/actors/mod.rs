@@ -23,7 +23,7 @@ pub use self::listing::list;
 pub use self::lives::{is_heritable, note_given_up, note_sent};
 pub use self::mailboxes::{accept_call, calls_in_mailbox, instance_of, is_answering, look_again};
 pub use self::names::choose_registrar;
-pub use self::routes::{Route, caller_of, lender, route};
+pub use self::routes::{Route, caller_of, lender, node_of, queues, route};
 use self::wills::Then;
 use crate::{Host, Runtime, agent, owner, requests, resources};
 
@@ -36,6 +36,8 @@ pub struct Actors {
     kills: kills::Orders,
     deputies: wills::Deputies,
     heirs: heirs::Heirs,
+    /// The routes that lead to a `Queue`.
+    queues: BTreeSet<TaskId>,
     /// The actors that are owned here, by the attempt that made each.
     made: BTreeSet<(Ticket, TaskId)>,
     /// Those to look at before the turn ends.
@@ -194,10 +196,11 @@ pub fn on_worker(rt: &mut Runtime<impl Host>, worker: WorkerId, message: ActorRe
             crate::output::print(rt, by, Some(call), stream, text)
         }
         ActorRequest::Hold(actor) => routes::hold(rt, actor),
+        ActorRequest::HoldQueue(actor) => routes::hold_queue(rt, actor),
         ActorRequest::Exit { by, why } => mailboxes::exit(rt, by, why),
         ActorRequest::Kill { actor, restarts } => kills::kill(rt, actor, restarts),
         ActorRequest::AwaitKill { actor, request } => kills::await_kill(rt, worker, request, actor),
-        ActorRequest::Find { by, request, name } => names::find(rt, worker, by, request, name),
+        ActorRequest::Find { by, request, sought } => names::find(rt, worker, by, request, sought),
         ActorRequest::Resources { request, only_free } => resources::list(rt, worker, request, only_free),
     }
 }

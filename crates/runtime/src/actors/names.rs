@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use hopstep_protocol::actors::{ActorMessage, ActorReply, Name, Seeker};
+use hopstep_protocol::actors::{ActorMessage, ActorReply, Name, Seeker, Sought};
 use hopstep_protocol::peer::Loan;
 use hopstep_protocol::worker::RequestId;
 use hopstep_protocol::{Call, Member, PeerId, TaskId, Ticket, WorkerId};
@@ -195,16 +195,17 @@ pub(super) fn find(
     worker: WorkerId,
     by: Ticket,
     request: RequestId,
-    name: Option<Name>,
+    sought: Sought,
 ) {
     let search = rt.next_serial();
     let attempt = rt.executor.get(&by).filter(|_| by != Ticket::CLIENT);
     let user = attempt.map_or(rt.user.clone(), |it| it.spec.call.options.tenant.user.to_string());
     let is_detached = |call: &&Call| call.options.life().is_some_and(|life| life.is_detached);
-    let question = match name {
-        Some(name) => Some(ActorMessage::Find(Name { user, ..name }, search)),
-        // Its owner may change.
-        None => {
+    let question = match sought {
+        Sought::Named(name) => Some(ActorMessage::Find(Name { user, ..name }, search)),
+        Sought::Detached(actor) => Some(ActorMessage::Seek(actor, search)),
+        // A detached one's owner may change.
+        Sought::Own => {
             attempt.map(|it| &it.spec.call).filter(is_detached).map(|it| ActorMessage::Seek(it.task, search))
         }
     };

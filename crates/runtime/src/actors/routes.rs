@@ -170,7 +170,7 @@ pub(super) fn end_search(rt: &mut Runtime<impl Host>, actor: TaskId) {
     objects::release(rt, actor.result(0));
 }
 
-pub(super) fn node_of(rt: &Runtime<impl Host>, actor: TaskId) -> Option<PeerId> {
+pub fn node_of(rt: &Runtime<impl Host>, actor: TaskId) -> Option<PeerId> {
     if let Some(Place::At { node, .. }) = route(rt, actor)?.place { Some(node) } else { None }
 }
 
@@ -255,6 +255,17 @@ pub(super) fn hold(rt: &mut Runtime<impl Host>, actor: TaskId) {
     }
 }
 
+pub(super) fn hold_queue(rt: &mut Runtime<impl Host>, actor: TaskId) {
+    if rt.objects.contains_key(&actor.result(0)) && rt.actors.queues.insert(actor) {
+        rt.actors.routes.entry(actor).or_default();
+        rt.actors.changed.insert(actor);
+    }
+}
+
+pub fn queues<H: Host>(rt: &Runtime<H>) -> impl Iterator<Item = TaskId> {
+    rt.actors.queues.iter().copied()
+}
+
 pub(super) fn take_place(rt: &mut Runtime<impl Host>, from: PeerId, actor: TaskId, place: Place) {
     if change(rt, actor).is_some_and(|route| route.asked.take_if(|asked| *asked == from).is_some()) {
         if let Place::At { client: Some((client, gateway)), .. } = place
@@ -297,6 +308,7 @@ pub(super) fn note_killed(rt: &mut Runtime<impl Host>, actor: TaskId, last: u32)
 /// False if there was no route.
 pub(super) fn forget(rt: &mut Runtime<impl Host>, actor: TaskId) -> bool {
     let Some(route) = rt.actors.routes.remove(&actor) else { return false };
+    rt.actors.queues.remove(&actor);
     route.opened.into_iter().for_each(|(node, _)| send(rt, node, ActorMessage::Close(actor)));
     true
 }

@@ -2,7 +2,7 @@
 //! `debug` records through `debug_mut`.
 
 pub mod actors {
-    pub use crate::actors::{Route, calls_in_mailbox, instance_of, lender, route};
+    pub use crate::actors::{Route, calls_in_mailbox, instance_of, lender, node_of, queues, route};
 }
 
 pub mod balance {

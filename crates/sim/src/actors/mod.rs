@@ -8,7 +8,7 @@ mod rules;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use hopstep_protocol::actors::{ActorReply, ActorRequest, Life, Name, Part};
+use hopstep_protocol::actors::{ActorReply, ActorRequest, Life, Name, Part, Sought};
 use hopstep_protocol::debug::{
     Clearance, Command, Config, Debug, LaunchCommand, LaunchDebug, LaunchNotice, Notice, Remark, SessionRoute,
 };
@@ -67,8 +67,8 @@ fn member(peer: PeerId, up: bool) -> Member {
     Member { name: peer.to_string(), peer, number: peer.0, incarnation: 1, slots: 2, up, ..Member::default() }
 }
 
-fn name(index: usize) -> Option<Name> {
-    Some(Name { user: String::new(), namespace: String::new(), name: index.to_string() })
+fn name(index: usize) -> Name {
+    Name { user: String::new(), namespace: String::new(), name: index.to_string() }
 }
 
 impl World {
@@ -267,15 +267,15 @@ impl World {
                 self.says(me, FromWorker::Actors(ActorRequest::Kill { actor, restarts }.into()))
             }
             (0..26, _) if self.names > 0 => {
-                let name = name(self.rng.random_range(0..self.names));
+                let sought = Sought::Named(name(self.rng.random_range(0..self.names)));
                 self.says(
                     me,
-                    FromWorker::Actors(ActorRequest::Find { by: Ticket::CLIENT, request: 0, name }.into()),
+                    FromWorker::Actors(ActorRequest::Find { by: Ticket::CLIENT, request: 0, sought }.into()),
                 )
             }
             (0..30, _) => {
                 self.names += 1;
-                let (name, is_detached) = (name(self.names - 1), self.rng.random_bool(0.3));
+                let (name, is_detached) = (Some(name(self.names - 1)), self.rng.random_bool(0.3));
                 self.launch(
                     me,
                     Some(Part::Life(
