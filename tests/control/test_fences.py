@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from test_given_up_stores import assert_no_second_value, restore_on
 from test_missing_voters import waiting
-from test_witnesses import PAST_A_LEASE
+from test_sealed_stores import PAST_A_LEASE
 
 import hopstep
 from support import PATIENCE, eventually, run_hopstep

@@ -178,7 +178,7 @@ def test_a_lone_voters_copy_with_no_join_list_needs_an_operator(make_machines, t
 
 
 @pytest.mark.parametrize("where", ["into a new folder", "over its own run", "over a later run"])
-def test_a_restored_store_is_no_witness(make_machines, tmp_path, where):
+def test_a_restored_store_has_no_say(make_machines, tmp_path, where):
     def has_last_mark():
         entry = (tmp_path / "n0/control/voters").read_text().split()[4]
         return any(machines.store("n0").glob(f"mark-*-{entry}"))

@@ -1,6 +1,6 @@
 //! Which log is the cluster's, by what the nodes that answer hold.
 //!
-//! Only a sealed store is a witness. An empty disk may be that of a voter that has handed on its vote, and a copy may
+//! Only a sealed store has a say. An empty disk may be that of a voter that has handed on its vote, and a copy may
 //! be of any age, so neither shows that no later entry was acknowledged. A disk that was rolled back in place
 //! still looks sealed, so every voter must show a store, unless a majority is known to be intact and one of them never
 //! stopped. The store that a voter has lost may be the only one to know that the cluster was started again.
@@ -182,7 +182,7 @@ impl Answers<'_> {
         is_majority(&newest.raft_membership, |voter| self.sealed_of(voter).any(|disk| disk.is_intact))
     }
 
-    /// A voter whose store is no witness, but has later entries than those that are. If one of those was rolled back,
+    /// A voter whose store has no say, but has later entries than those that have one. If one of those was rolled back,
     /// the entries may have been acknowledged, and a leader would write over them.
     fn ahead_of(&self, newest: &Disk) -> Option<&String> {
         let is_ahead = |(it, disk): &(&ReplicaStatus, &Disk)| {

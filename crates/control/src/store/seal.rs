@@ -165,7 +165,7 @@ impl Store {
         .await
     }
 
-    /// It is no witness from now on, until a leader has brought it up to date.
+    /// It has no say from now on, until a leader has brought it up to date.
     pub async fn give_up(&self) -> io::Result<()> {
         self.count_as_given_up();
         self.log.write_all(vec![Change::Fact("given up", Some(Vec::new()))]).await
