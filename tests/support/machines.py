@@ -22,7 +22,7 @@ TOKEN = r"--accept-data-loss=[0-9a-f]{8}"
 class Machines:
     """Room for nodes `n0`.., of which the cluster file lists the first `listed`."""
 
-    def __init__(self, folder: Path, count: int, listed: int | None = None) -> None:
+    def __init__(self, folder: Path, count: int, listed: int | None = None, witness: Path | None = None) -> None:
         self.dir, self.file = folder, folder / "etc" / "cluster.json"
         self.names = [f"n{index}" for index in range(count)]
         self.addresses: dict[str, str] = {}
@@ -34,6 +34,7 @@ class Machines:
         self._ports: list[socket.socket] = []
         self.move(*self.names)
         nodes = [f"--node={name}={self.addresses[name]}" for name in self.names[:listed]]
+        nodes += [f"--witness={witness}"] if witness else []
         run_hopstep("credentials", "create", "--dir", self.file.parent, *nodes)
 
     def move(self, *names: str) -> None:

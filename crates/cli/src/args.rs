@@ -111,6 +111,9 @@ pub struct UpArgs {
     /// The folder for cluster.json, the credentials and each node's data [default: the cluster file's]
     #[arg(long)]
     pub dir: Option<PathBuf>,
+    /// A folder outside --dir, by which the cluster notices a rollback or a restore [default: as last time, or else none]
+    #[arg(long, value_name = "DIR", value_parser = witness)]
+    pub witness: Option<PathBuf>,
     /// Go on from the newest store, without the missing voters. The last `up` printed the token
     #[arg(long, value_name = "TOKEN", value_parser = token)]
     pub accept_data_loss: Option<u32>,
@@ -203,6 +206,9 @@ pub enum CredentialsAction {
         /// A node that clients and other nodes can reach. A few are enough: the rest are learned from them
         #[arg(long = "node", required = true, value_name = "NAME=HOST:PORT", value_parser = named_address)]
         nodes: Vec<NodeAddress>,
+        /// A shared folder, at this path on every node, by which the cluster notices a rollback or a restore. It should outlast any zone
+        #[arg(long, value_name = "DIR", value_parser = witness)]
+        witness: Option<PathBuf>,
     },
     /// Make a folder for one engineer, with their credential and a cluster.json that uses it
     Issue {
@@ -234,6 +240,11 @@ pub enum UserRole {
 pub fn token(text: &str) -> Result<u32, String> {
     let token = u32::from_str_radix(text, 16).ok().filter(|_| text.len() == 8);
     token.ok_or_else(|| "give the eight hex digits that the waiting node printed".into())
+}
+
+/// Links are not followed, as the folder may be on other machines, or hang.
+fn witness(text: &str) -> std::io::Result<PathBuf> {
+    Ok(std::path::absolute(text)?.components().collect())
 }
 
 pub fn node_name(text: &str) -> Result<String, String> {

@@ -22,7 +22,7 @@ const ISSUED_FILE: &str = "issued.txt";
 
 pub async fn credentials(action: CredentialsAction, cluster: Option<&Path>) -> Result<()> {
     match action {
-        CredentialsAction::Create { dir, nodes } => create(&dir, nodes),
+        CredentialsAction::Create { dir, nodes, witness } => create(&dir, nodes, witness),
         CredentialsAction::Issue { user, role, out } => issue(cluster_file(cluster)?, user, role, out),
         CredentialsAction::Revoke { name } => revoke(cluster_file(cluster)?, &name).await,
     }
@@ -33,7 +33,7 @@ fn make_unused(dir: &Path) -> Result<PathBuf> {
     folder::make_private(dir)
 }
 
-fn create(dir: &Path, nodes: Vec<NodeAddress>) -> Result<()> {
+fn create(dir: &Path, nodes: Vec<NodeAddress>, witness: Option<PathBuf>) -> Result<()> {
     let dir = make_unused(dir)?;
     for file in [AUTHORITY_FILE, NODE_CREDENTIAL, OPERATOR_CREDENTIAL] {
         ensure!(
@@ -47,11 +47,19 @@ fn create(dir: &Path, nodes: Vec<NodeAddress>) -> Result<()> {
         dir.join(FIRST_START_FILE),
         "The first node that serves with this node.pem deletes this file.\n",
     )?;
-    let file = folder::save_cluster(&dir, nodes, false)?;
+    let file = folder::save_cluster(&dir, nodes, false, witness.clone())?;
     say(format_args!("Wrote {}, and the credentials beside it.", file.display()));
     say(format_args!(
         "Copy {CLUSTER_FILE} and {NODE_CREDENTIAL} to each machine. Keep {AUTHORITY_FILE} to yourself."
     ));
+    match witness {
+        Some(folder) => {
+            say(format_args!("Mount the witness at {} on each, before its node starts.", folder.display()))
+        }
+        None => {
+            say("The cluster has no --witness, so it cannot always tell that it was rolled back or replaced.")
+        }
+    }
     Ok(())
 }
 
@@ -68,7 +76,7 @@ fn issue(file: &Path, user: String, role: UserRole, out: Option<PathBuf>) -> Res
     credential.save(&out.join(USER_CREDENTIAL))?;
     let mut issued = File::options().append(true).create(true).open(file.with_file_name(ISSUED_FILE))?;
     writeln!(issued, "{user} {}", credential.fingerprint())?;
-    Cluster { nodes, credential: USER_CREDENTIAL.into(), embedded: false, replaces }
+    Cluster { nodes, credential: USER_CREDENTIAL.into(), embedded: false, replaces, witness: None }
         .save(&out.join(CLUSTER_FILE))?;
     if RevokedList::beside(file, &credential)?.names.contains(&user) {
         eprintln!("hopstep: the name {user} has been revoked, so nodes will refuse this credential too");

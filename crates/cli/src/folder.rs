@@ -45,9 +45,14 @@ pub fn ensure_credentials(folder: &Path) -> Result<()> {
 }
 
 /// Writes the folder's `cluster.json`, which uses the operator's credential.
-pub fn save_cluster(folder: &Path, nodes: Vec<NodeAddress>, embedded: bool) -> Result<PathBuf> {
+pub fn save_cluster(
+    folder: &Path,
+    nodes: Vec<NodeAddress>,
+    embedded: bool,
+    witness: Option<PathBuf>,
+) -> Result<PathBuf> {
     let path = folder.join(CLUSTER_FILE);
     let replaces = Cluster::load(&path).map(|old| old.replaces).unwrap_or_default();
-    Cluster { nodes, credential: OPERATOR_CREDENTIAL.into(), embedded, replaces }.save(&path)?;
+    Cluster { nodes, credential: OPERATOR_CREDENTIAL.into(), embedded, replaces, witness }.save(&path)?;
     Ok(path)
 }

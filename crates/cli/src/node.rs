@@ -85,6 +85,7 @@ async fn embedded(args: NodeArgs, python: &Path) -> Result<Ending> {
                 &dir,
                 vec![NodeAddress { name: name.clone(), address: address.clone() }],
                 true,
+                None,
             )?;
         }
         let file = args.beside.clone().unwrap_or(file);

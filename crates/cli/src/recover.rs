@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use hopstep_net::Cluster;
 use hopstep_node::admin;
 use tokio::time::{sleep, timeout};
@@ -16,7 +16,7 @@ const ASK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct RecoverArgs {
-    /// The token that `hopstep status` shows. Results that only the missing voters hold are lost
+    /// The token that `hopstep status` shows. Results that only the missing voters, or another cluster, hold are lost
     #[arg(long, value_name = "TOKEN", value_parser = crate::args::token)]
     accept_data_loss: u32,
 }
@@ -27,17 +27,27 @@ pub async fn recover(args: RecoverArgs, cluster: Option<&Path>) -> Result<()> {
     visit(&cluster, &credential, async |net| admin::accept_data_loss(net, args.accept_data_loss).await)
         .await?;
     let resuming = async {
-        while !visit(&cluster, &credential, admin::group_status)
-            .await
-            .is_ok_and(|it| it.complete && it.has_lease)
-        {
+        loop {
+            if let Ok(it) = visit(&cluster, &credential, admin::group_status).await
+                && it.complete
+                && it.has_lease
+                && it.wait.as_ref().is_none_or(|wait| wait.token != args.accept_data_loss)
+            {
+                return it;
+            }
             sleep(ASK_EVERY).await;
         }
     };
-    timeout(RESUME_WITHIN, resuming)
+    let status = timeout(RESUME_WITHIN, resuming)
         .await
         .ok()
         .context("the token was taken, but the voters are not yet complete: see `hopstep status`")?;
-    say(format_args!("Saving goes on.\n{}.", hopstep_control::MOVE_OLD_FOLDERS));
+    if let Some(wait) = status.wait {
+        bail!("the token was taken, but {}", wait.notice);
+    }
+    say("Saving goes on.");
+    if status.witness.is_none() {
+        say(format_args!("{}.", hopstep_control::MOVE_OLD_FOLDERS));
+    }
     Ok(())
 }

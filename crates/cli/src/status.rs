@@ -1,7 +1,7 @@
 //! `hopstep status`.
 
 use std::collections::HashSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -25,6 +25,7 @@ pub struct Status {
     /// `None` while the control group has no majority.
     leader: Option<String>,
     saving_waits: Option<SavingWaits>,
+    witness: Option<PathBuf>,
 }
 
 #[cfg(feature = "debugger")]
@@ -109,7 +110,12 @@ async fn gather(net: &mut Net) -> Result<Status> {
         command: format!("hopstep recover --accept-data-loss={:08x}", wait.token),
         notice: wait.notice,
     });
-    Ok(Status { nodes, saving_waits, leader: group_status.leader.filter(|_| group_status.has_lease) })
+    Ok(Status {
+        nodes,
+        saving_waits,
+        witness: group_status.witness,
+        leader: group_status.leader.filter(|_| group_status.has_lease),
+    })
 }
 
 /// The members that do not answer.
@@ -167,6 +173,9 @@ fn text(status: &Status) -> String {
     }
     if status.leader.is_none() {
         text += "\nThe control group has no leader: tasks run on, but saved jobs and joins wait.";
+    }
+    if let Some(folder) = status.witness.as_ref().filter(|_| status.saving_waits.is_none()) {
+        text += &format!("\nThe witness is in {}.", folder.display());
     }
     if let Some(waits) = &status.saving_waits {
         text += &format!("\nTasks and debugging work, but {}", waits.notice);

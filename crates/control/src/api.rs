@@ -36,7 +36,7 @@ pub struct Config {
     pub data_dir: PathBuf,
     /// A folder that is not rolled back with `data_dir`.
     pub config_dir: Option<PathBuf>,
-    /// A restored node notes in it which cluster it replaces.
+    /// It may name a witness. A restored node notes in it which cluster it replaces.
     pub cluster_file: Option<PathBuf>,
     /// Addresses of other nodes. It may hold this node's own.
     pub join: Vec<String>,
@@ -87,13 +87,13 @@ pub enum Event {
     Lapse(Lapse),
     /// Those that this life has not been told of, oldest first.
     Cancels(Vec<CancelOrder>),
-    /// Why saved jobs wait for voters, or `None` once they no longer do.
+    /// Why saved jobs wait for voters or the witness, or `None` once they no longer do.
     SavingWaits(Option<String>),
     /// Incarnations can be compared only within one era. The first comes before `Joined`.
     Era(u64, Descent),
 }
 
-/// What the voters wait for, before they trust their stores.
+/// What the voters wait for, before they trust their stores. It names none if that is the witness.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Wait {
     pub voters: Vec<String>,
@@ -107,6 +107,12 @@ pub struct Wait {
     pub notice: String,
 }
 
+impl Wait {
+    pub fn is_for_witness(&self) -> bool {
+        self.voters.is_empty()
+    }
+}
+
 /// The control group, as this node last heard of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Group {
@@ -118,6 +124,7 @@ pub struct Group {
     pub complete: bool,
     /// Saved jobs wait, while all else goes on.
     pub wait: Option<Wait>,
+    pub witness: Option<PathBuf>,
 }
 
 /// How far one backup has got.
@@ -159,6 +166,8 @@ pub enum Error {
         .0.display()
     )]
     RestoredBeforeAnother(PathBuf),
+    #[error(transparent)]
+    ClusterFile(#[from] hopstep_net::Error),
     #[error("{0}")]
     NotDone(String),
     #[error("the control group has no leader: a majority of its voters must be up")]

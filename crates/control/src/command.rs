@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::interim::{Handover, Interim, InterimChange};
 use crate::store::ClusterId;
+use crate::witness::{Stamp, WitnessChange};
 
 openraft::declare_raft_types!(pub Types: D = Command, R = Vec<Effect>, Node = RaftNode);
 
@@ -125,6 +126,28 @@ pub enum Command {
         peers: Vec<PeerId>,
         silent: Vec<PeerId>,
     },
+    /// An entry that the witness can name. From format 8, as is the next.
+    Stamped {
+        stamp: Stamp,
+        /// One that the witness has on its disk, so it will never name an earlier.
+        noted: Option<Stamp>,
+        command: Option<Box<Command>>,
+    },
+    Witness(WitnessChange),
+}
+
+impl Command {
+    pub fn stamped(command: Option<Self>, noted: Option<Stamp>) -> Self {
+        Self::Stamped { stamp: Stamp::new(), noted, command: command.map(Box::new) }
+    }
+
+    pub fn work_mut(&mut self) -> Option<&mut Work> {
+        match self {
+            Self::Work { work, .. } | Self::UncheckedWork { work, .. } => Some(work),
+            Self::Stamped { command, .. } => command.as_mut()?.work_mut(),
+            _ => None,
+        }
+    }
 }
 
 impl fmt::Display for Command {
@@ -133,6 +156,7 @@ impl fmt::Display for Command {
             Self::Work { work, .. } | Self::UncheckedWork { work, .. } => {
                 write!(f, "{} requests from {}", work.requests.len(), work.asker)
             }
+            Self::Stamped { command: Some(command), .. } => command.fmt(f),
             other => fmt::Debug::fmt(other, f),
         }
     }

@@ -17,9 +17,10 @@ mod roster;
 mod serve;
 mod store;
 mod wire;
+mod witness;
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -47,6 +48,7 @@ const LEAVE_WITHIN: Duration = Duration::from_millis(300);
 const DRAIN_WITHIN: Duration = Duration::from_secs(5);
 const CHECK_COPIES_WITHIN: Duration = Duration::from_secs(15);
 const BACKUP_PIECE_WITHIN: Duration = Duration::from_secs(15);
+const GIVE_WITNESS_WITHIN: Duration = Duration::from_secs(15);
 const REVOKE_WITHIN: Duration = Duration::from_secs(10);
 
 pub type Events = mpsc::UnboundedReceiver<Event>;
@@ -68,7 +70,7 @@ impl Control {
     /// Starts a thread that founds or joins the cluster, and keeps trying until it has. Needs no runtime.
     pub fn start(config: Config, incoming: Incoming) -> Result<(Self, Events), Error> {
         let (teller, events) = mpsc::unbounded_channel();
-        let life = Arc::new(Life::new(config, teller));
+        let life = Arc::new(Life::new(config, teller)?);
         let path = life.path(STORE);
         let store =
             Store::open_sound(&path, life.has_fellow_voters()).map_err(|why| Error::Store { path, why })?;
@@ -134,9 +136,18 @@ impl Control {
         self.order(REVOKE_WITHIN, move || Order::Revoke(name.clone()))
     }
 
-    /// Has the voters go on without those that saving waits for. Ends once the token is on its way to them.
+    /// Has the voters go on without those that saving waits for, or take the witness over. Ends once the token is on its way to them.
     pub fn accept_data_loss(&self, token: u32) -> impl Future<Output = Result<(), Error>> + Send + use<> {
         self.order(REVOKE_WITHIN, move || Order::Interim(InterimChange::Accept(token)))
+    }
+
+    /// Gives the cluster a witness. Ends once that has been tried, and says whether saving waits for it.
+    pub fn give_witness(
+        &self,
+        folder: PathBuf,
+    ) -> impl Future<Output = Result<Option<Wait>, Error>> + Send + use<> {
+        self.receipt(GIVE_WITNESS_WITHIN, move || Order::Witness(folder.clone()))
+            .map_ok(|receipt| receipt.wait)
     }
 
     /// The next piece of a backup, or the first of a new one. `None` if it has to begin again.
@@ -212,7 +223,12 @@ impl Control {
             leader: leader.and_then(name),
             voters: wait.as_ref().map_or(voters, |wait| wait.voters.clone()),
             complete: roster.is_complete() && replica::is_spread(&roster) && wait.is_none(),
-            wait,
+            wait: roster.wait(),
+            witness: roster
+                .witness
+                .clone()
+                .filter(|it| it.authority == self.life.authority)
+                .map(|it| it.folder),
         }
     }
 

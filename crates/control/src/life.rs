@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hopstep_net::Descent;
+use hopstep_net::{Cluster, Descent};
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::{Guest, PeerId, Silence};
 use parking_lot::Mutex;
@@ -20,7 +20,7 @@ use crate::replica::{Supervisor, run_interim};
 use crate::roster::Roster;
 use crate::store::{ClusterId, Notes};
 use crate::wire::{Connection, Hello, Purpose, Service};
-use crate::{Config, Event, serve};
+use crate::{Config, Error, Event, serve};
 
 /// In the data folder.
 pub const FOLDER: &str = "control";
@@ -30,6 +30,10 @@ const SIGHTING_LASTS: Duration = Duration::from_secs(10);
 pub struct Life {
     pub config: Config,
     pub raft_node: RaftNodeId,
+    /// Of its credential.
+    pub authority: String,
+    /// As its cluster file has it.
+    pub witness: Option<PathBuf>,
     /// What the folder remembered as this life began.
     pub known: Option<Known>,
     cluster: Mutex<Option<ClusterId>>,
@@ -63,9 +67,13 @@ pub struct Life {
 }
 
 impl Life {
-    pub fn new(config: Config, events: mpsc::UnboundedSender<Event>) -> Self {
+    pub fn new(config: Config, events: mpsc::UnboundedSender<Event>) -> Result<Self, Error> {
         let known = Known::read(&config.data_dir.join(FOLDER).join(VOTERS_FILE));
-        Self {
+        let authority = config.credential.authority();
+        let witness = config.cluster_file.as_ref().map(|file| Cluster::witness_for(file, &authority));
+        Ok(Self {
+            witness: witness.transpose()?.flatten(),
+            authority,
             raft_node: raft_id_of(&config.me.name),
             notes: Notes::of(&config.data_dir, raft_id_of(&config.me.name)).into(),
             config,
@@ -87,7 +95,7 @@ impl Life {
             sightings: Mutex::default(),
             events,
             beat_thread: Mutex::default(),
-        }
+        })
     }
 
     /// Where a replica answers heartbeats. On Raft's thread, a crowd of either would hold up the other.
@@ -249,7 +257,7 @@ impl Life {
         if news.revoked != roster.revoked {
             self.tell(Event::Revoked(news.revoked.iter().cloned().collect()));
         }
-        let notice = |roster: &Roster| roster.interim.as_ref().map(|interim| interim.wait.notice.clone());
+        let notice = |roster: &Roster| roster.wait().map(|wait| wait.notice);
         if notice(&news) != notice(roster) {
             self.tell(Event::SavingWaits(notice(&news)));
         }

@@ -7,8 +7,10 @@ use hopstep_protocol::survey::CancelOrder;
 use hopstep_protocol::{Lapse, Member, PeerId, stored};
 use serde::{Deserialize, Serialize};
 
+use crate::Wait;
 use crate::command::{RaftMembership, Restores, StoreId};
 use crate::interim::{GroupId, Interim, TookOver};
+use crate::witness::{Place, WitnessWait};
 
 pub const MOST_VOTERS: usize = 5;
 const MAX_RECENT: usize = 1024;
@@ -59,6 +61,9 @@ pub struct Roster {
     pub ready: Vec<PeerId>,
     pub revoked: BTreeSet<String>,
     pub restores: Restores,
+    /// As the store's `History` has it.
+    pub witness: Option<Place>,
+    pub witness_wait: Option<WitnessWait>,
     /// The latest decisions about sessions, oldest first, each with its log index.
     pub lapses: Vec<(u64, Lapse)>,
     /// The latest cancels that a client may have missed, in the same way.
@@ -85,6 +90,11 @@ impl Roster {
 
     pub fn is_closed(&self) -> bool {
         self.interim.as_ref().is_some_and(|interim| interim.is_closed)
+    }
+
+    /// Why nothing is saved just now.
+    pub fn wait(&self) -> Option<Wait> {
+        self.interim.as_ref().map(|it| it.wait.clone()).or_else(|| self.witness_wait.clone().map(Wait::from))
     }
 
     /// Whether it has taken over that group's lives.
@@ -271,6 +281,8 @@ impl Roster {
             ready: self.ready.clone(),
             revoked: self.revoked.clone(),
             restores: self.restores.clone(),
+            witness: self.witness.clone(),
+            witness_wait: self.witness_wait.clone(),
             lapses: self.lapses_since(version),
             cancels: self.cancels_since(version),
             ..Self::default()

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,7 +18,7 @@ use crate::command::{LogId, RaftMembership, RaftNode, RaftNodeId, Restores, Stor
 use crate::interim::{GroupId, InterimChange};
 use crate::roster::Roster;
 use crate::store::{ClusterId, Lineage, Pending, Seal, blocking};
-use crate::{BackupPiece, BackupPlace};
+use crate::{BackupPiece, BackupPlace, Wait};
 
 /// Larger messages are encoded and decoded off the control thread, which must keep answering heartbeats.
 const INLINE_BYTES: u64 = 1 << 20;
@@ -232,6 +233,8 @@ pub struct Progress {
     pub is_installing: bool,
     /// How late its timers have lately fired.
     pub lateness: Duration,
+    /// While saving waits for the witness: it can read that.
+    pub reaches_witness: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -258,11 +261,12 @@ pub enum Order {
     Interim(InterimChange),
     /// Asks for about this many bytes from that place, or from the start of a new backup.
     Backup(Option<BackupPlace>, usize),
+    Witness(PathBuf),
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Receipt {
-    /// Why the order was not carried out.
+    /// Why the order was not carried out. For `Work`, that is the witness's word.
     pub refusal: Option<String>,
     /// One for each request.
     pub answers: Vec<Answer>,
@@ -276,6 +280,8 @@ pub struct Receipt {
     pub retention: std::time::Duration,
     /// `None` if this replica does not have the backup that was asked for.
     pub piece: Option<BackupPiece>,
+    /// After `Order::Witness`, as the asker's roster may be behind.
+    pub wait: Option<Wait>,
 }
 
 #[derive(Serialize, Deserialize)]

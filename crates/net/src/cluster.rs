@@ -23,6 +23,9 @@ pub struct Cluster {
     /// The clusters that this one was restored from, and when. Their nodes have the same credentials, and are refused.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub replaces: Vec<String>,
+    /// A folder outside the cluster, at this path on every node that may vote. Only nodes use it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub witness: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +92,18 @@ impl Cluster {
         let cluster =
             Self::read(path).ok().filter(|it| it.authority(path).is_none_or(|it| it == authority))?;
         cluster.replacements().filter(|(of, _)| clusters.contains(of)).map(|(_, at_ms)| at_ms).max()
+    }
+
+    /// The witness that the file names, unless it is of another authority's cluster.
+    pub fn witness_for(path: &Path, authority: &str) -> Result<Option<PathBuf>, Error> {
+        let cluster = Self::read(path)?;
+        match &cluster.witness {
+            Some(it) if it.is_relative() => {
+                Err(Error::file(WHAT, path, "its witness needs an absolute path"))
+            }
+            Some(_) if cluster.authority(path).is_some_and(|it| it != authority) => Ok(None),
+            _ => Ok(cluster.witness),
+        }
     }
 
     /// A trial with credentials of its own may have been started in a shell that has another cluster's file.

@@ -1,5 +1,6 @@
 //! What the `hopstep` command asks of the node that it is connected to.
 
+use std::path::{Path, PathBuf};
 use std::pin::Pin;
 
 use anyhow::{Result, anyhow};
@@ -22,6 +23,7 @@ enum Request {
     CheckCopies,
     AcceptDataLoss(u32),
     Backup(Option<BackupPlace>, usize),
+    Witness(PathBuf),
 }
 
 /// The control group, as one node sees it.
@@ -35,8 +37,9 @@ pub struct GroupStatus {
     pub complete: bool,
     /// False if the node has not lately heard from a majority, so its list of members may be stale.
     pub has_lease: bool,
-    /// Saved jobs wait for voters, while all else goes on.
+    /// Saved jobs wait for voters or the witness, while all else goes on.
     pub wait: Option<Wait>,
+    pub witness: Option<PathBuf>,
 }
 
 /// Put a timeout on it.
@@ -64,6 +67,11 @@ pub async fn accept_data_loss(net: &mut Net, token: u32) -> Result<()> {
     ask(net, &Request::AcceptDataLoss(token)).await
 }
 
+/// Gives the cluster a witness, and says whether saving waits once its leader has tried that.
+pub async fn give_witness(net: &mut Net, folder: &Path) -> Result<Option<Wait>> {
+    ask(net, &Request::Witness(folder.to_owned())).await
+}
+
 /// About `bytes` of a backup, from that place or from the start of a new one. `None` if it has to begin again.
 pub async fn back_up(net: &mut Net, from: Option<BackupPlace>, bytes: usize) -> Result<Option<BackupPiece>> {
     ask(net, &Request::Backup(from, bytes)).await
@@ -88,13 +96,14 @@ pub(crate) fn answer(
     let refusal = |why: &str| encode(&Err::<(), _>(why));
     let reply = match wire::decode_one(body) {
         Ok(Request::GroupStatus) => {
-            let Group { leader, voters, behind, complete, wait } = control.group();
+            let Group { leader, voters, behind, complete, wait, witness } = control.group();
             encode(&Ok::<_, String>(GroupStatus {
                 leader,
                 voters,
                 behind,
                 complete,
                 wait,
+                witness,
                 has_lease: control.has_lease(),
             }))
         }
@@ -128,6 +137,15 @@ pub(crate) fn answer(
             info!(target: hopstep_protocol::AUDIT, "{:?} accepts data loss, with token {token:08x}", asker.user);
             let accepting = control.accept_data_loss(token);
             return Box::pin(async move { encode(&accepting.await.map_err(|error| error.to_string())) });
+        }
+        Ok(Request::Witness(_)) if asker.role < Role::Operator => {
+            refusal("only an operator can name a witness")
+        }
+        Ok(Request::Witness(folder)) if folder.is_relative() => refusal("a witness needs an absolute path"),
+        Ok(Request::Witness(folder)) => {
+            info!(target: hopstep_protocol::AUDIT, "{:?} names the witness {folder:?}", asker.user);
+            let giving = control.give_witness(folder);
+            return Box::pin(async move { encode(&giving.await.map_err(|error| error.to_string())) });
         }
         Ok(Request::Backup(..)) if asker.role < Role::Operator => {
             refusal("only an operator can take a backup")

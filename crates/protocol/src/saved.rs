@@ -78,6 +78,8 @@ pub enum JobStatus {
     Done(SavedResult, Keeping),
     /// Not saved, as an earlier release has stored a job with this key, under the id that all users shared.
     Shared,
+    /// The store may say nothing, as its witness shows that it was rolled back or replaced. With those words.
+    Outdated(String),
 }
 
 /// For whom the store keeps a result, and for at least how much longer.

@@ -51,7 +51,7 @@ pub(crate) fn on_job_status(rt: &mut Runtime<impl Host>, job: JobId, status: &Jo
         && let Some(halt) = rt.agent.coming_jobs.remove(&job)
     {
         let why = match status {
-            JobStatus::Refused(why) => format!("the job was not saved: {why}"),
+            JobStatus::Refused(why) | JobStatus::Outdated(why) => format!("the job was not saved: {why}"),
             _ => too_late(job),
         };
         fail_step(rt, halt.token, StepError::TaskFinished, why);

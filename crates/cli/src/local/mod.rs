@@ -4,6 +4,7 @@ mod launch;
 pub mod outsiders;
 mod processes;
 mod readiness;
+mod witness;
 
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -12,6 +13,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use hopstep_control::Wait;
 use hopstep_net::{Cluster, NodeAddress};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpSocket;
@@ -41,6 +43,8 @@ struct Memo {
     equipment: crate::equipment::Equipment,
     /// The cluster has served, so a node with an empty disk must join it and not found another.
     founded: bool,
+    /// The one that the cluster has been given. Should it be missing later, no other is made.
+    witness: Option<PathBuf>,
 }
 
 pub fn cores() -> u32 {
@@ -83,23 +87,42 @@ pub async fn up(args: UpArgs, cluster: Option<&Path>, python: &Path) -> Result<(
     let workers = args.workers.or(memo.workers).unwrap_or((cores() / args.nodes).max(1));
     let memory = args.memory.map(|size| size.as_u64()).or(memo.memory);
     let zones = assign_zones(memo.zones, args.zones, args.nodes);
+    let witness = args.witness.or_else(|| Cluster::load(&file).ok()?.witness).or(memo.witness.clone());
+    let new_witness = witness.as_ref().filter(|_| witness != memo.witness);
+    new_witness.map(|it| witness::check(it, &dir)).transpose()?;
     let equipment = args.equipment.clone().or(memo.equipment);
     let launcher = Launcher::new(python, &dir, workers, memory, &zones, &equipment, args.accept_data_loss);
 
     let mut tries = 1;
     let outcome = loop {
-        match bring_up(&launcher, &dir, args.nodes, memo.founded).await {
+        match bring_up(&launcher, &dir, args.nodes, memo.founded, &witness).await {
             Err(error) if tries < TRIES && error.is::<NodeEnded>() => tries += 1,
             Err(error) if !error.is::<NodeLeaves>() => return Err(error),
             // The `up` that starts a leaving node again needs these options too.
             outcome => break outcome,
         }
     };
-    fs::write(
-        dir.join(MEMO_FILE),
-        serde_json::to_vec(&Memo { workers: Some(workers), memory, zones, equipment, founded: true })?,
-    )?;
-    outcome?;
+    let mut memo = Memo {
+        workers: Some(workers),
+        memory,
+        zones,
+        equipment,
+        founded: true,
+        witness: memo.witness.clone(),
+    };
+    fs::write(dir.join(MEMO_FILE), serde_json::to_vec(&memo)?)?;
+    let mut wait = outcome?;
+    if let Some(folder) = new_witness {
+        wait = witness::give(folder, &dir, memo.witness.take(), wait).await?;
+        memo.witness = witness;
+        fs::write(dir.join(MEMO_FILE), serde_json::to_vec(&memo)?)?;
+    }
+    if let Some(wait) = wait {
+        eprintln!("hopstep: {}", wait.notice);
+    }
+    if args.accept_data_loss.is_some() && memo.witness.is_none() {
+        eprintln!("hopstep: {}", hopstep_control::MOVE_OLD_FOLDERS);
+    }
     say(format_args!("{} serving. Use --cluster, or set HOPSTEP_CLUSTER, with:", count(args.nodes as usize)));
     say(file.display());
     Ok(())
@@ -116,7 +139,13 @@ fn assign_zones(mut zones: Vec<u32>, wanted: Option<u32>, nodes: u32) -> Vec<u32
 }
 
 /// Starts those of the first `count` nodes that are down or frozen, and waits until all of them serve.
-async fn bring_up(launcher: &Launcher<'_>, dir: &Path, count: u32, founded: bool) -> Result<()> {
+async fn bring_up(
+    launcher: &Launcher<'_>,
+    dir: &Path,
+    count: u32,
+    founded: bool,
+    witness: &Option<PathBuf>,
+) -> Result<Option<Wait>> {
     let names: Vec<_> = (0..count).map(|index| format!("n{index}")).collect();
     let mut running = processes::nodes_in(dir)?;
     let mut listed =
@@ -136,7 +165,7 @@ async fn bring_up(launcher: &Launcher<'_>, dir: &Path, count: u32, founded: bool
 
     let down: Vec<_> = names.iter().filter(|name| !running.contains_key(*name)).collect();
     let _ports = assign_ports(&mut listed, &down)?;
-    folder::save_cluster(dir, listed.clone(), false)?;
+    folder::save_cluster(dir, listed.clone(), false, witness.clone())?;
     let starts: Vec<_> = listed.iter().filter(|node| down.contains(&&node.name)).collect();
     running.extend(launcher.start(&starts, !(founded && has_survivor || mark.exists())).await?);
     if mark.exists() && !has_survivor {
@@ -150,11 +179,7 @@ async fn bring_up(launcher: &Launcher<'_>, dir: &Path, count: u32, founded: bool
     let with_process = |node: NodeAddress| Some((*running.get(&node.name)?, node));
     let wanted: Vec<(Process, _)> =
         listed.into_iter().filter(|node| names.contains(&node.name)).filter_map(with_process).collect();
-    readiness::wait(dir, &wanted, are_all, launcher.accept_data_loss).await?;
-    if launcher.accept_data_loss.is_some() {
-        eprintln!("hopstep: {}", hopstep_control::MOVE_OLD_FOLDERS);
-    }
-    Ok(())
+    readiness::wait(dir, &wanted, are_all, launcher.accept_data_loss).await
 }
 
 pub fn has_store(data_dir: &Path) -> bool {

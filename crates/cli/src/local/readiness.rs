@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures_util::{StreamExt, stream};
+use hopstep_control::Wait;
 use hopstep_net::{Cluster, Credential, Net, NodeAddress};
 use hopstep_node::{NEEDS_OPERATOR, NEEDS_VOTERS, admin};
 use hopstep_protocol::Member;
@@ -44,12 +45,13 @@ impl NodeEnded {
 /// Waits until each node, asked itself, knows the present life of all of them and a full set of voters.
 /// Then work that names a node goes there, whichever node the client connects through.
 /// `are_all` is false if the folder has other nodes, which were not started. Saving may then wait for them.
+/// Gives what saving waits for.
 pub async fn wait(
     dir: &Path,
     nodes: &[(Process, NodeAddress)],
     are_all: bool,
     token: Option<u32>,
-) -> Result<()> {
+) -> Result<Option<Wait>> {
     // No revocation can lock the nodes' own credential out.
     let credential = Credential::load(&dir.join(NODE_CREDENTIAL))?;
     let pids: HashSet<_> = nodes.iter().map(|(process, _)| process.pid.as_raw_pid() as u32).collect();
@@ -65,17 +67,14 @@ pub async fn wait(
     };
     let all_settled = async {
         // One node is asked first, so that the others are spared the polling while they join.
-        let notice = settled(&nodes[0].1).await?;
+        let wait = settled(&nodes[0].1).await?;
         let others = stream::iter(&nodes[1..]);
         others.for_each_concurrent(cores() as usize, async |(_, node)| drop(settled(node).await)).await;
-        if let Some(notice) = notice {
-            eprintln!("hopstep: {notice}");
-        }
-        Ok(())
+        Ok(wait)
     };
     tokio::select! {
         outcome = all_settled => outcome,
-        failure = watch(dir, nodes, are_all) => failure,
+        failure = watch(dir, nodes, are_all) => failure.map(|()| None),
     }
 }
 
@@ -85,7 +84,7 @@ async fn sees_all(
     nodes: &[(Process, NodeAddress)],
     pids: &HashSet<u32>,
     token: Option<u32>,
-) -> Result<Option<String>> {
+) -> Result<Option<Wait>> {
     let is_started =
         |name: &String| nodes.iter().any(|(_, node)| [&node.name, &node.address].contains(&name));
     loop {
@@ -99,13 +98,14 @@ async fn sees_all(
         match group_status.wait {
             _ if seen < pids.len() || !group_status.has_lease => {}
             None if group_status.complete => return Ok(None),
+            Some(wait) if wait.is_for_witness() && !group_status.complete => {}
             // Nodes that were running already have not been given it.
             Some(wait) if Some(wait.token) == token => {
                 admin::accept_data_loss(net, wait.token).await?;
                 sleep(CHECK_PROCESSES_EVERY).await;
             }
             Some(wait) if !wait.notice.starts_with(NEEDS_OPERATOR) && !wait.silent.iter().any(is_started) => {
-                return Ok(Some(wait.notice));
+                return Ok(Some(wait));
             }
             _ => {}
         }

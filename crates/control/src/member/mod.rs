@@ -22,7 +22,10 @@ pub use orders::list_guests;
 use tokio::sync::mpsc;
 
 use crate::Event;
+use crate::interim::InterimChange;
 use crate::life::Life;
+use crate::roster::Roster;
+use crate::wire::Order;
 
 pub async fn run(life: Arc<Life>, has_store: bool, requests: mpsc::UnboundedReceiver<JobRequest>) {
     if let Err(why) = join::join(&life, has_store).await {
@@ -31,7 +34,16 @@ pub async fn run(life: Arc<Life>, has_store: bool, requests: mpsc::UnboundedRece
     tokio::spawn(heartbeat::keep_links(life.clone()));
     tokio::spawn(known::remember_voters(life.clone()));
     tokio::spawn(news::seek_news(life.clone()));
+    tokio::spawn(offer_token(life.clone()));
     life.lease.granted().await;
     life.tell(Event::Joined);
     orders::forward(life, requests).await;
+}
+
+/// Hands the leader this node's `--accept-data-loss`, if that is the witness's token.
+async fn offer_token(life: Arc<Life>) {
+    let Some(token) = life.config.accept_data_loss else { return };
+    let is_wanted = |roster: &Roster| roster.witness_wait.as_ref().is_some_and(|it| it.token == token);
+    drop(life.roster.subscribe().wait_for(is_wanted).await);
+    order(&life, || Order::Interim(InterimChange::Accept(token))).await;
 }

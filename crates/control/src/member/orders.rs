@@ -61,6 +61,10 @@ pub async fn forward(life: Arc<Life>, mut requests: mpsc::UnboundedReceiver<JobR
         let is_asked = outbox.queue.iter().take(count).any(|it| matches!(it, JobRequest::Inherit(_)));
         let inherited_after = (is_asked || inherited_at.is_some()).then_some(outbox.inherited_serial);
         match line.send(&life, Order::Work { work, batch, inherited_after }).await {
+            Ok(Receipt { refusal: Some(why), .. }) => {
+                answered_at = Instant::now();
+                outbox.turn_away(&life, &why);
+            }
             Ok(receipt) if receipt.answers.len() == count => {
                 answered_at = Instant::now();
                 if outbox.settle(&life, receipt, inherited_at) {
@@ -213,6 +217,23 @@ impl Outbox {
         if self.running.insert(JobId(assigned.job.call.task), origin).is_none() {
             life.tell(Event::JobAssigned(assigned));
         }
+    }
+
+    /// The witness refuses this cluster. Results and orders stay, as a token may yet let it go on.
+    fn turn_away(&mut self, life: &Life, why: &str) {
+        self.stored_code.clear();
+        self.queue.retain(|request| {
+            let (job, mut why) = (request.job(), why.to_owned());
+            if matches!(request, JobRequest::Save(_)) && self.unanswered.remove(&job) {
+                why += ". The job may then run all the same";
+                self.claims.push(job);
+            }
+            let is_question = matches!(request, JobRequest::Save(_) | JobRequest::Find(_));
+            if is_question || matches!(request, JobRequest::Finish(..)) {
+                life.tell(Event::JobStatus(job, JobStatus::Outdated(why)));
+            }
+            !is_question
+        });
     }
 
     fn refuse_saves(&mut self, life: &Life, why: &str) {

@@ -29,6 +29,7 @@ impl Replica {
             _ => {}
         }
         self.take_over().await?;
+        self.until_witness_was_tried().await;
         let taken = |roster: &Roster| {
             let rival = roster.rival(&member)?;
             let is_heard = self.supervisor.detector.has_just_heard(rival.peer);

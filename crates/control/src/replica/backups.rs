@@ -46,6 +46,10 @@ impl Replica {
         }
         let BackupPlace { backup, mut cursor } = match from {
             Some(place) => place,
+            None if let Some(why) = self.witness_objects().await? => {
+                let refusal = Some(format!("a backup could lack results, because {why}"));
+                return Ok(Receipt { refusal, ..Receipt::default() });
+            }
             None => self.begin_backup().await?,
         };
         let Some(frozen) = self.backups.rows_of(backup) else { return Ok(Receipt::default()) };

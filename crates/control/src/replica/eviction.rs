@@ -154,7 +154,14 @@ impl Replica {
             let (is_sealed, applied) = (self.id_to_seal().is_none(), self.store.machine.applied().index());
             let (received_bytes, is_installing) = *self.receiving.lock();
             let lateness = self.supervisor.detector.lateness();
-            let progress = Progress { is_sealed, applied, received_bytes, is_installing, lateness };
+            let progress = Progress {
+                is_sealed,
+                applied,
+                received_bytes,
+                is_installing,
+                lateness,
+                reaches_witness: self.reaches_witness(),
+            };
             connection.send(Report { free_bytes: self.store.free_bytes(), progress, ..report }).await?;
         }
     }

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::Source;
 use super::given_up::note_given_up;
 use super::recovery::{ASKED_AT_ONCE, NOTICES, ask};
+use super::witness::fences_predecessor;
 use crate::Error;
 use crate::command::{Restores, Vote};
 use crate::life::Life;
@@ -40,7 +41,7 @@ pub async fn found_restored(life: &Arc<Life>, store: &Store) -> Result<(), Error
     let Some(last) = store.machine.applied().filter(|_| may_found) else {
         return Err(Error::RestoredBesideCluster);
     };
-    if let Some(id) = old.map(|old| old.cluster) {
+    if let Some(id) = old.map(|old| old.cluster).filter(|_| !fences_predecessor(life, &store.machine)) {
         let file = life.config.cluster_file.clone().ok_or("this node has no cluster file");
         let authority = life.config.credential.authority();
         let Restores { of, last_ms } = store.machine.roster().restores.clone();

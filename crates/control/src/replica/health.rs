@@ -124,7 +124,7 @@ impl Replica {
     /// would replace it.
     pub(super) async fn hand_over_when_unfit(&self) {
         let (me, mut reached, mut well_at) = (self.life.raft_node, None, Instant::now());
-        let mut quick_at = Instant::now();
+        let (mut quick_at, mut witnessed_at) = (Instant::now(), Instant::now());
         loop {
             sleep(CHECK_EVERY).await;
             let (all, raft_membership) = (self.progress_of_all(), self.raft_membership());
@@ -142,6 +142,19 @@ impl Replica {
                 // An error from Raft means that it has stopped, which ends this task too.
                 let _ = self.raft.trigger().transfer_leader(successor).await;
                 well_at = Instant::now();
+            }
+            let mut others = raft_membership.voter_ids().filter(|voter| *voter != me);
+            if !self.is_witness_away() || self.reaches_witness() {
+                witnessed_at = Instant::now();
+            } else if witnessed_at.elapsed() > HAND_OVER_AFTER
+                && let Some(successor) = others.find(|it| all.get(it).is_some_and(|it| it.reaches_witness))
+            {
+                tracing::warn!(
+                    "{} hands on its leadership, as it cannot reach the witness",
+                    self.life.config.me.name
+                );
+                let _ = self.raft.trigger().transfer_leader(successor).await;
+                witnessed_at = Instant::now();
             }
             match self.relief(&all) {
                 Some(successor) if quick_at.elapsed() > RELIEVE_AFTER => {

@@ -108,7 +108,11 @@ impl Replica {
 
     /// Gives the reason if it refuses.
     pub(super) async fn change_interim(&self, change: InterimChange) -> io::Result<Option<String>> {
-        Ok(match (&self.store.machine.roster().interim, &change) {
+        let roster = self.store.machine.roster();
+        Ok(match (&roster.interim, &change) {
+            (None, InterimChange::Accept(token)) if let Some(wait) = &roster.witness_wait => {
+                self.accept_witness_token(*token, wait).await?
+            }
             (None, _) => Some("saving waits for no voter".into()),
             (Some(interim), InterimChange::Accept(token)) if *token != interim.wait.token => {
                 Some(format!("that is not the token. Just now, {}", interim.wait.notice))

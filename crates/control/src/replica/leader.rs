@@ -11,6 +11,7 @@ use super::Replica;
 use crate::command::{Command, Effect, RaftNodeId, Request, Work, is_majority, size_of};
 use crate::store::{DISK_PER_BYTE, Fallible, JOB_RESERVE_BYTES, Lookup, Pending, blocking, full_disk};
 use crate::wire::{Answer, Connection, Order, Receipt, Service};
+use crate::witness::Stamp;
 
 /// A receipt holds about this much, or a single larger result.
 const RECEIPT_BYTES: u64 = 8 << 20;
@@ -55,7 +56,7 @@ impl Replica {
                     return Err(io::Error::other("saving waits"));
                 }
                 Order::Work { work, batch, inherited_after } => {
-                    let receipt = self.work(work, batch, inherited_after).await?;
+                    let receipt = self.witnessed_work(work, batch, inherited_after).await?;
                     self.until_it_has_listened().await;
                     if self.life.is_superseded() {
                         return Err(io::Error::other("the cluster was given up"));
@@ -68,12 +69,13 @@ impl Replica {
                     if roster.is_closed() {
                         return Err(io::Error::other("the interim group has ended"));
                     }
-                    let refusal = roster.interim.as_ref().map(|interim| {
-                        format!(
+                    let refusal = match &roster.interim {
+                        Some(interim) => Some(format!(
                             "it is revoked, but the cluster forgets that if it restarts while {}",
                             interim.wait.notice
-                        )
-                    });
+                        )),
+                        None => self.note_revocations().await?,
+                    };
                     Receipt { refusal, ..Receipt::default() }
                 }
                 Order::Interim(change) => {
@@ -83,6 +85,10 @@ impl Replica {
                     Receipt { refusal: self.drain(peer, may_refuse).await?, ..Receipt::default() }
                 }
                 Order::Backup(from, bytes) => self.back_up(from, bytes).await?,
+                Order::Witness(folder) => {
+                    let refusal = self.give_witness(folder).await?;
+                    Receipt { refusal, wait: self.store.machine.roster().wait(), ..Receipt::default() }
+                }
                 Order::CheckCopies => Receipt { refusal: self.check_copies().await?, ..Receipt::default() },
                 Order::Drained { peer, is_retired } => {
                     let command = if is_retired { Command::Retired(peer) } else { Command::Drained(peer) };
@@ -109,13 +115,55 @@ impl Replica {
         }
     }
 
-    async fn work(&self, mut work: Work, batch: u64, inherited_after: Option<u64>) -> io::Result<Receipt> {
+    /// Gives the reason if the witness may lack one.
+    async fn note_revocations(&self) -> io::Result<Option<String>> {
+        // The first round writes them. The second shows that no restore had taken the witness over by then.
+        let why = match self.witness_objects().await? {
+            None => self.witness_objects().await?,
+            why => why,
+        };
+        Ok(why.map(|why| format!("it is revoked, but a restore may undo that while {why}")))
+    }
+
+    async fn witnessed_work(
+        &self,
+        work: Work,
+        batch: u64,
+        inherited_after: Option<u64>,
+    ) -> io::Result<Receipt> {
+        // From here on, this leader has applied whatever named a witness.
+        self.now_ms().await?;
+        let noted = match self.witness() {
+            None => None,
+            Some(_) => match self.until_witness_answers().await? {
+                Ok(noted) => Some(noted),
+                Err(why) => return Ok(Receipt { refusal: Some(why), ..Receipt::default() }),
+            },
+        };
+        let receipt = self.work(work, batch, inherited_after, noted).await?;
+        // The asker tries again, and then knows that its batch may be in the log.
+        if self.witness().is_some() && (noted.is_none() || self.note_in_witness().await?.is_err()) {
+            return Err(io::Error::other("the witness does not have the batch"));
+        }
+        Ok(receipt)
+    }
+
+    /// `noted` is the witness's last stamp, if the cluster has one.
+    async fn work(
+        &self,
+        mut work: Work,
+        batch: u64,
+        inherited_after: Option<u64>,
+        noted: Option<Stamp>,
+    ) -> io::Result<Receipt> {
         let (asker, retention, now_ms) = (work.asker, self.life.config.retention, self.now_ms().await?);
         let (mut plans, admitted) = self.screen(&mut work);
         if work.requests.iter().all(|request| matches!(request, Request::Find(_))) {
             self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(io::Error::other)?;
         } else {
-            let effects = self.commit(Command::Work { now_ms, batch, work }).await?.data;
+            let command = Command::Work { now_ms, batch, work };
+            let command = if noted.is_some() { Command::stamped(Some(command), noted) } else { command };
+            let effects = self.commit(command).await?.data;
             if effects.len() != plans.len() {
                 return Err(io::Error::other("the batch is out of date"));
             }

@@ -29,6 +29,7 @@ mod successor;
 mod supervisor;
 mod thaw;
 mod verdict;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -80,6 +81,7 @@ pub struct Replica {
     admitted_bytes: AtomicU64,
     backups: backups::Backups,
     clock: clock::Clock,
+    rounds: witness::Rounds,
     began: Instant,
     /// When it last knew that it had missed nothing, by `boot_time`.
     awake_at: watch::Sender<Duration>,
@@ -163,12 +165,15 @@ impl Replica {
         self.raft.client_write(command).await.map_err(io::Error::other)
     }
 
+    fn is_own(&self, leader: Option<Vote>) -> bool {
+        leader.is_some_and(|vote| vote.leader_id.node_id == self.life.raft_node)
+    }
+
     /// Does the leader's duties whenever this replica leads.
     async fn lead(self: &Arc<Self>) {
         let mut leaders = self.leader.subscribe();
         loop {
-            let leads =
-                leaders.borrow_and_update().is_some_and(|vote| vote.leader_id.node_id == self.life.raft_node);
+            let leads = self.is_own(*leaders.borrow_and_update());
             let duties = async {
                 let mut backoff = Backoff::default();
                 while self.take_over().await.is_err() {
@@ -180,6 +185,7 @@ impl Replica {
                     self.find_shut_ports(),
                     self.repair(),
                     self.sweep(),
+                    self.keep_witness(),
                     self.stop_predecessor(),
                     self.forget_old_names(),
                     self.end_if_left_alone(),

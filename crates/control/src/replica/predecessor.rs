@@ -9,6 +9,7 @@ use futures_util::future::join_all;
 use hopstep_net::connect_tcp;
 
 use super::Replica;
+use super::witness::fences_predecessor;
 use crate::command::Restores;
 use crate::life::Life;
 use crate::store::{Predecessor, blocking};
@@ -70,7 +71,8 @@ impl Replica {
     }
 
     async fn keep_calling(&self, address: &str, restores: &Restores) {
-        loop {
+        // These calls would also stop a cluster that an operator has gone back to.
+        while !fences_predecessor(&self.life, &self.store.machine) {
             if !self.store.machine.roster().live().any(|it| it.member.address == address) {
                 let purpose = Purpose::Supersede {
                     old: Superseded::Restored(restores.clone()),

@@ -24,6 +24,7 @@ use crate::life::Life;
 use crate::member::grew_at;
 use crate::store::{Lineage, Seal, Store, blocking};
 use crate::wire::{Disk, Floor, Service};
+use crate::witness::{Era, WitnessChange};
 use crate::{Error, Event, STORE, boot_time};
 
 const REOPEN_AFTER: Duration = Duration::from_secs(2);
@@ -375,7 +376,9 @@ async fn serve_term(
         }
         Source::Alone | Source::Token => {
             let old = store.cluster.id;
-            store.restart_alone(floor.cluster, floor.vote, RaftNode::of(&life.config.me)).await?;
+            let first =
+                (source == Source::Token).then(|| Command::Witness(WitnessChange::Restart(Era::new())));
+            store.restart_alone(floor.cluster, floor.vote, RaftNode::of(&life.config.me), first).await?;
             supervisor.store_id.lock().replace(store.id());
             if source == Source::Token {
                 note_given_up(life, old).await;
@@ -389,7 +392,7 @@ async fn serve_term(
     // Silence counts only while the thread that would hear a heartbeat runs.
     let (mut clock, timed) = (JoinSet::new(), supervisor.clone());
     clock.spawn_on(async move { timed.detector.keep_time().await }, &replica.beat_thread);
-    let duties = async { tokio::join!(replica.lead(), replica.compact()).0 };
+    let duties = async { tokio::join!(replica.lead(), replica.compact(), replica.look_for_witness()).0 };
     let ending = tokio::select! {
         // Only the first says why Raft has stopped.
         biased;
@@ -504,6 +507,7 @@ async fn start(
         admitted_bytes: 0.into(),
         backups: Default::default(),
         clock: Default::default(),
+        rounds: Default::default(),
         began: tokio::time::Instant::now(),
         awake_at: watch::Sender::new(boot_time()),
         listens_until: Mutex::default(),

@@ -25,12 +25,15 @@ use super::{BackupReader, ClusterId, Fallible, Frozen, Image, blocking, encode, 
 use crate::command::{Command, Effect, Entry, LogId, RaftMembership, Request, Restores, Types, size_of};
 use crate::interim::{Handover, Interim, TookOver};
 use crate::roster::{Record, Roster};
+use crate::witness::{History, WitnessChange};
 
 const HEAD: Subtable<Head> = Subtable::tagged(b'H');
 /// Only a backup has it, from format 5, and a cluster that was restored from one.
 const PREDECESSOR: Subtable<Predecessor> = Subtable::tagged(b'P');
 /// From format 6.
 const RESTORES: Subtable<Restores> = Subtable::tagged(b'Y');
+/// From format 8.
+const HISTORY: Subtable<History> = Subtable::tagged(b'W');
 
 /// A lost node's jobs go to at most this many others. Every node is told of each successor.
 const MAX_SUCCESSORS: usize = 32;
@@ -60,6 +63,8 @@ pub struct Machine {
     /// Held while the file is changed. It is taken before `rows`.
     writer: Arc<Mutex<()>>,
     head: Arc<Mutex<Head>>,
+    /// It changes before `rows` is let go, so it covers all that a reader of those has seen.
+    history: Arc<Mutex<History>>,
     roster: watch::Sender<Arc<Roster>>,
 }
 
@@ -70,6 +75,7 @@ impl Machine {
         members::migrate(&mut rows)?;
         let (head, roster) = summary(&rows)?;
         Ok(Self {
+            history: Arc::new(history(&rows)?.into()),
             rows: Arc::new(rows.into()),
             file: Arc::new(file.into()),
             writer: Arc::default(),
@@ -101,6 +107,14 @@ impl Machine {
         self.head.lock().tally.used_bytes
     }
 
+    pub fn has_ever_saved(&self) -> bool {
+        self.head.lock().tally.has_ever_saved()
+    }
+
+    pub fn history<T>(&self, read: impl FnOnce(&History) -> T) -> T {
+        read(&self.history.lock())
+    }
+
     pub fn has_ownerless_jobs(&self) -> bool {
         !self.head.lock().departed.is_empty()
     }
@@ -119,13 +133,32 @@ impl Machine {
         let mut rows = self.rows.write();
         let (mut head, mut roster) = (self.head.lock().clone(), self.roster());
         let mut effects = Vec::with_capacity(entries.len());
+        let mut history = None;
         for entry in entries {
             head.applied = Some(entry.log_id);
+            match &entry.payload {
+                EntryPayload::Normal(Command::Stamped { stamp, noted, .. }) => {
+                    history.get_or_insert_with(|| self.history(Clone::clone)).add_stamp(*stamp, *noted);
+                }
+                EntryPayload::Normal(Command::Witness(change)) => {
+                    let history = history.get_or_insert_with(|| self.history(Clone::clone));
+                    history.apply(change);
+                    if roster.witness != history.place {
+                        let roster = Arc::make_mut(&mut roster);
+                        (roster.witness, roster.version) = (history.place.clone(), entry.log_id.index);
+                    }
+                }
+                _ => {}
+            }
             let jobs = Jobs { rows: &mut rows, tally: &mut head.tally };
             let step = Step { jobs, roster: &mut roster, departed: &mut head.departed, id: entry.log_id };
             effects.push(step.apply(entry)?);
         }
         HEAD.put(&mut rows, 0, &head)?;
+        if let Some(history) = history {
+            HISTORY.put(&mut rows, 0, &history)?;
+            *self.history.lock() = history;
+        }
         let roster_changed = !Arc::ptr_eq(&roster, &self.roster());
         if roster_changed {
             members::write(&mut rows, &self.roster(), &roster)?;
@@ -208,6 +241,8 @@ impl Machine {
         let restores =
             Restores { last_ms: wall_clock_ms().max(old.restores.last_ms + 1), ..old.restores.clone() };
         RESTORES.put(&mut rows, 0, &restores)?;
+        let history = history(&rows)?.restored();
+        HISTORY.put(&mut rows, 0, &history)?;
         let mut roster = Roster::default();
         roster.revoked = old.revoked.clone();
         roster.add_cancels(old.cancels.iter().map(|(_, order)| (1, order.clone())));
@@ -232,6 +267,7 @@ impl Machine {
             );
         }
         members::write(&mut rows, &Roster::default(), &roster)?;
+        members::forget_witness_wait(&mut rows)?;
         rows.begin_flush().write(&file)?;
         commit_twice(&file, file.begin_write()?)
     }
@@ -252,9 +288,13 @@ fn restores(rows: &Rows) -> Fallible<Restores> {
     Ok(restores)
 }
 
+fn history(rows: &Rows) -> Fallible<History> {
+    Ok(HISTORY.get(rows, 0)?.unwrap_or_default())
+}
+
 fn summary(rows: &Rows) -> Fallible<(Head, Roster)> {
     let mut roster = members::read(rows)?;
-    roster.restores = restores(rows)?;
+    (roster.restores, roster.witness) = (restores(rows)?, history(rows)?.place);
     Ok((HEAD.get(rows, 0)?.unwrap_or_default(), roster))
 }
 
@@ -329,6 +369,10 @@ impl Step<'_> {
                     interim.apply(change);
                 }
             }
+            Command::Stamped { command: Some(command), .. } => return self.obey(*command),
+            Command::Witness(WitnessChange::Wait(wait)) => self.edit().witness_wait = wait,
+            // These change only the history.
+            Command::Stamped { .. } | Command::Witness(_) => {}
             Command::StartClock => self.jobs.start_clock()?,
             Command::Sweep { now_ms, retention_ms } => {
                 self.jobs.sweep(now_ms, retention_ms)?;
@@ -504,6 +548,7 @@ impl RaftStateMachine<Types> for Machine {
             *rows = Rows::open(&file)?;
             let (head, roster) = summary(&rows)?;
             *machine.head.lock() = head;
+            *machine.history.lock() = history(&rows)?;
             machine.roster.send_replace(roster.into());
             Ok(())
         })

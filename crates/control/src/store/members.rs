@@ -12,6 +12,7 @@ use super::subtable::Subtable;
 use crate::command::RaftMembership;
 use crate::interim::{Interim, TookOver};
 use crate::roster::{Record, Roster};
+use crate::witness::WitnessWait;
 
 const ROSTER: Subtable<RosterRow> = Subtable::tagged(b'R');
 /// 0.3.0 did not write it.
@@ -24,6 +25,8 @@ const RECORDS: Subtable<Record> = Subtable::tagged(b'n');
 /// From format 6, as is the next.
 const CANCELS: Subtable<Vec<(u64, stored::CancelOrder)>> = Subtable::tagged(b'X');
 const FORMER_VOTERS: Subtable<BTreeMap<String, String>> = Subtable::tagged(b'V');
+/// From format 8.
+const WITNESS_WAIT: Subtable<Option<WitnessWait>> = Subtable::tagged(b'A');
 
 #[derive(Default, Serialize, Deserialize)]
 struct RosterRow {
@@ -68,6 +71,7 @@ pub fn read(rows: &Rows) -> Fallible<Roster> {
     (roster.lives, roster.forgotten_to) = COUNTS.get(rows, 0)?.unwrap_or_default();
     roster.former_voters = FORMER_VOTERS.get(rows, 0)?.unwrap_or_default();
     roster.cancels = Stored::load(CANCELS.get(rows, 0)?.unwrap_or_default());
+    roster.witness_wait = WITNESS_WAIT.get(rows, 0)?.flatten();
     let mut next = Some(0);
     while let Some(from) = next
         && let Some((key, record)) = RECORDS.first_in(rows, from, u128::MAX)?
@@ -80,6 +84,10 @@ pub fn read(rows: &Rows) -> Fallible<Roster> {
 
 pub fn read_raft_membership(rows: &Rows) -> Fallible<RaftMembership> {
     Ok(ROSTER.get(rows, 0)?.unwrap_or_default().raft_membership)
+}
+
+pub fn forget_witness_wait(rows: &mut Rows) -> Fallible<()> {
+    WITNESS_WAIT.remove(rows, 0).map(drop)
 }
 
 /// The rows hold `old`.
@@ -97,6 +105,9 @@ pub fn write(rows: &mut Rows, old: &Roster, new: &Roster) -> Fallible<()> {
     LAPSES.put(rows, 0, &new.lapses.store())?;
     if new.former_voters != old.former_voters {
         FORMER_VOTERS.put(rows, 0, &new.former_voters)?;
+    }
+    if new.witness_wait != old.witness_wait {
+        WITNESS_WAIT.put(rows, 0, &new.witness_wait)?;
     }
     if new.cancels.last() != old.cancels.last() {
         CANCELS.put(rows, 0, &new.cancels.store())?;

@@ -36,7 +36,7 @@ pub use seal::{ClusterId, Lineage, Seal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::command::{Command, Request, StoreId};
+use crate::command::{Request, StoreId};
 use crate::roster::Roster;
 
 /// The version of the stored format. A release opens every earlier one.
@@ -191,11 +191,11 @@ impl Store {
             let Some(end) = entries.last() else { return Ok(scratch.roster()) };
             last = Some(end.log_id);
             entries.retain_mut(|it| match &mut it.payload {
-                EntryPayload::Normal(Command::Work { work, .. } | Command::UncheckedWork { work, .. }) => {
+                EntryPayload::Normal(command) => command.work_mut().is_none_or(|work| {
                     work.blobs.clear();
                     work.requests.retain(|request| matches!(request, Request::Cancel(..)));
                     !work.requests.is_empty()
-                }
+                }),
                 _ => true,
             });
             scratch = blocking(move || scratch.apply_all(entries).map(|_| scratch)).await?;
@@ -250,7 +250,7 @@ pub fn write_whole(path: &Path, text: &str) -> io::Result<()> {
 }
 
 /// Any folder above may be new too. One that cannot be read is not ours, so it is not new.
-fn sync_holders(folder: &Path) -> io::Result<()> {
+pub fn sync_holders(folder: &Path) -> io::Result<()> {
     for holder in std::path::absolute(folder)?.ancestors().skip(1) {
         match File::open(holder).and_then(|holder| holder.sync_all()) {
             // A file system such as squashfs has nothing to sync.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::log::Change;
 use super::{Fallible, LOG_FILE, Log, Store, blocking, encode, write_whole};
-use crate::command::{Entry, LogId, RaftNode, StoreId, Vote};
+use crate::command::{Command, Entry, LogId, RaftNode, StoreId, Vote};
 
 /// An empty file that is never written. A copy over the store keeps the log's inode, but changes this one's ctime.
 const STAMP_FILE: &str = "stamp";
@@ -186,7 +186,14 @@ impl Store {
     }
 
     /// In one commit, makes this the store of a new cluster with the same log, whose only voter is `me`.
-    pub async fn restart_alone(&mut self, cluster: Lineage, vote: Vote, me: RaftNode) -> io::Result<()> {
+    /// `first` is its first command.
+    pub async fn restart_alone(
+        &mut self,
+        cluster: Lineage,
+        vote: Vote,
+        me: RaftNode,
+        first: Option<Command>,
+    ) -> io::Result<()> {
         let (last, raft_node) = (cluster.origin.map(|(_, last)| last), vote.leader_id.node_id);
         let store = me.store;
         let voters = Membership::new(vec![[raft_node].into()], BTreeMap::from([(raft_node, me)]));
@@ -194,7 +201,10 @@ impl Store {
         let mut changes = facts_of(cluster)?;
         // A copy of a running store can hold a state that is ahead of its log.
         changes.extend(last.filter(|last| self.machine.applied() == Some(*last)).map(Change::Purge));
-        changes.push(Change::Append(vec![Entry::new_membership(id, voters.map_err(io::Error::other)?)]));
+        let mut entries = vec![Entry::new_membership(id, voters.map_err(io::Error::other)?)];
+        entries
+            .extend(first.map(|command| Entry::new_normal(LogId::new(id.leader_id, id.index + 1), command)));
+        changes.push(Change::Append(entries));
         self.seal_with(store, changes).await?;
         self.cluster = cluster;
         Ok(())

@@ -395,8 +395,9 @@ pub fn take_job_status(rt: &mut Runtime<impl Host>, from: PeerId, job: JobId, st
     }
     // A result is kept for the next poll only if a wait for it has timed out. An answer that merely came before its
     // `get` is not.
-    let is_last_word =
-        is_done || matches!(status, JobStatus::Unknown) || !rt.objects.is_pending(job.result());
+    let is_last_word = is_done
+        || matches!(status, JobStatus::Unknown | JobStatus::Outdated(_))
+        || !rt.objects.is_pending(job.result());
     let is_missed = is_last_word && !rt.saved.unmissed.remove(&job.result());
     if is_done && is_missed {
         keep_for_polls(rt, job.result());
@@ -411,13 +412,18 @@ pub fn take_job_status(rt: &mut Runtime<impl Host>, from: PeerId, job: JobId, st
             rt.timers.set(Alarm::Jobs, rt.now + ASK_AGAIN);
             return;
         }
-        JobStatus::Unknown => {
-            let why = format!(
-                "no saved job has the id {job}: it was never submitted, or is past its retention time"
-            );
+        JobStatus::Unknown | JobStatus::Outdated(_) => {
             let is_read = rt.objects.get(&job.result()).is_some_and(|object| !object.waiters.is_empty());
             note_answer(rt, job, if is_read { Freshness::Until(rt.now) } else { Freshness::Once }, None);
-            Outcome::Failed(Failure::Missing, why)
+            match status {
+                JobStatus::Outdated(why) => Outcome::Failed(Failure::Refused, why),
+                _ => Outcome::Failed(
+                    Failure::Missing,
+                    format!(
+                        "no saved job has the id {job}: it was never submitted, or is past its retention time"
+                    ),
+                ),
+            }
         }
         JobStatus::Done(SavedResult { outcome, objects }, Keeping { user, lasts }) => {
             let is_refusal = matches!(outcome, Outcome::Failed(Failure::Forbidden, _));
@@ -702,7 +708,9 @@ pub fn on_job_status(rt: &mut Runtime<impl Host>, job: JobId, status: JobStatus)
     askers.retain(|&Asker { peer, saving, ref probe, .. }| {
         let answer = match &status {
             JobStatus::Unknown if saving || std::mem::replace(&mut is_taken, true) => return true,
-            JobStatus::Refused(why) if saving => Message::JobSaved(job, Err(why.clone())),
+            JobStatus::Refused(why) | JobStatus::Outdated(why) if saving => {
+                Message::JobSaved(job, Err(why.clone()))
+            }
             JobStatus::Running { .. } if saving => Message::JobSaved(job, Ok(Submitted::Running)),
             JobStatus::Done(..) if saving => Message::JobSaved(job, Ok(Submitted::Ended)),
             JobStatus::Shared if saving => Message::JobSaved(job, Ok(Submitted::Shared)),
@@ -710,6 +718,7 @@ pub fn on_job_status(rt: &mut Runtime<impl Host>, job: JobId, status: JobStatus)
             _ if let Some((user, id)) = probe => {
                 let is_saved = match &status {
                     JobStatus::Done(_, keeping) => keeping.user.as_ref().is_none_or(|theirs| theirs == user),
+                    JobStatus::Outdated(_) => false,
                     status => *status != JobStatus::Unknown,
                 };
                 Message::Survey(
@@ -730,6 +739,12 @@ pub fn on_job_status(rt: &mut Runtime<impl Host>, job: JobId, status: JobStatus)
     }
     match (&status, rt.saved.running.get_mut(&job)) {
         (JobStatus::Done(..), Some(_)) => end_job(rt, job, &status),
+        // Its result waits, in case an operator goes on with this store.
+        (JobStatus::Outdated(_), Some(running)) => {
+            for watcher in std::mem::take(&mut running.watchers) {
+                rt.send(watcher, Message::JobStatus(job, status.clone()));
+            }
+        }
         (JobStatus::Refused(_), Some(Running { result: Some((_, refused)), .. })) => {
             *refused = true;
             rt.timers.set(Alarm::Jobs, rt.now + STORE_AGAIN);

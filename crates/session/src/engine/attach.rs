@@ -325,6 +325,7 @@ fn saved_owner(job: JobId, heard: Option<Heard>) -> Result<PeerId> {
     match heard {
         Some(Heard::Job(_, JobStatus::Running { owner })) => Ok(owner),
         Some(Heard::Job(_, JobStatus::Done(..))) => Err(Error::TaskFinished(format!("job {job} has ended"))),
+        Some(Heard::Job(_, JobStatus::Outdated(why))) => Err(Error::MachineLost(why)),
         Some(_) => Err(Error::TaskFinished(format!("job {job} ended long ago, or never was"))),
         None => Err(Error::MachineLost(format!("the control group, which knows job {job}, does not answer"))),
     }
