@@ -18,7 +18,8 @@ def _no_stores_left(tmp_path):
 def make_machines(tmp_path):
     with contextlib.ExitStack() as stack:
 
-        def make(count, listed=None):
-            return stack.enter_context(contextlib.closing(Machines(tmp_path, count, listed)))
+        def make(count, listed=None, witness=None):
+            machines = Machines(tmp_path, count, listed, witness)
+            return stack.enter_context(contextlib.closing(machines))
 
         yield make

@@ -17,8 +17,12 @@ from support.machines import Machines
 
 def run(folder, seed, kinds):
     """Gives the record."""
+    witness = folder / "witness" if "witness" in kinds else None
+    if witness:
+        (folder / "share").mkdir(parents=True)
+        witness.symlink_to("share")
     with (
-        contextlib.closing(Machines(folder, 6)) as machines,
+        contextlib.closing(Machines(folder, 6, witness=witness)) as machines,
         contextlib.closing(Faults(machines, seed, has_links="partition" in kinds)) as faults,
     ):
         faults.found()

@@ -22,7 +22,9 @@ TOKEN = r"--accept-data-loss=[0-9a-f]{8}"
 class Machines:
     """Room for nodes `n0`.., of which the cluster file lists the first `listed`."""
 
-    def __init__(self, folder: Path, count: int, listed: int | None = None, witness: Path | None = None) -> None:
+    def __init__(
+        self, folder: Path, count: int, listed: int | None = None, witness: Path | None = None
+    ) -> None:
         self.dir, self.file = folder, folder / "etc" / "cluster.json"
         self.names = [f"n{index}" for index in range(count)]
         self.addresses: dict[str, str] = {}

@@ -159,9 +159,19 @@ pub async fn restore(RestoreArgs { file, data_dir }: RestoreArgs) -> Result<()> 
     if restored.is_err() && is_new {
         let _ = fs::remove_dir(&dir);
     }
-    let contents = restored.with_context(|| format!("cannot restore {}", file.display()))?;
+    let (contents, witness) = restored.with_context(|| format!("cannot restore {}", file.display()))?;
     say(format_args!("Restored {contents} to {}.", data_dir.display()));
     say("Start the new cluster's first node on that folder, and the others on empty ones.");
+    if let Some(folder) = witness {
+        say(format_args!(
+            "With the old credentials, it takes over the witness in {}, and the old cluster then refuses saved jobs.",
+            folder.display()
+        ));
+        say(
+            "With new credentials, it does so only if you name that with --witness. Leave that out for a trial.",
+        );
+        return Ok(());
+    }
     say("Then give every client that node's cluster file, which makes it refuse the old nodes.");
     say(
         "Move the old nodes' data folders out of their reach before they boot, or give the new cluster and all its",

@@ -53,8 +53,8 @@ const REVOKE_WITHIN: Duration = Duration::from_secs(10);
 
 pub type Events = mpsc::UnboundedReceiver<Event>;
 
-/// Makes an empty data folder that of a new cluster's first node.
-pub fn restore(backup: impl io::Read, data_dir: &Path) -> io::Result<Contents> {
+/// Makes an empty data folder that of a new cluster's first node. Also gives the old cluster's witness.
+pub fn restore(backup: impl io::Read, data_dir: &Path) -> io::Result<(Contents, Option<PathBuf>)> {
     Store::restore(backup, &data_dir.join(life::FOLDER), STORE).map_err(io::Error::other)
 }
 

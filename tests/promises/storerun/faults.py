@@ -5,12 +5,15 @@ import os
 import random
 import shutil
 import signal
+import tempfile
 import time
+from pathlib import Path
 
 import hopstep
 from support import PATIENCE, eventually, run_hopstep
 from support.machines import connected
 from support.proxied_links import Links
+from support.witnessed import AWAY, give_token, point
 
 from . import clients
 
@@ -136,6 +139,35 @@ class Faults:
         self.note("restore", began, backup=began)
         self.start(*self.machines.names)
         self.maybe_cut_power()
+
+    def witness(self, voters):
+        """Leaders fail beside it. Then it is away, and comes back or is replaced."""
+        for how in self.some([signal.SIGSTOP, signal.SIGKILL], 1, 2):
+            leader = self.machines.leader()
+            self.say(how.name, leader)
+            self.machines.signal(how, leader)
+            self.pause(4)
+            if how == signal.SIGKILL:
+                self.kill(leader)
+                self.start(leader)
+            self.machines.signal(signal.SIGCONT, leader)
+            self.settle()
+        link = self.machines.dir / "witness"
+        share, mount = link.readlink(), Path(tempfile.mkdtemp(dir=self.machines.dir))
+        if hangs := self.draw.random() < 0.5:
+            os.mkfifo(mount / "mark")
+        self.say("the witness", "hangs" if hangs else "is unmounted")
+        point(link, mount)
+        away = time.monotonic()
+        self.pause(6)
+        self.maybe_cut_power()
+        self.note("wait", away)
+        if self.draw.random() < 0.3:
+            self.say("the witness is lost")
+            (mount / "mark").unlink(missing_ok=True)
+            give_token(self.machines, f"{AWAY} in {link} is missing")
+        else:
+            point(link, share)
 
     def maybe_cut_power(self):
         if self.draw.random() < 0.5:

@@ -382,7 +382,7 @@ impl Keeper<'_> {
         let token = self.replica.token_for(Some(era));
         let why = match standing {
             Standing::RolledBack => {
-                "does not match this cluster's store: that was rolled back, or a copy has gone on"
+                "does not match this cluster's store: one of the two was rolled back, or a copy of the cluster has gone on"
             }
             _ => "is another cluster's: a restore, a token or a new founding has replaced one of the two",
         };

@@ -4,7 +4,7 @@ mod file;
 
 use std::fs;
 use std::io::Read;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 pub use self::file::{BackupReader, BackupWriter, Contents};
 use super::log::Change;
@@ -16,7 +16,7 @@ const RESTORED: Lineage = Lineage::first(0);
 
 impl Store {
     /// Makes the folder `control`, with a store of this `name` in it. A failure leaves neither.
-    pub fn restore(backup: impl Read, control: &Path, name: &str) -> Fallible<Contents> {
+    pub fn restore(backup: impl Read, control: &Path, name: &str) -> Fallible<(Contents, Option<PathBuf>)> {
         let mut backup = BackupReader::new(backup)?;
         let draft =
             tempfile::Builder::new().prefix("unfinished-restore").tempdir_in(control.with_file_name(""))?;
@@ -24,12 +24,12 @@ impl Store {
         // The rows stand for an entry that the log has dropped, so every other voter is sent them as a snapshot.
         let vote = Vote::new(1, 0);
         let entry = LogId::new(vote.leader_id, 0);
-        store.machine.restore(&mut backup, entry)?;
+        let witness = store.machine.restore(&mut backup, entry)?;
         store.log.sync(&[Change::Vote(vote), Change::Purge(entry)])?;
         drop(store);
         fs::rename(draft.path(), control)?;
         sync_holders(control)?;
-        Ok(backup.contents)
+        Ok((backup.contents, witness.map(|it| it.folder)))
     }
 
     /// Those that its cluster had before tokens.

@@ -25,7 +25,7 @@ use super::{BackupReader, ClusterId, Fallible, Frozen, Image, blocking, encode, 
 use crate::command::{Command, Effect, Entry, LogId, RaftMembership, Request, Restores, Types, size_of};
 use crate::interim::{Handover, Interim, TookOver};
 use crate::roster::{Record, Roster};
-use crate::witness::{History, WitnessChange};
+use crate::witness::{History, Place, WitnessChange};
 
 const HEAD: Subtable<Head> = Subtable::tagged(b'H');
 /// Only a backup has it, from format 5, and a cluster that was restored from one.
@@ -222,7 +222,12 @@ impl Machine {
     }
 
     /// Fills a new file with a backup's jobs, names and revocations, as of the entry `applied`. Open it again to use it.
-    pub(super) fn restore(&self, backup: &mut BackupReader<impl io::Read>, applied: LogId) -> Fallible<()> {
+    /// Gives the backup's witness.
+    pub(super) fn restore(
+        &self,
+        backup: &mut BackupReader<impl io::Read>,
+        applied: LogId,
+    ) -> Fallible<Option<Place>> {
         let file = self.file.read();
         let writing = file.begin_write()?;
         let mut table = writing.open_table(STATE)?;
@@ -269,7 +274,7 @@ impl Machine {
         members::write(&mut rows, &Roster::default(), &roster)?;
         members::forget_witness_wait(&mut rows)?;
         rows.begin_flush().write(&file)?;
-        commit_twice(&file, file.begin_write()?)
+        commit_twice(&file, file.begin_write()?).map(|()| history.place)
     }
 
     /// A snapshot is only a read transaction, so it costs nothing until it is sent.

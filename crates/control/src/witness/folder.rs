@@ -66,7 +66,7 @@ impl Folder {
             [] => Ok(None),
             [mark] => Ok(Some(mark)),
             _ => Err(io::Error::other(format!(
-                "{MARK}/ has {} marks, as if a copy was put over it",
+                "{MARK}/ has {} marks, as after a copy over it. Remove that folder",
                 marks.len()
             ))),
         }

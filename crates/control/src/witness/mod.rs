@@ -11,3 +11,6 @@ mod history;
 
 pub use folder::{Folder, Mark};
 pub use history::{Era, History, Place, Stamp, Standing, WitnessChange, WitnessWait};
+
+#[cfg(test)]
+mod tests;
