@@ -20,6 +20,17 @@ spec:
   selector:
     matchLabels: { app: hopstep }
 ---
+# The witness. Name a storage class that outlasts any zone, and leave it out of snapshots of the nodes' volumes.
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata:
+  name: hopstep-witness
+spec:
+  accessModes: [ReadWriteMany]
+  storageClassName: regional-files
+  resources:
+    requests: { storage: 1Gi }
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -94,11 +105,14 @@ spec:
             - { name: data, mountPath: /var/lib/hopstep }
             - { name: secret, mountPath: /etc/hopstep, readOnly: true }
             - { name: private, mountPath: /run/hopstep }
+            - { name: witness, mountPath: /mnt/witness }
       volumes:
         - name: secret
           secret: { secretName: hopstep, defaultMode: 0440 }
         - name: private
           emptyDir: { medium: Memory }
+        - name: witness
+          persistentVolumeClaim: { claimName: hopstep-witness }
   volumeClaimTemplates:
     - metadata:
         name: data

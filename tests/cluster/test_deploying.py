@@ -35,6 +35,11 @@ class Pods:
         self.dir, self.stack, self.running = folder, stack, {}
         self.addresses = {name: (self._reserve(), self._reserve()) for name in NAMES}
         listed = [f"--node={name}={it[0]}" for name, it in self.addresses.items()]
+        mount = re.search(r"name: witness, mountPath: (\S+)", MANIFEST)[1]
+        witness = re.search(rf"--witness {mount}(/\S+)", (ROOT / "docs/deploying.md").read_text())[
+            1
+        ]
+        listed.append(f"--witness={folder}/share{witness}")
         run_hopstep("credentials", "create", "--dir", folder / "kestrel", *listed)
         (folder / "secret").mkdir()
         for file in re.findall(r"--from-file (\S+)", (ROOT / "docs/deploying.md").read_text()):
@@ -84,9 +89,11 @@ def test_the_stateful_set_founds_its_cluster_once(tmp_path):
         stack.callback(pods.kill)
         stack.callback(hopstep.shutdown)
 
+        def status():
+            return json.loads(run_hopstep("status", "--json", cluster=file).stdout)
+
         def voters():
-            status = json.loads(run_hopstep("status", "--json", cluster=file).stdout)
-            return sum(it["voter"] for it in status["nodes"])
+            return sum(it["voter"] for it in status()["nodes"])
 
         pods.start(*NAMES)
         eventually(lambda: all(pods.passes(it, "readiness") for it in NAMES), timeout=60)
@@ -95,6 +102,7 @@ def test_the_stateful_set_founds_its_cluster_once(tmp_path):
         job = hopstep.submit(hopstep.remote(lambda: os.urandom(8)))
         result = job.result(PATIENCE)
         hopstep.shutdown()
+        assert status()["witness"]
 
         pods.kill()
         shutil.rmtree(tmp_path / "hopstep-0")
@@ -105,6 +113,10 @@ def test_the_stateful_set_founds_its_cluster_once(tmp_path):
         assert not pods.passes("hopstep-0", "readiness")
         pods.start(*NAMES[1:])
         eventually(lambda: all(pods.passes(it, "readiness") for it in NAMES), timeout=60)
+        # Every voter had stopped, and one has lost its store.
+        eventually(lambda: (status()["saving_waits"] or {}).get("missing") == ["hopstep-0"], 60)
+        eventually(lambda: "without its store" in status()["saving_waits"]["notice"], 60)
+        run_hopstep(*status()["saving_waits"]["command"].split()[1:], cluster=file)
         hopstep.init(file)
         assert hopstep.job(job.id).result(60) == result
 

@@ -1,4 +1,4 @@
-"""Giving a cluster a witness, and what it does while that is away. A sound cluster is never refused."""
+"""Giving a cluster a witness, and losing it. A sound cluster is never refused."""
 
 import contextlib
 import itertools

@@ -1,4 +1,4 @@
-"""Open bugs in which abandoned nodes come back, and nothing shows them to be the older."""
+"""Open bugs in which abandoned nodes come back, and no witness shows them to be the older."""
 
 import contextlib
 import shutil

@@ -8,7 +8,7 @@ from support import run_hopstep
 from support.machines import Machines
 
 
-@known("a revocation after the backup is lost if the new machines get no revoked.txt")
+@known("with no witness, a later revocation is lost if the new machines get no revoked.txt")
 def test_a_revocation_outlasts_a_restore_on_new_machines(request, tmp_path):
     machines = Machines(tmp_path, 1)
     request.addfinalizer(machines.close)

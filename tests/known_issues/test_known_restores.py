@@ -1,4 +1,4 @@
-"""An open bug in which an earlier restore comes back after a later one."""
+"""An open bug in which an earlier restore comes back after a later one, with no witness."""
 
 import contextlib
 import shutil

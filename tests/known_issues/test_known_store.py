@@ -1,4 +1,4 @@
-"""Open bugs in which a key gives a second value."""
+"""Open bugs in which a key gives a second value, in a cluster with no witness."""
 
 import contextlib
 
