@@ -228,7 +228,8 @@ impl Control {
                 .witness
                 .clone()
                 .filter(|it| it.authority == self.life.authority)
-                .map(|it| it.folder),
+                .map(|it| it.folder)
+                .or_else(|| self.life.witness.clone()),
         }
     }
 
