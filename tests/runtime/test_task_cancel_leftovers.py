@@ -112,8 +112,9 @@ def test_an_ancestors_cancel_binds_no_key_to_a_cancelled_ref(make_cluster, tmp_p
     assert hopstep.submit(total, [hopstep.put(120)], key="order").result(PATIENCE) == 120
 
 
-def test_a_cancel_from_above_ended_ancestors_binds_no_key(make_cluster, tmp_path):
-    cluster = make_cluster(3, 1, node="n0")
+@pytest.mark.parametrize("are_lost", [False, True], ids=["slow", "lost"])
+def test_a_cancel_from_above_ended_ancestors_binds_no_key(make_cluster, tmp_path, are_lost):
+    cluster = make_cluster(5, 1, node="n3") if are_lost else make_cluster(3, 1, node="n0")
     total = hopstep.remote(lambda refs: sum(hopstep.get(refs)))
 
     @hopstep.remote(node="n1")
@@ -143,7 +144,10 @@ def test_a_cancel_from_above_ended_ancestors_binds_no_key(make_cluster, tmp_path
     hopstep.wait([top])
     # This follows the ref's error.
     hopstep.get(total.options(node="n1").remote([]), timeout=PATIENCE)
-    cluster.thaw("n2")
+    if are_lost:
+        cluster.kill("n0", "n2")
+    else:
+        cluster.thaw("n2")
     assert until(lambda: lines(tmp_path / "left"))
     assert hopstep.submit(total, [hopstep.put(120)], key="order").result(PATIENCE) == 120
 

@@ -314,6 +314,8 @@ pub struct Echo {
     pub way_back: Vec<PeerId>,
     /// `None` on its way back.
     pub below: Option<EchoSource>,
+    /// It has turned round below a node that is lost, so news from further up may come later, or never.
+    pub is_cut_short: bool,
 }
 
 /// Where an echo that is on its way up comes from.

@@ -1,7 +1,7 @@
 //! A cancel or a deadline from above can reach a `submit`'s argument before it reaches the task that submits.
 //!
 //! The job would bind its key to that error. So an *echo* first goes up through the task's ancestors, and comes down
-//! behind any such news.
+//! behind any such news. If it cannot get to the top, `submit` raises the error, and the key stays free.
 
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ pub fn send_echo(rt: &mut Runtime<impl Host>, gathering: u64) {
     if let Some(gathering::Purpose::Submit { by, .. }) = rt.gatherings.get(&gathering).map(|it| &it.purpose) {
         let by = *by;
         rt.timers.set(Alarm::Echo(gathering), rt.now + SEND_AGAIN_AFTER);
-        pass_on(rt, Some(by), Echo { gathering, way_back: vec![rt.me], below: None });
+        pass_on(rt, Some(by), Echo { gathering, way_back: vec![rt.me], below: None, is_cut_short: false });
     }
 }
 
@@ -42,7 +42,7 @@ pub fn take_echo(rt: &mut Runtime<impl Host>, from: PeerId, mut echo: Echo) {
         }
         None if echo.way_back.is_empty() => {
             rt.timers.cancel(Alarm::Echo(echo.gathering));
-            gathering::note_echo(rt, echo.gathering);
+            gathering::note_echo(rt, echo.gathering, echo.is_cut_short);
         }
         None => pass_on(rt, None, echo),
     }
@@ -54,6 +54,8 @@ fn pass_on(rt: &mut Runtime<impl Host>, ticket: Option<Ticket>, mut echo: Echo) 
         Some(attempt) if !attempt.given_up => Some((attempt.owner, EchoSource::Task(attempt.known_as.0))),
         _ => Some((rt.executor.owner_of_trail(ticket)?, EchoSource::Trail(ticket))),
     });
+    echo.is_cut_short |=
+        above.is_some_and(|(owner, _)| !owner.is_guest() && !rt.peers.live.contains_key(&owner));
     let above = above.filter(|(owner, _)| rt.peers.live.contains_key(owner));
     let above = above.filter(|_| echo.way_back.len() <= MAX_DEPTH as usize + 1);
     echo.below = above.map(|(_, source)| source);

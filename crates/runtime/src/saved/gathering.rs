@@ -27,6 +27,7 @@ pub struct Gathering {
     seen: FxHashSet<ObjectId>,
     gathered: Vec<(ObjectId, Outcome)>,
     has_echo: bool,
+    is_echo_cut_short: bool,
 }
 
 pub enum Purpose {
@@ -67,6 +68,7 @@ pub(super) fn begin_gathering(rt: &mut Runtime<impl Host>, roots: Vec<ObjectId>,
         seen: FxHashSet::default(),
         gathered: Vec::new(),
         has_echo: false,
+        is_echo_cut_short: false,
     };
     rt.gatherings.open.insert(key, gathering);
     advance_gathering(rt, key, roots);
@@ -121,7 +123,8 @@ pub fn advance_gathering(rt: &mut Runtime<impl Host>, key: u64, mut unvisited: V
             if !rt.executor.is_working(by) && gathering.gathered.iter().any(|(_, it)| is_cancelled(it)) {
                 return requests::answer(rt, worker, request, Reply::Saved(Err(SUBMITTER_ENDED.into())));
             }
-            if let Some(error) = passing_error(rt, by, &job, &gathering.gathered) {
+            if let Some(error) = passing_error(rt, by, &job, &gathering.gathered, gathering.is_echo_cut_short)
+            {
                 executor::retire_late_reader(rt, by, &error);
                 error.refs().iter().for_each(|id| objects::grant(rt, worker, *id));
                 return requests::answer(rt, worker, request, Reply::Got(vec![error]));
@@ -140,8 +143,8 @@ pub fn advance_gathering(rt: &mut Runtime<impl Host>, key: u64, mut unvisited: V
     }
 }
 
-pub(super) fn note_echo(rt: &mut Runtime<impl Host>, key: u64) {
-    rt.gatherings.open.entry(key).and_modify(|gathering| gathering.has_echo = true);
+pub(super) fn note_echo(rt: &mut Runtime<impl Host>, key: u64, is_cut_short: bool) {
+    rt.gatherings.open.entry(key).and_modify(|it| (it.has_echo, it.is_echo_cut_short) = (true, is_cut_short));
     advance_gathering(rt, key, Vec::new());
 }
 
@@ -162,6 +165,7 @@ fn passing_error(
     by: Ticket,
     job: &SavedJob,
     gathered: &[(ObjectId, Outcome)],
+    is_echo_cut_short: bool,
 ) -> Option<Outcome> {
     let mut errors = gathered.iter().filter(|(_, outcome)| !outcome.is_value());
     if executor::is_late(rt, by) {
@@ -170,7 +174,10 @@ fn passing_error(
             .map(|_| Outcome::Failed(Failure::Late, owner::late(rt, &rt.executor[&by].spec.call)));
     }
     // The job itself may expect an error in a ref that it is given as a ref.
-    let is_fatal = |(id, error): &&(_, _)| job.call.deps.contains(id) && condition_behind(error).is_some();
+    let is_fatal = |(id, error): &&(_, _)| {
+        (job.call.deps.contains(id) && condition_behind(error).is_some())
+            || (is_echo_cut_short && echoes::may_come_from_above(error))
+    };
     errors.find(is_fatal).map(|(_, error)| error.clone())
 }
 
