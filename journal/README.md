@@ -69,6 +69,7 @@ Entries use the names of their time. These have since changed in the code and th
 | errand | `PeerWait` in the session, callback elsewhere |
 | leash, courier | core pin, callback thread |
 | witness, rota, desk, post, shelf | detector, schedule, leader, supervisor, subtable |
+| a store that is a witness | a sealed store, which has a say |
 
 ## Every entry, by subject
 
@@ -464,6 +465,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1717 [A job that already waits for a cancelled job's ref (open)](1717-a-job-that-shares-a-cancelled-ref.md)
 - 2005 ["Cancelled" behind a firewall](2005-cancelled-behind-a-firewall.md)
 - 2021 [A cancel from above ended ancestors bound a key](2021-an-echo-through-ended-ancestors.md)
+- 2461 [An echo that was cut short bound a key](2461-an-echo-that-was-cut-short.md)
 - 2023 [A task waited for a frozen idle worker (open)](2023-a-frozen-idle-worker.md)
 - 2026 [A second cancel said only "not running"](2026-a-second-cancel-had-no-doubt.md)
 - 2203 [`up` counted a node that was leaving](2203-up-counted-a-node-that-was-leaving.md)
@@ -993,6 +995,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1824 [A drained or stopped voter's store took a token](1824-a-drained-store-took-a-token.md)
 - 1825 [A token's cluster called nobody](1825-a-tokens-cluster-called-nobody.md)
 - 1826 [What needs a fence outside the cluster](1826-what-needs-an-outside-fence.md)
+- 2460 [A witness outside the cluster](2460-a-witness-outside-the-cluster.md)
 - 1827 [A client saved at an earlier restore](1827-a-client-at-an-earlier-restore.md)
 - 1828 [Thawed voters skipped two of a restart's waits](1828-thawed-voters-skipped-two-waits.md)
 - 1829 [One refusal ended a restored cluster's calls](1829-one-refusal-ended-the-calls.md)
