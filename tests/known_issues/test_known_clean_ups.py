@@ -95,7 +95,7 @@ def archive():
 """
 
 
-@known("a worker's handler may remove a file that it has read")
-def test_a_handler_that_archives_leaves_the_clients_open_file(check):
+@known("the client's open file is spared, so the client archives its rows again")
+def test_a_handler_that_archives_the_clients_open_file_doubles_no_row(check):
     script = "m.note('before'), call(), end_worker(), m.note('after')"
     check(ARCHIVES, script, ["before\ntask\nafter\n"])

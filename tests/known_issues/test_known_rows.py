@@ -48,13 +48,6 @@ def test_a_handler_that_only_compares_leaves_the_clients_rows_in_place(run):
     expect(run(module, "m.load()", meanwhile="m.put('client')"), "client")
 
 
-@known("what tempfile makes is taken for the worker's own scratch file")
-def test_a_temporary_file_that_a_task_will_remove_waits_for_the_client(run):
-    module = "import tempfile\ndef f():\n    number, name = tempfile.mkstemp(prefix=PATH)\n"
-    module += "    os.write(number, b'task'), put(name), atexit.register(os.remove, name)"
-    expect(run(module, "os.path.exists(m.load())"), "True")
-
-
 @known("a worker can leave a removal only to a client on its own machine")
 def test_a_clean_up_on_another_machine_with_a_shared_disk_waits_for_the_client(run):
     far = "import types\nos.uname = lambda: types.SimpleNamespace(nodename='laptop')"

@@ -7,6 +7,7 @@ import pytest
 from state_scripts import runner
 
 from known_issues.open_bugs import expect, known
+from support import eventually
 
 run = pytest.fixture(runner)
 UNCHECKED = known("a handler's SQL runs unchecked if tasks have used its data or its database")
@@ -302,7 +303,9 @@ def f():
 
 def test_a_worker_finishes_and_removes_its_own_files(end, tmp_path):
     look = "sorted(it[len(m.PATH):] for it in m.glob.glob(m.PATH + '*'))"
-    assert end(OWN, "", look) == "['.whole']"
+    # The plain removal waits for the client's end.
+    assert end(OWN, "", look) == "['', '.whole']"
+    eventually(lambda: not (tmp_path / "m.py.out").exists(), what="the removal")
     assert [it.name for it in tmp_path.glob("m.py.out*")] == ["m.py.out.whole"]
 
 

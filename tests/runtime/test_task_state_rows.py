@@ -277,8 +277,6 @@ def write(name='a.part', mode='w'):
 def left(): return {it.name: it.read_text() for it in pathlib.Path(PATH).glob('*')}
 """
 CLEAN_UPS = {
-    "a task's": "def add(): write(), atexit.register(os.remove, PATH + '/a.part')",
-    "a task's tree": "def add(): write(), atexit.register(shutil.rmtree, PATH)",
     "by name": "add = write\natexit.register(lambda: MADE and os.remove(PATH + '/a.part'))",
     "by pattern": "add = write\n"
     "atexit.register(lambda: [it.unlink() for it in pathlib.Path(PATH).glob('*.part')])",

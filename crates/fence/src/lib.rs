@@ -7,6 +7,7 @@
 //! See journal/2420-a-fence-at-the-system-call.md.
 
 pub mod calls;
+mod later;
 mod policy;
 mod registers;
 mod server;
@@ -19,6 +20,7 @@ use std::io::{self, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 
+pub use later::remove_later;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use server::{Tracers, can_trace};
@@ -57,9 +59,9 @@ fn path_of(bytes: Vec<u8>) -> PathBuf {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Request {
-    thread: i32,
-    terms: Terms,
+enum Request {
+    Trace { thread: i32, terms: Terms },
+    RemoveLater { client: i32, path: Vec<u8> },
 }
 
 /// What a traced thread says to its tracer. It is the value of a signal, as a paused thread's calls go unseen.

@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Signal, WaitOptions, geteuid, getpid, kill_process, waitpid};
 
+use crate::later::Removals;
 use crate::tracee::Tracee;
 use crate::tracer::{Tracer, seize};
-use crate::{Request, receive, registers};
+use crate::{Request, path_of, receive, registers, send};
 
 /// After running out of descriptors.
 const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(10);
@@ -22,6 +23,7 @@ const ACCEPT_AGAIN_AFTER: Duration = Duration::from_millis(10);
 pub struct Tracers {
     address: String,
     listener: Arc<UnixListener>,
+    removals: Removals,
 }
 
 impl Tracers {
@@ -29,12 +31,14 @@ impl Tracers {
     pub fn listen(report: fn(i32, &str)) -> io::Result<Self> {
         let address = format!("hopstep-fence-{:016x}", rand::random::<u64>());
         let listener = Arc::new(UnixListener::bind_addr(&SocketAddr::from_abstract_name(&address)?)?);
-        let accepting = listener.clone();
+        let removals = Removals::default();
+        let (accepting, shared) = (listener.clone(), removals.clone());
         thread::Builder::new().name("hopstep-fence".into()).spawn(move || {
             for stream in accepting.incoming() {
                 match stream.map(|it| (worker_at(&it), it)) {
                     Ok((Some(pid), stream)) => {
-                        _ = thread::Builder::new().spawn(move || serve(stream, pid, report))
+                        let removals = shared.clone();
+                        _ = thread::Builder::new().spawn(move || serve(stream, pid, &removals, report))
                     }
                     Ok((None, _)) => {}
                     Err(error) if error.kind() == io::ErrorKind::InvalidInput => break,
@@ -42,7 +46,7 @@ impl Tracers {
                 }
             }
         })?;
-        Ok(Self { address, listener })
+        Ok(Self { address, listener, removals })
     }
 
     /// For [`crate::ADDRESS_VARIABLE`].
@@ -54,6 +58,7 @@ impl Tracers {
 impl Drop for Tracers {
     fn drop(&mut self) {
         _ = rustix::net::shutdown(&*self.listener, rustix::net::Shutdown::Read);
+        self.removals.make_all();
     }
 }
 
@@ -66,14 +71,24 @@ fn worker_at(stream: &UnixStream) -> Option<Tracee> {
 }
 
 /// One byte says that the thread is traced.
-fn serve(mut stream: UnixStream, worker: Tracee, report: fn(i32, &str)) -> io::Result<()> {
-    let request: Request = receive(&stream)?;
-    if !worker.threads().any(|it| it == request.thread) {
+fn serve(
+    mut stream: UnixStream,
+    worker: Tracee,
+    removals: &Removals,
+    report: fn(i32, &str),
+) -> io::Result<()> {
+    let (thread, terms) = match receive(&stream)? {
+        Request::Trace { thread, terms } => (thread, terms),
+        Request::RemoveLater { client, path } => {
+            return send(&stream, &removals.add(client, path_of(path)).is_ok());
+        }
+    };
+    if !worker.threads().any(|it| it == thread) {
         return Ok(());
     }
     // A filter may refuse this and not ptrace.
     worker.read(0, 0)?;
-    let tracer = Tracer::attach(request)?;
+    let tracer = Tracer::attach(thread, terms)?;
     stream.write_all(&[1])?;
     tracer.run(&stream).inspect_err(|why| report(worker.0, &why.to_string()))
 }

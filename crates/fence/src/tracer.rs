@@ -11,7 +11,7 @@ use crate::calls::Call;
 use crate::policy::{Policy, Verdict};
 use crate::registers::{self, Change};
 use crate::tracee::Tracee;
-use crate::{Outcome, Request, WORD_SIGNAL, Word, send};
+use crate::{Outcome, Terms, WORD_SIGNAL, Word, send};
 
 /// If the tracer fails, the code must not run on unfenced.
 const PAUSED: c_int = libc::PTRACE_O_TRACESYSGOOD | libc::PTRACE_O_EXITKILL;
@@ -109,7 +109,7 @@ fn change(thread: i32, changes: Vec<Change>) {
 
 impl Tracer {
     /// The thread makes no further call unseen.
-    pub fn attach(Request { thread, terms }: Request) -> io::Result<Self> {
+    pub fn attach(thread: i32, terms: Terms) -> io::Result<Self> {
         seize(thread)?;
         let mut tracer = Self {
             first: Tracee(thread),

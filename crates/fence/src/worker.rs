@@ -52,7 +52,7 @@ pub fn enter(address: &str, terms: Terms) -> io::Result<Scope> {
             is_paused: true,
             refused: None,
             address: SocketAddr::from_abstract_name(address)?,
-            request: encode(&Request { thread: rustix::thread::gettid().as_raw_pid(), terms })?,
+            request: encode(&Request::Trace { thread: rustix::thread::gettid().as_raw_pid(), terms })?,
         });
         Ok(None)
     })?;

@@ -24,6 +24,7 @@ from hopstep.exceptions import StateError
 
 _MOST_REMEMBERED = 1024
 _LARGEST_SEARCHED = 4 << 20
+_LONGEST_PID = 16
 _WORD = re.compile(rb"[\w.\x80-\xff-]+")
 # The one in `os` may have a wrapper that spares files.
 _remove = os.remove
@@ -44,6 +45,8 @@ _idle: Any = None
 # The files to which this worker's tasks have appended.
 _added_to: set[str] = set()
 _left_open: set[str] = set()
+# The folders from which the node has yet to remove something.
+_put_off: set[str] = set()
 # What handlers have read of the files that this run has written.
 _read_again: dict[str, versions.Stamp | None] = {}
 _unsettled: list["_Rewrite | _Update"] = []
@@ -161,6 +164,31 @@ def check_clean_up(path: str) -> None:
     is_shared = os.path.exists(path) and not (versions.is_private(path) or path in _read_again)
     if is_shared and getattr(_this_thread, "is_repeated", False) and path not in _left_open:
         raise Spared(path)
+
+
+def put_off_removal(path: str, client: int) -> None:
+    """A handler that does nothing but remove a task's file waits for the client's end.
+
+    One that does more may have moved the rows elsewhere, and another would do so again.
+    """
+    packages = set()
+    for frame in writers.callers():
+        if frame.f_code.co_filename.startswith(writers.HOPSTEP):
+            break
+        packages.add(str(frame.f_globals.get("__name__")).partition(".")[0])
+    # Only runpy is left where `os.remove` itself is the handler.
+    if packages - {"shutil", "pathlib", "runpy"} or path in _read_again:
+        return
+    is_tasks = os.path.isfile(path) and not (versions.is_scratch(path) or _may_be_lock(path))
+    if (is_tasks or path in _put_off) and _core.remove_later(client, path):
+        _put_off.add(os.path.dirname(path))
+        raise Spared(path)
+
+
+def _may_be_lock(path: str) -> bool:
+    """The next worker would wait for it."""
+    is_short = os.path.getsize(path) <= _LONGEST_PID
+    return is_short and _contents(path).strip() in (b"", b"%d" % os.getpid())
 
 
 def check_command(path: str) -> None:

@@ -35,6 +35,8 @@ _being_loaded: dict[str, Stamp | None] = {}
 # The files and folders that no other process knows of.
 _private: set[str] = set()
 _made: set[str] = set()
+# Those of the private files that tasks have had from `tempfile`.
+_temporary: set[str] = set()
 
 
 def now_ns() -> int:
@@ -139,8 +141,18 @@ def note_private(path: str) -> None:
         _private.add(path)
 
 
+def note_temporary(path: str) -> None:
+    if len(_temporary) < _MOST_REMEMBERED:
+        _temporary.add(path)
+
+
 def has_pid(text: str) -> bool:
     return bool(re.search(rf"(?<!\d){os.getpid()}(?!\d)", text))
+
+
+def is_scratch(path: str) -> bool:
+    """A task may give the client its temporary file's name. A temporary folder can be huge."""
+    return is_private(path) and (path not in _temporary or has_pid(path))
 
 
 def private_paths() -> list[str]:

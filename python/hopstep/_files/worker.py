@@ -285,9 +285,13 @@ def _note_opening(path: str) -> None:
 
 def note_if_private(file: Any) -> None:
     """The client's import has come first, so what this one's still has to make is its own."""
-    is_tasks = not (is_importing() or leaving.is_exiting or writers.calling_package() == "tempfile")
-    if not os.path.exists(file):
-        (versions.note_made if is_tasks else versions.note_private)(_real(file))
+    if os.path.exists(file):
+        return
+    is_tasks, path = not (is_importing() or leaving.is_exiting), _real(file)
+    is_temporary = is_tasks and writers.calling_package() == "tempfile"
+    (versions.note_made if is_tasks and not is_temporary else versions.note_private)(path)
+    if is_temporary:
+        versions.note_temporary(path)
 
 
 def check(file: Any) -> None:
@@ -304,6 +308,9 @@ def check_removal(file: Any, folder: int) -> None:
     _check_departure(path := _real(file, folder))
     if leaving.is_exiting and _is_on_clients_disk(path):
         leaving.check_clean_up(path)
+        is_link = stat.S_ISLNK(os.lstat(file, dir_fd=folder if folder >= 0 else None).st_mode)
+        if is_held() and _is_beside_client() and not is_link:
+            leaving.put_off_removal(path, _written.pid)
 
 
 def _is_on_clients_disk(path: str) -> bool:
@@ -319,6 +326,9 @@ def _is_beside_client() -> bool:
 
 def _check_departure(path: str) -> None:
     if leaving.is_under_way():
+        # The client's later rows would go with it, even if the earlier ones have been copied.
+        if _is_open_in_client(path):
+            raise leaving.Spared(path)
         leaving.check_removal(path, is_clients(path))
     if _is_repeat(path):
         # An empty one that this same code makes is a lock, a flag or a test of the folder.

@@ -60,6 +60,12 @@ pub fn unfenced<'py>(work: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
     result
 }
 
+/// Has the node remove it once the process `client` has ended. False if it will not.
+#[pyfunction]
+pub fn remove_later(client: i32, path: PathBuf) -> bool {
+    hopstep_fence::remove_later(&ADDRESS, client, bytes_of(path)).unwrap_or(false)
+}
+
 /// A context manager. It raises nothing for a refusal.
 #[pyclass(module = "hopstep._core")]
 pub struct Fence {
