@@ -748,6 +748,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2063 [More differences in shipping and logs (open)](2063-more-differences-in-shipping.md)
 - 2420 [A fence at the system call](2420-a-fence-at-the-system-call.md)
 - 2421 [Set-ups behind the fence](2421-set-ups-behind-the-fence.md)
+- 2422 [A task's removal waits for its client](2422-a-tasks-removal-waits-for-its-client.md)
 
 ### Module state
 
