@@ -22,6 +22,8 @@ T = TypeVar("T")
 _loop: asyncio.AbstractEventLoop | None = None
 # The futures that are being resolved, and the callbacks of finished ones.
 _due: set[object] = set()
+# A client's that have a callback, and no result yet.
+_unresolved: set["Future[Any]"] = set()
 # For each of a client's two waits at exit. A callback may wait for the script that has just ended.
 _PATIENCE_SECONDS = 3
 
@@ -135,6 +137,10 @@ class Future(concurrent.futures.Future[T]):
     def add_done_callback(self, fn: Callable[[concurrent.futures.Future[T]], object]) -> None:
         self._look()
         super().add_done_callback(fn)
+        if not _core.note_done_callback():
+            _unresolved.add(self)
+        if self._ref is None:
+            _unresolved.discard(self)
 
     def _resolve(self) -> None:
         assert self._ref is not None
@@ -146,6 +152,7 @@ class Future(concurrent.futures.Future[T]):
         finally:
             self._ref = None
             _due.discard(self)
+            _unresolved.discard(self)
 
     def _invoke_callbacks(self) -> None:
         """Not on the thread that resolves futures, as one may wait for another future."""
@@ -191,24 +198,45 @@ def _call(callbacks: Callable[[], object]) -> None:
         _due.discard(callbacks)
 
 
+def await_finished(seconds: float = _PATIENCE_SECONDS) -> None:
+    """Until the futures with callbacks have caught up with their refs, which finish first."""
+    deadline = time.monotonic() + seconds
+    refs = {it: ref for it in _unresolved.copy() if (ref := it._ref) is not None}
+    if not (distinct := [*{*refs.values()}]):
+        return
+    try:
+        ready = {*_core.wait(distinct, len(distinct), 0)[0]}
+    except (RuntimeError, ConnectionError, ValueError):  # Their client has gone.
+        return
+    for it in [it for it, ref in refs.items() if ref in ready]:
+        while it in _unresolved and time.monotonic() < deadline:
+            time.sleep(0.001)
+
+
 def await_callbacks(spent: float = 0, is_last: bool = False) -> None:
     """As an executor does. Not for later ones, as each may launch the next."""
     deadline = time.monotonic() + _PATIENCE_SECONDS - spent
     try:
+        await_finished(_PATIENCE_SECONDS - spent)
         # A future wakes its waiters before its callbacks are due.
         for _ in range(2):
             for it in _due.copy():
                 while it in _due and time.monotonic() < deadline:
                     time.sleep(0.001)
     except BaseException:
-        _due.clear()
+        _forget()
         raise
     if is_last and _due and time.monotonic() >= deadline:
         print("hopstep: exiting before all done-callbacks have returned", file=sys.stderr)
 
 
+def _forget() -> None:
+    _due.clear()
+    _unresolved.clear()
+
+
 if "hopstep._worker" not in sys.orig_argv:
-    os.register_at_fork(after_in_child=_due.clear)
+    os.register_at_fork(after_in_child=_forget)
     # Before the program's exit handlers, and again for its other threads' futures.
     with contextlib.suppress(RuntimeError):
         threading._register_atexit(await_callbacks)  # type: ignore[attr-defined]

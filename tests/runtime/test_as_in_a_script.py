@@ -7,7 +7,6 @@ import pyarrow.parquet
 import pytest
 
 import hopstep
-from known_issues.open_bugs import expect, known
 from support import eventually, is_running, run_script
 
 
@@ -283,19 +282,35 @@ def test_the_callbacks_of_finished_futures_run_before_the_exit(run, tmp_path, st
     assert run(script, tmp_path / "gate").stdout == "saved " * 4
 
 
-@known("a future finishes a little after its ref", always=False)
-def test_the_callbacks_of_finished_refs_run_before_the_exit(run):
-    script = """
-        import atexit, hopstep, time
-        saved, gate = [], hopstep.remote(lambda: time.sleep(1)).remote()
-        task = hopstep.remote(lambda _: 1)
-        refs = [task.remote(gate) for _ in range(300)]
-        atexit.register(lambda: print(len(saved)))
-        for it in refs:
-            it.future().add_done_callback(saved.append)
-        hopstep.get(refs)
+@pytest.mark.parametrize(
+    "start", ["main()", "main(), hopstep.shutdown()", "hopstep.get(hopstep.remote(main).remote())"]
+)
+def test_the_callbacks_of_finished_refs_run_before_the_exit(write_script, tmp_path, start):
+    script = f"""
+        import hopstep, os, sys, time
+        gate, saved = sys.argv[1:]
+
+        def wait():
+            while not os.path.exists(gate):
+                time.sleep(0.01)
+
+        def save(future):
+            with open(saved, "a") as file:
+                file.write(future.result())
+
+        def main():
+            first, task = hopstep.remote(wait).remote(), hopstep.remote(lambda _: "1")
+            refs = [task.remote(first) for _ in range(300)]
+            for it in refs:
+                it.future().add_done_callback(save)
+            os.mkdir(gate)
+            hopstep.get(refs)
+
+        hopstep.init(num_cpus=2)
+        {start}
     """
-    expect(run(script).stdout, "300\n")
+    run_script(write_script(script), tmp_path / "gate", tmp_path / "saved")
+    assert (tmp_path / "saved").read_text() == "1" * 300
 
 
 def test_a_script_ends_and_says_so_though_a_callback_waits(run, tmp_path):

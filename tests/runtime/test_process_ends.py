@@ -78,3 +78,10 @@ def test_a_tasks_callbacks_run_before_its_process_ends(rows_after):
 
 def test_a_callback_that_never_returns_leaves_time_for_a_workers_exit_handlers(rows_after):
     assert rows_after("lambda _: threading.Event().wait()") == "end"
+
+
+def test_slow_callbacks_leave_an_exit_handler_all_of_its_time(write_script, tmp_path):
+    script = BATCH.replace('(save, "end")', '(lambda: (time.sleep(2.5), save("end")))')
+    script += "hopstep.get(hopstep.remote(batch).remote(lambda _: threading.Event().wait()))"
+    run_script(write_script(script), tmp_path / "gate", tmp_path / "rows")
+    assert (tmp_path / "rows").read_text() == "end"

@@ -17,7 +17,7 @@ use tempfile::TempDir;
 use crate::Error;
 
 const START_WITHIN: Duration = Duration::from_secs(60);
-const END_WITHIN: Duration = CLEAN_UP_TIME.saturating_add(Duration::from_secs(5));
+const END_WITHIN: Duration = CLEAN_UP_TIME.saturating_mul(2).saturating_add(Duration::from_secs(5));
 
 /// The node ends and removes its folder when its stdin closes, which even `kill -9` of this process does.
 /// Dropping this ends it too, and waits for that.

@@ -7,7 +7,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::task::Context;
-use std::task::Poll::{Pending, Ready};
+use std::task::Poll::Ready;
 
 use hopstep_net::Credential;
 use hopstep_protocol::worker::{CLEAN_UP_TIME, FromWorker, Profile, ToWorker};
@@ -183,15 +183,22 @@ impl Workers {
         for id in self.all.keys().copied().collect::<Vec<_>>() {
             self.tell(id, ToWorker::Exit);
         }
-        let all_gone = poll_fn(|context| {
-            self.drain(context, &mut VecDeque::new()).into_iter().for_each(|(id, _)| self.forget(id));
+        let mut limit = std::pin::pin!(tokio::time::sleep(CLEAN_UP_TIME));
+        let last = limit.deadline() + CLEAN_UP_TIME;
+        poll_fn(|context| {
+            let mut messages = VecDeque::new();
+            self.drain(context, &mut messages).into_iter().for_each(|(id, _)| self.forget(id));
+            // Its threads and callbacks must not have used up the time of its exit handlers.
+            if messages.iter().any(|(_, it)| matches!(it, FromWorker::CleaningUp)) {
+                limit.as_mut().reset(last.min(tokio::time::Instant::now() + CLEAN_UP_TIME));
+            }
             self.rings.flush();
             if !self.may_sleep(context, Urgency::Now) {
                 context.waker().wake_by_ref();
             }
-            if self.all.is_empty() { Ready(()) } else { Pending }
-        });
-        let _ = tokio::time::timeout(CLEAN_UP_TIME, all_gone).await;
+            if self.all.is_empty() { Ready(()) } else { limit.as_mut().poll(context) }
+        })
+        .await;
     }
 
     fn read_news(&mut self, context: &mut Context, messages: &mut VecDeque<(WorkerId, FromWorker)>) {

@@ -5,8 +5,11 @@ use std::ptr::null_mut;
 use std::sync::OnceLock;
 use std::sync::mpsc::{self, Sender};
 use std::thread;
+use std::time::Duration;
 
 use pyo3::prelude::*;
+
+const CATCH_UP_WITHIN: Duration = Duration::from_secs(3);
 
 type Callback = Box<dyn FnOnce(Python<'_>) -> PyResult<()> + Send>;
 
@@ -30,6 +33,17 @@ impl CallbackThread {
             sender
         });
         callbacks.send(Box::new(callback)).expect("the thread outlives its sender");
+    }
+
+    /// Waits for the callbacks so far, but not for ever, as one may be loading a value.
+    #[cold]
+    pub fn catch_up(&self, py: Python<'_>) {
+        let (sender, reached) = mpsc::channel::<()>();
+        self.run(move |_| {
+            drop(sender);
+            Ok(())
+        });
+        py.detach(move || _ = reached.recv_timeout(CATCH_UP_WITHIN));
     }
 
     pub fn call(&self, callback: Py<PyAny>) {
@@ -57,7 +71,7 @@ impl ParkedAtExit {
     fn new() -> Self {
         extern "C" fn park(_: *mut c_void) {
             loop {
-                thread::sleep(std::time::Duration::MAX);
+                thread::sleep(Duration::MAX);
             }
         }
         // glibc runs a handler whose buffer is off the stack before it unwinds any frame.

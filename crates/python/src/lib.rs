@@ -134,7 +134,9 @@ mod _core {
         main,
         pickling::{_dump_plain, _load_plain},
         refs::{_ref, ObjectRef},
-        waits::{call_back, cancel, get, nodes, note_future, put, wait, when_ready, withdraw},
+        waits::{
+            call_back, cancel, get, nodes, note_done_callback, note_future, put, wait, when_ready, withdraw,
+        },
         worker::attempts::{TaskContext, current, launch_depth, owned, unowned},
         worker::awaits::{ask_in_loop, sleep_in_loop, wake_loop},
         worker::core_pin::untie,

@@ -296,6 +296,13 @@ pub fn note_future(object_ref: &ObjectRef, looked_at: Option<RequestId>) {
     let _ = (object_ref, looked_at);
 }
 
+/// False in a client. A task's end then waits until the futures of its finished refs have their results.
+#[pyfunction]
+pub fn note_done_callback() -> bool {
+    crate::worker::attempts::of_this_thread().inspect(|it| it.has_done_callbacks.store(true, Relaxed));
+    crate::worker::Worker::get().is_some()
+}
+
 /// Has the program's own `callback` called on a third thread, where it holds up no `when_ready`.
 #[pyfunction]
 pub fn call_back(object_ref: &ObjectRef, callback: Py<PyAny>) {

@@ -353,6 +353,12 @@ fn disconnect(py: Python<'_>) -> PyResult<()> {
     let is_embedded = port.embedded.lock().is_some();
     let is_open = port.replies.check_open().is_ok();
     let finished = if is_embedded && is_open { embedded::finish_saved_jobs(py, &link) } else { Ok(()) };
+    // A future whose ref has finished must not get the end of the connection for its result.
+    let finished =
+        finished.and_then(|()| match imported!(py, "sys", "modules")?.get_item("hopstep._futures") {
+            Ok(futures) if is_open => futures.call_method0("await_finished").map(drop),
+            _ => Ok(()),
+        });
     // Another thread may have shut it down meanwhile.
     if !link.is_open() {
         return Ok(());

@@ -43,6 +43,7 @@ pub struct Attempt {
     is_unwinding: AtomicBool,
     ended: AtomicBool,
     pub is_late: AtomicBool,
+    pub has_done_callbacks: AtomicBool,
     /// Shared with each thread or job that runs the task's own code, until that is over.
     side_work: OnceLock<Arc<()>>,
     pub ration: Ration,
@@ -87,6 +88,7 @@ impl Attempt {
             is_unwinding: AtomicBool::new(false),
             ended: AtomicBool::new(false),
             is_late: AtomicBool::new(false),
+            has_done_callbacks: AtomicBool::new(false),
             side_work: OnceLock::new(),
             ration: Ration::default(),
             ledger: Ledger::default(),

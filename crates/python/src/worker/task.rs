@@ -266,6 +266,10 @@ impl<'py> Task<'py> {
             true => self.call_in(&context, loaded),
             false => self.call_in_trace(&context, loaded),
         };
+        // A node that is stopping would not give those futures their values.
+        if self.started.attempt.has_done_callbacks.load(Relaxed) {
+            self.worker.callbacks.catch_up(self.py);
+        }
         let ended = context.end();
         // A later task would find the refused set-up done, and its file closed.
         let spared = crate::files::end_task(self.py, value.is_ok())
