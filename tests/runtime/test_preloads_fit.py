@@ -170,18 +170,17 @@ def test_another_clients_order_of_imports_does_not_change_a_task(install, wrong_
 
 
 ELSEWHERE = "Requires-Dist: colours; sys_platform == 'win32'"
-MINOR = known("only the first number of an indirect dependency's version is compared")
-YEARLY = known("a first number from 20 up is taken for a date, and is not compared")
 
 
 @pytest.mark.parametrize(
     ("nodes", "clients", "allowed", "is_refused"),
     [
         ("3.4", "4.10", [], True),
-        pytest.param("3.4", "3.5", [], True, marks=MINOR),
+        ("3.4", "3.5", [], True),
+        ("3.4.1", "3.4.2", [], False),
         ("3.4", "4.10", ["maps"], False),
         ("3.4", "4.10", ["routes"], False),
-        pytest.param("2025.4", "2026.1", [], True, marks=YEARLY),
+        ("2025.4", "2026.1", [], True),
     ],
 )
 def test_a_far_version_of_a_dependency_is_refused(
@@ -198,7 +197,7 @@ def test_a_far_version_of_a_dependency_is_refused(
     monkeypatch.setenv("PYTHONPATH", str(folder), prepend=":")
     module = "import routes\ndef f(): return routes.SIDE"
     wrong = wrong_answers(module, options=f"allow_versions={allowed}")
-    expect(wrong, "[]" if is_refused else "['node']")
+    assert wrong == ("[]" if is_refused else "['node']")
 
 
 @known("only the dependencies that a package declares are compared")
@@ -213,7 +212,7 @@ def test_a_far_version_of_an_undeclared_dependency_is_refused(
     expect(wrong_answers("import routes\ndef f(): return routes.VERSION"), "[]")
 
 
-def test_another_years_version_of_an_unchanged_dependency_refuses_no_task(
+def test_another_years_version_of_an_allowed_dependency_refuses_no_task(
     install, wrong_answers, tmp_path, monkeypatch
 ):
     install({"routes.py": "from maps import SIDE", "maps.py": "SIDE = 'x'"})
@@ -223,21 +222,19 @@ def test_another_years_version_of_an_unchanged_dependency_refuses_no_task(
     write(folder, {"maps.py": "SIDE = 'x'", "maps-2026.1.dist-info/RECORD": ""})
     monkeypatch.setenv("PYTHONPATH", str(folder), prepend=":")
     module = "import routes\ndef f():\n    with open({!r}, 'a') as it: it.write(routes.SIDE)"
-    assert wrong_answers(module.format(str(log))) == "[]"
+    assert wrong_answers(module.format(str(log)), options="allow_versions=['maps']") == "[]"
     assert log.read_text() == "x" * 26
 
 
-@known("a server is not replaced for an edit inside a package", always=False)
 def test_an_edit_deep_in_a_preloaded_package_reaches_tasks(install, wrong_answers):
     install({"pay/__init__.py": SLOW + "from pay.rates import rate"})
     install({"pay/rates/__init__.py": "def rate(): return 1"})
     module = "import pay\ndef f(): return pay.rate()"
     assert wrong_answers(module) == "[]"
     install({"pay/rates/__init__.py": "def rate(): return 22"})
-    expect(wrong_answers(module), "[]")
+    assert wrong_answers(module) == "[]"
 
 
-@known("a distribution is known only by its first package in a namespace")
 def test_a_far_version_of_a_namespaces_second_package_is_refused(
     install, wrong_answers, tmp_path, monkeypatch
 ):
@@ -250,4 +247,4 @@ def test_a_far_version_of_a_namespaces_second_package_is_refused(
     monkeypatch.setenv("PYTHONPATH", str(folder), prepend=":")
     module = "import cloud.{0}\ndef f(): return cloud.{0}.VERSION"
     assert wrong_answers(module.format("files")) == "[]"
-    expect(wrong_answers(module.format("queues")), "[]")
+    assert wrong_answers(module.format("queues")) == "[]"

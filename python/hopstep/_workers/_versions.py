@@ -39,7 +39,9 @@ def watch(module: str, name: str, theirs: str, ours: str | None, node: str, is_c
         _absent[module] = f"{said}node {node} has none. {remedy}"
     else:
         allow = f'call hopstep.init(allow_versions=["{name}"])'
-        _far[module] = f"{said}node {node} has {ours}. {remedy}, or {allow}"
+        # Several of the packages that it requires may differ.
+        earlier = [_far[module]] if module in _far else []
+        _far[module] = "\n".join([f"{said}node {node} has {ours}. {remedy}, or {allow}", *earlier])
         loaded = [it for it in sys.modules if f"{it}.".startswith(f"{module}.")]
         _hidden.extend(map(sys.modules.pop, loaded))
         if _Refuser not in sys.meta_path:

@@ -1,5 +1,6 @@
 //! Reads which packages are installed, from the folders that installers leave beside them.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -103,17 +104,18 @@ impl Site {
         }
         let provider = |(entry, name, version)| {
             let read = |file| fs::read_to_string(self.folder.join(entry).join(file)).ok();
-            let module = match read("RECORD") {
-                Some(files) => outermost_module(&files, top),
+            let modules = match read("RECORD") {
+                Some(files) => outermost_modules(&files, top),
                 // A system's packages have no list of files. Several may share a namespace.
                 None => read("top_level.txt")?
                     .lines()
-                    .find(|it| *it == top && self.digest(top).is_some())
-                    .map(Into::into),
+                    .filter(|it| *it == top && self.digest(top).is_some())
+                    .map(Into::into)
+                    .collect(),
             };
-            Some(package(module?, name, version))
+            Some(modules.into_iter().map(move |it| package(it, name, version)))
         };
-        let found: Vec<_> = self.installed().filter_map(provider).collect();
+        let found: Vec<_> = self.installed().filter_map(provider).flatten().collect();
         if found.is_empty() {
             Vec::from_iter(self.digest(top).map(|it| package(top.into(), top, &it)))
         } else {
@@ -122,11 +124,12 @@ impl Site {
     }
 }
 
-fn outermost_module(files: &str, top: &str) -> Option<String> {
+/// One distribution may have several in a namespace.
+fn outermost_modules(files: &str, top: &str) -> Vec<String> {
     let is_its = |line: &&str| line.strip_prefix(top).is_some_and(|rest| rest.starts_with(['/', '.']));
     let paths = files.lines().filter(is_its).filter_map(|line| line.split(',').next());
     let modules = paths.filter(|it| it.ends_with(".py") || it.ends_with(".so")).map(top_level);
-    let modules = modules.map(|it| it.strip_suffix("/__init__").unwrap_or(it));
-    let outermost = modules.min_by_key(|it| (it.matches('/').count(), it.contains("/_")))?;
-    Some(outermost.replace('/', "."))
+    let modules: BTreeSet<_> = modules.map(|it| it.strip_suffix("/__init__").unwrap_or(it)).collect();
+    let is_inside = |it: &str| it.match_indices('/').any(|(end, _)| modules.contains(&it[..end]));
+    modules.iter().filter(|it| !is_inside(it)).map(|it| it.replace('/', ".")).collect()
 }

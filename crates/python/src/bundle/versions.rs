@@ -14,8 +14,9 @@ use crate::imported;
 /// Follows the list and its length. Bundles up to 0.5.0 have none.
 const MARK: &[u8] = b"\0versions\0";
 /// The same for what those require. Each has the module of the package that the code names.
-const REQUIRED: &[u8] = b"\0required\0";
-/// A first number from this up is a year, or rises with each release, as certifi's and cryptography's do.
+const REQUIRED: &[u8] = b"\0requires\0";
+/// 0.6.0's, of which only a major version below `LEAST_YEAR` is compared.
+const LOOSELY_REQUIRED: &[u8] = b"\0required\0";
 const LEAST_YEAR: u64 = 20;
 /// Workers cannot do without these, and the handshake has compared hopstep's.
 const OURS: [&str; 2] = ["hopstep", "cloudpickle"];
@@ -57,7 +58,7 @@ impl Versions {
                 && let Some((version, more)) = sites.iter().find_map(|it| it.requirements_of(&name))
             {
                 stack.extend(more);
-                if name != package.name && major(version).is_some() {
+                if name != package.name {
                     found.push(Package { module: package.module.clone(), name, version: version.into() });
                 }
             }
@@ -91,11 +92,17 @@ impl Versions {
     }
 }
 
+/// With whether its minor version counts.
+type Required = (Package, bool);
+
 /// What comes before them, the packages, and what they require.
-pub(super) fn split(bundle: &[u8]) -> (&[u8], Option<Vec<Package>>, Vec<Package>) {
+pub(super) fn split(bundle: &[u8]) -> (&[u8], Option<Vec<Package>>, Vec<Required>) {
     let (rest, packages) = trailer::split(hopstep_protocol::Needs::split(bundle).0, MARK);
     let (rest, required) = trailer::split(rest, REQUIRED);
-    (rest, packages, required.unwrap_or_default())
+    let (rest, loosely) = trailer::split(rest, LOOSELY_REQUIRED);
+    let each =
+        |all: Option<Vec<Package>>, is_strict| all.into_iter().flatten().map(move |it| (it, is_strict));
+    (rest, packages, each(required, true).chain(each(loosely, false)).collect())
 }
 
 /// In a new worker. True if any package differs, and `hopstep._workers._versions` watches for it.
@@ -112,11 +119,13 @@ pub fn compare_versions(py: Python<'_>, bundle: &Bytes, node: &str) -> PyResult<
     };
     let sites: Vec<_> = path.iter().filter(is_site).map(|it| Site::list(it)).collect();
     let mut differs = false;
-    for Package { module, name, version } in &required {
+    for (Package { module, name, version }, is_strict) in &required {
         let ours = sites.iter().find_map(|it| it.versions_of(name).pop());
-        if ours.and_then(major).is_some_and(|it| Some(it) != major(version))
-            && sites.iter().any(|it| it.has(top_level(module)))
-        {
+        let is_far = |ours| match is_strict {
+            true => major_and_minor(ours) != major_and_minor(version),
+            false => major(ours).is_some_and(|it| Some(it) != major(version)),
+        };
+        if ours.is_some_and(is_far) && sites.iter().any(|it| it.has(top_level(module))) {
             imported!(py, "hopstep._workers._versions", "watch")?
                 .call1((module, name, version, ours, node, false))?;
             differs = true;

@@ -36,7 +36,7 @@ type Stamp = Option<(u64, i64, i64)>;
 #[derive(Default)]
 struct Basis {
     search_path: Vec<PathBuf>,
-    /// The folders of installed packages, and the modules that lie elsewhere.
+    /// The folders of installed packages.
     installed: BTreeMap<PathBuf, Stamp>,
     /// What was looked for in the working folder.
     relative: BTreeMap<PathBuf, Stamp>,
@@ -50,6 +50,7 @@ struct Basis {
 struct Module {
     name: String,
     file: PathBuf,
+    stamp: Stamp,
     /// The addresses of its globals' names, and digests of those of their values and items.
     globals: Vec<[usize; 2]>,
 }
@@ -169,23 +170,22 @@ pub fn complete(py: Python<'_>) -> PyResult<()> {
         return Ok(());
     }
     let standard = imported!(py, "sys", "stdlib_module_names")?;
+    let earlier: FxHashMap<_, _> =
+        NOTED.lock().modules.iter().map(|it| (it.file.clone(), it.stamp)).collect();
     let describe = |(name, module): (Bound<'_, PyAny>, Bound<'_, PyAny>)| {
         let (name, globals) = (name.extract::<String>().ok()?, module.cast::<PyModule>().ok()?.dict());
         let top = bundle::top_level(&name);
         if standard.contains(top).ok()? || top == "hopstep" || top.ends_with("main__") {
             return None;
         }
-        let file = globals.get_item(intern!(py, "__file__")).ok()??.extract().ok()?;
-        Some(Module { name, file, globals: globals.iter().map(|it| addresses(&it)).collect() })
+        let file: PathBuf = globals.get_item(intern!(py, "__file__")).ok()??.extract().ok()?;
+        // That of an earlier round's module is as it was then.
+        let stamp = earlier.get(&file).copied().unwrap_or_else(|| stamp(&file));
+        Some(Module { name, stamp, file, globals: globals.iter().map(|it| addresses(&it)).collect() })
     };
     let all = imported!(py, "sys", "modules")?.cast::<PyDict>()?.copy()?;
     let (modules, search_path) = (Vec::from_iter(all.iter().filter_map(describe)), search_path(py)?);
     let mut basis = Basis { modules, search_path, ..std::mem::take(&mut *NOTED.lock()) };
-    for Module { file, .. } in basis.modules.iter().filter(|it| !bundle::is_installed(py, &it.file)) {
-        if file.is_absolute() {
-            basis.installed.entry(file.clone()).or_insert_with(|| stamp(file));
-        }
-    }
     basis.sought.iter_mut().for_each(|(name, it)| *it = module(py, name).map(|it| it.as_ptr().addr()));
     basis.relative.iter_mut().for_each(|(path, it)| *it = relative_stamp(path));
     *NOTED.lock() = basis;
@@ -205,7 +205,12 @@ pub fn misfit(py: Python<'_>) -> PyResult<Option<Misfit>> {
     let Some((basis, named)) = INHERITED.get().filter(|it| !it.0.installed.is_empty()) else {
         return Ok(None);
     };
-    if basis.installed.iter().any(|(path, then)| stamp(path) != *then) {
+    // It is asked more than once, and a server may have thousands of modules.
+    static HAS_EDIT: OnceLock<bool> = OnceLock::new();
+    let is_edited = |it: &Module| it.file.is_absolute() && stamp(&it.file) != it.stamp;
+    if basis.installed.iter().any(|(path, then)| stamp(path) != *then)
+        || *HAS_EDIT.get_or_init(|| basis.modules.iter().any(is_edited))
+    {
         return Ok(Some(Misfit::Outdated));
     }
     let differs = basis.relative.iter().any(|(path, then)| relative_stamp(path) != *then)
