@@ -344,7 +344,6 @@ def test_a_worker_does_not_move_the_clients_folder(run, when):
 
 
 @pytest.mark.parametrize("mode", "wa")
-@known("a buffer can fill between the pieces that print writes")
 def test_a_shared_files_buffer_writes_only_whole_lines(run, mode):
     module = f"""
 OUT = open(PATH, '{mode}', buffering=8192)
@@ -352,7 +351,18 @@ def add():
     at = {{print(f'{{it:4}}', 'row x', file=OUT) or os.path.getsize(PATH) for it in range(9000)}}
     OUT.flush(), print({{it % 11 for it in at}}, os.path.getsize(PATH) / 11)
 """
-    expect(run(module, "call(m.add)"), "{0} 9000.0\n")
+    assert run(module, "call(m.add)") == "{0} 9000.0\n"
+
+
+@pytest.mark.parametrize(("encoding", "row"), [("utf-16-le", "row\n"), ("utf-8", "\nrow\nend")])
+def test_a_shared_files_buffer_cuts_no_single_write(run, encoding, row):
+    module = f"""
+OUT, SIZE = open(PATH, 'a', encoding={encoding!r}), {len(row.encode(encoding))}
+def add():
+    at = {{OUT.write({row!r}) and os.path.getsize(PATH) for it in range(200_000)}}
+    OUT.flush(), print(len(at) > 1, {{it % SIZE for it in at}}, os.path.getsize(PATH) / SIZE)
+"""
+    assert run(module, "call(m.add)") == "True {0} 200000.0\n"
 
 
 @pytest.mark.parametrize(

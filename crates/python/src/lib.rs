@@ -32,6 +32,7 @@ mod state;
 mod surveys;
 mod trace_context;
 mod waits;
+mod whole_lines;
 mod worker;
 
 use std::ffi::OsString;
@@ -137,6 +138,7 @@ mod _core {
         waits::{
             call_back, cancel, get, nodes, note_done_callback, note_future, put, wait, when_ready, withdraw,
         },
+        whole_lines::write_whole_lines,
         worker::attempts::{TaskContext, current, launch_depth, owned, unowned},
         worker::awaits::{ask_in_loop, sleep_in_loop, wake_loop},
         worker::core_pin::untie,

@@ -154,4 +154,5 @@ def _share(numbers: list[int]) -> None:
         with contextlib.suppress(OSError, ValueError):
             if type(file) is io.FileIO and not appending.moves_descriptor(file):
                 appending.share(file)
+            _core.write_whole_lines(file)
     shared[:] = [it for it in shared if appending.raw_of(it())] + list(map(weakref.ref, files))

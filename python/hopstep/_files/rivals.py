@@ -10,9 +10,14 @@ import io
 import os
 import shutil
 import signal
+import time
+from collections.abc import Iterator
 from typing import Any
 
 from hopstep._files import appending
+
+# A millisecond apart. The program itself may have locked the folder, or a worker be stopped.
+_MOST_TRIES = 2000
 
 
 def is_being_written(path: str) -> bool:
@@ -27,9 +32,27 @@ def is_being_written(path: str) -> bool:
     return False
 
 
+@contextlib.contextmanager
+def in_turn(path: str) -> Iterator[None]:
+    """Between a look at the file and what follows from it, no other worker does either."""
+    with contextlib.ExitStack() as stack:
+        with contextlib.suppress(OSError):
+            folder = os.open(os.path.dirname(os.path.realpath(path)), os.O_DIRECTORY)
+            stack.callback(os.close, folder)
+            for _ in range(_MOST_TRIES):
+                with contextlib.suppress(BlockingIOError):
+                    fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    stack.callback(fcntl.flock, folder, fcntl.LOCK_UN)
+                    break
+                time.sleep(0.001)
+        yield
+
+
 class Rival:
-    def __init__(self, raw: io.FileIO, is_unemptied: bool) -> None:
+    def __init__(self, raw: io.FileIO, is_unemptied: bool, is_buffered: bool) -> None:
         self._raw, self.is_second = raw, is_unemptied
+        # With no buffer the first has no `Rival`, and so takes no turn for its write.
+        self._may_be_first = is_buffered
         self._real: int | None = None
         vars(raw).update(write=self._write, close=self._close)
 
@@ -37,11 +60,12 @@ class Rival:
         """The first."""
         raw, number = self._raw, self._raw.fileno()
         vars(raw).pop("write", None)
-        if not raw.tell() and os.fstat(number).st_size:
-            self._real, self.is_second = os.dup(number), True
-            os.dup2(scratch := appending.open_scratch(), number, inheritable=False)
-            os.close(scratch)
-        return io.FileIO.write(raw, data)
+        with in_turn(f"/proc/self/fd/{number}"):
+            if not raw.tell() and (os.fstat(number).st_size or not self._may_be_first):
+                self._real, self.is_second = os.dup(number), True
+                os.dup2(scratch := appending.open_scratch(), number, inheritable=False)
+                os.close(scratch)
+            return io.FileIO.write(raw, data)
 
     def _close(self) -> None:
         """It was written whole, and replaces the other's."""

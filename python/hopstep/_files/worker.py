@@ -422,14 +422,14 @@ def _open_first(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     is_log, is_made = writers.calling_package() == "logging", marks.is_anothers(path, mark)
     if is_made and not is_log and os.path.getsize(path):
         raise marks.error(path)
-    is_buffered = (args[0] if args else options.get("buffering")) != 0
-    may_race = is_buffered and not is_log and "+" not in mode and _is_set_up(frames[0].f_code)
-    if may_race and versions.is_recent(_real(path)) and rivals.is_being_written(path):
-        options["opener"] = _open_unemptied
-    note_if_new(file, is_emptied=not (is_made and is_log))
-    opened = plain_open(
-        file, mode.replace("w", "a") if is_made and is_log else mode, *args, **options
-    )
+    may_race = not is_log and "+" not in mode and _is_set_up(frames[0].f_code)
+    with rivals.in_turn(path) if may_race else contextlib.nullcontext():
+        if may_race and versions.is_recent(_real(path)) and rivals.is_being_written(path):
+            options["opener"] = _open_unemptied
+        note_if_new(file, is_emptied=not (is_made and is_log))
+        opened = plain_open(
+            file, mode.replace("w", "a") if is_made and is_log else mode, *args, **options
+        )
     if not (raw := appending.raw_of(opened)) or not os.path.isfile(path):
         return opened
     if is_log:
@@ -438,7 +438,10 @@ def _open_first(file: Any, mode: str, *args: Any, **options: Any) -> Any:
     if len(_firsts) >= _MOST_REMEMBERED:
         _firsts.clear()
     task = RuntimeContext().get_task_id()
-    rival = rivals.Rival(raw, bool(options.get("opener"))) if may_race else None
+    is_second, is_buffered = bool(options.get("opener")), opened is not raw
+    # A rival would keep one with no buffer open, after the program has dropped it.
+    has_rival = may_race and (is_buffered or is_second)
+    rival = rivals.Rival(raw, is_second, is_buffered) if has_rival else None
     _firsts[path] = _First(path, mark, frames[0].f_code, weakref.ref(opened), task, is_log, rival)
     _unsettled.append(_firsts[path])
     _core.settle_files_soon()
@@ -505,7 +508,9 @@ def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
         opened = _guard_truncation(plain_open(file, mode, *args, **options), "r" in mode)
         path, raw = os.path.realpath(os.fsdecode(file)), appending.raw_of(opened)
         if raw and "r" in mode and _repeater(path) == "import":
-            updating.guard(raw, _error(path))
+            updating.guard(raw, _error(path), opened is not raw)
+        if "a" in mode and writers.calling_package() != "logging":
+            _core.write_whole_lines(opened)
         return opened
     if not (repeater := _repeater(path := os.path.realpath(os.fsdecode(file)))):
         return _open_first(file, mode, *args, **options)
@@ -663,6 +668,7 @@ def _standing_in(name: str) -> Iterator[None]:
         del _this_thread.stand_ins
         for file in appending.around(it.raw.fileno() for it in stand_ins):
             file.flush()
+            _core.write_whole_lines(file)
         for path, raw, error in stand_ins:
             if error:
                 raw.close()
@@ -689,6 +695,7 @@ def refuse_import(error: StateError) -> None:
 def end_task(has_returned: bool) -> None:
     """An error from `close` could be lost, so a set-up's file is judged here."""
     appending.settle()
+    updating.settle()
     versions.settle()
     _settle_firsts(has_returned)
     due, _repeats[:] = _repeats[:], []
