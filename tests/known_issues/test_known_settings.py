@@ -44,15 +44,6 @@ except hopstep.exceptions.StateError: print(m.rate())
 """)
 
 
-@known("no assignment in tempfile travels")
-def test_a_task_has_the_scripts_tempdir(compare):
-    compare("""
-import os, tempfile
-tempfile.tempdir = os.getcwd()
-print(call(lambda: tempfile.gettempdir()))
-""")
-
-
 @known("a ref can be awaited, but is no future")
 def test_asyncio_waits_for_a_ref(shared_cluster, write_script):
     script = write_script("""

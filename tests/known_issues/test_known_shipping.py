@@ -36,27 +36,6 @@ def compare(shared_cluster, write_script):
     return compare
 
 
-@known("a library's metaclass may not take another base")
-def test_a_reload_leaves_any_class_its_old_base(compare):
-    base = "import pydantic\nclass Base(pydantic.BaseModel):\n    def rate(self): return {}"
-    module = "from base import Base\nclass Sea(Base): pass\ndef f(): return Sea().rate()"
-    script = """
-import base, importlib, m
-os.replace("edited", "base.py")
-importlib.reload(base)
-print(call(m.f))
-"""
-    compare(script, {"base.py": base.format(1), "edited": base.format(22), "m.py": module})
-
-
-@known("the client chooses a function's modules before it runs")
-def test_a_late_import_follows_a_folder_that_only_the_client_has(compare):
-    module = "import sys\ndef f():\n    sys.path.insert(0, __file__[:-4] + 'v2')\n"
-    module += "    import rates\n    return rates.RATE"
-    files = {"m.py": module, "rates.py": "RATE = 1", "v2/rates.py": "RATE = 2"}
-    compare("import m\ninit()\nPLAIN or os.rename('v2', 'far')\nprint(call(m.f))", files)
-
-
 @known("what native code writes to the node's copy is not seen")
 def test_native_codes_rows_do_not_vanish_in_the_nodes_copy(compare):
     shop = "import ctypes\nC = lambda: ctypes.CDLL(None)\n"
@@ -134,25 +113,6 @@ def test_an_edit_of_data_in_py_modules_reaches_the_nodes_copy(compare):
     compare(script, {"shop/__init__.py": shop, "shop/rate.txt": "old"})
 
 
-@known("among the built-ins, only the program's own code counts as a patch")
-def test_a_librarys_function_can_be_a_patch_of_a_built_in(compare):
-    script = "import builtins, m, pprint\nbuiltins.print = pprint.pp\ncall(m.f)"
-    compare(script, {"m.py": "def f(): print('row')"})
-
-
-@known("only the modes of numpy's errors travel")
-def test_a_task_has_numpys_callback_for_errors(compare):
-    script = """
-import numpy
-numpy.seterrcall(lambda kind, _: print(kind)), numpy.seterr(all="call")
-def f():
-    try: numpy.exp(1e4)
-    except NameError as error: print(error)
-call(f)
-"""
-    compare(script, {})
-
-
 RULES = """
 import configparser, glob, os
 (CONFIG := configparser.ConfigParser())["paths"] = {"rules": os.path.dirname(__file__)}
@@ -167,23 +127,10 @@ def test_a_path_in_a_librarys_object_is_the_nodes(compare):
     compare(script, {"shop/__init__.py": RULES, "shop/a.txt": ""})
 
 
-@known("a working_dir's modules win over those that the client would import")
-def test_a_working_dir_does_not_hide_the_module_beside_the_script(compare):
-    script = "init(working_dir='work')\ndef f():\n    import rates\n    return rates.RATE\n"
-    compare(script + "print(call(f))", {"rates.py": "RATE = 2", "work/rates.py": "RATE = 1"})
-
-
 @known("a bundle has only files")
 def test_a_working_dir_has_its_empty_folders(compare):
     script = "init(working_dir='.')\nprint(call(lambda: os.path.isdir('out')))"
     compare(script, {"out/.gitkeep": ""})
-
-
-@known("a file whose name is no word is not taken for a module")
-def test_a_packages_listing_has_a_module_with_a_hyphen(compare):
-    rules = "import pkgutil\ndef f(): return [it.name for it in pkgutil.iter_modules(__path__)]"
-    files = {"rules/__init__.py": rules, "rules/fuel-fee.py": ""}
-    compare("import rules\nprint(call(rules.f))", files)
 
 
 NAMED = """

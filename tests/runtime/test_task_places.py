@@ -138,8 +138,101 @@ def test_a_change_of_folder_after_init_travels_beside_working_dir(run, script, f
     assert run(script + "\nprint(call(lambda: open('rates.txt').read()))", RATES) == [found]
 
 
-@known("a folder travels only if it differs from the first")
-@pytest.mark.parametrize("before", ["", "call(read)", "os.chdir('/'), call(read)"])
+UNDONE = known("to come back to the first folder looks like a change that is undone")
+
+
+@pytest.mark.parametrize(
+    "before", ["", "call(read)", pytest.param("os.chdir('/'), call(read)", marks=UNDONE)]
+)
 def test_a_change_to_the_folder_that_the_script_began_in_travels(run, before):
     script = f"HOME, read = os.getcwd(), lambda: os.getcwd()\n{before}\nos.chdir(HOME)\n"
     expect(run(script + "print(call(read) == HOME)", {}), ["True"])
+
+
+TRIED = """
+def tried(function):
+    try: return call(function)
+    except hopstep.exceptions.StateError: return "StateError"
+"""
+OWN_FOLDER = "import sys\ndef f():\n    sys.path.insert(0, __file__[:-4] + 'v2')\n"
+OWN_FOLDER += "    import rates\n    return rates.RATE"
+
+
+@pytest.mark.parametrize(("change", "said"), [("", "2"), ("os.rename('v2', 'far')", "StateError")])
+def test_a_late_import_follows_the_tasks_own_folder_or_raises(run, change, said):
+    files = {"m.py": OWN_FOLDER, "rates.py": "RATE = 1", "v2/rates.py": "RATE = 2"}
+    assert run(f"{TRIED}import m\ninit()\n{change}\nprint(tried(m.f))", files) == [said]
+
+
+@pytest.mark.parametrize(("files", "rate"), [({"rates.py": "RATE = 2"}, "2"), ({}, "1")])
+def test_a_working_dir_does_not_hide_the_module_beside_the_script(run, files, rate):
+    script = "init(working_dir='work')\ndef f():\n    import rates\n"
+    script += "    return rates.RATE, open('rates.py').read()[-1]\nprint(*call(f))"
+    assert run(script, files | {"work/rates.py": "RATE = 1"}) == [rate, "1"]
+
+
+@pytest.mark.parametrize("start", ["", "init(py_modules=['rules'])"])
+def test_a_packages_listing_has_a_module_with_a_hyphen(run, start):
+    rules = "import importlib, pkgutil\ndef f():\n    [it] = pkgutil.iter_modules(__path__)\n"
+    rules += "    return it.name, importlib.import_module(f'rules.{it.name}').FEE"
+    files = {"rules/__init__.py": rules, "rules/fuel-fee.py": "FEE = 3"}
+    assert run(f"import rules\n{start}\nprint(*call(rules.f))", files) == ["fuel-fee", "3"]
+
+
+@pytest.mark.parametrize(
+    ("folder", "is_used"), [("os.getcwd()", "True"), ("'/tmp/no one'", "False")]
+)
+def test_a_task_has_the_scripts_tempdir_if_its_node_has(run, folder, is_used):
+    script = f"""import tempfile
+def f():
+    with tempfile.NamedTemporaryFile() as it: return os.path.dirname(it.name)
+call(f)
+tempfile.tempdir = {folder}
+print(call(f) == tempfile.tempdir)"""
+    assert run(script, {}) == [is_used]
+
+
+BARRED = """
+def f():
+    try: import colorsys
+    except ImportError: return "barred"
+    return "there"
+AT_IMPORT = f()
+"""
+
+
+@pytest.mark.parametrize(
+    ("script", "said"),
+    [
+        ("import m\nprint(call(m.f)), bar(), print(call(m.f))", "there barred"),
+        ("bar()\nimport m\nprint(call(m.f)), lift(), print(call(m.f))", "barred there"),
+        ("import needs\nbar(), print(call(needs.f))", "there"),
+    ],
+)
+def test_an_import_that_the_client_has_barred_fails_in_a_task(run, script, said):
+    head = "def bar(): sys.modules['colorsys'] = None\ndef lift(): del sys.modules['colorsys']\n"
+    needs = "import colorsys\ndef f(): return colorsys and 'there'"
+    assert run(head + script, {"m.py": BARRED, "needs.py": needs}) == said.split()
+
+
+@pytest.mark.parametrize(("rate", "said"), [(1, "1"), (22, "StateError")])
+def test_a_reload_gives_no_class_with_a_metaclass_another_base(run, rate, said):
+    base = "import pydantic\nclass Base(pydantic.BaseModel):\n    def rate(self): return {}"
+    module = "from base import Base\nclass Sea(Base): pass\ndef f(): return Sea().rate()"
+    script = f"""{TRIED}import base, importlib, m
+os.replace("edited", "base.py"), importlib.reload(base), print(tried(m.f))
+importlib.reload(m), print(tried(m.f))"""
+    files = {"base.py": base.format(1), "edited": base.format(rate), "m.py": module}
+    assert run(script, files) == [said, str(rate)]
+
+
+def test_a_librarys_function_can_be_a_patch_of_a_built_in(run):
+    script = "import builtins, m, pprint\nbuiltins.print = pprint.pp\ncall(m.f)"
+    assert run(script, {"m.py": "def f(): print('row')"}) == ["'row'"]
+
+
+@pytest.mark.parametrize("callback", ["lambda kind, _: print(kind)", "m.say"])
+def test_a_task_has_numpys_callback_for_errors(run, callback):
+    script = f"import m, numpy\nnumpy.seterrcall({callback}), numpy.seterr(all='call')\n"
+    files = {"m.py": "def say(kind, _): print(kind)"}
+    assert run(script + "call(lambda: numpy.exp(1e4))", files) == ["overflow"]

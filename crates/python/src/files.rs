@@ -250,7 +250,8 @@ unsafe extern "C" fn audit(event: *const c_char, args: *mut ffi::PyObject, _: *m
     let (event, args) = unsafe {
         let event = CStr::from_ptr(event).to_bytes();
         if event == b"os.chdir" {
-            crate::state::note_chdir();
+            let args = Bound::from_borrowed_ptr(Python::assume_attached(), args);
+            crate::state::note_chdir(args.get_item(0).and_then(|it| it.extract()).ok());
         }
         if !matches!(
             event,

@@ -37,7 +37,7 @@ from hopstep._modules import (
 )
 from hopstep._modules._contents import Contents, Left, Unset
 from hopstep._modules._fingerprint import fingerprint, is_small_data
-from hopstep._modules._unshipped import LeftOut, Unshipped
+from hopstep._modules._unshipped import LeftOut, Unshipped, of_old_base
 from hopstep._pickles import _classes
 from hopstep._process import _settings, _variables
 from hopstep._saved import v0_5
@@ -371,7 +371,8 @@ def _load_all(pickles: bytes) -> Any:
     unpickler, outer = _Unpickler(file), getattr(_this_thread, "hashed", None)
     _this_thread.hashed = hashed = list[tuple[object, Contents]]()
     try:
-        with _state.classes:
+        # What holds a module may have got it before the client barred it.
+        with _state.classes, _settings.barring(()):
             while file.tell() < len(pickles):
                 last = _core.load_apart(unpickler.load)
     finally:
@@ -659,7 +660,7 @@ def own_class(path: Path, home: str, name: str, parents: list[str], _own: Any, *
         try:
             ours.__bases__ = tuple(bases.get(repr(it), it) for it in ours.__bases__)
         except TypeError:
-            return Unshipped(f"{home}.{name} has a base from before a reload: reload {home} too")
+            return Unshipped(of_old_base(home, name))
     return ours
 
 

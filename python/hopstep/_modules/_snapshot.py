@@ -11,6 +11,7 @@ Each module has a *section*, a pickle of its globals. What an import made is of 
 All else goes by value.
 """
 
+import abc
 import functools
 import gc
 import itertools
@@ -236,6 +237,9 @@ class Snapshot:
             own = [it for it in parents if _core.shape_of(it) == Shape.CLASS]
             labels = [it.__qualname__ for it in parents]
             old = [it for it in own if _core.is_from_before_reload(it)]
+            # A library has built the worker's from the new one.
+            if any(type(it) not in (type, abc.ABCMeta) for it in old):
+                return Call(Unshipped, _unshipped.of_old_base(home, name))
             return Call(_restore.own_class, path, home, name, labels, own, *old)
         if shape == Shape.MEMBER:
             return Call(_restore.member, path, type(value), value._name_)

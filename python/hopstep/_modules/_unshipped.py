@@ -36,6 +36,10 @@ def problem(path: list[str], error: Exception) -> str:
     )
 
 
+def of_old_base(home: str, name: str) -> str:
+    return f"{home}.{name} has a base from before a reload: reload {home} too"
+
+
 def of_patch(label: str, error: Exception | None) -> str:
     return (
         f"the client has changed {label} to something that cannot be sent to a task ({error}). "

@@ -25,7 +25,7 @@ from hopstep._modules._contents import Unset
 from hopstep._modules._fingerprint import is_small_data
 
 # These have each process's own streams, handlers and folders, or travel in another way.
-_OWN = {"builtins", "hopstep", "logging", "multiprocessing", "sys", "tempfile", "threading"}
+_OWN = {"hopstep", "logging", "multiprocessing", "sys", "threading"}
 
 # A library's module, and the steps to what is assigned there. With none, it is one of `_KNOWN`.
 Key = tuple[str, ...]
@@ -155,7 +155,7 @@ def _write(key: Key, value: Any) -> None:
     if len(key) == 1:
         # The client has had any warning.
         _core.quietly(lambda: _KNOWN[key[0]].write(sys.modules[key[0]], value))
-    elif (holder := _holder(key)) is Unset or _is_elsewhere(value):
+    elif (holder := _holder(key)) is Unset or _is_elsewhere(key, value):
         pass
     elif key[-1].startswith("["):
         holder[key[-1][1:]] = value
@@ -163,11 +163,12 @@ def _write(key: Key, value: Any) -> None:
         setattr(holder, key[-1], value)
 
 
-def _is_elsewhere(value: object) -> bool:
+def _is_elsewhere(key: Key, value: object) -> bool:
     """Whether it is a path in a folder that this machine lacks."""
     if not isinstance(value, str | os.PathLike) or not os.path.isabs(value):
         return False
-    return not os.path.isdir(os.path.dirname(value))
+    # Nothing makes that folder, and every temporary file needs it.
+    return not os.path.isdir(value if key == ("tempfile", "tempdir") else os.path.dirname(value))
 
 
 # In a client: what its text sets.

@@ -2,17 +2,22 @@
 
 import abc
 import contextlib
+import functools
 import logging
 import os
+import pickle
 import re
 import sys
 import threading
 import time
 import warnings
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any, NamedTuple
 
+import cloudpickle
+
 from hopstep import _core
+from hopstep._modules._unshipped import Unshipped
 from hopstep._process import _locales, _log_set_up, _logging, _options, _variables
 
 _DEFAULT_DECIMAL = (28, "ROUND_HALF_EVEN", -999999, 999999, 1, 0)
@@ -48,6 +53,7 @@ _inherited = _read_inherited()
 _first_folder = _folder()
 _folders: dict[str, str | None] = {}
 _precisions: dict[str, int] = {}
+_barred_before: dict[str, tuple[str, ...]] = {}
 # By module: the variables that the program had set as its import began.
 _set_before: dict[str, dict[bytes, bytes]] = {}
 # By module: all the variables as its import ended.
@@ -55,6 +61,8 @@ _after: dict[str, dict[bytes, bytes]] = {}
 # In a worker: where it would be but for the client's `chdir`, and what each thread has been given.
 _home: str | None = None
 _this_thread = threading.local()
+# In a worker: what it had under each name that is barred now.
+_set_aside: dict[str, object] = {}
 
 
 def inherited() -> set[str]:
@@ -62,11 +70,21 @@ def inherited() -> set[str]:
     return {os.fsdecode(name) for name, it in _inherited.items() if _store.get(name) is it}
 
 
+def _is_chosen(folder: str | None) -> bool:
+    return folder != _first_folder or _core.has_named_own_folder()
+
+
+def _barred() -> tuple[str, ...]:
+    return (*sorted(name for name, it in sys.modules.copy().items() if it is None),)
+
+
 def note_import(name: str) -> None:
     _locales.note_import(name)
     _set_before[name] = {k: it for k, it in _store.copy().items() if it is not _inherited.get(k)}
-    if (folder := _folder()) != _first_folder:
+    if _is_chosen(folder := _folder()):
         _folders[name] = folder
+    if barred := _barred():
+        _barred_before[name] = barred
     if (decimal := _decimal()) and decimal[0][0] != _DEFAULT_PRECISION:
         _precisions[name] = decimal[0][0]
 
@@ -106,6 +124,11 @@ class Settings(NamedTuple):
     precisions: dict[str, int] | None = None
     late_variables: bytes = b""
     folder_since_init: str | None = None
+    # The modules that `None` in `sys.modules` bars, and by module those barred as its import began.
+    barred: tuple[str, ...] = ()
+    barred_before: dict[str, tuple[str, ...]] | None = None
+    # The pickle of what numpy's errors call.
+    numpy_callback: bytes = b""
 
     def are_renewed(self) -> bool:
         """Whether `apply_to_thread` has any to set."""
@@ -124,7 +147,8 @@ def glance() -> tuple[object, ...]:
     """It differs after a change to any of the rest."""
     limit, registrations = sys.getrecursionlimit(), abc.get_cache_token()
     of_libraries = _decimal(), _numpy_errors(), _locales.glance(), _options.glance()
-    return _folder(), limit, registrations, warnings.filters[:], of_libraries, _logging.inputs()()
+    of_imports = _folder(), _core.has_named_own_folder(), _barred(), _numpy_callback()
+    return of_imports, limit, registrations, warnings.filters[:], of_libraries, _logging.inputs()()
 
 
 def probes() -> list[_options.Probe]:
@@ -147,6 +171,33 @@ def _decimal() -> tuple[Any, ...] | None:
 def _numpy_errors() -> dict[str, str] | None:
     read = getattr(sys.modules.get("numpy"), "geterr", None)
     return read() if read else None
+
+
+def _numpy_callback() -> object:
+    read = getattr(sys.modules.get("numpy"), "geterrcall", None)
+    return read() if read else None
+
+
+def _pickled_numpy_callback(errors: dict[str, str] | None) -> bytes:
+    if not (errors and {"call", "log"} & {*errors.values()} and (callback := _numpy_callback())):
+        return b""
+    try:
+        return bytes(cloudpickle.dumps(callback))
+    except Exception as error:
+        return pickle.dumps(Unshipped(f"numpy's seterrcall cannot be sent to a task ({error})"))
+
+
+class _NumpyCallback:
+    """It is loaded at its first use, as it may need the program's modules."""
+
+    def __init__(self, pickled: bytes) -> None:
+        self._load = functools.cache(lambda: pickle.loads(pickled))
+
+    def __call__(self, *args: object) -> object:
+        return self._load()(*args)
+
+    def write(self, text: str) -> object:
+        return self._load().write(text)
 
 
 def describe(connecting: Mapping[str, set[str]] = {}) -> Settings | None:
@@ -172,7 +223,7 @@ def describe(connecting: Mapping[str, set[str]] = {}) -> Settings | None:
             earlier.setdefault(module, {})[os.fsencode(name)] = None
     settings = Settings(
         variables,
-        folder if folder != _first_folder else None,
+        folder if _is_chosen(folder) else None,
         _folders.copy(),
         limit if limit != _DEFAULT_RECURSION else None,
         # Any other action only prints.
@@ -187,6 +238,9 @@ def describe(connecting: Mapping[str, set[str]] = {}) -> Settings | None:
         _precisions.copy(),
         _core.describe_late_variables(variables, _inherited),
         folder if _core.has_moved_since_init() else None,
+        _barred(),
+        _barred_before.copy(),
+        _pickled_numpy_callback(errors),
     )
     return settings if any(settings) else None
 
@@ -222,6 +276,29 @@ def apply_to_process(settings: Settings) -> None:
         _locales.apply(settings.locales[""])
     if settings.options:
         _options.install(settings.options)
+    _bar(settings.barred)
+
+
+@contextlib.contextmanager
+def barring(names: Iterable[str]) -> Iterator[None]:
+    before = [*_set_aside]
+    _bar(names)
+    try:
+        yield
+    finally:
+        _bar(before)
+
+
+def _bar(names: Iterable[str]) -> None:
+    """All others are let in again."""
+    modules: dict[str, Any] = sys.modules
+    for name in _set_aside.keys() - {*names}:
+        if (module := _set_aside.pop(name)) is None:
+            modules.pop(name, None)
+        else:
+            modules[name] = module
+    for name in {*names} - _set_aside.keys():
+        _set_aside[name], modules[name] = modules.get(name), None
 
 
 def _set_variables(variables: dict[bytes, bytes | None]) -> None:
@@ -254,6 +331,8 @@ def of_import(settings: Settings | None, module: str) -> Iterator[None]:
             stack.enter_context(_locales.of_import(settings.locales, module))
         if settings and (variables := (settings.earlier_variables or {}).get(module)):
             stack.enter_context(_with_variables(variables))
+        if settings and (settings.barred or settings.barred_before):
+            stack.enter_context(barring((settings.barred_before or {}).get(module, ())))
         if settings:
             stack.enter_context(lenient(settings, module))
         yield
@@ -383,6 +462,8 @@ def apply_to_thread(settings: Settings) -> None:
             import numpy
 
             numpy.seterr(**settings.numpy_errors)  # type: ignore[arg-type]
+            if settings.numpy_callback and not numpy.geterrcall():
+                numpy.seterrcall(_NumpyCallback(settings.numpy_callback))
     if settings.options:
         _options.apply()
     # Last, as an import may add filters.

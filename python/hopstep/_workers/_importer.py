@@ -28,6 +28,7 @@ from hopstep._modules import _restore
 from hopstep._process import _variables
 from hopstep._saved import v0_4
 from hopstep._workers import _numba
+from hopstep.exceptions import StateError
 
 _bundle: _core.Bundle
 is_in_working_dir = False
@@ -128,10 +129,23 @@ class _Finder:
             first = PathFinder.find_spec(name, sys.path[:1])
             if first and first.origin and os.path.realpath(first.origin) not in ours:
                 return first
+            if not (os.path.exists(sys.path[0]) or _is_shipped_from(sys.path[0], clients_path)):
+                _files.refuse(
+                    StateError(
+                        f"the task has put {sys.path[0]} first on sys.path, and this node lacks "
+                        f"it, so {name} may not be the module that the client would import. "
+                        "Import it at the top of its module"
+                    )
+                )
         # An installed package has won over the bare folder that holds this file.
         if is_file and path and not any(map(_is_ours, path)) and PathFinder.find_spec(name, path):
             return None
         return _spec(name, clients_path) if is_file else _namespace(name, clients_path, path)
+
+
+def _is_shipped_from(folder: str, path: str) -> bool:
+    inside = os.path.normpath(folder) + os.sep
+    return path.startswith(inside) or os.fspath(_bundle.locate(path)).startswith(inside)
 
 
 def _is_ours(folder: str) -> bool:

@@ -46,6 +46,8 @@ struct Collector {
     /// `sys.path`, at the last search.
     path: Vec<Py<PyAny>>,
     imported: Modules,
+    /// Those that have been reloaded with another text.
+    edited: FxHashSet<String>,
     named: Named,
     env: RuntimeEnv,
     versions: Versions,
@@ -127,6 +129,10 @@ pub fn has_moved_since_init() -> bool {
 pub fn is_shipped(name: &str) -> bool {
     let collector = COLLECTOR.lock();
     collector.imported.get(name).is_some_and(|it| !collector.env.excludes(it.path(), &collector.roots))
+}
+
+pub fn is_edited(name: &str) -> bool {
+    COLLECTOR.lock().edited.contains(name)
 }
 
 /// Whether workers must have this module themselves.
@@ -358,7 +364,10 @@ impl Collector {
 
     fn read(&mut self, name: &str, file: &Path) {
         if let Ok(text) = fs::read(file) {
-            self.imported.insert(name.to_owned(), Source { path: file.into(), text: Some(text.into()) });
+            let source = Source { path: file.into(), text: Some(text.into()) };
+            if self.imported.insert(name.to_owned(), source.clone()).is_some_and(|it| it != source) {
+                self.edited.insert(name.to_owned());
+            }
             self.named.scan_again(name);
             crate::files::settle_files_soon();
             self.blob = None;
@@ -389,10 +398,22 @@ impl Collector {
             home.forget_what_has_gone();
             self.blob = None;
         }
-        let roots = [search_path, self.roots.clone()].concat();
+        let roots = [search_path.clone(), self.roots.clone()].concat();
         let is_excluded = |path: &Path| env.excludes(path, &roots);
         let mut imported = env.modules.clone();
         imported.retain(|name, _| !libraries.contains(top_level(name)) || is_module_asked_for(env, name));
+        // The plain call would import another module than `working_dir`'s.
+        let is_shadowed = |top: &str, source: &Source| {
+            let places = search_path.iter().map(|it| it.join(top));
+            let mut files = places.flat_map(|it| [it.join("__init__.py"), it.with_added_extension("py")]);
+            let first = files.find(|it| it.is_file() && !is_excluded(it));
+            first.is_some_and(|it| it.canonicalize().ok() != source.path().canonicalize().ok())
+        };
+        let tops = env.modules.iter().filter(|(name, it)| !name.contains('.') && it.text.is_some());
+        let tops = tops.filter(|(name, it)| !is_module_asked_for(env, name) && is_shadowed(name, it));
+        let shadowed: FxHashSet<_> = tops.map(|(name, _)| name.as_str()).collect();
+        let set_aside: Vec<_> =
+            imported.extract_if(.., |name, _| shadowed.contains(top_level(name))).collect();
         imported.extend(self.imported.clone().into_iter().filter(|(_, it)| !is_excluded(it.path())));
         let scope = Scope { roots: &roots, imported: &imported, libraries, is_excluded: &is_excluded };
         let (earlier, found) = (self.blob.take(), named.modules.clone());
@@ -405,6 +426,7 @@ impl Collector {
         let mut modules = named.modules.clone();
         modules.extend(imported);
         let mut extras: Extras = env.extras.clone();
+        extras.files.extend(set_aside.into_iter().filter_map(|(_, it)| Some((it.path, Some(it.text?)))));
         for (path, data) in &named.files {
             extras.files.entry(path.clone()).or_insert_with(|| data.clone());
         }

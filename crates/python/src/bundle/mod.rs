@@ -24,8 +24,8 @@ use bytes::Bytes;
 #[cfg(feature = "debugger")]
 pub use collect::imported_bytes;
 pub use collect::{
-    configure, current, has_moved_since_init, imported_text, imported_texts, is_installed, is_library,
-    is_shipped, name_imports, note_in_use, note_new_files, notice_definition, notice_imports,
+    configure, current, has_moved_since_init, imported_text, imported_texts, is_edited, is_installed,
+    is_library, is_shipped, name_imports, note_in_use, note_new_files, notice_definition, notice_imports,
     notice_replaced, read_ahead, shipped_source, words_of,
 };
 pub use hooks::watch_imports;

@@ -192,7 +192,7 @@ impl Named {
             }
             for entry in entries {
                 let stem = entry.strip_suffix(".py").unwrap_or(&entry);
-                match name.as_ref().filter(|_| stem.chars().all(is_word)) {
+                match name.as_ref().filter(|_| is_module(stem, &entry)) {
                     Some(name) => {
                         queue.push_back((Some(format!("{name}.{stem}")), place.join(stem), depth + 1))
                     }
@@ -223,6 +223,11 @@ impl Named {
         }
         Ok(fs::read(file).ok().map(Into::into))
     }
+}
+
+/// No `import` statement can name a file with a hyphen, but `import_module` can, and `pkgutil` lists it.
+pub fn is_module(stem: &str, file: &str) -> bool {
+    stem.chars().all(|it| is_word(it) || it == '-' && file.ends_with(".py"))
 }
 
 fn listing(folder: &Path, most: usize) -> BTreeSet<String> {

@@ -12,6 +12,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyModule, PyString};
 
 use super::home::{Home, identity};
+use super::named::is_module;
 use super::{Extras, Modules, Source, is_installed, is_word, too_large, top_level};
 use crate::imported;
 
@@ -157,7 +158,10 @@ impl RuntimeEnv {
 fn module_name(relative: &Path) -> Option<String> {
     let path = relative.to_str()?.strip_suffix(".py")?;
     let path = path.strip_suffix("/__init__").unwrap_or(path);
-    let is_importable = !path.starts_with("__") && path.chars().all(|it| is_word(it) || it == '/');
+    let is_importable = !path.starts_with("__") && {
+        let (packages, last) = path.rsplit_once('/').unwrap_or((path, ""));
+        packages.chars().all(|it| is_word(it) || it == '/') && is_module(last, ".py")
+    };
     is_importable.then(|| path.replace('/', "."))
 }
 

@@ -108,6 +108,7 @@ pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
         wrap_pyfunction!(rule::find_own, module),
         wrap_pyfunction!(rule::is_changed, module),
         wrap_pyfunction!(reach::note_declaration, module),
+        wrap_pyfunction!(settings::has_named_own_folder, module),
         wrap_pyfunction!(shape::is_own, module),
         wrap_pyfunction!(steps::steps, module),
         wrap_pyfunction!(verdict::survey_state, module),

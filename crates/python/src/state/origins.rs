@@ -128,18 +128,19 @@ pub fn reloads() -> u64 {
     ORIGINS.lock().reloads
 }
 
-/// Whether it is a plain class whose module now has another under its name.
+/// Whether its module now has another class under its name. One with a metaclass counts only after an edit.
 #[pyfunction]
 #[pyo3(signature = (class, /), text_signature = "(cls, /)")]
 pub fn is_from_before_reload(class: &Bound<'_, PyType>) -> PyResult<bool> {
     let py = class.py();
     let is_plain =
         class.get_type().is(py.get_type::<PyType>()) || class.get_type().is(imported!(py, "abc", "ABCMeta")?);
+    let counts = is_plain || class.module().is_ok_and(|it| bundle::is_edited(&it.to_string()));
     let successor = || {
         let home = imported!(py, "sys", "modules").ok()?.get_item(class.module().ok()?).ok()?;
         known(&super::dict_of(&home)?.get_item(class.qualname().ok()?).ok()??)
     };
-    Ok(is_plain && reloads() > 0 && known(class).is_none() && successor().is_some())
+    Ok(counts && reloads() > 0 && known(class).is_none() && successor().is_some())
 }
 
 /// Has each function pickled again, as after a reload.

@@ -15,7 +15,7 @@ use pyo3::types::{PyDict, PyList, PyString};
 use pyo3::{ffi, intern};
 
 use super::part::unset;
-use super::version::list_holds;
+use super::version::{list_holds, version};
 use crate::imported;
 
 /// See `hopstep._process._options.Probe`.
@@ -27,6 +27,7 @@ static SERIALS: AtomicU64 = AtomicU64::new(0);
 static LATEST: Mutex<Option<Arc<Settings>>> = Mutex::new(None);
 /// It stays set, as the event comes before the change, and another thread may launch in between.
 static HAS_CHANGED_FOLDER: AtomicBool = AtomicBool::new(false);
+static HAS_NAMED_OWN_FOLDER: AtomicBool = AtomicBool::new(false);
 
 pub struct Settings {
     process: Process,
@@ -42,7 +43,7 @@ pub struct Settings {
 struct Process {
     folder: Option<PathBuf>,
     locale: CString,
-    numbers: [usize; 3],
+    numbers: [usize; 4],
     warning_filters: Vec<Py<PyAny>>,
 }
 
@@ -54,8 +55,19 @@ struct Decimal {
 }
 
 /// As `os.chdir` is called.
-pub fn note_chdir() {
+pub fn note_chdir(to: Option<PathBuf>) {
     HAS_CHANGED_FOLDER.store(true, Relaxed);
+    let stays =
+        to.and_then(|it| it.canonicalize().ok()).is_some_and(|it| std::env::current_dir().ok() == Some(it));
+    if stays && !HAS_NAMED_OWN_FOLDER.swap(true, Relaxed) {
+        super::invalidate();
+    }
+}
+
+/// Whether the program has changed to the folder that it was in. One that only comes back to it has undone a change.
+#[pyfunction]
+pub fn has_named_own_folder() -> bool {
+    HAS_NAMED_OWN_FOLDER.load(Relaxed)
 }
 
 /// The serial of the settings as they now are.
@@ -126,11 +138,13 @@ impl Process {
     }
 }
 
-/// The recursion limit, and the counts of modules and of cached texts.
-fn numbers(py: Python<'_>) -> PyResult<[usize; 3]> {
+/// The recursion limit, the counts of modules and of cached texts, and the version of `sys.modules`.
+fn numbers(py: Python<'_>) -> PyResult<[usize; 4]> {
     // SAFETY: Python's lock is held.
     let limit = unsafe { ffi::Py_GetRecursionLimit() } as usize;
-    Ok([limit, imported!(py, "sys", "modules")?.len()?, imported!(py, "linecache", "cache")?.len()?])
+    let modules = imported!(py, "sys", "modules")?.cast::<PyDict>()?;
+    let texts = imported!(py, "linecache", "cache")?.len()?;
+    Ok([limit, modules.len(), texts, version(modules).unwrap_or_default() as usize])
 }
 
 /// `catch_warnings` puts another list there.
