@@ -89,30 +89,6 @@ def test_an_exit_handler_spares_a_table_that_its_tasks_have_written(shared_clust
     expect(run_script(script, cluster=shared_cluster).stdout, "(50,)\n")
 
 
-SHOP = """
-import sqlite3
-def run(text): return sqlite3.connect(f"{__file__}.db", isolation_level=None).execute(text)
-run("create table if not exists orders (n)")
-def orders(): return run("select n from orders").fetchall()
-"""
-
-
-@known("an import may as well be building a look-up table of its own there")
-def test_a_database_that_an_import_opens_in_the_nodes_copy_has_the_clients_rows(compare):
-    script = "import shop\ninit(py_modules=['shop'])\nshop.run('insert into orders values (1)')\n"
-    script += "PLAIN or os.rename('shop', 'far')\nprint(call(shop.orders))"
-    compare(script, {"shop/__init__.py": SHOP})
-
-
-@known("a node's copy has the data as it was shipped")
-def test_an_edit_of_data_in_py_modules_reaches_the_nodes_copy(compare):
-    shop = "def rate(): return open(__file__.replace('__init__.py', 'rate.txt')).read()"
-    script = "import pathlib, shop\ninit(py_modules=['shop'])\n"
-    script += "pathlib.Path('shop/rate.txt').write_text('new')\nassert call(shop.rate) == 'new'\n"
-    script += "PLAIN or os.rename('shop', 'far')\nprint(call(shop.rate))"
-    compare(script, {"shop/__init__.py": shop, "shop/rate.txt": "old"})
-
-
 RULES = """
 import configparser, glob, os
 (CONFIG := configparser.ConfigParser())["paths"] = {"rules": os.path.dirname(__file__)}

@@ -236,3 +236,38 @@ def test_a_task_has_numpys_callback_for_errors(run, callback):
     script = f"import m, numpy\nnumpy.seterrcall({callback}), numpy.seterr(all='call')\n"
     files = {"m.py": "def say(kind, _): print(kind)"}
     assert run(script + "call(lambda: numpy.exp(1e4))", files) == ["overflow"]
+
+
+# Without its folder, the client is as on another machine.
+FAR = "os.rename('shop', 'far'), print(tried({})), os.rename('far', 'shop')\n"
+ORDERS = """
+import sqlite3
+db = sqlite3.connect(f"{{__file__}}.db", isolation_level=None)
+db.executescript("pragma journal_mode={}; create table if not exists orders (n)")
+db.execute("pragma wal_checkpoint(truncate)")
+def orders(): return db.execute("select count(*) from orders").fetchone()[0]
+"""
+
+
+@pytest.mark.parametrize(("mode", "said"), [("delete", "1"), ("wal", "StateError")])
+def test_a_database_in_the_nodes_copy_has_the_clients_rows_or_raises(run, mode, said):
+    script = f"{TRIED}{SHIPS}shop.db.execute('insert into orders values (1)'), call(lambda: 0)\n"
+    files = {"shop/__init__.py": ORDERS.format(mode)}
+    assert run(script + FAR.format("shop.orders"), files) == [said]
+
+
+@pytest.mark.parametrize(
+    "edit", ["shop.RATES.write_text(it)", "os.system(f'echo {it} > new; mv new {shop.RATES}')"]
+)
+def test_an_edit_of_data_in_py_modules_reaches_the_nodes_copy_or_raises(run, edit):
+    script = f"{TRIED}{SHIPS}for it in 'abbcd':\n    {edit}, call(lambda: 0)\n    "
+    said = run(script + FAR.format("shop.read"), FILES)
+    assert said == ["a", "b", "b", "c", "StateError"]
+
+
+def test_a_shipped_log_that_keeps_growing_fails_no_task_and_costs_few_workers(run):
+    shop = "import logging, os\nlogging.basicConfig(filename=__file__ + '.log')\n"
+    script = f"""{TRIED}{SHIPS}pids = [shop.logging.error('a') or call(shop.f) for _ in range(20)]
+print(len({{*pids[5:]}}) < 10)
+{FAR.format("lambda: shop.f() > 0")}"""
+    assert run(script, {"shop/__init__.py": shop + "def f(): return os.getpid()"}) == ["True"] * 2

@@ -310,6 +310,10 @@ fn hear_in_worker(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
     if event == b"open" && file.is_instance_of::<PyInt>() {
         return Ok(());
     }
+    let is_read = event == b"open" && flags & libc::O_ACCMODE != libc::O_WRONLY && flags & libc::O_TRUNC == 0;
+    if is_read || event == b"sqlite3.connect" {
+        stray_writes::note_read(&file, !is_read)?;
+    }
     if event == b"open" && flags & (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) == libc::O_RDONLY {
         return of_worker!(py, "note_read")?.call1((file,)).map(drop);
     }

@@ -66,7 +66,7 @@ pub fn current(py: Python<'_>) -> PyResult<Arc<Blob>> {
     notice_imports(py)?;
     let path = imported!(py, "sys", "__dict__")?.get_item(intern!(py, "path"))?;
     let has_new_files = MAY_HAVE_NEW_FILES.load(Relaxed);
-    if let Collector { blob: Some(blob), path: searched, env, .. } = &*COLLECTOR.lock()
+    if let Collector { blob: Some(blob), path: searched, env, .. } = COLLECTOR.lock().with_edits()
         && env.home.as_ref().is_none_or(Home::is_whole)
         && !has_new_files
         && path.cast::<PyList>().map_or(true, |it| state::list_holds(it, searched))
@@ -306,6 +306,13 @@ fn is_in_libraries(file: &Path, stdlib: &Path) -> bool {
 }
 
 impl Collector {
+    fn with_edits(&mut self) -> &Self {
+        if self.env.edits.as_mut().is_some_and(|it| it.catch_up(&mut self.env.extras.files)) {
+            self.blob = None;
+        }
+        self
+    }
+
     /// Gives the spec that it replaces.
     fn add(
         &mut self,
@@ -448,6 +455,7 @@ impl Collector {
         };
         let bundle = Bundle { python, modules, extras };
         let mut bytes = wire::encode_one(&bundle);
+        env.edits.iter().for_each(|it| it.append_to(&mut bytes));
         env.home.iter().for_each(|it| it.append_to(&mut bytes));
         self.versions.append_to(&mut bytes, &names, sites);
         needs.append_to(&mut bytes);

@@ -56,6 +56,11 @@ pub fn places_at_hand(bundle: &[u8]) -> Vec<PathBuf> {
     places.filter(is_there).map(|(path, _)| path.into()).collect()
 }
 
+/// All of a bundle that comes before it.
+pub fn before(bundle: &[u8]) -> &[u8] {
+    trailer::split::<Home>(versions::split(bundle).0, MARK).0
+}
+
 fn boot() -> Option<Vec<u8>> {
     fs::read("/proc/sys/kernel/random/boot_id").ok()
 }

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 
 use super::bytecode::Entry;
 use super::import_lines::ImportLines;
-use super::{Bundle, MAIN, home, is_word, mirror, python_version};
+use super::{Bundle, MAIN, edits, home, is_word, mirror, python_version};
 use crate::imported;
 
 static INSTALLED: OnceLock<Py<Installed>> = OnceLock::new();
@@ -32,6 +32,8 @@ pub struct Installed {
     written: OnceLock<(File, PathBuf)>,
     /// Those of `py_modules` for which the client's own folder serves.
     at_hand: Vec<PathBuf>,
+    /// The files that the client has changed since it last shipped them.
+    pub(super) outdated: BTreeSet<OsString>,
     bytecode: PathBuf,
 }
 
@@ -52,7 +54,7 @@ pub fn install(py: Python<'_>, code: &[u8], node: &str) -> Result<(), String> {
     if !bundle.extras.asked_for.is_empty() {
         crate::files::listen();
     }
-    let at_hand = home::places_at_hand(code);
+    let (at_hand, outdated) = (home::places_at_hand(code), edits::outdated(code));
     let enter = || {
         #[cfg(feature = "debugger")]
         if let Some(script) =
@@ -60,8 +62,10 @@ pub fn install(py: Python<'_>, code: &[u8], node: &str) -> Result<(), String> {
         {
             super::mended::renew_functions(py, script)?;
         }
-        let installed =
-            Py::new(py, Installed { bundle, contents, folder, written: OnceLock::new(), at_hand, bytecode })?;
+        let installed = Py::new(
+            py,
+            Installed { bundle, contents, folder, written: OnceLock::new(), at_hand, outdated, bytecode },
+        )?;
         py.import("hopstep._workers._importer")?
             .call_method1("enter", (INSTALLED.get_or_init(|| installed),))
             .map(drop)

@@ -2,6 +2,7 @@
 
 mod bytecode;
 mod collect;
+mod edits;
 mod home;
 mod hooks;
 mod import_lines;

@@ -11,6 +11,7 @@ use pyo3::exceptions::{PyOSError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyModule, PyString};
 
+use super::edits::Edits;
 use super::home::{Home, identity};
 use super::named::is_module;
 use super::{Extras, Modules, Source, is_installed, is_word, too_large, top_level};
@@ -24,6 +25,7 @@ pub struct RuntimeEnv {
     pub(super) modules: Modules,
     pub(super) extras: Extras,
     pub(super) preload: Vec<String>,
+    pub(super) edits: Option<Edits>,
     pub(super) home: Option<Home>,
     pub(super) folder_at_init: Option<(u64, u64)>,
     bytes: usize,
@@ -74,9 +76,10 @@ impl RuntimeEnv {
             env.take(&folder, &folder)?;
         }
         env.home = Home::of(&py_modules);
-        for place in py_modules {
-            env.take(&place, place.parent().unwrap_or(&place))?;
+        for place in &py_modules {
+            env.take(place, place.parent().unwrap_or(place))?;
         }
+        env.edits = Edits::of(&env.extras.files, &py_modules);
         Ok(env)
     }
 

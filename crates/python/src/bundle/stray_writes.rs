@@ -73,6 +73,23 @@ pub fn note_write(file: &Bound<'_, PyAny>, is_database: bool) -> PyResult<()> {
     Ok(())
 }
 
+/// In a worker that is about to read this file. The client's import may have read the same as a worker's does.
+pub fn note_read(file: &Bound<'_, PyAny>, is_database: bool) -> PyResult<()> {
+    let Some(bundle) = installed_bundle().map(Py::get).filter(|it| !it.outdated.is_empty()) else {
+        return Ok(());
+    };
+    let theirs = real(file).and_then(|it| bundle.clients_path(&it));
+    let Some(theirs) = theirs.filter(|it| bundle.outdated.contains(it.as_os_str())) else { return Ok(()) };
+    if !is_database && imported!(file.py(), "hopstep._files.worker", "is_importing")?.call0()?.is_truthy()? {
+        return Ok(());
+    }
+    Err(StateError::new_err(format!(
+        "{} has changed too much since init for py_modules to ship it again, so this node's copy is old. \
+         Keep it at a path that all nodes share, or pass its contents to the task",
+        theirs.display()
+    )))
+}
+
 /// Nothing shows what a command writes, so each file that it names is judged as the task ends.
 pub fn note_command(command: &Bound<'_, PyAny>, folder: Option<PathBuf>) -> PyResult<()> {
     let py = command.py();
