@@ -89,20 +89,6 @@ def test_an_exit_handler_spares_a_table_that_its_tasks_have_written(shared_clust
     expect(run_script(script, cluster=shared_cluster).stdout, "(50,)\n")
 
 
-RULES = """
-import configparser, glob, os
-(CONFIG := configparser.ConfigParser())["paths"] = {"rules": os.path.dirname(__file__)}
-def rules(): return len(glob.glob(CONFIG["paths"]["rules"] + "/*.txt"))
-"""
-
-
-@known("a library's object travels whole, with the client's path")
-def test_a_path_in_a_librarys_object_is_the_nodes(compare):
-    script = "import shop\ninit(py_modules=['shop'])\n"
-    script += "PLAIN or os.rename('shop', 'far')\nprint(call(shop.rules))"
-    compare(script, {"shop/__init__.py": RULES, "shop/a.txt": ""})
-
-
 @known("a bundle has only files")
 def test_a_working_dir_has_its_empty_folders(compare):
     script = "init(working_dir='.')\nprint(call(lambda: os.path.isdir('out')))"

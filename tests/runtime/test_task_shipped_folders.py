@@ -10,13 +10,12 @@ import importlib.resources
 DATA = importlib.resources.files("shop")
 def rules(): return sorted(it.name for it in DATA.glob("*.txt"))
 """
-FAR = known("a worker is given the client's path")
 
 
 @pytest.mark.parametrize(
     ("change", "found"),
     [
-        pytest.param("os.rename('shop', 'far')", "a.txt", marks=FAR),
+        ("os.rename('shop', 'far')", "a.txt"),
         ("(shop.DATA / 'b.txt').touch()", "a.txt b.txt"),
     ],
     ids=["another machine", "the client's"],
@@ -32,7 +31,30 @@ def test_a_resources_path_that_an_import_keeps_leads_to_the_files(
         {change}
         print(*hopstep.get(hopstep.remote(shop.rules).remote()))
     """)
-    expect(run_script(script, cluster=shared_cluster, cwd=script.parent).stdout, f"{found}\n")
+    assert run_script(script, cluster=shared_cluster, cwd=script.parent).stdout == f"{found}\n"
+
+
+RULES = """
+import configparser, glob, os
+(CONFIG := configparser.ConfigParser())["paths"] = {"rules": os.path.dirname(__file__)}
+CONFIG["fees"] = {"rate": os.environ.get("RATE", "1")}
+def rules(): return len(glob.glob(CONFIG["paths"]["rules"] + "/*.txt")), CONFIG["fees"]["rate"]
+"""
+MIXED = known("an object that differs in anything else travels whole, with the client's path")
+
+
+@pytest.mark.parametrize("rate", ["1", pytest.param("7", marks=MIXED)])
+def test_a_path_in_a_librarys_object_is_the_nodes(shared_cluster, write_script, rate):
+    write_script(RULES, "shop/__init__.py")
+    write_script("", "shop/a.txt")
+    script = write_script("""
+        import hopstep, os, shop
+        hopstep.init(runtime_env=dict(py_modules=[shop]))
+        os.rename("shop", "far")
+        print(*hopstep.get(hopstep.remote(shop.rules).remote()))
+    """)
+    done = run_script(script, cluster=shared_cluster, cwd=script.parent, env={"RATE": rate})
+    expect(done.stdout, f"1 {rate}\n")
 
 
 def test_a_resource_that_the_client_has_removed_is_gone(shared_cluster, write_script):

@@ -27,6 +27,7 @@ from hopstep._files.worker import stands_for
 from hopstep._modules import (
     _connections,
     _contents,
+    _copy_paths,
     _early,
     _guards,
     _hashes,
@@ -554,7 +555,9 @@ def local(
     """Ours, if it names this process or machine, or a file that the client has at another path."""
     ours, theirs = _find(path), pickle.loads(pickled)
     if type(ours) is not type(theirs):
-        return theirs
+        # One from `importlib.resources` is in the node's copy, which may be all that it has.
+        is_resource = isinstance(ours, type(theirs)) and isinstance(ours, PurePath)
+        return ours if is_resource and _copy_paths.is_in_use(os.fspath(ours)) else theirs
     if names_client:
         return ours if ours in (os.getpid(), str(os.getpid()), os.uname().nodename) else theirs
     bundle = _core.installed_bundle()
@@ -862,6 +865,8 @@ def _will_do(ours: list[object], island: Island) -> bool:
     if island.digest is None or any(it is Unset for it in ours):
         return False
     known = fingerprint(ours)
+    if known and known.digest != island.digest and known.size <= _MOST_GUARDED:
+        known = fingerprint(it) if (it := _copy_paths.as_clients(ours)) else None
     return known is not None and known.digest == island.digest
 
 

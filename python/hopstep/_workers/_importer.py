@@ -24,7 +24,7 @@ from typing import Any
 from hopstep import _core
 from hopstep._files import set_ups, tables
 from hopstep._files import worker as _files
-from hopstep._modules import _restore
+from hopstep._modules import _copy_paths, _restore
 from hopstep._process import _variables
 from hopstep._saved import v0_4
 from hopstep._workers import _numba
@@ -110,6 +110,8 @@ def _spec(name: str, path: str) -> ModuleSpec | None:
     location = _location(path, is_package or "." in name)
     if is_package:
         _Folder(os.path.dirname(path), os.path.dirname(location))
+    if location != path and not os.path.exists(path):
+        _copy_paths.folders.add(os.path.dirname(location))
     return spec_from_file_location(name, location, loader=_Loader(name, location, path))
 
 
