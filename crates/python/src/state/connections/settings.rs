@@ -24,7 +24,12 @@ impl Setting {
     /// Another thread may not be allowed to ask.
     pub fn has_changed(&self, connection: &Bound<'_, PyAny>) -> bool {
         let now = connection.getattr(self.name.bind(connection.py()));
-        now.is_ok_and(|it| !it.is(&self.value) && summary(&it).as_ref() != Some(&self.summary))
+        let is_same = |it: &Bound<'_, PyAny>| {
+            it.is(&self.value)
+                || it.is_exact_instance_of::<PyString>() && it.eq(&self.value).unwrap_or(false)
+                || summary(it).as_ref() == Some(&self.summary)
+        };
+        now.is_ok_and(|it| !is_same(&it))
     }
 }
 
@@ -35,8 +40,8 @@ pub fn is_connection(class: &Bound<'_, PyType>) -> bool {
 }
 
 pub fn is_closed(connection: &Bound<'_, PyAny>) -> bool {
-    let closed = connection.getattr(intern!(connection.py(), "closed"));
-    closed.is_ok_and(|it| is_constant(&it) && it.is_truthy().unwrap_or(false))
+    let closed = connection.getattr_opt(intern!(connection.py(), "closed")).ok().flatten();
+    closed.is_some_and(|it| is_constant(&it) && it.is_truthy().unwrap_or(false))
 }
 
 /// The `wanted` attributes that a library's class lets its users set, and whose values have a summary.
