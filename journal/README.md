@@ -549,6 +549,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1070 [Preloading for code that sets variables](1070-preloading-under-variables.md)
 - 1071 [A service that imports scikit-learn never warmed up](1071-one-import-and-no-second.md)
 - 1110 [A worker gave way in mid-work, and a library saw a later variable](1110-giving-way-and-late-variables.md)
+- 2442 [Done-callbacks were still lost at the very end](2442-callbacks-at-the-very-end.md)
 
 ### Memory
 
@@ -749,6 +750,9 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2420 [A fence at the system call](2420-a-fence-at-the-system-call.md)
 - 2421 [Set-ups behind the fence](2421-set-ups-behind-the-fence.md)
 - 2422 [A task's removal waits for its client](2422-a-tasks-removal-waits-for-its-client.md)
+- 2443 [Three ways in which a task still had another package than its client](2443-the-package-that-a-task-gets.md)
+- 2444 [Three more ways to lose a shared file's rows](2444-a-shared-files-rows.md)
+- 2446 [Data that was edited after `init` was old in a node's copy](2446-edited-data-was-old-in-a-nodes-copy.md)
 
 ### Module state
 
@@ -874,6 +878,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2240 [Carrying psycopg2's session was undone](2240-carrying-psycopg2s-session-was-undone.md)
 - 2241 [A cursor misses its connection's autocommit](2241-a-cursor-missed-its-connections-autocommit.md)
 - 2440 [A connection's settings are compared, and not carried](2440-connections-are-compared.md)
+- 2445 [Small differences from the plain call](2445-settings-that-missed-tasks.md)
 
 ### Links and clients
 
