@@ -39,6 +39,7 @@ The fourth row is why a library's import pauses the tracer. A paused thread's ca
 - **A refused call fails, and the worker lives.** The trial advised killing it, as psycopg2 hung after a refused send. No send is refused here, and a live worker can raise `StateError` with a traceback. Only code that retries for ever is killed.
 - **Only the client's disk is guarded.** On a disk that the client's import has not set up, two workers race to `CREATE TABLE`, and the loser of a fair race would be refused.
 - **The debugger's copy is cloned with `CLONE_UNTRACED`.** Otherwise an expression typed in a fenced import could be refused, and so fail the job.
+- **The tripwire never takes another's handler of `SIGSYS`.** At first it did, which killed the debugger's copy, whose filter traps each `openat`, as soon as an expression imported a module. With such a handler the code is traced from its start.
 
 ## What it breaks
 

@@ -249,3 +249,23 @@ with Session() as session:
 print(hopstep.get(ref), m.ROWS.read_text())
 """
     assert run("", script, n="from m import *\nsh('true')\nLAST = 1\n").stdout == "2\nran client\n"
+
+
+@pytest.mark.debugger
+def test_an_expression_may_import_a_module_that_the_client_has(run):
+    script = """
+from hopstep.debug import Session
+import n
+with Session() as session:
+    session.break_at('f')
+    with session.marking(): ref = hopstep.remote(m.f).remote()
+    print(session.wait(timeout=20).eval('__import__("n").TEXT'))
+"""
+    assert run("", script, n="import os\nTEXT = open(os.devnull).read()").stdout == "''\n"
+
+
+def test_the_programs_own_handler_of_sigsys_stays(run):
+    module = "import signal\nGOT = []\nsignal.signal(signal.SIGSYS, lambda *_: GOT.append(1))\n"
+    module += "def f(): return signal.raise_signal(signal.SIGSYS) or GOT"
+    module += "\ndef g():\n    import o\n    return f()"
+    assert run(module, "import o\nprint(call(m.g))", o="").stdout == "[1]\n"

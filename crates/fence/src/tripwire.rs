@@ -27,6 +27,11 @@ pub fn set() -> bool {
     let is_ready = unsafe {
         let (mut blocked, mut action) = (zeroed(), zeroed::<libc::sigaction>());
         libc::pthread_sigmask(libc::SIG_BLOCK, null(), &mut blocked);
+        libc::sigaction(libc::SIGSYS, null(), &mut action);
+        // A seccomp filter's traps need their handler, as in the copy that evaluates an expression.
+        if ![libc::SIG_DFL, on_call as *const () as usize].contains(&action.sa_sigaction) {
+            return false;
+        }
         action.sa_sigaction = on_call as *const () as usize;
         action.sa_flags = libc::SA_SIGINFO | libc::SA_NODEFER;
         libc::sigaction(libc::SIGSYS, &action, null_mut());
