@@ -145,6 +145,8 @@ pub enum Message {
     Title(ObjectId, TitleMessage),
     Echo(Box<Echo>),
     Actors(Box<crate::actors::ActorMessage>),
+    /// Climbs from an attempt below a timeout: it has spent this much longer in starting up.
+    StartingUp(Descendant, Duration),
     #[cfg(feature = "debugger")]
     Debug(Box<debug::Debug>),
 }
@@ -203,6 +205,8 @@ pub struct Haste {
     pub left: Option<Duration>,
     /// Its caller is giving up on others like it, so the newest of them go first.
     pub is_rushed: bool,
+    /// An ancestor has a `timeout`, so a slow start-up is to be reported.
+    pub is_below_timeout: bool,
 }
 
 /// What an executor may do with a task in place of running it.
@@ -313,14 +317,14 @@ pub struct Echo {
     pub gathering: u64,
     pub way_back: Vec<PeerId>,
     /// `None` on its way back.
-    pub below: Option<EchoSource>,
+    pub below: Option<Descendant>,
     /// It has turned round below a node that is lost, so news from further up may come later, or never.
     pub is_cut_short: bool,
 }
 
-/// Where an echo that is on its way up comes from.
+/// Where a message that climbs through a task's ancestors comes from.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum EchoSource {
+pub enum Descendant {
     /// A task that the receiver owns.
     Task(TaskId),
     /// The trail of an attempt that has ended on the sender.

@@ -22,6 +22,8 @@ use crate::{
 
 /// How long an interrupted task's `finally` blocks may take, and a leaving worker's exit handlers.
 pub const CLEAN_UP_TIME: Duration = Duration::from_secs(5);
+/// How much longer than its timeout a task may take to import, and to wait for its descendants' start-ups.
+pub const IMPORT_GRACE: Duration = Duration::from_secs(300);
 /// A task that blocks within this time of its start need not wait for a slot.
 pub const BRIEF_TURN: Duration = Duration::from_millis(2);
 
@@ -246,9 +248,10 @@ pub enum FromWorker {
     Abandon,
     /// A client's last message.
     Leave,
-    /// Only for a task that has a timeout: what it is about to load may take this much longer than that.
+    /// For a task that has a timeout, or whose loading has come to an import: what it is about to load may take this much
+    /// longer than its timeout.
     Loading(Ticket, Duration),
-    /// Only for a task that has a timeout, as its code is about to be called.
+    /// Only after `Loading`, or for a marked task, as its code is about to be called.
     Started(Ticket),
     Finished {
         ticket: Ticket,

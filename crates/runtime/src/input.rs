@@ -91,6 +91,7 @@ impl<H: Host> Runtime<H> {
             Message::JobStatus(job, status) => saved::take_job_status(self, from, job, status),
             Message::Survey(message) => survey::on_survey(self, from, *message),
             Message::Actors(message) => crate::actors::on_message(self, from, *message),
+            Message::StartingUp(below, took) => executor::take_starting_up(self, from, below, took),
             Message::Late(task) => executor::take_late(self, from, task),
             Message::Survivor(message) => saved::on_survivor_message(self, from, *message),
             Message::JobSaved(job, saved) => saved::take_save_answer(self, job, saved),

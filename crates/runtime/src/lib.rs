@@ -234,6 +234,7 @@ impl<H: Host> Runtime<H> {
         match alarm {
             Alarm::Request(request) => requests::request_timed_out(self, request),
             Alarm::Loading(ticket) => executor::loading_timed_out(self, ticket),
+            Alarm::StartUp(ticket) => executor::report_start_up(self, ticket),
             Alarm::Attempt(ticket) => executor::attempt_timed_out(self, ticket),
             Alarm::Deadline(task) => owner::check_deadline(self, task),
             Alarm::Tick => executor::tick(self),

@@ -15,6 +15,7 @@ pub enum Alarm<A> {
     Request(u64),
     Attempt(Ticket),
     Loading(Ticket),
+    StartUp(Ticket),
     Deadline(TaskId),
     Tick,
     Outbox,

@@ -85,6 +85,8 @@ struct Task<'py> {
     py: Python<'py>,
     worker: &'static Worker,
     started: Started,
+    /// The node has been told that it is loading.
+    has_imported: bool,
     /// The arguments and then the value of each dependency. Their refs are held until the end.
     inputs: SmallVec<[Received; 1]>,
     /// Whether the function's captured refs are watched for this call.
@@ -96,10 +98,13 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
     let (attempt, began) = (started.attempt.clone(), monotonic());
     seat.begin(attempt.ticket, began);
     let _working = Working::on(&attempt, false);
-    let mut task = Task { py, worker, started, inputs: SmallVec::new(), is_watched: false };
+    let mut task =
+        Task { py, worker, started, inputs: SmallVec::new(), has_imported: false, is_watched: false };
     worker.check_preloads(py);
     // In a shared worker, an import that is cut short would spoil the other tasks' modules.
-    let loaded = task.take_inputs().and_then(|()| {
+    let loaded;
+    (loaded, task.has_imported) = loading::tell_if_importing(attempt.ticket, || {
+        task.take_inputs()?;
         if worker.is_on_main_thread() { attempt.interruptibly(py, || task.load()) } else { task.load() }
     });
     worker.end_loading(py);
@@ -286,7 +291,7 @@ impl<'py> Task<'py> {
 
     fn call_in(&self, context: &Context<'py>, loaded: Loaded<'py>) -> PyResult<Returned<'py>> {
         let (py, offer) = (self.py, &self.started.offer);
-        let is_timed = self.options().timeout.is_some();
+        let is_timed = self.options().timeout.is_some() || self.has_imported;
         #[cfg(feature = "debugger")]
         let is_timed = is_timed || crate::debug::is_marked(offer);
         #[cfg(feature = "debugger")]

@@ -16,7 +16,7 @@ use hopstep_protocol::{
 };
 
 use super::admission::{Footprint, Need};
-use super::{deadlines, drain, large_results, paused_memory, running, slots, survivors, trails};
+use super::{deadlines, drain, large_results, paused_memory, running, slots, start_ups, survivors, trails};
 use crate::agent::{DebugAttempt, Records};
 use crate::cluster::outbox;
 use crate::lanes::LaneId;
@@ -41,6 +41,7 @@ pub struct Attempt<A: Records> {
     /// It is late, and that has been saved as its job's result.
     pub(super) is_job_over: bool,
     pub(super) is_rushed: bool,
+    pub is_below_timeout: bool,
     /// Its owner's `Start` is one of its prerequisites.
     pub(super) awaits_start: bool,
     /// Large arguments are one too, until they have all come.
@@ -122,6 +123,7 @@ impl<A: Records> Attempt<A> {
             due: None,
             is_job_over: false,
             is_rushed: false,
+            is_below_timeout: false,
             awaits_start: false,
             coming_arguments: None,
             state: AttemptState::Preparing(0),
@@ -250,6 +252,7 @@ pub fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run, has_argu
     (attempt.awaits_start, attempt.coming_arguments) = (awaits_start, (!has_arguments).then(Box::default));
     (attempt.due, attempt.is_rushed) =
         (run.haste.left.map(|left| rt.now.saturating_add(left)), run.haste.is_rushed);
+    attempt.is_below_timeout = run.haste.is_below_timeout;
     rt.executor.attempts.insert(ticket, attempt);
     if run.leeway == Leeway::Detour {
         paused_memory::note_detour(rt, ticket);
@@ -322,6 +325,9 @@ pub fn limit_loading(rt: &mut Runtime<impl Host>, ticket: Ticket, grace: Duratio
     if let Some(timeout) = attempt.and_then(|attempt| attempt.spec.call.options.timeout) {
         rt.timers.set(Alarm::Loading(ticket), rt.now.saturating_add(timeout).saturating_add(grace));
     }
+    if attempt.is_some_and(|attempt| attempt.is_below_timeout) {
+        start_ups::begin(rt, ticket, true);
+    }
 }
 
 /// A debugged attempt that has ever stopped or waited may have spent its time in a pause. So may any that has
@@ -347,6 +353,9 @@ pub fn loading_timed_out<H: Host>(rt: &mut Runtime<H>, ticket: Ticket) {
 pub fn start_clock(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     rt.timers.cancel(Alarm::Loading(ticket));
     running::note_started(rt, ticket);
+    if !rt.executor.start_ups.is_empty() {
+        start_ups::end(rt, ticket);
+    }
     let attempt = rt.executor.attempts.get(&ticket).filter(|attempt| !attempt.given_up);
     if let Some(timeout) = attempt.and_then(|attempt| attempt.spec.call.options.timeout) {
         rt.timers.set(Alarm::Attempt(ticket), rt.now.saturating_add(timeout));
@@ -418,6 +427,7 @@ fn conclude(rt: &mut Runtime<impl Host>, ticket: Ticket, mut verdict: Option<Ver
         rt.timers.cancel(Alarm::Attempt(ticket));
         rt.timers.cancel(Alarm::Loading(ticket));
     }
+    start_ups::forget(rt, ticket);
     if may_have_tape {
         crate::tapes::keep(rt, ticket, verdict.as_ref());
     }
@@ -460,7 +470,8 @@ pub fn send_verdict(
 
 pub fn abort_attempt(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId, why: Abort) {
     let Some(&ticket) = rt.executor.tickets.get(&(owner, task)) else { return };
-    if !agent::defers_abort(rt, ticket, why) {
+    if !agent::defers_abort(rt, ticket, why) && (why == Abort::Cancelled || !start_ups::lets_load(rt, ticket))
+    {
         let verdict = (why == Abort::Cancelled).then(|| Verdict::Failed(Failure::Cancelled, cancelled(task)));
         give_up(rt, ticket, verdict);
     }

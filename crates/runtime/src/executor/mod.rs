@@ -19,6 +19,7 @@ mod running;
 mod shares;
 mod slots;
 mod stalls;
+mod start_ups;
 mod starting;
 mod strays;
 mod survivors;
@@ -50,12 +51,15 @@ pub use self::slots::{
     tick, unschedule,
 };
 pub use self::stalls::{note_poll, take_holds_up};
+pub use self::start_ups::{report_start_up, take_starting_up};
 pub use self::starting::start_elsewhere;
 pub use self::strays::{cancel_below, cancel_everywhere, send_cancels};
 pub use self::survivors::{
     ask_for_heirs, forget_survivor, hand_survivor_to, offer_survivors, survivors_lost_peer,
 };
-pub use self::trails::{clear_trails, note_broken, on_trail_message, trails_lost_peer};
+pub use self::trails::{
+    as_descendant, clear_trails, note_broken, on_trail_message, parent_of, trails_lost_peer,
+};
 use crate::agent::Records;
 
 #[derive(Default)]
@@ -69,6 +73,7 @@ pub struct Executor<A: Records> {
     relief: relief::Relief,
     intake: intake::Intake,
     fence: fence::Fence,
+    start_ups: start_ups::StartUps,
     trails: trails::Trails,
     strays: strays::Strays,
     departures: departures::Departures,
@@ -147,6 +152,7 @@ impl<A: Records> Executor<A> {
     pub fn has_leftovers(&self) -> bool {
         !self.tickets.is_empty()
             || !self.admission.is_empty()
+            || !self.start_ups.is_empty()
             || !self.trails.is_empty()
             || !self.survivors.is_empty()
     }

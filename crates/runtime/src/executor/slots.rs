@@ -15,7 +15,9 @@ use smallvec::SmallVec;
 
 use super::blocking_history::BlockingHistory;
 use super::shares::Share;
-use super::{Attempt, AttemptState, admission, deadlines, fence, intake, running, shares, starting};
+use super::{
+    Attempt, AttemptState, admission, deadlines, fence, intake, running, shares, start_ups, starting,
+};
 use crate::agent::{DebugAttempt, Records};
 use crate::lanes::{LaneId, Place};
 use crate::timers::Alarm;
@@ -410,8 +412,12 @@ pub(super) fn offer_to(
         debug: None,
         repeats: None,
     };
+    let starts_up = attempt.is_below_timeout && worker.readiness == Readiness::Starting;
     if worker.runnable > 1 || is_aside && rt.arrival_rate.is_at_longest_run() {
         keep_ticking(rt);
+    }
+    if starts_up {
+        start_ups::begin(rt, ticket, false);
     }
     workers::ship_functions(rt, id, offer.spec.call.function.group);
     for object in offer.spec.call.args.refs.iter().chain(offer.deps.iter().flat_map(|dep| &dep.refs)) {

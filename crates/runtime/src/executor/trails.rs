@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hopstep_protocol::peer::{CancelMode, Message, TrailMessage};
+use hopstep_protocol::peer::{CancelMode, Descendant, Message, TrailMessage};
 use hopstep_protocol::{JobId, PeerId, Spec, TaskDigest, TaskId, Ticket};
 
 use super::{Executor, cancel_everywhere, departures};
@@ -91,6 +91,22 @@ impl<A: Records> Executor<A> {
     pub fn parent_of_trail(&self, node: PeerId, ticket: Ticket) -> Option<Ticket> {
         self.trails.parents.get(&(node, ticket)).map(|(parent, _)| *parent)
     }
+}
+
+/// The attempt here, live or ended, that is above a descendant of which `from` speaks.
+pub fn parent_of(rt: &Runtime<impl Host>, from: PeerId, below: Descendant) -> Option<Ticket> {
+    match below {
+        Descendant::Task(task) => rt.owner.get(&task)?.launcher,
+        Descendant::Trail(ticket) => rt.executor.parent_of_trail(from, ticket),
+    }
+}
+
+/// The peer above an attempt, live or ended, and what that knows it as.
+pub fn as_descendant(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<(PeerId, Descendant)> {
+    Some(match rt.executor.get(&ticket) {
+        Some(attempt) if !attempt.given_up => (attempt.owner, Descendant::Task(attempt.known_as.0)),
+        _ => (rt.executor.owner_of_trail(ticket)?, Descendant::Trail(ticket)),
+    })
 }
 
 pub(super) fn is_unfinished_child(rt: &Runtime<impl Host>, parent: Ticket, child: TaskId) -> bool {

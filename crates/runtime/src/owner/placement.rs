@@ -274,7 +274,7 @@ pub fn dispatch(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
         attempt: owned.attempt,
         sharing: tasks::sharing(&rt.executor, owned),
         leeway,
-        haste: Haste { left, is_rushed: owned.is_rushed },
+        haste: Haste { left, is_rushed: owned.is_rushed, is_below_timeout: owned.is_below_timeout },
         deps: Vec::with_capacity(owned.spec.call.deps.len()),
         loans: Vec::new(),
         #[cfg(feature = "debugger")]

@@ -56,6 +56,7 @@ pub struct Owned<A: Records> {
     /// `None` too once it has passed.
     pub(super) deadline: Option<Deadline>,
     pub(super) is_rushed: bool,
+    pub(super) is_below_timeout: bool,
     /// It is cancelled or late, so it gets no more attempts.
     pub cancelled: bool,
     /// How a user has cancelled it.
@@ -148,6 +149,7 @@ impl<A: Records> Owned<A> {
             launched_at: Duration::ZERO,
             deadline: None,
             is_rushed: false,
+            is_below_timeout: false,
             cancelled: false,
             cancel: None,
             trails: Vec::new(),
@@ -261,6 +263,8 @@ pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch)
         FxBuildHasher.hash_one((it.spec.callers, rt.blobs.function_name(&it.spec.call))) as u32
     });
     let lineage = parent.map(|it| it.spec.lineage_of_child()).unwrap_or_default();
+    let is_below_timeout =
+        parent.is_some_and(|it| it.is_below_timeout || it.spec.call.options.timeout.is_some());
     let inherited = parent.and_then(|_| executor::time_left(rt, by));
     let deadline = Deadline::new(launch.call.options.deadline, inherited, rt.now);
     if by == Ticket::CLIENT {
@@ -277,6 +281,7 @@ pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch)
             debug,
             bytes,
             deadline,
+            is_below_timeout,
             ..Owned::new(Arc::new(Spec { call: launch.call, job, depth, callers, lineage }), Some(by))
         },
     );

@@ -6,12 +6,12 @@
 use std::time::Duration;
 
 use hopstep_protocol::limits::MAX_DEPTH;
-use hopstep_protocol::peer::{Echo, EchoSource, Message};
+use hopstep_protocol::peer::{Echo, Message};
 use hopstep_protocol::{Failure, Outcome, PeerId, Ticket};
 
 use super::gathering;
 use crate::timers::Alarm;
-use crate::{Host, Runtime};
+use crate::{Host, Runtime, executor};
 
 /// A channel on its way may be lost.
 const SEND_AGAIN_AFTER: Duration = Duration::from_secs(2);
@@ -34,10 +34,7 @@ pub fn take_echo(rt: &mut Runtime<impl Host>, from: PeerId, mut echo: Echo) {
         _ if from.is_guest() => {}
         Some(source) => {
             echo.way_back.push(from);
-            let parent = match source {
-                EchoSource::Task(task) => rt.owner.get(&task).and_then(|owned| owned.launcher),
-                EchoSource::Trail(ticket) => rt.executor.parent_of_trail(from, ticket),
-            };
+            let parent = executor::parent_of(rt, from, source);
             pass_on(rt, parent, echo);
         }
         None if echo.way_back.is_empty() => {
@@ -50,10 +47,7 @@ pub fn take_echo(rt: &mut Runtime<impl Host>, from: PeerId, mut echo: Echo) {
 
 /// It turns round below a client, whose own word comes before any that it causes.
 fn pass_on(rt: &mut Runtime<impl Host>, ticket: Option<Ticket>, mut echo: Echo) {
-    let above = ticket.and_then(|ticket| match rt.executor.get(&ticket) {
-        Some(attempt) if !attempt.given_up => Some((attempt.owner, EchoSource::Task(attempt.known_as.0))),
-        _ => Some((rt.executor.owner_of_trail(ticket)?, EchoSource::Trail(ticket))),
-    });
+    let above = ticket.and_then(|ticket| executor::as_descendant(rt, ticket));
     echo.is_cut_short |=
         above.is_some_and(|(owner, _)| !owner.is_guest() && !rt.peers.live.contains_key(&owner));
     let above = above.filter(|(owner, _)| rt.peers.live.contains_key(owner));

@@ -75,7 +75,7 @@ fn ends_as_late(ending: Ending) {
     let (mut node, job) = (node(), JobId::saved(b"daily"));
     let (lineage, leeway, deps, loans, marker) = Default::default();
     let spec = Spec { call: call(job.0), job, depth: 0, callers: 0, lineage }.into();
-    let haste = Haste { left: Some(SECOND), is_rushed: false };
+    let haste = Haste { left: Some(SECOND), ..Haste::default() };
     node.on_message(
         OTHER,
         Message::Run(Run {

@@ -1,0 +1,107 @@
+"""The time that a task waits for a descendant's start-up does not count against its `timeout`."""
+
+import importlib
+import os
+import sys
+import time
+
+import pytest
+
+import hopstep
+from hopstep.exceptions import DeadlineExceededError, GetTimeoutError, TaskTimeoutError
+from support import PATIENCE, eventually, launch
+from traces import lines
+
+TIMEOUT = 2
+MODULE = """
+import os, pathlib, time, hopstep
+
+folder = pathlib.Path({folder!r})
+if os.getpid() != {client}:
+    pathlib.Path(folder, f"importing in {{os.getpid()}}").touch()
+    time.sleep({seconds})
+
+@hopstep.remote(node="n1")
+def price(km, seconds=0):
+    with open(folder / "calls", "a") as calls:
+        print(km, os.getpid(), file=calls)
+    time.sleep(seconds)
+    return 2 * km
+"""
+
+
+@pytest.fixture
+def price(cluster, tmp_path, monkeypatch):
+    """A task whose module takes longer than `TIMEOUT` to import in a worker."""
+    text = MODULE.format(folder=str(tmp_path), client=os.getpid(), seconds=TIMEOUT + 1)
+    (tmp_path / "code").mkdir()
+    (tmp_path / "code" / "slow_rates.py").write_text(text)
+    monkeypatch.syspath_prepend(tmp_path / "code")
+    yield importlib.import_module("slow_rates").price
+    del sys.modules["slow_rates"]
+
+
+def caller(body, **options):
+    return hopstep.remote(**{"node": "n0", "max_retries": 0, "timeout": TIMEOUT} | options)(body)
+
+
+def result(ref):
+    return hopstep.get(ref, timeout=PATIENCE)
+
+
+def relay(body):
+    return caller(body, node="n2", timeout=None).remote()
+
+
+WAYS = {
+    "child": lambda price: hopstep.get(price.remote(21)),
+    "timed child": lambda price: hopstep.get(price.options(timeout=TIMEOUT).remote(21)),
+    "grandchild": lambda price: hopstep.get(relay(lambda: hopstep.get(price.remote(21)))),
+    "returned ref": lambda price: hopstep.get(hopstep.get(relay(lambda: price.remote(21)))),
+    "argument": lambda price: hopstep.get(hopstep.remote(lambda x: x).remote(price.remote(21))),
+}
+
+
+@pytest.mark.parametrize("way", WAYS)
+def test_a_timeout_leaves_out_a_descendants_import(price, way):
+    assert result(caller(lambda: WAYS[way](price)).remote()) == 42
+
+
+@pytest.mark.debugger
+def test_a_marked_tasks_timeout_does_too(price):
+    from hopstep.debug import Session
+
+    with Session() as s:
+        assert result(launch(s, caller(lambda: hopstep.get(price.remote(21))))) == 42
+
+
+def test_the_descendants_own_work_still_counts(price, tmp_path):
+    parent = caller(lambda: hopstep.get([price.remote(km, TIMEOUT + 1) for km in (1, 2)]))
+    with pytest.raises(TaskTimeoutError):
+        result(parent.remote())
+    assert lines(tmp_path / "calls")
+
+
+def test_a_deadline_and_a_gets_timeout_count_the_import(price):
+    with pytest.raises(GetTimeoutError):
+        result(caller(lambda: hopstep.get(price.remote(1), timeout=0.5)).remote())
+    late = caller(lambda: hopstep.get(price.options(node="n2").remote(1)), deadline=TIMEOUT)
+    with pytest.raises(DeadlineExceededError):
+        result(late.remote())
+
+
+def test_a_timeout_leaves_a_loading_process_to_finish(price, tmp_path):
+    def works():
+        price.remote(1)
+        time.sleep(PATIENCE)
+
+    with pytest.raises(TaskTimeoutError):
+        result(caller(works).remote())
+    first = eventually(lambda: list(tmp_path.glob("importing in *")), PATIENCE)[0].name.split()[-1]
+
+    def serves():
+        result(price.remote(2))
+        return f"2 {first}" in lines(tmp_path / "calls")
+
+    eventually(serves, PATIENCE)
+    assert f"1 {first}" not in lines(tmp_path / "calls")
