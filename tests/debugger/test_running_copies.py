@@ -4,11 +4,13 @@ import socket
 import sqlite3
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from debugging import at, event, result
 
 import hopstep
+from hopstep.debug import AmbiguousTarget
 from support import PATIENCE, eventually, launch
 from traces import lines, note, until
 
@@ -221,26 +223,82 @@ def test_a_copy_stands_still_only_once_it_is_in_nobodys_way(s, tmp_path, take):
         held = take(folder, address)
         note(folder / "Oslo", hopstep.current().task_id)
         beat(mark(folder), folder / "close")
-        note(folder / "closing")
         held.close()
+        note(folder / "closed")
         beat(mark(folder), folder / "over")
-
-    def has_stopped():
-        before = turns(tmp_path, copy)
-        return not until(lambda: turns(tmp_path, copy) > before, 0.5)
 
     with socket.create_server(("127.0.0.1", 0)) as server:
         address = server.getsockname()
         ref = route.remote(tmp_path, lambda folder: books.remote(folder, address).future().result)
         [copy], [own] = both(tmp_path)
-        stop = s.pause(own, timeout=PATIENCE)
+        with pytest.raises(AmbiguousTarget, match=f"{copy} .* cannot stand still"):
+            s.pause(own, timeout=PATIENCE)
         await_turns(tmp_path, copy)
+        await_turns(tmp_path, own)
         note(tmp_path / "close")
-        assert until((tmp_path / "closing").exists)
-        eventually(has_stopped, PATIENCE, "the copy to stand still")
+        eventually(lambda: len(lines(tmp_path / "closed")) == 2, PATIENCE)
+        stop = s.pause(own, timeout=PATIENCE)
+        assert_still(tmp_path, copy)
         note(tmp_path / "over")
         stop.resume()
         result(ref)
+
+
+def works(folder):
+    note(folder / "Oslo", hopstep.current().task_id)
+    beat(mark(folder), folder / "stop")
+    return "Oslo"
+
+
+@hopstep.remote(node="n2", num_cpus=0)
+def in_a_pool(folder):
+    with ThreadPoolExecutor() as pool:
+        return pool.submit(works, folder).result()
+
+
+shared = hopstep.remote(node="n2", num_cpus=0, shares_process=True)(works)
+
+
+@pytest.mark.parametrize("task", [in_a_pool, shared], ids=["in a pool", "shared"])
+@pytest.mark.parametrize("is_job", [False, True], ids=["call", "job"])
+def test_no_stop_is_shown_beside_a_copy_that_runs_on(s, tmp_path, task, is_job):
+    def start(folder):
+        return (hopstep.submit(task, folder) if is_job else task.remote(folder).future()).result
+
+    ref = route.remote(tmp_path, start)
+    [copy], [own] = both(tmp_path)
+    with pytest.raises(AmbiguousTarget, match=f"{copy} .* cannot stand still") as refusal:
+        s.pause(own, timeout=PATIENCE)
+    assert (refusal.value.candidates, s.stops()) == ([], [])
+    note(tmp_path / "stop")
+    assert result(ref) == "Oslo"
+
+
+@pytest.mark.parametrize("ends", [False, True], ids=["runs on", "ends"])
+def test_a_breakpoint_waits_briefly_for_the_end_of_such_a_copy(s, tmp_path, ends):
+    @hopstep.remote(node="n2", num_cpus=0)
+    def books(folder, address):
+        with connection(folder, address):
+            is_first = not lines(folder / "Oslo")
+            note(folder / "Oslo", hopstep.current().task_id)
+            if is_first:
+                return until((folder / "over").exists)
+            return "Oslo"  # @booked
+
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        address = server.getsockname()
+        s.break_at(at("booked", __file__))
+        ref = launch(s, route, tmp_path, lambda it: books.remote(it, address).future().result)
+        [copy], [own] = both(tmp_path)
+        if ends:
+            note(tmp_path / "over")
+            stop = s.wait(PATIENCE)
+            assert stop.task_id == own
+            stop.resume()
+        else:
+            assert copy in event(s, "breakpoints_dropped").detail
+        assert result(ref) == "Oslo"
+        note(tmp_path / "over")
 
 
 def test_a_step_gets_a_lock_that_the_copy_has(s, tmp_path):

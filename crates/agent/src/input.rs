@@ -158,6 +158,7 @@ pub(crate) fn on_tracer(rt: &mut Runtime<impl Host>, worker: WorkerId, message: 
         FromTracer::Imported => _ = rt.agent.importing.remove(&worker),
         FromTracer::Paused(paused) => stops::note_paused(rt, worker, paused),
         FromTracer::Resumed(stop) => stops::note_resumed(rt, stop),
+        FromTracer::Restless { ticket, is_restless } => copies::note_restless(rt, ticket, is_restless),
         FromTracer::Still { ticket, is_still } => copies::note_still(rt, ticket, is_still),
         FromTracer::SawId { ticket, object, look } => renaming::note_seen_id(rt, ticket, object, look),
         FromTracer::MakesFuture(ticket) => race::expect_future(rt, ticket),

@@ -26,6 +26,9 @@ pub enum Error {
     /// The step's target is the work of an actor that others use, and runs on.
     #[error("{0}")]
     SharedActor(String),
+    /// The step's target runs on, as a copy of it is running too, and cannot stand still.
+    #[error("{0}")]
+    Duplicated(String),
     /// The time is up, and this is what is awaited. A step stays armed.
     #[error("{0}")]
     StillWaiting(String),

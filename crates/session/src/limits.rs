@@ -52,6 +52,8 @@ pub(crate) const ATTACH_BEFORE_SHOWING: Duration = Duration::from_secs(3);
 pub(crate) const TWIN_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a launch waits for a relative that is in a step, which may itself wait for the launch.
 pub(crate) const STEPPING_TWIN_PATIENCE: Duration = Duration::from_secs(30);
+/// How long a stop waits for the end of a copy that cannot stand still.
+pub(crate) const RESTLESS_COPY_PATIENCE: Duration = Duration::from_secs(2);
 /// How long a running copy stands still for a task that is in a step.
 pub(crate) const STEPPING_COPY_PATIENCE: Duration = Duration::from_secs(1);
 /// A launch that has waited this long for a paused orphan is reported.

@@ -1,6 +1,7 @@
 //! Keeping a copy of a paused task from running on. Its own thread parks as at a stop, but nobody is shown one.
 //!
 //! Nobody has chosen that place. So a copy that has begun goes on for as long as it may hold what others need.
+//! It is then *restless*, as it is while other threads may be doing its work, and the session shows no stop beside it.
 
 use std::fs;
 use std::os::fd::RawFd;
@@ -39,6 +40,15 @@ pub(crate) fn begin(py: Python<'_>, ticket: Ticket) {
         };
         state.set_still(ticket, true);
     });
+    let has_other_threads =
+        state::with(|state| state.threads.values().filter(|it| it.ticket == ticket).count() > 1);
+    let is_restless = match state::with(|state| state.attempts.get(&ticket).map(|attempt| attempt.standstill))
+    {
+        Some(Some(Standstill::Midway)) => has_other_threads || may_hold_others_up(),
+        Some(None) => true,
+        Some(Some(Standstill::BeforeFirstLine)) | None => false,
+    };
+    send(FromTracer::Restless { ticket, is_restless });
 }
 
 /// An attempt that was traced only for this is traced no more.
@@ -60,7 +70,10 @@ pub(crate) fn put_off_if_in_the_way(me: ThreadHandle) {
         let ticket = state.threads.get(&me).filter(|it| it.is_still && it.stop.is_none())?.ticket;
         (state.attempts.get(&ticket)?.standstill == Some(Standstill::Midway)).then_some(ticket)
     };
-    if let Some(ticket) = state::with(midway).filter(|_| may_hold_others_up()) {
+    let Some(ticket) = state::with(midway) else { return };
+    let is_restless = may_hold_others_up();
+    send(FromTracer::Restless { ticket, is_restless });
+    if is_restless {
         state::with(|state| state.set_still(ticket, false));
         alarm::after(LOOK_AGAIN, move || {
             alarm::attached(|py| {

@@ -22,7 +22,10 @@ class StopRefused(TaskFinished):
 
 
 class AmbiguousTarget(DebugError):
-    """`into` matched none or several. The same stop now stands for where the task got to."""
+    """`into` matched none or several. The same stop now stands for where the task got to.
+
+    Any step raises it, with no candidates, if its target runs on beside a copy that cannot stop.
+    """
 
     def __init__(self, message: str, candidates: Sequence[Candidate] = ()) -> None:
         super().__init__(message)

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use hopstep_protocol::debug::{AttemptAt, Descent, LaunchNotice, Question, ToTracer};
+use hopstep_protocol::debug::{AttemptAt, Descent, LaunchNotice, Question, Restless, ToTracer};
 use hopstep_protocol::{PeerId, Ticket};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::executor;
@@ -28,6 +28,10 @@ pub struct Copy {
     is_ordered: bool,
     /// That has taken effect, so it has no slot.
     pub is_still: bool,
+    /// Its work goes on all the same.
+    is_restless: bool,
+    /// What has been said of that, and to which sessions.
+    told: Option<(Restless, BTreeSet<PeerId>)>,
 }
 
 /// The latest round in which the session has named a stop that the attempt may repeat.
@@ -97,19 +101,57 @@ pub(super) fn review_standstill(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     if is_news || has_stale {
         change_attempt(rt, ticket, |state| {
             state.copy.is_ordered = is_due;
+            state.copy.is_restless &= is_due;
             state.copy.cleared_pauses.retain(|at| pauses.contains(at));
         });
     }
     if let Some(worker) = worker.filter(|_| is_news) {
         tell_tracer(rt, worker, ToTracer::Still { ticket, is_still: is_due });
-        // The stop is shown once the session's tracers have its config, so this one is to be among them.
-        let guarding = rt.agent.guards.by_session().into_keys().filter(|_| !pauses.is_empty());
-        asked
-            .into_iter()
-            .chain(guarding)
-            .chain(others)
-            .for_each(|session| subscriptions::introduce(rt, session, worker));
     }
+    if !is_due {
+        return tell_restless(rt, ticket, None);
+    }
+    let guarding = rt.agent.guards.by_session().into_keys().filter(|_| !pauses.is_empty());
+    let sessions: BTreeSet<_> = asked.into_iter().chain(guarding).chain(others).collect();
+    if let Some(worker) = worker.filter(|_| is_news) {
+        // The stop is shown once the session's tracers have its config, so this one is to be among them.
+        sessions.iter().for_each(|session| subscriptions::introduce(rt, *session, worker));
+    }
+    let spec = &rt.executor[&ticket].spec;
+    let restless = attempt_state(rt, ticket).is_some_and(|state| state.copy.is_restless).then(|| {
+        let function = rt.blobs.function_name(&spec.call).to_string();
+        (Restless { task: spec.call.task, job: spec.job, depth: spec.depth, function, pauses }, sessions)
+    });
+    tell_restless(rt, ticket, restless);
+}
+
+pub(crate) fn note_restless(rt: &mut Runtime<impl Host>, ticket: Ticket, is_restless: bool) {
+    let is_news = |copy: &Copy| copy.is_ordered && copy.is_restless != is_restless;
+    if rt.executor.is_working(ticket) && attempt_state(rt, ticket).is_some_and(|state| is_news(&state.copy)) {
+        change_attempt(rt, ticket, |state| state.copy.is_restless = is_restless);
+        review_standstill(rt, ticket);
+    }
+}
+
+pub(crate) fn on_concluding(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    if attempt_state(rt, ticket).is_some_and(|state| state.copy.is_restless) {
+        change_attempt(rt, ticket, |state| state.copy.is_restless = false);
+        tell_restless(rt, ticket, None);
+    }
+}
+
+fn tell_restless(rt: &mut Runtime<impl Host>, ticket: Ticket, news: Option<(Restless, BTreeSet<PeerId>)>) {
+    let Some(old) =
+        attempt_state(rt, ticket).map(|state| &state.copy.told).filter(|old| **old != news).cloned()
+    else {
+        return;
+    };
+    let sessions: BTreeSet<_> = old.iter().chain(&news).flat_map(|(_, sessions)| sessions).copied().collect();
+    for session in sessions {
+        let restless = news.as_ref().filter(|(_, to)| to.contains(&session)).map(|(it, _)| it.clone());
+        launches::tell_launch(rt, session, LaunchNotice::Restless(ticket, restless));
+    }
+    change_attempt(rt, ticket, |state| state.copy.told = news);
 }
 
 pub(crate) fn note_still(rt: &mut Runtime<impl Host>, ticket: Ticket, is_still: bool) {

@@ -252,6 +252,7 @@ pub(crate) fn on_concluding(
     catch::report_untaken(rt, ticket, "it was cancelled, or lost its worker or its parent");
     halt::free_launches(rt, ticket, None);
     end_step_of(rt, ticket, verdict.as_ref());
+    adoption::copies::on_concluding(rt, ticket);
     adoption::tell_ended(rt, ticket);
     adoption::keep_for_adoption(rt, ticket, verdict)
 }

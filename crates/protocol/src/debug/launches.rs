@@ -176,6 +176,17 @@ pub struct Sole {
     pub retry: Option<(TaskId, u32)>,
 }
 
+/// An attempt that may be a copy of a paused task, and cannot stand still.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restless {
+    pub task: TaskId,
+    pub job: JobId,
+    pub depth: u32,
+    pub function: String,
+    /// The pauses in other jobs that it repeats.
+    pub pauses: BTreeSet<AttemptAt>,
+}
+
 /// A task that waits at its owner for a `Clearance`, or an attempt that waits for `RunOn`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Question {
@@ -282,6 +293,8 @@ pub enum LaunchNotice {
     Ended(Ticket),
     /// The attempt is like one of `Config::sole`, and stands still until `RunOn`.
     MayBeCopy(Ticket, Question, Descent),
+    /// `None` once it stands still, has ended, or is known to be no copy.
+    Restless(Ticket, Option<Restless>),
 }
 
 #[cfg(test)]

@@ -139,6 +139,11 @@ pub enum FromTracer {
         ticket: Ticket,
         is_still: bool,
     },
+    /// Whether the attempt's work goes on in spite of that order. It is said before the next `Configured`.
+    Restless {
+        ticket: Ticket,
+        is_restless: bool,
+    },
     /// From any attempt: its code has got this ref's id, as text or bytes.
     SawId {
         ticket: Ticket,

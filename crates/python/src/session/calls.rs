@@ -119,6 +119,7 @@ pub fn raise(py: Python<'_>, error: Error) -> PyErr {
         Error::MachineLost(_) => "MachineLost",
         Error::TaskFinished(_) => "TaskFinished",
         Error::SharedActor(_) => "SharedActor",
+        Error::Duplicated(_) => "AmbiguousTarget",
         Error::StillWaiting(_) => "StillWaiting",
         Error::Taken(_) => "JobTaken",
         Error::Forbidden(_) => "Forbidden",

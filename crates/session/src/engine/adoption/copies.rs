@@ -1,22 +1,25 @@
 //! Copies of a paused task that another attempt above it had launched before the stop.
 //!
 //! Invariant: a stop below a retry is shown only once every node with the session's work has heard of it, or is silent.
-//! Those keep still whatever may repeat it, until the session says that it may run on.
+//! Those keep still whatever may repeat it, until the session says that it may run on. None is shown beside a copy
+//! that cannot stand still.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::JobId;
-use hopstep_protocol::debug::{AttemptAt, Descent, LaunchCommand, Question, Sole, Who, retries_above};
+use hopstep_protocol::debug::{
+    AttemptAt, Descent, LaunchCommand, Question, Restless, Sole, Who, retries_above,
+};
 use hopstep_protocol::timing::ACK_WITHIN;
 
 use crate::engine::Engine;
 use crate::engine::adoption::rivals::is_unconfirmed;
 use crate::engine::peer_waits::Expect;
 use crate::engine::steps::Landing;
-use crate::limits::STEPPING_COPY_PATIENCE;
-use crate::{EventKind, Stop, StopKey};
+use crate::limits::{RESTLESS_COPY_PATIENCE, STEPPING_COPY_PATIENCE};
+use crate::{Error, EventKind, Stop, StopKey};
 
 #[derive(Default)]
 pub(crate) struct Copies {
@@ -29,13 +32,32 @@ pub(crate) struct Copies {
     /// The attempts that stand still, and whether the user has heard of each.
     waiting: BTreeMap<AttemptAt, (Question, Descent, bool)>,
     unshown: Vec<(StopKey, Option<Landing>)>,
-    /// When a step has lasted too long to keep a copy still.
+    restless: BTreeMap<AttemptAt, Restless>,
+    /// Until when each unshown stop waits for the end of those.
+    patience: BTreeMap<StopKey, Duration>,
+    /// When a step has lasted too long to keep a copy still, or a stop has waited too long.
     pub next_review: Option<Duration>,
 }
 
 impl Copies {
     pub fn note_question(&mut self, at: AttemptAt, question: Question, descent: Descent) {
         self.waiting.insert(at, (question, descent, false));
+    }
+
+    pub fn note_restless(&mut self, at: AttemptAt, copy: Option<Restless>) {
+        match copy {
+            Some(copy) => self.restless.insert(at, copy),
+            None => self.restless.remove(&at),
+        };
+    }
+
+    fn restless_beside(&self, stop: &Stop) -> Option<&Restless> {
+        let own = &stop.raw.who;
+        let mut others = self.restless.iter().filter(|(at, _)| **at != stop.at()).map(|(_, it)| it);
+        others.find(|it| {
+            it.pauses.contains(&stop.at())
+                || (it.job, it.depth, &it.function) == (stop.job, own.depth, &own.function)
+        })
     }
 }
 
@@ -87,11 +109,24 @@ impl Engine {
                     || unanswered.contains(&stop.at())
                     || self.is_sweep_due(stop.job))
         };
-        if self.stops.held.get(&key).is_some_and(|held| is_early(&held.stop)) {
-            self.retries.copies.unshown.push((key, landing));
-        } else {
-            self.show_now(key, landing);
+        let Some(stop) = self.stops.held.get(&key).map(|held| held.stop.clone()) else { return };
+        if is_early(&stop) {
+            return self.retries.copies.unshown.push((key, landing));
         }
+        let (may_have_copies, copies) = (self.may_have_copies(&stop), &mut self.retries.copies);
+        let Some(copy) = copies.restless_beside(&stop).filter(|_| may_have_copies).map(|it| it.task) else {
+            return self.show_now(key, landing);
+        };
+        let until = *copies.patience.entry(key).or_insert(self.now + RESTLESS_COPY_PATIENCE);
+        if self.now < until {
+            copies.next_review = copies.next_review.into_iter().chain([until]).min();
+            return copies.unshown.push((key, landing));
+        }
+        let why = format!(
+            "another attempt's task {copy} repeats {stop} and cannot stand still, as it has a file lock, a \
+             connection, other threads or a shared process, so both run on"
+        );
+        self.give_back(key, Error::Duplicated, why);
     }
 
     pub(crate) fn review_copies(&mut self) {
@@ -110,6 +145,8 @@ impl Engine {
         if has_moved || self.retries.has_changed() {
             self.answer_copies(&stops);
         }
+        self.retries.copies.restless.retain(|at, _| !self.peers.is_evicted(at.peer));
+        self.retries.copies.patience.retain(|key, _| self.stops.is_unshown(*key));
         for (key, landing) in std::mem::take(&mut self.retries.copies.unshown) {
             self.show_when_sole(key, landing);
         }

@@ -112,6 +112,7 @@ impl Engine {
             LaunchNotice::MayBeCopy(ticket, question, descent) => {
                 self.retries.copies.note_question(at(ticket), question, descent)
             }
+            LaunchNotice::Restless(ticket, copy) => self.retries.copies.note_restless(at(ticket), copy),
             LaunchNotice::NewJob(job) => self.retries.fates.forget(job.0),
             LaunchNotice::Found(rival) => self.retries.rivals.note_found(rival),
             LaunchNotice::KnownAs(ticket, chain) => self.retries.fates.note_adoption(at(ticket), chain),

@@ -99,7 +99,8 @@ impl Engine {
                 error @ (Error::Ambiguous { .. }
                 | Error::MachineLost(_)
                 | Error::TaskFinished(_)
-                | Error::SharedActor(_)),
+                | Error::SharedActor(_)
+                | Error::Duplicated(_)),
             ) => Err(error),
             _ => return,
         };
