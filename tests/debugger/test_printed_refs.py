@@ -1,4 +1,4 @@
-"""A paused task that has made text of a ref is adopted, and its new parent has the same text."""
+"""A paused task is adopted only if its new parent sees its refs as it has."""
 
 import contextlib
 import io
@@ -61,7 +61,7 @@ KEPT = [printed_to_a_file, redirected, kept_on_the_way, made_beside_a_print, ass
 
 
 @pytest.mark.parametrize("use", OUTPUT + KEPT)
-def test_a_paused_task_that_made_text_of_a_ref_runs_once(s, tmp_path, use):
+def test_a_paused_task_runs_again_only_if_it_kept_a_refs_text(s, tmp_path, use):
     def book():
         note(tmp_path / "booked")
 
@@ -79,10 +79,10 @@ def test_a_paused_task_that_made_text_of_a_ref_runs_once(s, tmp_path, use):
 
     ref, stop = stop_in(s, "book", parent)
     os.kill(int(lines(tmp_path / "pids")[0]), signal.SIGKILL)
-    event(s, "adopted")
+    event(s, "adopted" if use in OUTPUT else "relaunched")
     stop.resume()
     theirs, mine = result(ref)
-    assert (theirs, len(lines(tmp_path / "booked"))) == (None if use in OUTPUT else mine, 1)
+    assert (theirs, len(lines(tmp_path / "booked"))) == ((None, 1) if use in OUTPUT else (mine, 2))
 
 
 @hopstep.remote
@@ -128,7 +128,7 @@ def own_id():
 
 
 @hopstep.remote
-def compares_views(folder, maker, takes_text):
+def compares_views(folder, maker, takes_text, _noise=0):
     note(folder / "ids", hopstep.get(own_id.remote()))
     refs = MAKERS[maker]()
     mine = view(refs, takes_text)
@@ -136,9 +136,9 @@ def compares_views(folder, maker, takes_text):
     return hopstep.get(views.remote(folder, refs, bool(takes_text))), mine
 
 
-@pytest.mark.parametrize(("maker", "takes_text"), [("launched", True), ("returned", False)])
-def test_an_adopted_task_sees_refs_as_its_new_parent_does(s, tmp_path, maker, takes_text):
-    ref, stop = stop_in(s, "confirm", compares_views, tmp_path, maker, takes_text)
+@pytest.mark.parametrize("maker", ["launched", "returned"])
+def test_an_adopted_task_sees_refs_as_its_new_parent_does(s, tmp_path, maker):
+    ref, stop = stop_in(s, "confirm", compares_views, tmp_path, maker, False)
     for crashes in (1, 2):
         os.kill(int(lines(tmp_path / "pids")[-1]), signal.SIGKILL)
         eventually(lambda crashes=crashes: kinds(s).count("adopted") == crashes)
@@ -148,11 +148,11 @@ def test_an_adopted_task_sees_refs_as_its_new_parent_does(s, tmp_path, maker, ta
     assert len(set(lines(tmp_path / "ids"))) == 3
 
 
-def test_text_is_repeated_below_two_lost_ancestors(s, tmp_path):
+def test_hashes_are_repeated_below_two_lost_ancestors(s, tmp_path):
     @hopstep.remote
     def top():
         note(tmp_path / "tops", os.getpid())
-        return hopstep.get(compares_views.remote(tmp_path, "launched", time.time()))
+        return hopstep.get(compares_views.remote(tmp_path, "launched", False, time.time()))
 
     ref, stop = stop_in(s, "confirm", top)
     for pids in ("tops", "pids"):
@@ -163,32 +163,9 @@ def test_text_is_repeated_below_two_lost_ancestors(s, tmp_path):
     assert (theirs, len(lines(tmp_path / "booked"))) == (mine, 1)
 
 
-def test_a_task_whose_ref_has_a_repeated_text_is_found_by_its_id(s, tmp_path):
-    @hopstep.remote
-    def lingers():
-        note(tmp_path / "lingers", hopstep.current().task_id)
-        until((tmp_path / "go").exists, PATIENCE)
-
-    @hopstep.remote
-    def parent():
-        note(tmp_path / "pids", os.getpid())
-        hopstep.get(views.remote(tmp_path, [leg.remote(1)], True))
-        return str(last := lingers.remote()), hopstep.get(last)
-
-    ref, stop = stop_in(s, "confirm", parent)
-    os.kill(int(lines(tmp_path / "pids")[0]), signal.SIGKILL)
-    event(s, "adopted")
-    stop.resume()
-    [task_id] = eventually(lambda: lines(tmp_path / "lingers"))
-    assert s.pause(task_id).task_id == task_id
-    s.detach()
-    (tmp_path / "go").touch()
-    assert task_id not in result(ref)[0]
-
-
-def test_a_caught_task_that_kept_a_refs_text_runs_once(s, tmp_path):
+def test_a_caught_task_that_hashed_its_refs_runs_once(s, tmp_path):
     s.catch("views")
-    ref = compares_views.remote(tmp_path, "launched", True)
+    ref = compares_views.remote(tmp_path, "launched", False)
     s.wait(PATIENCE).next(timeout=PATIENCE)
     os.kill(int(lines(tmp_path / "pids")[0]), signal.SIGKILL)
     event(s, "adopted")
@@ -197,7 +174,7 @@ def test_a_caught_task_that_kept_a_refs_text_runs_once(s, tmp_path):
     assert (theirs, len(lines(tmp_path / "booked"))) == (mine, 1)
 
 
-@pytest.mark.parametrize("maker", ["reordered", "returned"])
+@pytest.mark.parametrize("maker", MAKERS)
 def test_a_result_has_no_text_but_that_of_its_callers_refs(s, tmp_path, maker):
     ref, stop = stop_in(s, "confirm", compares_views, tmp_path, maker, True)
     os.kill(int(lines(tmp_path / "pids")[0]), signal.SIGKILL)
@@ -205,6 +182,69 @@ def test_a_result_has_no_text_but_that_of_its_callers_refs(s, tmp_path, maker):
     stop.resume()
     theirs, mine = result(ref)
     assert theirs == mine
+
+
+def test_a_task_that_has_hashed_reordered_refs_is_not_adopted(s, tmp_path):
+    ref, stop = stop_in(s, "confirm", compares_views, tmp_path, "reordered", False)
+    os.kill(int(lines(tmp_path / "pids")[0]), signal.SIGKILL)
+    event(s, "relaunched")
+    stop.resume()
+    theirs, mine = result(ref)
+    assert theirs == mine
+
+
+def test_refs_that_are_hashed_after_an_adoption_have_the_new_parents_order(s, tmp_path):
+    ref, stop = stop_in(s, "views", compares_views, tmp_path, "reordered", False)
+    os.kill(int(lines(tmp_path / "pids")[0]), signal.SIGKILL)
+    event(s, "adopted")
+    stop.resume()
+    theirs, mine = result(ref)
+    assert (theirs, len(lines(tmp_path / "booked"))) == (mine, 1)
+
+
+def test_a_task_that_hashed_reordered_refs_before_an_attach_is_not_adopted(s, tmp_path):
+    @hopstep.remote
+    def child(refs):
+        seen = view(refs, False)
+        note(tmp_path / "child", hopstep.current().task_id)
+        until((tmp_path / "go").exists)
+        return seen
+
+    @hopstep.remote
+    def parent():
+        refs = in_any_order()
+        note(tmp_path / "pids", os.getpid())
+        return hopstep.get(child.remote(refs)), view(refs, False)
+
+    ref = parent.remote()
+    stop = s.pause(eventually(lambda: lines(tmp_path / "child"), PATIENCE)[0], timeout=PATIENCE)
+    os.kill(int(lines(tmp_path / "pids")[0]), signal.SIGKILL)
+    event(s, "relaunched")
+    note(tmp_path / "go")
+    stop.resume()
+    theirs, mine = result(ref)
+    assert theirs == mine
+
+
+def test_a_cache_that_goes_by_a_refs_text_gives_a_retry_its_own_value(s, tmp_path):
+    @hopstep.remote
+    def child(refs):
+        entry = tmp_path / repr(refs)
+        if not entry.exists():
+            note(entry, hopstep.get(refs[0]))
+        confirm(tmp_path)
+        return int(entry.read_text())
+
+    @hopstep.remote
+    def parent():
+        note(tmp_path / "pids", os.getpid())
+        return hopstep.get(child.remote([hopstep.put(hopstep.current().attempt)]))
+
+    ref, stop = stop_in(s, "confirm", parent)
+    os.kill(int(lines(tmp_path / "pids")[0]), signal.SIGKILL)
+    event(s, "relaunched")
+    stop.resume()
+    assert result(ref) == 2
 
 
 def test_a_retry_with_no_paused_task_below_it_repeats_no_text(s, tmp_path):

@@ -12,7 +12,7 @@ from traces import lines, note, until
 pytestmark = pytest.mark.debugger
 
 
-def views_after_a_retry_in_another_order(folder, view):
+def bookings_after_a_retry_in_another_order(folder, view):
     @hopstep.remote
     def leg(number):
         return number
@@ -37,19 +37,15 @@ def views_after_a_retry_in_another_order(folder, view):
         crash_first_attempt(folder / "pids")
         verdicts = {"adopted", "relaunched"}
         eventually(lambda: verdicts & {e.kind for e in s.events()}, PATIENCE, "the verdict")
-    return result(ref)
-
-
-@known("a ref's text goes by its launch's turn")
-def test_a_task_that_kept_the_text_of_a_reordered_ref_runs_once(cluster, tmp_path):
-    theirs, mine = views_after_a_retry_in_another_order(tmp_path, str)
+    theirs, mine = result(ref)
     assert theirs == mine
-    expect(len(lines(tmp_path / "booked")), 1)
+    return len(lines(folder / "booked"))
 
 
-@known("a ref's hash goes by its launch's turn")
-def test_a_set_of_reordered_refs_has_one_order_in_an_adopted_task(cluster, tmp_path):
-    expect(*views_after_a_retry_in_another_order(tmp_path, lambda it: hopstep.get(list(set(it)))))
+@known("a retry's refs have other text, and their hashes go by their turns")
+@pytest.mark.parametrize("view", [str, lambda it: hopstep.get(list(set(it)))], ids=["text", "set"])
+def test_a_task_that_kept_a_refs_text_or_hashed_reordered_ones_runs_once(cluster, tmp_path, view):
+    expect(bookings_after_a_retry_in_another_order(tmp_path, view), 1)
 
 
 @known("a retry's closest saved job may be the paused one with a new key and time, so it waits")

@@ -24,31 +24,6 @@ def await_event(s, *kinds):
     eventually(lambda: set(kinds) & {e.kind for e in s.events()}, PATIENCE, f"one of {kinds}")
 
 
-def after_a_crash_in_a_pause(folder, parent):
-    with new_session() as s:
-        ref, _ = stop_in(s, "confirm", parent)
-        crash_first_attempt(folder / "pids")
-        await_event(s, "adopted", "relaunched")
-    return result(ref)
-
-
-@known("a retry repeats the text of its refs if a paused task has kept some")
-def test_a_cache_that_goes_by_a_refs_text_gives_a_retry_its_own_value(cluster, tmp_path):
-    @hopstep.remote
-    def child(refs):
-        entry = tmp_path / repr(refs)
-        if not entry.exists():
-            note(entry, hopstep.get(refs[0]))
-        return confirm(int(entry.read_text()))
-
-    @hopstep.remote
-    def parent():
-        note(tmp_path / "pids", os.getpid())
-        return hopstep.get(child.remote([hopstep.put(hopstep.current().attempt)]))
-
-    expect(after_a_crash_in_a_pause(tmp_path, parent), 2)
-
-
 @known("a task that had launched anything before an attach may have passed its refs on")
 def test_an_attached_task_that_has_launched_beside_a_pending_ref_runs_once(cluster, tmp_path):
     @hopstep.remote(num_cpus=0)

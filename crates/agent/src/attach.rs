@@ -46,8 +46,6 @@ pub(crate) fn mark_job(rt: &mut Runtime<impl Host>, job: JobId, route: SessionRo
             callers: 0,
             retry_above: None,
             fingerprint: Default::default(),
-            repeats: None,
-            has_kept_text: false,
             node: rt.name.clone(),
             function: "<saved job>".into(),
         };

@@ -275,7 +275,6 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     fn offering(rt: &mut Runtime<H>, worker: WorkerId, offer: &mut Offer) {
         if rt.agent.census.may_have(offer.ticket) || !rt.agent.catches.is_empty() {
             offer.debug = marking::debug_offer(rt, worker, offer.ticket);
-            offer.repeats = rt.executor[&offer.ticket].debug.marker().and_then(|marker| marker.repeats);
         }
     }
 

@@ -46,8 +46,6 @@ pub(crate) fn who(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<Who> {
         callers: attempt.spec.callers,
         retry_above: retry_above(&attempt.spec),
         fingerprint: attempt.debug.marker()?.fingerprint.clone(),
-        repeats: attempt.debug.marker()?.repeats,
-        has_kept_text: attempt.debug.past.as_ref().is_some_and(|past| past.has_kept_text),
         node: rt.name.clone(),
         function: rt.blobs.function_name(&attempt.spec.call).into(),
     })
@@ -60,7 +58,7 @@ pub(crate) fn child_marker(
     frames: Vec<LaunchFrame>,
 ) -> Option<Marker> {
     let mut marker = rt.executor.get(&parent)?.debug.marker()?.clone();
-    (marker.step, marker.fingerprint, marker.repeats) = Default::default();
+    (marker.step, marker.fingerprint) = Default::default();
     marker.lineage.push(Arc::new(Hop { who: who(rt, parent)?, frames }));
     Some(marker)
 }

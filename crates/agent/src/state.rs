@@ -224,7 +224,6 @@ pub struct Past {
     pub digests: SmallVec<[u64; 16]>,
     /// The refs whose ids it or a descendant has seen. Its owner has been told of each.
     pub seen_ids: FxHashSet<(ObjectId, Look)>,
-    pub has_kept_text: bool,
 }
 
 #[derive(Default)]

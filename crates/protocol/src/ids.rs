@@ -9,8 +9,6 @@ const GUEST: u64 = 1 << 63;
 const SAVED: u64 = 1 << 62;
 /// In the serial of an id that an attempt has minted.
 const OF_ATTEMPT: u64 = 1 << 63;
-/// The bits of such an id's origin that a ref's text leaves out.
-const UNSHOWN: u64 = (1 << 30) - 1;
 /// It is odd, so multiplying by it keeps numbers apart.
 const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -59,11 +57,11 @@ impl TaskId {
         self.origin & (GUEST | SAVED) == 0 && self.serial & OF_ATTEMPT != 0
     }
 
-    /// It is nearly always true of one node alone, unless the id repeats another attempt's `Series`.
+    /// It is nearly always true of one node alone.
     pub fn may_be_minted_on(self, node: PeerId) -> bool {
         let series = self.origin >> 30 << 31 | (self.serial & !OF_ATTEMPT) >> 32;
-        let ticket = series.wrapping_sub(Series::of(node, Ticket::NONE).0) & u64::MAX >> 1;
-        self.origin == node.0 || self.is_an_attempts() && (ticket < 1 << 44 || self.origin & UNSHOWN != 0)
+        let ticket = series.wrapping_sub(series_of(node, Ticket::NONE)) & u64::MAX >> 1;
+        self.origin == node.0 || self.is_an_attempts() && ticket < 1 << 44
     }
 
     pub fn to_bytes(self) -> [u8; 16] {
@@ -79,14 +77,6 @@ impl TaskId {
 /// A task's result or a `put` value. A task's results take the serials from its own upwards.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ObjectId(pub TaskId);
-
-impl ObjectId {
-    /// What a ref's text shows. That is its id, unless its maker repeats another attempt's `Series`.
-    pub fn label(self) -> Self {
-        let TaskId { origin, serial } = self.0;
-        Self(TaskId { origin: if self.0.is_an_attempts() { origin & !UNSHOWN } else { origin }, serial })
-    }
-}
 
 /// A job, named after its top-level task.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -124,14 +114,9 @@ impl JobId {
     }
 }
 
-/// The 63 bits that tell one attempt's labels from another's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Series(#[serde(with = "crate::wire::word")] u64);
-
-impl Series {
-    pub fn of(node: PeerId, ticket: Ticket) -> Self {
-        Self(node.0.wrapping_mul(SPREAD).wrapping_add(ticket.0) & u64::MAX >> 1)
-    }
+/// The 63 bits that tell one attempt's ids from another's.
+fn series_of(node: PeerId, ticket: Ticket) -> u64 {
+    node.0.wrapping_mul(SPREAD).wrapping_add(ticket.0) & u64::MAX >> 1
 }
 
 /// Mints the ids of one client, worker or attempt.
@@ -146,14 +131,13 @@ impl Mint {
 
     /// From a worker's mint, that of its attempt at `task`. See journal/870-ids-that-a-retry-can-repeat.md.
     ///
-    /// The origin is half of a series and `UNSHOWN`. The serial is `OF_ATTEMPT`, the other half, and the place.
-    pub fn for_attempt(&self, ticket: Ticket, task: TaskId, depth: u32, repeats: Option<Series>) -> Self {
-        let own = Series::of(PeerId(self.0.origin), ticket);
-        let (Series(series), unshown) = repeats.map_or((own, 0), |lost| (lost, 1 + own.0 % UNSHOWN));
+    /// The origin is half of a series. The serial is `OF_ATTEMPT`, the other half, and the place.
+    pub fn for_attempt(&self, ticket: Ticket, task: TaskId, depth: u32) -> Self {
+        let series = series_of(PeerId(self.0.origin), ticket);
         let above = if depth == 0 { task.origin ^ task.serial } else { task.place().into() };
         let spread = above.wrapping_mul(SPREAD);
         let first_place = (spread ^ spread >> 32).wrapping_mul(SPREAD) >> 33;
-        Self(TaskId { origin: series >> 31 << 30 | unshown, serial: OF_ATTEMPT | series << 32 | first_place })
+        Self(TaskId { origin: series >> 31 << 30, serial: OF_ATTEMPT | series << 32 | first_place })
     }
 
     pub fn from_first(id: TaskId) -> Self {
@@ -274,23 +258,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_retry_repeats_places_always_labels_when_told_and_ids_never() {
+    fn a_retry_repeats_places_and_never_ids() {
         let task = Mint::new(PeerId::guest(7), WorkerId::CLIENT).task(1);
-        let first = |node, ticket, repeats| {
-            Mint::new(PeerId::node(node), WorkerId(1)).for_attempt(Ticket(ticket), task, 0, repeats).object()
+        let first = |node, ticket| {
+            Mint::new(PeerId::node(node), WorkerId(1)).for_attempt(Ticket(ticket), task, 0).object()
         };
-        let (lost, series) = (first(1, 2, None), Series::of(PeerId::node(1), Ticket(2)));
+        let lost = first(1, 2);
         let mut ids = BTreeSet::from([lost]);
         for (node, ticket) in [1, 2, u64::MAX].into_iter().flat_map(|it| (3..3000).map(move |n| (it, n))) {
-            let (plain, told) = (first(node, ticket, None), first(node, ticket, Some(series)));
-            assert!([plain, told].iter().all(|id| id.0.may_be_minted_on(PeerId::node(node))));
-            assert!(!plain.0.may_be_minted_on(PeerId::node(3)));
-            assert!(ids.insert(plain) && ids.insert(told));
-            assert_eq!((plain.label(), told.label()), (plain, lost));
-            assert_eq!([plain.0.place(), told.0.place()], [lost.0.place(); 2]);
-            assert_eq!((plain.0.origin | told.0.origin) & (GUEST | SAVED), 0);
+            let id = first(node, ticket);
+            assert!(id.0.may_be_minted_on(PeerId::node(node)) && !id.0.may_be_minted_on(PeerId::node(3)));
+            assert!(ids.insert(id));
+            assert_eq!(id.0.place(), lost.0.place());
+            assert_eq!(id.0.origin & (GUEST | SAVED), 0);
         }
-        let others = (0..9).map(|key| JobId::saved(&[key]).result()).chain([task.result(0)]);
-        others.for_each(|id| assert_eq!(id.label(), id));
     }
 }

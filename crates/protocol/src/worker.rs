@@ -173,8 +173,6 @@ pub struct Offer {
     pub deps: Vec<Payload>,
     #[cfg(feature = "debugger")]
     pub debug: Option<Box<debug::OfferDebug>>,
-    /// As `Marker::repeats`.
-    pub repeats: Option<crate::Series>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

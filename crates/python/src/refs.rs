@@ -1,5 +1,6 @@
 //! `ObjectRef`.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -18,13 +19,13 @@ use crate::debug::names;
 use crate::definitions::Definitions;
 use crate::link::Link;
 use crate::worker::attempts::enter_in_ledger;
+use crate::worker::attempts::{runs_marked_task, ticket_of_this_thread};
 #[cfg(feature = "debugger")]
-use crate::worker::attempts::ticket_of_this_thread;
 use crate::worker::ledger::Entry;
 use crate::{imported, pickling};
 
 /// Names a task's result or a `put` value, and keeps it alive.
-#[pyclass(frozen, weakref, eq, hash, module = "hopstep")]
+#[pyclass(frozen, weakref, eq, module = "hopstep")]
 pub struct ObjectRef {
     pub id: ObjectId,
     pub link: Arc<Link>,
@@ -43,6 +44,8 @@ pub struct ObjectRef {
     /// The attempt that got it. An adoption gives that attempt's refs new ids.
     #[cfg(feature = "debugger")]
     holder: Option<hopstep_protocol::Ticket>,
+    #[cfg(feature = "debugger")]
+    has_told_of_hash: AtomicBool,
 }
 
 #[cfg(feature = "debugger")]
@@ -59,6 +62,14 @@ impl ObjectRef {
         self.look(Look::Id)
     }
 
+    /// Production hashes too many refs to tell of that, so an attached task counts as having hashed them all.
+    fn hashed_id(&self) -> ObjectId {
+        if self.result_index.is_none() && runs_marked_task() && !self.has_told_of_hash.swap(true, Relaxed) {
+            return self.look(Look::Hash);
+        }
+        self.present_id()
+    }
+
     /// An adoption must not change what a task has seen of an id.
     fn look(&self, look: Look) -> ObjectId {
         let Some(ticket) = ticket_of_this_thread().or(self.holder) else { return self.id };
@@ -72,7 +83,7 @@ impl ObjectRef {
         let Some(ticket) = ticket_of_this_thread().or(self.holder) else { return Ok(self.id) };
         let is_output =
             imported!(py, "hopstep._debugged._printing", "is_only_output")?.call0()?.is_truthy()?;
-        Ok(if is_output { names::present(ticket, self.id) } else { self.look(Look::Label) })
+        Ok(if is_output { names::present(ticket, self.id) } else { self.seen_id() })
     }
 }
 
@@ -83,6 +94,10 @@ impl ObjectRef {
     }
 
     fn seen_id(&self) -> ObjectId {
+        self.id
+    }
+
+    fn hashed_id(&self) -> ObjectId {
         self.id
     }
 
@@ -110,6 +125,8 @@ impl ObjectRef {
             result_index: None,
             #[cfg(feature = "debugger")]
             holder: ticket_of_this_thread(),
+            #[cfg(feature = "debugger")]
+            has_told_of_hash: AtomicBool::new(false),
         }
     }
 
@@ -190,15 +207,12 @@ impl PartialEq for ObjectRef {
     }
 }
 
-impl std::hash::Hash for ObjectRef {
-    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
-        // So that a set of refs has one order in an adopted task and in its new parent.
-        self.identity().0.place().hash(state);
-    }
-}
-
 #[pymethods]
 impl ObjectRef {
+    fn __hash__(&self) -> u64 {
+        BuildHasherDefault::<DefaultHasher>::new().hash_one(self.hashed_id().0.place())
+    }
+
     fn hex(&self) -> String {
         format!("{:032x}", u128::from_be_bytes(self.seen_id().0.to_bytes()))
     }
@@ -217,7 +231,7 @@ impl ObjectRef {
     }
 
     fn __repr__(&self, py: Python<'_>) -> PyResult<String> {
-        Ok(format!("ObjectRef({})", self.shown_id(py)?.label()))
+        Ok(format!("ObjectRef({})", self.shown_id(py)?))
     }
 
     fn __copy__(slf: Py<Self>) -> Py<Self> {

@@ -37,7 +37,7 @@ pub struct Inputs {
     refs: Vec<ObjectId>,
     /// As `CallKey::values`.
     values: BTreeMap<ObjectId, Option<Outcome>>,
-    texts: BTreeSet<ObjectId>,
+    hashed: BTreeSet<ObjectId>,
     /// The refs whose values may still come.
     pending: Vec<ObjectId>,
     /// Those that the attempt or its children may have read.
@@ -150,7 +150,7 @@ impl Inputs {
     /// Whether two takes of one call give the same key.
     pub fn is_same(&self, other: &Self) -> bool {
         let known = |(id, value): (&ObjectId, &Option<Outcome>)| (*id, value.is_some());
-        (&self.refs, &self.texts, self.is_late) == (&other.refs, &other.texts, other.is_late)
+        (&self.refs, &self.hashed, self.is_late) == (&other.refs, &other.hashed, other.is_late)
             && self.values.iter().map(known).eq(other.values.iter().map(known))
     }
 
@@ -189,7 +189,7 @@ impl Inputs {
             digest: hasher.finalize().into(),
             refs: self.refs.clone(),
             values: values.collect(),
-            texts: self.texts.clone(),
+            hashed: self.hashed.clone(),
             is_partial: std::mem::take(&mut digests.is_behind),
         }
     }
@@ -262,9 +262,10 @@ fn inputs(
             }
         }
     }
-    let texts = seen.keys().copied().filter(|id| look(*id).is_some()).collect();
+    let may_have_hashed = given.is_some_and(|it| it.may_have_hashed);
+    let hashed = seen.keys().copied().filter(|id| may_have_hashed || look(*id).is_some()).collect();
     let used = seen.into_iter().filter_map(|(id, used)| used.map(|_| id)).collect();
-    Some(Inputs { spec: spec.clone(), function, deps, refs, values, texts, pending, used, is_late: false })
+    Some(Inputs { spec: spec.clone(), function, deps, refs, values, hashed, pending, used, is_late: false })
 }
 
 /// Has `Alarm::Keys` ring when one of the missing values comes.

@@ -126,8 +126,6 @@ pub(crate) fn asks_first(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
         callers: owned.spec.callers,
         retry_above,
         fingerprint: marker.fingerprint.clone(),
-        repeats: None,
-        has_kept_text: false,
         node: rt.name.clone(),
         function: rt.blobs.function_name(&owned.spec.call).into(),
     };
@@ -179,7 +177,7 @@ pub(crate) fn renew_launch_keys(rt: &mut Runtime<impl Host>) {
 fn clear(rt: &mut Runtime<impl Host>, task: TaskId, clearance: Clearance) {
     let hold_if = |is_held, pace| if is_held { Hold::new(pace, pace) } else { Hold::default() };
     match clearance {
-        Clearance::Run { is_caught, version, repeats } => {
+        Clearance::Run { is_caught, version } => {
             let no_work = Clock::from_zero(Pace::Stopped, rt.now);
             halt::open_gates(rt, task, |state| {
                 let was_held = version > 0 && stands_still(state.reported.result);
@@ -189,7 +187,6 @@ fn clear(rt: &mut Runtime<impl Host>, task: TaskId, clearance: Clearance) {
                 if let Some(marker) = &mut state.marker {
                     marker.version = version.max(marker.version);
                     marker.passive &= !is_caught;
-                    marker.repeats = repeats;
                 }
             });
         }

@@ -41,6 +41,8 @@ pub enum Use {
 pub struct GivenRefs {
     /// Set for good when the attempt is first marked.
     is_tracked: bool,
+    /// It had begun before that, and nothing says which refs it has hashed.
+    pub may_have_hashed: bool,
     /// From the ids that its worker has.
     renamed: Renames,
     used: FxHashMap<ObjectId, Use>,
@@ -114,8 +116,9 @@ pub(crate) fn track_refs(rt: &mut Runtime<impl Host>, ticket: Ticket) {
             && (how == Use::PassedOn || rt.objects.outcome(*id).is_some_and(|it| !is_lost(it)))
     };
     let used = attempt.given_refs().filter(may_have_used).map(|id| (id, how)).collect();
+    let may_have_hashed = attempt.worker().is_some();
     change_attempt(rt, ticket, |state| {
-        state.refs = GivenRefs { is_tracked: true, used, ..Default::default() }
+        state.refs = GivenRefs { is_tracked: true, may_have_hashed, used, ..Default::default() }
     });
 }
 
@@ -144,7 +147,7 @@ pub(crate) fn on_reading(rt: &mut Runtime<impl Host>, by: Ticket, objects: &[Obj
 /// Unmarked work tells them too, as any of them may be attached and adopted later.
 pub(crate) fn note_seen_id(rt: &mut Runtime<impl Host>, by: Ticket, seen: ObjectId, look: Look) {
     let id = given_refs(rt, by).map_or(seen, |given| given.present_name(seen));
-    if id != seen && (look == Look::Id || id.label() != seen.label()) {
+    if id != seen && (look == Look::Id || id.0.place() != seen.0.place()) {
         // The look has crossed the adoption, or is that of a child which has the old ref.
         return end_once_resumed(rt, by, Verdict::Bystander);
     }
@@ -156,7 +159,6 @@ pub(crate) fn note_seen_id(rt: &mut Runtime<impl Host>, by: Ticket, seen: Object
     let may_be_replaced = by != Ticket::CLIENT && !PeerId(id.0.origin).is_guest();
     let Some(attempt) = rt.executor.debug_mut(by).filter(|_| may_be_replaced) else { return };
     let past = attempt.debug.past_mut();
-    past.has_kept_text |= look == Look::Label;
     if past.seen_ids.insert((id, look)) {
         let (owner, task) = (rt.executor[&by].owner, rt.executor[&by].known_as.0);
         tell_agent(rt, owner, AgentMessage::SawId { task, object: id, look });

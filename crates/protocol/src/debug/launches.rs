@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{AttemptAt, StepId, Who};
 use crate::peer::Loan;
-use crate::{JobId, ObjectId, Origin, PeerId, Series, TaskId, Ticket};
+use crate::{JobId, ObjectId, Origin, PeerId, TaskId, Ticket};
 
 /// How a launch differs from its siblings. It decides who waits, and never who gets a result.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,8 +47,8 @@ pub struct CallKey {
     pub refs: Vec<ObjectId>,
     /// Each ref that those lead to, unless it has no value yet and nothing depends on what that will be.
     pub values: BTreeMap<ObjectId, RefValue>,
-    /// Those whose text the task has kept.
-    pub texts: BTreeSet<ObjectId>,
+    /// Those that the task may have hashed. A set's order goes by that.
+    pub hashed: BTreeSet<ObjectId>,
     /// A very large value is still being hashed, so a later key will tell.
     pub is_partial: bool,
 }
@@ -66,7 +66,8 @@ pub enum RefValue {
 /// How much of a ref's id a task's code has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Look {
-    Label,
+    Hash,
+    /// As text or bytes.
     Id,
 }
 
@@ -95,7 +96,9 @@ impl CallKey {
         while let Some((old, new)) = unvisited.pop() {
             match (renames.insert(*old, *new), self.values.get(old), launch.values.get(new)) {
                 (Some(earlier), ..) if earlier != *new => return Comparison::Different,
-                _ if self.texts.contains(old) && old.label() != new.label() => return Comparison::Different,
+                _ if self.hashed.contains(old) && old.0.place() != new.0.place() => {
+                    return Comparison::Different;
+                }
                 (Some(_), ..) | (_, None, _) => {}
                 _ if old == new => {}
                 (_, Some(RefValue::Known { .. }), None) => is_pending = true,
@@ -203,8 +206,6 @@ pub enum Clearance {
         is_caught: bool,
         /// The version of the `Config` that names it as replaying, or 0.
         version: u64,
-        /// As `Marker::repeats`.
-        repeats: Option<Series>,
     },
     Adopt {
         at: AttemptAt,

@@ -136,8 +136,6 @@ mod tests {
             callers: 0,
             retry_above: None,
             fingerprint: Default::default(),
-            repeats: None,
-            has_kept_text: false,
             node: "n0".into(),
             function: "chain".into(),
         };

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Fingerprint, LaunchFrame, Lineage, StepId, Submitters};
-use crate::{PeerId, Series, TaskId, Ticket};
+use crate::{PeerId, TaskId, Ticket};
 
 /// A session, and the node through which it could last be reached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,8 +35,6 @@ pub struct Marker {
     pub edits: u64,
     /// A step or a catch came to this task before any attach did.
     pub unattached: bool,
-    /// Its refs are to have the text of a lost attempt's, as a paused task below that has kept some.
-    pub repeats: Option<Series>,
     /// Who called or made the actor that it works for, outermost first. They are shown, but are not its ancestors.
     pub callers: Vec<std::sync::Arc<Hop>>,
     /// A step was meant for this call of a shared actor.
@@ -60,7 +58,6 @@ impl Marker {
             version: 0,
             edits: 0,
             unattached: false,
-            repeats: None,
             callers: Vec::new(),
             wants_snapshot: false,
         }
@@ -88,10 +85,6 @@ pub struct Who {
     /// The nearest retry above it in its job, which its lineage may lack. Two tasks with the same one are never copies.
     pub retry_above: Option<AttemptAt>,
     pub fingerprint: Fingerprint,
-    /// As `Marker::repeats`.
-    pub repeats: Option<Series>,
-    /// It or a task below it has kept the text of a ref that it was given.
-    pub has_kept_text: bool,
     pub node: String,
     pub function: String,
 }

@@ -144,7 +144,7 @@ pub enum FromTracer {
         ticket: Ticket,
         is_restless: bool,
     },
-    /// From any attempt: its code has got this ref's id, as text or bytes.
+    /// From any attempt: its code has got this ref's id, as text or bytes. A marked one also tells of its hash.
     SawId {
         ticket: Ticket,
         object: ObjectId,

@@ -1,6 +1,6 @@
 //! The ids of an adopted attempt's refs. Each has become the ref that its adopter passed, and shows that id.
 //!
-//! Messages keep the old ids, which the node replaces. A ref keeps its hash, as it may be a key in a dict.
+//! Messages keep the old ids, which the node replaces. No adoption changes a hash that has been taken.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicBool;
@@ -44,7 +44,7 @@ fn look_up(ticket: Ticket, find: impl FnOnce(&Names) -> Option<ObjectId>) -> Opt
     if IS_IN_USE.load(Relaxed) { NAMES.lock().get(&ticket).and_then(find) } else { None }
 }
 
-/// What refs are compared and hashed by.
+/// What refs are compared by.
 #[inline]
 pub fn first(ticket: Ticket, id: ObjectId) -> ObjectId {
     look_up(ticket, |names| Some(names.first(id))).unwrap_or(id)

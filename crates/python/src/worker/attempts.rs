@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use hopstep_protocol::actors::{CPU, MEMORY, Resources};
 use hopstep_protocol::worker::Offer;
-use hopstep_protocol::{BadId, JobId, Mint, ObjectId, Series, TaskId, Tenant, Ticket};
+use hopstep_protocol::{BadId, JobId, Mint, ObjectId, TaskId, Tenant, Ticket};
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyKeyboardInterrupt, PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
@@ -48,7 +48,8 @@ pub struct Attempt {
     side_work: OnceLock<Arc<()>>,
     pub ration: Ration,
     pub ledger: Ledger,
-    repeats: Option<Series>,
+    #[cfg(feature = "debugger")]
+    pub is_marked: bool,
     /// Made at its first launch or `put`.
     mint: Mutex<Option<Mint>>,
     pub unsent: Mutex<Unsent>,
@@ -92,7 +93,8 @@ impl Attempt {
             side_work: OnceLock::new(),
             ration: Ration::default(),
             ledger: Ledger::default(),
-            repeats: offer.repeats,
+            #[cfg(feature = "debugger")]
+            is_marked: crate::debug::is_marked(offer),
             mint: Mutex::default(),
             unsent: Mutex::default(),
             #[cfg(feature = "debugger")]
@@ -109,7 +111,7 @@ impl Attempt {
     }
 
     pub fn new_id(&self, workers: &Mutex<Mint>, returns: u32) -> TaskId {
-        let own = || workers.lock().for_attempt(self.ticket, self.task, self.depth, self.repeats);
+        let own = || workers.lock().for_attempt(self.ticket, self.task, self.depth);
         let id = self.mint.lock().get_or_insert_with(own).task(returns);
         #[cfg(feature = "debugger")]
         self.tape.iter().for_each(|tape| tape.note_minted(id, returns));
@@ -236,6 +238,11 @@ pub fn of_this_thread() -> Option<Arc<Attempt>> {
 #[cfg(feature = "debugger")]
 pub fn ticket_of_this_thread() -> Option<Ticket> {
     with_owner(|owner| owner.attempt.ticket)
+}
+
+#[cfg(feature = "debugger")]
+pub fn runs_marked_task() -> bool {
+    with_owner(|owner| owner.attempt.is_marked) == Some(true)
 }
 
 /// `look` must run no Python code.

@@ -410,7 +410,6 @@ pub(super) fn offer_to(
         deps: deps.cloned().collect(),
         #[cfg(feature = "debugger")]
         debug: None,
-        repeats: None,
     };
     let starts_up = attempt.is_below_timeout && worker.readiness == Readiness::Starting;
     if worker.runnable > 1 || is_aside && rt.arrival_rate.is_at_longest_run() {

@@ -35,8 +35,6 @@ pub fn who(number: u8, peer: PeerId) -> Who {
         callers: 0,
         retry_above: None,
         fingerprint: Fingerprint { turn: 1, ..Fingerprint::default() },
-        repeats: None,
-        has_kept_text: false,
         node: format!("n{}", peer.0),
         function: format!("task{number}"),
     }

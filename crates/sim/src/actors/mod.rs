@@ -153,7 +153,7 @@ impl World {
             Notice::Launch(notice) => {
                 let LaunchNotice::Asks(question) = *notice else { return };
                 let task = question.chain.last().expect("it names the launch").task;
-                let run = Clearance::Run { is_caught: false, version: 0, repeats: None };
+                let run = Clearance::Run { is_caught: false, version: 0 };
                 self.command(from, Command::Launch(LaunchCommand::Clear(task, run).into()));
             }
             _ => {}

@@ -559,7 +559,7 @@ fn a_job_from_below_an_earlier_attempt_in_the_middle_waits_and_another_branchs_d
         let mut scene = Scene::new();
         let (job, parents) = (JobId(scene.mint.task(1)), [(); 2].map(|()| scene.mint.task(1)));
         let submitter = |parent: TaskId, number: u64, turn: usize| {
-            let mut mint = Mint::new(OTHER, WorkerId(1)).for_attempt(Ticket(number), parent, 1, None);
+            let mut mint = Mint::new(OTHER, WorkerId(1)).for_attempt(Ticket(number), parent, 1);
             let task = std::iter::repeat_with(|| mint.task(1)).nth(turn).unwrap();
             let submitted = Some(Submission { function: "f".into(), turn: 1 });
             Ancestor { job, task, depth: 2, attempt: (OTHER, Ticket(10 + number)), number: 1, submitted }

@@ -66,7 +66,7 @@ fn the_node() -> Member {
 
 /// What a session says to a launch that is to adopt this attempt, or else to run.
 fn clear(task: TaskId, adopt: Option<AttemptAt>, is_held: bool) -> Command {
-    let run = Clearance::Run { is_caught: false, version: is_held.into(), repeats: None };
+    let run = Clearance::Run { is_caught: false, version: is_held.into() };
     let clearance = adopt.map_or(run, |at| Clearance::Adopt {
         at,
         version: 1,

@@ -49,7 +49,7 @@ fn a_task_beside_a_paused_one_takes_the_quick_side_of_the_hooks() {
     scene.pass(SECOND);
 
     let (worker, ticket) = scene.offered();
-    let is_bare = |it: &ToWorker| matches!(it, ToWorker::Run(Offer { debug: None, repeats: None, .. }));
+    let is_bare = |it: &ToWorker| matches!(it, ToWorker::Run(Offer { debug: None, .. }));
     assert!(scene.node.host.told.iter().any(|(_, it)| is_bare(it)));
     let child = Mint::new(NODE, worker).task(1);
     scene.worker_says(worker, launch(ticket, child));

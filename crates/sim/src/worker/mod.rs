@@ -251,7 +251,7 @@ impl Worker {
         let Process { peer, id, .. } = self.process;
         let run = cx.oracle.begin_run(script, Some(&offer), peer, id, session);
         trace!(cx, "{peer} w{} starts run {run}: s{script} {} {ticket:?}", id.0, call.task);
-        let mint = self.process.mint.for_attempt(ticket, call.task, offer.spec.depth, offer.repeats);
+        let mint = self.process.mint.for_attempt(ticket, call.task, offer.spec.depth);
         let mut thread = Thread::new(run, script, ticket, offer.attempt, Some(mint), grants_in(&offer));
         let mut turn = Turn { thread: &mut thread, process: &mut self.process, cx };
         turn.enter(session, entry);

@@ -13,7 +13,7 @@ use std::time::Duration;
 use hopstep_protocol::debug::{
     AttemptAt, CallKey, Clearance, Comparison, LaunchCommand, LaunchNotice, Question, Renames, Stray, Who,
 };
-use hopstep_protocol::{JobId, PeerId, Series, TaskId};
+use hopstep_protocol::{JobId, PeerId, TaskId};
 
 use crate::engine::Engine;
 use crate::engine::adoption::orphans::{Disposition, Orphan, Promise};
@@ -443,23 +443,7 @@ impl Engine {
         }
         outwaited.into_iter().for_each(|at| self.close_orphan(at, true));
         let is_caught = self.stands_for_caught(&launch.question.chain) || was_held;
-        Clearance::Run { is_caught, version: 0, repeats: self.series_to_repeat(&launch.question) }
-    }
-
-    /// That of the attempt in the launch's place, if an orphan below it has kept a ref's text.
-    fn series_to_repeat(&self, question: &Question) -> Option<Series> {
-        let own = question.chain.last()?;
-        self.retries.orphans.all.iter().filter(|(_, it)| it.stop.job == question.job).find_map(
-            |(at, orphan)| {
-                let old = orphan.chain(*at, &self.retries.fates).into_iter();
-                let mut old =
-                    old.skip_while(|who| (who.depth, who.task.place()) != (own.depth, own.task.place()));
-                let lost = old.next()?;
-                old.chain(orphan.stop.chain())
-                    .any(|who| who.has_kept_text && who.depth > own.depth)
-                    .then(|| lost.repeats.unwrap_or(Series::of(lost.at.peer, lost.at.ticket)))
-            },
-        )
+        Clearance::Run { is_caught, version: 0 }
     }
 
     /// What an older attempt has left does not know that it has been replaced, and would launch without asking.
