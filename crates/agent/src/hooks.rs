@@ -239,7 +239,7 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
 
     #[inline]
     fn delays_start(rt: &mut Runtime<H>, ticket: Ticket) -> bool {
-        !rt.agent.guards.is_empty() && twin_jobs::hold_attempt_if_twin(rt, ticket)
+        twin_jobs::hold_attempt_if_twin(rt, ticket)
     }
 
     #[inline]

@@ -238,7 +238,7 @@ pub(crate) fn note_submit(rt: &mut Runtime<impl Host>, call: &Call) {
 #[inline]
 pub(crate) fn hold_attempt_if_twin(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
     let has_guards = !rt.agent.guards.is_empty();
-    let may_wait = has_guards || !rt.agent.naming_stops.is_empty() || attempt_state(rt, ticket).is_some();
+    let may_wait = has_guards || !rt.agent.naming_stops.is_empty() || rt.agent.census.may_have(ticket);
     let waits = may_wait && review_attempt(rt, ticket);
     if waits && has_guards {
         review_twins(rt);

@@ -1,10 +1,12 @@
-//! A sweep comes to a part of a job that its session cannot have.
+//! A sweep comes to a part of a job that its session cannot have, or a copy comes to a node after its original's stop.
 
 use hopstep_protocol::debug::{
-    AgentMessage, Command, Debug, Marker, Notice, Refusal, SessionRoute, SweepTarget,
+    AgentMessage, AttemptAt, Command, Config, Debug, LaunchNotice, Marker, Notice, Refusal, SessionRoute,
+    Sole, SweepTarget,
 };
 use hopstep_protocol::peer::{Leeway, Message, Run};
-use hopstep_protocol::{JobId, Mint, PeerId, Spec, WorkerId};
+use hopstep_protocol::worker::ToWorker;
+use hopstep_protocol::{JobId, Mint, PeerId, Spec, Ticket, WorkerId};
 
 use super::executor::Scene;
 use super::{CLIENT, NODE, SESSION, call};
@@ -56,4 +58,20 @@ fn a_sweep_hears_that_the_top_of_a_dead_clients_job_runs_on() {
         let is_refusal = |it: &Notice| matches!(it, Notice::Swept(7, jobs) if jobs[..] == [(job, Err(Refusal::Ownerless))]);
         assert_eq!(scene.notices().any(is_refusal), !has_ended);
     }
+}
+
+#[test]
+fn a_copy_that_comes_after_the_stop_asks_before_it_starts() {
+    let mut scene = Scene::new();
+    scene.pause_a_task();
+    let mut tasks = Mint::new(CLIENT, WorkerId::CLIENT);
+    let (_paused, job) = (tasks.task(1), JobId(tasks.task(1)));
+    let retry_above = Some(AttemptAt { peer: PeerId::node(2), ticket: Ticket(1) });
+    let sole = Sole { job, depth: 0, callers: 0, function: "f".into(), retry_above, retry: None };
+    scene.command(Command::Configure(Config { version: 2, sole: [(sole, 2)].into(), ..Config::default() }));
+    scene.send_with(Marker::new(SessionRoute { session: SESSION, via: NODE }));
+    scene.node.settle();
+    let asks = |it: &Notice| matches!(it, Notice::Launch(it) if matches!(**it, LaunchNotice::MayBeCopy(..)));
+    assert!(scene.notices().any(asks));
+    assert!(!scene.node.host.told.iter().any(|(_, it)| matches!(it, ToWorker::Run(_))));
 }
