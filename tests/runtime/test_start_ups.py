@@ -100,7 +100,7 @@ def test_a_timeout_leaves_a_loading_process_to_finish(price, tmp_path):
     first = eventually(lambda: list(tmp_path.glob("importing in *")), PATIENCE)[0].name.split()[-1]
 
     def serves():
-        result(price.remote(2))
+        result([price.options(num_cpus=0).remote(2, 0.2) for _ in range(4)])
         return f"2 {first}" in lines(tmp_path / "calls")
 
     eventually(serves, PATIENCE)
