@@ -1,7 +1,6 @@
 """The time that a task waits for a descendant's start-up does not count against its `timeout`."""
 
 import importlib
-import os
 import sys
 import time
 
@@ -9,7 +8,7 @@ import pytest
 
 import hopstep
 from hopstep.exceptions import DeadlineExceededError, GetTimeoutError, TaskTimeoutError
-from support import PATIENCE, eventually, launch
+from support import PATIENCE, launch, run_script
 from traces import lines
 
 TIMEOUT = 2
@@ -17,9 +16,10 @@ MODULE = """
 import os, pathlib, time, hopstep
 
 folder = pathlib.Path({folder!r})
-if os.getpid() != {client}:
+if (folder / "slow").exists():
     pathlib.Path(folder, f"importing in {{os.getpid()}}").touch()
     time.sleep({seconds})
+    pathlib.Path(folder, f"imported in {{os.getpid()}}").touch()
 
 @hopstep.remote(node="n1")
 def price(km, seconds=0):
@@ -33,11 +33,13 @@ def price(km, seconds=0):
 @pytest.fixture
 def price(cluster, tmp_path, monkeypatch):
     """A task whose module takes longer than `TIMEOUT` to import in a worker."""
-    text = MODULE.format(folder=str(tmp_path), client=os.getpid(), seconds=TIMEOUT + 1)
+    text = MODULE.format(folder=str(tmp_path), seconds=TIMEOUT + 1)
     (tmp_path / "code").mkdir()
     (tmp_path / "code" / "slow_rates.py").write_text(text)
     monkeypatch.syspath_prepend(tmp_path / "code")
-    yield importlib.import_module("slow_rates").price
+    module = importlib.import_module("slow_rates")
+    (tmp_path / "slow").touch()
+    yield module.price
     del sys.modules["slow_rates"]
 
 
@@ -90,18 +92,29 @@ def test_a_deadline_and_a_gets_timeout_count_the_import(price):
         result(late.remote())
 
 
-def test_a_timeout_leaves_a_loading_process_to_finish(price, tmp_path):
-    def works():
-        price.remote(1)
-        time.sleep(PATIENCE)
+def test_a_timeout_leaves_a_loading_process_to_finish(make_cluster, write_script, tmp_path):
+    text = MODULE.format(folder=str(tmp_path), seconds=TIMEOUT + 1)
+    write_script(text, "code/slow_rates.py")
+    script = """
+        import time, hopstep
+        from slow_rates import folder, price
+        (folder / "slow").touch()
 
-    with pytest.raises(TaskTimeoutError):
-        result(caller(works).remote())
-    first = eventually(lambda: list(tmp_path.glob("importing in *")), PATIENCE)[0].name.split()[-1]
+        @hopstep.remote(node="n0", timeout=2, max_retries=0)
+        def works():
+            price.remote(1)
+            time.sleep(60)
 
-    def serves():
-        result([price.options(num_cpus=0).remote(2, 0.2) for _ in range(4)])
-        return f"2 {first}" in lines(tmp_path / "calls")
-
-    eventually(serves, PATIENCE)
-    assert f"1 {first}" not in lines(tmp_path / "calls")
+        try:
+            hopstep.get(works.remote())
+        except hopstep.exceptions.TaskTimeoutError:
+            while len(list(folder.glob("imported in *"))) < 2:
+                time.sleep(0.02)
+            hopstep.get(price.remote(2))
+    """
+    cluster = make_cluster(2, 1, connect=False)
+    run_script(write_script(script, "code/script.py"), cluster=cluster, timeout=PATIENCE)
+    # The parent's process has imported the module too.
+    importers = [it.name.split()[-1] for it in tmp_path.glob("importing in *")]
+    [(km, pid)] = map(str.split, lines(tmp_path / "calls"))
+    assert (len(importers), km) == (2, "2") and pid in importers

@@ -4,7 +4,7 @@
 use hopstep_protocol::WorkerId;
 use hopstep_protocol::worker::Readiness;
 
-use super::{attempts, running, slots};
+use super::{attempts, running, slots, start_ups};
 use crate::timers::Alarm;
 use crate::workers::Worker;
 use crate::{Host, Runtime, workers};
@@ -34,6 +34,7 @@ pub fn start_elsewhere(rt: &mut Runtime<impl Host>, id: WorkerId) {
     }
     workers::kill(rt, id);
     for ticket in running::attempts_on(rt, id) {
+        start_ups::end(rt, ticket);
         if !rt.executor.is_working(ticket) {
             attempts::remove_attempt(rt, ticket);
         } else if rt.executor.attempts[&ticket].waits == 0 {
