@@ -313,6 +313,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1922 [A takeover changed a call's key](1922-a-takeover-changed-a-calls-key.md)
 - 1923 [Copies and adoptions that stay open](1923-copies-and-adoptions-that-stay-open.md)
 - 1924 [A count of seeds, and a stricter oracle](1924-a-count-of-seeds.md)
+- 2474 [No stop beside a copy that cannot stand still](2474-no-stop-beside-a-restless-copy.md)
+- 2475 [Adoption forges nothing](2475-adoption-forges-nothing.md)
 
 ### The tracer and breakpoints
 
@@ -471,6 +473,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2203 [`up` counted a node that was leaving](2203-up-counted-a-node-that-was-leaving.md)
 - 2027 [An unread child is lost with its ended parent's machine (open)](2027-an-unread-child-is-lost.md)
 - 2030 [A shutdown started a task again](2030-a-shutdown-started-a-task-again.md)
+- 2473 [A descendant's start-up and a timeout](2473-a-descendants-start-up.md)
 
 ### Refs and large values
 

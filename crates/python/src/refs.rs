@@ -19,8 +19,8 @@ use crate::debug::names;
 use crate::definitions::Definitions;
 use crate::link::Link;
 use crate::worker::attempts::enter_in_ledger;
-use crate::worker::attempts::{runs_marked_task, ticket_of_this_thread};
 #[cfg(feature = "debugger")]
+use crate::worker::attempts::{runs_marked_task, ticket_of_this_thread};
 use crate::worker::ledger::Entry;
 use crate::{imported, pickling};
 
