@@ -2,7 +2,6 @@
 
 import importlib
 import sys
-import time
 
 import pytest
 
