@@ -41,3 +41,24 @@ def test_an_import_leaves_the_clients_rows_on_any_shared_disk(shared_cluster, wr
     far = "os.uname = lambda: type('', (), {'nodename': 'laptop'})\n__file__ = '/elsewhere.py'\n"
     loss = LOSSES["a pattern"]._replace(change=far + LOSSES["a pattern"].change)
     expect(loss.of_import(runner(shared_cluster, write_script))[1], loss.right)
+
+
+@known("a line may be meant for each process, so the fence lets an import append")
+def test_an_import_appends_only_once(shared_cluster, write_script):
+    loss = Loss("with open(ROWS, 'a') as it: it.write('head')", "")
+    expect(loss.of_import(runner(shared_cluster, write_script))[1], "head")
+
+
+OUTLIVES = """
+GO = threading.Event()
+(THREAD := threading.Thread(target=lambda: (GO.wait(), sh('rm -f out/*')))).start()
+def f(): return GO.set() or THREAD.join() or 'ran'
+"""
+
+
+@known("once its import has ended, a thread cannot be told from a task's")
+def test_a_thread_that_outlives_its_import_leaves_the_clients_rows(shared_cluster, write_script):
+    loss = LOSSES["a pattern"]._replace(
+        code=OUTLIVES, change="m.f()\n" + LOSSES["a pattern"].change
+    )
+    expect(loss.of_import(runner(shared_cluster, write_script))[1], loss.right)
