@@ -1005,6 +1005,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1825 [A token's cluster called nobody](1825-a-tokens-cluster-called-nobody.md)
 - 1826 [What needs a fence outside the cluster](1826-what-needs-an-outside-fence.md)
 - 2460 [A witness outside the cluster](2460-a-witness-outside-the-cluster.md)
+- 2462 [Five old scripts, and a ring that did not hang](2462-old-scripts-that-waited-for-a-token.md)
 - 1827 [A client saved at an earlier restore](1827-a-client-at-an-earlier-restore.md)
 - 1828 [Thawed voters skipped two of a restart's waits](1828-thawed-voters-skipped-two-waits.md)
 - 1829 [One refusal ended a restored cluster's calls](1829-one-refusal-ended-the-calls.md)
