@@ -1,0 +1,55 @@
+# One process and two cores for each test file
+
+CI took 47 minutes on 32 cores, and a merge added 5,400 lines of tests. The aim is 25, with no failure by chance. The finds are model-made.
+
+## The problem
+
+Three suites ran in two phases of 12 and 16 xdist processes. [More of them made tests fail by timing](896-what-the-tests-wait-for.md). A review found three causes:
+
+- Each process loaded every test file, and a client ships all its modules. Fifteen tests of the tracer took 4 s alone, and 20 s so.
+- Nothing kept a busy test off the cores of one that has real deadlines.
+- The relays were threads of the test's process, and [fell silent while it held the GIL](1280-tests-that-failed-now-and-then.md).
+
+## What was built
+
+`tests/run.py` has one queue, over all builds and Rust's test programs. Each file gets a process, two cores by affinity, and a temporary folder that is removed after it.
+The longest go first, by the times in `tests/seconds.txt`. A file of over 90 s is split into shards of every Nth test. An outdated time changes only the order and the split.
+
+The three relays of `tests/support` now run in a process of their own, and share one way to accept a connection and name its caller.
+The mark `alone`, the ban on full collections during a test, and xdist are gone. One small proxy, in `test_late_orders.py`, is still a thread of its test.
+
+## Measured
+
+All of this ran on 6 cores of a 32-core machine, whose other cores and disk were busy. It is the development build on Python 3.11. Each figure is of one run, and a quarter of the time was taken just before the merge.
+
+| part, with two processes on each pair of cores | seconds, summed over its processes |
+|---|---|
+| `debugger`, 78 files | 4,458 |
+| `runtime`, 104 files | 4,312 |
+| `control`, 23 files | 2,664 |
+| `tracer`, 14 files | 314 |
+| The other 105 files | 2,925 |
+| Rust's tests | 390 |
+| All | 15,063 |
+
+A sample of 19 files took 579 s so, and 475 s with a pair of cores each. It then used 297 s of CPU, which is 31% of what was reserved: the tests mostly wait.
+
+| option | minutes of tests on 32 cores, estimated from those | |
+|---|---|---|
+| The whole suite on 3.11, on 3.14 and with no debugger | 35 | `make matrix`. It is too long for each change |
+| The whole suite once, and on the other builds what depends on them | 16 to 17 | **Chosen.** The builds come on top |
+| The same, with two processes on each pair of cores | 10 | `--crowd 2`. One file failed so, but reserved cores are what keeps a neighbour from deciding a deadline |
+| One core for each file that harms no cluster | not tried | On one core a node takes no home core, `init()` starts one worker, and no two processes truly race |
+| The wheel's build beside the first tests | not tried | It needs dependencies between jobs. It is the next step if the time grows |
+
+CI now checks fewer combinations: most of the debugger's tests no longer run on 3.14, nor most of the runtime's with no debugger. The lists are at the top of `.ci/run`.
+It gains all of the tracer's tests on 3.12, 3.13 and 3.15, which passed at once.
+
+## What failed
+
+**Wrong guess:** that many files would fail when run alone or on two cores, as they had only run together on 32. One did.
+
+Both fault runs of `test_fault_run.py` missed stops on a shared pair of cores, [as they had before](941-the-fault-run-on-starved-cores.md). The file uses 1.8 cores on average, and its jobs come at a fixed rate.
+It gets six cores, and passed on them with no limit changed. The Kestrel commands also send at a fixed rate, and get four, though they did not fail.
+
+A file's size is a poor guess of its time: `test_fault_verdict.py` was split in four and took 5 s, while `test_leases.py` was not split and took 264 s. So the times are recorded, by `--record`.
