@@ -25,6 +25,8 @@ ROOT = Path(__file__).resolve().parents[1]
 TIMES = ROOT / "tests/seconds.txt"
 LONGEST_SHARD = 90
 """In seconds. A longer file is split, so that it is not the run's tail."""
+STUCK_AFTER = 900
+"""In seconds. pytest's own limits cover neither a process's exit nor Rust's tests."""
 BYTES_PER_SECOND = 100
 """The guess for a file that has no recorded time."""
 USUAL_CORES = 2
@@ -93,6 +95,11 @@ class Running:
             preexec_fn=lambda: os.sched_setaffinity(0, cores),
         )
 
+    def has_ended(self) -> bool:
+        if time.monotonic() - self._began > STUCK_AFTER:
+            os.kill(self.process.pid, signal.SIGKILL)
+        return bool(os.waitid(os.P_PID, self.process.pid, os.WEXITED | os.WNOWAIT | os.WNOHANG))
+
     def finish(self) -> Outcome:
         os.waitid(os.P_PID, self.process.pid, os.WEXITED | os.WNOWAIT)
         seconds = time.monotonic() - self._began
@@ -115,9 +122,9 @@ def run(jobs: list[Job], cores: list[int], crowd: int) -> Generator[Outcome, Non
         return sorted((core for core in cores if users[core] < crowd), key=users.__getitem__)
 
     def next_to_end() -> Outcome:
-        ended = os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT)
-        assert ended
-        return running.pop(ended.si_pid).finish()
+        while not (ended := [pid for pid, each in running.items() if each.has_ended()]):
+            time.sleep(0.02)
+        return running.pop(ended[0]).finish()
 
     try:
         # The wide ones go first, so that no cores stand idle while one waits for more.
@@ -130,7 +137,8 @@ def run(jobs: list[Job], cores: list[int], crowd: int) -> Generator[Outcome, Non
             yield next_to_end()
     finally:
         # Interrupted, pytest still stops its clusters.
-        for pid in running:
+        for pid, each in running.items():
+            print(f"interrupted: {each.job.name}{each.job.label}", flush=True)
             os.kill(pid, signal.SIGINT)
         for each in running.values():
             each.finish()
