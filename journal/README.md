@@ -1213,6 +1213,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2200 [Two tests weighed the whole suite](2200-two-tests-weighed-the-whole-suite.md)
 - 2220 [Two expected failures that were not strict](2220-expected-failures-that-were-not-strict.md)
 - 2320 [A last review of the changed checks](2320-a-last-review-of-the-changed-checks.md)
+- 2410 [One process and two cores for each test file](2410-one-process-and-two-cores-for-each-test-file.md)
 - 1242 [A review of the checks since 0.5.0](1242-a-review-of-the-checks-since-0-5-0.md)
 - 1251 [The last rows with no test, and a twin's clock](1251-the-last-silent-rows.md)
 
