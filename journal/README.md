@@ -1186,6 +1186,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1240 [A check of actors, resources and logs under faults](1240-a-check-of-actors-resources-and-logs-under-faults.md)
 - 1273 [Modin, Hamilton and other Ray idioms](1273-modin-and-hamilton.md)
 - 1290 [The last outside check of 0.6.0](1290-the-last-outside-check-of-0.6.0.md)
+- 2476 [The debugger's old leads](2476-the-debuggers-old-leads.md)
 
 ### Tests and their reviews
 
