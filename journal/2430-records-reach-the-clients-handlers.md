@@ -29,9 +29,12 @@ The message is made in the task. The client keeps the arguments only if they giv
 - I began a walk through filters' code, to find the context variables that they read. It was needless: a module's variables already travel with a launch. Only the script's do not, and those have no pickle, which already says so.
 - I meant to tell a lazy set-up's handler from a task's own by the list of set-ups. That list holds only those that matter to variables, tables or levels. Such a handler acts in the worker, as before.
 - A getter that notes its loggers' names in a set gives them their first level again. I tried to spare the loggers that the set names, but an `add` to a set is not seen as a set-up at all, and that analysis gets no new shapes. To drop in the client what is below its level would break a task that lowers a level on purpose. The row stays.
+- At first every formatter of a handler in the client ran there. A model's 27 further programs then showed that a formatter which a task sets was passed by, and that one missed the task's thread-locals. Such a formatter now runs in the task. The client's handler is given that text only while the record is as it came, since a handler may redact it first.
+
+**Time.** CPU for each of 20,000 records, in one run of a development build on a busy host: 21 µs in the task and 20 in the client for a console, 188 and 1 for a log file, which is opened for each record, and 43 and 77 for a handler of the script's. The release before was not timed beside it.
 
 **Cost.** A job with no client loses a record whose handler has no copy, where it used to be printed in the node's log. That is 2061's trade, taken the other way. A subclass that prints and has no attributes of its own is copied, which covers 2061's colour and `tqdm` handlers.
 
-**Left.** A saved job with no client still loses records behind one of the script's context variables. Their values would have to be in the settings, and so start workers for each job. A formatter of a handler that runs in the client does not see the task's thread-locals.
+**Left.** A saved job with no client still loses records behind one of the script's context variables. Their values would have to be in the settings, and so start workers for each job. A step that follows a handler of the program's own class runs in the client, and does not see the task's thread-locals.
 
 **Tests.** `tests/runtime/test_task_state_log_records.py`. Model-written programs with rich, python-json-logger, loguru's interception, structlog, Django, Flask and `dictConfig` each printed what plain calls do, once, as plain and as saved jobs.

@@ -41,10 +41,23 @@ SHOW = "\nprint([*kept.texts.queue])"
 SAVED = """
 def call(function): return function() if 'plain' in sys.argv else hopstep.submit(function).result()
 """
+OF_THREAD = """
+OWN = threading.local()
+class Named(logging.Formatter):
+    def format(self, record): return OWN.name + record.msg
+def add():
+    OWN.name = 'ada '
+    log.error('key 4111')
+"""
 PROGRAMS = {
     "script's class": ("logging.basicConfig(handlers=[Hiding(sys.stdout)])", "", ""),
     "class with state": (
         "logging.basicConfig(handlers=[it := Hiding(sys.stdout)])\nit.rows = (_ for _ in '')",
+        "",
+        "",
+    ),
+    "patched handle": (
+        "logging.basicConfig()\nlogging.root.handlers[0].handle = lambda it: print('****')",
         "",
         "",
     ),
@@ -87,6 +100,36 @@ PROGRAMS = {
         "class Console(logging.StreamHandler): pass\n"
         "logging.basicConfig(level=20, handlers=[it := Console(sys.stdout)])\n"
         "def add(): it.addFilter(hide), log.error('key 4111')",
+    ),
+    "task's formatter on the script's class": (
+        "logging.basicConfig(handlers=[Hiding()])",
+        "",
+        "def add():\n    logging.root.handlers[0].setFormatter(logging.Formatter('! %(msg)s'))\n"
+        "    log.error('key 4111')",
+    ),
+    "formatter that reads a thread-local": (
+        "",
+        "",
+        OF_THREAD + "log.addHandler(it := Hiding(sys.stdout)), it.setFormatter(Named())",
+    ),
+    "class that changes a record before it is formatted": (
+        "",
+        "",
+        OF_THREAD.replace("OWN.name + ", "") + "class Changing(logging.StreamHandler):\n"
+        "    def emit(self, record): hide(record), super().emit(record)\n"
+        "log.addHandler(it := Changing(sys.stdout)), it.setFormatter(Named())",
+    ),
+    "script's settings after an import's": (
+        "(it := logging.root.handlers[0]).setLevel(0), it.setFormatter(logging.Formatter())",
+        "",
+        "logging.basicConfig(stream=sys.stdout), (it := logging.root.handlers[0]).setLevel(50)\n"
+        "it.setFormatter(logging.Formatter('%(name)s'))",
+    ),
+    "text that is not Unicode": (
+        "",
+        "print(open(m.PATH).read())",
+        "log.addHandler(logging.FileHandler(PATH, errors='backslashreplace'))\n"
+        "def add(): log.error('a\\udc80')",
     ),
     "queue": (
         "logging.basicConfig()\n"
@@ -269,6 +312,12 @@ logging.root.removeHandler(kept), open(m.PATH, 'w').close(), hopstep.get(ref)
 def test_a_client_that_drops_printing_keeps_its_other_handlers_records(run):
     script = "hopstep.init(log_to_driver=False), logging.root.addHandler(Hiding())\ncall(m.add)"
     assert run(KEPT + script + SHOW, "", {"m": MODULE}) == "['key 4111']\n"
+
+
+def test_the_import_of_a_module_that_is_each_workers_logs_again(run):
+    script = "hopstep.per_worker('m'), call(m.add)"
+    module = MODULE + "log.addHandler(Hiding(sys.stdout)), log.error('loaded')"
+    assert run(START + script, "", {"m": module}) == "loaded\nloaded\nkey ****\n"
 
 
 LATE = """

@@ -15,7 +15,7 @@ use hopstep_protocol::{Printed, Stream, TaskId};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::PyBytes;
+use pyo3::types::{PyBytes, PyString};
 
 use crate::imported;
 use crate::worker::attempts::{self, TaskContext};
@@ -105,7 +105,8 @@ pub fn send_record(packed: &Bound<'_, PyBytes>) -> PyResult<()> {
 /// In a worker: `text` holds nothing that has yet to pass a filter. The node's log has it too if the record itself
 /// may find no client.
 #[pyfunction]
-pub fn show_record(py: Python<'_>, text: String, is_sent: bool) {
+pub fn show_record(text: &Bound<'_, PyString>, is_sent: bool) {
+    let (py, text) = (text.py(), text.to_string_lossy().into_owned());
     if is_sent && !has_client() {
         _ = io::stderr().write_all(text.as_bytes());
     }

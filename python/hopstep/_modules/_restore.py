@@ -40,7 +40,7 @@ from hopstep._modules._contents import Contents, Left, Unset
 from hopstep._modules._fingerprint import fingerprint, is_small_data
 from hopstep._modules._unshipped import LeftOut, Unshipped, of_old_base
 from hopstep._pickles import _classes
-from hopstep._process import _settings, _variables
+from hopstep._process import _log_set_up, _settings, _variables
 from hopstep._saved import v0_5
 from hopstep.exceptions import StateError
 
@@ -184,6 +184,8 @@ def _prepare() -> None:
         _state.is_prepared = True
         if _state.settings:
             _settings.apply_to_process(_state.settings)
+            if _state.settings.loggers:
+                _log_set_up.apply(_state.settings.loggers, contextlib.ExitStack())
         tables.guard(_state.databases)
         _variables.keep_levels()
 
@@ -261,7 +263,7 @@ def _change_early(path: Path, name: str | None, pickled: bytes) -> None:
 @contextlib.contextmanager
 def _outermost() -> Iterator[None]:
     was_importing, _this_thread.is_importing = getattr(_this_thread, "is_importing", False), True
-    _state.is_behind, _state.is_ready, levels = True, False, _settings.levels()
+    _state.is_behind, _state.is_ready, levels = True, False, _log_set_up.before_import()
     _core.note_work_for_tasks()
     if not was_importing:
         _this_thread.unfilled = contextlib.ExitStack()
@@ -283,7 +285,7 @@ def _outermost() -> Iterator[None]:
             _this_thread.is_importing = was_importing
             if not was_importing:
                 _this_thread.unfilled.close()
-            _settings.undo_levels(_state.settings, levels)
+            _log_set_up.after_import(_state.settings.loggers if _state.settings else None, levels)
         _state.is_behind = False
         _core.pass_connections()
 

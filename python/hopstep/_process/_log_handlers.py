@@ -19,9 +19,10 @@ from collections.abc import Iterator
 from typing import Any
 
 from hopstep import _core
-from hopstep._files import rollovers
+from hopstep._files import rollovers, writers
+from hopstep._files.worker import is_held
 from hopstep._process import _log_records, _log_spares, _variables
-from hopstep._process._log_records import Step
+from hopstep._process._log_records import Delivery, Step
 from hopstep._process._logging import (
     TERMINALS,
     Filters,
@@ -33,7 +34,7 @@ from hopstep._process._logging import (
     name_of,
 )
 
-_call_handlers, _format = logging.Logger.callHandlers, logging.StreamHandler.format
+_call_handlers, _format = logging.Logger.callHandlers, logging.Handler.format
 # The handlers that were made by an import that the client has run too.
 repeated = weakref.WeakSet[logging.Handler]()
 # Records that the client's factory has yet to make, and those that the client has whole.
@@ -118,7 +119,7 @@ class _TwinsFilters(_Copies):
         # Another handler has called this one.
         with contextlib.suppress(Exception):
             return self.run(record)
-        _log_records.send(record, Step.HANDLERS, [(self._place, False)])
+        _log_records.send(record, Step.HANDLERS, [Delivery(self._place)])
         return False
 
 
@@ -257,8 +258,7 @@ class _Way:
         self.handler: logging.Handler | None = None
         self.text = ""
         self._is_handed_over = step != Step.HANDLERS
-        # Each says whether the handler's filters have passed the record.
-        self.places = list[tuple[Place, bool]]()
+        self.places = list[Delivery]()
         self._is_sent = self._is_printed = self._is_private = False
 
     def __enter__(self) -> "_Way":
@@ -318,16 +318,33 @@ class _Way:
                 self._add(stand_in, record, True)
         else:
             self._is_handed_over = not spec.is_stock and _core.has_client()
-            self._add(stand_in, record, True)
-            with contextlib.suppress(Exception, _ForTheClient):
-                if spec.is_plain:
-                    stand_in.renew_formatter(handler, record)
-                    handler.format(copy.copy(record))
+            self._add(stand_in, record, True, self._text_for_client(stand_in, handler, record))
 
-    def _add(self, stand_in: StandIn, record: logging.LogRecord, has_passed: bool) -> None:
+    def _text_for_client(
+        self, stand_in: StandIn, handler: logging.Handler, record: logging.LogRecord
+    ) -> str | None:
+        """If its formatter may read the task's data, or is not the client's."""
+        spec = stand_in.spec
+        is_clients = stand_in.outdated.get(handler, self) is handler.formatter
+        needs_task = spec.has_own_formatter or not is_clients
+        with contextlib.suppress(Exception):
+            if needs_task or spec.is_plain:
+                stand_in.renew_formatter(handler, record)
+                text = _format(handler, record if needs_task else copy.copy(record))
+                self.text = text if spec.is_plain else self.text
+                return text if needs_task else None
+        return None
+
+    def _add(
+        self,
+        stand_in: StandIn,
+        record: logging.LogRecord,
+        has_passed: bool,
+        text: str | None = None,
+    ) -> None:
         if record is not self.record:
             self._send(self.record)
-        self.places.append((stand_in.place, has_passed))
+        self.places.append(Delivery(stand_in.place, has_passed, text))
         if record is not self.record or not self._is_handed_over:
             self._send(record)
 
@@ -352,12 +369,20 @@ def _hand_over(
             if stand_in:
                 way.give(stand_in, handler)
         if not _has_handlers(logger) and record.levelno >= logging.WARNING:
-            way.places.append(((logger.name, "", 0), False))
+            way.places.append(Delivery((logger.name, "", 0)))
+
+
+def is_in_repeated_import() -> bool:
+    """Of a module that `per_worker` does not name."""
+    if not this_thread.imports:
+        return False
+    frame = next(filter(writers.is_import, writers.running()), None)
+    return is_held(frame.f_globals["__name__"] if frame else None)
 
 
 def _is_repeated() -> bool:
     """The client's own import has logged it."""
-    return bool(this_thread.imports) and not _variables.imports_differ()
+    return is_in_repeated_import() and not _variables.imports_differ()
 
 
 def call_handlers(logger: logging.Logger, record: logging.LogRecord) -> None:

@@ -34,10 +34,19 @@ class Step(enum.IntEnum):
     HANDLERS = 2
 
 
+class Delivery(NamedTuple):
+    place: Place
+    # The handler's filters have passed the record.
+    has_passed: bool = False
+    # What its formatter has made of it in the task.
+    text: str | None = None
+
+
 class _Waiting(NamedTuple):
     context: contextvars.Context
     handler: logging.Handler
     record: logging.LogRecord
+    text: str | None
 
 
 # They have failed on hopstep's thread. A handler may use a connection of the main thread's.
@@ -116,8 +125,8 @@ def _message(record: logging.LogRecord) -> str | None:
     return None
 
 
-def send(record: logging.LogRecord, step: Step, places: list[tuple[Place, bool]]) -> None:
-    """In a worker. Each place says whether the handler's filters have passed the record."""
+def send(record: logging.LogRecord, step: Step, places: list[Delivery]) -> None:
+    """In a worker."""
     fields, error, task = vars(record).copy(), None, None
     if info := fields.pop("exc_info", None):
         with contextlib.suppress(Exception):
@@ -144,9 +153,15 @@ def show(record: logging.LogRecord, text: str, is_sent: bool) -> None:
 
 def emit(handler: logging.Handler, record: logging.LogRecord) -> None:
     """The rest of `handle`, after the filters."""
+    with _locked(handler):
+        handler.emit(record)
+
+
+@contextlib.contextmanager
+def _locked(handler: logging.Handler) -> Iterator[None]:
     handler.acquire()
     try:
-        handler.emit(record)
+        yield
     finally:
         handler.release()
 
@@ -195,7 +210,7 @@ def _set_variables(pickles: dict[str, bytes]) -> None:
 def take(data: bytes, drops_printing: bool) -> str:
     """In a client, in the context of the launch. Gives what is to be said of any failure."""
     step, places, fields, message, error, variables, task = pickle.loads(data)
-    places = [it for it in places if not (drops_printing and _prints(it[0][1]))]
+    places = [it for it in places if not (drops_printing and _prints(it.place[1]))]
     _set_variables(variables)
     _core.stand_in_for_task(task)
     record: Any = _record(fields, message, error)
@@ -215,51 +230,65 @@ def _prints(name: str) -> bool:
     return not name or name.endswith(_logging.TERMINALS)
 
 
-def _give(record: logging.LogRecord, place: Place, has_passed: bool) -> str:
+def _give(record: logging.LogRecord, place: Place, has_passed: bool, text: str | None) -> str:
     if not (handler := _logging.handler_at(place)):
         return ""
     try:
         if not _logging.is_separable(handler):
-            return _try(handler, record)
+            return _try(handler, record, None)
         verdict = has_passed or handler.filter(record)
     except Exception as error:
         return _left_out(record, "a filter", error)
     record = verdict if isinstance(verdict, logging.LogRecord) else record
-    return _try(handler, record) if verdict else ""
+    return _try(handler, record, text) if verdict else ""
 
 
-def _try(handler: logging.Handler, record: logging.LogRecord) -> str:
+def _try(handler: logging.Handler, record: logging.LogRecord, text: str | None) -> str:
     is_last = _logging.is_stock(handler) or len(_for_main_thread) >= _MOST_WAITING
     is_last = is_last or threading.get_ident() == threading.main_thread().ident
+    changes: dict[str, object] = {}
+    # Another thread's record must not meet these, so they need the handler's lock.
+    if not is_last and _logging.is_separable(handler):
+        changes["handleError"] = _pass_on
+    if text is not None:
+        changes["formatter"] = _logging.Formatted(handler.formatter, record, text)
     # Its records keep their order.
     if is_last or not any(it.handler is handler for it in _for_main_thread.copy()):
         try:
-            with contextlib.nullcontext() if is_last else _raising(handler):
-                (emit if _logging.is_separable(handler) else type(handler).handle)(handler, record)
+            if _logging.is_separable(handler):
+                with _locked(handler), _lent(handler, changes):
+                    handler.emit(record)
+            else:
+                handler.handle(record)
             return ""
         except Exception as error:
             if is_last:
                 return _left_out(record, "a handler", error)
-    _for_main_thread.append(_Waiting(contextvars.copy_context(), handler, record))
+    _for_main_thread.append(_Waiting(contextvars.copy_context(), handler, record, text))
     _core.note_waiting_records()
     return ""
 
 
-@contextlib.contextmanager
-def _raising(handler: logging.Handler) -> Iterator[None]:
+def _pass_on(record: object) -> None:
     """Most handlers catch what they raise, and print it."""
+    raise
 
-    def pass_on(record: object) -> None:
-        raise
 
-    handler.acquire()
-    own, vars(handler)["handleError"] = vars(handler).get("handleError"), pass_on
+@contextlib.contextmanager
+def _lent(handler: logging.Handler, changes: dict[str, object]) -> Iterator[None]:
+    """It has those attributes for one record."""
+    own = vars(handler)
+    before = {name: own[name] for name in changes if name in own}
+    own.update(changes)
     try:
         yield
     finally:
-        del vars(handler)["handleError"]
-        vars(handler).update({"handleError": own} if own else {})
-        handler.release()
+        # The program may have set its own meanwhile.
+        for name in [it for it in changes if own.get(it) is changes[it]]:
+            if name in before:
+                own[name] = before[name]
+            else:
+                del own[name]
 
 
 def take_waiting() -> None:
@@ -267,8 +296,8 @@ def take_waiting() -> None:
     if threading.get_ident() != threading.main_thread().ident:
         return _core.note_waiting_records()
     while _for_main_thread:
-        context, handler, record = _for_main_thread.popleft()
-        if failure := context.run(_try, handler, record):
+        context, handler, record, text = _for_main_thread.popleft()
+        if failure := context.run(_try, handler, record, text):
             sys.stderr.write(failure)
 
 

@@ -27,6 +27,8 @@ class Found(NamedTuple):
     level: int
     is_disabled: bool
     handlers: list[logging.Handler]
+    # Each handler's level and formatter.
+    settings: list[tuple[int, object]]
 
 
 class _Hidden(list[logging.Handler]):
@@ -44,7 +46,7 @@ def _install() -> None:
     @functools.wraps(_make_handler)
     def make(handler: logging.Handler, *args: Any, **keywords: Any) -> None:
         _make_handler(handler, *args, **keywords)
-        if this_thread.imports:
+        if _log_handlers.is_in_repeated_import():
             repeated.add(handler)
 
     @functools.wraps(_basic_config)
@@ -111,9 +113,26 @@ def _apply_mark(logger: logging.Logger, it: object) -> None:
             logging.captureWarnings(captures_warnings)
 
 
+def _settings(handler: logging.Handler) -> tuple[int, object]:
+    return handler.level, handler.formatter
+
+
+def _give_clients_settings(stand_in: StandIn, handler: logging.Handler) -> None:
+    if not _variables.imports_differ():
+        handler.setLevel(stand_in.spec.level)
+        # The import's own has the worker's data.
+        kind = kind_of(handler.formatter)
+        is_plain = kind in ("logging.Formatter", kind_of(None))
+        if is_plain or kind != (stand_in.spec.formatter[0] or kind):
+            stand_in.outdated[handler] = handler.formatter
+
+
 def before_import() -> dict[logging.Logger, Found]:
     every = _logging.loggers().values()
-    found = {it: Found(it.level, it.disabled, it.handlers[:]) for it in every}
+    found = {
+        it: Found(it.level, it.disabled, it.handlers[:], [*map(_settings, it.handlers)])
+        for it in every
+    }
     # An import that adds handlers only if there are none must add its own.
     for logger in [it for it in found if not it.level]:
         own = [it for it in logger.handlers if not isinstance(it, StandIn)]
@@ -136,7 +155,7 @@ def after_import(settings: Settings | None, before: dict[logging.Logger, Found])
     files = [it for it in marks if type(it) is Files and it.host == os.uname().nodename]
     is_whole = _logging.Globals in map(type, marks)
     for name, logger in _logging.loggers().items():
-        found = before.get(logger, Found(0, False, []))
+        found = before.get(logger, Found(0, False, [], []))
         if logger.level != found.level:
             default = logging.NOTSET if name else logging.WARNING
             logger.setLevel(described[name][0] if name in described else default)
@@ -144,6 +163,10 @@ def after_import(settings: Settings | None, before: dict[logging.Logger, Found])
             logger.disabled = found.is_disabled
         if logger.handlers != found.handlers or (_offered and not name):
             _mend_handlers(name, logger, found, files[0] if files else None, is_whole)
+        # It may have taken a stand-in for the handler that its `basicConfig` has made.
+        for it, earlier in zip(found.handlers, found.settings, strict=False):
+            if isinstance(it, StandIn) and _settings(it) != earlier:
+                _give_clients_settings(it, it)
     _offered.clear()
     _mend_factory()
 
@@ -176,12 +199,8 @@ def _mend_handlers(
 
     logger.handlers = type(logger.handlers)(it for it in logger.handlers if not is_extra(it))
     for stand_in, twin in twins.items():
-        if twin not in found.handlers and not _variables.imports_differ():
-            twin.setLevel(stand_in.spec.level)
-            # The import's own has the worker's data.
-            kind = kind_of(twin.formatter)
-            if kind == "logging.Formatter" or kind != (stand_in.spec.formatter[0] or kind):
-                stand_in.outdated[twin] = twin.formatter
+        if twin not in found.handlers:
+            _give_clients_settings(stand_in, twin)
 
 
 def _was_taken(handler: logging.Handler, stand_ins: list[StandIn]) -> bool:

@@ -50,6 +50,8 @@ class Spec(NamedTuple):
     file: tuple[str, str | None, bool] | None = None
     # Its class, if that is all that makes it differ from a plain one that prints.
     subclass: bytes = b""
+    # Of one of the program's classes.
+    has_own_formatter: bool = False
 
 
 class Gate(NamedTuple):
@@ -105,6 +107,31 @@ class File(NamedTuple):
     rotates: bool = False
 
 
+class Formatted:
+    """While a client's handler has a task's record, in the place of its formatter."""
+
+    def __init__(self, formatter: logging.Formatter | None, record: object, text: str) -> None:
+        self.replaced, self._fields, self._text = formatter, vars(record).copy(), text
+
+    def format(self, record: logging.LogRecord) -> str:
+        # The handler may have changed the record, as to redact it.
+        now = vars(record)
+        is_same = now.keys() == self._fields.keys()
+        if is_same and all(now[name] is it for name, it in self._fields.items()):
+            return self._text
+        return (self.replaced or logging.Formatter()).format(record)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self.replaced or logging.Formatter(), name)
+
+
+def _formatter_of(handler: logging.Handler) -> object:
+    it: object = handler.formatter
+    while type(it) is Formatted:
+        it = it.replaced
+    return it
+
+
 def loggers() -> dict[str, logging.Logger]:
     named = logging.root.manager.loggerDict.copy()
     return {"": logging.root} | {k: v for k, v in named.items() if isinstance(v, logging.Logger)}
@@ -136,7 +163,7 @@ def _callables() -> list[Any]:
     handlers = [it for logger in every for it in logger.handlers]
     filters = [it for each in every + handlers for it in each.filters]
     subclasses = [type(it) for it in handlers if _is_bare_subclass(it)]
-    formatters = [it.formatter for it in handlers]
+    formatters = [*map(_formatter_of, handlers)]
     return [*filters, logging.getLogRecordFactory(), *formatters, *subclasses]
 
 
@@ -251,27 +278,33 @@ def _handlers(logger: logging.Logger) -> list[Handler]:
 
 
 def _spec(handler: logging.Handler) -> Spec:
-    if not is_stock(handler) or type(handler.formatter) not in (logging.Formatter, type(None)):
+    formatter = _formatter_of(handler)
+    if not is_stock(handler) or type(formatter) not in (logging.Formatter, type(None)):
         _core.note_log_filters()
     return Spec(
         name_of(handler),
         kind_of(handler),
         handler.level,
         _described(handler.filters),
-        (kind_of(handler.formatter), _log_spares.pickled(handler.formatter)),
+        (kind_of(formatter), _log_spares.pickled(formatter)),
         is_plain(handler),
         is_separable(handler),
         is_stock(handler),
         vars(handler).get("stream") is sys.stdout,
         _file(handler),
         _log_spares.whole(type(handler)) if _is_bare_subclass(handler) else b"",
+        _core.is_own(type(formatter)),
     )
 
 
 def _is_bare_subclass(handler: logging.Handler) -> bool:
     prints = vars(handler).get("stream") in (sys.stdout, sys.stderr)
     is_subclass = isinstance(handler, logging.StreamHandler) and not is_stock(handler)
-    return prints and is_subclass and vars(handler).keys() <= {"stream", *vars(logging.lastResort)}
+    return (
+        prints
+        and is_subclass
+        and vars(handler).keys() <= {"stream", "handleError", *vars(logging.lastResort)}
+    )
 
 
 def _file(handler: Any) -> tuple[str, str | None, bool] | None:

@@ -3,7 +3,6 @@
 import abc
 import contextlib
 import functools
-import logging
 import os
 import pickle
 import re
@@ -18,7 +17,7 @@ import cloudpickle
 
 from hopstep import _core
 from hopstep._modules._unshipped import Unshipped
-from hopstep._process import _locales, _log_set_up, _logging, _options, _variables
+from hopstep._process import _locales, _logging, _options, _variables
 
 _DEFAULT_DECIMAL = (28, "ROUND_HALF_EVEN", -999999, 999999, 1, 0)
 _DEFAULT_TRAPS = ["DivisionByZero", "InvalidOperation", "Overflow"]
@@ -270,8 +269,6 @@ def apply_to_process(settings: Settings) -> None:
             os.makedirs(folder := bundle.locate(folder), exist_ok=True)
         settings.folders.clear()
         _go_to(folder)
-    if settings.loggers:
-        _log_set_up.apply(settings.loggers, contextlib.ExitStack())
     if settings.locales:
         _locales.apply(settings.locales[""])
     if settings.options:
@@ -480,11 +477,3 @@ def apply_to_thread(settings: Settings) -> None:
         or settings.numpy_errors
     ):
         _this_thread.given = _of_thread()
-
-
-def levels() -> dict[logging.Logger, _log_set_up.Found]:
-    return _log_set_up.before_import()
-
-
-def undo_levels(settings: Settings | None, before: dict[logging.Logger, _log_set_up.Found]) -> None:
-    _log_set_up.after_import(settings.loggers if settings else None, before)
