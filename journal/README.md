@@ -882,6 +882,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2241 [A cursor misses its connection's autocommit](2241-a-cursor-missed-its-connections-autocommit.md)
 - 2440 [A connection's settings are compared, and not carried](2440-connections-are-compared.md)
 - 2445 [Small differences from the plain call](2445-settings-that-missed-tasks.md)
+- 2441 [A repeated import still reached a server's rows](2441-servers-rows-on-every-thread.md)
 
 ### Links and clients
 

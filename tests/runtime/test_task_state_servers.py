@@ -92,11 +92,166 @@ def redis():
             yield path
 
 
-UNCHECKED = known("of a store with no SQL, only Redis' flushes are checked")
+REDIS = """
+import asyncio, atexit, functools, redis, redis.asyncio
+def db(kind=redis.Redis, **options): return kind(unix_socket_path={!r}, **options)
+def f(): pass
+"""
+WATCHED = "with db().pipeline() as it: it.watch('count'), it.{}"
+WRITES = {
+    "flush": "db().flushdb()",
+    "set": "db().set('count', 0)",
+    "decoded": "db(decode_responses=True, protocol=3).delete('count')",
+    "bytes": "db().execute_command(b'INCR', 'count')",
+    "subcommand": "db().xgroup_create('s', __import__('uuid').uuid4().hex, mkstream=True)",
+    "pipeline": "db().pipeline().get('a').set('count', 0).execute()",
+    "watched": WATCHED.format("set('count', 0)"),
+    "async": "asyncio.run(db(redis.asyncio.Redis).set('count', 0))",
+    "async pipeline": "asyncio.run(db(redis.asyncio.Redis).pipeline().set('count', 0).execute())",
+    "set-up": "@functools.cache\ndef f(): db().set('count', 0)\n",
+}
+READS = [
+    "db().ping(), db().get('count'), db().config_get('port'), db().client_setname('a')",
+    "db().pipeline().get('count').execute(), db().script_load('return 1')",
+    WATCHED.format("get('count')"),
+    "asyncio.run(db(redis.asyncio.Redis).get('count'))",
+    "db().execute_command('ACL SETUSER default -command'), db().get('count')",
+]
+COUNT = "m.f(), m.db().set('count', 7)\nprint(tried(lambda: m.f()), m.db().get('count'))"
 
 
-@pytest.mark.parametrize("call", ["flushdb()", pytest.param("set('count', 0)", marks=UNCHECKED)])
-def test_an_import_leaves_the_clients_keys_in_redis(run, redis, call):
-    module = f"import redis\ndef db(): return redis.Redis(unix_socket_path={redis!r})\ndb().{call}"
-    script = "m.db().set('count', 7)\ntried(lambda: m.db and None)\nprint(m.db().get('count'))"
-    expect(run(TRIED + script, "", {"m": module}), "b'7'\n")
+@pytest.mark.parametrize("name", WRITES)
+def test_an_import_leaves_the_clients_keys_in_redis(run, redis, name):
+    assert run(TRIED + COUNT, "", {"m": REDIS.format(redis) + WRITES[name]}) == "StateError b'7'\n"
+
+
+@pytest.mark.parametrize("calls", READS)
+def test_an_import_may_read_redis_and_its_task_may_write(run, redis, calls):
+    module = REDIS.format(redis) + f"{calls}\ndef f(): db().incr('count')"
+    assert run(TRIED + COUNT, "", {"m": module}) == "ran b'8'\n"
+
+
+def test_a_module_that_is_each_workers_may_write_to_redis(run, redis):
+    module = REDIS.format(redis) + "db().incr('count')"
+    assert run(f"{TRIED}hopstep.per_worker('m')\n{COUNT}", "", {"m": module}) == "ran b'8'\n"
+
+
+ROWS = "m.cursor().execute('truncate t; insert into t values (7)')\n"
+ENDED = """import os, time
+pid = tried(lambda: (m.f(), os.getpid())[1], max_calls=1)
+while os.path.exists(f'/proc/{pid}'): time.sleep(0.01)
+"""
+
+
+HANDLER = """
+import atexit, psycopg2
+def cursor():
+    (db := psycopg2.connect(host={!r}, user='postgres')).autocommit = True
+    return db.cursor()
+def rows(): return (it := cursor()).execute('table t') or it.fetchall()
+cursor().execute('create table if not exists t (a int)')
+NEW = []
+def f(): {}
+atexit.register(lambda: (NEW, cursor().execute({!r})))
+"""
+
+
+@pytest.mark.parametrize(
+    ("task", "handler", "left"),
+    [
+        ("pass", "delete from t where a = 7", "(7,)"),
+        ("pass", "update t set a = 0", "(7,)"),
+        ("pass", "insert into t values (8)", "(7,) (8,)"),
+        ("NEW.append(cursor()), rows()", "truncate t", "(7,)"),
+        ("NEW.append(8)", "delete from t", "(7,)"),
+        ("cursor().execute('insert into t values (8)')", "delete from t where a = 8", "(7,)"),
+        ("NEW.append(8)", "update t set a = 8", "(8,)"),
+    ],
+)
+def test_a_workers_exit_handler_changes_rows_only_for_its_tasks(run, postgres, task, handler, left):
+    module = HANDLER.format(postgres, task, handler)
+    assert run(f"{TRIED}{ROWS}{ENDED}print(*m.rows())", "", {"m": module}) == f"{left}\n"
+
+
+def test_a_workers_exit_handler_leaves_the_clients_keys(run, redis):
+    module = REDIS.format(redis) + "atexit.register(lambda: db().delete('count'))"
+    script = f"{TRIED}m.db().set('count', 7)\n{ENDED}print(m.db().get('count'))"
+    assert run(script, "", {"m": module}) == "b'7'\n"
+
+
+@pytest.mark.parametrize(
+    ("statement", "outcome"),
+    [
+        ("cursor().execute('drop view if exists v; create view v as select 1')", "StateError"),
+        (r"""cursor().execute(r"select E'\''; delete from t; select 'a'")""", "StateError"),
+        (r"""cursor().execute(r"select E'\'; delete from t', '\', '; delete from t'")""", "ran"),
+        (
+            "cursor().execute('create temp table t (a int)'), cursor().execute('delete from t')",
+            "StateError",
+        ),
+        ("cursor().execute('create temp table t (a int); drop table t; truncate t')", "StateError"),
+        ("cursor().execute('create temp table t (a int); truncate t; drop table t')", "ran"),
+    ],
+)
+def test_an_import_is_refused_what_only_looks_harmless(run, postgres, statement, outcome):
+    module = POSTGRES.format(postgres, statement) + "begin()"
+    script = f"{TRIED}{ROWS}print(tried(lambda: m.rows() and None), *m.rows())"
+    assert run(script, "", {"m": module}) == f"{outcome} (7,)\n"
+
+
+THREADS = {
+    "pool": "concurrent.futures.ThreadPoolExecutor().submit(reset).exception()",
+    "earlier pool": "from pools import POOL\nPOOL.submit(reset).result()",
+}
+POOLS = "import concurrent.futures\nPOOL = concurrent.futures.ThreadPoolExecutor(1)\n"
+POOLS += "POOL.submit(int).result()"
+
+
+@pytest.mark.parametrize("name", THREADS)
+def test_an_imports_other_thread_leaves_the_rows(run, postgres, name):
+    module = POSTGRES.format(postgres, "") + "import concurrent.futures\nbegin()\n"
+    module += f"def reset(): cursor().execute('delete from t')\n{THREADS[name]}"
+    script = f"""import pools
+{TRIED}{ROWS}def f():
+    pools.POOL
+    import m
+print(tried(f), *m.rows())"""
+    assert run(script, "", {"m": module, "pools": POOLS}) == "StateError (7,)\n"
+
+
+def test_a_tasks_own_thread_may_write_during_a_late_import(run, postgres):
+    late = "import sys\nfor it in getattr(sys, 'meeting', ()): it.wait()"
+    script = f"""{TRIED}{ROWS}import late, sys, threading
+def add():
+    sys.meeting[0].wait()
+    try: m.cursor().execute('insert into t values (8)')
+    finally: sys.meeting[1].wait()
+def f():
+    sys.meeting = threading.Barrier(2), threading.Barrier(2)
+    threading.Thread(target=add).start()
+    import late
+print(tried(f), *m.rows())"""
+    modules = {"m": POSTGRES.format(postgres, "") + "begin()", "late": late}
+    assert run(script, "", modules) == "ran (7,) (8,)\n"
+
+
+@known("a careful insert and CREATE OR REPLACE pass, as nothing can try them on a server")
+@pytest.mark.parametrize(
+    ("statement", "change"),
+    [
+        ("insert into t select 1 where not exists (table t)", "delete from t"),
+        ("create or replace view w as select 1 a", "create or replace view w as select 7 a"),
+    ],
+    ids=["seed", "view"],
+)
+def test_an_imports_careful_statement_undoes_no_change_on_a_server(
+    run, postgres, statement, change
+):
+    module = POSTGRES.format(postgres, f"cursor().execute({statement!r})") + "begin()\n"
+    module += (
+        f"def look(): return (it := cursor()).execute('table {'tw'['view' in change]}') or [*it]"
+    )
+    script = f"m.cursor().execute({change!r})\nbefore = m.look()\n"
+    expect(
+        run(f"{TRIED}{script}tried(m.look), print(m.look() == before)", "", {"m": module}), "True\n"
+    )

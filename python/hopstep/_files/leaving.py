@@ -107,6 +107,11 @@ def is_under_way() -> bool:
     return is_exiting or bool(getattr(_this_thread, "came_ns", None))
 
 
+def is_repeating() -> bool:
+    """Whether the client has the running handler too."""
+    return getattr(_this_thread, "is_repeated", False)
+
+
 def is_anothers(path: str) -> bool:
     came_ns, found = getattr(_this_thread, "came_ns", None), versions.stamp(path)
     if came_ns:

@@ -1,11 +1,16 @@
 """Which SQL statements are known to be harmless when another process has run them already."""
 
+import contextlib
 import re
+import weakref
 from collections.abc import Iterator
+from typing import Any
 
 # Comments, and what is quoted.
 _OPAQUE = re.compile(
-    r"""--[^\n]*|/\*.*?\*/|'[^']*'|"[^"]*"|`[^`]*`|(?<![\w\]])\[\w+\]|\$(\w*)\$.*?\$\1\$""", re.S
+    r"""--[^\n]*|/\*.*?\*/|\b[Ee]'(?:[^'\\]|\\.|'')*'|'[^']*'|"[^"]*"|`[^`]*`"""
+    r"|(?<![\w\]])\[\w+\]|\$(\w*)\$.*?\$\1\$",
+    re.S,
 )
 # Its statements are only stored.
 _ROUTINE = re.compile(
@@ -35,8 +40,10 @@ _HARMLESS = re.compile(
     )
 )
 _NAME = r"(?: if(?: not)? exists)? (?:temp\.|pg_temp\.)?([^ (]+)"
-_TEMPORARY = r"(?:local |global )?temp\w* table|table(?= if not exists pg_temp\.)"
-_NEW = re.compile(rf"create (?:{_TEMPORARY}|(?:unlogged )?table(?! if )){_NAME}")
+_TEMPORARY = r"(?:local |global )?temp\w* table|table(?=(?: if not exists)? (?:pg_)?temp\.)"
+_NEW = re.compile(rf"create (?:unlogged )?table(?! if | pg_temp\.| temp\.){_NAME}")
+_NEW_TEMPORARY = re.compile(rf"create (?:{_TEMPORARY}){_NAME}")
+_DROPS_VIEW = re.compile(r"drop (?:materialized )?view\b")
 _TARGET = re.compile(
     rf"(?:(?:insert(?: or \w+)?|replace|merge) into|delete from|(?:drop|alter) table"
     rf"|update(?: or \w+)?|truncate(?: table)?|copy){_NAME}"
@@ -45,6 +52,8 @@ _ADDITION = re.compile(r"insert into(?!.*\b(?:do|key) update\b)")
 
 # The tables that this worker's imports and set-ups have made.
 _own: set[str] = set()
+# By connection, as any other finds a real table under such a name.
+_temporary = weakref.WeakKeyDictionary[Any, set[str]]()
 
 
 def _plain(quoted: re.Match[str]) -> str:
@@ -59,24 +68,38 @@ def _split(text: str) -> list[str]:
     return [it.strip() for it in _ROUTINE.sub(r"\1", text).split(";") if it.strip()]
 
 
-def doubtful(text: str) -> Iterator[str]:
+def _temporary_of(connection: object) -> set[str]:
+    with contextlib.suppress(TypeError):
+        return _temporary.setdefault(connection, set())
+    return set()
+
+
+def doubtful(text: str, connection: object = None, may_drop_views: object = False) -> Iterator[str]:
     """The statements that are not known to be, in lower case and without their strings."""
+    temporary = _temporary_of(connection)
     for statement in _split(text):
-        if new := _NEW.match(statement):
+        if new := _NEW_TEMPORARY.match(statement):
+            temporary.add(new[1])
+        elif new := _NEW.match(statement):
             _own.add(new[1])
-        target = _TARGET.match(statement)
-        if not (_HARMLESS.match(statement) or (target and target[1] in _own)):
+        is_harmless = _HARMLESS.match(statement) and (
+            may_drop_views or not _DROPS_VIEW.match(statement)
+        )
+        table = (target := _TARGET.match(statement)) and target[1]
+        if not (is_harmless or table in _own or table in temporary):
             yield statement
+        elif statement.startswith("drop table"):
+            temporary.discard(table)
 
 
 def is_careful(text: str) -> bool:
     return any(re.match(_SEED, it) for it in _split(text))
 
 
-def seeds(text: str) -> list[str]:
+def seeds(text: str, connection: object) -> list[str]:
     """Those that are harmless only while the database is as they first left it."""
     found = [it for it in _split(text) if re.match(_SEED, it)]
-    return [it for it in found if table_of(it) not in _own]
+    return [it for it in found if table_of(it) not in _own | _temporary_of(connection)]
 
 
 def note_failure(text: str) -> None:
@@ -86,6 +109,10 @@ def note_failure(text: str) -> None:
 
 def only_adds(statement: str) -> bool:
     return bool(_ADDITION.match(statement))
+
+
+def empties(statement: str) -> bool:
+    return bool(re.match(r"truncate|drop|.*\bflush(?:db|all)|delete(?!.* where )", statement))
 
 
 def table_of(text: str) -> str:

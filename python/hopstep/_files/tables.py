@@ -12,10 +12,11 @@ import sys
 import threading
 import weakref
 from collections.abc import Callable, Iterator
+from types import FrameType
 from typing import Any
 
 from hopstep import _core
-from hopstep._files import leaving, statements, versions, worker
+from hopstep._files import import_threads, keys, leaving, statements, versions, worker, writers
 from hopstep._files.rehearsal import Rehearsal
 from hopstep._process import _variables
 from hopstep.exceptions import StateError
@@ -30,7 +31,10 @@ _DRIVERS = {
     "redis": ("redis.client", "Redis", "flushall flushdb"),
     "sqlalchemy": ("sqlalchemy", "Connection", "_exec_single_context _exec_insertmany_context"),
 }
-LIBRARIES = frozenset({"shelve", "sqlite3", *(module for module, _, _ in _DRIVERS.values())})
+_OF_KEYS = "redis.client", "redis.asyncio.client"
+LIBRARIES = frozenset({"shelve", "sqlite3", *_OF_KEYS, *(it[0] for it in _DRIVERS.values())})
+# It stands for a file's path, as nothing here tells one server from another.
+_SERVER = "a database on a server"
 
 _MOST_REMEMBERED = 1024
 _OURS = " /* hopstep */"
@@ -68,7 +72,8 @@ def importing() -> Iterator[None]:
     _this_thread.is_importing = True
     trace_all()
     try:
-        yield
+        with import_threads.importing():
+            yield
     finally:
         _this_thread.is_importing = False
         trace_all(is_on=_has_set_ups or leaving.is_exiting)
@@ -94,6 +99,8 @@ def wrap(name: str) -> None:
             _core.guard_shelves(module)
         if name == "sqlite3":
             vars(module)["connect"] = module.dbapi2.connect = _tracing(module)
+        if name in _OF_KEYS:
+            keys.guard(module, _is_judging_keys, _pass)
         for _, kind, methods in [it for it in _DRIVERS.values() if it[0] == name]:
             cls = getattr(module, kind)
             for it in methods.split():
@@ -101,30 +108,65 @@ def wrap(name: str) -> None:
         _wrapped.add(name)
 
 
+def _is_importing() -> bool:
+    return worker.is_importing() or bool(import_threads.served())
+
+
 def _is_watching() -> bool:
-    return _has_set_ups or leaving.is_exiting or worker.is_importing()
+    return _has_set_ups or leaving.is_exiting or _is_importing()
+
+
+def _is_held(*frames: FrameType | None) -> bool:
+    """To the checks that came with 0.7.0, which `per_worker` lifts for a module."""
+    modules = {it.f_globals.get("__name__") for it in (*frames, *writers.running()) if it}
+    return all(map(worker.is_held, modules or [None]))
+
+
+def _is_judging_keys() -> bool:
+    _note_use_of_server()
+    return _is_watching() and worker.is_held()
+
+
+def _note_use_of_server() -> None:
+    if _SERVER not in _used_by_tasks and not (leaving.is_exiting or _is_importing()):
+        _used_by_tasks.add(_SERVER)
+
+
+def _pass(command: str) -> None:
+    if _is_held() and (error := _judge(command)):
+        raise error
 
 
 def _judge(
-    text: str, rehearsal: Rehearsal | None = None, sows: Callable[[], bool] = bool
+    text: str,
+    rehearsal: Rehearsal | None = None,
+    sows: Callable[[], bool] = bool,
+    connection: object = None,
 ) -> StateError | None:
     """It also sees to it that the error is not lost. Only SQLite has a rehearsal."""
     if leaving.is_exiting:
-        return _judge_at_exit(text, rehearsal.path) if rehearsal else None
+        return _judge_at_exit(text, rehearsal, connection)
     set_up = _variables.running_set_up(lambda it: it.may_seed) if _has_set_ups else None
-    if not (set_up or (worker.is_importing() and not worker.is_older_job)):
+    served = import_threads.served()
+    if not (set_up or served or (worker.is_importing() and not worker.is_older_job)):
         if rehearsal:
             rehearsal.close()
         return None
-    doubtful = list(statements.doubtful(text))
+    if (frame := served and served.repeated()) and not _is_held(frame):
+        frame = None
+    # The fence sees a SQLite file's views.
+    doubtful = list(statements.doubtful(text, rehearsal or connection, rehearsal or not _is_held()))
+    # A handler may have to remove the row that this adds for its worker.
+    if not rehearsal and statements.is_careful(text):
+        _used_by_tasks.add(_SERVER)
     if doubtful and rehearsal and rehearsal.changes_nothing(text, doubtful[0]):
         return None
-    if not (due := doubtful or (statements.seeds(text) if rehearsal else [])):
+    if not (due := doubtful or (statements.seeds(text, rehearsal) if rehearsal else [])):
         return None
-    is_repeated = (frame := worker.repeated_import()) or set_up
+    is_repeated = (frame := frame or worker.repeated_import()) or set_up
     if not is_repeated or not (doubtful or _is_constant(text)):
-        if rehearsal and due[0].startswith("insert"):
-            _entered.add((rehearsal.path, statements.table_of(text)))
+        if due[0].startswith("insert"):
+            _entered.add((rehearsal.path if rehearsal else _SERVER, statements.table_of(text)))
         return None
     if not (doubtful or sows()):
         return None
@@ -135,7 +177,10 @@ def _judge(
             f"{frame.f_code.co_filename}:{frame.f_lineno}. Move that to a function which only the "
             "client calls, or to a worker_process_setup_hook if each worker is meant to run it"
         )
-        worker.refuse_import(error)
+        if served:
+            served.refusal = served.refusal or error
+        else:
+            worker.refuse_import(error)
         return error
     assert set_up
     error = StateError(
@@ -154,13 +199,17 @@ def _is_constant(text: str) -> bool:
     return bool(bundle and all(bundle.has_text(it[0] or it[1]) for it in values))
 
 
-def _judge_at_exit(text: str, path: str) -> StateError | None:
+def _judge_at_exit(text: str, rehearsal: Rehearsal | None, connection: object) -> StateError | None:
     """If tasks have left nothing to save, a handler could only put old rows back."""
-    if leaving.has_news(path) or path in _used_by_tasks:
+    path = rehearsal.path if rehearsal else _SERVER
+    has_work = leaving.has_news(path) or path in _used_by_tasks
+    if has_work if rehearsal else not (leaving.is_repeating() and _is_held()):
         return None
-    for it in statements.doubtful(text):
+    for it in statements.doubtful(text, rehearsal or connection, rehearsal):
         is_own = re.match("delete .* where ", it) and (path, statements.table_of(it)) in _entered
-        if not (is_own or statements.only_adds(it)):
+        # On a server nearly any worker may have work, which is no reason to empty a table.
+        is_tasks = has_work and not statements.empties(it)
+        if not (is_own or is_tasks or statements.only_adds(it)):
             error = leaving.Spared(path)
             leaving.report(f"{error}: {statements.summary(it)} is not run")
             return error
@@ -182,9 +231,10 @@ def _checking(execute: Callable[..., Any], library: str) -> Callable[..., Any]:
 
     def passed(self: Any, args: tuple[Any, ...], keywords: dict[str, Any]) -> str | None:
         """The statement, if it had to be judged."""
+        _note_use_of_server()
         is_checked = _is_watching() and (worker.checks_seeds() or not is_new)
         text = _statement_of(self, method, args, keywords) if is_checked else None
-        if text and (error := _judge(text)):
+        if text and (error := _judge(text, connection=getattr(self, "connection", None))):
             raise error
         return text
 
@@ -227,7 +277,7 @@ def _tracing(sqlite3: Any) -> Callable[..., Any]:
 
     def create_function(self: Any, name: str, narg: int, func: Any, **options: Any) -> None:
         plain.create_function(self, name, narg, func, **options)
-        if (tracer := _traced.get(self)) and tracer.main and worker.is_importing():
+        if (tracer := _traced.get(self)) and tracer.main and _is_importing():
             tracer.main.functions[name] = narg, func
 
     # The plain class has no weak references, and a cycle would keep a connection's locks.
@@ -239,7 +289,7 @@ def _tracing(sqlite3: Any) -> Callable[..., Any]:
         path = _path_of(os.fsdecode(database))
         if leaving.is_exiting and os.path.realpath(path) in _used_by_tasks:
             leaving.note_read(path)
-        is_tasks = not (leaving.is_exiting or worker.is_importing())
+        is_tasks = not (leaving.is_exiting or _is_importing())
         if is_tasks and len(_used_by_tasks) < _MOST_REMEMBERED:
             _used_by_tasks.add(os.path.realpath(path))
         path, is_shared = os.path.realpath(path), _is_watching() and _is_shared(path)
@@ -312,9 +362,7 @@ class _Tracer:
             connection.rollback()
             connection.interrupt()
         # Until its commit, what it has done can be undone. That spares each row a trial.
-        elif (
-            connection.in_transaction and worker.is_importing() and statements.is_careful(statement)
-        ):
+        elif connection.in_transaction and _is_importing() and statements.is_careful(statement):
             self._seed = statement, connection.total_changes
         elif self._is_refused(statement, False):
             connection.interrupt()
@@ -341,7 +389,7 @@ class _Tracer:
         if named := re.match(r"(?i)\s*attach\b[^']*'([^']*)", text):
             self._attached = self._attached or {}
             worker.note_if_new(named[1])
-            if not (leaving.is_exiting or worker.is_importing()):
+            if not (leaving.is_exiting or _is_importing()):
                 _used_by_tasks.add(os.path.realpath(named[1]))
         table = self._attached is not None and statements.table_of(text)
         name, path = (table and _core.database_of(self._connection(), table)) or ("main", "")

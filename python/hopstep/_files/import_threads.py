@@ -1,0 +1,65 @@
+"""In a worker: the threads that work for an import, such as a pool's or a background event loop's.
+
+They are those that began during it or during an earlier one, and are no other task's.
+"""
+
+import contextlib
+import os
+import sys
+from _thread import get_ident, get_native_id
+from collections.abc import Iterator
+from types import FrameType
+
+from hopstep._context import RuntimeContext
+from hopstep._files import worker, writers
+from hopstep.exceptions import StateError
+
+
+class Import:
+    """An outermost one."""
+
+    def __init__(self) -> None:
+        self.thread, self.task = get_ident(), RuntimeContext().get_task_id()
+        self.others = _threads() - _of_imports
+        self.refusal: StateError | None = None
+
+    def repeated(self) -> FrameType | None:
+        """The innermost import under way that the client has had too."""
+        frame = sys._current_frames().get(self.thread)
+        while frame and not (writers.is_import(frame) and _is_clients(frame)):
+            frame = frame.f_back
+        return frame
+
+
+under_way: list[Import] = []
+_of_imports: set[int] = set()
+
+
+def _threads() -> set[int]:
+    return {*map(int, os.listdir("/proc/self/task"))}
+
+
+def _is_clients(frame: FrameType) -> bool:
+    return writers.of_frame(frame) in worker._written.unlisted
+
+
+@contextlib.contextmanager
+def importing() -> Iterator[None]:
+    under_way.append(it := Import())
+    try:
+        yield
+    finally:
+        under_way.remove(it)
+        _of_imports.update(_threads() - it.others)
+        # The thread may have kept it to itself.
+        if it.refusal:
+            raise it.refusal
+
+
+def served() -> Import | None:
+    """The import on another thread for which this one works."""
+    if not under_way or worker.is_importing():
+        return None
+    thread, tasks = get_native_id(), (None, RuntimeContext().get_task_id())
+    ours = (it for it in under_way[:] if not tasks[1] or it.task in tasks)
+    return next((it for it in ours if thread not in it.others), None)
