@@ -274,6 +274,9 @@ def test_what_an_import_has_opened_cannot_be_written(s, log, tmp_path, import_op
     with socket.create_server(("127.0.0.1", 0)) as server:
         use = import_opened(f"""
             import mmap, os, socket, sys
+            import hopstep
+
+            hopstep.per_worker(__name__)  # The fence would refuse the mapping.
 
             def connect():
                 return (
