@@ -22,4 +22,10 @@ My first guess was only that 2 s is too short for a client to reconnect. A longe
 A lost asker's questions are dropped. The 2 s count only while the registrar runs and has a lease, and with no lease it neither gives out a name nor denies one.
 A name that it knows is answered at once, where all questions used to wait behind the first that could not be decided. `crates/sim/src/scenes/names.rs` plays the first two causes.
 
-A client that is suspended while the oldest node is lost can still lose its names, as the manual says. The deputies could keep the table too, which was not built.
+A client that was suspended while the oldest node was lost still lost its names, as it could not restore them. Now the node of each instance vouches for its name.
+Such an entry may be stale, if the actor has just ended, so it goes when its owner denies the actor. Having the deputies keep the whole table would make every new name wait for them, and was not built.
+
+## Checks
+
+`tests/promises/actor_run.py` ran twice with seed 129012, which had failed, on development builds and three cores of a busy host. Each run had 13 faults, and one of those froze four of six nodes for 20 s.
+No rule was broken in 54,760 calls before instances vouched for names, or in 58,073 after. That run has no detached actors and no kills.

@@ -1,6 +1,9 @@
 """A detached actor outlives the node that owns it, and a handle the node that lent it."""
 
+import contextlib
 import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from actor_classes import Ledger, await_file
@@ -81,6 +84,43 @@ def test_another_clients_handle_outlives_the_oldest_node(grown, write_script):
     assert get(clerk.read.remote()) == []
 
 
+SLEEPER = """
+import hopstep, os, pathlib, signal, sys, time
+hopstep.init(node="n3", namespace="shop")
+
+@hopstep.remote(name="clerk", node="n2")
+class Clerk:
+    def greet(self):
+        return "hello"
+
+clerk, folder = Clerk.remote(), pathlib.Path(sys.argv[1])
+hopstep.get(clerk.greet.remote())
+(folder / "pid").write_text(str(os.getpid()))
+while not (folder / "done").exists():
+    time.sleep(0.01)
+"""
+
+
+def test_a_suspended_client_keeps_its_names_when_the_oldest_node_is_lost(
+    grown, write_script, tmp_path
+):
+    greet = hopstep.remote(lambda: get(hopstep.get_actor("clerk", "shop").greet.remote()))
+    with ThreadPoolExecutor() as pool, contextlib.ExitStack() as cleanup:
+        pool.submit(run_script, write_script(SLEEPER), tmp_path, cluster=grown)
+        cleanup.callback((tmp_path / "done").touch)
+        file = tmp_path / "pid"
+        pid = int(eventually(lambda: file.exists() and file.read_text(), PATIENCE))
+        os.kill(pid, signal.SIGSTOP)
+        cleanup.callback(os.kill, pid, signal.SIGCONT)
+        lose(grown, "n0")
+        greeting = greet.remote()
+        # This takes as long as owners have to restore their names.
+        with pytest.raises(ValueError, match="Failed to look up"):
+            hopstep.get_actor("nobody")
+        os.kill(pid, signal.SIGCONT)
+        assert get(greeting) == "hello"
+
+
 def test_a_kill_that_is_lost_with_the_owner_is_sent_again(grown):
     ledger = detached("n2")
     pid = get(ledger.apply.remote(os.getpid))
@@ -115,7 +155,7 @@ def test_it_restarts_though_its_owner_is_lost_between_two_instances(grown):
     ledger = detached("n3")
     pid = get(ledger.apply.remote(os.getpid))
     grown.kill("n0")
-    os.kill(pid, 9)
+    os.kill(pid, signal.SIGKILL)
     eventually(lambda: not is_running(pid) and "n0" not in hopstep.nodes(), PATIENCE)
     assert get(ledger.read.remote()) == ["first"]
 

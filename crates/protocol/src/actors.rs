@@ -170,6 +170,13 @@ pub enum ActorMessage {
     /// The same, for a name that the actor had from an earlier registrar, or over an earlier channel.
     Restore(Name, TaskId),
     Unregister(Name, TaskId),
+    /// Executor to a new registrar: this client's actor lives, though the client may be suspended.
+    Vouch {
+        name: Name,
+        actor: TaskId,
+        client: PeerId,
+        gateway: Option<PeerId>,
+    },
     /// To the registrar. Answered by `Found`.
     Find(Name, u64),
     /// To an owner. Answered by `Found`, which the sender passes on.

@@ -174,6 +174,7 @@ pub fn on_message(rt: &mut Runtime<impl Host>, from: PeerId, message: ActorMessa
         | ActorMessage::Unregister(..)
         | ActorMessage::Find(..)
         | ActorMessage::Seek(..)
+        | ActorMessage::Vouch { .. }
         | ActorMessage::Restore(..) => names::serve(rt, from, message),
         ActorMessage::Lend(actor, seeker) => {
             lives::once_will_is_noted(rt, actor, Then::Lend(from, actor, seeker))

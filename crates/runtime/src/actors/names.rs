@@ -30,7 +30,7 @@ pub(super) struct Names {
 
     table: BTreeMap<Name, (PeerId, TaskId)>,
     /// The searches that wait for an owner's answer.
-    relayed: BTreeMap<Seeker, (PeerId, ActorMessage)>,
+    relayed: BTreeMap<Seeker, (PeerId, TaskId, ActorMessage)>,
     /// The names of a lost owner, until it or an heir has had time to restore them.
     kept: BTreeMap<Name, (TaskId, Duration)>,
     /// These two times are by `clock`, which was last moved at `looked_at`.
@@ -78,7 +78,7 @@ pub fn choose_registrar(rt: &mut Runtime<impl Host>, member: &Member) {
             names.decides_from = names.clock + TAKE_OVER;
             look_again_soon(rt);
         }
-        lives::register_all(rt);
+        restore_names(rt);
     }
     if member.up {
         wills::choose_deputies(rt, None);
@@ -86,6 +86,21 @@ pub fn choose_registrar(rt: &mut Runtime<impl Host>, member: &Member) {
     if member.peer == rt.me {
         rt.actors.changed.extend(rt.actors.mailboxes.keys());
     }
+}
+
+fn restore_names(rt: &mut Runtime<impl Host>) {
+    lives::register_all(rt);
+    let Some(registrar) = rt.actors.names.registrar else { return };
+    let instances = rt.executor.values().filter(|it| it.owner.is_guest() && !it.given_up);
+    let named = instances.filter_map(|it| {
+        let (call, client) = (&it.spec.call, it.owner);
+        let name = Name { user: call.options.tenant.user.to_string(), ..call.options.life()?.name.clone()? };
+        Some((
+            call.task,
+            ActorMessage::Vouch { name, actor: call.task, client, gateway: rt.host.route_to(client) },
+        ))
+    });
+    BTreeMap::from_iter(named).into_values().for_each(|vouch| tell(rt, registrar, vouch));
 }
 
 /// The registrar's own news skips its inbox, or a client's `Find` could pass the `Keep` that it follows.
@@ -112,6 +127,12 @@ pub(super) fn serve(rt: &mut Runtime<impl Host>, from: PeerId, mut message: Acto
         ActorMessage::Unregister(name, actor) if names.table.get(&name) == Some(&(from, actor)) => {
             names.table.remove(&name);
         }
+        ActorMessage::Vouch { name, actor, client, gateway } if !from.is_guest() => {
+            names.table.entry(name).or_insert((client, actor));
+            if let Some(gateway) = gateway.filter(|_| rt.host.route_to(client).is_none()) {
+                rt.host.route_hint(client, gateway);
+            }
+        }
         ActorMessage::Find(ref name, search) => {
             let found = names.table.get(name).copied();
             relay(rt, (from, search), found, message)
@@ -129,7 +150,7 @@ fn must_wait(rt: &Runtime<impl Host>, message: &ActorMessage) -> bool {
     // With no lease it may have been replaced, and not know of a name.
     let knows_all = || names.clock >= names.decides_from && rt.host.has_lease();
     match message {
-        ActorMessage::Restore(..) => false,
+        ActorMessage::Restore(..) | ActorMessage::Vouch { .. } => false,
         _ if names.registrar != Some(rt.me) => true,
         ActorMessage::Register(name, _) | ActorMessage::Find(name, _) => {
             names.deferred_names.contains(name)
@@ -160,7 +181,7 @@ fn relay(
     question: ActorMessage,
 ) {
     let Some((owner, actor)) = found else { return send(rt, seeker.0, ActorMessage::Found(seeker, None)) };
-    rt.actors.names.relayed.insert(seeker, (owner, question));
+    rt.actors.names.relayed.insert(seeker, (owner, actor, question));
     send(rt, owner, ActorMessage::Lend(actor, seeker));
 }
 
@@ -227,7 +248,11 @@ pub(super) fn take_found(
     found: Option<(Loan, Bytes)>,
 ) {
     found.iter().for_each(|(loan, _)| objects::borrow(rt, from, *loan));
-    let was_relayed = rt.actors.names.relayed.remove(&seeker).is_some();
+    let relayed = rt.actors.names.relayed.remove(&seeker);
+    // An actor may have ended just as its node vouched for it.
+    if let Some(&(_, actor, _)) = relayed.as_ref().filter(|_| found.is_none()) {
+        rt.actors.names.table.retain(|_, entry| *entry != (from, actor));
+    }
     if seeker.0 == rt.me {
         if let Some((actor, _)) = rt.actors.names.seeks.remove(&seeker.1) {
             return routes::end_search(rt, actor);
@@ -235,7 +260,7 @@ pub(super) fn take_found(
         let Some(Search { worker, request, .. }) = rt.actors.names.searches.remove(&seeker.1) else { return };
         found.iter().for_each(|(loan, _)| objects::grant(rt, worker, loan.object));
         answer(rt, worker, request, ActorReply::Handle(found.map(|(loan, class)| (loan.object.0, class))));
-    } else if was_relayed {
+    } else if relayed.is_some() {
         let found = found.map(|(loan, class)| (objects::lend(rt, seeker.0, loan.object), class));
         send(rt, seeker.0, ActorMessage::Found(seeker, found));
     }
@@ -248,7 +273,7 @@ pub(super) fn lose_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
     // It asks again. A guest's user is known only with its channel, so its old questions would find no name.
     names.deferred.retain(|(from, _)| *from != peer);
     names.relayed.retain(|(asker, _), _| *asker != peer);
-    let unanswered = Vec::from_iter(names.relayed.extract_if(.., |_, (owner, _)| *owner == peer));
+    let unanswered = Vec::from_iter(names.relayed.extract_if(.., |_, (owner, ..)| *owner == peer));
     let searches = Vec::from_iter(names.searches.extract_if(.., |_, search| search.asked == peer));
     let seeks = Vec::from_iter(names.seeks.extract_if(.., |_, (_, asked)| *asked == peer));
     let registrar = names.registrar;
@@ -256,9 +281,9 @@ pub(super) fn lose_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
         look_again_soon(rt);
     }
     if registrar == Some(peer) {
-        lives::register_all(rt);
+        restore_names(rt);
     }
-    unanswered.into_iter().for_each(|((asker, _), (_, question))| serve(rt, asker, question));
+    unanswered.into_iter().for_each(|((asker, _), (.., question))| serve(rt, asker, question));
     seeks.into_iter().for_each(|(_, (actor, _))| seek(rt, actor));
     for (id, search) in searches {
         let Some((question, asked)) = search.question.clone().zip(registrar) else {
