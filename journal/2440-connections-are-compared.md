@@ -16,7 +16,7 @@
 - What a library keeps for each thread is not entered, as Django turns autocommit off there for each `atomic` block.
 - A launch follows each path again, and holds no connection, so one still closes when the program drops it.
 
-**Cost.** Nothing, unless a module with PEP 249's `apilevel` has been imported. Then a function's first launch explores its reach once more, and each launch reads its connections' settings. The client's first lazy connection costs one new process. None of that was timed.
+**Cost.** Nothing, unless a module with PEP 249's `apilevel` has been imported. Then a function's first launch explores its reach once more, and each launch reads its connections' settings. The client's first lazy connection costs one new process. On a busy machine and a development build, a launch that reaches one SQLite connection took 9.7 to 15.4 µs with the check and 9.3 to 13.9 without, in three runs of each. The rest was not timed.
 
 **It refuses programs that were right.** Six tests of 2240 launch while the client's session differs, with tasks that do not depend on it. They now say `per_worker`, and keep their answers. `set_isolation_level(0)` and then `(1)` leaves a level that the worker's lacks, so it raises too.
 
