@@ -53,3 +53,11 @@ Both fault runs of `test_fault_run.py` missed stops on a shared pair of cores, [
 It gets six cores, and passed on them with no limit changed. The Kestrel commands also send at a fixed rate, and get four, though they did not fail.
 
 A file's size is a poor guess of its time: `test_fault_verdict.py` was split in four and took 5 s, while `test_leases.py` was not split and took 264 s. So the times are recorded, by `--record`.
+
+## A hunt for failures by chance
+
+The 1,616 tests of the debugger, the fronts, the cluster, actors and the known issues ran again with three processes on each pair of cores, and for a while four. One failed:
+in `test_timeouts_stop_in_an_unmarked_task_that_waits_through_others`, the client's `get` ran out during a pause.
+
+That looks like a broken promise. A copy noted when the waiting task began, and ran with six processes on each pair. In all 60 failures of 72 it had begun after the client's 2 s, and in all 12 passes before.
+So nothing that the client waited for had yet waited for the pause, and the timeout was right. The test now waits until that task has begun, with the same limits, and passed 72 times of 72 under that load.

@@ -18,7 +18,10 @@ PAUSE = 3.0
 
 
 @hopstep.remote
-def impatient(boxed, how):
+def impatient(boxed, how, log=None, gate=None):
+    if gate:
+        note(log, "began")
+        await_file(gate)
     if how == "get":
         return hopstep.get(boxed[0], timeout=LIMIT)
     ready, _ = hopstep.wait(boxed, timeout=LIMIT)
@@ -58,10 +61,14 @@ def test_the_clients_wait_timeout_stops(s):
 
 
 @pytest.mark.parametrize("how", ["get", "wait"])
-def test_timeouts_stop_in_an_unmarked_task_that_waits_through_others(s, how):
+def test_timeouts_stop_in_an_unmarked_task_that_waits_through_others(s, how, log, gate):
     ref, stop = stop_in(s, "double", double, 1)
+    hasty = impatient.options(timeout=LIMIT, max_retries=0)
+    waiter = hasty.remote([triple.remote(ref)], how, log, gate)
+    # While its worker starts, nothing waits for the pause, so the client's time rightly runs.
+    eventually(lambda: notes(log), PATIENCE)
+    gate.touch()
     resume_later(stop)
-    waiter = impatient.options(timeout=LIMIT, max_retries=0).remote([triple.remote(ref)], how)
     assert hopstep.get(waiter, timeout=LIMIT) == 6
 
 
