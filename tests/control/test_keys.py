@@ -249,11 +249,13 @@ def test_cancel_user_reaches_a_client_that_is_between_two_calls(make_cluster, tm
 @hopstep.remote
 def launch_and_end(gate):
     gated.remote(gate, 0)
+    # In a saved job, a task that returned would wait for its child.
+    raise KeyError
 
 
 @hopstep.remote
 def cancel_own_job(gate):
-    hopstep.get(launch_and_end.remote(gate))
+    hopstep.wait([launch_and_end.remote(gate)])
     eventually(gate.with_suffix(".began").exists)
     hopstep.job(hopstep.current().job_id).cancel()
     time.sleep(PATIENCE)

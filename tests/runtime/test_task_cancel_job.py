@@ -23,11 +23,13 @@ def hang(path):
 @hopstep.remote
 def leave_behind(path):
     hang.options(node="n2").remote(path)
+    # In a saved job, a task that returned would wait for its child.
+    raise KeyError
 
 
 @hopstep.remote
 def stubborn(folder):
-    hopstep.get(leave_behind.options(node="n1").remote(folder / "stray"))
+    hopstep.wait([leave_behind.options(node="n1").remote(folder / "stray")])
     with contextlib.suppress(BaseException):
         hopstep.get(hang.options(node="n1").remote(folder / "child"))
     return "carried on"
@@ -39,6 +41,7 @@ def relay(path):
     announce(path, hopstep.current().task_id)
     time.sleep(0.01)
     relay.options(scheduling_strategy="SPREAD").remote(path)
+    raise KeyError
 
 
 def started(path):
@@ -70,12 +73,15 @@ def test_a_job_ends_with_all_its_tasks(cluster, tmp_path, saved, by):
 
 def test_a_job_that_keeps_moving_ends_after_its_root(cluster, tmp_path):
     job = hopstep.submit(relay, tmp_path / "latest")
-    assert job.result(timeout=30) is None
+    with pytest.raises(KeyError):
+        job.result(timeout=30)
     job.cancel()
     eventually(lambda: not job.cancel())
     latest = (tmp_path / "latest").read_text()
     time.sleep(1)
-    assert (tmp_path / "latest").read_text() == latest and job.result() is None
+    assert (tmp_path / "latest").read_text() == latest
+    with pytest.raises(KeyError):
+        job.result()
 
 
 def test_a_job_that_has_ended_keeps_its_result(cluster):

@@ -173,7 +173,7 @@ fn settle_task(rt: &mut Runtime<impl Host>, task: TaskId) {
     let hold = Hold::new(gate.max(state.reported.below), result);
     let old = std::mem::replace(&mut state.hold, hold);
     state.share = stands_still(hold.result).then(|| rt.room.hold(owned.bytes));
-    let (launcher, results) = (owned.launcher, owned.spec.call.results());
+    let launcher = owned.launcher;
     if deadlines::set_pace(&mut state.deadline, hold, rt.now) {
         owner::watch_deadline(rt, task);
     }
@@ -183,7 +183,7 @@ fn settle_task(rt: &mut Runtime<impl Host>, task: TaskId) {
         if rt.owner[&task].spec.call.options.actor().is_some() {
             lines::on_paced(rt, task, result.pace);
         }
-        for id in results {
+        for id in rt.owner[&task].results_and_end() {
             // One that was freed and then borrowed again goes at its lender's pace.
             if rt.objects.get(&id).is_some_and(|object| object.task == Some(task)) {
                 set_object_pace(rt, id, result);

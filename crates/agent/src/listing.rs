@@ -179,6 +179,7 @@ fn attempt_row(rt: &Runtime<impl Host>, asker: &Asker, ticket: Ticket) -> TaskRo
     let is_actor = instance_of(rt, attempt.spec.call.task) == Some(ticket);
     let state = match attempt.state {
         _ if attempt.debug.is_paused() => TaskState::Paused,
+        _ if attempt.is_joining() && attempt.waits > 0 => TaskState::Joining,
         _ if attempt.waits > u32::from(is_actor) => TaskState::Blocked,
         _ if is_actor && calls_in_mailbox(rt, attempt.spec.call.task).next().is_none() => TaskState::Idle,
         AttemptState::Running(_) => TaskState::Running,

@@ -71,6 +71,8 @@ pub struct Tenant {
     pub taping: Taping,
     /// It is an actor's work, or was launched below one.
     pub is_for_actor: bool,
+    /// It was saved by format 8 or later. See `Spec::joins`.
+    pub joins: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,9 +85,11 @@ struct EncodedTenant {
 }
 
 impl From<Tenant> for EncodedTenant {
-    fn from(Tenant { client, user, is_low, is_engineer, taping, is_for_actor, began_at }: Tenant) -> Self {
+    fn from(
+        Tenant { client, user, is_low, is_engineer, taping, is_for_actor, began_at, joins }: Tenant,
+    ) -> Self {
         let flags = u8::from(is_low) | u8::from(is_engineer) << 1 | (taping as u8) << 2;
-        Self { client, user, flags: flags | u8::from(is_for_actor) << 4, began_at }
+        Self { client, user, flags: flags | u8::from(is_for_actor) << 4 | u8::from(joins) << 5, began_at }
     }
 }
 
@@ -99,6 +103,7 @@ impl From<EncodedTenant> for Tenant {
             is_engineer: flags & 2 != 0,
             taping: Taping::from_bits(flags >> 2),
             is_for_actor: flags & 16 != 0,
+            joins: flags & 32 != 0,
         }
     }
 }
@@ -171,6 +176,7 @@ mod tests {
         assert_eq!(Options::load(decode_one(&[3, 0, 1, 0xe8, 7, 1, 1, 1, b'n', 0, 0]).unwrap()), spread);
         let mut full = Options {
             tenant: Tenant {
+                joins: true,
                 client: 7,
                 user: "ada".into(),
                 is_low: true,

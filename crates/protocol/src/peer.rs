@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 #[cfg(feature = "debugger")]
 use crate::debug;
 use crate::saved::{JobRequest, JobStatus, Submitted};
-use crate::survey::SurveyMessage;
+use crate::survey::{FailureRow, SurveyMessage};
 use crate::usage::Lag;
 use crate::{
     Blob, BlobId, Failure, JobId, ObjectId, Outcome, Payload, PeerId, Printed, Spec, TaskId, Ticket,
@@ -144,6 +144,9 @@ pub enum Message {
     },
     Title(ObjectId, TitleMessage),
     Echo(Box<Echo>),
+    /// To an owner: whether the task, or one below it, has returned and waits for its children.
+    Joining(TaskId, bool),
+    Unread(Box<UnreadMessage>),
     Actors(Box<crate::actors::ActorMessage>),
     /// Climbs from an attempt below a timeout: it has spent this much longer in starting up.
     StartingUp(Descendant, Duration),
@@ -295,6 +298,17 @@ pub enum TrailMessage {
     /// Where a broken trail may not carry `Departed`: this job's client has shut down, which ends its earlier jobs too.
     /// A client tells one node, and a node tells all.
     DepartedAfter(JobId),
+}
+
+/// About the children that an attempt has left unfinished, and whose refs it has not returned. The ticket is the attempt's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum UnreadMessage {
+    /// To a peer above it: report this if the sender is evicted.
+    Left(Ticket, FailureRow),
+    /// They have all ended.
+    Ended(Ticket),
+    /// From a client, which keeps no failures, to a node.
+    Lost(FailureRow),
 }
 
 /// About an attempt at a saved job's top-level task, which may outlive its owner. The ticket is its executor's.

@@ -173,6 +173,12 @@ impl FromIterator<TaskId> for Lineage {
 }
 
 impl Spec {
+    /// Whether the task *joins*: before it returns, it waits for the unfinished children that its result does not lead to.
+    #[inline]
+    pub fn joins(&self) -> bool {
+        self.call.options.tenant.joins && self.job.client().is_none()
+    }
+
     pub fn lineage_of_child(&self) -> Lineage {
         let mut lineage = self.lineage.clone();
         if lineage.0.len() >= (Lineage::OUTERMOST + Lineage::NEAREST) as usize {

@@ -89,6 +89,8 @@ pub enum ToWorker {
         reply: Reply,
         /// The request's `Waiting::aside`, or true if it had none.
         aside: bool,
+        /// The asker joins, and so far has nothing to wait for.
+        is_childless: bool,
     },
     /// The attempt has been given up: end it, its waits too. It must still send `Finished`.
     Interrupt(Ticket),
@@ -223,6 +225,8 @@ pub enum FromWorker {
     Get(Waiting),
     /// Waits as `Get` does, but reads nothing. It is answered by `Ready`, with the index of the first error if any.
     Check(Waiting),
+    /// The task has returned these refs. It waits for one of its other children, and `Ready` is empty if there is none.
+    Join(Waiting),
     Wait {
         waiting: Waiting,
         count: u32,
@@ -299,9 +303,11 @@ impl FromWorker {
     /// What its reply will name, if it gets one.
     pub fn request(&self) -> Option<RequestId> {
         match self {
-            Self::Get(waiting) | Self::Await(waiting) | Self::Check(waiting) | Self::Wait { waiting, .. } => {
-                Some(waiting.request)
-            }
+            Self::Get(waiting)
+            | Self::Await(waiting)
+            | Self::Check(waiting)
+            | Self::Join(waiting)
+            | Self::Wait { waiting, .. } => Some(waiting.request),
             Self::Actors(message) => message.request(),
             Self::AskRoom(AskRoom { request, .. })
             | Self::Submit { request, .. }

@@ -33,7 +33,10 @@ pub fn launch(
     let task = caller.new_id(options.returns);
     let invocation = Invocation { function, options, args, kwargs };
     invocation.with_launch(&caller, task, |launch| {
-        caller.attempt.iter().for_each(|attempt| attempt.ration.spend(&launch));
+        if let Some(attempt) = &caller.attempt {
+            attempt.ration.spend(&launch);
+            attempt.launches.store(attempt.launches.load(Relaxed) + 1, Relaxed);
+        }
         caller.link.send(FromWorker::Launch(launch));
         Ok(())
     })?;

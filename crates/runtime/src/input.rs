@@ -80,6 +80,8 @@ impl<H: Host> Runtime<H> {
             }
             Message::Cancel { object, why, mode } => owner::abort_producer(self, object, why, mode),
             Message::Echo(echo) => saved::take_echo(self, from, *echo),
+            Message::Joining(task, is_joining) => owner::take_joining(self, from, task, is_joining),
+            Message::Unread(message) => executor::on_unread_message(self, from, *message),
             Message::Title(object, message) => objects::on_title_message(self, from, object, message),
             Message::CancelMode(task, mode) => self.executor.set_cancel_mode(from, task, mode),
             Message::Trail(message) => executor::on_trail_message(self, from, message),
@@ -125,6 +127,7 @@ impl<H: Host> Runtime<H> {
             FromWorker::Check(waiting) => {
                 requests::begin_request(self, worker, waiting, Goal::Values { next: 0, reads: Reads::No })
             }
+            FromWorker::Join(waiting) => executor::join(self, worker, waiting),
             FromWorker::Wait { waiting, count } => {
                 requests::begin_request(self, worker, waiting, Goal::Ready { count, ready: 0 })
             }
@@ -182,6 +185,7 @@ impl<H: Host> Runtime<H> {
         executor::abandon_attempts_of(self, peer);
         executor::fence_lost_peer(self, peer);
         executor::trails_lost_peer(self, peer);
+        executor::unread_lost_peer(self, peer);
         owner::drop_download_from(self, peer);
         owner::backups_lost_peer(self, peer);
         owner::retry_tasks_on(self, peer);

@@ -249,6 +249,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Actors => actors::look_again(self),
             Alarm::Fence => executor::look_for_lease(self),
             Alarm::Trails => executor::clear_trails(self),
+            Alarm::Unread(node) => executor::forget_unread_on(self, node),
             Alarm::Strays => executor::send_cancels(self),
             Alarm::Departures => executor::end_departed_work(self),
             Alarm::Survivors => executor::ask_for_heirs(self),

@@ -283,14 +283,15 @@ pub fn reply(rt: &mut Runtime<impl Host>, key: u64, mut reply: Reply) {
         }
         outcomes.iter().flat_map(Outcome::refs).for_each(|id| objects::grant(rt, worker, *id));
     }
-    rt.host.tell(worker, ToWorker::Reply { request, reply, aside });
+    let is_childless = executor::is_childless(rt, by);
+    rt.host.tell(worker, ToWorker::Reply { request, reply, aside, is_childless });
     close_request(rt, key);
 }
 
 /// Replies to a request that never took the slot away.
 pub fn answer(rt: &mut Runtime<impl Host>, worker: WorkerId, request: RequestId, reply: Reply) {
     if rt.workers.contains_key(&worker) {
-        rt.host.tell(worker, ToWorker::Reply { request, reply, aside: true });
+        rt.host.tell(worker, ToWorker::Reply { request, reply, aside: true, is_childless: false });
     }
 }
 

@@ -159,7 +159,10 @@ pub(crate) fn wake_launchers(rt: &mut Runtime<impl Host>) {
             block_launcher(rt, worker, ask);
         } else {
             let AskRoom { request, aside, .. } = ask;
-            rt.host.tell(worker, ToWorker::Reply { request, reply: Reply::Room(true), aside });
+            rt.host.tell(
+                worker,
+                ToWorker::Reply { request, reply: Reply::Room(true), aside, is_childless: false },
+            );
             executor::end_wait(rt, ask.by);
         }
     }

@@ -29,6 +29,8 @@ pub enum Alarm<A> {
     Fence,
     Actors,
     Trails,
+    /// The node has lost its channel, and has not been evicted.
+    Unread(PeerId),
     Strays,
     Departures,
     Survivors,

@@ -197,6 +197,7 @@ impl TaskInfo {
             TaskState::Blocked => "blocked",
             TaskState::Idle => "idle",
             TaskState::Paused => "paused",
+            TaskState::Joining => "joining",
         }
     }
 }

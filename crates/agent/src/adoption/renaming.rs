@@ -200,6 +200,7 @@ pub(crate) fn with_refs_renamed(rt: &mut Runtime<impl Host>, worker: WorkerId, m
         FromWorker::Get(waiting)
         | FromWorker::Await(waiting)
         | FromWorker::Check(waiting)
+        | FromWorker::Join(waiting)
         | FromWorker::Wait { waiting, .. } => rename_ids(rt, waiting.by, &mut waiting.objects),
         FromWorker::Cancel(id) | FromWorker::CancelAs(id, _) => rename_cancelled(rt, worker, id),
         FromWorker::Finished { ticket, ending, .. } => {

@@ -354,6 +354,8 @@ pub enum TaskState {
     Paused,
     /// An actor that has no call.
     Idle,
+    /// It has returned, and its saved job waits for its children.
+    Joining,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

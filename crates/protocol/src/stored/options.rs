@@ -42,6 +42,7 @@ enum Field {
     BeganAt(u64),
     Resources(BTreeMap<String, u64>),
     Trace(BTreeMap<String, String>),
+    Joins,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -124,6 +125,7 @@ impl Stored for live::Options {
         let mut fields = Vec::from_iter((tenant.began_at > 0).then_some(Field::BeganAt(tenant.began_at)));
         fields.extend((!resources.is_empty()).then_some(Field::Resources(resources)));
         fields.extend((!trace.is_empty()).then_some(Field::Trace(trace)));
+        fields.extend(tenant.joins.then_some(Field::Joins));
         let rest = match (origin.map(|origin| origin.0.store()), deadline) {
             (line, deadline) if !fields.is_empty() => Rest::Format8(added, line, deadline, fields),
             (None, None) => Rest::Format2(added),
@@ -146,12 +148,13 @@ impl Stored for live::Options {
             }
             Rest::Format8(added, line, deadline, fields) => (added, line, deadline, fields),
         };
-        let (mut began_at, mut resources, mut trace) = Default::default();
+        let (mut began_at, mut resources, mut trace, mut joins) = Default::default();
         for field in fields {
             match field {
                 Field::BeganAt(number) => began_at = number,
                 Field::Resources(wanted) => resources = wanted,
                 Field::Trace(headers) => trace = headers,
+                Field::Joins => joins = true,
             }
         }
         let origin = line.map(|line| live::Origin(Stored::load(line)).into());
@@ -161,7 +164,7 @@ impl Stored for live::Options {
         let taping = crate::tapes::Taping::from_bits(flags / TAPING);
         let client = u64::from_le_bytes(client);
         let tenant =
-            live::Tenant { client, user, is_low, is_engineer, began_at, taping, is_for_actor: false };
+            live::Tenant { client, user, is_low, is_engineer, began_at, taping, is_for_actor: false, joins };
         Self {
             max_retries,
             retry_exceptions,

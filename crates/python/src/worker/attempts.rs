@@ -48,6 +48,9 @@ pub struct Attempt {
     side_work: OnceLock<Arc<()>>,
     pub ration: Ration,
     pub ledger: Ledger,
+    /// How many tasks it has launched, and how many it had when its node last said that none was unfinished.
+    pub launches: AtomicU64,
+    pub ended_launches: AtomicU64,
     #[cfg(feature = "debugger")]
     pub is_marked: bool,
     /// Made at its first launch or `put`.
@@ -93,6 +96,8 @@ impl Attempt {
             side_work: OnceLock::new(),
             ration: Ration::default(),
             ledger: Ledger::default(),
+            launches: AtomicU64::new(0),
+            ended_launches: AtomicU64::new(0),
             #[cfg(feature = "debugger")]
             is_marked: crate::debug::is_marked(offer),
             mint: Mutex::default(),

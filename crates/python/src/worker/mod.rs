@@ -458,8 +458,12 @@ impl Worker {
                     let functions = incoming.groups.get(&offer.spec.call.function.group).cloned();
                     self.schedule.lock().queue(offer, functions);
                 }
-                ToWorker::Reply { request, reply, aside } => {
-                    self.schedule.lock().answer(request, reply, aside)
+                ToWorker::Reply { request, reply, aside, is_childless } => {
+                    let mut schedule = self.schedule.lock();
+                    if is_childless {
+                        schedule.note_childless(request);
+                    }
+                    schedule.answer(request, reply, aside)
                 }
                 ToWorker::Functions(blob) => drop(incoming.groups.insert(blob.id, Functions::new(blob))),
                 ToWorker::DropFunctions(ids) => {

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use hopstep_protocol::worker::{BRIEF_TURN, Offer, OfferCell, Reply, RequestId};
@@ -62,6 +63,8 @@ struct Request {
     by: Ticket,
     slot: Slot,
     asker: Asker,
+    /// Its attempt's, when it asked.
+    launches: u64,
 }
 
 struct Live {
@@ -227,7 +230,8 @@ impl Schedule {
         if let Some(turn) = live.first_turn.take_if(|_| slot == Slot::Freed) {
             turn.end(true, &mut self.effects);
         }
-        self.requests.insert(request, Request { by, slot, asker });
+        let launches = live.attempt.launches.load(Relaxed);
+        self.requests.insert(request, Request { by, slot, asker, launches });
         if slot == Slot::Freed {
             self.block(by);
         }
@@ -239,7 +243,7 @@ impl Schedule {
     }
 
     pub fn withdraw(&mut self, id: RequestId) -> Option<Asker> {
-        let Request { by, slot, asker } = self.requests.remove(&id)?;
+        let Request { by, slot, asker, .. } = self.requests.remove(&id)?;
         if let Some(live) = self.live.get_mut(&by) {
             live.open_requests -= 1;
         }
@@ -273,6 +277,14 @@ impl Schedule {
             Asker::Thread(_) | Asker::Callback(_) => None,
         });
         withdrawn.collect()
+    }
+
+    pub fn note_childless(&mut self, request: RequestId) {
+        if let Some(request) = self.requests.get(&request)
+            && let Some(live) = self.live.get(&request.by)
+        {
+            live.attempt.ended_launches.fetch_max(request.launches, Relaxed);
+        }
     }
 
     pub fn answer(&mut self, request: RequestId, reply: Reply, aside: bool) {

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use hopstep_protocol::limits::MAX_VALUE_BYTES;
 use hopstep_protocol::tapes::Taping;
-use hopstep_protocol::worker::{Ending, FromWorker, Offer};
+use hopstep_protocol::worker::{Ending, FromWorker, Offer, Reply, Waiting};
 use hopstep_protocol::{Blob, Options, Payload, Ticket};
 use hopstep_ring::{Seat, monotonic};
 use pyo3::exceptions::{PyException, PyRuntimeError, PyStopIteration, PyValueError};
@@ -20,6 +20,7 @@ use super::stats::FunctionStats;
 use super::stopwatch::{Samples, Stopwatch};
 use super::{Attempt, Worker, die, executable, loading, output, versions};
 use crate::errors::VersionMismatchError;
+use crate::link::{Caller, Slot};
 use crate::pickling::{self, Pickled, Received};
 use crate::{classes, group, imported, trace_context};
 
@@ -144,6 +145,9 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
     #[cfg(feature = "debugger")]
     let value = crate::debug::leave(py, &attempt, value);
     let mut results = value.and_then(|value| attempt.interruptibly(py, || task.pickle_results(value)));
+    if task.started.offer.spec.joins() {
+        results = results.and_then(|results| task.join(&results).map(|()| results));
+    }
     let mut is_unfit = worker.unfit.is_some() || !was_called && task.wrong_python().is_some();
     if worker.has_other_versions
         && let Some(error) =
@@ -256,6 +260,29 @@ impl<'py> Task<'py> {
         }
         crate::state::check_connections(py)?;
         Ok(Loaded { function, args, kwargs })
+    }
+
+    /// Waits for the unfinished children that its results do not lead to.
+    fn join(&self, results: &[Pickled]) -> PyResult<()> {
+        let attempt = &self.started.attempt;
+        while attempt.ended_launches.load(Relaxed) < attempt.launches.load(Relaxed) {
+            output::flush_wrappers(self.py);
+            let request = Caller::on(self.worker.link().clone())?.new_request();
+            let join = FromWorker::Join(Waiting {
+                by: attempt.ticket,
+                request,
+                objects: results.iter().flat_map(|it| &it.refs).map(|it| it.get().id).collect(),
+                timeout: None,
+                aside: false,
+                #[cfg(feature = "debugger")]
+                marking: true,
+            });
+            let ask = || self.worker.ask(self.py, attempt, request, &join, Slot::Freed);
+            if matches!(attempt.interruptibly(self.py, ask)?, Reply::Ready(ended) if ended.is_empty()) {
+                break;
+            }
+        }
+        Ok(())
     }
 
     fn keep_captured_refs(&self, results: &[Pickled]) {

@@ -269,7 +269,7 @@ pub(super) fn deliver(rt: &mut Runtime<impl Host>, actor: TaskId) {
     let payloads = letters.iter().flat_map(|letter| letter.deps.iter().chain([&letter.spec.call.args]));
     payloads.flat_map(|payload| &payload.refs).for_each(|id| objects::grant(rt, worker, *id));
     let reply = Reply::Actors(Box::new(ActorReply::Mail(letters, withdrawn)));
-    rt.host.tell(worker, ToWorker::Reply { request, reply, aside });
+    rt.host.tell(worker, ToWorker::Reply { request, reply, aside, is_childless: false });
 }
 
 /// The instance's attempt is over. The calls that it never got go back to their callers, at no cost.

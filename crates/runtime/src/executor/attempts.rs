@@ -16,7 +16,10 @@ use hopstep_protocol::{
 };
 
 use super::admission::{Footprint, Need};
-use super::{deadlines, drain, large_results, paused_memory, running, slots, start_ups, survivors, trails};
+use super::{
+    deadlines, drain, joins, large_results, paused_memory, running, slots, start_ups, survivors, trails,
+    unread,
+};
 use crate::agent::{DebugAttempt, Records};
 use crate::cluster::outbox;
 use crate::lanes::LaneId;
@@ -66,6 +69,7 @@ pub struct Attempt<A: Records> {
     pub children: Vec<TaskId>,
     /// A node was lost that had a trail below it.
     pub(super) has_broken_trail: bool,
+    pub(super) joins: Option<Box<joins::Joins>>,
     pub debug: A::Attempt,
 }
 
@@ -138,6 +142,7 @@ impl<A: Records> Attempt<A> {
             need: Need::Ordinary,
             children: Vec::new(),
             has_broken_trail: false,
+            joins: None,
             debug: Default::default(),
         })
     }
@@ -364,6 +369,9 @@ pub fn start_clock(rt: &mut Runtime<impl Host>, ticket: Ticket) {
 }
 
 pub fn attempt_timed_out(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    if joins::extends_timeout(rt, ticket) {
+        return;
+    }
     let Some(attempt) = rt.executor.attempts.get(&ticket) else { return };
     let (call, seconds) =
         (&attempt.spec.call, attempt.spec.call.options.timeout.unwrap_or_default().as_secs_f64());
@@ -432,7 +440,9 @@ fn conclude(rt: &mut Runtime<impl Host>, ticket: Ticket, mut verdict: Option<Ver
         crate::tapes::keep(rt, ticket, verdict.as_ref());
     }
     unlist(rt, ticket, owner, known_as.0);
-    trails::lay(rt, ticket, verdict.is_some());
+    if trails::lay(rt, ticket, verdict.is_some()) {
+        verdict.iter().for_each(|verdict| unread::note_left(rt, ticket, verdict));
+    }
     let verdict = if is_saved_job { survivors::keep_verdict(rt, ticket, verdict) } else { verdict };
     if let Some(verdict) = verdict {
         send_verdict(rt, owner, known_as, ticket, verdict);
@@ -556,6 +566,7 @@ pub fn remove_attempt(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     if attempt.spec.call.options.process.is_some() {
         crate::resources::release(rt, ticket);
     }
+    joins::release_awaited(rt, attempt.joins);
     objects::release_all(rt, attempt.borrowed);
 }
 
@@ -603,6 +614,7 @@ pub fn change_owner(rt: &mut Runtime<impl Host>, ticket: Ticket, owner: PeerId, 
     let (old_task, _) = std::mem::replace(&mut attempt.known_as, known_as);
     unlist(rt, ticket, old_owner, old_task);
     rt.executor.tickets.insert((owner, known_as.0), ticket);
+    joins::tell_new_owner(rt, ticket);
 }
 
 /// The attempt holds these refs too, until it ends.

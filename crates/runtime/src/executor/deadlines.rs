@@ -13,8 +13,21 @@ use crate::{Host, Runtime, agent, owner, workers};
 /// Until the attempt's deadline, if it has one.
 #[inline]
 pub fn time_left(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<Duration> {
-    let due = rt.executor.attempts.get(&ticket)?.due?;
+    let attempt = rt.executor.attempts.get(&ticket)?;
+    let due = attempt.due?;
+    if let Some(left) =
+        attempt.joins.as_ref().and_then(|joins| joins.deadline_left).filter(|_| !due.is_zero())
+    {
+        return Some(left);
+    }
     Some(due.saturating_add(agent::time_taken_from_attempt(rt, ticket)).saturating_sub(rt.now))
+}
+
+/// Unless its owner has said that it is late.
+pub(super) fn set_time_left(rt: &mut Runtime<impl Host>, ticket: Ticket, left: Duration) {
+    let due = rt.now.saturating_add(left).saturating_sub(agent::time_taken_from_attempt(rt, ticket));
+    let old = rt.executor.attempts.get_mut(&ticket).and_then(|attempt| attempt.due.as_mut());
+    old.filter(|old| !old.is_zero()).into_iter().for_each(|old| *old = due.max(*old));
 }
 
 #[inline]

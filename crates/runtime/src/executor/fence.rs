@@ -57,7 +57,7 @@ fn witness_of(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<PeerId> {
 }
 
 /// The owner of the attempt, or of its nearest ancestor that came from elsewhere.
-fn nearest_other_owner(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<PeerId> {
+pub(super) fn nearest_other_owner(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<PeerId> {
     let mut attempt = &rt.executor.attempts[&ticket];
     while attempt.owner == rt.me {
         let parent = rt.executor.attempts.get(&rt.owner.get(&attempt.known_as.0)?.launcher?);

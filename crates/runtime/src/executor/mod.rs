@@ -9,6 +9,7 @@ mod drain;
 mod fence;
 mod intake;
 mod invariants;
+mod joins;
 mod large_arguments;
 mod large_results;
 mod memory;
@@ -24,6 +25,7 @@ mod starting;
 mod strays;
 mod survivors;
 mod trails;
+mod unread;
 
 use hopstep_protocol::peer::CancelMode;
 use hopstep_protocol::{Function, JobId, ObjectId, PeerId, TaskId, Ticket};
@@ -40,6 +42,7 @@ pub use self::departures::{announce_departure, end_departed_work, has_departed, 
 pub use self::drain::{hand_on_queue, has_work};
 pub use self::fence::{fence_lost_peer, look_for_lease, take_in_touch};
 pub use self::invariants::assert_invariants;
+pub use self::joins::{count_joiner, is_childless, join, note_lost_child};
 pub use self::large_arguments::take_arguments;
 pub use self::large_results::send_in_pieces;
 pub use self::memory::{MemoryUse, on_memory};
@@ -60,6 +63,9 @@ pub use self::survivors::{
 pub use self::trails::{
     as_descendant, clear_trails, note_broken, on_trail_message, parent_of, trails_lost_peer,
 };
+pub use self::unread::{
+    forget_unread_on, note_unread_ended, on_unread_message, report_lost_input, unread_lost_peer,
+};
 use crate::agent::Records;
 
 #[derive(Default)]
@@ -75,6 +81,7 @@ pub struct Executor<A: Records> {
     fence: fence::Fence,
     start_ups: start_ups::StartUps,
     trails: trails::Trails,
+    unread: unread::Unread,
     strays: strays::Strays,
     departures: departures::Departures,
     survivors: survivors::Survivors,
@@ -154,6 +161,7 @@ impl<A: Records> Executor<A> {
             || !self.admission.is_empty()
             || !self.start_ups.is_empty()
             || !self.trails.is_empty()
+            || !self.unread.is_empty()
             || !self.survivors.is_empty()
     }
 

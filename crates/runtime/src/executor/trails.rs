@@ -10,12 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hopstep_protocol::peer::{CancelMode, Descendant, Message, TrailMessage};
-use hopstep_protocol::{JobId, PeerId, Spec, TaskDigest, TaskId, Ticket};
+use hopstep_protocol::{JobId, ObjectId, PeerId, Spec, TaskDigest, TaskId, Ticket};
 
 use super::{Executor, cancel_everywhere, departures};
 use crate::agent::Records;
 use crate::timers::Alarm;
-use crate::{Host, Runtime, owner};
+use crate::{Host, Runtime, objects, owner};
 
 /// Trails are polled, so that a task's end costs nothing for their sake.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -113,14 +113,25 @@ pub(super) fn is_unfinished_child(rt: &Runtime<impl Host>, parent: Ticket, child
     rt.owner.get(&child).is_some_and(|owned| owned.launcher == Some(parent))
 }
 
-/// For an attempt that has ended, ahead of its verdict if it has one.
-pub(super) fn lay(rt: &mut Runtime<impl Host>, ticket: Ticket, has_verdict: bool) {
+/// The attempt's unfinished children that these refs do not lead to.
+pub(super) fn unread_children(
+    rt: &Runtime<impl Host>,
+    ticket: Ticket,
+    returned: Vec<ObjectId>,
+) -> Vec<TaskId> {
+    let returned = objects::tasks_behind(rt, returned);
+    let children = rt.executor[&ticket].children.iter().copied();
+    children.filter(|child| is_unfinished_child(rt, ticket, *child) && !returned.contains(child)).collect()
+}
+
+/// For an attempt that has ended, ahead of its verdict if it has one. False if it leaves none.
+pub(super) fn lay(rt: &mut Runtime<impl Host>, ticket: Ticket, has_verdict: bool) -> bool {
     let attempt = &rt.executor.attempts[&ticket];
     let children = attempt.children.iter().copied().filter(|child| is_unfinished_child(rt, ticket, *child));
     let children: Vec<_> = children.collect();
     let is_broken = attempt.has_broken_trail;
     if children.is_empty() && !is_broken && !rt.executor.trails.all.contains_key(&ticket) {
-        return;
+        return false;
     }
     let has_caller = attempt.spec.depth > 0 || attempt.owner.is_guest();
     let (owner, task) = ((has_verdict && has_caller).then_some(attempt.owner), attempt.known_as.0);
@@ -132,6 +143,7 @@ pub(super) fn lay(rt: &mut Runtime<impl Host>, ticket: Ticket, has_verdict: bool
         note_broken(rt, ticket);
     }
     rt.timers.set(Alarm::Trails, rt.now + LOOK_EVERY);
+    true
 }
 
 /// The news climbs to the nearest live attempt, as the trails on the way may be cleared before a cancel comes.

@@ -10,7 +10,7 @@ use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::stacks::split_stack;
 use hopstep_protocol::survey::{FailedCall, FailureRow};
 use hopstep_protocol::usage::{Spent, Split};
-use hopstep_protocol::{Failure, Outcome, Ticket};
+use hopstep_protocol::{Failure, Outcome, Spec, Ticket};
 use rustc_hash::FxHashSet;
 pub use store::Failures;
 
@@ -137,6 +137,38 @@ fn keep_failure(rt: &mut Runtime<impl Host>, ticket: Ticket, error: &Outcome, ca
     let call = attempt.coming_arguments.is_none().then(|| failed_call(rt, attempt)).flatten();
     rt.failures.keep(row, call, rt.now);
     !error.is_passed_on
+}
+
+/// For a task that has no attempt here.
+pub(crate) fn loss_of(spec: &Spec, function: &str, message: String) -> FailureRow {
+    FailureRow {
+        task: spec.call.task,
+        job: spec.job,
+        user: spec.call.options.tenant.user.clone(),
+        function: shortened(function.into(), MAX_NAME_BYTES),
+        args: "...".into(),
+        attempt: 1,
+        is_retried: false,
+        is_passed_on: false,
+        age: Duration::ZERO,
+        kind: Failure::Lost.exception_name().into(),
+        message: shortened(message, MAX_MESSAGE_BYTES),
+        traceback: String::new(),
+    }
+}
+
+/// The row may be a client's word.
+pub(crate) fn keep_loss(rt: &mut Runtime<impl Host>, row: FailureRow) {
+    let row = FailureRow {
+        function: shortened(row.function, MAX_NAME_BYTES),
+        args: "...".into(),
+        kind: Failure::Lost.exception_name().into(),
+        message: shortened(row.message, MAX_MESSAGE_BYTES),
+        traceback: String::new(),
+        ..row
+    };
+    tracing::warn!("{:?}", row.message);
+    rt.failures.keep(row, None, rt.now);
 }
 
 /// It takes only the values that are here, which are all that the attempt has read and still holds refs to.

@@ -129,10 +129,20 @@ pub fn leads_to_lost_ref(rt: &Runtime<impl Host>, refs: impl Iterator<Item = Obj
     leads_to(rt, refs, |_, object| is_lost_here(rt, object))
 }
 
+/// The owned tasks that these refs, or any that they need, are to come from.
+pub fn tasks_behind(rt: &Runtime<impl Host>, refs: Vec<ObjectId>) -> FxHashSet<TaskId> {
+    let mut tasks = FxHashSet::default();
+    leads_to(rt, refs.into_iter(), |_, object| {
+        tasks.extend(object.task.filter(|_| object.outcome.is_none()));
+        false
+    });
+    tasks
+}
+
 pub(super) fn leads_to<H: Host>(
     rt: &Runtime<H>,
     refs: impl Iterator<Item = ObjectId>,
-    is_sought: impl Fn(ObjectId, &Object<H::Agent>) -> bool,
+    mut is_sought: impl FnMut(ObjectId, &Object<H::Agent>) -> bool,
 ) -> bool {
     let mut unvisited: Vec<_> = refs.collect();
     let mut seen = FxHashSet::default();
@@ -311,6 +321,7 @@ fn fill_returned_ref(
             let _is_new = owner::inherit_task(rt, from, maker, spec, attempt, left, line);
             #[cfg(feature = "debugger")]
             agent::took_pending_ref(rt, from, id, _is_new, debug);
+            owner::hold_end(rt, task, id);
             owner::prune_inherited(rt, Some(task));
         }
     }

@@ -23,6 +23,8 @@ pub struct Deadline {
     /// It is the task's own, and no ancestor's.
     pub is_own: bool,
     has_asked_earlier_owner: bool,
+    /// What is left, while it stands still for a join.
+    stopped_with: Option<Duration>,
 }
 
 impl Deadline {
@@ -34,6 +36,7 @@ impl Deadline {
             due: now.saturating_add(left),
             is_own: own == Some(left),
             has_asked_earlier_owner: false,
+            stopped_with: None,
         })
     }
 }
@@ -45,13 +48,35 @@ pub fn late(rt: &Runtime<impl Host>, call: &Call) -> String {
 /// Until the task's deadline, if it has one.
 #[inline]
 pub fn time_left(rt: &Runtime<impl Host>, task: TaskId) -> Option<Duration> {
-    let due = rt.owner.tasks.get(&task)?.deadline?.due;
-    Some(due.saturating_add(agent::time_taken_from_task(rt, task)).saturating_sub(rt.now))
+    let Deadline { due, stopped_with, .. } = rt.owner.tasks.get(&task)?.deadline?;
+    stopped_with
+        .or_else(|| Some(due.saturating_add(agent::time_taken_from_task(rt, task)).saturating_sub(rt.now)))
+}
+
+fn deadline_mut(rt: &mut Runtime<impl Host>, task: TaskId) -> Option<&mut Deadline> {
+    rt.owner.tasks.get_mut(&task)?.deadline.as_mut()
+}
+
+pub(super) fn stop_deadline(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let left = time_left(rt, task);
+    deadline_mut(rt, task).into_iter().for_each(|deadline| deadline.stopped_with = left);
+    rt.timers.cancel(Alarm::Deadline(task));
+}
+
+pub(super) fn resume_deadline(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let Some(left) = deadline_mut(rt, task).and_then(|deadline| deadline.stopped_with.take()) else { return };
+    let due = rt.now.saturating_add(left).saturating_sub(agent::time_taken_from_task(rt, task));
+    deadline_mut(rt, task).into_iter().for_each(|deadline| deadline.due = due);
+    watch_deadline(rt, task);
+}
+
+fn is_stopped(rt: &Runtime<impl Host>, task: TaskId) -> bool {
+    rt.owner.tasks.get(&task).and_then(|owned| owned.deadline?.stopped_with).is_some()
 }
 
 /// Also for a task whose timers run again after a hold.
 pub fn watch_deadline(rt: &mut Runtime<impl Host>, task: TaskId) {
-    if let Some(left) = time_left(rt, task) {
+    if let Some(left) = time_left(rt, task).filter(|_| !is_stopped(rt, task)) {
         rt.timers.set(Alarm::Deadline(task), rt.now.saturating_add(left));
     }
 }
@@ -62,6 +87,7 @@ pub fn shorten_deadline(rt: &mut Runtime<impl Host>, task: TaskId, left: Option<
         rt.owner.tasks.get_mut(&task).and_then(|it| it.deadline.as_mut()).zip(left)
     {
         deadline.due = deadline.due.min(rt.now.saturating_add(left));
+        deadline.stopped_with = deadline.stopped_with.map(|it| it.min(left));
         rt.timers.cancel(Alarm::Deadline(task));
         watch_deadline(rt, task);
     }
@@ -121,7 +147,11 @@ pub(super) fn note_late(rt: &mut Runtime<impl Host>, task: TaskId) {
     let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
     let trails = owned.trails.clone();
     match owned.deadline.take() {
-        Some(Deadline { is_own: true, .. }) => rushes::note_miss(rt, task),
+        Some(Deadline { is_own: true, .. }) => {
+            // Its parent has said for how long it is worth waiting.
+            owned.is_joined = false;
+            rushes::note_miss(rt, task)
+        }
         // Only the task whose deadline it was is reported if nobody reads its error.
         _ => owned.cancelled = true,
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use hopstep_protocol::peer::{Abort, Resolved, ReturnedRefState};
 use hopstep_protocol::{Failure, ObjectId, Outcome, PeerId, Spec, TaskId, Ticket};
 
-use super::{AttemptEnd, Deadline, Owned, OwnedState, aborts, tasks};
+use super::{AttemptEnd, Deadline, Owned, OwnedState, aborts, joins, tasks};
 use crate::agent::Records;
 use crate::{Host, Runtime, objects};
 
@@ -156,6 +156,7 @@ pub fn takes_over_lost(rt: &mut Runtime<impl Host>, task: Option<TaskId>, maker:
         return true;
     }
     if tasks::was_given_lost_ref(rt, task) {
+        joins::note_lost(rt, task);
         return false;
     }
     for id in results {

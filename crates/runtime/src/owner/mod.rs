@@ -8,6 +8,7 @@ mod deadlines;
 mod home_share;
 mod inherited;
 mod invariants;
+mod joins;
 mod large_arguments;
 mod large_results;
 mod placement;
@@ -36,6 +37,7 @@ pub use self::inherited::{
     unless_early,
 };
 pub use self::invariants::assert_invariants;
+pub use self::joins::{end_of_last, hold_end, take_joining};
 pub use self::large_arguments::{LARGE_BYTES, send_arguments};
 pub use self::large_results::{Cargo, drop_download_from, expect_pieces, take_piece};
 pub use self::placement::{dispatch, place_for_the_last_time, place_tasks};
@@ -118,6 +120,15 @@ impl<A: Records> Owner<A> {
 
     pub fn note_trail(&mut self, task: TaskId, place: (PeerId, Ticket)) {
         self.tasks.entry(task).and_modify(|owned| owned.trails.push(place));
+    }
+
+    /// The task's parent has ended without returning its ref. False if nothing would be lost with it.
+    pub fn note_unread(&mut self, task: TaskId, parent: Ticket) -> bool {
+        let owned = self
+            .tasks
+            .get_mut(&task)
+            .filter(|it| !it.cancelled && !it.is_given_away && it.unread_by.is_none());
+        owned.map(|owned| owned.unread_by = Some(parent)).is_some()
     }
 
     pub fn forbid_to_run(&mut self, task: TaskId) {

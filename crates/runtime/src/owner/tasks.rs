@@ -13,7 +13,7 @@ use hopstep_protocol::{Call, Failure, JobId, ObjectId, Outcome, PeerId, Spec, Ta
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::choice::Avoided;
-use super::{Deadline, aborts, backups, deadlines, inherited, placement, rushes, unfit};
+use super::{Deadline, aborts, backups, deadlines, inherited, joins, placement, rushes, unfit};
 use crate::agent::{DebugTask, Records};
 use crate::executor::{Attempt, Executor};
 use crate::objects::Waiter;
@@ -71,6 +71,14 @@ pub struct Owned<A: Records> {
     pub is_needed: bool,
     /// An actor's method has returned its ref, so it is not abandoned with the instance.
     pub is_given_away: bool,
+    /// In a job that joins: a ref that is held here, and is pending until the task ends or is late.
+    pub(super) end: Option<ObjectId>,
+    /// A join waits for it.
+    pub(super) is_joined: bool,
+    /// It, or a task below it, has returned and waits for its children.
+    pub(super) is_joining: bool,
+    /// The parent that has ended without waiting for it or returning its ref.
+    pub(super) unread_by: Option<Ticket>,
     pub debug: A::Task,
 }
 
@@ -156,6 +164,10 @@ impl<A: Records> Owned<A> {
             has_strays: false,
             excused: None,
             is_needed: false,
+            end: None,
+            is_joined: false,
+            is_joining: false,
+            unread_by: None,
             is_given_away: false,
             debug: Default::default(),
         }
@@ -262,6 +274,7 @@ pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch)
     let callers = parent.map_or(0, |it| {
         FxBuildHasher.hash_one((it.spec.callers, rt.blobs.function_name(&it.spec.call))) as u32
     });
+    let joins = parent.is_some_and(|parent| parent.spec.joins());
     let lineage = parent.map(|it| it.spec.lineage_of_child()).unwrap_or_default();
     let is_below_timeout =
         parent.is_some_and(|it| it.is_below_timeout || it.spec.call.options.timeout.is_some());
@@ -285,6 +298,9 @@ pub fn launch(rt: &mut Runtime<impl Host>, worker: WorkerId, mut launch: Launch)
             ..Owned::new(Arc::new(Spec { call: launch.call, job, depth, callers, lineage }), Some(by))
         },
     );
+    if joins {
+        joins::hold_end(rt, task, task.result(0));
+    }
     if unwanted {
         return aborts::abort_task(rt, task, Abort::Cancelled);
     }
@@ -327,6 +343,7 @@ pub(super) fn disown<H: Host>(rt: &mut Runtime<H>, task: TaskId) -> Option<Box<O
     if owned.spec.call.options.actor().is_some() {
         crate::actors::note_disowned(rt, &owned.spec.call);
     }
+    joins::note_disowned(rt, &owned);
     agent::task_removed(rt, &owned);
     Some(owned)
 }
@@ -335,7 +352,12 @@ pub(super) fn disown<H: Host>(rt: &mut Runtime<H>, task: TaskId) -> Option<Box<O
 pub fn change_launcher(rt: &mut Runtime<impl Host>, task: TaskId, launcher: Option<Ticket>) {
     let Some(owned) = rt.owner.tasks.get_mut(&task) else { return };
     let old = std::mem::replace(&mut owned.launcher, launcher);
+    if owned.is_joining {
+        old.into_iter().for_each(|old| executor::count_joiner(rt, old, false));
+        launcher.into_iter().for_each(|new| executor::count_joiner(rt, new, true));
+    }
     executor::add_child(rt, launcher, task);
+    joins::note_if_parentless(rt, task);
     agent::launcher_changed(rt, task, old);
 }
 
@@ -380,6 +402,10 @@ fn set_missing(rt: &mut Runtime<impl Host>, task: TaskId, missing: u32) {
     owned.state = if missing == 0 { OwnedState::Ready } else { OwnedState::Needs(missing) };
     if missing == 0 {
         rt.owner.unblocked.push_back(task);
+    }
+    // That was an earlier attempt.
+    if owned.is_joining {
+        joins::set_joining(rt, task, false);
     }
 }
 
@@ -534,6 +560,9 @@ pub fn fail(rt: &mut Runtime<impl Host>, task: TaskId, error: Outcome) {
     // An actor's end is told to its callers.
     if rt.owner.tasks.get(&task).is_none_or(|owned| owned.spec.call.options.life().is_none()) {
         objects::expect_reader_of_task(rt, task, &error);
+    }
+    if objects::is_lost(&error) {
+        joins::note_lost(rt, task);
     }
     complete(rt, task, std::iter::repeat(error));
 }

@@ -93,6 +93,15 @@ pub fn advance_gathering(rt: &mut Runtime<impl Host>, key: u64, mut unvisited: V
             gathering.gathered.push((id, outcome));
         }
     }
+    if let Purpose::Finish { job, outcome: Outcome::Value(_), .. } = gathering.purpose
+        && gathering.awaited.is_empty()
+    {
+        let returned = rt.saved.returned(job, |task| rt.owner.contains_key(task));
+        // It waits for the rest of the job's tasks, and saves nothing of theirs.
+        pending.extend(owner::end_of_last(rt, &returned));
+        gathering.seen.extend(&pending);
+        gathering.awaited.extend(&pending);
+    }
     if !gathering.awaited.is_empty() || agent::withholds_values(rt, &gathering.seen) {
         rt.gatherings.open.insert(key, gathering);
         pending.into_iter().for_each(|id| _ = objects::wait_for(rt, id, Waiter::Gathering(key)));

@@ -11,7 +11,8 @@ use hopstep_protocol::saved::{
 use hopstep_protocol::survey::{Answer, SurveyMessage};
 use hopstep_protocol::worker::{Launch, Reply, RequestId};
 use hopstep_protocol::{
-    Blob, BlobId, Call, Failure, JobId, ObjectId, Outcome, PeerId, Printed, Spec, Stream, Ticket, WorkerId,
+    Blob, BlobId, Call, Failure, JobId, ObjectId, Outcome, PeerId, Printed, Spec, Stream, TaskId, Ticket,
+    WorkerId,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -107,6 +108,8 @@ pub struct Running<A: Records> {
     submitter: Option<PeerId>,
     succession: Succession,
     ended_top: Option<EndedTop<A>>,
+    /// The tasks that have come with its result. That may lead to some only through others' arguments.
+    returned: Vec<TaskId>,
     /// Kept until it is on disk, and whether it has yet to be offered.
     result: Option<(SavedResult, bool)>,
 }
@@ -175,6 +178,19 @@ impl<A: Records> Saved<A> {
     /// The user of a job whose result is held here.
     pub fn user_of(&self, job: JobId) -> Option<&str> {
         self.answers.get(&job)?.1.as_deref()
+    }
+
+    pub fn note_returned(&mut self, job: JobId, task: TaskId) {
+        self.running.entry(job).and_modify(|running| running.returned.push(task));
+    }
+
+    /// Forgets those that have ended.
+    pub(super) fn returned(&mut self, job: JobId, is_owned: impl Fn(&TaskId) -> bool) -> Vec<TaskId> {
+        let Some(running) = self.running.get_mut(&job).filter(|it| !it.has_result()) else {
+            return Vec::new();
+        };
+        running.returned.retain(is_owned);
+        running.returned.clone()
     }
 
     pub fn note_top_ended(&mut self, job: JobId, attempt: u32) {
@@ -514,7 +530,8 @@ pub fn relay_job_request(rt: &mut Runtime<impl Host>, peer: PeerId, mut request:
             if let Some(identity) = rt.host.identity(peer).filter(|_| peer.is_guest()) {
                 job.user = identity.user;
             }
-            job.call.options.tenant.began_at = rt.peers.latest_number;
+            (job.call.options.tenant.began_at, job.call.options.tenant.joins) =
+                (rt.peers.latest_number, true);
             let (code, known) = (job.call.code, &mut rt.saved.code_received);
             match job.blobs.iter().find(|blob| blob.id == code) {
                 Some(blob) => drop(known.insert(peer, blob.clone())),

@@ -16,7 +16,10 @@ struct Rows(BTreeMap<TaskId, TaskRow>);
 
 impl Rows {
     fn add(&mut self, from: PeerId, mut row: TaskRow) {
-        if matches!(row.state, TaskState::Running | TaskState::Blocked | TaskState::Paused) {
+        if matches!(
+            row.state,
+            TaskState::Running | TaskState::Blocked | TaskState::Paused | TaskState::Joining
+        ) {
             row.at.get_or_insert(from);
         }
         if let Some(mut other) = self.0.remove(&row.task) {

@@ -2,8 +2,8 @@
 
 use hopstep_protocol::peer::{Haste, Message, Run, Verdict};
 use hopstep_protocol::saved::{Assigned, JobRequest, JobStatus, SavedJob, SavedResult};
-use hopstep_protocol::worker::{Ending, FromWorker, ToWorker};
-use hopstep_protocol::{Blob, Failure, JobId, Member, Outcome, PeerId, Spec};
+use hopstep_protocol::worker::{Ending, FromWorker, Launch, ToWorker, Waiting};
+use hopstep_protocol::{Blob, Failure, JobId, Member, Mint, Outcome, PeerId, Spec};
 use hopstep_runtime::{Runtime, Settings};
 
 use super::{CLIENT, CODE, NODE, SECOND, call, the_node};
@@ -69,6 +69,43 @@ fn an_exception_after_the_deadline_does_not_beat_the_owners_timer() {
 #[test]
 fn nor_does_a_value() {
     ends_as_late(Ending::Returned([Default::default()].into()));
+}
+
+#[test]
+fn a_task_that_has_read_its_children_need_not_ask_to_join() {
+    // An earlier format's job does not join, so it is told nothing.
+    for joins in [true, false] {
+        let (mut node, job) = (node(), JobId::saved(b"daily"));
+        let (mut top, (user, objects, marker)) = (call(job.0), Default::default());
+        (top.options.node, top.options.tenant.joins) = (Some("n0".into()), joins);
+        node.on_member(&Member { name: "n0".into(), ..the_node() });
+        let blobs = vec![Blob { id: CODE, functions: Vec::new(), bytes: Default::default() }];
+        node.on_job_assigned(Assigned {
+            job: SavedJob { call: top, user, blobs, objects, marker },
+            takeovers: 0,
+        });
+        node.settle();
+        let Some((worker, ToWorker::Run(offer))) = node.host.told.pop() else { panic!("the job is offered") };
+        assert_eq!(offer.spec.joins(), joins);
+        let (by, mut mint) = (offer.ticket, Mint::new(NODE, worker));
+        let children = [mint.task(1), mint.task(1)];
+        for (request, &task) in (1..).zip(&children) {
+            let mut call = call(task);
+            call.options.node = Some("other".into());
+            node.on_worker(worker, FromWorker::Launch(Launch { by, call, debug: None }));
+            node.on_worker(worker, FromWorker::Get(Waiting::aside(by, request, task.result(0), None)));
+        }
+        node.settle();
+        for task in children {
+            let verdict = Verdict::Returned([Outcome::Value(Default::default())].into());
+            node.on_message(OTHER, Message::Done { task, attempt: 1, verdict, transfer: Default::default() });
+        }
+        let told = node.host.told.iter().filter_map(|(_, told)| match told {
+            ToWorker::Reply { is_childless, .. } => Some(*is_childless),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(told), [false, joins]);
+    }
 }
 
 fn ends_as_late(ending: Ending) {

@@ -189,7 +189,7 @@ impl Worker {
     fn take(&mut self, message: ToWorker, cx: &mut Context) {
         match message {
             ToWorker::Run(offer) => self.offers.push_back(offer),
-            ToWorker::Reply { request, reply, aside } => self.take_reply(request, reply, aside, cx),
+            ToWorker::Reply { request, reply, aside, .. } => self.take_reply(request, reply, aside, cx),
             ToWorker::Interrupt(ticket) => {
                 self.process.output.push(FromWorker::Interrupted(ticket));
                 self.with_thread(ticket, cx, |turn| turn.interrupt());

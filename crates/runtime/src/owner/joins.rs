@@ -1,0 +1,109 @@
+//! The owner's side of a join (`executor::joins`).
+//!
+//! It holds one ref of each unfinished task of such a job, the task's *end*, so that there is always one to wait for. A
+//! returned ref that its caller drops therefore stays that caller's child. At the top, the job's owner waits for it.
+
+use hopstep_protocol::peer::Message;
+use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId};
+
+use super::{Owned, deadlines};
+use crate::agent::Records;
+use crate::objects::Waiter;
+use crate::{Host, Runtime, executor, objects};
+
+impl<A: Records> Owned<A> {
+    /// The end comes twice if it is a result too.
+    pub fn results_and_end(&self) -> impl Iterator<Item = ObjectId> + use<A> {
+        self.spec.call.results().chain(self.end)
+    }
+}
+
+/// `id` is one of the task's results, unless it has none.
+#[inline]
+pub fn hold_end(rt: &mut Runtime<impl Host>, task: TaskId, id: ObjectId) {
+    let wants_one = |it: &&mut Box<Owned<_>>| it.spec.joins() && it.spec.depth > 0 && it.end.is_none();
+    let Some(owned) = rt.owner.tasks.get_mut(&task).filter(wants_one) else { return };
+    owned.end = Some(id);
+    if owned.spec.call.options.returns == 0 {
+        objects::add_result(rt, id, task, None);
+    }
+    objects::retain(rt, id);
+    note_if_parentless(rt, task);
+}
+
+pub(super) fn note_if_parentless(rt: &mut Runtime<impl Host>, task: TaskId) {
+    if let Some(owned) = rt.owner.tasks.get(&task).filter(|it| it.end.is_some() && it.launcher.is_none()) {
+        rt.saved.note_returned(owned.spec.job, task);
+    }
+}
+
+/// A pending ref for the last of these tasks that a join waits for. One that was cancelled or late before is not.
+pub fn end_of_last(rt: &mut Runtime<impl Host>, tasks: &[TaskId]) -> Option<ObjectId> {
+    let mut last = None;
+    for task in tasks {
+        let Some(owned) = rt.owner.tasks.get_mut(task) else { continue };
+        owned.is_joined |= !owned.cancelled;
+        let is_open =
+            |end: &ObjectId| owned.is_late() && !owned.is_inherited() || rt.objects.is_pending(*end);
+        last = owned.end.filter(|end| owned.is_joined && is_open(end)).map(|end| (*task, end)).or(last);
+    }
+    let (task, end) = last?;
+    if rt.objects.is_pending(end) {
+        return Some(end);
+    }
+    // The job's deadline has failed its results, and it runs on.
+    let fresh = ObjectId(TaskId { origin: rt.me.0, serial: u64::MAX - rt.next_serial() });
+    objects::add_result(rt, fresh, task, None);
+    objects::retain(rt, fresh);
+    objects::release(rt, end);
+    rt.owner.tasks.entry(task).and_modify(|owned| owned.end = Some(fresh));
+    Some(fresh)
+}
+
+/// For a task that is no longer owned. Its end lasts the turn.
+pub(super) fn note_disowned<H: Host>(rt: &mut Runtime<H>, owned: &Owned<H::Agent>) {
+    if let Some(launcher) = owned.launcher.filter(|_| owned.is_joining) {
+        executor::count_joiner(rt, launcher, false);
+    }
+    owned.unread_by.into_iter().for_each(|parent| executor::note_unread_ended(rt, parent));
+    let Some(end) = owned.end else { return };
+    if !owned.spec.call.results().any(|id| id == end) {
+        objects::resolve_result(rt, end, owned.spec.call.task, Outcome::Value(Default::default()));
+    }
+    objects::release(rt, end);
+}
+
+/// Nobody may be going to read that the task is lost.
+#[cold]
+pub(super) fn note_lost(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let Some(owned) = rt.owner.tasks.get(&task).filter(|owned| !owned.cancelled) else { return };
+    if owned.unread_by.is_some() {
+        executor::report_lost_input(rt, &owned.spec.clone());
+    } else if let Some(parent) = owned.launcher.filter(|_| owned.end.is_some()) {
+        executor::note_lost_child(rt, parent, task);
+    }
+}
+
+pub fn take_joining(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, is_joining: bool) {
+    if rt.owner.tasks.get(&task).is_some_and(|owned| owned.peer() == Some(from)) {
+        set_joining(rt, task, is_joining);
+    }
+}
+
+/// The clocks above the task stand still meanwhile, and so do those above its later owners.
+pub(super) fn set_joining(rt: &mut Runtime<impl Host>, task: TaskId, is_joining: bool) {
+    let Some(owned) = rt.owner.tasks.get_mut(&task).filter(|it| it.is_joining != is_joining) else { return };
+    owned.is_joining = is_joining;
+    let (launcher, end) = (owned.launcher, owned.end);
+    if is_joining {
+        deadlines::stop_deadline(rt, task)
+    } else {
+        deadlines::resume_deadline(rt, task)
+    }
+    launcher.into_iter().for_each(|launcher| executor::count_joiner(rt, launcher, is_joining));
+    let waiters = end.and_then(|end| rt.objects.get(&end)).into_iter().flat_map(|end| &end.waiters);
+    let later_owners = waiters.filter(|it| matches!(it, Waiter::LaterOwner(_))).filter_map(|it| it.peer());
+    for later_owner in Vec::from_iter(later_owners) {
+        rt.send(later_owner, Message::Joining(task, is_joining));
+    }
+}
