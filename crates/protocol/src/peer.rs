@@ -445,6 +445,8 @@ pub enum Provenance {
     /// A value that has outlived the real owner.
     Copy,
     Original,
+    /// As good, and from the store, so it needs no client. Only loans say this.
+    Stored,
 }
 
 /// The refs that come with a result.

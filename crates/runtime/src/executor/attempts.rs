@@ -208,13 +208,6 @@ impl<A: Records> Attempt<A> {
     }
 }
 
-impl<A: Records> super::Executor<A> {
-    /// That owner has lost the ref, so no attempt's loan may lead there again.
-    pub fn forget_loans(&mut self, id: ObjectId, owner: PeerId) {
-        self.attempts.values_mut().for_each(|it| it.loans.retain(|it| (it.object, it.owner) != (id, owner)));
-    }
-}
-
 pub fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run, has_arguments: bool) {
     rt.balance.note_received(owner, (owner != rt.me).then_some(run.spec.call.options.tenant.client));
     rt.arrival_rate.note_arrival(run.spec.job, !rt.executor.attempts.is_empty());

@@ -21,11 +21,16 @@ pub fn lend(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) -> Loan {
     }
     // A node lends a client's ref in its own name. Otherwise every borrower would turn to the client.
     let object = rt.objects.table.get_mut(&id).filter(|object| !object.owner.is_guest());
+    let is_stored = object.as_ref().is_some_and(|object| object.is_stored);
     let owner = object.map(|object| {
         object.was_lent_on |= object.owner != rt.me;
         object.owner
     });
-    Loan { object: id, owner: owner.unwrap_or(rt.me), provenance: provenance_of(rt, id) }
+    let provenance = match provenance_of(rt, id) {
+        Provenance::Original if is_stored => Provenance::Stored,
+        provenance => provenance,
+    };
+    Loan { object: id, owner: owner.unwrap_or(rt.me), provenance }
 }
 
 /// A ref's owner here is whoever first brought it, perhaps for another job. So the child is also told of its launcher's.
@@ -62,7 +67,33 @@ fn provenance_of(rt: &Runtime<impl Host>, id: ObjectId) -> Provenance {
 }
 
 /// The object lasts to the end of the turn, and after that for as long as something here holds it.
-pub fn borrow(rt: &mut Runtime<impl Host>, from: PeerId, Loan { object: id, owner, provenance }: Loan) {
+pub fn borrow(rt: &mut Runtime<impl Host>, from: PeerId, loan: Loan) {
+    take_up(rt, from, Loan { provenance: loan.provenance.min(Provenance::Original), ..loan });
+    if loan.provenance == Provenance::Stored {
+        turn_to_stored(rt, loan);
+    }
+}
+
+/// A ref's owner here is whoever first brought it. That may only stand in for a client, which a saved job must not need.
+fn turn_to_stored(rt: &mut Runtime<impl Host>, Loan { object: id, owner, .. }: Loan) {
+    let can_serve = owner != rt.me && rt.peers.live.get(&owner).is_some_and(|node| !node.is_draining);
+    let is_borrowed = |it: &&mut Object<_>| it.owner != rt.me && it.task.is_none() && !it.is_stored;
+    let object = rt.objects.table.get_mut(&id).filter(|_| can_serve && !rt.me.is_guest());
+    let Some(object) = object.filter(is_borrowed) else { return };
+    object.is_stored = true;
+    if object.owner == owner {
+        return;
+    }
+    object.other_owner = Some(std::mem::replace(&mut object.owner, owner));
+    let is_wanted = object.outcome.is_none() && object.asked.take().is_some();
+    rt.send(owner, Message::Borrow(id));
+    if is_wanted {
+        values::fetch(rt, id, None);
+        agent::asked_new_source(rt, owner, id);
+    }
+}
+
+fn take_up(rt: &mut Runtime<impl Host>, from: PeerId, Loan { object: id, owner, provenance }: Loan) {
     let owner_is_gone = rt.peers.is_gone(owner) || owner == rt.me;
     // A peer that borrows the ref from here must not also become our lender, which would make a cycle.
     let is_from_later_owner = || rt.objects.loans.get(&owner).is_some_and(|loans| loans.contains_key(&id));
@@ -210,14 +241,14 @@ pub fn prefer_to_draining(rt: &mut Runtime<impl Host>, loan: Loan) {
 pub fn turn(rt: &mut Runtime<impl Host>, id: ObjectId, from: PeerId, to: PeerId) {
     let is_coming = |it: &Object<_>| it.asked.is_some() && it.outcome.is_none();
     if let Some(object) = rt.objects.table.get_mut(&id).filter(|it| it.owner == from && !is_coming(it)) {
-        object.owner = to;
+        (object.owner, object.is_stored) = (to, false);
         rt.send(to, Message::Borrow(id));
     }
 }
 
 /// Whether an attempt's loan names an owner that can take the place of `other`.
 fn is_of_use(rt: &Runtime<impl Host>, loan: &Loan, other: PeerId) -> bool {
-    loan.provenance == Provenance::Original
+    loan.provenance >= Provenance::Original
         && ![other, rt.me].contains(&loan.owner)
         && !rt.peers.is_gone(loan.owner)
 }
@@ -245,31 +276,12 @@ fn turn_to_other_owner(rt: &mut Runtime<impl Host>, id: ObjectId, named: Option<
         |other: &PeerId| *other != object.owner && !object.owner.is_guest() && !rt.peers.is_gone(*other);
     let other = named.or(object.other_owner.filter(is_of_use)).filter(|_| object.outcome.is_none());
     let Some(other) = other else { return lose_owner(rt, id) };
-    (object.owner, object.other_owner) = (other, None);
+    (object.owner, object.other_owner, object.is_stored) = (other, None, false);
     let is_wanted = !object.waiters.is_empty();
     rt.send(other, Message::Borrow(id));
     if is_wanted {
         values::fetch(rt, id, None);
     }
-}
-
-/// The owner says that the ref is lost. It may only have stood in for a client, whose saved job has the value.
-pub(super) fn turns_to_saved_job(rt: &mut Runtime<impl Host>, id: ObjectId, from: PeerId) -> bool {
-    if rt.objects.table.get(&id).is_none_or(|it| it.owner != from || it.other_owner.is_none()) {
-        return false;
-    }
-    let saved = rt.executor.values().filter(|it| !it.given_up && it.spec.job.client().is_none());
-    let named = saved.flat_map(|attempt| {
-        let loans = attempt.loans[attempt.loans.partition_point(|it| it.object < id)..].iter();
-        let loans = loans.take_while(|it| it.object == id).filter(|it| is_of_use(rt, it, from));
-        loans.map(|it| (attempt.spec.depth, it.owner))
-    });
-    let Some((_, other)) = named.min() else { return false };
-    rt.executor.forget_loans(id, from);
-    rt.objects.table.change(id, |object| (object.owner, object.asked) = (other, None));
-    rt.send(other, Message::Borrow(id));
-    values::fetch(rt, id, None);
-    true
 }
 
 /// Goes on without the object's owner: with our copy, if we have one.

@@ -61,6 +61,7 @@ impl<A: Records> Shelved<A> {
             is_error_read: false,
             was_handed_out: _,
             provenance: Provenance::Original,
+            is_stored: false,
             has_later_owners: false,
             receipts: None,
             was_lent_on: false,

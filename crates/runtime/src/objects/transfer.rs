@@ -264,6 +264,7 @@ fn take_ownership(
         // sender.
         object.was_lent_on &= object.owner == from && object.provenance == Provenance::Original;
         (object.owner, object.provenance, object.asked) = (me, Provenance::Original, Some(from));
+        object.is_stored = false;
         // A copy whose owner is lost can be returned within a node, and a loan from itself would never be repaid.
         // Nor would two in a ring, and a sender that had the value from the store may keep its loan from here.
         let needs_no_loan = from == me || has_lent_it && (is_ready || object.outcome.is_some());

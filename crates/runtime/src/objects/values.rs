@@ -41,6 +41,8 @@ pub struct Object<A: Records> {
     pub was_handed_out: bool,
     /// What its owner has, until it is ownerless.
     pub provenance: Provenance,
+    /// Its owner has it from the store.
+    pub(super) is_stored: bool,
     /// It was passed on while it was pending.
     pub has_later_owners: bool,
     /// While any is awaited, the outcome is only for later owners.
@@ -119,6 +121,7 @@ impl<A: Records> Object<A> {
             is_error_read: false,
             was_handed_out: false,
             provenance: Provenance::Original,
+            is_stored: false,
             has_later_owners: false,
             receipts: None,
             was_lent_on: false,
@@ -169,7 +172,7 @@ pub(super) fn revive<H: Host>(rt: &mut Runtime<H>, id: ObjectId, owner: PeerId) 
     }
     let object = object_or_new(rt, id, owner);
     (object.owner, object.is_ownerless, object.asked) = (owner, false, None);
-    (object.task, object.provenance) = (None, Provenance::Original);
+    (object.task, object.provenance, object.is_stored) = (None, Provenance::Original, false);
     (object.has_later_owners, object.was_lent_on) = (false, false);
     object
 }
@@ -414,9 +417,7 @@ pub fn take_value(
     let Some(object) = awaited else { return transfer::decline_transfer(rt, from, transfer) };
     let (maker, borrowed) = (object.maker, object.owner != rt.me);
     let task = object.task;
-    if is_lost(&value.outcome)
-        && (owner::takes_over_lost(rt, task, from) || borrowed && loans::turns_to_saved_job(rt, id, from))
-    {
+    if is_lost(&value.outcome) && owner::takes_over_lost(rt, task, from) {
         return;
     }
     transfer::accept_transfer(rt, from, task, maker, transfer);
@@ -486,7 +487,10 @@ pub fn load_stored(rt: &mut Runtime<impl Host>, objects: Vec<(ObjectId, Outcome)
             object.owner = me;
         }
         // The loan of an unread marked value stays, as it keeps a `follow` armed at the lender.
-        if let Some(lender) = object.lender.take_if(|_| object.task.is_none() && !object.debug.is_unread()) {
+        let lender = object.lender.take_if(|_| object.task.is_none() && !object.debug.is_unread());
+        object.is_stored =
+            !me.is_guest() && object.owner == me && object.lender.is_none() && !is_lost(outcome);
+        if let Some(lender) = lender {
             let repayment = object.debug.repayment(*id);
             rt.send(lender, repayment);
         }

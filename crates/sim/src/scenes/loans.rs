@@ -162,7 +162,7 @@ fn a_saved_job_owns_a_ref_that_its_node_had_borrowed_as_lost() {
     node.settle();
     let mut sent = node.host.sent.iter();
     let loans = sent.find_map(|(_, it)| if let Message::Run(run) = it { Some(&run.loans[..]) } else { None });
-    assert!(matches!(loans, Some([Loan { provenance: Provenance::Original, .. }])), "{loans:?}");
+    assert!(matches!(loans, Some([Loan { provenance: Provenance::Stored, .. }])), "{loans:?}");
 }
 
 #[test]
