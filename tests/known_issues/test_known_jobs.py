@@ -1,14 +1,14 @@
 """Open bugs of cancels and limits."""
 
+import os
 import subprocess
 import sys
 import time
 
-from open_bugs import expect, first_line, known, outcome, result
+from open_bugs import crash_first_attempt, expect, first_line, known, outcome, result
 
 import hopstep
-from hopstep.exceptions import DeadlineExceededError, TaskCancelledError
-from support import PATIENCE
+from hopstep.exceptions import TaskCancelledError
 from traces import lines, note, until
 
 
@@ -100,18 +100,17 @@ def test_an_unread_child_outlives_its_ended_parents_machine(make_cluster, tmp_pa
     expect(until((tmp_path / "booked").exists, 10), True)
 
 
-@known("a job that starts again under another owner counts its deadline anew", always=False)
-def test_a_saved_jobs_deadline_outlasts_its_owner(make_cluster, tmp_path):
-    @hopstep.remote(node="n2", deadline=8)
-    def quote(late):
-        note(tmp_path / "began")
-        until(lambda: time.time() > late, 600)
-        return "a late value"
+@known("the store counts a job's owners, and not its retries")
+def test_a_saved_job_repeats_no_attempt_number(make_cluster, tmp_path):
+    @hopstep.remote(node="n2", max_retries=1)
+    def charge():
+        note(tmp_path / "attempts", hopstep.current().attempt)
+        note(tmp_path / "workers", os.getpid())
+        until((tmp_path / "go").exists)
 
     cluster = make_cluster(3, 1, node="n2")
-    began = time.time()
-    job = hopstep.submit(quote, began + 10)
-    first_line(tmp_path / "began")
-    until(lambda: time.time() > began + 5)
+    hopstep.submit(charge)
+    crash_first_attempt(tmp_path / "workers")
     cluster.kill("n2")
-    expect(outcome(lambda: job.result(PATIENCE), DeadlineExceededError), "DeadlineExceededError")
+    assert until(lambda: len(lines(tmp_path / "attempts")) > 2)
+    expect(lines(tmp_path / "attempts"), ["1", "2", "3"])

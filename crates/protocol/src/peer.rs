@@ -147,6 +147,13 @@ pub enum Message {
     /// To an owner: whether the task, or one below it, has returned and waits for its children.
     Joining(TaskId, bool),
     Unread(Box<UnreadMessage>),
+    /// To a later owner: the task's next attempt. Answered by `HeardOfRetry`.
+    Retry {
+        task: TaskId,
+        attempt: u32,
+        retries_used: u32,
+    },
+    HeardOfRetry(TaskId, u32),
     Actors(Box<crate::actors::ActorMessage>),
     /// Climbs from an attempt below a timeout: it has spent this much longer in starting up.
     StartingUp(Descendant, Duration),
@@ -484,6 +491,7 @@ pub enum ReturnedRefState {
         /// Its owners so far. The first sees the task through.
         line: Vec<PeerId>,
         attempt: u32,
+        retries_used: u32,
         /// As in `Haste`.
         left: Option<Duration>,
         #[cfg(feature = "debugger")]

@@ -81,6 +81,10 @@ impl<H: Host> Runtime<H> {
             Message::Cancel { object, why, mode } => owner::abort_producer(self, object, why, mode),
             Message::Echo(echo) => saved::take_echo(self, from, *echo),
             Message::Joining(task, is_joining) => owner::take_joining(self, from, task, is_joining),
+            Message::Retry { task, attempt, retries_used } => {
+                owner::take_retry(self, from, task, attempt, retries_used)
+            }
+            Message::HeardOfRetry(task, attempt) => owner::take_heard_of_retry(self, from, task, attempt),
             Message::Unread(message) => executor::on_unread_message(self, from, *message),
             Message::Title(object, message) => objects::on_title_message(self, from, object, message),
             Message::CancelMode(task, mode) => self.executor.set_cancel_mode(from, task, mode),
@@ -188,6 +192,7 @@ impl<H: Host> Runtime<H> {
         executor::unread_lost_peer(self, peer);
         owner::drop_download_from(self, peer);
         owner::backups_lost_peer(self, peer);
+        owner::retries_lost_peer(self, peer);
         owner::retry_tasks_on(self, peer);
         objects::keep_returned_refs_of(self, peer);
         objects::settle_loans_with(self, peer);

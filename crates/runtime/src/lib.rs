@@ -47,6 +47,7 @@ mod timers;
 mod workers;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 pub use agent::{
@@ -99,6 +100,8 @@ pub struct Runtime<H: Host> {
     pub slots: u32,
     pub user: String,
     pub now: Duration,
+    /// The last long gap between two turns. A message may have waited in a socket for all of it.
+    gap: Range<Duration>,
     pub random: SmallRng,
     /// The last number given to a ticket, a request, a gathering or a claim.
     serial: u64,
@@ -146,6 +149,7 @@ impl<H: Host> Runtime<H> {
             slots: settings.slots,
             user: settings.user,
             now: Duration::ZERO,
+            gap: Range::default(),
             random: SmallRng::seed_from_u64(settings.seed),
             serial: Ticket::CLIENT.0,
             inbox: VecDeque::new(),
@@ -190,6 +194,7 @@ impl<H: Host> Runtime<H> {
     /// where a result or a hold may wait.
     pub fn wake(&mut self, now: Duration) {
         self.timers.put_off_if_stalled(self.now, now);
+        executor::note_gap(self, now);
         self.set_time(now);
     }
 

@@ -300,7 +300,8 @@ impl Clerk<'_> {
         Ok(())
     }
 
-    fn enclose(&mut self, pending: Pending) -> Fallible<()> {
+    fn enclose(&mut self, mut pending: Pending) -> Fallible<()> {
+        self.jobs.count_deadline(&mut pending, self.now_ms)?;
         for id in &pending.packed.blobs {
             if !self.receipt.blobs.iter().any(|blob| blob.id == *id) {
                 let blob = self.jobs.code(*id)?;

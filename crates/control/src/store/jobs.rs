@@ -29,6 +29,8 @@ const RESULTS: Subtable<stored::SavedResult> = Subtable::tagged(b'r');
 const FINISHED: Subtable<(JobId, u64)> = Subtable::tagged(b'f');
 /// Under that serial too. Results of formats 1 and 2 have none.
 const USERS: Subtable<String> = Subtable::tagged(b'w');
+/// When each unfinished job with a deadline was saved. One that has been debugged has none, as pauses do not count.
+const BEGAN: Subtable<u64> = Subtable::tagged(b'd');
 /// The number of each member's last batch.
 const BATCHES: Subtable<u64> = Subtable::tagged(b'b');
 /// It is there once the rows are those of format 3.
@@ -42,6 +44,8 @@ const IDLE_CODE_MS: u64 = 60_000;
 /// What a job's keys and index rows are taken to cost.
 const ROW_BYTES: u64 = 96;
 const MOST_CLOCK_LAG_MS: u64 = 60_000;
+/// While a deadline runs.
+const MOST_DEADLINE_LAG_MS: u64 = 500;
 const RESULTS_PER_SWEEP: usize = 10_000;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -225,7 +229,7 @@ impl Jobs<'_> {
             {
                 Ok(Effect::Nothing)
             }
-            Request::Save(packed) => self.save(work.asker, *packed, &mut uses),
+            Request::Save(packed) => self.save(work.asker, *packed, now_ms, &mut uses),
             Request::Find(_) | Request::Claim(_) | Request::Cancel(..) => Ok(Effect::Nothing),
             Request::Finish(job, _) | Request::Mark(job, _)
                 if checked && owner_of(self.rows, job)? != Some(work.asker) =>
@@ -247,7 +251,13 @@ impl Jobs<'_> {
         Ok(effects)
     }
 
-    fn save(&mut self, owner: PeerId, packed: Packed, uses: &mut UseChanges) -> Fallible<Effect> {
+    fn save(
+        &mut self,
+        owner: PeerId,
+        packed: Packed,
+        now_ms: u64,
+        uses: &mut UseChanges,
+    ) -> Fallible<Effect> {
         if INDEX.get(self.rows, job_key(packed.id()))?.is_some() {
             return Ok(Effect::Nothing);
         }
@@ -260,6 +270,11 @@ impl Jobs<'_> {
         self.tally.used_bytes += ROW_BYTES;
         let (job, serial) = (packed.id(), self.next_serial());
         let body = pending_key(owner, serial);
+        let options = &packed.job.call.options;
+        // Another replica may have applied an earlier format's entry as that release did.
+        if options.deadline.is_some() && options.tenant.joins && packed.job.marker.is_none() {
+            BEGAN.put(self.rows, job_key(job), &now_ms)?;
+        }
         self.tally.used_bytes += BODIES.put(self.rows, body, &Pending { packed, takeovers: 0 })?;
         self.put_owned(owner, serial, &Owned { job, body, takeovers: 0 })?;
         Ok(Effect::Stored)
@@ -276,6 +291,9 @@ impl Jobs<'_> {
         let Some((key, owned)) = find_owned(self.rows, job)? else { return Ok(Effect::Nothing) };
         let pending = body_of(self.rows, &owned)?;
         OWNED.remove(self.rows, key)?;
+        if pending.packed.job.call.options.deadline.is_some() {
+            BEGAN.remove(self.rows, job_key(job))?;
+        }
         self.tally.used_bytes -= BODIES.remove(self.rows, owned.body)?;
         pending.packed.blobs.iter().for_each(|blob| *uses.entry(*blob).or_default() -= 1);
         let serial = self.next_serial();
@@ -290,6 +308,7 @@ impl Jobs<'_> {
 
     fn mark(&mut self, job: JobId, marker: Option<Bytes>) -> Fallible<Effect> {
         if let Some((key, mut pending)) = find_pending(self.rows, job)? {
+            BEGAN.remove(self.rows, job_key(job))?;
             pending.packed.job.marker = marker;
             self.tally.used_bytes -= BODIES.remove(self.rows, key)?;
             self.tally.used_bytes += BODIES.put(self.rows, key, &pending)?;

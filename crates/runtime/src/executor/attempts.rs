@@ -220,7 +220,7 @@ pub fn accept_run(rt: &mut Runtime<impl Host>, owner: PeerId, run: Run, has_argu
     }
     let ticket = Ticket(rt.next_serial());
     let call = &run.spec.call;
-    let awaits_start = owner != rt.me && run.asks_to_start();
+    let awaits_start = owner != rt.me && (run.asks_to_start() || deadlines::may_be_stale(rt, &run));
     if awaits_start && has_arguments {
         rt.send(owner, Message::Arrived(call.task, run.attempt));
     }

@@ -2,13 +2,38 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::peer::Verdict;
+use hopstep_protocol::peer::{Run, Verdict};
 use hopstep_protocol::worker::ToWorker;
 use hopstep_protocol::{Failure, Outcome, PeerId, TaskId, Ticket};
 
 use super::{attempts, slots, survivors, trails};
 use crate::agent::DebugAttempt;
 use crate::{Host, Runtime, agent, owner, workers};
+
+/// A shorter gap between two turns is no more than a message's own delay.
+const LONG_GAP: Duration = Duration::from_millis(100);
+
+/// For a turn that begins at `now`.
+#[inline]
+pub fn note_gap(rt: &mut Runtime<impl Host>, now: Duration) {
+    if now > rt.now + LONG_GAP {
+        // What a stall has left in the sockets can take several long turns to read.
+        let is_same = rt.now < rt.gap.end + LONG_GAP && rt.gap.end - rt.gap.start > now - rt.now;
+        rt.gap = if is_same { rt.gap.start } else { rt.now }..now;
+    }
+}
+
+/// Whether the task may have used up its time in a socket. The news of that would be behind it, so it must ask to start.
+#[inline]
+pub(super) fn may_be_stale(rt: &Runtime<impl Host>, run: &Run) -> bool {
+    #[cfg(feature = "debugger")]
+    if run.marker.is_some() {
+        return false;
+    }
+    // The longer the gap, the more has piled up.
+    let is_catching_up = || rt.now <= rt.gap.end + (rt.gap.end - rt.gap.start) / 2;
+    run.haste.left.is_some_and(|left| is_catching_up() && left <= rt.now - rt.gap.start)
+}
 
 /// Until the attempt's deadline, if it has one.
 #[inline]

@@ -37,7 +37,7 @@ pub use self::attempts::{
     attempt_timed_out, change_owner, decline, finish, give_up, limit_loading, loading_timed_out, outcomes_of,
     prerequisite_ready, refs_in, remove_attempt, send_verdict, start_clock, take_start, unlist,
 };
-pub use self::deadlines::{is_late, retire_late_reader, take_late, time_left};
+pub use self::deadlines::{is_late, note_gap, retire_late_reader, take_late, time_left};
 pub use self::departures::{announce_departure, end_departed_work, has_departed, take_departure};
 pub use self::drain::{hand_on_queue, has_work};
 pub use self::fence::{fence_lost_peer, look_for_lease, take_in_touch};

@@ -28,7 +28,14 @@ pub fn serve_later_owner(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: O
         rt.objects.table.get(&id).is_some_and(|it| it.outcome.is_some() || it.task.is_some_and(is_coming));
     loans::lend(rt, later_owner, id);
     if is_kept {
-        receipts::add_later_owner(rt, later_owner, id)
+        receipts::add_later_owner(rt, later_owner, id);
+        // The news of a retry may have been lost with the channel.
+        let retried =
+            rt.objects.table.get(&id).and_then(|it| rt.owner.get(&it.task?)).filter(|it| it.attempt > 1);
+        retried
+            .map(|it| it.spec.call.task)
+            .into_iter()
+            .for_each(|task| _ = owner::tell_later_owners(rt, task));
     } else {
         values::send_value(rt, later_owner, id, false)
     }

@@ -176,6 +176,7 @@ fn add_returned_ref(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: Object
                 spec: owned.spec.clone(),
                 line: if owned.owners.is_empty() { vec![rt.me] } else { owned.owners.clone() },
                 attempt: owned.attempt,
+                retries_used: owned.retries_used,
                 left: owner::time_left(rt, owned.spec.call.task),
                 #[cfg(feature = "debugger")]
                 debug: Default::default(),
@@ -313,13 +314,14 @@ fn fill_returned_ref(
             spec,
             line,
             attempt,
+            retries_used,
             left,
             #[cfg(feature = "debugger")]
             debug,
         } => {
             let task = spec.call.task;
             values::object_or_new(rt, id, rt.me).task = Some(task);
-            let _is_new = owner::inherit_task(rt, from, maker, spec, attempt, left, line);
+            let _is_new = owner::inherit_task(rt, from, maker, spec, (attempt, retries_used), left, line);
             #[cfg(feature = "debugger")]
             agent::took_pending_ref(rt, from, id, _is_new, debug);
             owner::hold_end(rt, task, id);

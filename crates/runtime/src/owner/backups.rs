@@ -12,7 +12,7 @@ use hopstep_protocol::peer::{Abort, CancelMode, Message};
 use hopstep_protocol::{PeerId, TaskId};
 use rustc_hash::FxHashMap;
 
-use super::{Owned, OwnedState, aborts, choice, tasks};
+use super::{Owned, OwnedState, aborts, choice, retries, tasks};
 use crate::agent::{DebugTask, Records};
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
@@ -216,5 +216,6 @@ pub fn backups_lost_peer(rt: &mut Runtime<impl Host>, node: PeerId) {
         let is_free = owned.has_paid_for(rt.peers.outage(rt.now));
         owned.retries_used += u32::from(!is_free && owned.retries_used < most && most != u32::MAX);
         rt.counters.tasks_retried += 1;
+        retries::tell_later_owners(rt, task);
     }
 }

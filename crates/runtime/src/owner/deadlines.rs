@@ -23,7 +23,7 @@ pub struct Deadline {
     /// It is the task's own, and no ancestor's.
     pub is_own: bool,
     has_asked_earlier_owner: bool,
-    /// What is left, while it stands still for a join.
+    /// What is left, while it stands still for a join, or for an offer to a saved job's next owner.
     stopped_with: Option<Duration>,
 }
 
@@ -57,7 +57,8 @@ fn deadline_mut(rt: &mut Runtime<impl Host>, task: TaskId) -> Option<&mut Deadli
     rt.owner.tasks.get_mut(&task)?.deadline.as_mut()
 }
 
-pub(super) fn stop_deadline(rt: &mut Runtime<impl Host>, task: TaskId) {
+/// It goes on when the task is next to be placed, if not before.
+pub fn stop_deadline(rt: &mut Runtime<impl Host>, task: TaskId) {
     let left = time_left(rt, task);
     deadline_mut(rt, task).into_iter().for_each(|deadline| deadline.stopped_with = left);
     rt.timers.cancel(Alarm::Deadline(task));
@@ -81,21 +82,22 @@ pub fn watch_deadline(rt: &mut Runtime<impl Host>, task: TaskId) {
     }
 }
 
-/// An attempt that is taken over has kept count since before its owner was lost.
-pub fn shorten_deadline(rt: &mut Runtime<impl Host>, task: TaskId, left: Option<Duration>) {
-    if let Some((deadline, left)) =
-        rt.owner.tasks.get_mut(&task).and_then(|it| it.deadline.as_mut()).zip(left)
-    {
-        deadline.due = deadline.due.min(rt.now.saturating_add(left));
-        deadline.stopped_with = deadline.stopped_with.map(|it| it.min(left));
-        rt.timers.cancel(Alarm::Deadline(task));
-        watch_deadline(rt, task);
-    }
+/// An attempt that is taken over has kept count since before its owner was lost, and knows of its joins.
+pub fn set_time_left(rt: &mut Runtime<impl Host>, task: TaskId, left: Duration) {
+    deadline_mut(rt, task).into_iter().for_each(|deadline| deadline.stopped_with = Some(left));
+    rt.timers.cancel(Alarm::Deadline(task));
+    resume_deadline(rt, task);
 }
 
 /// An ancestor's deadline has passed.
 pub fn expire_deadline(rt: &mut Runtime<impl Host>, task: TaskId) {
-    shorten_deadline(rt, task, Some(Duration::ZERO));
+    let now = rt.now;
+    if let Some(deadline) = deadline_mut(rt, task) {
+        deadline.due = deadline.due.min(now);
+        deadline.stopped_with = deadline.stopped_with.and(Some(Duration::ZERO));
+        rt.timers.cancel(Alarm::Deadline(task));
+        watch_deadline(rt, task);
+    }
     check_deadline(rt, task);
 }
 

@@ -24,17 +24,21 @@ pub fn inherit_task(
     from: PeerId,
     launcher: Option<Ticket>,
     spec: Arc<Spec>,
-    attempt: u32,
+    (attempt, retries_used): (u32, u32),
     left: Option<Duration>,
     mut line: Vec<PeerId>,
 ) -> bool {
     if rt.owner.tasks.contains_key(&spec.call.task) {
         return false;
     }
+    let retries_used = retries_used.min(spec.call.options.max_retries);
     line.retain(|owner| *owner != rt.me);
     line.push(rt.me);
     let (state, deadline) = (OwnedState::Inherited(from), Deadline::new(None, left, rt.now));
-    tasks::own(rt, Owned { attempt, state, deadline, owners: line, ..Owned::new(spec, launcher) });
+    tasks::own(
+        rt,
+        Owned { attempt, retries_used, state, deadline, owners: line, ..Owned::new(spec, launcher) },
+    );
     true
 }
 

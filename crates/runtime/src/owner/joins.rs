@@ -6,9 +6,8 @@
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::{ObjectId, Outcome, PeerId, TaskId};
 
-use super::{Owned, deadlines};
+use super::{Owned, deadlines, retries};
 use crate::agent::Records;
-use crate::objects::Waiter;
 use crate::{Host, Runtime, executor, objects};
 
 impl<A: Records> Owned<A> {
@@ -94,16 +93,14 @@ pub fn take_joining(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, is_
 pub(super) fn set_joining(rt: &mut Runtime<impl Host>, task: TaskId, is_joining: bool) {
     let Some(owned) = rt.owner.tasks.get_mut(&task).filter(|it| it.is_joining != is_joining) else { return };
     owned.is_joining = is_joining;
-    let (launcher, end) = (owned.launcher, owned.end);
+    let launcher = owned.launcher;
     if is_joining {
         deadlines::stop_deadline(rt, task)
     } else {
         deadlines::resume_deadline(rt, task)
     }
     launcher.into_iter().for_each(|launcher| executor::count_joiner(rt, launcher, is_joining));
-    let waiters = end.and_then(|end| rt.objects.get(&end)).into_iter().flat_map(|end| &end.waiters);
-    let later_owners = waiters.filter(|it| matches!(it, Waiter::LaterOwner(_))).filter_map(|it| it.peer());
-    for later_owner in Vec::from_iter(later_owners) {
+    for later_owner in retries::later_owners(rt, task) {
         rt.send(later_owner, Message::Joining(task, is_joining));
     }
 }

@@ -12,6 +12,7 @@ mod joins;
 mod large_arguments;
 mod large_results;
 mod placement;
+mod retries;
 mod rushes;
 mod slow_start;
 mod tasks;
@@ -30,7 +31,7 @@ pub use self::backups::{
     withdraw_backup, withdraw_backups, withdrawn_backups,
 };
 pub use self::deadlines::{
-    Deadline, check_deadline, expire_deadline, late, shorten_deadline, time_left, watch_deadline,
+    Deadline, check_deadline, expire_deadline, late, set_time_left, stop_deadline, time_left, watch_deadline,
 };
 pub use self::inherited::{
     extend_owners, inherit_task, overrule, prune_inherited, reclaim_returned_refs_from, takes_over_lost,
@@ -41,6 +42,7 @@ pub use self::joins::{end_of_last, hold_end, take_joining};
 pub use self::large_arguments::{LARGE_BYTES, send_arguments};
 pub use self::large_results::{Cargo, drop_download_from, expect_pieces, take_piece};
 pub use self::placement::{dispatch, place_for_the_last_time, place_tasks};
+pub use self::retries::{retries_lost_peer, take_heard_of_retry, take_retry, tell_later_owners};
 pub use self::slow_start::{note_transfer, refill_window};
 pub use self::tasks::{
     AttemptEnd, Owned, OwnedMut, OwnedState, allow_start, argument_ready, await_arguments,
@@ -62,6 +64,7 @@ pub struct Owner<A: Records> {
     /// Those for which no node has room.
     backlog: backlog::Backlog,
     backups: backups::Backups,
+    unheard: retries::Unheard,
     rushes: rushes::Rushes,
     slow_start: slow_start::SlowStart,
     unfit: unfit::Unfit,

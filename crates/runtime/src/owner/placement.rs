@@ -54,7 +54,10 @@ fn place_queue(rt: &mut Runtime<impl Host>, client: u64, queue: &mut DepthQueue<
     while let Some(task) = queue.peek() {
         if let Some(owned) = rt.owner.tasks.get(&task).filter(|owned| owned.state == OwnedState::Ready) {
             // It may have been marked, or sent and lost, since it joined the queue. The agent unblocks it again.
-            if owned.debug.is_touched() && agent::withholds(rt, task) || slow_start::holds_back(rt, task) {
+            if owned.debug.is_touched() && agent::withholds(rt, task)
+                || rt.owner.unheard.contains_key(&task)
+                || slow_start::holds_back(rt, task)
+            {
                 queue.pop();
                 continue;
             }
@@ -104,6 +107,9 @@ fn place_unblocked(rt: &mut Runtime<impl Host>, task: TaskId) {
     let Some(owned) = rt.owner.tasks.get(&task).filter(|owned| owned.state == OwnedState::Ready) else {
         return;
     };
+    if rt.owner.unheard.contains_key(&task) {
+        return;
+    }
     let mut arguments = owned.spec.call.deps.iter().filter_map(|id| rt.objects.outcome(*id));
     if let Some(error) = arguments.find(|outcome| !outcome.is_value()) {
         return tasks::fail(rt, task, error.clone());

@@ -13,7 +13,7 @@ use hopstep_protocol::{Call, Failure, JobId, ObjectId, Outcome, PeerId, Spec, Ta
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
 use super::choice::Avoided;
-use super::{Deadline, aborts, backups, deadlines, inherited, joins, placement, rushes, unfit};
+use super::{Deadline, aborts, backups, deadlines, inherited, joins, placement, retries, rushes, unfit};
 use crate::agent::{DebugTask, Records};
 use crate::executor::{Attempt, Executor};
 use crate::objects::Waiter;
@@ -343,6 +343,7 @@ pub(super) fn disown<H: Host>(rt: &mut Runtime<H>, task: TaskId) -> Option<Box<O
     if owned.spec.call.options.actor().is_some() {
         crate::actors::note_disowned(rt, &owned.spec.call);
     }
+    rt.owner.unheard.remove(&task);
     joins::note_disowned(rt, &owned);
     agent::task_removed(rt, &owned);
     Some(owned)
@@ -406,6 +407,8 @@ fn set_missing(rt: &mut Runtime<impl Host>, task: TaskId, missing: u32) {
     // That was an earlier attempt.
     if owned.is_joining {
         joins::set_joining(rt, task, false);
+    } else if owned.deadline.is_some() {
+        deadlines::resume_deadline(rt, task);
     }
 }
 
@@ -615,6 +618,7 @@ pub(super) fn retry_or_fail(rt: &mut Runtime<impl Host>, task: TaskId, end: Atte
         inherited::release_results(rt, &early);
     }
     rt.counters.tasks_retried += 1;
+    retries::announce_retry(rt, task);
     deadlines::watch_deadline(rt, task);
     await_arguments(rt, task);
 }

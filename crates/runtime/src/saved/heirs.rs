@@ -60,7 +60,8 @@ fn take_offer(
     if !std::mem::take(&mut succession.is_open) || !owner::take_over_attempt(rt, job.0, from, attempt) {
         return send(rt, from, SurvivorMessage::Forget(ticket));
     }
-    owner::shorten_deadline(rt, job.0, left);
+    // An attempt that has ended did so in time, or has that error for its verdict.
+    left.into_iter().for_each(|left| owner::set_time_left(rt, job.0, left));
     let loans = refs_in_arguments(rt, job).into_iter().map(|id| objects::lend(rt, from, id)).collect();
     send(rt, from, SurvivorMessage::TakeOver { job, ticket, attempt, loans });
 }

@@ -659,6 +659,10 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, t
         rt.saved.postponed.push((job, end + CANCEL_SKEW));
         rt.timers.set(Alarm::Jobs, rt.now + ASK_AGAIN);
     } else if takeovers > 0 && !rt.owner[&task].debug.is_touched() {
+        // The job may have ended in time, however long its next owner has taken to come.
+        let left = owner::time_left(rt, task).map(|left| left.saturating_sub(OFFER_PATIENCE));
+        left.into_iter().for_each(|left| owner::set_time_left(rt, task, left));
+        owner::stop_deadline(rt, task);
         rt.saved.postponed.push((job, rt.now + OFFER_PATIENCE));
         rt.timers.set(Alarm::Jobs, rt.now + ASK_AGAIN);
     } else {

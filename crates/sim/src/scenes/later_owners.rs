@@ -48,7 +48,14 @@ impl Scene {
         let spec =
             Arc::new(Spec { call, job: JobId(self.top), depth: 1, callers: 0, lineage: Default::default() });
         let debug = (marker.map(Box::new), Pace::Normal);
-        let state = ReturnedRefState::Pending { spec, line: vec![NODE], attempt: 1, left: None, debug };
+        let state = ReturnedRefState::Pending {
+            spec,
+            line: vec![NODE],
+            attempt: 1,
+            retries_used: 0,
+            left: None,
+            debug,
+        };
         let transfer = Transfer {
             returned_refs: vec![ReturnedRef { object, state, history: None }],
             ..Transfer::default()

@@ -248,6 +248,7 @@ fn later_owner() -> (Runtime<SimHost>, ObjectId) {
         spec,
         line: vec![NODE],
         attempt: 1,
+        retries_used: 0,
         left: None,
         debug: (None, Pace::Paused),
     };

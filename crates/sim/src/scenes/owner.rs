@@ -49,6 +49,7 @@ impl Scene {
             spec,
             line: vec![MAKER, NODE],
             attempt: 1,
+            retries_used: 0,
             left: None,
             debug: Default::default(),
         };

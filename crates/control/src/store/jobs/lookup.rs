@@ -38,6 +38,15 @@ impl Lookup<'_> {
         Ok(find_pending(&self.0, job)?.map(|(_, pending)| pending))
     }
 
+    /// Leaves a job that has had another owner only what is left of its deadline.
+    pub fn count_deadline(&self, pending: &mut Pending, now_ms: u64) -> Fallible<()> {
+        let began_ms = BEGAN.get(&self.0, job_key(pending.packed.id()))?.filter(|_| pending.takeovers > 0);
+        if let Some((deadline, began_ms)) = pending.packed.job.call.options.deadline.as_mut().zip(began_ms) {
+            *deadline = deadline.saturating_sub(Duration::from_millis(now_ms.saturating_sub(began_ms)));
+        }
+        Ok(())
+    }
+
     /// The serial of the owner's first job past this one, and that job if it has had another owner.
     pub fn next_inherited(&self, owner: PeerId, after: u64) -> Fallible<Option<(u64, Option<Pending>)>> {
         let Some((serial, owned)) = next_owned(&self.0, owner, after)? else { return Ok(None) };
@@ -62,6 +71,8 @@ impl Lookup<'_> {
         let is_behind = now_ms > self.clock_ms()? + (retention_ms / 16).min(MOST_CLOCK_LAG_MS);
         Ok(first_expired(&self.0, 0, now_ms, retention_ms)?.is_some()
             || is_behind && FINISHED.first_in(&self.0, 0, u128::MAX)?.is_some()
+            || now_ms > self.clock_ms()? + MOST_DEADLINE_LAG_MS
+                && BEGAN.first_in(&self.0, 0, u128::MAX)?.is_some()
             || !idle_code(&self.0, now_ms)?.is_empty())
     }
 }

@@ -102,7 +102,14 @@ impl Scene {
             lineage: Default::default(),
         }
         .into();
-        let state = ReturnedRefState::Pending { spec, line, attempt: 1, left, debug: Default::default() };
+        let state = ReturnedRefState::Pending {
+            spec,
+            line,
+            attempt: 1,
+            retries_used: 0,
+            left,
+            debug: Default::default(),
+        };
         let transfer = Transfer {
             returned_refs: vec![ReturnedRef { history: None, object, state }],
             ..Transfer::default()
