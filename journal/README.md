@@ -520,6 +520,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2491 [A saved job ends when its tasks have](2491-a-saved-job-ends-when-its-tasks-have.md)
 - 2492 [A saved job's loan comes first](2492-a-saved-jobs-loan-comes-first.md)
 - 2493 [A task's budget goes with it](2493-a-tasks-budget-goes-with-it.md)
+- 2494 [A cancel names each node that was lately evicted](2494-a-cancel-names-each-lately-evicted-node.md)
 - 2054 [Done-callbacks were dropped as the script ended](2054-done-callbacks-were-dropped-at-the-exit.md)
 - 2300 [A task's done-callbacks were dropped as its process ended](2300-a-tasks-callbacks-were-dropped.md)
 - 2301 [A script crashed if it ended while a done-callback ran](2301-a-crash-beside-a-callback.md)

@@ -183,6 +183,24 @@ def test_a_cancel_names_an_evicted_node_on_which_an_earlier_attempt_may_run_on(
     assert ("answer from n2" in done.stdout + done.stderr) == is_in_doubt
     again = run_hopstep("cancel", job, cluster=cluster, check=False)
     assert again.returncode == 1 and ("answer from n2" in again.stderr) == is_in_doubt, again
+    sweep = run_hopstep("cancel", "--user=operator", cluster=cluster, check=False)
+    assert ("answer from n2" in sweep.stdout + sweep.stderr) == is_in_doubt, sweep
+
+
+def test_a_cancel_names_a_frozen_node_though_the_tasks_owner_has_died(make_cluster, tmp_path):
+    @hopstep.remote(node="n2")
+    def sit():
+        note(tmp_path / "runs", hopstep.current().job_id)
+        time.sleep(600)
+
+    cluster = make_cluster(5, 1, node="n0")
+    hopstep.remote(node="n1")(lambda: hopstep.get(sit.remote())).remote()
+    (job,) = eventually(lambda: lines(tmp_path / "runs"), PATIENCE)
+    os.kill(cluster.pid("n2"), signal.SIGSTOP)
+    eventually(lambda: len(lines(tmp_path / "runs")) > 1, PATIENCE)
+    cluster.kill("n1")
+    eventually(lambda: len(lines(tmp_path / "runs")) > 2, PATIENCE)
+    assert "n2" in run_hopstep("cancel", job, cluster=cluster, check=False).stderr
 
 
 @pytest.mark.parametrize("then", ["saving waits", "a restore"])

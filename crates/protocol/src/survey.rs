@@ -61,7 +61,7 @@ pub enum Question {
     },
     /// To the asker's gateway alone: 1 if the store has this job, and it is not known to be another's.
     IsSaved(JobId),
-    /// Which nodes were evicted in silence with tasks of these jobs on them. Answered by `Nodes`.
+    /// Which nodes were evicted in silence, lately or with tasks of these jobs on them. Answered by `Nodes`.
     MayRunOn(Vec<JobId>),
     /// These clients have missed a cancel, and what they launch before they hear of it is to be refused.
     /// With none, the asker takes that back.

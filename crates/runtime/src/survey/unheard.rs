@@ -35,12 +35,11 @@ pub fn note_inherited(rt: &mut Runtime<impl Host>, job: JobId) {
     }
 }
 
+/// One that was lately evicted counts for any job, as those who knew what it had may be lost too.
 pub(super) fn may_run_on(rt: &Runtime<impl Host>, jobs: &[JobId]) -> Answer {
-    let lost = rt
-        .surveys
-        .unheard
-        .0
-        .iter()
-        .filter(|(life, there)| rt.peers.is_gone(**life) && jobs.iter().any(|job| there.contains(job)));
+    let is_recent = |life: PeerId| rt.peers.lately_lost(rt.now).any(|it| it.life == life && it.was_witnessed);
+    let lost = rt.surveys.unheard.0.iter().filter(|(life, there)| {
+        rt.peers.is_gone(**life) && (is_recent(**life) || jobs.iter().any(|job| there.contains(job)))
+    });
     Answer::Nodes(lost.map(|(life, _)| rt.peers.name_of(*life).into()).collect())
 }
