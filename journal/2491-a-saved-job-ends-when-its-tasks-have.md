@@ -24,6 +24,7 @@ Now the owner holds one ref of each such task from its launch to its end, with `
 
 **Clocks.** To stop only the returning task's own clocks is not enough: a top-level task with `timeout=2` that reads a child would fail for that child's wait, where it used to succeed.
 So `Joining` climbs from owner to owner, and to later owners. A deadline keeps what is left of it. A timeout's alarm stays set, as the debugger may hold it too, and is paid what it is owed when it rings.
+A returned ref says whether its task joins already. The first version took that race for too rare to matter, and a test met it once in eight runs under load.
 The cost is that an ancestor which hangs in its own code does not time out while any descendant joins.
 
 **Resources.** A `get` keeps its task's GPUs. A join gives them back, or a task that launches the next user of its GPU would wait for ever.
@@ -36,6 +37,6 @@ A task that raises does not wait: `get([a, b])` must fail when `a` does. A child
 They keep Ray's behaviour, and the loss is reported. The trail's own messages would not do: it is cleared by a poll, so a child that had ended within a second would be reported, and it also counts returned refs, which are not lost.
 So the parent's node tells the nearest other peer above it, and takes that back when the last such child ends. That is two messages for a parent that leaves children, and none for any other. A client hands the report to a node, for `failures`.
 
-**Left.** Nothing is reported if that peer is lost too. A ref that is returned while its task already joins does not stop its new ancestors' clocks. The simulated worker does not join, so the seeds check only the held refs and the wait at the top.
+**Left.** Nothing is reported if that peer is lost too. The simulated worker does not join, so the seeds check only the held refs and the wait at the top.
 
 **Tests.** `tests/runtime/test_saved_jobs_join.py` and `test_lost_children.py`.

@@ -118,24 +118,31 @@ def test_a_job_waits_for_a_task_that_only_a_returned_call_was_given(make_cluster
     assert lines(tmp_path / "archived") == ["paper"]
 
 
-@pytest.mark.parametrize("joiner", ["the top", "a child", "a child whose ref was returned"])
+@pytest.mark.parametrize(
+    "joiner", ["the top", "a child", "one that was returned", "one that joins as it is returned"]
+)
 @pytest.mark.parametrize("option", ["timeout", "deadline"])
 def test_the_wait_counts_against_no_limit(make_cluster, tmp_path, option, joiner):
+    @hopstep.remote(node="n1")
+    def accept_when_asked(folder):
+        until((folder / "asked").exists)
+        archive.remote(folder)
+        return "accepted"
+
     @hopstep.remote(node="n2")
     def start(folder):
-        return accept_later.remote(folder)
-
-    @hopstep.remote(node="n1")
-    def accept_later(folder):
-        until((folder / "asked").exists)
-        return accept.remote(folder)
+        ref = accept_when_asked.remote(folder)
+        if joiner == "one that joins as it is returned":
+            note(folder / "asked")
+            until((folder / "began").exists)
+        return ref
 
     def order(folder):
         if joiner == "a child":
             return hopstep.get(accept.remote(folder))
         ref = hopstep.get(start.remote(folder))
         note(folder / "asked")
-        return hopstep.get(hopstep.get(ref))
+        return hopstep.get(ref)
 
     make_cluster(node="n0")
     top = accept if joiner == "the top" else hopstep.remote(node="n0")(order)

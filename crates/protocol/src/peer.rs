@@ -492,6 +492,8 @@ pub enum ReturnedRefState {
         line: Vec<PeerId>,
         attempt: u32,
         retries_used: u32,
+        /// As the last `Joining` said.
+        is_joining: bool,
         /// As in `Haste`.
         left: Option<Duration>,
         #[cfg(feature = "debugger")]

@@ -177,6 +177,7 @@ fn add_returned_ref(rt: &mut Runtime<impl Host>, later_owner: PeerId, id: Object
                 line: if owned.owners.is_empty() { vec![rt.me] } else { owned.owners.clone() },
                 attempt: owned.attempt,
                 retries_used: owned.retries_used,
+                is_joining: owned.is_joining,
                 left: owner::time_left(rt, owned.spec.call.task),
                 #[cfg(feature = "debugger")]
                 debug: Default::default(),
@@ -315,6 +316,7 @@ fn fill_returned_ref(
             line,
             attempt,
             retries_used,
+            is_joining,
             left,
             #[cfg(feature = "debugger")]
             debug,
@@ -325,6 +327,7 @@ fn fill_returned_ref(
             #[cfg(feature = "debugger")]
             agent::took_pending_ref(rt, from, id, _is_new, debug);
             owner::hold_end(rt, task, id);
+            owner::take_joining(rt, from, task, is_joining);
             owner::prune_inherited(rt, Some(task));
         }
     }

@@ -76,7 +76,7 @@ pub struct Owned<A: Records> {
     /// A join waits for it.
     pub(super) is_joined: bool,
     /// It, or a task below it, has returned and waits for its children.
-    pub(super) is_joining: bool,
+    pub is_joining: bool,
     /// The parent that has ended without waiting for it or returning its ref.
     pub(super) unread_by: Option<Ticket>,
     pub debug: A::Task,

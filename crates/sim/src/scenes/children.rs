@@ -222,6 +222,7 @@ fn a_task_that_returns_a_saved_jobs_pending_ref_gives_its_caller_no_right_to_aba
         line: vec![OTHER],
         attempt: 1,
         retries_used: 0,
+        is_joining: false,
         left: None,
         debug: Default::default(),
     };
@@ -252,6 +253,7 @@ fn a_probe_ends_though_a_faulty_peer_has_made_a_task_its_own_parent() {
         line: vec![OTHER],
         attempt: 1,
         retries_used: 0,
+        is_joining: false,
         left: None,
         debug: Default::default(),
     };

@@ -53,6 +53,7 @@ impl Scene {
             line: vec![NODE],
             attempt: 1,
             retries_used: 0,
+            is_joining: false,
             left: None,
             debug,
         };

@@ -249,6 +249,7 @@ fn later_owner() -> (Runtime<SimHost>, ObjectId) {
         line: vec![NODE],
         attempt: 1,
         retries_used: 0,
+        is_joining: false,
         left: None,
         debug: (None, Pace::Paused),
     };

@@ -50,6 +50,7 @@ impl Scene {
             line: vec![MAKER, NODE],
             attempt: 1,
             retries_used: 0,
+            is_joining: false,
             left: None,
             debug: Default::default(),
         };

@@ -107,6 +107,7 @@ impl Scene {
             line,
             attempt: 1,
             retries_used: 0,
+            is_joining: false,
             left,
             debug: Default::default(),
         };
