@@ -24,7 +24,7 @@ Now the owner holds one ref of each such task from its launch to its end, with `
 
 **Clocks.** To stop only the returning task's own clocks is not enough: a top-level task with `timeout=2` that reads a child would fail for that child's wait, where it used to succeed.
 So `Joining` climbs from owner to owner, and to later owners. A deadline keeps what is left of it. A timeout's alarm stays set, as the debugger may hold it too, and is paid what it is owed when it rings.
-A returned ref says whether its task joins already. The first version took that race for too rare to matter, and a test met it once in eight runs under load.
+A returned ref says whether its task joins already. The first version took that race for too rare to matter, and a test met it in 7 of 28 runs under load.
 The cost is that an ancestor which hangs in its own code does not time out while any descendant joins.
 
 **Resources.** A `get` keeps its task's GPUs. A join gives them back, or a task that launches the next user of its GPU would wait for ever.

@@ -19,4 +19,4 @@ That costs little, since the value could not be read without that owner. A debug
 
 **Left.** A saved job's own retries are not stored, as that is a write through Raft before each, and a new command in the log. If an owner and the next are lost together, the third may have missed a retry.
 
-**Tests.** `tests/runtime/test_task_budgets.py`.
+**Tests.** `tests/runtime/test_task_budgets.py`. Of 20,000 fresh seeds, one breaks a rule with this and the two entries before it, and that one did before.
