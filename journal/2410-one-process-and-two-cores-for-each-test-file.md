@@ -47,7 +47,7 @@ It gains all of the tracer's tests on 3.12, 3.13 and 3.15, which passed at once.
 
 ## What failed
 
-**Wrong guess:** that many files would fail when run alone or on two cores, as they had only run together on 32. One did.
+**Wrong guess:** that many files would fail when run alone or on two cores, as they had only run together on 32. One did at first.
 
 Both fault runs of `test_fault_run.py` missed stops on a shared pair of cores, [as they had before](941-the-fault-run-on-starved-cores.md). The file uses 1.8 cores on average, and its jobs come at a fixed rate.
 It gets six cores, and passed on them with no limit changed. The Kestrel commands also send at a fixed rate, and get four, though they did not fail.
@@ -61,3 +61,7 @@ in `test_timeouts_stop_in_an_unmarked_task_that_waits_through_others`, the clien
 
 That looks like a broken promise. A copy noted when the waiting task began, and ran with six processes on each pair. In all 60 failures of 72 it had begun after the client's 2 s, and in all 12 passes before.
 So nothing that the client waited for had yet waited for the pause, and the timeout was right. The test now waits until that task has begun, with the same limits, and passed 72 times of 72 under that load.
+
+A whole run then failed `test_an_open_loop_offers_its_rate_and_checks_every_answer[saved]`, with no child on another node. It was not placement: no job at all had ended within the window of 3 s.
+A shard had made it the first test of its cluster, so its workers were still starting. On two busy cores, six cold runs ended 0 to 145 jobs in the window, and nine warm ones 144 to 153.
+That file's shared cluster now answers one short run first.

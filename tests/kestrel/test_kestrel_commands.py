@@ -22,6 +22,13 @@ def bench(*options, **how):
     return json.loads(run_hopstep("bench", *LIGHT, *options, **how).stdout)
 
 
+@pytest.fixture(scope="module")
+def shared_cluster(shared_cluster):
+    """With its workers started, which can take longer than a test's whole window."""
+    bench("--rate", 800, "--duration", 1, "--sessions", 0, cluster=shared_cluster)
+    return shared_cluster
+
+
 def processes_under(folder):
     listed = psutil.process_iter(["cmdline"])
     return [each for each in listed if str(folder) in " ".join(each.info["cmdline"] or [])]
