@@ -24,5 +24,12 @@ The node waits for one pending ref at a time, the newest, and looks again when t
 
 **Worse.** In a process with `shares_process`, a second task can take the ref while the first still waits. The guess had that case right, and it is now a known issue. Such functions were already to change no process-wide state.
 
+**Missed.** A model that tested the rule found two things that carry a task's end past it. Both are known issues. The mends below are model-made too, and only on paper.
+
+| a module keeps | what later tasks get | a mend, and why it is not small |
+|---|---|---|
+| `Index.remote(load.remote())` | `ActorDiedError`, once the first task's deadline or cancel has ended `load`. The rule takes a handle to be the same in every job, but it is so only when its constructor has its arguments | Park until the constructor has them. Only the actor's owner knows that, so a borrowed handle needs a new message. And an actor that died later must not end the process |
+| `load.remote().future()` | `RuntimeError`, with no cancel at all. The future reads its ref for the task that made it, and keeps the error that this task has ended | Let it read for no task, and park until it has. But that error also frees the ended task's threads, and its done-callbacks would run in a later task. Ending the process instead would cost one for each future that is merely dropped |
+
 **Tests.** `tests/runtime/test_parked_workers.py`. Twelve older cases were set up by two jobs that got one pending ref. They now assert that each has its own, or borrow the ref of an actor's call.
 Of 20,000 fresh seeds, the same two break a rule before and after. The simulated worker keeps no refs, so that checks only the deletion.
