@@ -48,9 +48,26 @@ The right is in the log, not in the node's memory. Otherwise a power cut or a ne
 ## Wrong guesses on the way
 
 - **The folder's path was to be only in the store.** A trial of a backup would then have taken production's witness. The path now counts only with the credentials that it was given under.
-- **A token for voters was to make a missing witness anew.** A machine that is cut off from the others has often lost its mount too, and would have made a second one. Only the witness's own token does that, and a cluster that has never had one.
+- **A token for voters was to make a missing witness anew.** A machine that is cut off from the others has often lost its mount too, and would have made a second one. Only the witness's own token does that.
 - **A refusal was to be the old `JobStatus::Refused`.** A node takes that for a full disk: readers wait for ever, and a result is offered again each second.
 - **A restore's calls to the old nodes were to stay.** They are what stops a cluster that an operator has gone back to, so they are off if the backup's cluster had a witness. They stay for all others, as there is no default folder.
+
+## Who may make one
+
+A model-made test found a second value. It removed every data folder, moved the witness away, and ran a plain `up`. A store that had never saved a job was allowed to make its witness, as that seemed to cost nothing.
+But such a store may stand in for one that was lost. `hopstep node --found` went through the same code, and the first pod in Kubernetes always has that option.
+
+| the sign that a witness is new | verdict |
+|---|---|
+| An empty store | The bug |
+| What `up` remembers | Leaves out nodes that are started by hand |
+| A flag in the cluster file, or beside `node.pem` | A secret or an image keeps it for ever |
+| The folder exists | So does a mount point with nothing on it |
+| **An empty `mark/` in the witness** | A first `up --witness` or `credentials create --witness` leaves it. It is away whenever the witness is, and the rename that brings the first mark uses it up |
+
+The price is one token at the first start, if `credentials create` ran where the folder is not mounted, as for Kubernetes.
+
+The same test found that a token made the folder itself, so a machine whose mount was away would have made a local witness. Now no node makes it. A token still takes an empty mount point for the new folder, as nothing tells them apart.
 
 ## Cost
 

@@ -36,11 +36,11 @@ class Pods:
         self.addresses = {name: (self._reserve(), self._reserve()) for name in NAMES}
         listed = [f"--node={name}={it[0]}" for name, it in self.addresses.items()]
         mount = re.search(r"name: witness, mountPath: (\S+)", MANIFEST)[1]
-        witness = re.search(rf"--witness {mount}(/\S+)", (ROOT / "docs/deploying.md").read_text())[
-            1
-        ]
-        listed.append(f"--witness={folder}/share{witness}")
+        assert f"--witness {mount} " in (ROOT / "docs/deploying.md").read_text()
+        listed.append(f"--witness={folder}/share")
         run_hopstep("credentials", "create", "--dir", folder / "kestrel", *listed)
+        # Only the pods mount it.
+        (folder / "share").mkdir()
         (folder / "secret").mkdir()
         for file in re.findall(r"--from-file (\S+)", (ROOT / "docs/deploying.md").read_text()):
             os.chmod(shutil.copy(folder / file, folder / "secret"), 0o440)
@@ -98,6 +98,8 @@ def test_the_stateful_set_founds_its_cluster_once(tmp_path):
         pods.start(*NAMES)
         eventually(lambda: all(pods.passes(it, "readiness") for it in NAMES), timeout=60)
         eventually(lambda: voters() == 5, timeout=60)
+        waits = eventually(lambda: status()["saving_waits"], timeout=60)
+        run_hopstep(*waits["command"].split()[1:], cluster=file)
         hopstep.init(file)
         job = hopstep.submit(hopstep.remote(lambda: os.urandom(8)))
         result = job.result(PATIENCE)

@@ -103,6 +103,19 @@ def test_a_token_replaces_a_lost_witness(mounted, tmp_path, target):
     assert mounted.order("after") == after
 
 
+def test_a_token_does_not_make_the_folder(make_machines, tmp_path):
+    (witness := tmp_path / "witness").mkdir()
+    machines = make_machines(1, witness=witness)
+    machines.found()
+    first = machines.order("key")
+    witness.rename(tmp_path / "unmounted")
+    command = wait_of(machines, AWAY)["command"].split()[1:]
+    done = run_hopstep(*command, cluster=machines.file, check=False)
+    assert (done.returncode, AWAY in done.stderr, witness.exists()) == (1, True, False)
+    (tmp_path / "unmounted").rename(witness)
+    assert machines.order("key") == first
+
+
 def test_nodes_stop_while_the_witness_hangs(mounted, tmp_path):
     point(tmp_path / "witness", "hung")
     wait_of(mounted, "does not answer")
@@ -168,7 +181,8 @@ def test_leaders_that_freeze_or_die_under_load_refuse_nothing(mounted):
 
 def test_a_leader_whose_own_mount_has_failed_hands_on(make_machines, tmp_path):
     machines = make_machines(3, witness="/proc/self/cwd/witness")
-    (tmp_path / "share").mkdir()
+    # `credentials create` did not see this mount.
+    (tmp_path / "share/mark").mkdir(parents=True)
     for name in machines.names:
         (tmp_path / f"{name}-root").mkdir()
         point(tmp_path / f"{name}-root/witness", tmp_path / "share")
@@ -217,6 +231,22 @@ def test_up_does_not_make_a_missing_witness_anew_and_follows_one_that_has_moved(
         run_hopstep("down", "--dir", kestrel)
     assert up(kestrel, "--witness", tmp_path / "moved").stderr == ""
     assert order(kestrel / "cluster.json", "key") == first
+
+
+@pytest.mark.parametrize("loses_options", [False, True])
+def test_up_with_every_disk_lost_waits_for_a_missing_witness(home, tmp_path, loses_options):
+    kestrel, witness = home("kestrel"), tmp_path / "witness"
+    up(kestrel, "--witness", witness)
+    order(kestrel / "cluster.json", "key")
+    run_hopstep("down", "--dir", kestrel)
+    shutil.rmtree(kestrel / "n0")
+    if loses_options:
+        (kestrel / "up.json").unlink()
+    witness.rename(tmp_path / "unmounted")
+    assert AWAY in up(kestrel).stderr
+    assert not witness.exists()
+    (tmp_path / "unmounted").rename(witness)
+    assert_refused(kestrel / "cluster.json", "key")
 
 
 def test_up_refuses_a_folder_that_will_not_do(home, tmp_path):
@@ -268,6 +298,7 @@ def test_a_cluster_of_real_machines_gets_one_by_its_cluster_file(make_machines, 
     machines.file.write_text(json.dumps(named))
     machines.start("n0")
     machines.hear("n0", TOKEN)
+    (tmp_path / "witness").mkdir()
     give_token(machines, AWAY)
     assert machines.order("key") == first
     assert machines.status()["witness"] == named["witness"]

@@ -20,6 +20,7 @@ from support.witnessed import AWAY, REFUSED, assert_refused, give_token, wait_of
 
 @pytest.fixture
 def make(make_machines, tmp_path):
+    (tmp_path / "witness").mkdir()
     return lambda count, listed=None: make_machines(count, listed, tmp_path / "witness")
 
 
@@ -272,6 +273,23 @@ def test_a_cluster_that_is_founded_anew_needs_a_token(backed_up):
     refuses(backed_up, "n0", "before the backup")
     give_token(backed_up, REFUSED)
     backed_up.order("before the backup")
+
+
+@pytest.mark.parametrize("leaves_a_folder", [False, True])
+def test_founding_anew_does_not_make_a_missing_witness(backed_up, tmp_path, leaves_a_folder):
+    witness = tmp_path / "witness"
+    witness.rename(tmp_path / "unmounted")
+    if leaves_a_folder:
+        witness.mkdir()
+    backed_up.wipe("n0")
+    backed_up.file.with_name("first-start").touch()
+    backed_up.start("n0", options=("--found",))
+    backed_up.hear("n0", "is serving")
+    wait_of(backed_up, AWAY)
+    assert (witness.exists(), [*witness.glob("*")]) == (leaves_a_folder, [])
+    (tmp_path / "unmounted").rename(witness)
+    wait_of(backed_up, REFUSED)
+    refuses(backed_up, "n0", "before the backup")
 
 
 def test_a_revocation_outlasts_a_restore_on_new_machines(make, tmp_path):

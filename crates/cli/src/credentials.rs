@@ -54,7 +54,13 @@ fn create(dir: &Path, nodes: Vec<NodeAddress>, witness: Option<PathBuf>) -> Resu
     ));
     match witness {
         Some(folder) => {
-            say(format_args!("Mount the witness at {} on each, before its node starts.", folder.display()))
+            say(format_args!("Mount the witness at {} on each, before its node starts.", folder.display()));
+            if let Err(why) = hopstep_control::prepare_witness(&folder) {
+                say(format_args!(
+                    "It cannot be prepared from here: {why}. So once the nodes serve, run the command that \
+                     `hopstep status` shows."
+                ));
+            }
         }
         None => {
             say("The cluster has no --witness, so it cannot always tell that it was rolled back or replaced.")

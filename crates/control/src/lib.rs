@@ -39,6 +39,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 use wire::{Order, Receipt};
+pub use witness::prepare_witness;
 
 /// The store's folder, in `control/`.
 const STORE: &str = "store";

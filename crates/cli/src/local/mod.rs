@@ -87,9 +87,15 @@ pub async fn up(args: UpArgs, cluster: Option<&Path>, python: &Path) -> Result<(
     let workers = args.workers.or(memo.workers).unwrap_or((cores() / args.nodes).max(1));
     let memory = args.memory.map(|size| size.as_u64()).or(memo.memory);
     let zones = assign_zones(memo.zones, args.zones, args.nodes);
-    let witness = args.witness.or_else(|| Cluster::load(&file).ok()?.witness).or(memo.witness.clone());
-    let new_witness = witness.as_ref().filter(|_| witness != memo.witness);
-    new_witness.map(|it| witness::check(it, &dir)).transpose()?;
+    let new_witness = args.witness.as_ref().filter(|_| args.witness != memo.witness);
+    let witness =
+        args.witness.clone().or_else(|| Cluster::load(&file).ok()?.witness).or(memo.witness.clone());
+    if let Some(folder) = new_witness {
+        witness::check(folder, &dir)?;
+        if memo.witness.is_none() {
+            hopstep_control::prepare_witness(folder).context("cannot prepare the witness")?;
+        }
+    }
     let equipment = args.equipment.clone().or(memo.equipment);
     let launcher = Launcher::new(python, &dir, workers, memory, &zones, &equipment, args.accept_data_loss);
 

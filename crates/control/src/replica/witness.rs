@@ -295,15 +295,15 @@ impl Keeper<'_> {
         let (replica, machine) = (self.replica, &self.replica.store.machine);
         self.revoked = None;
         replica.now_ms().await?;
-        // With no job ever saved, an unmounted folder that is taken for a new one costs nothing.
-        if !machine.has_ever_saved() && !machine.history(|it| it.has_had_witness()) {
+        // An empty store does not show that the witness is new, as every disk may have been lost.
+        if !machine.history(|it| it.has_had_witness()) && self.call(place, Folder::is_blank).await? {
             replica.commit(Command::Witness(WitnessChange::Give(place.clone(), Era::new()))).await?;
         }
         let mark = self.call(place, Folder::read).await?;
         // The mark may be that of a later leader, of which this one has yet to hear.
         replica.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(io::Error::other)?;
         let history = machine.history(Clone::clone);
-        if mark.is_none() && !history.may_create {
+        if mark.is_none() && !(history.may_create && self.call(place, Folder::exists).await?) {
             return Err(Trouble::Away("is missing, or is not mounted".into()));
         }
         let mut ends = None;
@@ -371,8 +371,8 @@ impl Keeper<'_> {
     fn away(&self, place: &Place, why: &str) -> WitnessWait {
         let token = self.replica.token_for(None);
         let notice = format!(
-            "saving waits, as the witness in {} {why}. Bring it back. If it is new, or lost for good, make one there, \
-             and give up any result that this cluster lacks: hopstep recover --accept-data-loss={token:08x}",
+            "saving waits, as the witness in {} {why}. Bring it back. If it is new, or lost for good, put an empty \
+             folder there, and give up any result that this cluster lacks: hopstep recover --accept-data-loss={token:08x}",
             place.folder.display()
         );
         WitnessWait { notice, token, found: None }

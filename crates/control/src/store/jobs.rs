@@ -92,12 +92,6 @@ pub struct Tally {
     pub used_bytes: u64,
 }
 
-impl Tally {
-    pub fn has_ever_saved(&self) -> bool {
-        self.last_serial > 0
-    }
-}
-
 fn job_key(job: JobId) -> u128 {
     u128::from_be_bytes(job.0.to_bytes())
 }

@@ -107,10 +107,6 @@ impl Machine {
         self.head.lock().tally.used_bytes
     }
 
-    pub fn has_ever_saved(&self) -> bool {
-        self.head.lock().tally.has_ever_saved()
-    }
-
     pub fn history<T>(&self, read: impl FnOnce(&History) -> T) -> T {
         read(&self.history.lock())
     }

@@ -44,6 +44,15 @@ impl Mark {
     }
 }
 
+/// An operator's word that this folder is a new witness, and not one that is away: an empty `mark/`, which the first
+/// mark replaces. The folder must exist.
+pub fn prepare_witness(folder: &Path) -> io::Result<()> {
+    match fs::create_dir(folder.join(MARK)) {
+        Err(why) if why.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        made => made.and_then(|()| sync_holders(&folder.join(MARK))),
+    }
+}
+
 pub struct Folder(pub Place);
 
 impl Folder {
@@ -84,9 +93,17 @@ impl Folder {
         }
     }
 
+    pub fn exists(&self) -> io::Result<bool> {
+        self.0.folder.try_exists()
+    }
+
+    /// Whether `prepare_witness` was here, and no cluster since.
+    pub fn is_blank(&self) -> io::Result<bool> {
+        Ok(self.path(MARK).try_exists()? && files_in(&self.path(MARK))?.is_empty())
+    }
+
     /// False if there is a mark already.
     pub fn create(&self, mark: Mark) -> io::Result<bool> {
-        fs::create_dir_all(&self.0.folder)?;
         let draft = tempfile::tempdir_in(&self.0.folder)?;
         File::create(draft.path().join(mark.name()))?.sync_all()?;
         File::open(draft.path())?.sync_all()?;

@@ -9,7 +9,7 @@
 mod folder;
 mod history;
 
-pub use folder::{Folder, Mark};
+pub use folder::{Folder, Mark, prepare_witness};
 pub use history::{Era, History, Place, Stamp, Standing, WitnessChange, WitnessWait};
 
 #[cfg(test)]

@@ -16,7 +16,14 @@ fn a_mark_is_made_once_and_moved_only_from_where_it_is() {
     let (folder, [first, second, third]) =
         (Folder(place(share.path(), "ours")), [1, 2, 3].map(|it| Mark::new(Era(7), Stamp(it))));
     assert_eq!((folder.read().unwrap(), folder.swap(first, second).unwrap()), (None, false));
+    assert!(folder.create(first).is_err() && prepare_witness(&folder.0.folder).is_err());
+    fs::create_dir(&folder.0.folder).unwrap();
+    assert!(!folder.is_blank().unwrap());
+    prepare_witness(&folder.0.folder).unwrap();
+    assert!(folder.is_blank().unwrap());
     assert_eq!([first, second].map(|it| folder.create(it).unwrap()), [true, false]);
+    prepare_witness(&folder.0.folder).unwrap();
+    assert!(!folder.is_blank().unwrap());
     assert_eq!([second, third].map(|it| folder.swap(first, it).unwrap()), [true, false]);
     assert_eq!(folder.read().unwrap(), Some(second));
     assert_eq!([1, 2].map(|it| folder.bind_restore(Era(9), Era(it)).unwrap()), [Era(1); 2]);
