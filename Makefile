@@ -7,10 +7,10 @@ TOOLS := $(VENV)/.tools
 
 export VIRTUAL_ENV := $(abspath $(VENV))
 
-.PHONY: help demo test test-rust test-python matrix bench overhead sessions instructions layout train lint format build release tools clean
+.PHONY: help demo test test-rust test-python matrix release-check bench overhead sessions instructions layout train lint format build release tools clean
 
 help: ## List the targets
-	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "make %-14s%s\n", $$1, $$2 }' Makefile
+	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-14s%s\n", $$1, $$2 }' Makefile
 
 demo: build ## Play the Kestrel Freight story (options in ARGS)
 	$(BIN)/hopstep demo $(ARGS)
@@ -26,6 +26,10 @@ test-python: build
 
 matrix: ## Run all of CI, with the whole suite on every build (needs Node.js and micromamba)
 	.ci/run --matrix
+
+release-check: ## Check that the profile is up to date, and run the matrix
+	$(PYTHON) benchmarks/train.py --check
+	$(MAKE) matrix
 
 bench: release ## Run the Kestrel benchmark (options in ARGS)
 	$(BIN)/hopstep bench $(ARGS)
