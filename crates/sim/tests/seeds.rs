@@ -79,9 +79,14 @@ fn kestrel_gets_its_answers_through_a_loss_on_a_hundred_nodes() {
 /// The expected failures of the README's known issue. Any change can give a seed another run.
 #[test]
 fn known_seeds_still_break_a_rule() {
-    for (seed, rule) in
-        [(20004766, "no late result"), (20004863, "stays stopped"), (20007893, "other timeouts fire")]
-    {
+    for (seed, rule) in [
+        (41007469, "passed in silence"),
+        (41011443, "stays stopped"),
+        (41016584, "decides no race"),
+        (1041003578, "no wait time out"),
+        (1041016218, "never duplicated"),
+        (1041018998, "other timeouts fire"),
+    ] {
         let breaks_it = hopstep_sim::run(seed, false).is_err_and(|it| it.rule.contains(rule));
         assert!(breaks_it, "{seed} does not break {rule:?} now: find another, or drop the issue");
     }
