@@ -160,9 +160,7 @@ WAYS = {
 
 
 @hopstep.remote
-def caller(way=None, warms=()):
-    if warms:
-        return hopstep.get([slow.options(node=node).remote() for node in warms])
+def caller(way):
     try:
         return WAYS[way][0]()
     except Exception as error:
@@ -185,10 +183,7 @@ def test_every_way_of_waiting_gives_its_undebugged_answer(cluster, ending):
             with session.marking():
                 refs[way] = caller.remote(way)
             session.wait(60)
-        # After a detach two readers start as production, whose timeouts count a worker's start.
-        warming = caller.remote(warms=2 * cluster.names)
         time.sleep(PAUSE)
-        hopstep.get(warming)
         if ending == "resume":
             session.resume_all()
             hopstep.get(list(refs.values()))

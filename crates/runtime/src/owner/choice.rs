@@ -335,9 +335,9 @@ fn choose_by_resources<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Cho
     match open.min_by_key(rank) {
         Some(node) if owned.spec.depth == 0 && may_put_off(rt, owned, *node) => Choice::Later,
         Some(node) => Choice::Node(*node),
-        None if may_return || !nodes.is_empty() || rt.peers.lately_lost(rt.now).any(had_them) => {
-            Choice::Later
-        }
+        None if may_return || !nodes.is_empty() || awaited(rt, owned).any(had_them) => Choice::Later,
+        // A saved job's refusal is stored for good.
+        None if has_outlived_a_node(rt, owned) => Choice::Later,
         None => Choice::Impossible(format!(
             "{} needs {}, and no node has that and its CPUs",
             rt.blobs.function_name(call),
