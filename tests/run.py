@@ -57,7 +57,12 @@ class Outcome:
 
     @property
     def has_failed(self) -> bool:
-        return self.code not in (0, NO_TEST_RAN)
+        """Also if it exited with no summary, or has no test. A later shard may have none."""
+        has_summary = re.search(r"\d+ (passed|skipped|xfailed|xpassed|deselected)", self.output)
+        is_later_shard = re.search(r"--shard=(?!1/)", " ".join(self.job.command))
+        if self.code == NO_TEST_RAN:
+            return not (has_summary or is_later_shard)
+        return self.code != 0 or not has_summary
 
     @property
     def counts(self) -> collections.Counter[str]:

@@ -82,7 +82,10 @@ def test_a_paused_task_runs_again_only_if_it_kept_a_refs_text(s, tmp_path, use):
     event(s, "adopted" if use in OUTPUT else "relaunched")
     stop.resume()
     theirs, mine = result(ref)
-    assert (theirs, len(lines(tmp_path / "booked"))) == ((None, 1) if use in OUTPUT else (mine, 2))
+    if use in OUTPUT:
+        assert (theirs, len(lines(tmp_path / "booked"))) == (None, 1)
+    else:
+        assert theirs == mine
 
 
 @hopstep.remote

@@ -7,7 +7,7 @@ import signal
 from open_bugs import expect, first_line, known, outcome, result
 
 import hopstep
-from hopstep.exceptions import ActorDiedError, TaskCancelledError
+from hopstep.exceptions import ActorDiedError, DeadlineExceededError, TaskCancelledError
 from support import PATIENCE, eventually, is_running
 from traces import lines, note, until
 
@@ -40,6 +40,18 @@ def test_a_cancel_spares_a_job_that_waits_in_the_same_process(make_cluster, tmp_
     assert jobs[0].cancel()
     note(tmp_path / "go")
     expect(outcome(lambda: jobs[1].result(PATIENCE), TaskCancelledError), 120)
+
+
+@known("the same, unless the second job begins only after the deadline", always=False)
+def test_a_deadline_spares_a_job_that_waits_in_the_same_process(make_cluster, tmp_path):
+    make_cluster(2, 1, node="n0")
+    jobs = []
+    for count, options in enumerate([{"deadline": 8}, {}], 1):
+        jobs.append(hopstep.submit(price.options(**options), tmp_path))
+        assert until(lambda count=count: len(lines(tmp_path / "callers")) == count)
+    assert outcome(lambda: jobs[0].result(PATIENCE), DeadlineExceededError) != 120
+    note(tmp_path / "go")
+    expect(outcome(lambda: jobs[1].result(PATIENCE), DeadlineExceededError), 120)
 
 
 @hopstep.remote(node="n1")

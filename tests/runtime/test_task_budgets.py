@@ -15,8 +15,9 @@ from traces import lines, note, until
 DEADLINE = 8
 
 
-@pytest.mark.parametrize("owner", ["n0", "n2"])
-def test_a_saved_jobs_deadline_outlasts_its_owner(make_cluster, tmp_path, owner):
+# n0 is the leader too, and an election is not counted.
+@pytest.mark.parametrize(("owner", "lost", "returns"), [("n2", 5, 10), ("n0", 7, 14)])
+def test_a_saved_jobs_deadline_outlasts_its_owner(make_cluster, tmp_path, owner, lost, returns):
     @hopstep.remote(node=owner, deadline=DEADLINE)
     def quote(late):
         note(tmp_path / "began")
@@ -25,10 +26,10 @@ def test_a_saved_jobs_deadline_outlasts_its_owner(make_cluster, tmp_path, owner)
 
     cluster = make_cluster(3, 1, node=owner)
     began = time.time()
-    # A count that began again would end after the value. An election is not counted.
-    job = hopstep.submit(quote, began + 2 * DEADLINE - 2)
+    # A count that began again would end after the value.
+    job = hopstep.submit(quote, began + returns)
     first_line(tmp_path / "began")
-    until(lambda: time.time() > began + DEADLINE - 1)
+    until(lambda: time.time() > began + lost)
     cluster.kill(owner)
     with pytest.raises(DeadlineExceededError):
         job.result(PATIENCE)
