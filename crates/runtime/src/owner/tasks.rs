@@ -466,6 +466,13 @@ fn act_on_verdict(rt: &mut Runtime<impl Host>, from: PeerId, task: TaskId, verdi
             deadlines::note_late(rt, task);
             fail(rt, task, Outcome::Failed(Failure::Late, why))
         }
+        // A retry above has taken its place, so nothing is lost that must be reported.
+        Verdict::Failed(Failure::Lost, why) => {
+            if let Some(parent) = rt.owner.tasks.get_mut(&task).and_then(|owned| owned.unread_by.take()) {
+                executor::note_unread_ended(rt, parent);
+            }
+            fail(rt, task, Outcome::Failed(Failure::Lost, why))
+        }
         Verdict::Failed(failure, why) => fail(rt, task, Outcome::Failed(failure, why)),
         Verdict::LostRef if agent::awaits_news_of_loss(rt, task) => {}
         Verdict::LostRef => judge_lost_ref(rt, from, task),
