@@ -332,6 +332,10 @@ pub fn enter(offer: &Offer, Loaded { function, args, kwargs }: &Loaded<'_>) -> P
 #[inline]
 pub fn leave<T>(py: Python<'_>, attempt: &Attempt, value: PyResult<T>) -> PyResult<T> {
     tracer::unwatch(py);
+    if let Some(worker) = value.as_ref().err().and_then(|_| Worker::get()) {
+        // A catch is in force once its node has it.
+        worker.catch_up(py);
+    }
     let error = value.as_ref().err().filter(|_| !attempt.is_interrupted());
     let caught = error.map_or(Ok(false), |error| tracer::raised(py, attempt.ticket, error));
     attempt.threads.lock().own = None;

@@ -449,6 +449,16 @@ impl Worker {
         }
     }
 
+    /// Does now what the control thread may not yet have had a core for.
+    #[cfg(feature = "debugger")]
+    #[cold]
+    pub fn catch_up(&'static self, py: Python<'_>) {
+        py.detach(|| {
+            self.pump();
+            self.reschedule(None);
+        })
+    }
+
     /// Takes in all that the node has written. Follow with `reschedule`.
     fn pump(&'static self) {
         let mut incoming = self.incoming.lock();
