@@ -16,8 +16,12 @@ def untraceable(tmp_path_factory):
         yield cluster
 
 
-@known("the guards in Python see neither native code, commands, nor other threads")
-@pytest.mark.parametrize("name", LOSSES)
+UNSEEN = known("the guards in Python see neither native code, commands, nor other threads' files")
+
+
+@pytest.mark.parametrize(
+    "name", [pytest.param(it, marks=[] if it == "a pool's SQL" else UNSEEN) for it in LOSSES]
+)
 def test_an_import_leaves_the_clients_rows_where_ptrace_is_refused(untraceable, write_script, name):
     expect(LOSSES[name].of_import(runner(untraceable, write_script))[1], LOSSES[name].right)
 
