@@ -3,6 +3,7 @@
 //! A node that cannot start a task declines it, which costs no retry. Only once every node has is one told to
 //! run it or say why not.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use hopstep_protocol::peer::Leeway;
@@ -319,7 +320,8 @@ fn choose_by_resources<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Cho
     let may_return = nodes.iter().any(|peer| rt.peers.live[peer].slots == 0);
     nodes.retain(|peer| u64::from(rt.peers.live[peer].slots) * 1000 >= call.options.milli_cpus.max(1).into());
     let rank = |peer: &&PeerId| {
-        let luck = std::hash::BuildHasher::hash_one(&rustc_hash::FxBuildHasher, (call.task, rt.now, peer));
+        // Not Fx, whose sums keep two nodes a fixed way apart, so that one could nearly always win.
+        let luck = BuildHasherDefault::<DefaultHasher>::default().hash_one((call.task, rt.now, peer));
         let has_declined = owned.avoided.as_ref().is_some_and(|it| it.declined.contains(peer));
         (has_declined, rt.peers.live[peer].is_draining, luck)
     };
