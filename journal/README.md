@@ -94,6 +94,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 895 [A paused task's memory is not lent](895-paused-memory-is-not-lent.md)
 - 686 [Where the promises end](686-where-the-promises-end.md)
 - 1300 [Work that is set aside](1300-work-that-is-set-aside.md)
+- 2400 [Bringing back c4ba149a, by one merge](2400-the-merge.md)
 - 1303 [Fixes that were brought over](1303-fixes-that-were-brought-over.md)
 - 1160 [Tapes: what a recorded task leaves, and what that costs](1160-tapes.md)
 - 1161 [A run from a tape is a marked job](1161-a-run-from-a-tape-is-a-marked-job.md)
@@ -313,6 +314,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1922 [A takeover changed a call's key](1922-a-takeover-changed-a-calls-key.md)
 - 1923 [Copies and adoptions that stay open](1923-copies-and-adoptions-that-stay-open.md)
 - 1924 [A count of seeds, and a stricter oracle](1924-a-count-of-seeds.md)
+- 2531 [A count of seeds, beside 0.6.0](2531-a-count-of-seeds.md)
 - 2474 [No stop beside a copy that cannot stand still](2474-no-stop-beside-a-restless-copy.md)
 - 2475 [Adoption forges nothing](2475-adoption-forges-nothing.md)
 
@@ -1219,6 +1221,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2200 [Two tests weighed the whole suite](2200-two-tests-weighed-the-whole-suite.md)
 - 2220 [Two expected failures that were not strict](2220-expected-failures-that-were-not-strict.md)
 - 2320 [A last review of the changed checks](2320-a-last-review-of-the-changed-checks.md)
+- 2401 [Two failures by chance, both the product's](2401-two-failures-by-chance.md)
+- 2530 [A review of the checks since 0.6.0](2530-a-review-of-the-checks-since-0.6.0.md)
 - 2410 [One process and two cores for each test file](2410-one-process-and-two-cores-for-each-test-file.md)
 - 1242 [A review of the checks since 0.5.0](1242-a-review-of-the-checks-since-0-5-0.md)
 - 1251 [The last rows with no test, and a twin's clock](1251-the-last-silent-rows.md)
