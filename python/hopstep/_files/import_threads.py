@@ -19,7 +19,9 @@ class Import:
     """An outermost one."""
 
     def __init__(self) -> None:
-        self.thread, self.task = get_ident(), RuntimeContext().get_task_id()
+        self.thread = get_ident()
+        # A worker that imports ahead of its task would end if it were asked for one.
+        self.task = None if worker.is_ahead_of_task else RuntimeContext().get_task_id()
         self.others = _threads() - _of_imports
         self.refusal: StateError | None = None
 
