@@ -65,3 +65,16 @@ So nothing that the client waited for had yet waited for the pause, and the time
 A whole run then failed `test_an_open_loop_offers_its_rate_and_checks_every_answer[saved]`, with no child on another node. It was not placement: no job at all had ended within the window of 3 s.
 A shard had made it the first test of its cluster, so its workers were still starting. On two busy cores, six cold runs ended 0 to 145 jobs in the window, and nine warm ones 144 to 153.
 That file's shared cluster now answers one short run first.
+
+## The first whole run
+
+It took 1,707 s on 32 cores, while other builds and tests shared them, at a load average that reached 144. So the aim of 1,500 s was missed there, and the estimate above is for an idle machine.
+
+| phase | seconds |
+|---|---|
+| The builds, of which the wheel took 413 | 428 |
+| A second build, since removed: maturin and cargo configure PyO3 differently in one target folder | 74 |
+| 8,839 tests in 574 processes | 1,201 |
+
+Besides the cold cluster, it found a regression: a check of an import's threads asked for the task's id, which ends a worker that imports ahead of a step. That is mended.
+`test_a_task_that_was_already_running_is_caught` failed once. By reading, `catch` returns on the nodes' answers, which do not wait for a running worker to have the catch. That order was not forced.
