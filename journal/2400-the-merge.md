@@ -51,3 +51,15 @@ A quiet host of 32 cores ran d0c4e142 and the merge, d3425d01, in turn. Both cam
 | A rush of five times saturation: work that ended in time | 92%, 96%, 97% | 94%, 98%, 98% |
 
 The pairs gave 1.09, 1.15 and 1.08. The rush was `--nodes 8 --workers 2 --sessions 0 --rush 5 --duration 10`.
+With a new profile, and the fence and the other new rules, [the ratio was 1.19](../docs/benchmarks.md#this-build) on another host. The profile's own gain was not measured apart.
+That profile is from just before one small change to Rust, so `make release-check` calls it outdated.
+
+## The fault runs
+
+| run | host | outcome |
+|---|---|---|
+| `fault_run.py --seeds 7701 --episodes 17`, on the merge | Load average up to 267 | **One rule broke once,** `no_stop_is_missed`. After a kill of every node, a caught task's stop came 9 s after the cluster was whole. Its ancestors' workers had taken up to 1.5 s each to start, which cost a timeout and a retry |
+| The same seed, on 4ba674a4 | Up to 29 | 22 faults and 115 pauses. No rule broke |
+| `actor_run.py`, seed 7702, 100 s, on 4ba674a4 | The same | 8 faults and 34,400 answers. No rule broke |
+
+Starvation is the likely cause of the first. The builds differ too, so the second does not prove that.
