@@ -21,10 +21,11 @@ def hang(path):
 
 
 @hopstep.remote
-def leave_behind(path):
+def leave_behind(path, raises=True):
     hang.options(node="n2").remote(path)
     # In a saved job, a task that returned would wait for its child.
-    raise KeyError
+    if raises:
+        raise KeyError
 
 
 @hopstep.remote
@@ -124,7 +125,7 @@ def test_only_the_oncall_role_cancels_another_users_job(cluster, tmp_path):
     for user, role in (("dan", "engineer"), ("eve", "oncall")):
         run_hopstep("credentials", "issue", user, "--role", role, cluster=cluster, cwd=tmp_path)
     saved, plain = hopstep.submit(hang, tmp_path / "saved"), hang.remote(tmp_path / "plain")
-    hopstep.get(leave_behind.remote(tmp_path / "stray"))
+    hopstep.get(leave_behind.remote(tmp_path / "stray", raises=False))
     for name in ("saved", "plain", "stray"):
         pid, job_id = started(tmp_path / name)
         done = run_hopstep("cancel", job_id, cluster=tmp_path / "dan/cluster.json", check=False)
