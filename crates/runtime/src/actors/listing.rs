@@ -34,7 +34,7 @@ fn row(rt: &Runtime<impl Host>, call: &Call, epoch: u32, instance: Option<Ticket
         is_placed: instance.is_some(),
         pid: worker.and_then(|it| rt.host.pid(it)),
         state,
-        restarts: epoch - 1,
+        restarts: epoch.saturating_sub(1),
         max_restarts: call.options.max_retries,
         calls: calls_in_mailbox(rt, call.task).count() as u64,
         resources: process.resources.clone().into_iter().chain(memory).collect(),
