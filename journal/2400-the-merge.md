@@ -52,7 +52,7 @@ A quiet host of 32 cores ran d0c4e142 and the merge, d3425d01, in turn. Both cam
 
 The pairs gave 1.09, 1.15 and 1.08. The rush was `--nodes 8 --workers 2 --sessions 0 --rush 5 --duration 10`.
 With a new profile, and the fence and the other new rules, [the ratio was 1.19](../docs/benchmarks.md#this-build) on another host. The profile's own gain was not measured apart.
-That profile is from just before one small change to Rust, so `make release-check` calls it outdated.
+That profile is from just before two small changes to Rust, so `make release-check` calls it outdated.
 
 ## The fault runs
 

@@ -78,3 +78,9 @@ It took 1,707 s on 32 cores, while other builds and tests shared them, at a load
 
 Besides the cold cluster, it found a regression: a check of an import's threads asked for the task's id, which ends a worker that imports ahead of a step. That is mended.
 `test_a_task_that_was_already_running_is_caught` failed once. By reading, `catch` returns on the nodes' answers, which do not wait for a running worker to have the catch. That order was not forced.
+
+## A run from a clean checkout
+
+On bdb5778c, with nothing built and little else running, it took 1,774 s: 631 before the tests, and 1,143 for them. **So 25 minutes is missed, and the estimate was too low.**
+The wheel's build, now with a profile, took 556 s, and the first tests wait for it. Starting them beside it is the next step.
+Two tests failed, neither by chance: one whose helper had been changed for another test, and the random messages, which found a subtraction in the listing of actors.
