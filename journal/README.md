@@ -1194,6 +1194,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1273 [Modin, Hamilton and other Ray idioms](1273-modin-and-hamilton.md)
 - 1290 [The last outside check of 0.6.0](1290-the-last-outside-check-of-0.6.0.md)
 - 2476 [The debugger's old leads](2476-the-debuggers-old-leads.md)
+- 2700 [An outside trial of five rules](2700-an-outside-trial-of-five-rules.md)
 
 ### Tests and their reviews
 
