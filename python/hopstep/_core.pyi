@@ -40,6 +40,7 @@ class _Options(TypedDict, total=False):
     timeout: float | None
     deadline: float | None
     record: bool | None
+    labels: dict[str, str] | None
 
 @final
 class ObjectRef(Generic[_T_co]):
@@ -100,6 +101,8 @@ class TaskContext:
     def node(self) -> str: ...
     @property
     def attempt(self) -> int: ...
+    @property
+    def labels(self) -> dict[str, str]: ...
 
 @final
 class Connection:

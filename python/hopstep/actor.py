@@ -14,6 +14,7 @@ _Description = tuple[str, dict[str, tuple[list[tuple[str, Any, bool]], _Options]
 
 _AS_FOR_TASKS = {
     "enable_task_events",
+    "labels",
     "memory",
     "node",
     "num_cpus",
@@ -31,7 +32,14 @@ _OWN = {
     "name",
     "namespace",
 }
-_OF_METHODS = {"enable_task_events", "max_task_retries", "name", "num_returns", "retry_exceptions"}
+_OF_METHODS = {
+    "enable_task_events",
+    "labels",
+    "max_task_retries",
+    "name",
+    "num_returns",
+    "retry_exceptions",
+}
 
 
 class ActorMethod:

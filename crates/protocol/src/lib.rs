@@ -5,6 +5,7 @@ pub mod copies;
 #[cfg(feature = "debugger")]
 pub mod debug;
 mod ids;
+mod labels;
 pub mod limits;
 pub mod logs;
 mod membership;
@@ -26,6 +27,7 @@ pub mod wire;
 pub mod worker;
 
 pub use ids::*;
+pub use labels::*;
 pub use membership::*;
 pub use needs::*;
 pub use options::*;

@@ -8,10 +8,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::Origin;
 use crate::actors::{Life, Part, Resources};
 use crate::limits::{MAX_RETURNS, at_most};
 use crate::tapes::Taping;
+use crate::{Labels, Origin};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Options {
@@ -30,6 +30,7 @@ pub struct Options {
     /// From its launch. What is left of it, or of an ancestor's, travels in `Haste`.
     pub deadline: Option<Duration>,
     /// `None` for the defaults, which is nearly always.
+    #[serde(with = "encoded_process")]
     pub process: Option<Box<ProcessOptions>>,
     /// The runtime that takes the launch sets this.
     pub tenant: Tenant,
@@ -52,6 +53,49 @@ pub struct ProcessOptions {
     pub actor: Option<Part>,
     /// The W3C headers of its launcher's trace context.
     pub trace: BTreeMap<String, String>,
+    /// With the inherited ones, once it is launched. `encoded_process` sends them.
+    #[serde(skip)]
+    pub labels: Labels,
+}
+
+/// A call with no labels has no byte for them, and one that has only labels has none for the other fields.
+mod encoded_process {
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    #[derive(Serialize, Deserialize)]
+    enum Encoded<P, L> {
+        Default,
+        Unlabelled(P),
+        OnlyLabels(L),
+        Labelled(P, L),
+    }
+
+    #[inline]
+    pub fn serialize<S: Serializer>(process: &Option<Box<ProcessOptions>>, to: S) -> Result<S::Ok, S::Error> {
+        let encoded = match process {
+            None => Encoded::Default,
+            Some(it) if it.labels.is_empty() => Encoded::Unlabelled(it),
+            Some(it) if **it == ProcessOptions { labels: it.labels.clone(), ..Default::default() } => {
+                Encoded::OnlyLabels(&it.labels)
+            }
+            Some(it) => Encoded::Labelled(it, &it.labels),
+        };
+        encoded.serialize(to)
+    }
+
+    #[inline]
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Box<ProcessOptions>>, D::Error> {
+        let (mut process, labels) = match Encoded::<Box<ProcessOptions>, _>::deserialize(from)? {
+            Encoded::Default => return Ok(None),
+            Encoded::Unlabelled(process) => return Ok(Some(process)),
+            Encoded::OnlyLabels(labels) => (Box::default(), labels),
+            Encoded::Labelled(process, labels) => (process, labels),
+        };
+        process.labels = labels;
+        Ok(Some(process))
+    }
 }
 
 /// Whose work a task is. Processes are kept apart by it, and slots are shared by it.
@@ -116,11 +160,21 @@ static DEFAULT_PROCESS: ProcessOptions = ProcessOptions {
     resources: Resources::new(),
     actor: None,
     trace: BTreeMap::new(),
+    labels: Labels::NONE,
 };
 
 impl Options {
     pub fn process(&self) -> &ProcessOptions {
         self.process.as_deref().unwrap_or(&DEFAULT_PROCESS)
+    }
+
+    #[inline]
+    pub fn labels(&self) -> &Labels {
+        &self.process().labels
+    }
+
+    pub fn set_labels(&mut self, labels: Labels) {
+        self.change_process(|process| process.labels = labels);
     }
 
     #[inline]
@@ -169,6 +223,23 @@ mod tests {
     use super::*;
     use crate::stored::Stored;
     use crate::wire::{decode_one, encode_one};
+
+    #[test]
+    fn labels_are_sent_and_stored_and_cost_only_their_own_bytes() {
+        let mut reserving = Options::default();
+        reserving.change_process(|process| process.memory = 1);
+        let as_option = encode_one(&reserving.process).len() - 1;
+        assert_eq!(encode_one(&reserving).len(), encode_one(&Options::default()).len() + as_option);
+        for plain in [Options::default(), reserving] {
+            let mut labelled = plain.clone();
+            labelled.set_labels(Labels::new([("order", "O-17")]).unwrap());
+            assert_eq!(encode_one(&labelled).len(), encode_one(&plain).len() + "orderO-17".len() + 3);
+            assert_eq!(decode_one::<Options>(&encode_one(&labelled)).unwrap(), labelled);
+            assert_eq!(Options::load(decode_one(&encode_one(&labelled.store())).unwrap()), labelled);
+            labelled.set_labels(Labels::NONE);
+            assert_eq!(labelled, plain);
+        }
+    }
 
     #[test]
     fn both_formats_open() {

@@ -208,6 +208,7 @@ impl Method {
         let mut call =
             Call { task, code, function, args: pickled.take_payload(), deps, options: options.clone() };
         crate::trace_context::inject(py, &mut call.options)?;
+        crate::labels::inherit(py, &caller, &mut call.options)?;
         invocation.send_call(&caller, call, |launch| {
             caller.attempt.iter().for_each(|attempt| attempt.ration.spend(&launch));
             caller.link.send(FromWorker::Launch(launch));

@@ -164,6 +164,7 @@ impl Invocation<'_, '_> {
         let deps = deps.iter().map(|dep| dep.get().live_id()).collect::<PyResult<_>>()?;
         let mut options = self.options.clone();
         crate::trace_context::inject(py, &mut options)?;
+        crate::labels::inherit(py, caller, &mut options)?;
         options.tenant.is_low =
             matches!(&caller.link.port, Port::Client(client) if client.has_low_priority.load(Relaxed));
         options.tenant.is_engineer =

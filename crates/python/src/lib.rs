@@ -17,6 +17,7 @@ mod flat;
 mod function;
 mod group;
 mod inbox;
+mod labels;
 mod launch;
 mod link;
 mod log_records;

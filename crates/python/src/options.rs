@@ -15,7 +15,7 @@ use pyo3::types::{PyBool, PyDict, PyList, PyString, PyTuple, PyType};
 use crate::pickling;
 
 const NAMES: &str = "max_retries, retry_exceptions, num_returns, name, num_cpus, num_gpus, resources, \
-                     memory, max_calls, shares_process, runtime_env, scheduling_strategy, node, record, \
+                     memory, max_calls, shares_process, runtime_env, scheduling_strategy, node, labels, record, \
                      timeout and deadline";
 const MAX_CPUS: f64 = 4096.0;
 const MAX_MEMORY: f64 = (1_u64 << 50) as f64;
@@ -46,6 +46,8 @@ pub fn parse(base: &Options, keywords: Option<&Bound<'_, PyDict>>) -> PyResult<O
             "name" => options.name = given.map(Given::text).transpose()?,
             "timeout" => options.timeout = given.map_or(Ok(None), Given::timeout)?,
             "deadline" => options.deadline = given.map_or(Ok(None), Given::timeout)?,
+            "labels" => options
+                .set_labels(given.map(|it| crate::labels::parse(it.value)).transpose()?.unwrap_or_default()),
             "record" => options.tenant.taping = given.map_or(Ok(Taping::Unasked), Given::taping)?,
             "shares_process" => {
                 let shared = given.map_or(Ok(false), |it| it.checked("True or False", |_| true))?;

@@ -170,6 +170,8 @@ impl Inputs {
         options.change_process(|process| {
             // A retry's spans have new ids.
             process.trace.retain(|name, _| name == "baggage");
+            // They say whom a call is for, and a retry may say that in other words.
+            process.labels = Default::default();
             // Only an attempt has devices, which its node has chosen.
             if process.resources.contains_key(GPU) {
                 process.env.remove(VISIBLE_DEVICES);

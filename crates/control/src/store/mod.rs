@@ -40,7 +40,7 @@ use crate::command::{Request, StoreId};
 use crate::roster::Roster;
 
 /// The version of the stored format. A release opens every earlier one.
-pub const FORMAT: u32 = 8;
+pub const FORMAT: u32 = 9;
 
 /// The disk that one stored byte can take: the log and the state, each rounded up to a power of two.
 pub const DISK_PER_BYTE: u64 = 4;

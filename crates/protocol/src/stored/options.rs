@@ -43,6 +43,8 @@ enum Field {
     Resources(BTreeMap<String, u64>),
     Trace(BTreeMap<String, String>),
     Joins,
+    /// From format 9.
+    Labels(BTreeMap<String, String>),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -69,12 +71,13 @@ pub struct ProcessOptions {
     env: BTreeMap<String, String>,
 }
 
-/// Its resources and trace context are in `Rest`.
+/// Its resources, trace context and labels are in `Rest`.
 impl Stored for live::ProcessOptions {
     type Form = ProcessOptions;
 
     fn store(&self) -> ProcessOptions {
-        let Self { shared, memory, max_calls, env, resources: _, actor: _, trace: _ } = self.clone();
+        let Self { shared, memory, max_calls, env, resources: _, actor: _, trace: _, labels: _ } =
+            self.clone();
         ProcessOptions { shared, memory, max_calls, env }
     }
 
@@ -121,11 +124,12 @@ impl Stored for live::Options {
                 + IS_ENGINEER * u8::from(tenant.is_engineer)
                 + TAPING * tenant.taping as u8,
         };
-        let live::ProcessOptions { resources, trace, .. } = self.process().clone();
+        let live::ProcessOptions { resources, trace, labels, .. } = self.process().clone();
         let mut fields = Vec::from_iter((tenant.began_at > 0).then_some(Field::BeganAt(tenant.began_at)));
         fields.extend((!resources.is_empty()).then_some(Field::Resources(resources)));
         fields.extend((!trace.is_empty()).then_some(Field::Trace(trace)));
         fields.extend(tenant.joins.then_some(Field::Joins));
+        fields.extend((!labels.is_empty()).then(|| Field::Labels(labels.to_map())));
         let rest = match (origin.map(|origin| origin.0.store()), deadline) {
             (line, deadline) if !fields.is_empty() => Rest::Format8(added, line, deadline, fields),
             (None, None) => Rest::Format2(added),
@@ -148,18 +152,23 @@ impl Stored for live::Options {
             }
             Rest::Format8(added, line, deadline, fields) => (added, line, deadline, fields),
         };
-        let (mut began_at, mut resources, mut trace, mut joins) = Default::default();
+        let (mut began_at, mut resources, mut trace, mut joins, mut labels) = Default::default();
         for field in fields {
             match field {
                 Field::BeganAt(number) => began_at = number,
                 Field::Resources(wanted) => resources = wanted,
                 Field::Trace(headers) => trace = headers,
                 Field::Joins => joins = true,
+                Field::Labels(all) => {
+                    let pairs = all.iter().map(|(key, value)| (key.as_str(), value.as_str()));
+                    labels = live::Labels::new(pairs).unwrap_or_default();
+                }
             }
         }
         let origin = line.map(|line| live::Origin(Stored::load(line)).into());
-        let process = process
-            .map(|process| Box::new(live::ProcessOptions { resources, trace, ..Stored::load(process) }));
+        let process = process.map(|process| {
+            Box::new(live::ProcessOptions { resources, trace, labels, ..Stored::load(process) })
+        });
         let (is_low, is_engineer) = (flags & IS_LOW != 0, flags & IS_ENGINEER != 0);
         let taping = crate::tapes::Taping::from_bits(flags / TAPING);
         let client = u64::from_le_bytes(client);

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 
 use hopstep_protocol::actors::{CPU, MEMORY, Resources};
 use hopstep_protocol::worker::Offer;
-use hopstep_protocol::{BadId, JobId, Mint, ObjectId, TaskId, Tenant, Ticket};
+use hopstep_protocol::{BadId, JobId, Labels, Mint, ObjectId, TaskId, Tenant, Ticket};
 use parking_lot::Mutex;
 use pyo3::exceptions::{PyKeyboardInterrupt, PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
@@ -29,6 +29,7 @@ pub struct Attempt {
     pub job: JobId,
     depth: u32,
     pub tenant: Tenant,
+    pub labels: Labels,
     number: u32,
     /// It needs one core, and its function has done whatever it does on its first calls.
     pub is_routine: bool,
@@ -81,6 +82,7 @@ impl Attempt {
             job: offer.spec.job,
             depth: offer.spec.depth,
             tenant: offer.spec.call.options.tenant.clone(),
+            labels: offer.spec.call.options.labels().clone(),
             number: offer.attempt,
             is_routine,
             milli_cpus: offer.spec.call.options.milli_cpus,
@@ -344,24 +346,33 @@ pub struct TaskContext {
     node: Py<PyString>,
     #[pyo3(get)]
     attempt: u32,
+    labels: Labels,
 }
 
 impl TaskContext {
     pub fn clone_ref(&self, py: Python<'_>) -> Self {
-        Self { node: self.node.clone_ref(py), ..*self }
+        Self { node: self.node.clone_ref(py), labels: self.labels.clone(), ..*self }
     }
 }
 
 #[pymethods]
 impl TaskContext {
     #[new]
-    fn new(task_id: &str, job_id: &str, node: Py<PyString>, attempt: u32) -> PyResult<Self> {
+    #[pyo3(signature = (task_id, job_id, node, attempt, labels=None))]
+    fn new(
+        task_id: &str,
+        job_id: &str,
+        node: Py<PyString>,
+        attempt: u32,
+        labels: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<Self> {
         let invalid = |error: BadId| PyValueError::new_err(error.to_string());
         Ok(Self {
             task: task_id.parse().map_err(invalid)?,
             job: job_id.parse().map_err(invalid)?,
             node,
             attempt,
+            labels: labels.map(crate::labels::parse).transpose()?.unwrap_or_default(),
         })
     }
 
@@ -375,12 +386,21 @@ impl TaskContext {
         self.job.to_string()
     }
 
-    fn __getnewargs__(&self) -> (String, String, &Py<PyString>, u32) {
-        (self.task_id(), self.job_id(), &self.node, self.attempt)
+    #[getter]
+    fn labels<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
+        crate::labels::to_dict(py, &self.labels)
+    }
+
+    fn __getnewargs__<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyTuple>> {
+        let (task, job) = (self.task_id(), self.job_id());
+        match self.labels.is_empty() {
+            true => (task, job, &self.node, self.attempt).into_pyobject(py),
+            false => (task, job, &self.node, self.attempt, self.labels(py)?).into_pyobject(py),
+        }
     }
 
     fn __repr__(&self) -> String {
-        let Self { task, job, node, attempt } = self;
+        let Self { task, job, node, attempt, .. } = self;
         format!("TaskContext(task_id='{task}', job_id='{job}', node='{node}', attempt={attempt})")
     }
 }
@@ -399,13 +419,14 @@ pub fn current(py: Python<'_>) -> PyResult<TaskContext> {
         return crate::log_records::task_of_record(py)?
             .ok_or_else(|| no_task("current() works only inside a task"));
     };
+    let labels = crate::labels::current(py, &attempt);
     #[cfg(feature = "debugger")]
     if let Some(row) = replay::get().map(|it| &it.row) {
         let node = PyString::new(py, &row.node).unbind();
-        return Ok(TaskContext { task: row.task, job: row.job, node, attempt: row.attempt });
+        return Ok(TaskContext { task: row.task, job: row.job, node, attempt: row.attempt, labels });
     }
     let node = NODE.get_or_init(py, || PyString::new(py, &worker.node).unbind()).clone_ref(py);
-    let (_, task, job) =
-        super::mailbox::current_call_in_full(py).unwrap_or((attempt.ticket, attempt.task, attempt.job));
-    Ok(TaskContext { task, job, node, attempt: attempt.number })
+    let served = super::mailbox::with_current_call(py, |call| (call.task, call.job));
+    let (task, job) = served.unwrap_or((attempt.task, attempt.job));
+    Ok(TaskContext { task, job, node, attempt: attempt.number, labels })
 }

@@ -6,7 +6,7 @@ use std::time::Instant;
 use hopstep_protocol::actors::{self, ActorReply, ActorRequest};
 use hopstep_protocol::usage::Spent;
 use hopstep_protocol::worker::{Ending, FromWorker};
-use hopstep_protocol::{JobId, Spec, TaskId, Ticket};
+use hopstep_protocol::{JobId, Labels, Spec, TaskId, Ticket};
 use pyo3::exceptions::PyValueError;
 use pyo3::intern;
 use pyo3::prelude::*;
@@ -39,17 +39,22 @@ static CALL: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
 
 /// The call that the calling code works for, if this is an actor. It may have been answered.
 #[inline]
-pub fn current_call_in_full(py: Python<'_>) -> Option<(Ticket, TaskId, JobId)> {
+pub fn with_current_call<T>(py: Python<'_>, look: impl FnOnce(&Served) -> T) -> Option<T> {
     let call = CALL.get(py)?.call_method1(py, intern!(py, "get"), (py.None(),)).ok()?;
-    Some(call.cast_bound::<CallIds>(py).ok()?.get().0)
+    Some(look(call.cast_bound::<Served>(py).ok()?.get()))
 }
 
 pub fn current_call(py: Python<'_>) -> Option<Ticket> {
-    current_call_in_full(py).map(|(ticket, ..)| ticket)
+    with_current_call(py, |call| call.ticket)
 }
 
 #[pyclass(frozen, module = "hopstep._core")]
-struct CallIds((Ticket, TaskId, JobId));
+pub struct Served {
+    ticket: Ticket,
+    pub task: TaskId,
+    pub job: JobId,
+    pub labels: Labels,
+}
 
 /// The constructor has returned, or has raised this.
 #[pyfunction]
@@ -156,8 +161,10 @@ impl Letter {
         let unseen = hopstep_tracer::unseen();
         let make =
             || py.import("contextvars")?.call_method1("ContextVar", ("hopstep_call",)).map(Bound::unbind);
-        let ids = CallIds((self.ticket, self.spec.call.task, self.spec.job));
-        CALL.get_or_try_init(py, make)?.call_method1(py, intern!(py, "set"), (ids,))?;
+        let Spec { call, job, .. } = &*self.spec;
+        let served =
+            Served { ticket: self.ticket, task: call.task, job: *job, labels: call.options.labels().clone() };
+        CALL.get_or_try_init(py, make)?.call_method1(py, intern!(py, "set"), (served,))?;
         let (mut args, kwargs) = task::load_arguments(instance.py(), &mut self.inputs, |_, _, _| ())?;
         let method = match self.name().rsplit('.').next().unwrap_or_default() {
             name @ ("__ray_ready__" | "__ray_terminate__") => {

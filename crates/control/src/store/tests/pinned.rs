@@ -154,6 +154,14 @@ async fn entries_and_rows_have_the_bytes_that_are_on_users_disks() {
 }
 
 #[test]
+fn labels_have_the_bytes_that_are_on_users_disks() {
+    let mut options = Options::default();
+    options.set_labels(hopstep_protocol::Labels::new([("order", "O-17"), ("a", "")]).unwrap());
+    let bytes = encode(&options.store()).unwrap();
+    assert!(bytes.ends_with(b"\x01\x04\x02\x01a\x00\x05order\x04O-17\x00\x00\x00"), "{}", hex(&bytes));
+}
+
+#[test]
 fn a_stores_id_follows_its_address() {
     let (voter, bytes) =
         (RaftNode { name: "n0".into(), address: "a:1".into(), store: StoreId(42) }, b"\x02n0\x06a:1\x002a");
