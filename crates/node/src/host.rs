@@ -8,6 +8,7 @@ use hopstep_control::{Control, boot_time};
 use hopstep_net::Net;
 use hopstep_protocol::ObjectId;
 use hopstep_protocol::peer::Message;
+use hopstep_protocol::peer::warming::Lesson;
 use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::stacks::Frame;
 use hopstep_protocol::wire::SHARED_BYTES;
@@ -160,6 +161,14 @@ impl Host for NodeHost {
         needs: hopstep_protocol::Needs,
     ) {
         self.workers.start(worker, session, profile, needs);
+    }
+
+    fn lesson(&self, code: hopstep_protocol::BlobId) -> Lesson {
+        self.workers.servers.lesson(code)
+    }
+
+    fn learn(&mut self, profile: &Profile, needs: hopstep_protocol::Needs, lesson: Lesson) {
+        self.workers.servers.learn(profile, needs, lesson);
     }
 
     fn name_of_gpu(&self, index: u64) -> String {

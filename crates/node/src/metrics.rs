@@ -125,6 +125,7 @@ pub fn page(name: &str, runtime: &Runtime<NodeHost>) -> String {
         ("tasks_paused", "Tasks that a debugger has paused here", stats.tasks_paused),
         ("objects", "Results and values held here", stats.objects),
         ("workers", "Worker processes", stats.workers),
+        ("fork_servers", "Processes that fork workers", runtime.host.workers.servers.count() as u64),
         (
             "ring_threads",
             "Threads that help a busy node with its workers' messages",
@@ -149,6 +150,8 @@ pub fn page(name: &str, runtime: &Runtime<NodeHost>) -> String {
         ("tasks_failed", "Attempts that raised, timed out or lost their worker", activity.failed),
         ("tasks_retried", "Attempts after a task's first", stats.tasks_retried),
         ("tasks_backed_up", "Backups of tasks whose nodes were silent", stats.tasks_backed_up),
+        ("workers_started", "Worker processes that have been started", stats.workers_started),
+        ("copied_bytes", "Bytes of large values and code that have come here", stats.copied_bytes),
         ("messages_sent", "Messages sent to other peers", traffic.messages_sent),
         ("batches_sent", "Batches of messages sent", traffic.batches_sent),
         ("batches_received", "Batches of messages received", traffic.batches_received),

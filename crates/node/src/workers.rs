@@ -30,7 +30,7 @@ struct Worker {
 
 /// Dropping this kills every worker.
 pub struct Workers {
-    servers: ForkServers,
+    pub servers: ForkServers,
     doorbell: AsyncFd<Arc<Doorbell>>,
     pub rings: Rings,
     all: FxHashMap<WorkerId, Worker>,

@@ -1,5 +1,7 @@
 //! Messages between peers. Each arrives once and in order, until the channel is reported lost.
 
+pub mod warming;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -157,6 +159,7 @@ pub enum Message {
     Actors(Box<crate::actors::ActorMessage>),
     /// Climbs from an attempt below a timeout: it has spent this much longer in starting up.
     StartingUp(Descendant, Duration),
+    Warming(Box<warming::WarmingMessage>),
     #[cfg(feature = "debugger")]
     Debug(Box<debug::Debug>),
 }

@@ -70,6 +70,10 @@ impl Blobs {
         if is_first { self.get(id).map_or(0, |blob| blob.bytes.len()) } else { 0 }
     }
 
+    pub fn is_awaited(&self, id: BlobId) -> bool {
+        self.awaited.contains_key(&id)
+    }
+
     pub fn is_awaited_from(&self, id: BlobId, peer: PeerId) -> bool {
         self.awaited.get(&id).is_some_and(|awaited| awaited.has_asked(peer))
     }
@@ -125,6 +129,14 @@ pub(crate) fn await_blob(
         rt.timers.set(Alarm::Blob(id), rt.now + PATIENCE);
     }
     true
+}
+
+/// For a blob that no attempt needs yet.
+pub(crate) fn fetch_blob(rt: &mut Runtime<impl Host>, id: BlobId, from: PeerId, client: u64) {
+    if !rt.blobs.stored.contains_key(&id) && !rt.blobs.is_awaited(id) {
+        rt.blobs.awaited.insert(id, Awaited { asked: Vec::new(), by: Vec::new() });
+        ask(rt, id, from, client);
+    }
 }
 
 fn ask(rt: &mut Runtime<impl Host>, id: BlobId, owner: PeerId, client: u64) {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hopstep_protocol::peer::Message;
+use hopstep_protocol::peer::warming::Lesson;
 use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::stacks::Frame;
 use hopstep_protocol::worker::{OfferCell, Profile, ToWorker};
@@ -103,6 +104,14 @@ pub trait Host: Sized {
         _: hopstep_protocol::Needs,
     ) {
     }
+
+    /// The imports that this node's workers of that code have made.
+    fn lesson(&self, _code: hopstep_protocol::BlobId) -> Lesson {
+        Lesson::default()
+    }
+
+    /// Makes those imports once, for all the workers that will be started with this profile.
+    fn learn(&mut self, _: &Profile, _: hopstep_protocol::Needs, _: Lesson) {}
 
     /// What `CUDA_VISIBLE_DEVICES` calls one of this node's GPUs.
     fn name_of_gpu(&self, index: u64) -> String {

@@ -98,6 +98,7 @@ impl<H: Host> Runtime<H> {
             Message::Survey(message) => survey::on_survey(self, from, *message),
             Message::Actors(message) => crate::actors::on_message(self, from, *message),
             Message::StartingUp(below, took) => executor::take_starting_up(self, from, below, took),
+            Message::Warming(message) => crate::warming::on_message(self, from, *message),
             Message::Late(task) => executor::take_late(self, from, task),
             Message::Survivor(message) => saved::on_survivor_message(self, from, *message),
             Message::JobSaved(job, saved) => saved::take_save_answer(self, job, saved),
@@ -201,6 +202,7 @@ impl<H: Host> Runtime<H> {
         objects::titles_lost_peer(self, peer);
         blobs::blobs_lost_peer(self, peer);
         objects::copies_lost_peer(self, peer);
+        crate::warming::warming_lost_peer(self, peer);
         saved::jobs_lost_peer(self, peer);
         survey::surveys_lost_peer(self, peer);
         crate::actors::actors_lost_peer(self, peer);

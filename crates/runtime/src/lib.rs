@@ -44,6 +44,7 @@ mod status;
 mod survey;
 mod tapes;
 mod timers;
+pub mod warming;
 mod workers;
 
 use std::collections::VecDeque;
@@ -87,6 +88,9 @@ pub struct Stats {
     pub tasks_paused: u64,
     pub objects: u64,
     pub workers: u64,
+    pub workers_started: u64,
+    /// Of the large values and code that nodes pass on, repeats too.
+    pub copied_bytes: u64,
     pub sessions: u64,
 }
 
@@ -114,6 +118,7 @@ pub struct Runtime<H: Host> {
     vacancies: vacancies::Vacancies,
     arrival_rate: arrival_rate::ArrivalRate,
     outbox: outbox::Outbox,
+    pub warming: warming::Warming,
     pub blobs: blobs::Blobs,
 
     pub owner: owner::Owner<H::Agent>,
@@ -160,6 +165,7 @@ impl<H: Host> Runtime<H> {
             vacancies: Default::default(),
             arrival_rate: Default::default(),
             outbox: Default::default(),
+            warming: Default::default(),
             blobs: Default::default(),
             objects: Default::default(),
             requests: Default::default(),
@@ -264,6 +270,8 @@ impl<H: Host> Runtime<H> {
             Alarm::Copies => objects::check_copies(self),
             Alarm::Blob(id) => blobs::ask_another_client(self, id),
             Alarm::Reap => workers::reap_workers(self),
+            Alarm::Warming => warming::look_again(self),
+            Alarm::Warmed(node) => warming::stop_awaiting(self, node),
             Alarm::Leftovers => objects::release_leftovers(self),
             Alarm::Release(object) => objects::release(self, object),
             Alarm::Unclaimed(later_owner) => objects::release_returned_refs_of(self, later_owner),

@@ -52,6 +52,7 @@ impl<H: Host> Runtime<H> {
             tasks_alive: (self.executor.len() - own_process) as u64,
             objects: self.objects.len() as u64,
             workers: (self.workers.len() - own_process) as u64,
+            workers_started: self.workers.count_started().into(),
             sessions,
             tasks_paused,
             ..self.counters

@@ -41,6 +41,9 @@ pub enum Alarm<A> {
     Pieces,
     Arguments,
     Reap,
+    Warming,
+    /// The node has had its time to get warm.
+    Warmed(PeerId),
     /// Ends the hold on a large value or a polled result, which was kept in case it is wanted again.
     Release(ObjectId),
     /// Until then, nobody is asked again for the refs inside this value.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hopstep_protocol::peer::Message;
+use hopstep_protocol::peer::warming::Lesson;
 use hopstep_protocol::saved::JobRequest;
 use hopstep_protocol::worker::{OfferCell, Profile, ToWorker};
 use hopstep_protocol::{Identity, PeerId, Role, Silence, Ticket, WorkerId};
@@ -34,6 +35,8 @@ pub struct SimHost {
     pub routes: BTreeMap<PeerId, PeerId>,
     /// For scenes: how much waits to be sent to each peer.
     pub backlog: usize,
+    /// For scenes: what its fork servers have been taught.
+    pub lessons: Vec<Lesson>,
 }
 
 pub fn identity() -> Identity {
@@ -67,6 +70,7 @@ impl SimHost {
             briefing: Vec::new(),
             routes: BTreeMap::new(),
             backlog: 0,
+            lessons: Vec::new(),
         }
     }
 }
@@ -138,6 +142,14 @@ impl Host for SimHost {
 
     fn start_worker(&mut self, worker: WorkerId, _: Option<PeerId>, _: &Profile, _: hopstep_protocol::Needs) {
         self.workers.insert(worker, Worker::new(self.me, worker));
+    }
+
+    fn lesson(&self, _: hopstep_protocol::BlobId) -> Lesson {
+        self.lessons.last().cloned().unwrap_or_default()
+    }
+
+    fn learn(&mut self, _: &Profile, _: hopstep_protocol::Needs, lesson: Lesson) {
+        self.lessons.push(lesson);
     }
 
     fn kill_worker(&mut self, worker: WorkerId) {

@@ -5,6 +5,7 @@
 
 mod choice;
 mod preloads;
+mod teaching;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -235,23 +236,35 @@ impl ForkServers {
         mut needs: Needs,
         descriptors: Descriptors,
     ) -> io::Result<()> {
-        let (code, mut variables) = (profile.code, std::mem::take(&mut needs.env));
-        variables.extend(profile.env.clone());
-        let given = self.lessons.variables(code);
-        needs.libraries.take_if(|_| given.is_none());
-        let environment =
-            Environment { threads: profile.threads, variables, given: given.unwrap_or_default() };
-        let mut asked_for = Preload::default();
-        for module in needs.preload.iter().cloned() {
-            asked_for.add(&Import { module, is_chosen: true });
-        }
-        if !asked_for.imports.is_empty() {
-            self.provide(&environment, code, &needs, &asked_for)
-                .into_iter()
-                .for_each(|it| _ = it.awaited_by.insert(code));
-        }
+        let (code, environment) = (profile.code, self.environment_for(profile, &mut needs));
+        let asked_for = needs.preload.iter().map(|it| Import { module: it.clone(), is_chosen: true });
+        self.await_imports(&environment, code, &needs, asked_for.collect());
         let (needs, at) = (Arc::new(needs), Instant::now());
         self.place(Order { worker, session, at, environment, code, needs, descriptors })
+    }
+
+    /// `needs` loses its libraries if no server can import them as the code would.
+    fn environment_for(&self, profile: &Profile, needs: &mut Needs) -> Environment {
+        let mut variables = std::mem::take(&mut needs.env);
+        variables.extend(profile.env.clone());
+        let given = self.lessons.variables(profile.code);
+        needs.libraries.take_if(|_| given.is_none());
+        Environment { threads: profile.threads, variables, given: given.unwrap_or_default() }
+    }
+
+    /// The version's workers are to wait for a server that has made these.
+    fn await_imports(&mut self, environment: &Environment, code: BlobId, needs: &Needs, all: Vec<Import>) {
+        let mut wanted = Preload::default();
+        all.iter().filter(|it| needs.permits(it)).for_each(|import| _ = wanted.add(import));
+        if !wanted.imports.is_empty()
+            && let Some(server) = self.provide(environment, code, needs, &wanted)
+        {
+            server.awaited_by.insert(code);
+        }
+    }
+
+    pub fn count(&self) -> usize {
+        self.all.len()
     }
 
     pub fn kill(&mut self, worker: WorkerId) {

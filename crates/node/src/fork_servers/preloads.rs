@@ -105,6 +105,13 @@ impl Lessons {
         known.take_if(|known| has_two_values || bytes(known) > MAX_VARIABLE_BYTES);
     }
 
+    /// Another node's word counts only until this one has learned something itself.
+    pub fn note_first_variables(&mut self, code: BlobId, set: &Variables) {
+        if !set.is_empty() && !self.variables.contains_key(&code) {
+            self.note_variables(code, &Variables::new(), set);
+        }
+    }
+
     /// Those to import a version's libraries under. `None` if each worker must import them itself.
     pub fn variables(&self, code: BlobId) -> Option<Variables> {
         self.variables.get(&code).cloned().unwrap_or_else(|| Some(Variables::new()))

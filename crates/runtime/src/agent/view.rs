@@ -63,6 +63,10 @@ pub mod timers {
     pub use crate::timers::{Alarm, Timers};
 }
 
+pub mod warming {
+    pub use crate::warming::teach;
+}
+
 pub mod workers {
     pub use crate::workers::{drain, fork_worker, kill, set_aside, workers_where};
 }

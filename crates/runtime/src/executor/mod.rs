@@ -131,6 +131,11 @@ impl<A: Records> Executor<A> {
         self.blocking_history.note_long_turn(function);
     }
 
+    /// Whether processes or memory are scarce here.
+    pub fn is_crowded(&self) -> bool {
+        self.admission.is_crowded()
+    }
+
     /// How many attempts wait for a process or for memory.
     pub fn deferred(&self) -> usize {
         self.deferred_by_client().map(|(_, count)| count as usize).sum()

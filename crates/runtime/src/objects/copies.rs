@@ -91,6 +91,12 @@ impl<A: crate::Records> super::Objects<A> {
         self.table.replace_held(held);
     }
 
+    /// Only for a large value that several nodes have fetched from here, as the next is then likely to need it too.
+    pub fn size_if_shared(&self, id: ObjectId) -> Option<u64> {
+        let copy = self.copies.whole.get(&CopyId::Value(id))?;
+        (copy.holders.len() > 1).then_some(copy.value.len() as u64)
+    }
+
     pub fn is_being_copied(&self, id: ObjectId) -> bool {
         self.copies
             .whole
@@ -333,6 +339,7 @@ fn forward(rt: &mut Runtime<impl Host>, id: CopyId, source: PeerId, to: PeerId) 
 /// Every sender starts from the beginning, so after a change of sender there are repeats and never a gap.
 fn take_piece(rt: &mut Runtime<impl Host>, from: PeerId, label: Label, offset: u64, piece: Bytes) {
     let (now, Label { id, source, total }) = (rt.now, label);
+    rt.counters.copied_bytes += piece.len() as u64;
     if offset == 0 && !piece.is_empty() && !rt.host.has_room_for(total) {
         drop_unused_values(rt);
     }

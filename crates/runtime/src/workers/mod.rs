@@ -38,6 +38,10 @@ impl Workers {
         Self { table: own_process.into_iter().collect(), started: 0, ending: Vec::new() }
     }
 
+    pub fn count_started(&self) -> u32 {
+        self.started
+    }
+
     /// The worker gets one more hold on the ref. False if it has exited.
     pub fn add_grant(&mut self, id: WorkerId, object: ObjectId) -> bool {
         self.table.get_mut(&id).map(|worker| worker.grants.count_up(object)).is_some()

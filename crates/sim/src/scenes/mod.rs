@@ -34,6 +34,7 @@ mod standing_catches;
 mod turns;
 mod unmarked;
 mod warm_nodes;
+mod warming;
 mod zones;
 
 use std::time::Duration;
