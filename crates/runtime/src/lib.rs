@@ -271,7 +271,7 @@ impl<H: Host> Runtime<H> {
             Alarm::Blob(id) => blobs::ask_another_client(self, id),
             Alarm::Reap => workers::reap_workers(self),
             Alarm::Warming => warming::look_again(self),
-            Alarm::Warmed(node) => warming::stop_awaiting(self, node),
+            Alarm::Warmed(node, client) => warming::stop_awaiting(self, node, client),
             Alarm::Leftovers => objects::release_leftovers(self),
             Alarm::Release(object) => objects::release(self, object),
             Alarm::Unclaimed(later_owner) => objects::release_returned_refs_of(self, later_owner),

@@ -42,8 +42,8 @@ pub enum Alarm<A> {
     Arguments,
     Reap,
     Warming,
-    /// The node has had its time to get warm.
-    Warmed(PeerId),
+    /// The node has had its time to get warm for the client.
+    Warmed(PeerId, u64),
     /// Ends the hold on a large value or a polled result, which was kept in case it is wanted again.
     Release(ObjectId),
     /// Until then, nobody is asked again for the refs inside this value.

@@ -9,7 +9,7 @@ use hopstep_protocol::peer::Message;
 use hopstep_protocol::peer::warming::{Order, WarmingMessage};
 use hopstep_protocol::worker::{Profile, Readiness};
 use hopstep_protocol::{Needs, ObjectId, PeerId, Spec, WorkerId};
-use rustc_hash::FxHashMap;
+use rustc_hash::FxHashSet;
 
 use crate::lanes::LaneId;
 use crate::timers::Alarm;
@@ -24,8 +24,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 #[derive(Default)]
 pub struct Warming {
-    /// The nodes that this peer has asked, and when.
-    awaited: FxHashMap<PeerId, Duration>,
+    /// The nodes that this peer has asked, each for a client.
+    awaited: FxHashSet<(PeerId, u64)>,
     /// What this node has been asked.
     orders: Vec<Underway>,
 }
@@ -43,9 +43,14 @@ struct Underway {
 
 impl Warming {
     /// From `ask` until the node is warm or lost, or has had its time.
-    pub fn is_awaited(&self, node: PeerId) -> bool {
-        self.awaited.contains_key(&node)
+    pub fn is_awaited(&self, node: PeerId, client: u64) -> bool {
+        self.awaited.contains(&(node, client))
     }
+}
+
+/// Whether this node is getting warm for the client, or is receiving a large value for it.
+pub fn is_under_way(rt: &Runtime<impl Host>, client: u64) -> bool {
+    rt.warming.orders.iter().any(|it| it.profile.client == client) || objects::is_copying_for(rt, client)
 }
 
 fn tell(rt: &mut Runtime<impl Host>, to: PeerId, message: WarmingMessage) {
@@ -54,11 +59,11 @@ fn tell(rt: &mut Runtime<impl Host>, to: PeerId, message: WarmingMessage) {
 
 /// Has the node get ready for tasks like this one. `teacher` is a node that has run some.
 pub fn ask(rt: &mut Runtime<impl Host>, node: PeerId, like: &Spec, teacher: Option<PeerId>) {
-    if rt.warming.is_awaited(node) || rt.peers.is_gone(node) {
+    let client = like.call.options.tenant.client;
+    if rt.peers.is_gone(node) || !rt.warming.awaited.insert((node, client)) {
         return;
     }
-    rt.warming.awaited.insert(node, rt.now);
-    rt.timers.set(Alarm::Warmed(node), rt.now + PATIENCE);
+    rt.timers.set(Alarm::Warmed(node, client), rt.now + PATIENCE);
     let sizes: Vec<_> =
         like.call.refs().filter_map(|id| Some((id, rt.objects.size_if_shared(id)?))).collect();
     let values = sizes.into_iter().map(|(id, size)| (objects::lend(rt, node, id), size)).collect();
@@ -67,9 +72,9 @@ pub fn ask(rt: &mut Runtime<impl Host>, node: PeerId, like: &Spec, teacher: Opti
     tell(rt, node, WarmingMessage::Order(order));
 }
 
-pub(crate) fn stop_awaiting(rt: &mut Runtime<impl Host>, node: PeerId) {
-    rt.warming.awaited.remove(&node);
-    rt.timers.cancel(Alarm::Warmed(node));
+pub(crate) fn stop_awaiting(rt: &mut Runtime<impl Host>, node: PeerId, client: u64) {
+    rt.warming.awaited.remove(&(node, client));
+    rt.timers.cancel(Alarm::Warmed(node, client));
 }
 
 /// Has the node's fork servers import the libraries that this node's workers of that profile have.
@@ -82,7 +87,7 @@ pub fn teach(rt: &mut Runtime<impl Host>, node: PeerId, profile: Profile) {
 pub(crate) fn on_message(rt: &mut Runtime<impl Host>, from: PeerId, message: WarmingMessage) {
     match message {
         WarmingMessage::Order(order) => take_order(rt, from, order),
-        WarmingMessage::Done => stop_awaiting(rt, from),
+        WarmingMessage::Done(client) => stop_awaiting(rt, from, client),
         WarmingMessage::AskLesson(_) | WarmingMessage::Lesson { .. } if from.is_guest() => {}
         WarmingMessage::AskLesson(profile) => teach(rt, from, profile),
         WarmingMessage::Lesson { profile, needs, lesson } => {
@@ -125,7 +130,7 @@ fn take_order(
 pub(crate) fn look_again(rt: &mut Runtime<impl Host>) {
     for mut order in std::mem::take(&mut rt.warming.orders) {
         if !has_room(rt) || rt.now >= order.began + PATIENCE || advance(rt, &mut order) {
-            tell(rt, order.from, WarmingMessage::Done);
+            tell(rt, order.from, WarmingMessage::Done(order.profile.client));
             objects::release_all(rt, order.values);
         } else {
             rt.warming.orders.push(order);
@@ -157,7 +162,9 @@ fn advance(rt: &mut Runtime<impl Host>, order: &mut Underway) -> bool {
 }
 
 pub(crate) fn warming_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
-    stop_awaiting(rt, peer);
+    for (_, client) in Vec::from_iter(rt.warming.awaited.iter().copied().filter(|(node, _)| *node == peer)) {
+        stop_awaiting(rt, peer, client);
+    }
     let ended: Vec<_> = rt.warming.orders.extract_if(.., |it| it.from == peer).collect();
     ended.into_iter().for_each(|order| objects::release_all(rt, order.values));
 }

@@ -10,15 +10,12 @@ use crate::{BlobId, Import, Needs, PeerId, Variables};
 pub enum WarmingMessage {
     /// Answered by `Done`, also if the node cannot do all of it.
     Order(Order),
-    Done,
+    /// For this client.
+    Done(u64),
     /// Between nodes. Answered by `Lesson`.
     AskLesson(Profile),
     /// Between nodes. It may come unasked.
-    Lesson {
-        profile: Profile,
-        needs: Needs,
-        lesson: Lesson,
-    },
+    Lesson { profile: Profile, needs: Needs, lesson: Lesson },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

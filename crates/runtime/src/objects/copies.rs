@@ -116,6 +116,24 @@ impl Copies {
     }
 }
 
+/// Whether a large value is on its way here that the client has made, or that one of its tasks waits for.
+pub fn is_copying_for(rt: &Runtime<impl Host>, client: u64) -> bool {
+    let is_its = |waiter: &Waiter| {
+        let ticket = match waiter {
+            Waiter::Attempt(ticket) => Some(*ticket),
+            Waiter::Request(key) => rt.requests.get(key).map(|request| request.by),
+            _ => None,
+        };
+        let attempt = ticket.and_then(|it| rt.executor.get(&it));
+        attempt.is_some_and(|it| it.spec.call.options.tenant.client == client)
+    };
+    rt.objects.copies.incoming.keys().any(|(id, _)| match id {
+        CopyId::Value(id) if id.0.origin == client => true,
+        CopyId::Value(id) => rt.objects.table.get(id).is_some_and(|it| it.waiters.iter().take(4).any(is_its)),
+        CopyId::Code(_) => false,
+    })
+}
+
 /// Has the host count a value against its memory, and move a large one to where workers can map it.
 pub(super) fn keep_large(host: &mut impl Host, id: ObjectId, outcome: &mut Outcome) {
     if let Outcome::Value(Payload { bytes, .. }) = outcome

@@ -19,7 +19,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 pub use self::contents::{offer_loans, take_offer};
 pub use self::copies::{
     BACKLOG_BYTES, PIECE_BYTES, SEND_EVERY, check_copies, copies_lost_peer, drop_copy_of_code,
-    drop_unused_values, on_copy_message, on_value_moved, send_pieces, serve_code,
+    drop_unused_values, is_copying_for, on_copy_message, on_value_moved, send_pieces, serve_code,
 };
 pub use self::held::Replacer;
 pub use self::invariants::assert_invariants;

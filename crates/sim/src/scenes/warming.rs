@@ -70,7 +70,7 @@ impl Scene {
     }
 
     fn is_awaited(&self) -> bool {
-        self.client.warming.is_awaited(NODE)
+        self.client.warming.is_awaited(NODE, CLIENT.0)
     }
 }
 
