@@ -261,6 +261,17 @@ def wait_after(d, **when):
     d.fail("into", "StillWaiting")
 
 
+def land_late(d, waits=1, **ending):
+    """`into` is still waiting. So is each of the waits that follow it, but the last."""
+    sent, back = (dict(vars(row)) for row in (d.find(op="into"), d.back("into")))
+    d.fail("into", "StillWaiting")
+    for turn in range(1, waits + 1):
+        call, at = f"wait {turn}", back["at"] + turn * 1e-6
+        outcome = ending if turn == waits else {"got": None, "error": "StillWaiting"}
+        d.rows.append(Row(**sent | {"op": "wait", "call": call, "at": at}))
+        d.rows.append(Row(**back | {"call": call, "at": at} | outcome))
+
+
 def restart_after(d, *fault, **when):
     open_earlier(d)
     d.fault(*fault, **when)
@@ -427,7 +438,13 @@ DOCTORINGS = {
         lambda d: detach_slowly(d, "flaky", "n3", 7),
         lambda d: detach_slowly(d, "link", "n0", 7),
     ],
-    "no_stop_is_missed": [
+    "no_stop_comes_late": [
+        land_late,
+        lambda d: land_late(d, waits=3),
+        lambda d: (d.fault("kill", "n3", after=-1), land_late(d)),
+    ],
+    "no_stop_fails_to_come": [
+        lambda d: land_late(d, got=None, error="TaskFinished"),
         lambda d: d.fail("into", "StillWaiting"),
         lambda d: (d.fault("kill", "n3", after=-1), d.fail("into", "StillWaiting")),
         lambda d: (d.fault("kill", "n0"), d.add("missed", d.during)),
@@ -657,6 +674,15 @@ def test_a_doctored_record_is_caught(rule):
         doctor = Doctor()
         doctoring(doctor)
         assert rule in doctor.verdict(), index
+
+
+def test_each_wait_without_a_cause_breaks_one_of_the_two_rules_for_stops():
+    late, never = Doctor(), Doctor()
+    land_late(late, waits=3)
+    land_late(never, waits=3, got=None, error="StillWaiting")
+    never.add("missed", never.during)
+    assert {rule: len(it) for rule, it in late.verdict().items()} == {"no_stop_comes_late": 3}
+    assert {rule: len(it) for rule, it in never.verdict().items()} == {"no_stop_fails_to_come": 5}
 
 
 @pytest.mark.parametrize("mode", ["marked", "caught"])

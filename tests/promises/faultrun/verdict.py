@@ -6,7 +6,7 @@ import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
-from .history import MOVES, PLACES, History, Pause
+from .history import LANDINGS, MOVES, PLACES, History, Pause
 from .record import Row
 
 BOUND = 5.0
@@ -253,17 +253,36 @@ def landings_are_exact(history):
             yield call
 
 
-@rule
-def no_stop_is_missed(history):
+def _waits_without_cause(history: History) -> Iterator[Row]:
     """The workload's own code keeps only an untidy job's first stop waiting, with its imports."""
     for call in _commands(history):
         waiting = call.error == "StillWaiting" and call.op != "arm"
-        # A stop that never comes is judged below.
+        # Any fault excuses the waits for a stop that never comes, as its `missed` row is judged.
         since = 0 if history.of("missed", call.label) else call.at - RESEND
         first = not any(it.label == call.label and it.begun < call.at for it in history.pauses)
         importing = first and history.visit(call.label).story in UNTIDY
         if waiting and not importing and not history.troubles(call.label, call.ended, since):
             yield call
+
+
+def _came_later(history: History, waiting: Row) -> bool:
+    """Whether the engineer waited on, and that ended in a stop."""
+    later = (call for call in history.of("call", waiting.label) if call.at > waiting.at)
+    ends = (
+        call for call in later if call.op in (*LANDINGS, *MOVES) and call.error != "StillWaiting"
+    )
+    end = next(ends, None)
+    return bool(end and end.op == "wait" and end.got)
+
+
+@rule
+def no_stop_comes_late(history):
+    return (call for call in _waits_without_cause(history) if _came_later(history, call))
+
+
+@rule
+def no_stop_fails_to_come(history):
+    yield from (call for call in _waits_without_cause(history) if not _came_later(history, call))
     for row in history.rows["missed"]:
         events = history.of("event", row.label)
         dropped = {event.task for event in events if event.event == "breakpoints_dropped"}
