@@ -46,6 +46,9 @@ def test_an_open_loop_offers_its_rate_and_checks_every_answer(shared_cluster, en
     assert (report["nodes"], report["machines"]) == (4, 1)
     assert len(report["job_p99_ms_by_second"]) == 3
     assert "no session stepped" in report["shortfalls"]
+    (client,) = report["footprint"]["clients"]
+    assert 2 <= client["reached"] <= 4 and 0 < client["filled"] < 4
+    assert report["footprint"]["new_processes"] > 0 == report["footprint"]["copies"]
 
 
 def test_a_rush_drops_jobs_and_fails_no_check(make_cluster):
@@ -167,6 +170,9 @@ def test_shards_start_together_and_merge(shared_cluster, tmp_path):
         (["--fault", "kill@99"], "after the run"),
         (["--fault", "kill@1", "--cluster", "elsewhere.json"], "only a local cluster"),
         (["--shard", "0/2", "--rate", 5], "need --cluster"),
+        (["--spot", 1, "--cluster", "elsewhere.json"], "only a local cluster"),
+        (["--spot", 99], "after the run"),
+        (["--deploy", 1, "--rush", 2], "cannot go with --rush"),
         (["--cluster", "missing.json"], "missing.json"),
         (["--merge", __file__], f"cannot merge {__file__}"),
     ],

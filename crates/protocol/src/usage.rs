@@ -25,6 +25,16 @@ pub struct Usage {
     pub lag: Lag,
     /// The few that have run longest, of those that wait for no other task.
     pub old_tasks: Vec<OldTask>,
+    pub workers_started: u64,
+    pub received: Received,
+}
+
+/// The large values that other peers have begun to send to a node, since its start.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Received {
+    pub copies: u64,
+    /// Those of a value that had come before.
+    pub repeats: u64,
 }
 
 /// How many milliseconds a node's workers have lately taken to answer it. That does not depend on their tasks.

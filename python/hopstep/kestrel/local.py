@@ -41,7 +41,7 @@ def signal_machine(pid: int, number: signal.Signals) -> None:
         unvisited += children(child)
 
 
-def _hopstep(*args: object) -> str:
+def run_hopstep(*args: object) -> str:
     command = [*HOPSTEP, *map(str, args)]
     # In its own session, a Ctrl-C cannot cut a `down` short.
     done = subprocess.run(command, capture_output=True, text=True, start_new_session=True)
@@ -65,24 +65,23 @@ class LocalCluster:
         """Starts the nodes that are not running."""
         zones = ["--zones", self.zones] if self.zones else []
         size = "--nodes", self.nodes, "--workers", self.workers
-        _hopstep("up", *size, *zones, "--dir", self.folder)
+        run_hopstep("up", *size, *zones, "--dir", self.folder)
 
     def pids(self, zone: str | None = None) -> dict[str, int]:
-        rows = json.loads(_hopstep("status", "--json", "--cluster", self.file))["nodes"]
+        rows = json.loads(run_hopstep("status", "--json", "--cluster", self.file))["nodes"]
         return {row["name"]: row["pid"] for row in rows if zone in (None, row["zone"])}
 
 
 @contextlib.contextmanager
-def local_cluster(nodes: int, workers: int | None, zones: int | None) -> Iterator[LocalCluster]:
-    """Unless `workers` is given, the nodes share this host's cores."""
+def local_cluster(nodes: int, workers: int, zones: int | None) -> Iterator[LocalCluster]:
     with tempfile.TemporaryDirectory(prefix="kestrel-") as folder:
-        cluster = LocalCluster(Path(folder), nodes, workers or max(1, cores() // nodes), zones)
+        cluster = LocalCluster(Path(folder), nodes, workers, zones)
         try:
             cluster.up()
             yield cluster
         except BaseException:
             # The first failure says more than one from a cluster that never started.
             with contextlib.suppress(RunError):
-                _hopstep("down", "--dir", folder)
+                run_hopstep("down", "--dir", folder)
             raise
-        _hopstep("down", "--dir", folder)
+        run_hopstep("down", "--dir", folder)

@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterator
 import hopstep
 
 from .errors import RunError
-from .local import LocalCluster, local_cluster
+from .local import LocalCluster, cores, local_cluster
 
 
 def number(
@@ -65,15 +65,19 @@ def given_cluster(args: argparse.Namespace) -> str | None:
 
 
 @contextlib.contextmanager
-def connect(args: argparse.Namespace) -> Iterator[tuple[str, LocalCluster | None]]:
-    """Connects to the cluster that the options name, and gives its file. Starts it if need be."""
+def connect(args: argparse.Namespace, later: int = 0) -> Iterator[tuple[str, LocalCluster | None]]:
+    """Connects to the cluster that the options name, and gives its file.
+
+    Starts it if need be, but for the number of nodes that the caller adds `later`.
+    """
     with contextlib.ExitStack() as cleanup:
         file, local = given_cluster(args), None
         if file and args.zones:
             raise RunError("--zones is for a local cluster: a running one has its own")
         if file is None:
             nodes = args.nodes or args.default_nodes
-            local = cleanup.enter_context(local_cluster(nodes, args.workers, args.zones))
+            workers = args.workers or max(1, cores() // nodes)
+            local = cleanup.enter_context(local_cluster(nodes - later, workers, args.zones))
             file = local.file
         try:
             hopstep.init(file)

@@ -49,6 +49,8 @@ pub struct Counts {
 #[derive(Default, Serialize)]
 pub struct NodeRow {
     pub name: String,
+    /// Its peer id, which is new whenever its totals start again.
+    pub life: String,
     pub answered: bool,
     pub slots: u32,
     pub workers: u32,
@@ -60,6 +62,9 @@ pub struct NodeRow {
     pub slow: bool,
     pub memory_used: Option<u64>,
     pub memory_total: Option<u64>,
+    pub workers_started: u64,
+    pub values_received: u64,
+    pub values_received_again: u64,
 }
 
 #[derive(Serialize)]
@@ -72,6 +77,8 @@ pub struct ClientRow {
     pub counts: Counts,
     /// The one that it runs most.
     pub function: String,
+    /// Where it has had tasks in the last minute.
+    pub nodes: Vec<String>,
 }
 
 #[derive(Serialize)]
@@ -106,6 +113,7 @@ struct ClientSum {
     activity: Activity,
     /// The weight of each function, over the nodes where it is the client's busiest.
     functions: BTreeMap<String, (u64, u64)>,
+    nodes: Vec<String>,
 }
 
 impl From<Activity> for Counts {
@@ -131,7 +139,7 @@ impl Report {
         let survey = Survey { question: Question::Usage, asks_nodes: true, clients: Vec::new(), within };
         let responses = tool.survey(survey)?;
         let mut old_tasks = Vec::new();
-        for Response { name, answer, .. } in responses {
+        for Response { peer, name, answer, .. } in responses {
             let usage = usage_in(answer);
             old_tasks.extend(usage.iter().flat_map(|it| &it.old_tasks).map(|old| OldTaskRow {
                 task_id: old.task.to_string(),
@@ -140,8 +148,8 @@ impl Report {
                 node: name.clone(),
                 running_seconds: old.running_for.as_secs_f64(),
             }));
-            nodes.push(NodeRow::new(name, usage.as_ref()));
-            usage.into_iter().for_each(|usage| add(usage, &mut clients, &mut functions));
+            nodes.push(NodeRow { life: peer.to_string(), ..NodeRow::new(name.clone(), usage.as_ref()) });
+            usage.into_iter().for_each(|usage| add(&name, usage, &mut clients, &mut functions));
         }
         let usual = Lag::usual(nodes.iter().filter_map(|row| row.lag_ms.map(Lag)));
         for row in &mut nodes {
@@ -175,6 +183,7 @@ impl Report {
 }
 
 fn add(
+    node: &str,
     usage: Usage,
     clients: &mut BTreeMap<PeerId, ClientSum>,
     functions: &mut BTreeMap<String, FunctionUsage>,
@@ -182,6 +191,7 @@ fn add(
     for row in usage.clients {
         let sum = clients.entry(PeerId(row.client)).or_default();
         sum.user = cell(&row.user);
+        sum.nodes.push(node.into());
         sum.activity.add(&row.activity);
         let (function, (demand, finished)) = row.busiest;
         let weight = sum.functions.entry(cell(&function)).or_default();
@@ -202,6 +212,7 @@ impl NodeRow {
         usage.clients.iter().for_each(|client| activity.add(&client.activity));
         Self {
             name,
+            life: String::new(),
             answered: true,
             slots: usage.slots,
             workers: usage.workers,
@@ -212,12 +223,15 @@ impl NodeRow {
             slow: false,
             memory_used: usage.memory.map(|memory| memory.used),
             memory_total: usage.memory.map(|memory| memory.total),
+            workers_started: usage.workers_started,
+            values_received: usage.received.copies,
+            values_received_again: usage.received.repeats,
         }
     }
 }
 
 impl ClientRow {
-    fn new(client: PeerId, ClientSum { user, activity, functions }: ClientSum, running: u64) -> Self {
+    fn new(client: PeerId, ClientSum { user, activity, functions, nodes }: ClientSum, running: u64) -> Self {
         let busiest = functions.into_iter().max_by_key(|(_, weight)| *weight);
         Self {
             client: client.to_string(),
@@ -225,6 +239,7 @@ impl ClientRow {
             share: activity.running as f64 / running.max(1) as f64,
             counts: activity.into(),
             function: busiest.map(|(function, _)| function).unwrap_or_default(),
+            nodes,
         }
     }
 }

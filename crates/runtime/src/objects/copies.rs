@@ -358,6 +358,9 @@ fn forward(rt: &mut Runtime<impl Host>, id: CopyId, source: PeerId, to: PeerId) 
 fn take_piece(rt: &mut Runtime<impl Host>, from: PeerId, label: Label, offset: u64, piece: Bytes) {
     let (now, Label { id, source, total }) = (rt.now, label);
     rt.counters.copied_bytes += piece.len() as u64;
+    if let (CopyId::Value(value), 0, false) = (id, offset, piece.is_empty()) {
+        rt.tally.note_copy(value);
+    }
     if offset == 0 && !piece.is_empty() && !rt.host.has_room_for(total) {
         drop_unused_values(rt);
     }

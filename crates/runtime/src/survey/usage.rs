@@ -5,9 +5,9 @@ use std::hash::BuildHasher;
 use std::time::Duration;
 
 use hopstep_protocol::usage::{
-    Activity, ClientUsage, FunctionUsage, Latency, Memory, OldTask, Split, Usage, WINDOW,
+    Activity, ClientUsage, FunctionUsage, Latency, Memory, OldTask, Received, Split, Usage, WINDOW,
 };
-use hopstep_protocol::{Tenant, Ticket};
+use hopstep_protocol::{ObjectId, Tenant, Ticket};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use smol_str::SmolStr;
 
@@ -26,6 +26,8 @@ const MAX_TOTALLED: usize = 100;
 const MAX_TOTALLED_NAME_BYTES: usize = 128;
 const OLD_AFTER: Duration = Duration::from_secs(5);
 const MAX_OLD_TASKS: usize = 5;
+/// A value that comes again after this many others counts as new.
+const REMEMBERED_VALUES: usize = 1024;
 
 #[derive(Default)]
 pub struct Tally {
@@ -36,6 +38,8 @@ pub struct Tally {
     pub memory: Option<Memory>,
     /// When each ended, and its length. Each is shorter than those before it.
     stalls: VecDeque<(Duration, Duration)>,
+    received: Received,
+    latest_values: VecDeque<ObjectId>,
 }
 
 /// Since the node's start.
@@ -141,6 +145,16 @@ impl Tally {
         self.stalls.push_back((now, length));
     }
 
+    pub fn note_copy(&mut self, value: ObjectId) {
+        self.received.copies += 1;
+        if self.latest_values.contains(&value) {
+            self.received.repeats += 1;
+        } else {
+            self.latest_values.truncate(REMEMBERED_VALUES - 1);
+            self.latest_values.push_front(value);
+        }
+    }
+
     pub fn totals(&self) -> Totals {
         let mut totals = self.earlier.clone();
         self.periods.iter().for_each(|period| totals.add(period));
@@ -230,6 +244,8 @@ pub(super) fn report_usage(rt: &Runtime<impl Host>) -> Usage {
         stall: rt.tally.stalls.iter().find(|it| rt.now < it.0 + WINDOW).map(|it| it.1).unwrap_or_default(),
         lag: rt.balance.lag(),
         old_tasks: old_tasks(rt),
+        workers_started: stats.workers_started,
+        received: rt.tally.received,
         clients: busiest(clients, |row| &row.activity),
         functions: busiest(functions, |row| &row.activity),
     }

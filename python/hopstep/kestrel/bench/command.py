@@ -1,6 +1,7 @@
 """The options of `hopstep bench`, and the run that they ask for."""
 
 import argparse
+import contextlib
 import importlib.util
 import json
 import math
@@ -20,8 +21,9 @@ from . import report, text
 from .engineers import NODES_PER_COLD_ROUND
 from .entries import ENTRIES
 from .neighbours import NEIGHBOURS
-from .plan import AFTER_RUSH_S, Fault, Plan, Rush
+from .plan import AFTER_RUSH_S, DEPLOY_S, SETTLE_S, Fault, Plan, Rush, draw_restarts
 from .run import Stage, run, saturate
+from .spots import spot_machines
 
 MAX_SESSIONS = 60
 DEFAULT_LOAD = 0.7
@@ -107,6 +109,18 @@ def _add_engineer_options(parser: argparse.ArgumentParser) -> None:
         help="kill, freeze or slow a local node, or attach to a running job; may be repeated",
     )
     add("--outside-faults", action="store_true", help="expect nodes to be lost by other means")
+    add(
+        "--deploy",
+        type=number(float, 0),
+        metavar="SECOND",
+        help=f"from then, each generator restarts with new code and tables within {DEPLOY_S:g} s",
+    )
+    add(
+        "--spot",
+        type=number(float, 0),
+        metavar="SECOND",
+        help="half of the local nodes have no vote, and a fifth of those are replaced then",
+    )
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:
@@ -125,6 +139,7 @@ def _check(args: argparse.Namespace) -> None:
     kinds = {fault.kind for fault in args.fault}
     debugs = (args.sessions and not args.undebugged) or args.pause or "attach" in kinds
     sharded, fixed_load = args.shard[1] > 1, args.rate or args.closed
+    deploys, has_spots = args.deploy is not None, args.spot is not None
     refusals = [
         (debugs and not has_debugger(), "this build has no debugger"),
         (kinds - {"attach"} and given_cluster(args), "only a local cluster's nodes can be harmed"),
@@ -140,6 +155,11 @@ def _check(args: argparse.Namespace) -> None:
         (args.record and not has_debugger(), "this build has no debugger, so it records nothing"),
         (args.rush and args.entry == "saved", "--rush needs --entry remote"),
         ("table" in args.beside and args.entry == "saved", "each saved job would store the table"),
+        (has_spots and given_cluster(args), "only a local cluster can be given spot machines"),
+        (has_spots and args.nodes == 1, "--spot needs two nodes or more"),
+        (has_spots and kinds - {"attach"}, "--spot cannot go with another outage"),
+        (has_spots and args.spot >= args.duration, "the spot machines would go after the run"),
+        (deploys and args.rush, "--deploy cannot go with --rush"),
     ]
     for name in args.beside:
         if (library := NEIGHBOURS[name]) and not importlib.util.find_spec(library):
@@ -166,6 +186,12 @@ def _plan(args: argparse.Namespace, local: LocalCluster | None) -> Plan:
         raise UsageError("checkouts and cold steps need engineers: see --sessions and --undebugged")
     if args.cold_steps and len(nodes) < NODES_PER_COLD_ROUND:
         raise UsageError(f"--cold-steps needs {NODES_PER_COLD_ROUND} nodes or more")
+    restarts: tuple[float, ...] = ()
+    if args.deploy is not None:
+        restarts = draw_restarts(args.seed, shards * generators, args.deploy)
+        if max(restarts) >= args.duration:
+            least = math.ceil(max(restarts) + SETTLE_S) + 1
+            raise UsageError(f"a restart is due after the run: give --duration {least} or more")
     return Plan(
         seed=args.seed,
         size=args.size,
@@ -185,15 +211,19 @@ def _plan(args: argparse.Namespace, local: LocalCluster | None) -> Plan:
         beside=tuple(sorted(set(args.beside))),
         cold_steps=args.cold_steps,
         pace=args.pace,
+        restarts=restarts,
+        spot=args.spot,
     )
 
 
 def _measure(args: argparse.Namespace) -> report.Report:
     _check(args)
     steps_per_ms = args.steps_per_ms or market.steps_per_ms()
-    with connect(args) as (cluster, local):
+    later = 0 if args.spot is None else (args.nodes or args.default_nodes) // 2
+    with connect(args, later) as (cluster, local), contextlib.ExitStack() as cleanup:
+        spots = cleanup.enter_context(spot_machines(local, later)) if local and later else None
         plan = _plan(args, local)
-        stage = Stage(cluster, local, args.shard[0], args.start_at, steps_per_ms)
+        stage = Stage(cluster, local, args.shard[0], args.start_at, steps_per_ms, spots)
         saturation = 0.0
         if not (args.rate or args.closed):
             print("Finding saturation...", file=sys.stderr)
@@ -205,7 +235,7 @@ def _measure(args: argparse.Namespace) -> report.Report:
                 rush = Rush(round(saturation * args.rush), plan.duration)
                 plan = replace(plan, rush=rush, duration=plan.duration + AFTER_RUSH_S)
         print(f"Running for {plan.duration:g} s...", file=sys.stderr)
-        tally = run(plan, stage)
+        tally = run(plan, stage, has_footprint=stage.shard == 0)
     tally.counts["saturation"] = round(saturation)
     return {"steps_per_ms": steps_per_ms} | report.summarise(asdict(plan), [stage.shard], tally)
 

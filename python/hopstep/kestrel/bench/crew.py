@@ -14,14 +14,15 @@ from .plan import Window
 from .roles import Role
 from .tally import Tally
 
-Casting = tuple[Callable[[], Role], str]
-"""How to make a role, and the node that its client connects through."""
+Casting = tuple[Callable[[], Role], str | None]
+"""How to make a role, and the node that its client connects through, unless it connects itself."""
 
 
 def _play(casting: Casting, cluster: str, record: float, pipe: Connection) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     make, node = casting
-    hopstep.init(cluster, node=node, record=record)
+    if node:
+        hopstep.init(cluster, node=node, record=record)
     role = make()
     # A full collection over the prepared orders would show up as job latency.
     gc.freeze()

@@ -4,14 +4,15 @@ import queue
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from types import ModuleType
 from typing import Any, NamedTuple, Protocol
 
 import hopstep
 
+from ..freight import pricing
 from ..freight.answers import Answer
 from ..freight.model import Order, Price
 from ..freight.orders import docket
-from ..freight.pricing import price_route
 
 PATIENCE_S = 60.0
 """A job that has not ended this long after the last one was due has failed."""
@@ -47,8 +48,10 @@ class Entry(Protocol):
 class Remote:
     """Jobs enter by `.remote()`, and one thread waits for them all."""
 
-    def __init__(self, rate_table: object = None, deadline: float | None = None) -> None:
-        self._task = price_route.options(deadline=deadline) if deadline else price_route
+    def __init__(
+        self, rate_table: object = None, deadline: float | None = None, tasks: ModuleType = pricing
+    ) -> None:
+        self._task = tasks.price_route.options(deadline=deadline) if deadline else tasks.price_route
         self._rate_table = rate_table
         self._jobs: dict[hopstep.ObjectRef[Price], Job] = {}
 
@@ -75,7 +78,8 @@ class Remote:
 class Saved:
     """Jobs enter by `submit`. That and `result` both block, so each job in flight has a thread."""
 
-    def __init__(self) -> None:
+    def __init__(self, tasks: ModuleType = pricing) -> None:
+        self._task = tasks.price_route
         self._threads = ThreadPoolExecutor(MAX_SAVED_JOBS_IN_FLIGHT)
         self._ended: queue.SimpleQueue[Future[Price]] = queue.SimpleQueue()
         self._jobs: dict[Future[Price], Job] = {}
@@ -88,9 +92,8 @@ class Saved:
         self._jobs[future] = job
         future.add_done_callback(self._ended.put)
 
-    @staticmethod
-    def _price(order: Order, number: int) -> Price:
-        price: Price = hopstep.submit(price_route, order, docket(number)).result(PATIENCE_S)
+    def _price(self, order: Order, number: int) -> Price:
+        price: Price = hopstep.submit(self._task, order, docket(number)).result(PATIENCE_S)
         return price
 
     def collect(self, timeout: float) -> Ended:

@@ -68,18 +68,30 @@ class Batch:
 
 def check_out(folder: Path, engineer: int) -> ModuleType:
     """Gives this process its own version of the pricing tasks, which imports pandas."""
-    copy = folder / f"engineer-{engineer}" / "freight"
+    more = f"import pandas\n\nCHECKOUT = pandas.Series([{engineer}])"
+    return import_version(folder / f"engineer-{engineer}", more)
+
+
+def import_version(folder: Path, more: str) -> ModuleType:
+    """Imports a copy of the pricing tasks that has `more` source."""
+    copy = folder / "freight"
     shutil.copytree(landmarks.FILE.parent, copy, ignore=shutil.ignore_patterns("__pycache__"))
     # At the end, so that the landmarks' lines stay where they are.
     with (copy / landmarks.FILE.name).open("a", encoding="utf-8") as source:
-        source.write(f"\n\nimport pandas\n\nCHECKOUT = pandas.Series([{engineer}])\n")
+        source.write(f"\n\n{more}\n")
     sys.path.insert(0, str(copy.parent))
     return importlib.import_module("freight.pricing")
 
 
-def put_rate_table() -> "hopstep.ObjectRef[Any]":
-    """The price of every distance at every rate."""
+def rate_table(release: int = 0) -> Any:
+    """The price of every distance at every rate. Releases differ where no quote looks."""
     import numpy
 
     kms, rates = (numpy.arange(count, dtype="int64") for count in (TABLE_KMS, TABLE_RATES))
-    return hopstep.put(numpy.outer(kms, rates))
+    table = numpy.outer(kms, rates)
+    table[0, 0] = release
+    return table
+
+
+def put_rate_table() -> "hopstep.ObjectRef[Any]":
+    return hopstep.put(rate_table())

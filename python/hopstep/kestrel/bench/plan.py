@@ -1,5 +1,6 @@
 """What one run does, and when."""
 
+import random
 import time
 from dataclasses import dataclass
 
@@ -16,6 +17,10 @@ class Fault:
 
 RUSH_DEADLINE_S = 1.0
 AFTER_RUSH_S = 5.0
+DEPLOY_S = 10.0
+"""Every generator restarts within this time."""
+SETTLE_S = 5.0
+"""Jobs should be quick again this long after the last restart, or the loss of spot machines."""
 
 
 @dataclass(frozen=True)
@@ -58,13 +63,31 @@ class Plan:
     """Commands a second, for each engineer."""
     rush: Rush | None = None
     """With one, every production job has a deadline."""
+    restarts: tuple[float, ...] = ()
+    """In a deploy, the second at which each generator of all shards is replaced."""
+    spot: float | None = None
+    """The second at which spot machines are taken away."""
 
     def median_steps(self, steps_per_ms: int) -> float:
         return MEDIAN_TASK_MS[self.size] * steps_per_ms
 
     @property
     def harms_nodes(self) -> bool:
-        return self.outside_faults or any(fault.kind != "attach" for fault in self.faults)
+        struck = any(fault.kind != "attach" for fault in self.faults)
+        return struck or self.outside_faults or self.spot is not None
+
+    @property
+    def first_event(self) -> float | None:
+        """The second of the first outage, restart or loss of spot machines."""
+        outages = [fault.at for fault in self.faults if fault.kind != "attach"]
+        spot = [] if self.spot is None else [self.spot]
+        return min([*outages, *self.restarts, *spot], default=None)
+
+
+def draw_restarts(seed: int, generators: int, first: float) -> tuple[float, ...]:
+    rng = random.Random(f"deploy {seed}")
+    later = (first + round(rng.uniform(0, DEPLOY_S), 3) for _ in range(generators - 1))
+    return (first, *later)
 
 
 @dataclass(frozen=True)

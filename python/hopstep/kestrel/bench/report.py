@@ -3,7 +3,9 @@
 import math
 from typing import Any
 
+from . import footprint
 from .neighbours import BATCH_TASK_S
+from .plan import SETTLE_S
 from .tally import Histogram, Tally
 
 JOB_P99_LIMIT_MS = 100
@@ -38,6 +40,15 @@ def _rush(plan: dict[str, Any], tally: Tally) -> dict[str, Any] | None:
     }
 
 
+def _settled(seconds: list[Histogram], last_event: float | None) -> dict[str, Any] | None:
+    """The worst second's job p99, once the cluster has had its time to settle."""
+    if last_event is None:
+        return None
+    first = math.ceil(last_event + SETTLE_S)
+    p99s = filter(None, (second.quantile_ms(0.99) for second in seconds[first:]))
+    return {"from_second": first, "worst_p99_ms": max(p99s, default=None)}
+
+
 def summarise(plan: dict[str, Any], shards: list[int], tally: Tally) -> Report:
     """`plan`, `shards` and `tally` are in the report too, so that reports can be merged."""
     raw, counts, duration = tally.to_json(), tally.counts, plan["duration"]
@@ -67,6 +78,10 @@ def summarise(plan: dict[str, Any], shards: list[int], tally: Tally) -> Report:
             counts["batch_tasks"] * BATCH_TASK_S, counts["slots"] * duration
         ),
         "rush": _rush(plan, tally),
+        "after_deploy": _settled(seconds, max(plan.get("restarts", ()), default=None)),
+        "restart": _spread(tally.times["restart"]),
+        "after_spot": _settled(seconds, plan.get("spot")),
+        "footprint": footprint.summarise(tally),
         "nodes": counts["nodes"],
         "machines": len(tally.hosts),
         "commands": {

@@ -2,6 +2,7 @@
 
 import textwrap
 from collections.abc import Iterator
+from typing import Any
 
 from .report import ERRORS, VISITS, Report
 
@@ -71,6 +72,40 @@ def _production(report: Report) -> Iterator[str]:
     )
 
 
+def _settling(settled: dict[str, Any]) -> str:
+    worst = _ms(settled["worst_p99_ms"])
+    return f"from second {settled['from_second']} on, the worst second's job p99 is {worst} ms"
+
+
+def _events(report: Report) -> Iterator[str]:
+    if settled := report["after_deploy"]:
+        restarts, slowest = report["plan"]["restarts"], _ms(report["restart"]["max_ms"])
+        yield _row(
+            "Deploy",
+            f"{len(restarts)} generator(s) restarted from {min(restarts):.1f} to"
+            f" {max(restarts):.1f} s, the slowest in {slowest} ms; {_settling(settled)}",
+        )
+    if settled := report["after_spot"]:
+        yield _row("Spot", f"machines went at {report['plan']['spot']:g} s; {_settling(settled)}")
+
+
+def _footprint(report: Report) -> Iterator[str]:
+    if not (counts := report["footprint"]):
+        return
+    if clients := counts["clients"]:
+        widest, over = clients[0], sum(it["reached"] > it["allowed"] for it in clients)
+        yield _row(
+            "Reach",
+            f"the widest generator ran on {widest['reached']} nodes, and its busiest second filled"
+            f" {widest['filled']:g}; {over} of {len(clients)} reached more than the aim",
+        )
+    copies, repeats = counts["copies"], counts["repeated_copies"]
+    yield _row("Copies", f"nodes received {copies:,} large values, {repeats:,} of them again")
+    since = counts["new_processes_since_event"]
+    later = "" if since is None else f", {since:,} of them since the first outage or restart"
+    yield _row("Processes", f"{counts['new_processes']:,} new{later}")
+
+
 def _engineers(report: Report) -> Iterator[str]:
     plan = report["plan"]
     if not plan["debugged"] or not plan["sessions"]:
@@ -111,5 +146,5 @@ def _verdict(report: Report) -> Iterator[str]:
 
 
 def render(report: Report) -> str:
-    parts = (_setting, _production, _engineers, _verdict)
+    parts = (_setting, _production, _events, _footprint, _engineers, _verdict)
     return "\n".join(line for part in parts for line in part(report))

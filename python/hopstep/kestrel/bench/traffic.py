@@ -1,9 +1,11 @@
 """Production: one generator's share of the jobs, each checked and timed."""
 
 import itertools
+import math
 import random
 import statistics
 import time
+from collections import Counter
 
 from hopstep.exceptions import DeadlineExceededError
 
@@ -37,6 +39,10 @@ class Traffic:
         self._entry = entry
         self._rush: Window | None = None
         self.tally = Tally()
+        self.ends = math.inf
+        """It launches no job that is due from then on, though the window is open."""
+        self.work_ns = Counter[int]()
+        """The CPU time in the tasks of the jobs that ended in each second."""
 
     def open_loop(
         self, tasks_per_s: float, start: float, window: Window, rush: Rush | None = None
@@ -45,9 +51,10 @@ class Traffic:
         jobs_per_s = tasks_per_s / self._tasks_per_job
         self._rush = Window(window.opens, window.opens + rush.seconds) if rush else None
         due = start + self._arrivals.expovariate(jobs_per_s)
-        while due < window.closes:
+        end = min(window.closes, self.ends)
+        while due < end:
             self._collect(max(0.0, due - time.monotonic()), window)
-            now = min(time.monotonic(), window.closes)
+            now = min(time.monotonic(), end)
             while due <= now:
                 self._launch(due)
                 rate = rush.rate if rush and self._is_in_rush(due) else tasks_per_s
@@ -55,10 +62,11 @@ class Traffic:
         self._drain(window)
 
     def closed_loop(self, depth: int, window: Window) -> None:
-        while (now := time.monotonic()) < window.closes:
+        end = min(window.closes, self.ends)
+        while (now := time.monotonic()) < end:
             for _ in range(depth - len(self._entry)):
                 self._launch(now)
-            self._collect(window.closes - now, window)
+            self._collect(end - now, window)
         self._drain(window)
 
     def _is_in_rush(self, moment: float) -> bool:
@@ -94,6 +102,7 @@ class Traffic:
                 tally.problem("wrong_answers", f"order {job.number}: {price['cents']} cents")
                 continue
             counts["right_answers"] += 1
+            self.work_ns[int(now)] += price["work_ns"]
             if now in window:
                 counts["jobs"] += 1
                 counts["tasks"] += price["tasks"]
