@@ -2,6 +2,7 @@
 
 import socket
 import sqlite3
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -256,10 +257,19 @@ def in_a_pool(folder):
         return pool.submit(works, folder).result()
 
 
+@hopstep.remote(node="n2", num_cpus=0)
+def in_a_subprocess(folder):
+    loop = 'while [ ! -e "$1" ]; do echo >> "$2"; sleep 0.005; done'
+    with subprocess.Popen(["sh", "-c", loop, "-", folder / "stop", mark(folder)]) as command:
+        note(folder / "Oslo", hopstep.current().task_id)
+        until(lambda: command.poll() is not None)
+    return "Oslo"
+
+
 shared = hopstep.remote(node="n2", num_cpus=0, shares_process=True)(works)
 
 
-@pytest.mark.parametrize("task", [in_a_pool, shared], ids=["in a pool", "shared"])
+@pytest.mark.parametrize("task", [in_a_pool, in_a_subprocess, shared], ids=["in a pool", "shared"])
 @pytest.mark.parametrize("is_job", [False, True], ids=["call", "job"])
 def test_no_stop_is_shown_beside_a_copy_that_runs_on(s, tmp_path, task, is_job):
     def start(folder):

@@ -1,7 +1,7 @@
 //! Keeping a copy of a paused task from running on. Its own thread parks as at a stop, but nobody is shown one.
 //!
 //! Nobody has chosen that place. So a copy that has begun goes on for as long as it may hold what others need.
-//! It is then *restless*, as it is while other threads may be doing its work, and the session shows no stop beside it.
+//! It is then *restless*, as it is while other threads or subprocesses may be doing its work, and the session shows no stop beside it.
 
 use std::fs;
 use std::os::fd::RawFd;
@@ -44,7 +44,7 @@ pub(crate) fn begin(py: Python<'_>, ticket: Ticket) {
         state::with(|state| state.threads.values().filter(|it| it.ticket == ticket).count() > 1);
     let is_restless = match state::with(|state| state.attempts.get(&ticket).map(|attempt| attempt.standstill))
     {
-        Some(Some(Standstill::Midway)) => has_other_threads || may_hold_others_up(),
+        Some(Some(Standstill::Midway)) => has_other_threads || has_subprocess() || may_hold_others_up(),
         Some(None) => true,
         Some(Some(Standstill::BeforeFirstLine)) | None => false,
     };
@@ -71,7 +71,7 @@ pub(crate) fn put_off_if_in_the_way(me: ThreadHandle) {
         (state.attempts.get(&ticket)?.standstill == Some(Standstill::Midway)).then_some(ticket)
     };
     let Some(ticket) = state::with(midway) else { return };
-    let is_restless = may_hold_others_up();
+    let is_restless = has_subprocess() || may_hold_others_up();
     send(FromTracer::Restless { ticket, is_restless });
     if is_restless {
         state::with(|state| state.set_still(ticket, false));
@@ -81,6 +81,14 @@ pub(crate) fn put_off_if_in_the_way(me: ThreadHandle) {
                 backend::sync(py)
             })
         });
+    }
+}
+
+fn has_subprocess() -> bool {
+    let mut info = std::mem::MaybeUninit::<libc::siginfo_t>::uninit();
+    // SAFETY: the buffer is not read. With these flags the call neither blocks nor reaps, and fails only with no child.
+    unsafe {
+        libc::waitid(libc::P_ALL, 0, info.as_mut_ptr(), libc::WEXITED | libc::WNOHANG | libc::WNOWAIT) == 0
     }
 }
 

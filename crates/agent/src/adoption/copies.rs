@@ -24,6 +24,8 @@ pub struct Copy {
     /// The latest round of `Config::sole`, and the guards' pauses, that it may run beside.
     cleared_round: u64,
     cleared_pauses: BTreeSet<AttemptAt>,
+    /// The pauses that the engineer's coming move does not clear.
+    unshown: Vec<AttemptAt>,
     /// Its tracer has been told to keep it still.
     is_ordered: bool,
     /// That has taken effect, so it has no slot.
@@ -174,11 +176,25 @@ pub(crate) fn let_run_on(rt: &mut Runtime<impl Host>, session: PeerId, ticket: T
     }
 }
 
-/// Two jobs that repeat each other can both have stops, and the engineer may move either.
+pub(crate) fn note_unshown(
+    rt: &mut Runtime<impl Host>,
+    session: PeerId,
+    ticket: Ticket,
+    pauses: Vec<AttemptAt>,
+) {
+    if attempt_state(rt, ticket).is_some_and(|state| state.is_marked_by(session) && state.copy.is_ordered) {
+        change_attempt(rt, ticket, |state| state.copy.unshown = pauses);
+    }
+}
+
+/// Two jobs that repeat each other can both have stops, and the engineer who has seen both may move either.
 pub(crate) fn note_moved_by_engineer(rt: &mut Runtime<impl Host>, session: PeerId, ticket: Ticket) {
     if attempt_state(rt, ticket).is_some_and(|state| state.is_marked_by(session) && state.copy.is_ordered) {
-        let pauses = twin_jobs::pauses_repeated_by(rt, ticket);
-        change_attempt(rt, ticket, |state| state.copy.cleared_pauses = pauses);
+        let mut pauses = twin_jobs::pauses_repeated_by(rt, ticket);
+        change_attempt(rt, ticket, |state| {
+            state.copy.unshown.drain(..).for_each(|at| _ = pauses.remove(&at));
+            state.copy.cleared_pauses = pauses;
+        });
         let_run_on(rt, session, ticket);
     }
 }

@@ -95,6 +95,7 @@ pub(crate) fn on_launch_command(rt: &mut Runtime<impl Host>, session: PeerId, co
         LaunchCommand::Abandon(ticket) => orphans::abandon_orphan(rt, session, ticket),
         LaunchCommand::Relaunched(ticket) => renaming::note_relaunched(rt, session, ticket),
         LaunchCommand::RunOn(ticket) => copies::let_run_on(rt, session, ticket),
+        LaunchCommand::Unshown(ticket, pauses) => copies::note_unshown(rt, session, ticket, pauses),
         LaunchCommand::Drop(stray) => strays::drop_stray(rt, session, stray),
     }
 }

@@ -258,6 +258,8 @@ pub enum LaunchCommand {
     Relaunched(Ticket),
     /// Answers `MayBeCopy`.
     RunOn(Ticket),
+    /// Ahead of the engineer's `Move` of this attempt, which does not let it run beside these pauses, as they are not yet shown.
+    Unshown(Ticket, Vec<AttemptAt>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -121,6 +121,7 @@ impl Engine {
         self.stops.held.entry(stop.key).and_modify(|held| held.moving = Some(step));
         self.waiters.unqueue(stop.key);
         let by = Some(self.permits.grant(stop.at().peer, stop.key, step, self.now));
+        self.tell_of_unshown_twins(stop);
         self.command(stop.at().peer, Command::Move { stop: stop.id(), motion, step, by });
         step
     }

@@ -2,7 +2,7 @@
 
 use hopstep_protocol::debug::*;
 use hopstep_protocol::{Ancestor, Origin, PeerId, Ticket};
-use hopstep_session::Request;
+use hopstep_session::{EventKind, Request};
 
 use crate::bench::*;
 
@@ -97,4 +97,18 @@ fn a_launch_on_an_evicted_node_still_gets_no_answer() {
     let question = Question { job: JOB, chain: retried().into(), submitters: Default::default() };
     bench.tell(N2, Notice::Launch(Box::new(LaunchNotice::Asks(question))));
     assert!(bench.sent().iter().all(|(peer, _)| *peer != N2));
+}
+
+#[test]
+fn a_stop_that_is_let_go_says_so_though_its_machine_was_reported_lost() {
+    let (mut bench, chain) = (Bench::new(), retried());
+    pause(&mut bench, &chain);
+    let function = chain[1].function.clone();
+    let copy = Restless { task: who(7, N2).task, job: JOB, depth: 1, function, pauses: Default::default() };
+    bench.tell(N2, Notice::Launch(Box::new(LaunchNotice::Restless(Ticket(7), Some(copy)))));
+    bench.acknowledge(&[N1, N2, N3]);
+    bench.quiet(N1, true);
+    (0..20).for_each(|_| bench.pass(SECOND / 4));
+    assert!(bench.sent().iter().any(|it| matches!(it, (N1, Command::Move { .. }))));
+    assert_eq!(bench.events(), [EventKind::MachineLost, EventKind::BreakpointsDropped]);
 }

@@ -2,7 +2,7 @@
 
 use hopstep_protocol::debug::*;
 use hopstep_protocol::{Ancestor, JobId, Origin, PeerId, Submission, Ticket};
-use hopstep_session::{EventKind, Reply};
+use hopstep_session::{EventKind, Reply, Request};
 
 use crate::bench::*;
 
@@ -218,4 +218,26 @@ fn a_twins_tasks_do_not_wait_for_one_that_has_ended() {
     bench.tell(N1, Notice::Launch(Box::new(LaunchNotice::Ended(who(1, N1).at.ticket))));
     bench.pass(SECOND);
     assert_eq!(last_order_to(&mut bench, N2).unwrap()[0].tasks.len(), 0);
+}
+
+#[test]
+fn a_twin_that_is_resumed_before_it_is_shown_hears_that_first() {
+    let (mut bench, twin) = (Bench::new(), JobId::saved(b"twin"));
+    let copy = Who { task: twin.0, ..who(1, N2) };
+    let Notice::Paused(mut stopped) = paused(&[copy], 1, Reason::Hardcoded, None) else { unreachable!() };
+    stopped.job = twin;
+    bench.tell(N2, Notice::Paused(stopped));
+    let Some(Ok(Reply::Stop(seen))) = bench.collect() else { panic!("the twin's stop is not shown") };
+    pause_in_submitted_job(&mut bench);
+    let (id, _) = order(&mut bench);
+    let twins = Twins { started: [twin].into(), ..Twins::default() };
+    bench.tell(N2, Notice::Guard(GuardNotice::Twins(JOB, twins)));
+    [N1, N2, N3].into_iter().for_each(|node| bench.tell(node, Notice::Guarded(id)));
+    bench.sent();
+    bench.ask(Request::Resume(seen.key));
+    let sent = bench.sent();
+    let [(N2, Command::Launch(warning)), (N2, Command::Move { .. }), ..] = &sent[..] else {
+        panic!("{sent:?}")
+    };
+    assert!(matches!(&**warning, LaunchCommand::Unshown(_, pauses) if *pauses == [who(1, N1).at]));
 }

@@ -780,11 +780,19 @@ fn a_launch_out_of_turn_does_not_wait_for_ever_for_an_orphans_step() {
     }
 }
 
-/// An expected failure. A hold goes up through the task's owner, and with no retry the session names no ancestor.
 #[test]
-fn the_timeout_above_a_stop_still_runs_once_its_ended_parents_machine_is_lost() {
-    let mut bench = Bench::new();
-    bench.stop_at(&family());
+fn a_stop_holds_the_ancestors_above_a_parent_whose_machine_is_lost() {
+    let (mut bench, chain) = (Bench::new(), family());
+    bench.stop_at(&chain);
     bench.engine.on_member(&member(N2, false));
-    assert_eq!(last_above_stops(&mut bench), None);
+    assert_eq!(last_above_stops(&mut bench), Some(vec![chain[0].at]));
+}
+
+/// A cancel can end the retry, whose hold would otherwise be the only one.
+#[test]
+fn a_stop_holds_the_ancestors_above_a_failed_parent_whatever_becomes_of_the_retry() {
+    let (mut bench, chain) = (Bench::new(), family());
+    bench.stop_at(&chain);
+    bench.tell(N1, failed(&chain[1], Fate::Ended));
+    assert_eq!(last_above_stops(&mut bench), Some(vec![chain[0].at]));
 }

@@ -101,6 +101,20 @@ impl Engine {
         }
     }
 
+    /// Or one of those would be shown beside a copy that the engineer had let go without knowing of it.
+    pub(crate) fn tell_of_unshown_twins(&mut self, moved: &Stop) {
+        let unshown = self.stops.held().filter(|stop| self.stops.is_unshown(stop.key));
+        let is_twin = |stop: &&Arc<Stop>| {
+            stop.job != moved.job
+                && stop.raw.who.function == moved.raw.who.function
+                && self.guards.keeps_copies_still(stop)
+        };
+        let twins: Vec<_> = unshown.filter(is_twin).map(|stop| stop.at()).collect();
+        if !twins.is_empty() {
+            self.tell_launch(moved.at().peer, LaunchCommand::Unshown(moved.at().ticket, twins));
+        }
+    }
+
     pub(crate) fn show_when_sole(&mut self, key: StopKey, landing: Option<Landing>) {
         let Copies { named, unanswered, .. } = &self.retries.copies;
         let is_early = |stop: &Stop| {
@@ -124,7 +138,7 @@ impl Engine {
         }
         let why = format!(
             "another attempt's task {copy} repeats {stop} and cannot stand still, as it has a file lock, a \
-             connection, other threads or a shared process, so both run on"
+             connection, other threads, a subprocess or a shared process, so both run on"
         );
         self.give_back(key, Error::Duplicated, why);
     }

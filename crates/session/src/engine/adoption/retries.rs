@@ -140,16 +140,18 @@ impl Engine {
         }
     }
 
-    /// A hold passes over an ended parent only to the ancestors that its task was launched with, and not over a lost one.
+    /// A hold passes over an ended parent only to the ancestors that its task was launched with, and not over a lost or failed one.
     pub(crate) fn publish_ancestors(&mut self) {
         let Retries { fates, orphans, .. } = &self.retries;
+        let is_gone = |who: &Who| fates.of(who).is_some() || self.peers.is_evicted(who.at.peer);
         let is_cut_off = |stop: &&Arc<Stop>| {
             stop.chain().any(|who| who.at != stop.at() && fates.is_adopted(who.at))
+                || fates.ancestry(stop.chain()).any(is_gone)
                 || orphans.all.get(&stop.at()).is_some_and(|orphan| !orphan.awaited_by.is_empty())
         };
         let above =
             self.stops.held().filter(is_cut_off).flat_map(|stop| fates.ancestry(stop.chain()).skip(1));
-        let above: BTreeSet<_> = above.filter(|who| fates.of(who).is_none()).map(|who| who.at).collect();
+        let above: BTreeSet<_> = above.filter(|who| !is_gone(who)).map(|who| who.at).collect();
         if above != self.retries.above_stops && self.ending.is_none() {
             self.retries.above_stops = above;
             self.push_config(|_| {});

@@ -238,10 +238,9 @@ impl Engine {
         for step in early.into_iter().filter_map(|(_, stopped)| stopped.paused.step) {
             self.fail_step(step, error(why.clone()));
         }
-        if self.stops.lost.contains_key(&key) {
-            return;
-        }
         match stop.step {
+            // Its step has failed with the loss.
+            Some(_) if self.stops.lost.contains_key(&key) => {}
             Some(step) => self.report_failure(step, stop.from, error(why)),
             None => self.event(EventKind::BreakpointsDropped, Some(stop.task), Some(stop.node.clone()), why),
         }
