@@ -11,7 +11,7 @@ from debugging import assert_no_stop, at, event, kinds, line, result, running_ta
 
 import hopstep
 from hopstep.debug import EvaluationError, NotPaused, Session, SessionClosed, StillWaiting
-from support import PATIENCE, eventually, launch, run_script, stop_in
+from support import PATIENCE, eventually, launch, line_of, run_script, stop_in
 
 
 @hopstep.remote
@@ -306,3 +306,19 @@ def test_a_misspelt_function_is_told_unless_the_program_has_no_file(shared_clust
     source = "import hopstep.debug as d; s = d.Session(); s.break_at('duoble'); print(s.events())"
     assert "matches no function" in run_script(write_script(source), cluster=shared_cluster).stdout
     assert run_script("-c", source, cluster=shared_cluster).stdout == "[]\n"
+
+
+def test_a_logpoint_on_a_class_line_counts_once(s):
+    @hopstep.remote
+    def define():
+        class Leg:  # @class
+            km = 1  # @class_body
+
+        return Leg.km  # @class_defined
+
+    for place in "class", "class_body":
+        s.break_at(f"{__file__}:{line_of(__file__, place)}", log=place)
+    s.break_at(f"{__file__}:{line_of(__file__, 'class_defined')}")
+    launch(s, define)
+    s.wait(PATIENCE)
+    assert [it.detail for it in s.events() if it.kind == "log"] == ["class", "class_body"]

@@ -113,3 +113,30 @@ def test_a_catch_sees_the_extra_keywords_of_a_method(s, condition):
     assert [result(price.remote(km=km)) for km in (100, 900)] == [100, 900]
     shown = eventually(s.snapshots, PATIENCE)[0].locals()
     assert (sorted(shown), shown["extras"]) == (["extras", "self"], "{'km': 900}")
+
+
+LIMIT = 500
+
+
+def test_a_keyword_hides_no_global_from_a_catch(s):
+    class Rates:
+        def price(self, **extras):
+            return extras["km"] > LIMIT
+
+    s.catch("price", "extras['km'] > LIMIT", pause=False)
+    assert result(hopstep.remote(Rates().price).remote(km=900, LIMIT=1000))
+    assert eventually(s.snapshots, PATIENCE)[0].locals()["extras"] == "{'km': 900, 'LIMIT': 1000}"
+
+
+def test_a_catch_takes_a_partial_of_its_function(s):
+    def fare(rate, km):
+        return rate * km
+
+    s.catch("fare", "km == 3")
+    double = hopstep.remote(functools.partial(fare, 2))
+    assert result(double.remote(2)) == 4
+    ref = double.remote(3)
+    stop = s.wait(PATIENCE)
+    assert (stop.function, stop.locals()) == ("fare", {"rate": "2", "km": "3"})
+    stop.resume()
+    assert result(ref) == 6

@@ -1,6 +1,5 @@
 """Open bugs: a breakpoint or a catch is passed with no event, or a stop tells wrongly."""
 
-import functools
 import threading
 
 import pytest
@@ -47,16 +46,6 @@ def test_a_breakpoint_in_setstate_stops_a_get(s):
     expect(is_noticed(s, launch(s, read)), True)
 
 
-def fare(rate, km):
-    return rate * km
-
-
-@known("a catch does not look inside a partial")
-def test_a_catch_takes_a_partial_of_its_function(s):
-    s.catch("fare")
-    expect(is_noticed(s, hopstep.remote(functools.partial(fare, 2)).remote(3)), True)
-
-
 @known("a catch does not watch a future's callbacks")
 def test_a_catch_by_line_takes_a_futures_callback(s, tmp_path):
     @hopstep.remote
@@ -74,19 +63,3 @@ def test_a_catch_by_line_takes_a_futures_callback(s, tmp_path):
 
     s.catch(at("callback"))
     expect(is_noticed(s, notify.remote()), True)
-
-
-@known("that line fires more than once")
-def test_a_logpoint_on_a_class_line_counts_once(s):
-    @hopstep.remote
-    def define():
-        class Leg:  # @class
-            km = 1
-
-        return Leg.km  # @end
-
-    s.break_at(at("class"), log="here")
-    s.break_at(at("end"))
-    launch(s, define)
-    s.wait(PATIENCE)
-    expect([it.kind for it in s.events()].count("log"), 1)

@@ -9,11 +9,13 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use hopstep_frontend::{Debuggee, Happening, Script, catch_spec, snapshot_text};
 use hopstep_session::{Event, EventKind, TaskId, Update};
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
-use crate::arguments::{self, Attach, Disconnect, Initialize, Launch};
+use crate::arguments::{self, Attach, Disconnect, Initialize};
 use crate::breakpoints::Breakpoints;
 use crate::inspect::Inspector;
+use crate::launch::{self, Launch};
 use crate::sources::Sources;
 use crate::threads::Threads;
 use crate::wire::{Editor, Incoming, Request};
@@ -170,6 +172,7 @@ impl Adapter {
         &self,
         cluster: Option<PathBuf>,
         cwd: Option<&Path>,
+        python: &Path,
         script: Option<&Script>,
         record: Option<&str>,
     ) -> Result<Debuggee> {
@@ -181,18 +184,25 @@ impl Adapter {
         let tell = move |happening| drop(inputs.send(Input::Happened(happening)));
         let cluster = named.as_deref().or(self.cluster.as_deref());
         match record {
-            Some(record) => Debuggee::connect_for_record(cluster, &self.python, record, tell),
-            None => Debuggee::connect(cluster, &self.python, script, tell),
+            Some(record) => Debuggee::connect_for_record(cluster, python, record, tell),
+            None => Debuggee::connect(cluster, python, script, tell),
         }
     }
 
+    fn configuration<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
+        let (configuration, rest) = request.arguments_and_rest()?;
+        launch::ignored(rest).inspect(|notice| self.editor.output("console", notice));
+        Ok(configuration)
+    }
+
     fn launch(&mut self, request: &Request) -> Result<Value> {
-        let Launch { program, args, cwd, env, cluster, stop_on_entry, no_debug } = request.arguments()?;
-        let (args, env) = (args.into_iter().flatten().map(Into::into).collect(), env.unwrap_or_default());
-        let cluster = cluster.or_else(|| env.get("HOPSTEP_CLUSTER").cloned().flatten().map(PathBuf::from));
-        let script = Script { program, args, cwd, env, ..Script::default() };
-        self.debuggee = Some(self.connect(cluster, script.cwd.as_deref(), Some(&script), None)?);
-        self.sources.set_script(script.cwd.clone().unwrap_or_default().join(&script.program));
+        let launch: Launch = self.configuration(request)?;
+        let (script, python) = (launch.script()?, launch.python()?.unwrap_or(self.python.clone()));
+        let Launch { cluster, stop_on_entry, no_debug, .. } = launch;
+        let cluster = cluster.or_else(|| script.env.get("HOPSTEP_CLUSTER").cloned()?.map(PathBuf::from));
+        self.debuggee = Some(self.connect(cluster, script.cwd.as_deref(), &python, Some(&script), None)?);
+        let file = if script.is_module { Path::new("__main__.py") } else { &script.program };
+        self.sources.set_script(script.cwd.clone().unwrap_or_default().join(file));
         self.program = Program::Ready { script, debugged: no_debug != Some(true) };
         self.stop_on_entry = stop_on_entry == Some(true);
         self.threads.lock().add_script();
@@ -201,7 +211,8 @@ impl Adapter {
     }
 
     fn attach(&mut self, request: &Request) -> Result<Value> {
-        let Attach { job, catch, replay, code, open, cwd, cluster } = request.arguments()?;
+        let Attach { job, catch, replay, code, open, cwd, cluster } = self.configuration(request)?;
+        launch::check_cwd(&cwd)?;
         let (job, catch) =
             (job.map(|job| job.trim().parse()).transpose()?, catch.as_deref().map(catch_spec).transpose()?);
         let replay = replay.map(|task| task.trim().parse()).transpose()?;
@@ -212,14 +223,14 @@ impl Adapter {
             (Err(_), Some(cwd)) => cwd.join(what).display().to_string(),
             _ => what.trim().to_owned(),
         });
-        let debuggee = self.connect(cluster, cwd.as_deref(), None, open.as_deref())?;
+        let debuggee = self.connect(cluster, cwd.as_deref(), &self.python, None, open.as_deref())?;
         if let Some(job) = job {
             debuggee.session.attach(job).wait()?;
             debuggee.watch(job);
         }
         catch.map(|catch| debuggee.session.catch(catch).wait()).transpose()?;
         let code = code.map(|folder| cwd.clone().unwrap_or_default().join(folder));
-        self.sources.set_checkout(cwd);
+        self.sources.set_attached(cwd);
         self.debuggee = Some(debuggee);
         self.program = replay
             .map(|task| Program::ToReplay(task, code))

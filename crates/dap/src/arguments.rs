@@ -1,6 +1,5 @@
 //! The arguments of requests, as far as this adapter uses them. Other fields are ignored.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -12,9 +11,16 @@ use crate::wire::Request;
 
 impl Request {
     pub fn arguments<T: DeserializeOwned>(&self) -> Result<T> {
-        let none = json!({});
+        Ok(self.arguments_and_rest()?.0)
+    }
+
+    /// With the names of the fields that `T` does not have.
+    pub fn arguments_and_rest<T: DeserializeOwned>(&self) -> Result<(T, Vec<String>)> {
+        let (none, mut rest) = (json!({}), Vec::new());
         let arguments = if self.arguments.is_null() { &none } else { &self.arguments };
-        T::deserialize(arguments).with_context(|| format!("bad arguments for {}", self.command))
+        let mut note = |field: serde_ignored::Path| rest.push(field.to_string());
+        let read = serde_path_to_error::deserialize(serde_ignored::Deserializer::new(arguments, &mut note));
+        Ok((read.with_context(|| format!("bad arguments for {}", self.command))?, rest))
     }
 }
 
@@ -26,18 +32,6 @@ pub struct Initialize {
     pub lines_start_at1: Option<bool>,
     pub columns_start_at1: Option<bool>,
     pub path_format: Option<String>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-pub struct Launch {
-    pub program: PathBuf,
-    pub args: Option<Vec<String>>,
-    pub cwd: Option<PathBuf>,
-    pub env: Option<BTreeMap<String, Option<String>>>,
-    pub cluster: Option<PathBuf>,
-    pub stop_on_entry: Option<bool>,
-    pub no_debug: Option<bool>,
 }
 
 #[derive(Deserialize)]

@@ -1,11 +1,12 @@
 //! The editor's breakpoints, kept in step with the session's. An editor may send them before it launches.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use hopstep_frontend::printable;
 use hopstep_session::limits::MAX_BREAKPOINTS;
-use hopstep_session::{Location, Point, PointSpec, Session};
+use hopstep_session::{Location, Point, PointSpec, Session, read_source};
 use serde_json::{Value, json};
 
 use crate::adapter::Adapter;
@@ -34,6 +35,8 @@ struct Wanted {
     /// Or why it cannot be set.
     spec: Result<PointSpec, String>,
     point: Option<Point>,
+    /// Its file, as that was when the line was picked.
+    text: Option<Arc<str>>,
 }
 
 impl Breakpoints {
@@ -46,17 +49,26 @@ impl Breakpoints {
 
 impl Wanted {
     fn describe(&self, sources: &Sources) -> Value {
-        let mut described = json!({"id": self.id, "verified": self.spec.is_ok()});
+        let mut described = json!({"id": self.id, "verified": true});
         if let Some(asked) = self.line {
-            let bound = self.point.as_ref().and_then(|point| point.bound.as_ref());
-            described["line"] = bound.map_or(asked, |(_, line)| sources.editor_line(*line)).into();
+            let bound = self.point.as_ref().and_then(|it| it.bound.as_ref()?.1.checked_add_signed(-it.shift));
+            described["line"] = bound.map_or(asked, |line| sources.editor_line(line)).into();
         }
-        if let Err(why) = &self.spec {
-            described["message"] = printable(why).into();
-        }
-        if self.point.as_ref().is_some_and(|point| point.unmatched && point.bound.is_none()) {
+        let doubt = match (&self.spec, self.point.as_ref().filter(|point| point.bound.is_none())) {
+            (Err(why), _) => Some(("failed", why.clone())),
+            (_, Some(point)) if point.lacking.is_some() => point.why_lacking().map(|why| ("failed", why)),
+            (_, Some(point)) if point.unmatched => {
+                Some(("pending", "No code of this program is known to be here yet".into()))
+            }
+            (_, Some(_)) if sources.is_attached() => {
+                Some(("pending", "No debugged task has run this code yet".into()))
+            }
+            _ => None,
+        };
+        if let Some((reason, why)) = doubt {
             described["verified"] = false.into();
-            described["message"] = "No code of this program is known to be here yet".into();
+            described["reason"] = reason.into();
+            described["message"] = printable(&why).into();
         }
         described
     }
@@ -94,22 +106,27 @@ fn set_missing(session: &Session, group: &mut [Wanted], sources: &Sources) {
 }
 
 impl Adapter {
-    /// Breakpoints that stay as they were keep their ids and hit counts.
+    /// Breakpoints that stay as they were, in a file that has not changed, keep their ids and hit counts.
     pub fn set_breakpoints(&mut self, request: &Request) -> Result<Value> {
         let SetBreakpoints { source, breakpoints } = request.arguments()?;
         let asked = breakpoints.unwrap_or_default();
         ensure!(asked.len() <= MAX_BREAKPOINTS, "at most {MAX_BREAKPOINTS} breakpoints can be set");
+        let is_in_cluster = source.source_reference.is_some_and(|reference| reference > 0);
         let file = (request.command == "setBreakpoints").then(|| self.sources.path_of(source)).transpose()?;
         let mut old = self.breakpoints.groups.remove(&file).unwrap_or_default();
+        let text =
+            file.as_ref().filter(|_| !is_in_cluster).and_then(|it| read_source(it.as_ref())).map(Arc::from);
         let mut group = Vec::new();
         for breakpoint in asked {
             let line = breakpoint.line;
             let spec = spec(breakpoint, file.as_ref(), &self.sources).map_err(|error| error.to_string());
-            group.push(match old.iter().position(|wanted| wanted.line == line && wanted.spec == spec) {
+            let spec = spec.map(|spec| PointSpec { is_in_cluster, ..spec });
+            let is_same = |it: &Wanted| it.line == line && it.spec == spec && it.text == text;
+            group.push(match old.iter().position(is_same) {
                 Some(index) => old.swap_remove(index),
                 None => {
                     self.breakpoints.last_id += 1;
-                    Wanted { id: self.breakpoints.last_id, line, spec, point: None }
+                    Wanted { id: self.breakpoints.last_id, line, spec, point: None, text: text.clone() }
                 }
             });
         }

@@ -10,6 +10,7 @@ mod completions;
 #[cfg(any(test, fuzzing))]
 pub mod fuzz;
 mod inspect;
+mod launch;
 mod sources;
 mod stepping;
 mod threads;

@@ -1,5 +1,6 @@
 //! Where the editor finds the code that a task runs: in a file here with the same text, or else from us.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -7,7 +8,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use hopstep_frontend::printable;
 use hopstep_frontend::python::normalized;
-use hopstep_session::{Session, Stop, StopKey};
+use hopstep_session::{Files, Session, Stop, StopKey, read_source};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
@@ -18,12 +19,14 @@ pub struct Sources {
     lines_from_0: bool,
     columns_from_0: bool,
     known: Mutex<Known>,
+    files: Files,
 }
 
 #[derive(Default)]
 struct Known {
     /// The editor's copy of an attached job's code, which may have been submitted from another folder.
     checkout: Option<PathBuf>,
+    is_attached: bool,
     /// The script that was launched, as the editor names it.
     script: Option<PathBuf>,
     /// Each version of each file. A `sourceReference` is an index here, from 1.
@@ -49,8 +52,14 @@ impl Sources {
         (!self.columns_from_0).into()
     }
 
-    pub fn set_checkout(&self, folder: Option<PathBuf>) {
-        self.known.lock().checkout = folder;
+    pub fn set_attached(&self, checkout: Option<PathBuf>) {
+        let mut known = self.known.lock();
+        (known.checkout, known.is_attached) = (checkout, true);
+    }
+
+    /// If so, nothing here says what code the job has.
+    pub fn is_attached(&self) -> bool {
+        self.known.lock().is_attached
     }
 
     pub fn set_script(&self, script: PathBuf) {
@@ -114,19 +123,23 @@ impl Sources {
         })
     }
 
-    /// Where this machine may have the file: under the checkout by any of its tails, or at the same path.
+    /// Where this machine may have the file: under the checkout by any of its tails or by its name, or at the same path.
     fn copies(&self, file: &Path) -> Vec<PathBuf> {
         let checkout = self.known.lock().checkout.clone();
         let tails = file.ancestors().skip(1).filter_map(|head| file.strip_prefix(head).ok());
         let mut copies: Vec<_> = tails.filter_map(|tail| Some(checkout.as_ref()?.join(tail))).collect();
         copies.reverse();
+        let name = Path::new(file.file_name().unwrap_or_default());
+        let mut namesakes = self.files.ending_with(checkout.as_slice(), name);
+        let shared =
+            |path: &PathBuf| path.iter().rev().zip(file.iter().rev()).take_while(|(a, b)| a == b).count();
+        namesakes.sort_by_key(|path| Reverse(shared(path)));
+        copies.extend(namesakes);
         copies.push(file.to_owned());
         copies
     }
 }
 
 fn holds(file: &Path, text: &str) -> bool {
-    // The path comes from a job, so it may name a device or something huge.
-    let plausible = file.metadata().is_ok_and(|it| it.is_file() && it.len() <= 2 * text.len() as u64 + 3);
-    plausible && std::fs::read_to_string(file).is_ok_and(|here| normalized(&here) == text)
+    read_source(file).is_some_and(|here| here.lines().eq(text.lines()))
 }

@@ -70,7 +70,8 @@ pub fn is_at(point: &Point, file: &str, line: u32) -> bool {
         its_line == line && (one.ends_with(other) || other.ends_with(one))
     };
     point.bound.as_ref().is_some_and(|(file, line)| same(file, *line))
-        || matches!(&point.spec.location, Location::Line { file, line } if same(file, *line))
+        || point.shift == 0
+            && matches!(&point.spec.location, Location::Line { file, line } if same(file, *line))
 }
 
 /// What follows `into`.

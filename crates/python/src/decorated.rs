@@ -15,7 +15,8 @@ pub fn known_as<'py>(function: &Bound<'py, PyAny>) -> Bound<'py, PyAny> {
     let (mut known, mut layer) = (function.clone(), function.clone());
     for _ in 0..MOST_DECORATORS {
         if !is_function(&layer) {
-            break;
+            let Some(inner) = partly_applied(&layer) else { break };
+            (known, layer) = (inner.clone(), inner);
         } else if let Some(wrapped) = wrapped(&layer) {
             layer = wrapped;
         } else {
@@ -24,6 +25,12 @@ pub fn known_as<'py>(function: &Bound<'py, PyAny>) -> Bound<'py, PyAny> {
         }
     }
     known
+}
+
+/// The Python function in a `functools.partial`.
+fn partly_applied<'py>(value: &Bound<'py, PyAny>) -> Option<Bound<'py, PyAny>> {
+    let is_partial = value.get_type().is(crate::imported!(value.py(), "functools", "partial").ok()?);
+    is_partial.then(|| value.getattr(intern!(value.py(), "func")).ok())?.filter(is_function)
 }
 
 /// Not by `getattr`, whose error would cost each task that a catch looks at a microsecond.

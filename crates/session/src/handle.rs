@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Input, Motion, Outcome, SessionRoute, StepId};
+use hopstep_protocol::debug::{Input, Location, Motion, Outcome, SessionRoute, StepId};
 use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
 use parking_lot::Mutex;
 
@@ -13,7 +13,7 @@ use crate::scratch::Scratch;
 use crate::shared::Shared;
 use crate::sources::mismatch;
 use crate::{
-    ArmedStep, CatchPoint, CatchSpec, Doubts, Engine, Error, Event, Goal, Inspection, Pending, Point,
+    ArmedStep, CatchPoint, CatchSpec, Doubts, Engine, Error, Event, Files, Goal, Inspection, Pending, Point,
     PointSpec, RefInfo, Reply, Request, Result, Scope, SessionInfo, Snapshot, Stop, StopGroup, StopKey,
     TaskInfo, Tree, Update, driver,
 };
@@ -53,6 +53,7 @@ pub struct Session(Arc<Running>);
 struct Running {
     shared: Arc<Shared>,
     sources: Vec<PathBuf>,
+    files: Files,
     scratch: Arc<Mutex<Scratch>>,
     thread: Mutex<Option<JoinHandle<()>>>,
     /// A forked copy of the process has no driver thread, and must leave the session alone.
@@ -99,6 +100,7 @@ impl Session {
         Ok(Self(Arc::new(Running {
             shared,
             sources,
+            files: Files::default(),
             scratch: Arc::default(),
             thread: Mutex::new(Some(thread)),
             pid: std::process::id(),
@@ -339,7 +341,10 @@ impl Session {
         self.read(Engine::events)
     }
 
-    fn set_point(&self, id: Option<u32>, spec: PointSpec) -> Pending<Point> {
+    fn set_point(&self, id: Option<u32>, mut spec: PointSpec) -> Pending<Point> {
+        if let (Location::Line { file, line }, false) = (&spec.location, spec.is_in_cluster) {
+            spec.anchor = self.0.files.anchor(&self.0.sources, file, *line).map(Box::new);
+        }
         let doubts = Doubts {
             place: mismatch(&self.0.sources, &spec.location),
             condition: CHECKS

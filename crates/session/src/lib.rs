@@ -7,6 +7,7 @@
 mod driver;
 mod engine;
 mod error;
+mod files;
 mod handle;
 pub mod limits;
 mod past;
@@ -21,6 +22,7 @@ mod view;
 
 pub use engine::Engine;
 pub use error::{Error, Result};
+pub use files::{Files, read_source};
 pub use handle::{Options, PythonChecks, Session, check_python_with};
 pub use hopstep_protocol::debug::{
     Candidate, Input, Location, Motion, Outcome, Reason, SessionRoute, Share, StepId, Target, TaskState,

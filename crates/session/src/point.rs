@@ -5,7 +5,7 @@ use std::num::NonZeroU64;
 use std::str::FromStr;
 use std::time::Duration;
 
-use hopstep_protocol::debug::{Catch, Location, Moment, Share};
+use hopstep_protocol::debug::{Anchor, Catch, Location, Moment, Share};
 
 use crate::limits::CATCH_LASTS;
 use crate::{Error, Result};
@@ -13,6 +13,10 @@ use crate::{Error, Result};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PointSpec {
     pub location: Location,
+    /// The line was picked in the cluster's text. Otherwise it counts in the file here, if there is one.
+    pub is_in_cluster: bool,
+    /// The session fills this in from the file here.
+    pub anchor: Option<Box<Anchor>>,
     pub condition: Option<String>,
     /// Which hits count. Hits are counted across the cluster, after the condition.
     pub hits: Hits,
@@ -25,7 +29,16 @@ pub struct PointSpec {
 
 impl PointSpec {
     pub fn at(location: Location) -> Self {
-        Self { location, condition: None, hits: Hits::All, log: None, temporary: false, enabled: true }
+        Self {
+            location,
+            is_in_cluster: false,
+            anchor: None,
+            condition: None,
+            hits: Hits::All,
+            log: None,
+            temporary: false,
+            enabled: true,
+        }
     }
 }
 
@@ -125,14 +138,26 @@ pub struct Point {
     pub spec: PointSpec,
     /// The file and line where it really is, once a worker has loaded that code.
     pub bound: Option<(String, u32)>,
-    /// The source here has no such place. It stays set, in case the cluster has one.
+    /// How much further down that line is than in the file here.
+    pub shift: i32,
+    /// The source here has no such place, or the cluster's lacks it. It stays set, in case other code has it.
     pub unmatched: bool,
+    /// The cluster's file that lacks it.
+    pub lacking: Option<String>,
     pub hit_count: u64,
     /// Hits that ran on, as too many tasks were paused.
     pub passed: u64,
 }
 
 impl Point {
+    /// Why a task has run its file and cannot stop at it.
+    pub fn why_lacking(&self) -> Option<String> {
+        let file = self.lacking.as_ref()?;
+        Some(format!(
+            "the cluster's {file} differs from the file here, and no line of it is surely this statement"
+        ))
+    }
+
     /// `FILE:LINE` or the function's name, as it was asked for.
     pub fn location(&self) -> String {
         match &self.spec.location {

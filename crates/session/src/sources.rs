@@ -6,7 +6,7 @@ use hopstep_protocol::debug::Location;
 use walkdir::{DirEntry, WalkDir};
 
 /// A search that looks at more entries than this, or reads more bytes, is given up and claims nothing.
-const MAX_ENTRIES: usize = 20_000;
+pub(crate) const MAX_ENTRIES: usize = 20_000;
 const MAX_BYTES: u64 = 64 << 20;
 
 /// Why `location` is surely not in `sources`, which are files and folders. It follows "breakpoint 1 at PLACE".
@@ -61,7 +61,7 @@ fn search(
     paths.next().is_none().then_some(read)
 }
 
-fn files<'a>(sources: impl IntoIterator<Item = &'a PathBuf>) -> impl Iterator<Item = PathBuf> {
+pub(crate) fn files<'a>(sources: impl IntoIterator<Item = &'a PathBuf>) -> impl Iterator<Item = PathBuf> {
     let entries =
         sources.into_iter().flat_map(|source| WalkDir::new(source).into_iter().filter_entry(is_source));
     entries.flatten().map(DirEntry::into_path)

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use hopstep_protocol::debug::{Answer, Breakpoint, Breakpoints, FromTracer, Location, Remark};
+use hopstep_protocol::debug::{Anchor, Answer, Breakpoint, Breakpoints, FromTracer, Location, Remark};
 use hopstep_protocol::{PeerId, Ticket};
 use pyo3::prelude::*;
 
@@ -24,6 +24,7 @@ pub(crate) struct Points {
 pub(crate) struct Point {
     id: u32,
     location: Location,
+    anchor: Option<Anchor>,
     condition: Option<Expression>,
     log: Option<Vec<Piece>>,
     has_forked: AtomicBool,
@@ -39,6 +40,7 @@ impl Points {
         let point = |point: Breakpoint| Point {
             id: point.id,
             location: point.location,
+            anchor: point.anchor,
             condition: point.condition.map(|text| Expression::condition(py, &text)),
             log: point.log.map(|template| pieces(py, &template)),
             has_forked: AtomicBool::new(false),
@@ -86,12 +88,15 @@ fn bind_session(frame: &Live<'_>, session: PeerId, points: &Arc<Points>) -> PyRe
     let code = frame.code();
     let file = code.file()?;
     // Filing no sites after a failure keeps it from being repeated on every line.
-    let (sites, outcome) =
-        match Sites::find(&code, &frame.globals()?, points.all.iter().map(|point| &point.location)) {
-            Ok(sites) => (sites, Ok(())),
-            Err(error) if interrupts::is_interrupt(code.0.py(), &error) => return Err(error),
-            Err(error) => (Sites::none(&code), Err(error)),
-        };
+    let (sites, outcome) = match Sites::find(
+        &code,
+        &frame.globals()?,
+        points.all.iter().map(|it| (&it.location, it.anchor.as_ref())),
+    ) {
+        Ok(sites) => (sites, Ok(())),
+        Err(error) if interrupts::is_interrupt(code.0.py(), &error) => return Err(error),
+        Err(error) => (Sites::none(&code), Err(error)),
+    };
     let sites = Arc::new(sites);
     state::with(|state| {
         let ticket = state.attempts.iter().find(|(_, attempt)| attempt.session == Some(session));
@@ -103,13 +108,17 @@ fn bind_session(frame: &Live<'_>, session: PeerId, points: &Arc<Points>) -> PyRe
         let dead = take_dead_code(code.0.py(), &mut known.sites, &mut known.prune_at);
         known.sites.insert(address(&code.0), sites.clone());
         known.lined.extend((!sites.all.is_empty()).then(|| sites.code.clone()));
-        for site in &sites.all {
-            let point = points.all[site.point].id;
-            if let Some(ticket) = ticket.filter(|_| known.reported.insert(point)) {
-                send(FromTracer::Remark {
-                    ticket,
-                    remark: Remark::Bound { point, file: file.clone(), line: site.shown },
-                });
+        let shift = |point| sites.shifts.iter().find(|it| it.0 == point).and_then(|it| it.1).unwrap_or(0);
+        let bound = sites.all.iter().map(|site| (site.point, Some(site.shown)));
+        let lacking = sites.shifts.iter().filter(|it| it.1.is_none()).map(|it| (it.0, None));
+        for (index, line) in bound.chain(lacking) {
+            let point = points.all[index].id;
+            if let Some(ticket) = ticket.filter(|_| known.reported.insert((point, line.is_some()))) {
+                let remark = match line {
+                    Some(line) => Remark::Bound { point, file: file.clone(), line, shift: shift(index) },
+                    None => Remark::Lacks { point, file: file.clone() },
+                };
+                send(FromTracer::Remark { ticket, remark });
             }
         }
         state.discard(dead);

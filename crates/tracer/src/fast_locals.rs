@@ -8,6 +8,7 @@ use std::ffi::c_int;
 
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
+use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyDict, PyTuple};
 use pyo3::{ffi, intern};
 
@@ -31,6 +32,18 @@ pub(crate) struct InterpreterFrame {
     /// In 3.11 the second is its owner.
     pub flags: [u8; 4],
     pub variables: [*mut ffi::PyObject; 0],
+}
+
+#[pyfunction]
+fn variables<'py>(frame: Bound<'py, PyAny>) -> PyResult<Bound<'py, PyDict>> {
+    let found = PyDict::new(frame.py());
+    copy(&Live(frame), &found).map(|()| found)
+}
+
+/// For the package's own Python code: a function from a function's frame to its variables.
+pub fn reader_of_variables(py: Python<'_>) -> PyResult<&Py<PyAny>> {
+    static READER: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
+    READER.get_or_try_init(py, || Ok(wrap_pyfunction!(variables, py)?.into_any().unbind()))
 }
 
 /// Adds the variables that are bound in a function's frame.

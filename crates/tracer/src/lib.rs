@@ -46,6 +46,7 @@ mod watches;
 
 pub use control::{handle, interrupt};
 pub use failures::raised;
+pub use fast_locals::reader_of_variables;
 pub use guard::{Unseen, in_sandbox, is_active, is_unseen, unseen};
 pub use hooks::{
     Launching, after_wait, before_subprocess, before_wait, breakpoint, enlist, enter, is_traced, launch,

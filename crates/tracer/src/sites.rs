@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Component, Path};
 use std::sync::Arc;
 
-use hopstep_protocol::debug::Location;
+use hopstep_protocol::debug::{Anchor, Fit, Location, Outline};
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use pyo3::types::{PyBytes, PyDict};
@@ -14,10 +14,12 @@ use crate::frames::{Code, Origin, Shared, share};
 use crate::guard::unseen;
 use crate::inspect::known::import;
 use crate::names::is_named;
-use crate::source::{Statement, Statements};
+use crate::source::{Statement, Statements, unfrozen};
 
 /// Below this many code objects, all are kept.
 const FEWEST_PRUNED: usize = 1024;
+/// `CO_OPTIMIZED`.
+const IS_FUNCTION: u32 = 1;
 
 /// A place where one breakpoint fires.
 pub(crate) struct Site {
@@ -43,6 +45,8 @@ pub(crate) enum When {
 
 pub(crate) struct Sites {
     pub all: Vec<Site>,
+    /// The breakpoints whose files differ from this code's. Each has how far down its statement is here, if it is.
+    pub shifts: Vec<(usize, Option<i32>)>,
     /// A frame whose instruction is past this one is being resumed, not started.
     pub start: i64,
     /// Keeps the address that this is filed under from being reused.
@@ -53,29 +57,61 @@ impl Sites {
     pub fn find<'a>(
         code: &Code<'_>,
         globals: &Bound<'_, PyDict>,
-        locations: impl Iterator<Item = &'a Location>,
+        locations: impl Iterator<Item = (&'a Location, Option<&'a Anchor>)>,
     ) -> PyResult<Self> {
         let mut sites = Self::none(code);
         if code.origin()? == Origin::Machinery {
             return Ok(sites);
         }
         let file = code.file()?;
-        let concerns = |(_, location): &(usize, &Location)| match location {
-            Location::Function(function) => is_named(code, globals, function).unwrap_or(false),
-            Location::Line { file: wanted, .. } => is_same_file(&file, globals, wanted),
-        };
-        let locations: Vec<_> = locations.enumerate().filter(concerns).collect();
-        if locations.is_empty() {
+        let path = unfrozen(&file, Some(globals));
+        let mut lines = Vec::new();
+        for (point, (location, anchor)) in locations.enumerate() {
+            let (wanted, asked) = match location {
+                Location::Line { file, line } => (file, *line),
+                Location::Function(name) => {
+                    lines.extend(is_named(code, globals, name).unwrap_or(false).then_some((point, None)));
+                    continue;
+                }
+            };
+            let likeness = match wanted == &file {
+                true => Likeness::File,
+                false => likeness(&path, globals, wanted),
+            };
+            let fit = match (anchor, likeness) {
+                (None, Likeness::File) => Fit::Same,
+                (None, _) | (_, Likeness::None) => continue,
+                (Some(anchor), _) => match &Statements::of(&file, globals)?.outline {
+                    outline if outline.is_empty() && likeness == Likeness::File => Fit::Same,
+                    outline => match outline.find(anchor) {
+                        Fit::Changed | Fit::Absent if is_later_edit(outline, anchor) => Fit::Same,
+                        fit => fit,
+                    },
+                },
+            };
+            let is_module =
+                matches!(likeness, Likeness::Module(shared) if anchor.is_some_and(|it| shared >= it.depth));
+            match (fit, likeness == Likeness::File, is_module) {
+                (Fit::Same, ..) => lines.push((point, Some(asked))),
+                (_, false, false) | (Fit::Absent | Fit::Namesake, false, _) => {}
+                (Fit::Moved { line, shift }, ..) => {
+                    lines.push((point, Some(line)));
+                    sites.shifts.push((point, Some(shift)));
+                }
+                (Fit::Changed | Fit::Absent | Fit::Namesake, ..) => sites.shifts.push((point, None)),
+            }
+        }
+        if lines.is_empty() {
             return Ok(sites);
         }
         let layout = Layout::of(code)?;
         sites.start = layout.start;
-        for (point, location) in locations {
-            match location {
-                Location::Function(_) => sites.all.extend(layout.entry(point)),
-                Location::Line { line, .. } => {
+        for (point, line) in lines {
+            match line {
+                None => sites.all.extend(layout.entry(point)),
+                Some(line) => {
                     let statements = Statements::of(&file, globals)?;
-                    sites.all.extend(layout.place(code, point, *line, &statements)?);
+                    sites.all.extend(layout.place(code, point, line, &statements)?);
                 }
             }
         }
@@ -83,7 +119,7 @@ impl Sites {
     }
 
     pub fn none(code: &Code<'_>) -> Self {
-        Self { all: Vec::new(), start: 0, code: share(&code.0) }
+        Self { all: Vec::new(), shifts: Vec::new(), start: 0, code: share(&code.0) }
     }
 
     pub fn has_line(&self, line: u32) -> bool {
@@ -120,29 +156,50 @@ pub(crate) fn first_line(code: &Code<'_>) -> PyResult<u32> {
     Ok(Layout::of(code)?.lines().next().unwrap_or(0))
 }
 
-/// Whether one path is the other, or its last components. Code may have been loaded by a relative path too.
-///
-/// In `checkout/./file`, the checkout may be anywhere on this machine. The module's packages must still be in the path.
-fn is_same_file(loaded: &str, globals: &Bound<'_, PyDict>, wanted: &str) -> bool {
+/// Whether the engineer's own file has been edited to this text since, as for a reload. The line's number then counts.
+fn is_later_edit(loaded: &Outline, anchor: &Anchor) -> bool {
+    anchor.read.as_ref().is_some_and(|(path, then)| {
+        std::fs::metadata(path).is_ok_and(|it| it.is_file() && it.modified().is_ok_and(|at| at >= *then))
+            && std::fs::read_to_string(path).is_ok_and(|text| loaded.is_of(&text))
+    })
+}
+
+/// How the path of some code compares with a breakpoint's.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Likeness {
+    /// One is the other, or its last components. In `checkout/./file`, the checkout may be anywhere on this machine.
+    File,
+    /// Only this many last components are shared, which cover the module's name. So it is with `src/`, once installed.
+    Module(u32),
+    None,
+}
+
+/// Code may have been loaded by a relative path too.
+fn likeness(loaded: &str, globals: &Bound<'_, PyDict>, wanted: &str) -> Likeness {
     let parts = |path| {
         let parts = Path::new(path).components();
         parts.rev().take_while(|part| *part != Component::ParentDir).filter(|part| *part != Component::CurDir)
     };
     let shared = parts(loaded).zip(parts(wanted)).take_while(|(one, other)| one == other).count();
+    if shared == 0 {
+        return Likeness::None;
+    }
+    let module = globals.get_item("__name__").ok().flatten().and_then(|name| name.extract::<String>().ok());
+    let depth =
+        module.map_or(1, |name| name.split('.').count()) + usize::from(loaded.ends_with("/__init__.py"));
     let needed = match wanted.split_once("/./") {
-        Some((_, file)) => {
-            let module =
-                globals.get_item("__name__").ok().flatten().and_then(|name| name.extract::<String>().ok());
-            let depth = module.map_or(1, |name| name.split('.').count())
-                + usize::from(loaded.ends_with("/__init__.py"));
-            parts(file).count().max(depth)
-        }
+        Some((_, file)) => parts(file).count().max(depth),
         None => parts(wanted).count(),
     };
     let real = |path| Path::new(path).canonicalize().ok().filter(|_| Path::new(path).is_absolute());
-    shared > 0
-        && (shared >= needed.min(parts(loaded).count())
-            || real(loaded).is_some_and(|it| Some(it) == real(wanted)))
+    if shared >= needed.min(parts(loaded).count()) || real(loaded).is_some_and(|it| Some(it) == real(wanted))
+    {
+        Likeness::File
+    } else if shared >= depth {
+        Likeness::Module(shared as u32)
+    } else {
+        Likeness::None
+    }
 }
 
 /// A code object's instructions, from its first statement on.
@@ -217,6 +274,13 @@ impl Layout {
         let statement = statements.around(line);
         let begins = code.number("co_firstlineno")?;
         let name = code.name()?;
+        // A class's body begins on the line of the `class` statement, which the code around it runs.
+        if name != "<module>"
+            && code.number("co_flags")? & IS_FUNCTION == 0
+            && statement.lines().contains(&begins)
+        {
+            return Ok(Vec::new());
+        }
         if self.lines().any(|own| statement.lines().contains(&own)) {
             // The function around a comprehension stops before the statement.
             let is_repeat = code.is_comprehension()? && line == statement.first;

@@ -1,9 +1,11 @@
 //! Source text, and where its statements begin and end.
 
+use std::borrow::Cow;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 pub(crate) use hopstep_discreet::parse;
+use hopstep_protocol::debug::Outline;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyList};
@@ -37,8 +39,16 @@ pub(crate) fn text<'py>(
     if spec_of(py, globals).getattr("name").is_ok_and(|name| is_reloading(&name).unwrap_or(false)) {
         cache.call_method1("checkcache", (file,))?;
     }
-    let lines: Vec<String> = cache.call_method1("getlines", (file, globals))?.extract()?;
+    let file = unfrozen(file, globals);
+    let lines: Vec<String> = cache.call_method1("getlines", (&*file, globals))?.extract()?;
     Ok(lines.concat().trim_start_matches('\u{feff}').to_owned())
+}
+
+/// The code of a module that is frozen into Python, such as `os.path`, does not name its file.
+pub(crate) fn unfrozen<'a>(file: &'a str, globals: Option<&Bound<'_, PyDict>>) -> Cow<'a, str> {
+    let globals = globals.filter(|_| file.starts_with("<frozen "));
+    let path = globals.and_then(|it| it.get_item("__file__").ok()??.extract().ok());
+    path.map_or(Cow::Borrowed(file), Cow::Owned)
 }
 
 fn is_reloading(name: &Bound<'_, PyAny>) -> PyResult<bool> {
@@ -63,7 +73,10 @@ impl Statement {
 }
 
 /// A file's statements, in order.
-pub(crate) struct Statements(Vec<Statement>);
+pub(crate) struct Statements {
+    all: Vec<Statement>,
+    pub outline: Outline,
+}
 
 impl Statements {
     /// Empty if the source is missing or no longer parses.
@@ -72,16 +85,16 @@ impl Statements {
         if let Some((_, known)) = PARSED.lock().get(file).filter(|(its, _)| its.is(&spec)) {
             return Ok(known.clone());
         }
-        let mut found = Vec::new();
-        if let Ok(tree) = parse(py, &text(py, file, Some(globals))?, "exec") {
+        let (text, mut found) = (text(py, file, Some(globals))?, Vec::new());
+        if let Ok(tree) = parse(py, &text, "exec") {
             collect_blocks(&tree, &mut found)?;
         }
-        let statements = Arc::new(Self::merged(found));
+        let statements = Arc::new(Self { all: Self::merged(found), outline: Outline::of(&text) });
         let _earlier = PARSED.lock().insert(file.to_owned(), (spec.unbind(), statements.clone()));
         Ok(statements)
     }
 
-    fn merged(mut statements: Vec<Statement>) -> Self {
+    fn merged(mut statements: Vec<Statement>) -> Vec<Statement> {
         statements.sort_by_key(|statement| statement.first);
         statements.dedup_by(|later, earlier| {
             let overlaps = later.first <= earlier.last;
@@ -92,12 +105,12 @@ impl Statements {
             }
             overlaps
         });
-        Self(statements)
+        statements
     }
 
     /// The statement that holds `line`, or else the next one.
     pub fn from(&self, line: u32) -> Option<Statement> {
-        self.0.get(self.0.partition_point(|statement| statement.last < line)).copied()
+        self.all.get(self.all.partition_point(|statement| statement.last < line)).copied()
     }
 
     /// The statement that holds `line`, or else that line alone.

@@ -50,8 +50,8 @@ pub(crate) struct Session {
     pub prune_at: usize,
     /// The code that has any sites.
     pub lined: Vec<Shared>,
-    /// The breakpoints whose `Bound` has been sent.
-    pub reported: FxHashSet<u32>,
+    /// The breakpoints for which `Bound` (true) or `Lacks` has been sent.
+    pub reported: FxHashSet<(u32, bool)>,
     /// It has been told that a stray has passed one of these breakpoints.
     pub knows_of_stray: bool,
 }

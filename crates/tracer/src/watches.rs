@@ -209,7 +209,7 @@ pub(crate) fn bind(code: &Code<'_>, globals: &Bound<'_, PyDict>) -> PyResult<()>
             Moment::Line(line) => Location::Line { file: catch.place.clone(), line },
             _ => Location::Function(catch.place.clone()),
         };
-        let sites = match Sites::find(code, globals, [&location].into_iter()) {
+        let sites = match Sites::find(code, globals, [(&location, None)].into_iter()) {
             Err(error) if interrupts::is_interrupt(py, &error) => return Err(error),
             sites => Arc::new(sites.unwrap_or_else(|_| Sites::none(code))),
         };

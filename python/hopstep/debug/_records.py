@@ -79,7 +79,7 @@ class BreakpointInfo:
     """With `line`, where it really is, once a worker has run code of that file."""
     line: int | None
     unmatched: bool
-    """No source file here matches. It stays set, in case the cluster has one."""
+    """No source here matches, or the cluster's lacks the statement. It stays set all the same."""
     hit_count: int
     passed: int
     """Hits that ran on, as too many tasks were paused."""

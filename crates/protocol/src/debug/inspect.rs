@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::StepId;
+use super::{Anchor, StepId};
 use crate::ObjectId;
 
 /// What a session wants its marked work to stop at.
@@ -18,6 +18,8 @@ pub struct Breakpoints {
 pub struct Breakpoint {
     pub id: u32,
     pub location: Location,
+    /// What the line is in the engineer's file. With none, its number counts in whatever text a task runs.
+    pub anchor: Option<Anchor>,
     pub condition: Option<String>,
     /// Report this text, with each `{expression}` filled in, and do not stop.
     pub log: Option<String>,
@@ -43,6 +45,13 @@ pub enum Remark {
         point: u32,
         file: String,
         line: u32,
+        /// How much further down that is than in the engineer's file.
+        shift: i32,
+    },
+    /// This version of the breakpoint's file lacks its statement.
+    Lacks {
+        point: u32,
+        file: String,
     },
     /// A condition could not be evaluated. The task stops, as in pdb.
     BadCondition {

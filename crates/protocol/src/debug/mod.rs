@@ -1,6 +1,7 @@
 //! Everything that only the debugger sends.
 
 mod agent;
+mod anchor;
 mod catch;
 mod inspect;
 mod launches;
@@ -14,6 +15,7 @@ mod trail;
 mod twin_jobs;
 
 pub use agent::*;
+pub use anchor::*;
 pub use catch::*;
 pub use inspect::*;
 pub use launches::*;

@@ -71,7 +71,7 @@ pub(super) struct PointRecord {
 impl From<Point> for PointRecord {
     fn from(point: Point) -> Self {
         let location = point.location();
-        let Point { id, spec, bound, unmatched, hit_count, passed } = point;
+        let Point { id, spec, bound, unmatched, hit_count, passed, .. } = point;
         let (file, line) = bound.unzip();
         Self {
             id,

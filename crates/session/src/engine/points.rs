@@ -71,7 +71,7 @@ impl Engine {
         &mut self,
         call: CallId,
         id: Option<u32>,
-        spec: PointSpec,
+        mut spec: PointSpec,
         doubts: Doubts,
     ) -> Result<()> {
         let unmatched = doubts.place.is_some();
@@ -84,14 +84,16 @@ impl Engine {
             }
             None => {
                 let (id, spec) = (self.points.next_id(), spec.clone());
-                Point { id, spec, bound: None, unmatched, hit_count: 0, passed: 0 }
+                Point { id, spec, bound: None, shift: 0, unmatched, lacking: None, hit_count: 0, passed: 0 }
             }
         };
         let is_new_place = id.is_none() || point.spec.location != spec.location;
-        point.spec = spec;
         if is_new_place {
-            (point.bound, point.unmatched) = (None, unmatched);
+            (point.bound, point.shift, point.unmatched, point.lacking) = (None, 0, unmatched, None);
+        } else {
+            spec.anchor = point.spec.anchor.take();
         }
+        point.spec = spec;
         self.points.errors.remove(&point.id);
         self.points.slow.remove(&point.id);
         self.points.all.insert(point.id, point.clone());
@@ -222,6 +224,7 @@ impl Engine {
         let points = self.points.all.values().filter(|point| point.spec.enabled).map(|point| Breakpoint {
             id: point.id,
             location: point.spec.location.clone(),
+            anchor: point.spec.anchor.as_deref().cloned(),
             condition: point.spec.condition.clone(),
             log: point.spec.log.clone(),
         });
@@ -247,7 +250,8 @@ impl Engine {
                     self.remove_temporary(&[point]);
                 }
             }
-            Remark::Bound { point, file, line } => self.on_bound(point, file, line),
+            Remark::Bound { point, file, line, shift } => self.on_bound(point, file, line, shift),
+            Remark::Lacks { point, file } => self.on_lacking(point, file, task, node),
             Remark::BadCondition { point, error } => self.on_bad_condition(point, error, task, node),
             Remark::Returned { step, value } => {
                 self.points.returned.truncate(MAX_PAUSED - 1);
@@ -295,15 +299,29 @@ impl Engine {
         }
     }
 
-    fn on_bound(&mut self, id: u32, file: String, line: u32) {
+    fn on_bound(&mut self, id: u32, file: String, line: u32, shift: i32) {
         let Some(point) = self.points.all.get_mut(&id).filter(|point| point.bound.is_none()) else { return };
-        (point.bound, point.unmatched) = (Some((file, line)), false);
-        let point = point.clone();
-        if matches!(point.spec.location, Location::Line { line: asked, .. } if asked != line) {
-            let detail =
-                format!("{} has no statement, so breakpoint {id} moved to line {line}", point.location());
+        (point.bound, point.shift, point.unmatched) = (Some((file.clone(), line)), shift, false);
+        let (point, place) = (point.clone(), point.location());
+        if shift != 0 {
+            let detail = format!(
+                "the cluster's {file} differs from the file here, and has the statement of breakpoint {id}, \
+                 {place}, on line {line}"
+            );
+            self.event(EventKind::BreakpointMoved, None, None, detail);
+        } else if matches!(point.spec.location, Location::Line { line: asked, .. } if asked != line) {
+            let detail = format!("{place} has no statement, so breakpoint {id} moved to line {line}");
             self.event(EventKind::BreakpointMoved, None, None, detail);
         }
+        self.update(Update::Point(point));
+    }
+
+    fn on_lacking(&mut self, id: u32, file: String, task: Option<TaskId>, node: Option<String>) {
+        let Some(point) = self.points.all.get_mut(&id).filter(|it| it.lacking.is_none()) else { return };
+        (point.lacking, point.unmatched) = (Some(file), point.bound.is_none());
+        let (point, why) = (point.clone(), point.why_lacking().unwrap_or_default());
+        let detail = format!("breakpoint {id} at {} does not stop there: {why}", point.location());
+        self.event(EventKind::BreakpointUnmatched, task, node, detail);
         self.update(Update::Point(point));
     }
 }

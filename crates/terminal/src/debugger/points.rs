@@ -19,7 +19,8 @@ impl Debugger {
     }
 
     pub(super) fn add_point(&self, spec: PointSpec) -> Result<()> {
-        let spec = PointSpec { location: self.locate(spec.location)?, ..spec };
+        let is_in_cluster = matches!(&spec.location, Location::Line { file, .. } if file.is_empty());
+        let spec = PointSpec { location: self.locate(spec.location)?, is_in_cluster, ..spec };
         self.screen.show(describe(&answer(self.session.add_point(spec))?));
         if self.nothing_runs() && self.focus.is_none() {
             self.screen.notice(
@@ -59,7 +60,7 @@ impl Debugger {
     pub(super) fn clear_at(&self, location: Location) -> Result<()> {
         let location = self.locate(location)?;
         let there = |point: &&Point| match &location {
-            Location::Line { file, line } => is_at(point, file, *line),
+            Location::Line { file, line } => is_at(point, file, *line) || point.spec.location == location,
             Location::Function(_) => point.spec.location == location,
         };
         self.remove(
@@ -118,6 +119,7 @@ fn describe(point: &Point) -> String {
         spec.condition.as_ref().map(|condition| format!(" if {condition}")),
         spec.log.as_ref().map(|log| format!(": {log}")),
         spec.temporary.then(|| ", once".into()),
+        point.lacking.as_ref().map(|file| format!(", not in the cluster's {file}")),
         (!spec.enabled).then(|| ", disabled".into()),
         (*hit_count > 0).then(|| format!(", hits: {hit_count}")),
         (ignored > 0).then(|| format!(", ignoring the next {ignored}")),

@@ -174,12 +174,12 @@ fn bind<'py>(
     {
         let args = Vec::from_iter([function.getattr(intern!(py, "__self__"))?].into_iter().chain(args));
         let mut scope = bind(&inner, &PyTuple::new(py, args)?, kwargs)?;
-        // A condition may also name a keyword that goes into `**`. It is no variable, so no snapshot shows it.
+        // A condition may also name a keyword that goes into `**`. It is no variable, so it hides no global, and no snapshot shows it.
         if let Some(kwargs) = kwargs.filter(|kwargs| !kwargs.is_empty())
             && Code(inner.getattr(intern!(py, "__code__"))?).parameters()?.double_star.is_some()
         {
-            let globals = scope.globals.bind(py).copy()?;
-            globals.update(kwargs.as_mapping())?;
+            let globals = kwargs.copy()?;
+            globals.update(scope.globals.bind(py).as_mapping())?;
             scope.globals = globals.unbind();
         }
         return Ok(scope);
