@@ -1,11 +1,14 @@
 """A paused task is adopted only if its new parent sees its refs as it has."""
 
+import collections
 import contextlib
 import io
 import logging
 import os
 import signal
+import sys
 import time
+import types
 
 import pytest
 from debugging import event, kinds, result
@@ -27,6 +30,28 @@ def logged(refs):
     log.warning("pricing %s", refs)
     log.warning(f"pricing {refs}")
     logging.warning(f"pricing {refs[0]}")
+
+
+def logged_by_any_logger(refs):
+    own = logging.getLogger("pricing")
+    pricer = types.SimpleNamespace(log=logging.LoggerAdapter(own))
+    own.warning(f"pricing {refs[0]} of {len(refs)}")
+    pricer.log.warning("pricing {}".format(refs[0]))  # noqa: UP032
+    own.log(logging.WARNING, "pricing %s", refs[0].hex()[:8])
+    print("pricing " + str(refs[0]), file=sys.stderr, flush=True)
+
+
+def given_to_a_loggers_namesake(refs):
+    names = []
+    own = types.SimpleNamespace(warning=names.append)
+    own.warning(f"{refs[0]}")
+    return names[0]
+
+
+def looked_up_in_a_print(refs):
+    names = collections.defaultdict(int)
+    print(names[repr(refs[0])])
+    return next(iter(names))
 
 
 def printed_to_a_file(refs):
@@ -56,8 +81,9 @@ def assigned_in_a_print(refs):
     return name
 
 
-OUTPUT = [printed, logged]
+OUTPUT = [printed, logged, logged_by_any_logger]
 KEPT = [printed_to_a_file, redirected, kept_on_the_way, made_beside_a_print, assigned_in_a_print]
+KEPT += [given_to_a_loggers_namesake, looked_up_in_a_print]
 
 
 @pytest.mark.parametrize("use", OUTPUT + KEPT)

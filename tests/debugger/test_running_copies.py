@@ -269,7 +269,9 @@ def in_a_subprocess(folder):
 shared = hopstep.remote(node="n2", num_cpus=0, shares_process=True)(works)
 
 
-@pytest.mark.parametrize("task", [in_a_pool, in_a_subprocess, shared], ids=["in a pool", "shared"])
+@pytest.mark.parametrize(
+    "task", [in_a_pool, in_a_subprocess, shared], ids=["in a pool", "subprocess", "shared"]
+)
 @pytest.mark.parametrize("is_job", [False, True], ids=["call", "job"])
 def test_no_stop_is_shown_beside_a_copy_that_runs_on(s, tmp_path, task, is_job):
     def start(folder):

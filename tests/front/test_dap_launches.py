@@ -14,7 +14,10 @@ def editor(shared_cluster):
 
 
 def test_a_module_gets_its_env_file_its_python_and_its_command_line(editor, write_script, tmp_path):
-    text = "import os, sys\nprint([os.getenv(it) for it in ('STAGE', 'KEY', 'KM', 'VIA')], sys.argv[1:])\n"
+    text = """
+        import os, sys
+        print([os.getenv(it) for it in ("STAGE", "KEY", "KM", "VIA")], sys.argv[1:])
+    """
     write_script(text, "job.py")
     write_script("\ufeff# Staging\r\nexport STAGE=staging\r\nKEY='a $b'\r\nKM=1\r\n", "staging.env")
     python = write_script(f'#!/bin/sh\nVIA=wrapper exec {sys.executable} "$@"\n', "bin/python")

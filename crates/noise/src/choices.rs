@@ -79,6 +79,10 @@ impl<'de> Deserializer<'de> for &mut Choices<'_> {
         deserialize_u16() |it, visitor| visitor.visit_u64(it.number(u16::MAX.into()));
         deserialize_u32() |it, visitor| visitor.visit_u64(it.number(u32::MAX.into()));
         deserialize_u64() |it, visitor| visitor.visit_u64(it.number(u64::MAX));
+        deserialize_i32() |it, visitor| {
+            let size = it.number(i32::MAX as u64) as i32;
+            visitor.visit_i32(if it.below(2) == 0 { size } else { !size })
+        };
         deserialize_i64() |it, visitor| {
             let size = it.number(i64::MAX as u64) as i64;
             visitor.visit_i64(if it.below(2) == 0 { size } else { !size })
@@ -117,7 +121,7 @@ impl<'de> Deserializer<'de> for &mut Choices<'_> {
     }
 
     serde::forward_to_deserialize_any! {
-        i8 i16 i32 char unit_struct tuple_struct identifier ignored_any
+        i8 i16 char unit_struct tuple_struct identifier ignored_any
     }
 }
 

@@ -78,11 +78,16 @@ impl ObjectRef {
         object
     }
 
+    /// Production uses `hex` for keys, and must not pay for finding out where it goes.
+    fn id_for_hex(&self, py: Python<'_>) -> PyResult<ObjectId> {
+        if runs_marked_task() { self.shown_id(py) } else { Ok(self.seen_id()) }
+    }
+
     /// Text that goes straight to the task's output decides nothing, so it may name the ref as it was.
     fn shown_id(&self, py: Python<'_>) -> PyResult<ObjectId> {
         let Some(ticket) = ticket_of_this_thread().or(self.holder) else { return Ok(self.id) };
-        let is_output =
-            imported!(py, "hopstep._debugged._printing", "is_only_output")?.call0()?.is_truthy()?;
+        let is_only_output = imported!(py, "hopstep._debugged._printing", "is_only_output")?;
+        let is_output = is_only_output.call1((hopstep_tracer::reader_of_variables(py)?,))?.is_truthy()?;
         Ok(if is_output { names::present(ticket, self.id) } else { self.seen_id() })
     }
 }
@@ -99,6 +104,10 @@ impl ObjectRef {
 
     fn hashed_id(&self) -> ObjectId {
         self.id
+    }
+
+    fn id_for_hex(&self, _: Python<'_>) -> PyResult<ObjectId> {
+        Ok(self.id)
     }
 
     fn shown_id(&self, _: Python<'_>) -> PyResult<ObjectId> {
@@ -213,8 +222,8 @@ impl ObjectRef {
         BuildHasherDefault::<DefaultHasher>::new().hash_one(self.hashed_id().0.place())
     }
 
-    fn hex(&self) -> String {
-        format!("{:032x}", u128::from_be_bytes(self.seen_id().0.to_bytes()))
+    fn hex(&self, py: Python<'_>) -> PyResult<String> {
+        Ok(format!("{:032x}", u128::from_be_bytes(self.id_for_hex(py)?.0.to_bytes())))
     }
 
     fn binary<'py>(&self, py: Python<'py>) -> Bound<'py, PyBytes> {

@@ -101,14 +101,15 @@ fn a_launch_on_an_evicted_node_still_gets_no_answer() {
 
 #[test]
 fn a_stop_that_is_let_go_says_so_though_its_machine_was_reported_lost() {
-    let (mut bench, chain) = (Bench::new(), retried());
-    pause(&mut bench, &chain);
-    let function = chain[1].function.clone();
-    let copy = Restless { task: who(7, N2).task, job: JOB, depth: 1, function, pauses: Default::default() };
-    bench.tell(N2, Notice::Launch(Box::new(LaunchNotice::Restless(Ticket(7), Some(copy)))));
-    bench.acknowledge(&[N1, N2, N3]);
-    bench.quiet(N1, true);
-    (0..20).for_each(|_| bench.pass(SECOND / 4));
-    assert!(bench.sent().iter().any(|it| matches!(it, (N1, Command::Move { .. }))));
-    assert_eq!(bench.events(), [EventKind::MachineLost, EventKind::BreakpointsDropped]);
+    let (mut bench, client) = (Bench::new(), JOB.client().unwrap());
+    bench.tell(client, Notice::Subscribe);
+    bench.ask(Request::Attach(JOB));
+    bench.tell(client, Notice::AttachRefused(JOB, Refusal::Finished));
+    bench.tell(N3, paused(&[who(3, N3)], 1, Reason::Hardcoded, None));
+    bench.quiet(N3, true);
+    (0..40).for_each(|_| bench.pass(SECOND / 4));
+    assert!(bench.sent().iter().any(|it| matches!(it, (N3, Command::Move { .. }))));
+    let events = bench.engine.events().into_iter().filter(|it| it.task == Some(who(3, N3).task));
+    let kinds: Vec<_> = events.map(|it| it.kind).collect();
+    assert_eq!(kinds, [EventKind::MachineLost, EventKind::BreakpointsDropped]);
 }

@@ -796,3 +796,11 @@ fn a_stop_holds_the_ancestors_above_a_failed_parent_whatever_becomes_of_the_retr
     bench.tell(N1, failed(&chain[1], Fate::Ended));
     assert_eq!(last_above_stops(&mut bench), Some(vec![chain[0].at]));
 }
+
+#[test]
+fn a_stop_holds_the_ancestors_above_a_cancelled_parent() {
+    let (mut bench, chain) = (Bench::new(), family());
+    bench.stop_at(&chain);
+    tell(&mut bench, &chain[0], LaunchNotice::Cancelled(chain[1].task));
+    assert_eq!(last_above_stops(&mut bench), Some(vec![chain[0].at]));
+}

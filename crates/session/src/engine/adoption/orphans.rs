@@ -255,6 +255,10 @@ impl Engine {
             let chain = fates.chain(stop.chain()).into_iter();
             below.extend(chain.skip_while(|who| who.task != task).map(|who| who.at));
         }
+        if !below.is_empty() {
+            self.retries.cancelled.insert(task);
+            self.retries.note_change();
+        }
         let awaited = self.retries.orphans.all.iter().filter(|(_, it)| it.awaited_by.contains(&task));
         below.extend(awaited.map(|(at, _)| *at));
         below.into_iter().for_each(|at| self.tell_launch(at.peer, LaunchCommand::Abandon(at.ticket)));

@@ -43,6 +43,8 @@ pub(crate) struct Retries {
     pub taken: VecDeque<Arc<Stop>>,
     /// As the subscribers were last told.
     pub above_stops: BTreeSet<AttemptAt>,
+    /// The cancelled tasks that have a stop at or below them.
+    pub cancelled: BTreeSet<TaskId>,
     /// Stops that have resumed, and when, oldest first.
     lately: VecDeque<(Duration, Arc<Stop>)>,
     /// The waiting launches are to be looked at again.
@@ -140,10 +142,17 @@ impl Engine {
         }
     }
 
-    /// A hold passes over an ended parent only to the ancestors that its task was launched with, and not over a lost or failed one.
+    /// A hold passes over an ended parent only to the ancestors that its task was launched with, and not over a lost, failed or cancelled one.
     pub(crate) fn publish_ancestors(&mut self) {
-        let Retries { fates, orphans, .. } = &self.retries;
-        let is_gone = |who: &Who| fates.of(who).is_some() || self.peers.is_evicted(who.at.peer);
+        let mut cancelled = std::mem::take(&mut self.retries.cancelled);
+        let is_below =
+            |stop: &Stop, task| self.retries.fates.ancestry(stop.chain()).any(|who| who.task == task);
+        cancelled.retain(|task| self.guarded_stops().any(|stop| is_below(stop, *task)));
+        self.retries.cancelled = cancelled;
+        let Retries { fates, orphans, cancelled, .. } = &self.retries;
+        let is_gone = |who: &Who| {
+            fates.of(who).is_some() || cancelled.contains(&who.task) || self.peers.is_evicted(who.at.peer)
+        };
         let is_cut_off = |stop: &&Arc<Stop>| {
             stop.chain().any(|who| who.at != stop.at() && fates.is_adopted(who.at))
                 || fates.ancestry(stop.chain()).any(is_gone)
