@@ -317,6 +317,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2531 [A count of seeds, beside 0.6.0](2531-a-count-of-seeds.md)
 - 2474 [No stop beside a copy that cannot stand still](2474-no-stop-beside-a-restless-copy.md)
 - 2475 [Adoption forges nothing](2475-adoption-forges-nothing.md)
+- 2581 [Three seeds, and a copy's subprocess](2581-three-seeds-and-a-subprocess.md)
+- 2582 [Logging a ref costs no adoption](2582-logging-a-ref-costs-no-adoption.md)
 
 ### The tracer and breakpoints
 
@@ -401,6 +403,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1805 [An editor's chosen target landed in another task](1805-a-chosen-target-landed-elsewhere.md)
 - 2002 [An editor's target went by a bare name](2002-an-editors-target-went-by-a-bare-name.md)
 - 2471 [A terminal for the script](2471-a-terminal-for-the-script.md)
+- 2580 [A breakpoint goes by its statement](2580-a-breakpoint-goes-by-its-statement.md)
 
 ### Scheduling, retries and cancelling
 

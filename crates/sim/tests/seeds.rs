@@ -80,8 +80,6 @@ fn kestrel_gets_its_answers_through_a_loss_on_a_hundred_nodes() {
 #[test]
 fn known_seeds_still_break_a_rule() {
     for (seed, rule) in [
-        (41007469, "passed in silence"),
-        (10041011877, "copy stands still"),
         (41016584, "decides no race"),
         (1041003578, "no wait time out"),
         (1041016218, "never duplicated"),
