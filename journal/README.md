@@ -522,6 +522,9 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2286 [A saved job failed when its client shut down](2286-a-saved-job-lost-its-clients-ref.md)
 - 2287 [A task is ended where it would catch a late argument's error](2287-a-given-ref-was-taken-for-a-kept-one.md)
 - 2490 [A process carries only values from task to task](2490-a-process-carries-only-values.md)
+- 2540 [A task gets only values from another](2540-a-task-gets-only-values-from-another.md)
+- 2541 [An actor's pending refs, and a retry that waited for a lost node](2541-an-actors-pending-refs.md)
+- 2542 [A saved job keeps its retries, and waits for its resources](2542-what-a-saved-job-has-had.md)
 - 2491 [A saved job ends when its tasks have](2491-a-saved-job-ends-when-its-tasks-have.md)
 - 2492 [A saved job's loan comes first](2492-a-saved-jobs-loan-comes-first.md)
 - 2493 [A task's budget goes with it](2493-a-tasks-budget-goes-with-it.md)

@@ -15,6 +15,7 @@ from typing import Any, TypeVar
 
 from hopstep import _core
 from hopstep._debugged import _held_awaits
+from hopstep.exceptions import DeadlineExceededError, ObjectLostError, TaskCancelledError
 
 T = TypeVar("T")
 
@@ -26,6 +27,8 @@ _due: set[object] = set()
 _unresolved: set["Future[Any]"] = set()
 # For each of a client's two waits at exit. A callback may wait for the script that has just ended.
 _PATIENCE_SECONDS = 3
+# What the end of one task can do to a ref that another has found in a module.
+_ENDS = DeadlineExceededError, ObjectLostError, TaskCancelledError
 
 
 def run(coroutine: Coroutine[Any, Any, T]) -> T:
@@ -109,7 +112,13 @@ class _Waiters(list[Any]):
 
 
 class Future(concurrent.futures.Future[T]):
-    """The runtime keeps its timeouts, as it does those of `get`."""
+    """The runtime keeps its timeouts, as it does those of `get`.
+
+    A module may keep one, so each task that looks at it waits for the ref too. It fails for their
+    ends only once all of them are over, and then begins again for the next.
+    """
+
+    _done_callbacks: "list[Callable[[Future[T]], object]]"
 
     def __init__(self, ref: "_core.ObjectRef[T]") -> None:
         super().__init__()
@@ -117,11 +126,36 @@ class Future(concurrent.futures.Future[T]):
         self._waiters = _Waiters(self)
         self.set_running_or_notify_cancel()
         self._is_unseen = True
+        reader = _core.reader_of(ref)
+        self._readers = {reader}
+        # While a later task could find another's end here, the process counts as keeping the ref.
+        self._kept = None if reader is None else ref
+        self._is_abandoned = False
+        self._ask(ref, reader)
+
+    def _ask(self, ref: "_core.ObjectRef[T]", reader: int | None) -> None:
         _core.note_future(ref, None)
-        self._request = _core.when_ready(ref, _core.owned(self._resolve))
+        self._request = _core.when_ready(ref, _core.owned(functools.partial(self._resolve, reader)))
+
+    def _add_reader(self, ref: "_core.ObjectRef[T]", reader: int) -> None:
+        with self._condition:
+            if self._is_abandoned:
+                self._state, self._exception = "RUNNING", None
+                self._ref, self._is_abandoned = ref, False
+            elif self._ref is None or reader in self._readers:
+                return
+            self._readers.add(reader)
+            self._is_unseen = True
+        try:
+            self._ask(ref, reader)
+        except BaseException:  # It has been interrupted just now.
+            self._resolve(reader)
+            raise
 
     def _look(self) -> None:
         """Until then a debugged task cannot be waiting for it, so its pause stops no clock here."""
+        if (kept := self._kept) is not None and (reader := _core.reader_of(kept)) is not None:
+            self._add_reader(kept, reader)
         if self._is_unseen and (ref := self._ref) is not None:
             self._is_unseen = False
             _core.note_future(ref, self._request)
@@ -142,24 +176,49 @@ class Future(concurrent.futures.Future[T]):
         if self._ref is None:
             _unresolved.discard(self)
 
-    def _resolve(self) -> None:
-        assert self._ref is not None
+    def _resolve(self, reader: int | None) -> None:
+        if (ref := self._ref) is None:
+            return
         _due.add(self)
         try:
-            self.set_result(_core.get(self._ref))
+            value = _core.get(ref)
         except BaseException as error:
-            self.set_exception(error)
-        finally:
+            self._fail(ref, reader, error)
+        else:
+            self._kept = None
+            self.set_result(value)
             self._ref = None
+        finally:
             _due.discard(self)
             _unresolved.discard(self)
+            # An error's traceback holds this frame.
+            del self, ref
+
+    def _fail(self, ref: "_core.ObjectRef[T]", reader: int | None, error: BaseException) -> None:
+        is_over = reader is not None and _core.reader_of(ref) is None
+        with self._condition:
+            self._readers.discard(reader)
+            if (is_over and self._readers) or self._ref is None:
+                return
+            if not is_over and not isinstance(error, _ENDS):
+                self._kept = None
+            self.set_exception(error)
+            self._ref, self._is_abandoned = None, is_over
 
     def _invoke_callbacks(self) -> None:
         """Not on the thread that resolves futures, as one may wait for another future."""
-        invoke = super()._invoke_callbacks  # type: ignore[misc]
-        if self._done_callbacks and self._ref is not None:  # type: ignore[attr-defined]
-            _due.add(owned := _core.owned(invoke))
+        callbacks, self._done_callbacks = self._done_callbacks, []
+        if callbacks and self._ref is not None:
+            _due.add(owned := _core.owned(functools.partial(self._call_each, callbacks)))
             _core.call_back(self._ref, functools.partial(_call, owned))
+
+    def _call_each(self, callbacks: "list[Callable[[Future[T]], object]]") -> None:
+        for callback in callbacks:
+            try:
+                callback(self)
+            except Exception:
+                log = concurrent.futures._base.LOGGER
+                log.exception("exception calling callback for %r", self)
 
     def _await(self, timeout: float | None) -> float | None:
         """Waits out the timeout if the runtime can keep it, and gives what is left."""

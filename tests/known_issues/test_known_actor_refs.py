@@ -2,14 +2,16 @@
 
 import time
 
+import pytest
 from open_bugs import expect, known, outcome, result
 
 import hopstep
 from hopstep.exceptions import ObjectLostError
 
 
-@known("a pending ref has one line of owners, so a later caller is only lent it")
-def test_a_second_actor_that_was_given_a_pending_ref_can_read_it(make_cluster, tmp_path):
+@known("a later caller is only lent a pending ref, and can turn only to a node that still owns it")
+@pytest.mark.parametrize("first", ["a client", "an actor that drops it"])
+def test_a_second_actor_can_read_a_pending_ref_whoever_had_it_first(make_cluster, tmp_path, first):
     @hopstep.remote(node="n1")
     def price():
         while not (tmp_path / "go").exists():
@@ -29,14 +31,17 @@ def test_a_second_actor_that_was_given_a_pending_ref_can_read_it(make_cluster, t
         def ask(self, clerk):
             self.ref = hopstep.get(clerk.order.remote())
 
+        def drop(self):
+            self.ref = None
+
         def read(self):
             return hopstep.get(self.ref)
 
     cluster = make_cluster(node="n0")
     clerk, buyers = Clerk.remote(), [Buyer.options(node=node).remote() for node in ("n0", "n1")]
-    for buyer in buyers:
-        result(buyer.ask.remote(clerk))
+    _held = result(clerk.order.remote() if first == "a client" else buyers[0].ask.remote(clerk))
+    result(buyers[1].ask.remote(clerk))
+    result(buyers[0].drop.remote())
     cluster.kill("n2")
     (tmp_path / "go").touch()
-    assert result(buyers[0].read.remote()) == 120
     expect(outcome(lambda: result(buyers[1].read.remote()), ObjectLostError), 120)

@@ -1,11 +1,10 @@
 """Open bugs of cancels and limits."""
 
-import os
 import subprocess
 import sys
 import time
 
-from open_bugs import crash_first_attempt, expect, first_line, known, outcome, result
+from open_bugs import expect, first_line, known, outcome, result
 
 import hopstep
 from hopstep.exceptions import TaskCancelledError
@@ -98,19 +97,3 @@ def test_an_unread_child_outlives_its_ended_parents_machine(make_cluster, tmp_pa
     cluster.kill("n1")
     cluster.wait_for_state("n1", "lost")
     expect(until((tmp_path / "booked").exists, 10), True)
-
-
-@known("the store counts a job's owners, and not its retries")
-def test_a_saved_job_repeats_no_attempt_number(make_cluster, tmp_path):
-    @hopstep.remote(node="n2", max_retries=1)
-    def charge():
-        note(tmp_path / "attempts", hopstep.current().attempt)
-        note(tmp_path / "workers", os.getpid())
-        until((tmp_path / "go").exists)
-
-    cluster = make_cluster(3, 1, node="n2")
-    hopstep.submit(charge)
-    crash_first_attempt(tmp_path / "workers")
-    cluster.kill("n2")
-    assert until(lambda: len(lines(tmp_path / "attempts")) > 2)
-    expect(lines(tmp_path / "attempts"), ["1", "2", "3"])

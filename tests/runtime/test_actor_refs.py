@@ -98,3 +98,31 @@ def test_a_recursive_cancel_spares_the_actor_and_the_calls_that_a_retried_task_m
     hopstep.wait([ref])
     (tmp_path / "go").touch()
     assert get([priced, made.add.remote(0)]) == [120, 1]
+
+
+def test_a_second_actor_that_was_given_a_pending_ref_can_read_it(make_cluster, tmp_path):
+    @hopstep.remote(node="n2")
+    class Clerk:
+        def __init__(self):
+            self.ref = hopstep.remote(node="n1")(
+                lambda: await_file(tmp_path / "go") or 120
+            ).remote()
+
+        def order(self):
+            return self.ref
+
+    @hopstep.remote
+    class Buyer:
+        def ask(self, clerk):
+            self.ref = get(clerk.order.remote())
+
+        def read(self):
+            return get(self.ref)
+
+    cluster = make_cluster(node="n0")
+    clerk, buyers = Clerk.remote(), [Buyer.options(node=node).remote() for node in ("n0", "n1")]
+    for buyer in buyers:
+        get(buyer.ask.remote(clerk), timeout=PATIENCE)
+    cluster.kill("n2")
+    (tmp_path / "go").touch()
+    assert get([buyer.read.remote() for buyer in buyers], timeout=PATIENCE) == [120, 120]

@@ -226,3 +226,21 @@ def test_a_kill_outlasts_both_the_owner_and_the_killer(grown, write_script, no_r
             hopstep.get_actor("ledger", "shop")
     else:
         assert get(ledger.read.remote()) == []
+
+
+@pytest.mark.parametrize("maker", ["the client", "a task"])
+def test_it_outlives_its_owner_while_it_awaits_an_argument(grown, tmp_path, maker):
+    def make():
+        first = hopstep.remote(node="n3")(lambda: await_file(tmp_path / "go") or "first").remote()
+        options = Ledger.options(name="ledger", lifetime="detached", max_restarts=1, node="n3")
+        return options.remote(first)
+
+    ledger = make() if maker == "the client" else get(hopstep.remote(node="n4")(make).remote())
+    lose(grown, "n0")
+    (tmp_path / "go").touch()
+    assert get(ledger.add.remote("second"), timeout=PATIENCE) == 2
+    # The next will has the value.
+    lose(grown, "n1")
+    with pytest.raises(RayActorError):
+        get(ledger.apply.remote(os._exit, 1), timeout=PATIENCE)
+    assert get(hopstep.get_actor("ledger").read.remote(), timeout=PATIENCE) == ["first"]

@@ -108,3 +108,22 @@ def test_a_returned_refs_task_has_only_its_retries(make_cluster, tmp_path, crash
         note(tmp_path / "go")
         result(ref)
     assert lines(tmp_path / "attempts") == ["1", "2", "3"][: max_retries + 1]
+
+
+def test_a_saved_jobs_attempts_and_retries_outlast_its_owner(make_cluster, tmp_path):
+    @hopstep.remote(node="n2", max_retries=1)
+    def charge():
+        attempt = hopstep.current().attempt
+        note(tmp_path / "attempts", attempt)
+        if len(lines(tmp_path / "attempts")) == 2:
+            until((tmp_path / "go").exists)
+        os._exit(1)
+
+    cluster = make_cluster(3, 1, node="n2")
+    job = hopstep.submit(charge)
+    assert until(lambda: len(lines(tmp_path / "attempts")) == 2)
+    cluster.kill("n2")
+    with pytest.raises(WorkerCrashedError):
+        job.result(PATIENCE)
+    # The loss of an owner costs no retry.
+    assert lines(tmp_path / "attempts") == ["1", "2", "3"]

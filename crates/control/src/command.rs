@@ -193,6 +193,13 @@ pub enum Request {
     Claim(JobId),
     /// From format 6.
     Cancel(JobId, #[serde(with = "stored")] CancelOrder),
+    /// From format 9.
+    Retry {
+        name: JobId,
+        job: JobId,
+        attempt: u32,
+        retries_used: u32,
+    },
 }
 
 impl Request {
@@ -207,6 +214,9 @@ impl Request {
             JobRequest::Mark(job, marker) => Self::Mark(job, marker),
             JobRequest::Inherit(job) => Self::Claim(job),
             JobRequest::Cancel(job, order) => Self::Cancel(job, *order),
+            JobRequest::Retry(name, it) => {
+                Self::Retry { name, job: it.job, attempt: it.attempt, retries_used: it.retries_used }
+            }
         }
     }
 
@@ -217,7 +227,8 @@ impl Request {
             | Self::Finish(job, _)
             | Self::Mark(job, _)
             | Self::Claim(job)
-            | Self::Cancel(job, _) => *job,
+            | Self::Cancel(job, _)
+            | Self::Retry { name: job, .. } => *job,
         }
     }
 }

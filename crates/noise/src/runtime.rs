@@ -199,7 +199,7 @@ fn happen(runtime: &mut Runtime<World>, me: PeerId, event: Event) {
             let Some(request) = runtime.host.asked.pop().filter(|_| !me.is_guest()) else { return };
             let id = request.job();
             if let JobRequest::Save(job) = request {
-                runtime.on_job_assigned(Assigned { job: *job, takeovers: 0 });
+                runtime.on_job_assigned(Assigned { job: *job, takeovers: 0, retries: Default::default() });
             }
             runtime.on_job_status(id, status);
         }

@@ -75,8 +75,10 @@ pub struct Will {
     pub call: Call,
     pub blobs: Vec<Blob>,
     pub loans: Vec<Loan>,
-    /// Those of its constructor's ref arguments.
+    /// Those of its constructor's ref arguments. One that has none yet is among the loans.
     pub values: Vec<(ObjectId, Outcome)>,
+    /// The client that such a loan names as its owner, and that one's gateway.
+    pub client: Option<(PeerId, PeerId)>,
     /// Its latest attempt, and where that was sent.
     pub epoch: u32,
     pub node: Option<PeerId>,

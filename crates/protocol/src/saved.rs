@@ -50,6 +50,25 @@ pub enum JobRequest {
     Inherit(JobId),
     /// Stores the order. The answer comes under this made-up id.
     Cancel(JobId, Box<CancelOrder>),
+    /// Counts it, if the asking node owns its job. The answer comes under this made-up id.
+    Retry(JobId, Retry),
+}
+
+/// A job's top-level task is about to have this attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retry {
+    pub job: JobId,
+    pub attempt: u32,
+    pub retries_used: u32,
+}
+
+/// What a job's top-level task has had under its earlier owners.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retries {
+    /// The attempts beyond each owner's first.
+    pub attempts: u32,
+    /// How many of them count against its `max_retries`.
+    pub used: u32,
 }
 
 impl JobRequest {
@@ -60,7 +79,8 @@ impl JobRequest {
             | Self::Finish(job, _)
             | Self::Mark(job, _)
             | Self::Inherit(job)
-            | Self::Cancel(job, _) => *job,
+            | Self::Cancel(job, _)
+            | Self::Retry(job, _) => *job,
         }
     }
 }
@@ -105,6 +125,7 @@ pub struct Assigned {
     pub job: SavedJob,
     /// How many owners came before this one.
     pub takeovers: u32,
+    pub retries: Retries,
 }
 
 /// Stands for a user that an earlier format did not record. No user has this name.

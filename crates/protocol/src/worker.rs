@@ -268,6 +268,7 @@ pub enum FromWorker {
     Imports(Vec<crate::Import>, Duration),
     /// These refs have outlived their task. It starts no other until `Unpark`.
     Kept(Vec<ObjectId>),
+    Took(Take),
     /// It starts no more tasks, as one has left a thread running.
     Leaving,
     /// It is exiting, and its threads have ended. What is left is to run exit handlers and to flush files.
@@ -412,4 +413,13 @@ pub enum Readiness {
     /// It is in an import that has turned out to be slow.
     Importing,
     Ready,
+}
+
+/// In a shared worker, an attempt uses a ref of another's that no `Unpark` has vouched for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Take {
+    pub by: Ticket,
+    pub object: ObjectId,
+    /// Otherwise it only waits for the ref, or cancels it.
+    pub is_passed_on: bool,
 }

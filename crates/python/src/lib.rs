@@ -137,7 +137,8 @@ mod _core {
         pickling::{_dump_plain, _load_plain},
         refs::{_ref, ObjectRef},
         waits::{
-            call_back, cancel, get, nodes, note_done_callback, note_future, put, wait, when_ready, withdraw,
+            call_back, cancel, get, nodes, note_done_callback, note_future, put, reader_of, wait, when_ready,
+            withdraw,
         },
         whole_lines::write_whole_lines,
         worker::attempts::{TaskContext, current, launch_depth, owned, unowned},

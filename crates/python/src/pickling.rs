@@ -125,7 +125,7 @@ fn dump_plain(value: &Bound<'_, PyAny>) -> Option<Pickled> {
 /// Gives the id of an object that is a usable ref, and adds that to `refs`.
 fn noting(refs: &mut Vec<Py<ObjectRef>>) -> impl FnMut(&Bound<'_, PyAny>) -> Option<[u8; 16]> {
     |other| {
-        let found = other.cast_exact::<ObjectRef>().ok().filter(|found| found.get().link.is_open())?;
+        let found = other.cast_exact::<ObjectRef>().ok().filter(|found| found.get().live_id().is_ok())?;
         // Its pickle says so, which a plain one cannot.
         if found.get().is_of_method.load(std::sync::atomic::Ordering::Relaxed) {
             return None;

@@ -17,7 +17,7 @@ use pyo3::types::{PyBytes, PyTuple, PyType};
 #[cfg(feature = "debugger")]
 use crate::debug::names;
 use crate::definitions::Definitions;
-use crate::link::Link;
+use crate::link::{Link, Port};
 use crate::worker::attempts::enter_in_ledger;
 #[cfg(feature = "debugger")]
 use crate::worker::attempts::{runs_marked_task, ticket_of_this_thread};
@@ -166,9 +166,8 @@ impl ObjectRef {
         Ok(object)
     }
 
-    /// False if it was one already. A module may keep a handle, though its ref is pending for as long as the actor lives.
+    /// False if it was one already.
     pub fn become_handle(&self) -> bool {
-        self.entry.lock().take();
         !self.is_handle.swap(true, Relaxed)
     }
 
@@ -179,14 +178,26 @@ impl ObjectRef {
     /// Gets a captured ref a grant of its own. A call must still hold it.
     pub fn keep(&self) {
         if !self.granted.swap(true, Relaxed) {
-            *self.entry.lock() = (!self.is_handle.load(Relaxed)).then(|| enter_in_ledger(self.id)).flatten();
+            *self.entry.lock() = enter_in_ledger(self.id);
             self.link.note(FromWorker::Keep(self.id));
         }
     }
 
-    /// The id, if the ref can still be used.
+    /// The id, if the ref can still be used, for a caller that may pass it on.
     pub fn live_id(&self) -> PyResult<ObjectId> {
+        self.id_for(true)
+    }
+
+    /// The same, for one that only waits for it or cancels it.
+    pub fn id_to_read(&self) -> PyResult<ObjectId> {
+        self.id_for(false)
+    }
+
+    fn id_for(&self, is_passed_on: bool) -> PyResult<ObjectId> {
         if self.link.is_open() {
+            if let Port::Worker(worker) = self.link.port {
+                worker.note_use(self.id, &self.entry, is_passed_on);
+            }
             return Ok(self.id);
         }
         #[cfg(feature = "debugger")]

@@ -50,7 +50,7 @@ pub fn waiting(
     refs: &[Bound<'_, ObjectRef>],
     timeout: Option<Duration>,
 ) -> PyResult<(Caller, Waiting, Slot)> {
-    refs.iter().try_for_each(|one| one.get().live_id().map(drop))?;
+    refs.iter().try_for_each(|one| one.get().id_to_read().map(drop))?;
     let objects: Vec<_> = refs.iter().map(|one| one.get().id).collect();
     let caller = Caller::on(refs[0].get().link.clone())?;
     let slot = if timeout == Some(Duration::ZERO) { Slot::Kept } else { Slot::Freed };
@@ -153,7 +153,7 @@ pub fn value_in<'py>(py: Python<'py>, caller: &Caller, reply: Reply) -> PyResult
 
 /// Returns once all have values, and raises the first error in list order. No value is read meanwhile.
 fn await_in_parts(mut refs: &[Bound<'_, ObjectRef>]) -> PyResult<()> {
-    refs.iter().try_for_each(|one| one.get().live_id().map(drop))?;
+    refs.iter().try_for_each(|one| one.get().id_to_read().map(drop))?;
     while !refs.is_empty() {
         let part = &refs[..refs.len().min(PART)];
         let (caller, waiting, slot) = waiting(part, None)?;
@@ -296,6 +296,13 @@ pub fn note_future(object_ref: &ObjectRef, looked_at: Option<RequestId>) {
     let _ = (object_ref, looked_at);
 }
 
+/// Names the attempt that the calling thread works for, unless that is over. It counts as a reader of the ref.
+#[pyfunction]
+pub fn reader_of(object_ref: &ObjectRef) -> Option<u64> {
+    let attempt = attempts::of_this_thread().filter(|it| !it.has_ended() && !it.is_interrupted())?;
+    object_ref.id_to_read().ok().map(|_| attempt.ticket.0)
+}
+
 /// False in a client. A task's end then waits until the futures of its finished refs have their results.
 #[pyfunction]
 pub fn note_done_callback() -> bool {
@@ -355,7 +362,7 @@ pub fn cancel(object_ref: &ObjectRef, force: bool, recursive: bool) -> PyResult<
         ));
     }
     let cancel_mode = CancelMode { is_forced: force, keeps_children: !recursive };
-    let id = object_ref.live_id()?;
+    let id = object_ref.id_to_read()?;
     object_ref.link.send(if cancel_mode == CancelMode::default() {
         FromWorker::Cancel(id)
     } else {

@@ -168,6 +168,7 @@ impl<H: Host> Runtime<H> {
             FromWorker::GivesWay(_) => executor::start_elsewhere(self, worker),
             FromWorker::Taped(taped) => crate::tapes::on_taped(self, *taped),
             FromWorker::Kept(refs) => workers::park(self, worker, refs),
+            FromWorker::Took(take) => executor::note_taken(self, take),
             FromWorker::Leaving => workers::drain(self, worker),
             FromWorker::CleaningUp => self.workers.note_cleaning_up(worker),
             FromWorker::Interrupted(_) => self.workers.note_responsive(worker),
@@ -216,6 +217,7 @@ impl<H: Host> Runtime<H> {
     /// A node has joined (this one too), or its life is over. The latter implies `on_peer_lost`.
     pub fn on_member(&mut self, member: &Member) {
         self.tapes.note_member(member, self.now);
+        crate::resources::note_declared(self, member);
         peers::on_member(self, member)
     }
 

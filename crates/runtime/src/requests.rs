@@ -223,6 +223,10 @@ fn deliver(rt: &mut Runtime<impl Host>, key: u64, objects: SmallVec<[ObjectId; 8
     if objects.iter().any(|id| is_ownerless(rt, *id)) && ends_for_lost_ref(rt, by) {
         return true;
     }
+    let is_error = objects.first().and_then(|id| rt.objects.outcome(*id)).is_some_and(|it| !it.is_value());
+    if is_error && executor::runs_again_for_taken(rt, by, false) {
+        return true;
+    }
     agent::reading(rt, by, &objects);
     let mut arbiters = Vec::new();
     let hand_out = |id| {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use hopstep_protocol::actors::{ActorMessage, ActorReply, CPU, GPU, MEMORY, Resources, VISIBLE_DEVICES};
 use hopstep_protocol::peer::{Leeway, Verdict};
 use hopstep_protocol::worker::RequestId;
-use hopstep_protocol::{PeerId, Ticket, WorkerId};
+use hopstep_protocol::{Member, PeerId, Spec, Ticket, WorkerId};
 
 use crate::cluster::peers::Node;
 use crate::timers::Alarm;
@@ -24,6 +24,48 @@ pub struct Ledger {
     held: BTreeMap<Ticket, (Resources, Vec<u64>)>,
     waiting: BTreeMap<Resources, BTreeSet<Ticket>>,
     counts: BTreeMap<u64, Count>,
+    /// What the lives of each name have declared, by their numbers.
+    declared: BTreeMap<String, BTreeMap<u64, Declared>>,
+}
+
+struct Declared {
+    resources: Resources,
+    /// A saved job that began before this may have counted on them, as for a `FormerSize`.
+    until: u64,
+}
+
+fn covers(resources: &Resources, wanted: &Resources) -> bool {
+    wanted.iter().all(|(name, amount)| resources.get(name) >= Some(amount))
+}
+
+pub fn note_declared(rt: &mut Runtime<impl Host>, member: &Member) {
+    if member.resources.is_empty() && !rt.ledger.declared.contains_key(&member.name) {
+        return;
+    }
+    let lives = rt.ledger.declared.entry(member.name.clone()).or_default();
+    lives.retain(|number, it| *number > member.number || !covers(&member.resources, &it.resources));
+    lives.range_mut(..member.number).for_each(|(_, it)| it.until = it.until.min(member.number));
+    let next = lives.range(member.number + 1..).next().map(|(number, _)| *number);
+    let until = member.retired_at.or(next).unwrap_or(u64::MAX);
+    lives.insert(member.number, Declared { resources: member.resources.clone(), until });
+}
+
+/// Whether it is a saved job's, and lacks resources that a node did have for it. A refusal would be stored for good.
+pub fn awaits_lost(rt: &Runtime<impl Host>, spec: &Spec) -> bool {
+    let (options, wanted) = (&spec.call.options, &spec.call.options.process().resources);
+    if spec.job.client().is_some() || wanted.is_empty() || options.actor().is_some() {
+        return false;
+    }
+    let pin = options.node.as_ref().and_then(|name| rt.peers.live.get(&rt.peers.named(name)??));
+    let is_allowed = |name: &str| pin.is_none_or(|pin| pin.name == name || !pin.keeps_pinned_tasks());
+    if nodes_with(rt, wanted).any(|node| is_allowed(&rt.peers.live[&node].name)) {
+        return false;
+    }
+    let mut lost =
+        rt.ledger.declared.iter().filter(|(name, _)| is_allowed(name)).flat_map(|(_, it)| it.values());
+    // A job's next owner may have started after the node that the job needs had gone.
+    spec.depth == 0 && rt.saved.running(spec.job).is_some_and(|job| job.has_changed_owner)
+        || lost.any(|it| options.tenant.began_at < it.until && covers(&it.resources, wanted))
 }
 
 /// A question to every node, of what is free there.

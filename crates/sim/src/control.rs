@@ -190,7 +190,8 @@ impl World {
     }
 
     pub fn ask_control(&mut self, node: PeerId, request: JobRequest) {
-        self.cx.oracle.note_control_request(request.job());
+        let job = if let JobRequest::Retry(_, retry) = request { retry.job } else { request.job() };
+        self.cx.oracle.note_control_request(job);
         self.control.requests.push_back((node, request));
         self.serve_requests();
     }
@@ -213,7 +214,7 @@ impl World {
         let is_running = control.running.contains_key(&id);
         match request {
             JobRequest::Save(job) if !is_running && !control.done.contains_key(&id) => {
-                self.assign(node, Assigned { job: *job, takeovers: 0 });
+                self.assign(node, Assigned { job: *job, takeovers: 0, retries: Default::default() });
             }
             JobRequest::Finish(_, result) if is_running => {
                 control.running.remove(&id);
@@ -221,6 +222,14 @@ impl World {
             }
             JobRequest::Mark(_, marker) => {
                 control.running.entry(id).and_modify(|(_, assigned)| assigned.job.marker = marker);
+            }
+            JobRequest::Retry(_, retry) => {
+                if let Some((_, it)) = control.running.get_mut(&retry.job).filter(|(owner, _)| *owner == node)
+                {
+                    let attempts = retry.attempt.saturating_sub(it.takeovers + 1);
+                    it.retries.attempts = attempts.max(it.retries.attempts);
+                    it.retries.used = retry.retries_used.max(it.retries.used);
+                }
             }
             JobRequest::Save(_)
             | JobRequest::Finish(..)

@@ -145,9 +145,9 @@ impl Outbox {
     fn settle(&mut self, life: &Life, mut receipt: Receipt, inherited_at: Option<u64>) -> bool {
         let code: HashMap<_, _> = receipt.blobs.into_iter().map(|blob| (blob.id, blob)).collect();
         receipt.briefing.into_iter().for_each(|message| life.tell(Event::Briefing(message.into())));
-        for Pending { packed, takeovers } in receipt.owned {
+        for Pending { packed, takeovers, retries } in receipt.owned {
             let blobs = packed.blobs.iter().filter_map(|id| code.get(id).cloned()).collect();
-            self.assign(life, Assigned { job: SavedJob { blobs, ..packed.job }, takeovers });
+            self.assign(life, Assigned { job: SavedJob { blobs, ..packed.job }, takeovers, retries });
         }
         let (serial, has_more) = receipt.inherited_to.unwrap_or((self.inherited_serial, true));
         self.inherited_serial = serial;
@@ -160,7 +160,7 @@ impl Outbox {
             let id = request.job();
             let status = match (request, answer) {
                 (JobRequest::Save(job), Answer::Stored) => {
-                    self.assign(life, Assigned { job: *job, takeovers: 0 });
+                    self.assign(life, Assigned { job: *job, takeovers: 0, retries: Default::default() });
                     JobStatus::Running { owner: life.config.me.peer }
                 }
                 (JobRequest::Finish(_, result), Answer::Stored) => self.done(id, result, receipt.retention),

@@ -8,7 +8,7 @@ mod lookup;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use hopstep_protocol::saved::SavedResult;
+use hopstep_protocol::saved::{Retries, SavedResult};
 use hopstep_protocol::stored::{self, Stored};
 use hopstep_protocol::{Blob, BlobId, JobId, PeerId};
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,7 @@ const INDEX: Subtable<Stage> = Subtable::tagged(b'i');
 /// Unfinished jobs, by owner and then serial.
 const OWNED: Subtable<Owned> = Subtable::tagged(b'o');
 /// Under the key that each had in `OWNED` at first. They stay put, so a takeover needs no room on the disk.
-const BODIES: Subtable<Pending> = Subtable::tagged(b'p');
+const BODIES: Subtable<Body> = Subtable::tagged(b'p');
 const RESULTS: Subtable<stored::SavedResult> = Subtable::tagged(b'r');
 /// Under the same serial as the result: its job, and when it was saved.
 const FINISHED: Subtable<(JobId, u64)> = Subtable::tagged(b'f');
@@ -31,6 +31,8 @@ const FINISHED: Subtable<(JobId, u64)> = Subtable::tagged(b'f');
 const USERS: Subtable<String> = Subtable::tagged(b'w');
 /// When each unfinished job with a deadline was saved. One that has been debugged has none, as pauses do not count.
 const BEGAN: Subtable<u64> = Subtable::tagged(b'd');
+/// The `Retries` of each unfinished job that has had any. From format 9.
+const RETRIES: Subtable<(u32, u32)> = Subtable::tagged(b'a');
 /// The number of each member's last batch.
 const BATCHES: Subtable<u64> = Subtable::tagged(b'b');
 /// It is there once the rows are those of format 3.
@@ -58,6 +60,13 @@ enum Stage {
 pub struct Pending {
     pub packed: Packed,
     pub takeovers: u32,
+    pub retries: Retries,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Body {
+    packed: Packed,
+    takeovers: u32,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -120,14 +129,16 @@ fn next_owned(rows: &Rows, owner: PeerId, after: u64) -> Fallible<Option<(u64, O
 }
 
 fn body_of(rows: &Rows, owned: &Owned) -> Fallible<Pending> {
-    Ok(Pending { takeovers: owned.takeovers, ..BODIES.get(rows, owned.body)?.ok_or("a job is missing")? })
+    let Body { packed, .. } = BODIES.get(rows, owned.body)?.ok_or("a job is missing")?;
+    let (attempts, used) = RETRIES.get(rows, job_key(owned.job))?.unwrap_or_default();
+    Ok(Pending { packed, takeovers: owned.takeovers, retries: Retries { attempts, used } })
 }
 
 /// Formats 1 and 2 kept each body under its present owner, and had no `OWNED`.
 pub fn migrate(rows: &mut Rows) -> Fallible<()> {
     let mut next = MIGRATED.get(rows, 0)?.is_none().then_some(0);
     while let Some(from) = next
-        && let Some((body, Pending { packed, takeovers })) = BODIES.first_in(rows, from, u128::MAX)?
+        && let Some((body, Body { packed, takeovers })) = BODIES.first_in(rows, from, u128::MAX)?
     {
         OWNED.put(rows, body, &Owned { job: packed.id(), body, takeovers })?;
         next = body.checked_add(1);
@@ -225,13 +236,14 @@ impl Jobs<'_> {
             }
             Request::Save(packed) => self.save(work.asker, *packed, now_ms, &mut uses),
             Request::Find(_) | Request::Claim(_) | Request::Cancel(..) => Ok(Effect::Nothing),
-            Request::Finish(job, _) | Request::Mark(job, _)
+            Request::Finish(job, _) | Request::Mark(job, _) | Request::Retry { job, .. }
                 if checked && owner_of(self.rows, job)? != Some(work.asker) =>
             {
                 Ok(Effect::Nothing)
             }
             Request::Finish(job, result) => self.finish(job, &result, now_ms, checked, &mut uses),
             Request::Mark(job, marker) => self.mark(job, marker),
+            Request::Retry { job, attempt, retries_used, .. } => self.count_retry(job, attempt, retries_used),
         });
         let effects = effects.collect::<Fallible<_>>()?;
         for (blob, change) in uses {
@@ -269,7 +281,7 @@ impl Jobs<'_> {
         if options.deadline.is_some() && options.tenant.joins && packed.job.marker.is_none() {
             BEGAN.put(self.rows, job_key(job), &now_ms)?;
         }
-        self.tally.used_bytes += BODIES.put(self.rows, body, &Pending { packed, takeovers: 0 })?;
+        self.tally.used_bytes += BODIES.put(self.rows, body, &Body { packed, takeovers: 0 })?;
         self.put_owned(owner, serial, &Owned { job, body, takeovers: 0 })?;
         Ok(Effect::Stored)
     }
@@ -288,6 +300,9 @@ impl Jobs<'_> {
         if pending.packed.job.call.options.deadline.is_some() {
             BEGAN.remove(self.rows, job_key(job))?;
         }
+        if pending.retries != Retries::default() {
+            RETRIES.remove(self.rows, job_key(job))?;
+        }
         self.tally.used_bytes -= BODIES.remove(self.rows, owned.body)?;
         pending.packed.blobs.iter().for_each(|blob| *uses.entry(*blob).or_default() -= 1);
         let serial = self.next_serial();
@@ -301,11 +316,21 @@ impl Jobs<'_> {
     }
 
     fn mark(&mut self, job: JobId, marker: Option<Bytes>) -> Fallible<Effect> {
-        if let Some((key, mut pending)) = find_pending(self.rows, job)? {
+        if let Some((key, Pending { mut packed, takeovers, .. })) = find_pending(self.rows, job)? {
             BEGAN.remove(self.rows, job_key(job))?;
-            pending.packed.job.marker = marker;
+            packed.job.marker = marker;
             self.tally.used_bytes -= BODIES.remove(self.rows, key)?;
-            self.tally.used_bytes += BODIES.put(self.rows, key, &pending)?;
+            self.tally.used_bytes += BODIES.put(self.rows, key, &Body { packed, takeovers })?;
+        }
+        Ok(Effect::Nothing)
+    }
+
+    fn count_retry(&mut self, job: JobId, attempt: u32, retries_used: u32) -> Fallible<Effect> {
+        if let Some((_, owned)) = find_owned(self.rows, job)? {
+            let old = RETRIES.get(self.rows, job_key(job))?.unwrap_or_default();
+            let attempts = attempt.saturating_sub(owned.takeovers).saturating_sub(1);
+            let new = (attempts.max(old.0), retries_used.max(old.1));
+            (new != old).then(|| RETRIES.put(self.rows, job_key(job), &new)).transpose()?;
         }
         Ok(Effect::Nothing)
     }

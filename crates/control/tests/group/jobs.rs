@@ -15,7 +15,10 @@ fn the_first_job_and_the_first_result_count() {
     assert_eq!(rig.ask(1, save("a", "first")), running);
     assert_eq!(rig.ask(1, save("a", "second")), running);
     assert_eq!(rig.ask(2, save("a", "third")), running);
-    assert_eq!(rig.nodes[&1].assigned, [Assigned { job: job("a", "first"), takeovers: 0 }]);
+    assert_eq!(
+        rig.nodes[&1].assigned,
+        [Assigned { job: job("a", "first"), takeovers: 0, retries: Default::default() }]
+    );
     assert_eq!(rig.nodes[&2].assigned, []);
 
     assert_eq!(rig.ask(2, finish("a", "not the owner's")), running);
@@ -41,7 +44,7 @@ fn a_lost_owners_jobs_are_spread_over_the_others_with_their_markers() {
             let n = assigned.job.call.args.bytes[0];
             let mut expected = job(&n.to_string(), [n; 500_000]);
             expected.marker = (n == 7).then(|| Bytes::from("marker"));
-            assert!(*assigned == Assigned { job: expected, takeovers: 1 });
+            assert!(*assigned == Assigned { job: expected, takeovers: 1, retries: Default::default() });
             assert!(n > 0 && seen.insert(n));
         }
     }

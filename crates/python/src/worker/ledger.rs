@@ -1,42 +1,58 @@
 //! Which of an attempt's refs are still alive. Any that outlives it could reach a later task, so the node must hear of it.
+//! So must it of one that another task of a shared worker takes meanwhile.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use hopstep_protocol::ObjectId;
-use hopstep_protocol::worker::FromWorker;
+use hopstep_protocol::worker::{FromWorker, Take};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
+use rustc_hash::FxHashSet;
 use slab::Slab;
 
-use super::Worker;
+use super::{Worker, attempts};
 use crate::imported;
 
 /// Enough for most tasks.
 const FIRST_REFS: usize = 16;
 
-type Refs = Arc<Mutex<Slab<ObjectId>>>;
+/// How many `Kept`s have been sent. It changes under the schedule's lock.
+static REPORTS: AtomicU64 = AtomicU64::new(0);
 
-/// Made at the attempt's first ref.
+struct Refs {
+    live: Mutex<Slab<ObjectId>>,
+    /// The number of the `Kept` that has named them.
+    report: OnceLock<u64>,
+}
+
 #[derive(Default)]
-pub struct Ledger(OnceLock<Refs>);
+pub struct Ledger {
+    /// Made at the attempt's first ref.
+    refs: OnceLock<Arc<Refs>>,
+    /// What the node has been told of other attempts' refs.
+    taken: Mutex<FxHashSet<(ObjectId, bool)>>,
+}
 
 /// A ref is in the ledger while this lives.
-pub struct Entry(Refs, usize);
+pub struct Entry(Arc<Refs>, usize);
 
 impl Ledger {
     pub fn enter(&self, id: ObjectId) -> Entry {
-        let refs = self.0.get_or_init(|| Arc::new(Slab::with_capacity(FIRST_REFS).into()));
-        Entry(refs.clone(), refs.lock().insert(id))
+        let new = || Arc::new(Refs { live: Slab::with_capacity(FIRST_REFS).into(), report: OnceLock::new() });
+        let refs = self.refs.get_or_init(new);
+        Entry(refs.clone(), refs.live.lock().insert(id))
     }
 
-    fn live(&self) -> Option<&Refs> {
-        self.0.get().filter(|refs| Arc::strong_count(refs) > 1)
+    fn live(&self) -> Option<&Arc<Refs>> {
+        self.refs.get().filter(|refs| Arc::strong_count(refs) > 1)
     }
 }
 
 impl Drop for Entry {
     fn drop(&mut self) {
-        self.0.lock().remove(self.1);
+        self.0.live.lock().remove(self.1);
     }
 }
 
@@ -51,10 +67,31 @@ impl Worker {
             error.write_unraisable(py, None);
         }
         if let Some(refs) = ledger.live() {
-            let kept = refs.lock().iter().map(|(_, id)| *id).collect();
-            self.schedule.lock().unanswered_parks += 1;
+            let kept = refs.live.lock().iter().map(|(_, id)| *id).collect();
+            let mut schedule = self.schedule.lock();
+            schedule.unanswered_parks += 1;
+            refs.report.get_or_init(|| REPORTS.fetch_add(1, Relaxed) + 1);
+            drop(schedule);
             self.post(&FromWorker::Kept(kept));
             self.announce();
+        }
+    }
+
+    /// The calling thread uses a ref, which is in this ledger or in none.
+    #[inline]
+    pub fn note_use(&self, object: ObjectId, entry: &Mutex<Option<Entry>>, is_passed_on: bool) {
+        let Some(attempt) = self.main.is_none().then(attempts::of_this_thread).flatten() else { return };
+        let is_own = |refs: &Arc<Refs>| attempt.ledger.refs.get().is_some_and(|own| Arc::ptr_eq(own, refs));
+        let report = match &*entry.lock() {
+            Some(Entry(refs, _)) if !is_own(refs) => refs.report.get().copied(),
+            _ => return,
+        };
+        let is_answered = |report| {
+            let schedule = self.schedule.lock();
+            report + u64::from(schedule.unanswered_parks) <= REPORTS.load(Relaxed)
+        };
+        if !report.is_some_and(is_answered) && attempt.ledger.taken.lock().insert((object, is_passed_on)) {
+            self.post(&FromWorker::Took(Take { by: attempt.ticket, object, is_passed_on }));
         }
     }
 }

@@ -54,6 +54,9 @@ fn refs_of(will: &Will) -> impl Iterator<Item = ObjectId> {
 }
 
 fn keep(rt: &mut Runtime<impl Host>, from: PeerId, will: &Will) {
+    if let Some((client, gateway)) = will.client.filter(|(client, _)| rt.host.route_to(*client).is_none()) {
+        rt.host.route_hint(client, gateway);
+    }
     for loan in &will.loans {
         objects::borrow(rt, from, *loan);
         objects::retain(rt, loan.object);

@@ -10,7 +10,6 @@ use hopstep_protocol::{Blob, Call, Failure, Outcome, PeerId, TaskId, Ticket, Wor
 
 use super::wills::{self, Then};
 use super::{heirs, names, routes, send};
-use crate::owner::OwnedState;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, blobs, objects, owner};
 
@@ -29,6 +28,8 @@ pub(super) struct Life {
     maker: Option<Ticket>,
     /// The number of the latest change to its will, once it has one.
     will: Option<u64>,
+    /// Its will has the values of all its ref arguments.
+    is_will_whole: bool,
 }
 
 pub(super) fn create(rt: &mut Runtime<impl Host>, worker: WorkerId, by: Ticket, call: Call) {
@@ -141,15 +142,16 @@ pub(super) fn take_name(rt: &mut Runtime<impl Host>, from: PeerId, actor: TaskId
     deposit_will(rt, actor);
 }
 
-/// A detached actor gets one as soon as it has its name and its arguments.
+/// A detached actor gets one as soon as it has its name, and another if its ref arguments are ready only later.
 pub(super) fn deposit_will(rt: &mut Runtime<impl Host>, actor: TaskId) {
-    let is_due = |life: &Life| life.will.is_none() && (life.name.is_none() || life.is_registered);
-    if is_detached(rt, actor)
-        && rt.actors.lives.get(&actor).is_some_and(is_due)
-        && !matches!(rt.owner[&actor].state, OwnedState::Needs(_))
-    {
+    let has_name = |life: &&Life| life.name.is_none() || life.is_registered;
+    let Some(life) = rt.actors.lives.get(&actor).filter(|it| has_name(it) && is_detached(rt, actor)) else {
+        return;
+    };
+    let is_whole = !rt.owner[&actor].spec.call.deps.iter().any(|id| rt.objects.is_pending(*id));
+    if life.will.is_none() || is_whole && !life.is_will_whole {
         let number = wills::deposit(rt, actor);
-        rt.actors.lives.entry(actor).and_modify(|life| life.will = Some(number));
+        rt.actors.lives.entry(actor).and_modify(|it| (it.will, it.is_will_whole) = (Some(number), is_whole));
     }
 }
 

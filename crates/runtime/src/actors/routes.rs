@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hopstep_protocol::actors::{ActorMessage, Place};
-use hopstep_protocol::{Call, Failure, Outcome, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{Call, Failure, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
 
 use super::{names, send};
@@ -168,6 +168,29 @@ pub(super) fn end_search(rt: &mut Runtime<impl Host>, actor: TaskId) {
         route.search = Search::Failed;
     }
     objects::release(rt, actor.result(0));
+}
+
+/// How far the actor of a handle here has come.
+pub enum Birth {
+    /// As far as is known here, its constructor has yet to return.
+    Awaited,
+    Over,
+    Dead,
+}
+
+/// `None` if the ref is not known to be a handle. It asks the owner, if need be.
+pub fn birth_of(rt: &mut Runtime<impl Host>, id: ObjectId) -> Option<Birth> {
+    if super::is_handle(rt, id) && route(rt, id.0).is_none() {
+        rt.actors.routes.entry(id.0).or_default();
+        rt.actors.changed.insert(id.0);
+    }
+    Some(match route(rt, id.0)? {
+        Route { place: Some(Place::Dead(_)), .. } | Route { place: None, search: Search::Failed, .. } => {
+            Birth::Dead
+        }
+        Route { place: None, over: 0, .. } => Birth::Awaited,
+        _ => Birth::Over,
+    })
 }
 
 pub fn node_of(rt: &Runtime<impl Host>, actor: TaskId) -> Option<PeerId> {

@@ -32,7 +32,7 @@ pub(super) enum Then {
     Confirm(Kill),
 }
 
-/// It lends the refs that a restart would need. The values are those of the constructor's ref arguments.
+/// It lends the refs that a restart would need. The values are those of the constructor's ref arguments that are ready.
 pub(super) fn draw_up(
     rt: &mut Runtime<impl Host>,
     reader: PeerId,
@@ -41,15 +41,26 @@ pub(super) fn draw_up(
     (epoch, node): (u32, Option<PeerId>),
 ) -> Box<Will> {
     let inner = values.iter().flat_map(|(_, value)| value.refs());
-    let loans = call.args.refs.iter().chain(inner).map(|id| objects::lend(rt, reader, *id)).collect();
-    Box::new(Will { blobs: lives::code_of(rt, &call), call, loans, values, epoch, node })
+    let mut loans =
+        Vec::from_iter(call.args.refs.iter().chain(inner).map(|id| objects::lend(rt, reader, *id)));
+    let mut client = None;
+    for &id in call.deps.iter().filter(|id| values.iter().all(|(known, _)| known != *id)) {
+        let mut loan = objects::lend(rt, reader, id);
+        // Any other loan of a client's ref is in this node's name, and so is lost with it.
+        let owner = rt.objects.get(&id).map(|it| it.owner).filter(|owner| owner.is_guest());
+        if let Some(route) = owner.and_then(|owner| Some((owner, rt.host.route_to(owner)?))) {
+            (loan.owner, client) = (route.0, Some(route));
+        }
+        loans.push(loan);
+    }
+    Box::new(Will { blobs: lives::code_of(rt, &call), call, loans, values, client, epoch, node })
 }
 
 fn will_of(rt: &mut Runtime<impl Host>, deputy: PeerId, actor: TaskId) -> Option<WillChange> {
     let owned = rt.owner.get(&actor)?;
     let (call, place) = (owned.spec.call.clone(), (owned.attempt, owned.peer()));
-    let value = |id: &ObjectId| Some((*id, rt.objects.outcome(*id)?.clone()));
-    let values: Vec<_> = call.deps.iter().map(value).collect::<Option<_>>()?;
+    let ready = call.deps.iter().filter(|id| !rt.objects.is_pending(**id));
+    let values = Vec::from_iter(ready.filter_map(|id| Some((*id, rt.objects.outcome(*id)?.clone()))));
     // Its node is going to refuse it.
     if call.args.bytes.len() + values.iter().map(|(_, it)| it.size()).sum::<usize>() > MAX_CARGO_BYTES {
         return None;

@@ -17,8 +17,8 @@ use hopstep_protocol::{
 
 use super::admission::{Footprint, Need};
 use super::{
-    deadlines, drain, joins, large_results, paused_memory, running, slots, start_ups, survivors, trails,
-    unread,
+    deadlines, drain, joins, large_results, paused_memory, running, slots, start_ups, survivors, taken,
+    trails, unread,
 };
 use crate::agent::{DebugAttempt, Records};
 use crate::cluster::outbox;
@@ -70,6 +70,7 @@ pub struct Attempt<A: Records> {
     /// A node was lost that had a trail below it.
     pub(super) has_broken_trail: bool,
     pub(super) joins: Option<Box<joins::Joins>>,
+    pub(super) taken: taken::Taken,
     pub debug: A::Attempt,
 }
 
@@ -143,6 +144,7 @@ impl<A: Records> Attempt<A> {
             children: Vec::new(),
             has_broken_trail: false,
             joins: None,
+            taken: taken::Taken::new(),
             debug: Default::default(),
         })
     }
@@ -385,6 +387,7 @@ pub(super) fn say_where(rt: &mut Runtime<impl Host>, ticket: Ticket, why: String
 }
 
 pub fn finish(rt: &mut Runtime<impl Host>, ticket: Ticket, ending: Ending, spent: Spent) {
+    taken::runs_again_for_taken(rt, ticket, true);
     let Some(attempt) = rt.executor.attempts.get(&ticket).filter(|_| ticket != Ticket::CLIENT) else {
         return;
     };

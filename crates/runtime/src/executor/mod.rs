@@ -24,6 +24,7 @@ mod start_ups;
 mod starting;
 mod strays;
 mod survivors;
+mod taken;
 mod trails;
 mod unread;
 
@@ -60,6 +61,7 @@ pub use self::strays::{cancel_below, cancel_everywhere, send_cancels};
 pub use self::survivors::{
     ask_for_heirs, forget_survivor, hand_survivor_to, offer_survivors, survivors_lost_peer,
 };
+pub use self::taken::{note_taken, runs_again_for_taken};
 pub use self::trails::{
     as_descendant, clear_trails, note_broken, on_trail_message, parent_of, trails_lost_peer,
 };

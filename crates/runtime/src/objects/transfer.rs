@@ -6,7 +6,7 @@
 use std::cell::OnceCell;
 
 use hopstep_protocol::limits::MAX_MESSAGE_BYTES;
-use hopstep_protocol::peer::{Message, Provenance, ReturnedRef, ReturnedRefState, Transfer};
+use hopstep_protocol::peer::{Loan, Message, Provenance, ReturnedRef, ReturnedRefState, Transfer};
 use hopstep_protocol::{JobId, ObjectId, Outcome, Payload, PeerId, TaskId, Ticket};
 use rustc_hash::FxHashSet;
 
@@ -82,10 +82,24 @@ pub fn transfer_refs(
     if bytes > MAX_CARGO_BYTES {
         return Err(too_large("a task's results and the values that they refer to", bytes));
     }
-    let loans = foreign.into_iter().map(|id| loans::lend(rt, later_owner, id)).collect();
-    let mut transfer = Transfer { loans, ..Transfer::default() };
+    let mut transfer = Transfer::default();
+    for id in foreign {
+        let loan = loans::lend(rt, later_owner, id);
+        transfer.loans.push(loan);
+        if let Some(owner) = heir_to_name(rt, later_owner, maker, id) {
+            loans::lend(rt, later_owner, id);
+            transfer.loans.push(Loan { owner, ..loan });
+        }
+    }
     made.into_iter().for_each(|id| add_returned_ref(rt, later_owner, id, &mut transfer));
     Ok(transfer)
+}
+
+/// A method's caller may be an actor, which has no retry to repair a ref. So a second loan names the node that would run
+/// the call again, and the caller turns to that if this one is lost.
+fn heir_to_name(rt: &Runtime<impl Host>, caller: PeerId, by: Option<Ticket>, id: ObjectId) -> Option<PeerId> {
+    rt.executor.get(&by?)?.spec.call.options.callee()?;
+    receipts::heir_of(rt, id).filter(|heir| *heir != caller && caller != rt.me && !caller.is_guest())
 }
 
 /// Passes one pending result of an owned task on, whoever made it.

@@ -117,6 +117,8 @@ pub fn start_backups(rt: &mut Runtime<impl Host>, node: PeerId) {
         rt.owner.backups.originals.insert(task, Original { node, attempt: owned.attempt });
         owned.attempt = rt.owner.backups.last_attempt(task, owned.attempt).saturating_add(1);
         rt.counters.tasks_backed_up += 1;
+        // It does not wait for the answer, as the silent node may be the voters' leader.
+        retries::tell_store(rt, task);
         aborts::note_lost_track(rt, task);
         choice::avoid_zone_of(rt, task, node);
         tasks::await_arguments(rt, task);

@@ -251,6 +251,9 @@ impl<H: Host> Runtime<H> {
 
 /// Whether it is a saved job's, and fits none of its nodes but did fit one. A refusal would be stored for good.
 fn awaits_larger_node<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> bool {
+    if crate::resources::awaits_lost(rt, &owned.spec) {
+        return true;
+    }
     let options = &owned.spec.call.options;
     let (slots, memory) = (options.milli_cpus.div_ceil(1000), options.process().memory);
     if owned.spec.job.client().is_some() || (slots <= 1 && memory == 0) {

@@ -42,7 +42,9 @@ pub use self::joins::{end_of_last, hold_end, take_joining};
 pub use self::large_arguments::{LARGE_BYTES, send_arguments};
 pub use self::large_results::{Cargo, drop_download_from, expect_pieces, take_piece};
 pub use self::placement::{dispatch, place_for_the_last_time, place_tasks};
-pub use self::retries::{retries_lost_peer, take_heard_of_retry, take_retry, tell_later_owners};
+pub use self::retries::{
+    has_stored_retry, inherit_retries, retries_lost_peer, take_heard_of_retry, take_retry, tell_later_owners,
+};
 pub use self::slow_start::{note_transfer, refill_window};
 pub use self::tasks::{
     AttemptEnd, Owned, OwnedMut, OwnedState, allow_start, argument_ready, await_arguments,
@@ -65,6 +67,7 @@ pub struct Owner<A: Records> {
     backlog: backlog::Backlog,
     backups: backups::Backups,
     unheard: retries::Unheard,
+    unstored: retries::Unstored,
     rushes: rushes::Rushes,
     slow_start: slow_start::SlowStart,
     unfit: unfit::Unfit,

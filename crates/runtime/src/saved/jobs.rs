@@ -544,7 +544,11 @@ pub fn relay_job_request(rt: &mut Runtime<impl Host>, peer: PeerId, mut request:
             true
         }
         JobRequest::Find(_) => false,
-        JobRequest::Finish(..) | JobRequest::Mark(..) | JobRequest::Inherit(_) | JobRequest::Cancel(..) => {
+        JobRequest::Finish(..)
+        | JobRequest::Mark(..)
+        | JobRequest::Inherit(_)
+        | JobRequest::Cancel(..)
+        | JobRequest::Retry(..) => {
             return;
         }
     };
@@ -616,12 +620,13 @@ pub fn watch_job(rt: &mut Runtime<impl Host>, peer: PeerId, job: JobId) {
     }
 }
 
-pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, takeovers }: Assigned) {
+pub fn on_job_assigned(rt: &mut Runtime<impl Host>, assigned: Assigned) {
+    let Assigned { job: mut saved, takeovers, retries } = assigned;
     let (job, task) = (JobId(saved.call.task), saved.call.task);
     if rt.saved.running.contains_key(&job) {
         return;
     }
-    let last_attempt = owner::abandon_namesake(rt, task).max(takeovers);
+    let last_attempt = owner::abandon_namesake(rt, task).max(takeovers.saturating_add(retries.attempts));
     let is_user_known = saved.known_user().is_some();
     // Nothing holds a submitter back until the store is full.
     let new_code = saved.blobs.iter_mut().filter(|blob| rt.blobs.get(blob.id).is_none());
@@ -650,6 +655,7 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, Assigned { job: mut saved, t
     await_result(rt, job);
     let spec = Spec { call: saved.call, job, depth: 0, callers: 0, lineage: Default::default() }.into();
     owner::own_job(rt, spec, last_attempt + 1, submitter.map_or(Duration::ZERO, |it| rt.now - it.since));
+    owner::inherit_retries(rt, task, retries.used);
     saved.blobs.into_iter().for_each(|blob| blobs::store_blob(rt, blob));
     agent::job_assigned(rt, job, saved.marker);
     if is_barred {
@@ -721,6 +727,9 @@ fn end_job(rt: &mut Runtime<impl Host>, job: JobId, status: &JobStatus) {
 }
 
 pub fn on_job_status(rt: &mut Runtime<impl Host>, job: JobId, status: JobStatus) {
+    if owner::has_stored_retry(rt, job) {
+        return;
+    }
     agent::job_status(rt, job, &status);
     // Answers do not say which request they are for, so each asker takes the first that can be its own.
     let mut askers = rt.saved.askers.remove(&job).unwrap_or_default();

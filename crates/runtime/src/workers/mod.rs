@@ -17,7 +17,7 @@ pub use self::life::{
     check_stuck, drain, drain_lane, fork_worker, kill, note_empty, note_exit, reap_workers, remove_worker,
     set_aside, ship_functions, workers_where,
 };
-pub use self::parking::{look_at_parked, look_soon, park};
+pub use self::parking::{contents_of, look_at_parked, look_soon, park};
 pub use self::turns::{Leaving, Turn, Waking};
 pub use self::worker::{Circle, Life, Worker};
 

@@ -306,6 +306,7 @@ impl World {
             }
             _ => {
                 let worker = self.peers[&node].host.workers.keys().copied().choose(&mut self.rng);
+                trace!(self, "{node} loses its worker {worker:?}");
                 let kill = |runtime: &mut Runtime<SimHost>, id| {
                     hopstep_runtime::Host::kill_worker(&mut runtime.host, id)
                 };

@@ -21,7 +21,7 @@ impl Scene {
         node.on_member(&Member { peer: PeerId::node(2), ..the_node() });
         let (user, blobs, objects, marker) = Default::default();
         let job = SavedJob { call: call(JOB.0), user, blobs, objects, marker };
-        node.on_job_assigned(Assigned { job, takeovers: 0 });
+        node.on_job_assigned(Assigned { job, takeovers: 0, retries: Default::default() });
         node.settle();
         Self(node)
     }

@@ -211,7 +211,7 @@ fn a_task_that_returns_a_saved_jobs_pending_ref_gives_its_caller_no_right_to_aba
     let (user, blobs, objects, marker) = Default::default();
     let mut job = SavedJob { call: call(top), user, blobs, objects, marker };
     job.call.options.node = Some("other".into());
-    scene.node.on_job_assigned(Assigned { job, takeovers: 0 });
+    scene.node.on_job_assigned(Assigned { job, takeovers: 0, retries: Default::default() });
     scene.node.settle();
     let (object, spec) = (
         child.result(0),
@@ -480,9 +480,11 @@ fn a_jobs_ref_that_nobody_timed_is_not_credited_with_the_hold_of_another() {
     let (mut call, (user, blobs, objects, marker)) = (call(job.0), Default::default());
     call.options.node = Some("n0".into());
     scene.node.on_member(&Member { name: "n0".into(), ..the_node() });
-    scene
-        .node
-        .on_job_assigned(Assigned { job: SavedJob { call, user, blobs, objects, marker }, takeovers: 0 });
+    scene.node.on_job_assigned(Assigned {
+        job: SavedJob { call, user, blobs, objects, marker },
+        takeovers: 0,
+        retries: Default::default(),
+    });
     scene.hear(Message::WatchJob(job));
     let top = scene.start();
     let [held, slow] = [(); 2].map(|()| scene.launch(top, Vec::new()));
@@ -515,7 +517,11 @@ fn starts_twin_job(takeovers: u32, word: impl Fn(&mut Scene, Vec<Guard>)) -> boo
     );
     let (mut call, (user, blobs, objects, marker)) = (call(new.0), Default::default());
     (call.options.node, call.options.origin) = (Some("other".into()), Some(submitted_by(task, 2)));
-    scene.node.on_job_assigned(Assigned { job: SavedJob { call, user, blobs, objects, marker }, takeovers });
+    scene.node.on_job_assigned(Assigned {
+        job: SavedJob { call, user, blobs, objects, marker },
+        takeovers,
+        retries: Default::default(),
+    });
     scene.node.settle();
     // A later owner first waits for an offer of the running job.
     scene.at(1).node.host.sent.iter().any(|(_, it)| matches!(it, Message::Run(_)))
@@ -583,7 +589,7 @@ fn a_job_from_below_an_earlier_attempt_in_the_middle_waits_and_another_branchs_d
             call.options.tenant.client = CLIENT.0;
             let job = SavedJob { call, user, blobs, objects, marker };
             scene.node.host.sent.clear();
-            scene.node.on_job_assigned(Assigned { job, takeovers: 0 });
+            scene.node.on_job_assigned(Assigned { job, takeovers: 0, retries: Default::default() });
             scene.node.settle();
             let leaves = scene.sent_to(SESSION).find_map(|it| match it {
                 Debug::Notice(Notice::Guard(GuardNotice::Leaves(job, leaves))) => {
@@ -645,9 +651,11 @@ fn a_saved_job_that_waits_only_for_another_jobs_ref_can_be_attached_by_one_sessi
     let (mut scene, job, second) = (Scene::new(), JobId::saved(b"key"), PeerId::guest(77));
     let (mut call, (user, blobs, objects, marker)) = (call(job.0), Default::default());
     call.options.node = Some("other".into());
-    scene
-        .node
-        .on_job_assigned(Assigned { job: SavedJob { call, user, blobs, objects, marker }, takeovers: 0 });
+    scene.node.on_job_assigned(Assigned {
+        job: SavedJob { call, user, blobs, objects, marker },
+        takeovers: 0,
+        retries: Default::default(),
+    });
     let object = scene.at(0).mint.object();
     let loans = vec![Loan { object, owner: OTHER, provenance: Provenance::Original }];
     let (verdict, transfer) =

@@ -156,7 +156,7 @@ fn a_saved_job_owns_a_ref_that_its_node_had_borrowed_as_lost() {
     call.options.node = Some("other".into());
     let objects = vec![(object, Outcome::Value(Value::plain(1).pickle(Vec::new(), false)))];
     let job = SavedJob { call, user: String::new(), blobs: Vec::new(), objects, marker: None };
-    node.on_job_assigned(Assigned { job, takeovers: 1 });
+    node.on_job_assigned(Assigned { job, takeovers: 1, retries: Default::default() });
     // It first waits for an offer of the running job.
     node.set_time(std::time::Duration::from_secs(1));
     node.settle();

@@ -160,7 +160,7 @@ fn a_saved_jobs_argument_keeps_its_arbiter() {
     scene.hear_from(OTHER, Message::Value { object, value, transfer });
     let Some(JobRequest::Save(mut job)) = scene.node.host.asked.pop() else { panic!("it is not saved") };
     job.call.options.node = Some("other".into());
-    scene.node.on_job_assigned(Assigned { job: *job, takeovers: 0 });
+    scene.node.on_job_assigned(Assigned { job: *job, takeovers: 0, retries: Default::default() });
     scene.node.settle();
     let Some(Dep::Inline(argument)) = scene.node.host.sent.iter().find_map(|(_, message)| match message {
         Message::Run(run) => run.deps.first(),
@@ -200,7 +200,7 @@ fn a_read_right_behind_the_stores_claim_gets_the_step() {
     // The job's result holds the ref, so the store waits for its value before the task does.
     let saved =
         SavedJob { call: top, user: String::new(), blobs: Vec::new(), objects: Vec::new(), marker: None };
-    scene.node.on_job_assigned(Assigned { job: saved, takeovers: 0 });
+    scene.node.on_job_assigned(Assigned { job: saved, takeovers: 0, retries: Default::default() });
     scene.node.settle();
     let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![object], false))].into());
     scene.hear_from(OTHER, Message::Done { task: job.0, attempt: 1, verdict, transfer: Transfer::default() });

@@ -22,7 +22,11 @@ fn node() -> Runtime<SimHost> {
 fn assign(node: &mut Runtime<SimHost>, job: JobId) {
     let (mut call, (user, blobs, objects, marker)) = (call(job.0), Default::default());
     (call.options.node, call.options.deadline) = (Some("other".into()), Some(SECOND));
-    node.on_job_assigned(Assigned { job: SavedJob { call, user, blobs, objects, marker }, takeovers: 0 });
+    node.on_job_assigned(Assigned {
+        job: SavedJob { call, user, blobs, objects, marker },
+        takeovers: 0,
+        retries: Default::default(),
+    });
     node.settle();
 }
 
@@ -83,6 +87,7 @@ fn a_task_that_has_read_its_children_need_not_ask_to_join() {
         node.on_job_assigned(Assigned {
             job: SavedJob { call: top, user, blobs, objects, marker },
             takeovers: 0,
+            retries: Default::default(),
         });
         node.settle();
         let Some((worker, ToWorker::Run(offer))) = node.host.told.pop() else { panic!("the job is offered") };
@@ -148,7 +153,11 @@ fn a_saved_jobs_task_is_not_refused_for_want_of_a_large_node_that_is_long_lost()
         node.on_member(&Member { slots: lost_slots, ..lost });
         let (mut call, (user, blobs, objects, marker)) = (call(job.0), Default::default());
         call.options.milli_cpus = 4000;
-        node.on_job_assigned(Assigned { job: SavedJob { call, user, blobs, objects, marker }, takeovers });
+        node.on_job_assigned(Assigned {
+            job: SavedJob { call, user, blobs, objects, marker },
+            takeovers,
+            retries: Default::default(),
+        });
         let has_result = (1..1000).any(|seconds| {
             node.set_time(SECOND * seconds);
             result_to_save(&mut node).is_some()
@@ -177,7 +186,11 @@ fn a_new_job_waits_only_for_a_size_that_is_expected_back() {
         let (mut call, (user, blobs, objects, marker)) = (call(job.0), Default::default());
         (call.options.milli_cpus, call.options.tenant.began_at) = (cpus * 1000, 4);
         call.options.change_process(|it| it.memory = memory);
-        node.on_job_assigned(Assigned { job: SavedJob { call, user, blobs, objects, marker }, takeovers: 0 });
+        node.on_job_assigned(Assigned {
+            job: SavedJob { call, user, blobs, objects, marker },
+            takeovers: 0,
+            retries: Default::default(),
+        });
         let is_given_up = (1..1000).any(|seconds| {
             node.set_time(SECOND * seconds);
             result_to_save(&mut node).is_some()
@@ -188,13 +201,63 @@ fn a_new_job_waits_only_for_a_size_that_is_expected_back() {
 }
 
 #[test]
+fn a_saved_job_waits_for_a_resource_that_a_node_has_had_for_it() {
+    let gpu = || [("GPU".to_owned(), 1000)].into();
+    let life = |number, up, resources| Member {
+        name: "gpu".into(),
+        peer: PeerId::node(number),
+        number,
+        up,
+        resources,
+        ..the_node()
+    };
+    let (lost, bare) = (life(3, false, gpu()), life(5, true, Default::default()));
+    let retired = Member { retired_at: Some(4), ..lost.clone() };
+    for (lives, pin, began_at, waits) in [
+        (vec![lost.clone()], None, 4, true),
+        (vec![lost.clone(), bare.clone()], None, 4, true),
+        (vec![lost.clone(), bare.clone()], Some("gpu"), 4, true),
+        (vec![lost.clone(), bare.clone()], Some("gpu"), 5, false),
+        (vec![lost], Some("other"), 4, false),
+        (vec![retired.clone()], None, 3, true),
+        (vec![retired], None, 4, false),
+        (vec![bare], None, 4, false),
+    ] {
+        let (mut node, job) = (node(), JobId::saved(b"train"));
+        lives.iter().for_each(|life| node.on_member(life));
+        let (mut call, (user, blobs, objects, marker)) = (call(job.0), Default::default());
+        (call.options.node, call.options.tenant.began_at) = (pin.map(Into::into), began_at);
+        call.options.change_process(|it| it.resources = gpu());
+        node.on_job_assigned(Assigned {
+            job: SavedJob { call, user, blobs, objects, marker },
+            takeovers: 0,
+            retries: Default::default(),
+        });
+        let is_refused = (1..1000).any(|seconds| {
+            node.set_time(SECOND * seconds);
+            result_to_save(&mut node).is_some()
+        });
+        assert_eq!(is_refused, !waits, "{lives:?}, pinned to {pin:?}, from {began_at}");
+        node.on_member(&life(6, true, gpu()));
+        node.set_time(SECOND * 1010);
+        node.settle();
+        let is_sent = |it: &_| matches!(it, (to, Message::Run(_)) if *to == PeerId::node(6));
+        assert_eq!(node.host.sent.iter().any(is_sent), waits);
+    }
+}
+
+#[test]
 fn an_inherited_job_waits_for_its_large_node_however_long_and_holds_up_no_drain() {
     let (mut node, job) = (node(), JobId::saved(b"wide"));
     let large = |peer, up| Member { name: "large".into(), peer, slots: 4, up, ..the_node() };
     node.on_member(&large(PeerId::node(3), false));
     let (mut call, (user, blobs, objects, marker)) = (call(job.0), Default::default());
     call.options.milli_cpus = 4000;
-    node.on_job_assigned(Assigned { job: SavedJob { call, user, blobs, objects, marker }, takeovers: 1 });
+    node.on_job_assigned(Assigned {
+        job: SavedJob { call, user, blobs, objects, marker },
+        takeovers: 1,
+        retries: Default::default(),
+    });
     for seconds in 1..1000 {
         node.set_time(SECOND * seconds);
         assert!(result_to_save(&mut node).is_none(), "after {seconds} s");
