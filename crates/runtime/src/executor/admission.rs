@@ -205,9 +205,7 @@ pub(super) fn admit(
     let (attempt, admission) = (&rt.executor.attempts[&ticket], &rt.executor.admission);
     let spec = &attempt.spec;
     let is_paced = history.may_block()
-        && (is_paced(rt, lane, ticket)
-            || intake::begins_job(rt, ticket)
-                && intake::has_jobs_enough(rt, spec.call.options.tenant.client));
+        && (is_paced(rt, lane, ticket) || intake::begins_job(rt, ticket) && intake::holds_back(rt, ticket));
     let has_memory = has_memory(rt, ticket);
     if !admission.is_crowded() && has_memory && !is_paced {
         return true;
@@ -321,8 +319,9 @@ pub(super) fn readmit(rt: &mut Runtime<impl Host>) {
     }
     let admission = &rt.executor.admission;
     let room = (admission.allowance().saturating_sub(admission.waiting) as usize).clamp(1, READMITTED);
-    let open = admission.deferred.iter().filter(|(class, _)| {
-        admission.has_turn(class) && (class.depth > 0 || !intake::has_jobs_enough(rt, class.client))
+    let open = admission.deferred.iter().filter(|(class, queue)| {
+        let is_held_back = |oldest: &Ticket| class.depth == 0 && intake::holds_back(rt, *oldest);
+        admission.has_turn(class) && !queue.first().is_some_and(is_held_back)
     });
     let fits = |ticket: &&Ticket| has_memory(rt, **ticket) || may_step_in(rt, **ticket);
     let mut due = Vec::new();

@@ -54,6 +54,10 @@ pub fn begin_wait(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     if ticket != Ticket::CLIENT && attempt.footprint.is_none() {
         rt.executor.blocking_history.note_blocked(attempt.spec.call.function);
         attempt.footprint = Some(rt.executor.admission.note_blocked(&attempt.spec, worker.profile.is_shared));
+        let options = &attempt.spec.call.options;
+        if !worker.profile.is_shared && options.actor().is_none() {
+            rt.executor.intake.note_blocked(ticket, options.tenant.client, rt.now);
+        }
     }
     let strands_offers = worker.may_block && !worker.offers.is_empty();
     if strands_offers && slots::take_offers_back(rt, id, MAX_OFFERS) {
@@ -102,6 +106,9 @@ pub fn leave_worker(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         was_interrupted: attempt.given_up,
     };
     attempt.state = AttemptState::Preparing(0);
+    if attempt.footprint.is_some() {
+        rt.executor.intake.note_left(ticket);
+    }
     rt.executor.admission.release(ticket, &attempt.spec, attempt.footprint.take(), rt.now);
     if rt.workers.note_left(id, leaving, &mut rt.lanes).alive == 0 {
         workers::note_empty(rt, id);

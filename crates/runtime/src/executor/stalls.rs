@@ -9,7 +9,7 @@ use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId, Ticket};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::admission::Need;
-use super::{AttemptState, paused_memory};
+use super::{AttemptState, intake, paused_memory};
 use crate::agent::DebugAttempt;
 use crate::owner::OwnedState;
 use crate::{Host, Runtime};
@@ -65,7 +65,8 @@ pub(super) fn overdue(rt: &mut Runtime<impl Host>, deepest: Ticket) -> Option<Ti
     let is_new_job = attempt.spec.depth == 0 && attempt.need == Need::Ordinary;
     let is_node_stalled = rt.lanes.busy().is_empty()
         && rt.now >= rt.executor.admission.stalls.moved_at + PATIENCE
-        && fits(rt, deepest, |_| is_new_job);
+        && fits(rt, deepest, |_| is_new_job)
+        && !(is_new_job && intake::holds_back(rt, deepest));
     let ticket = if is_node_stalled { deepest } else { of_a_stalled_job(rt)? };
     rt.executor.admission.stalls.note_moved(rt.executor.attempts[&ticket].spec.job, rt.now);
     Some(ticket)

@@ -12,6 +12,7 @@ mod copies;
 mod cut_off_owners;
 mod executor;
 mod far_nodes;
+mod intake;
 mod landings;
 mod last_word;
 mod later_owners;
