@@ -3,6 +3,7 @@
 //! A copy holds no loan, so it keeps nothing alive: its source says when to drop it. A value travels this way only if
 //! it has no refs inside and no arbiter. The source puts the nodes that ask in a binary tree, in which each passes
 //! every piece on as it comes. A node's parent always asked before it, so the tree has no cycle.
+//! Streams to one peer take turns, a piece at a time.
 
 use std::collections::VecDeque;
 use std::io;
@@ -17,17 +18,13 @@ use hopstep_protocol::wire::{self, SHARED_BYTES};
 use hopstep_protocol::{Blob, BlobId, Failure, ObjectId, Outcome, Payload, PeerId};
 use rustc_hash::FxHashMap;
 
+use super::pacing::{PIECE_BYTES, takes_piece};
 use super::values::{self, Waiter};
 use crate::timers::Alarm;
-use crate::{Host, Runtime, blobs, executor, owner};
+use crate::{Host, Runtime, agent, blobs, executor, owner};
 
 /// A smaller value takes little more memory than its record does.
 pub(super) const COUNTED_BYTES: usize = 512;
-pub const PIECE_BYTES: usize = 512 << 10;
-/// For each piece that comes, a child that began late is sent at most this much.
-const CATCH_UP_BYTES: usize = 4 * PIECE_BYTES;
-/// Pieces are queued for a peer only while less than this waits for it, so that other messages get their turn.
-pub const BACKLOG_BYTES: usize = 4 << 20;
 pub const SEND_EVERY: Duration = Duration::from_millis(1);
 /// While no peer takes a piece, the looks become as rare as this.
 const SEND_AT_LEAST_EVERY: Duration = Duration::from_millis(16);
@@ -37,7 +34,7 @@ const CHILDREN: usize = 2;
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// After this long with no piece, a node asks the source for help.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// In case the word to drop it is lost.
+/// For code, and for a value that neither this node nor any below it has had a use for.
 const UNUSED_LIFE: Duration = Duration::from_secs(600);
 
 struct Copy {
@@ -54,17 +51,19 @@ struct Copy {
 struct Incoming {
     bytes: Spool,
     total: u64,
-    /// Each with how much it has been sent.
-    children: Vec<(PeerId, usize)>,
+    /// The end of `bytes`. A child that has kept up is sent it with no copy.
+    last_piece: Bytes,
     /// `None` once the source itself sends it, whose channel loses nothing.
     heard_at: Option<Duration>,
 }
 
 struct Outgoing {
     to: PeerId,
-    label: Label,
-    /// The end of the value, which has yet to be sent.
-    rest: Bytes,
+    id: CopyId,
+    source: PeerId,
+    sent: usize,
+    /// `None` while it is still coming here.
+    whole: Option<Bytes>,
 }
 
 /// What all the pieces of one copy say.
@@ -80,6 +79,7 @@ pub struct Copies {
     whole: FxHashMap<CopyId, Copy>,
     /// By source too, as code can be on its way from several.
     incoming: FxHashMap<(CopyId, PeerId), Incoming>,
+    /// The next to have a turn first.
     outgoing: Vec<Outgoing>,
     /// When a piece of those was last sent.
     sent_at: Duration,
@@ -113,6 +113,33 @@ impl Copies {
 
     pub fn has(&self, id: ObjectId) -> bool {
         self.whole.contains_key(&CopyId::Value(id))
+    }
+
+    /// `None` if the value has stopped coming here.
+    fn label_of(&self, Outgoing { id, source, whole, .. }: &Outgoing) -> Option<Label> {
+        let coming = || Some(self.incoming.get(&(*id, *source))?.total);
+        let total = whole.as_ref().map(|it| it.len() as u64).or_else(coming)?;
+        Some(Label { id: *id, source: *source, total })
+    }
+
+    /// How much of its value is here.
+    fn length_of(&self, Outgoing { id, source, whole, .. }: &Outgoing) -> usize {
+        let coming = || self.incoming.get(&(*id, *source)).map_or(0, |it| it.bytes.len());
+        whole.as_ref().map_or_else(coming, Bytes::len)
+    }
+
+    fn next_piece(&self, stream: &Outgoing) -> Option<Bytes> {
+        let (start, length) = (stream.sent, self.length_of(stream));
+        let range = start..length.min(start + PIECE_BYTES);
+        let Some(whole) = &stream.whole else {
+            let Incoming { bytes, last_piece, .. } = self.incoming.get(&(stream.id, stream.source))?;
+            return if start + last_piece.len() == length {
+                Some(last_piece.clone())
+            } else {
+                bytes.copy(range).ok()
+            };
+        };
+        Some(whole.slice(range))
     }
 }
 
@@ -167,11 +194,13 @@ fn keep_copy(
     copy
 }
 
-/// Answers a fetch from this node's own copy, if it has one.
+/// Answers a fetch from this node's own copy, if it has one or is still getting one from there.
 pub(super) fn fetch_own_copy(rt: &mut Runtime<impl Host>, object: ObjectId, source: PeerId) -> bool {
     let id = CopyId::Value(object);
     let Some(copy) = rt.objects.copies.whole.get(&id).filter(|copy| copy.source.is_some()) else {
-        return false;
+        // If no more of it comes, the source is asked.
+        let incoming = rt.objects.copies.incoming.get_mut(&(id, source));
+        return incoming.map(|incoming| incoming.heard_at = Some(rt.now)).is_some();
     };
     send_piece(rt, rt.me, Label { id, source, total: copy.value.len() as u64 }, 0, copy.value.clone());
     true
@@ -193,7 +222,36 @@ pub(super) fn serve_copy(
     true
 }
 
-/// The same for a node that needs code.
+/// A node lends a client's ref in its own name. While it is getting the value itself, those that ask it join the client's
+/// tree, and need not wait for that to end.
+pub(super) fn refer_borrowers(rt: &mut Runtime<impl Host>, object: ObjectId) {
+    let incoming = &rt.objects.copies.incoming;
+    let is_coming =
+        |client: PeerId| client.is_guest() && incoming.contains_key(&(CopyId::Value(object), client));
+    let record = if incoming.is_empty() { None } else { rt.objects.table.get_mut(&object) };
+    let Some(record) = record.filter(|it| it.asked == Some(it.owner) && is_coming(it.owner)) else { return };
+    let is_node = |waiter: &mut Waiter| matches!(waiter, Waiter::Borrower(peer) if !peer.is_guest());
+    let (client, mut nodes) = (record.owner, Vec::new());
+    record.waiters.retain(|waiter| {
+        nodes.extend(waiter.peer().filter(|_| is_node(waiter)));
+        !is_node(waiter)
+    });
+    let gateway = rt.host.route_to(client);
+    nodes.into_iter().for_each(|node| tell_holder(rt, node, CopyMessage::Refer { object, client, gateway }));
+}
+
+/// If the client is lost, the ref's owner here is asked again.
+fn take_referral(rt: &mut Runtime<impl Host>, object: ObjectId, client: PeerId, gateway: Option<PeerId>) {
+    if client.is_guest() && !rt.me.is_guest() {
+        let is_news = rt.host.route_to(client).is_none();
+        gateway.filter(|it| is_news && !it.is_guest()).inspect(|via| rt.host.route_hint(client, *via));
+        rt.objects.stop_asking(object);
+        values::fetch(rt, object, Some(client));
+        agent::asked_new_source(rt, client, object);
+    }
+}
+
+/// As `serve_copy`, for a node that needs code.
 pub fn serve_code(rt: &mut Runtime<impl Host>, to: PeerId, blob: &Blob) -> bool {
     let is_passed_on = blob.bytes.len() >= SHARED_BYTES && !to.is_guest() && to != rt.me;
     if is_passed_on {
@@ -214,10 +272,10 @@ fn add_to_tree(rt: &mut Runtime<impl Host>, to: PeerId, id: CopyId, value: impl 
     copy.holders.insert(to, Some(parent));
     copy.free.extend([to; CHILDREN]);
     if parent == me {
-        send_whole(rt, to, id, me);
+        pass_on(rt, id, me, to, 0);
     } else {
         tell_holder(rt, to, CopyMessage::Expect(id));
-        tell_holder(rt, parent, CopyMessage::Forward { id, to });
+        tell_holder(rt, parent, CopyMessage::Forward { id, to, offset: 0 });
     }
 }
 
@@ -231,29 +289,39 @@ fn send_piece(rt: &mut Runtime<impl Host>, to: PeerId, label: Label, offset: usi
 }
 
 pub fn send_pieces(rt: &mut Runtime<impl Host>) {
-    for Outgoing { to, label, mut rest } in std::mem::take(&mut rt.objects.copies.outgoing) {
-        while !rest.is_empty() && rt.host.backlog(to) < BACKLOG_BYTES {
-            let offset = label.total as usize - rest.len();
-            send_piece(rt, to, label, offset, rest.split_to(rest.len().min(PIECE_BYTES)));
-            rt.objects.copies.sent_at = rt.now;
+    let (mut turns, mut is_held_up) =
+        (VecDeque::from(std::mem::take(&mut rt.objects.copies.outgoing)), false);
+    while let Some(mut stream) = turns.pop_front() {
+        // With no more to pass on, the child stalls, and turns to the source.
+        let Some(label) = rt.objects.copies.label_of(&stream) else { continue };
+        let has_more = stream.sent < rt.objects.copies.length_of(&stream);
+        if has_more && takes_piece(rt, stream.to) {
+            let Some(piece) = rt.objects.copies.next_piece(&stream) else { continue };
+            let offset = stream.sent;
+            (stream.sent, rt.objects.copies.sent_at) = (offset + piece.len(), rt.now);
+            send_piece(rt, stream.to, label, offset, piece);
+            turns.push_back(stream);
+        } else if has_more || stream.whole.is_none() {
+            is_held_up |= has_more;
+            rt.objects.copies.outgoing.push(stream);
         }
-        if !rest.is_empty() {
-            rt.objects.copies.outgoing.push(Outgoing { to, label, rest });
-            let stood_still = rt.now.saturating_sub(rt.objects.copies.sent_at);
-            rt.timers.set(Alarm::Pieces, rt.now + (stood_still / 2).clamp(SEND_EVERY, SEND_AT_LEAST_EVERY));
-        }
+    }
+    if is_held_up {
+        let stood_still = rt.now.saturating_sub(rt.objects.copies.sent_at);
+        rt.timers.set(Alarm::Pieces, rt.now + (stood_still / 4).clamp(SEND_EVERY, SEND_AT_LEAST_EVERY));
     }
 }
 
-fn send_rest(rt: &mut Runtime<impl Host>, to: PeerId, label: Label, rest: Bytes) {
-    rt.objects.copies.outgoing.push(Outgoing { to, label, rest });
+/// Sends the value from `offset`, as it comes if need be. False if it is neither here nor coming.
+fn pass_on(rt: &mut Runtime<impl Host>, id: CopyId, source: PeerId, to: PeerId, offset: u64) -> bool {
+    let copies = &mut rt.objects.copies;
+    let whole = copies.whole.get(&id).map(|copy| copy.value.clone());
+    if whole.is_none() && !copies.incoming.contains_key(&(id, source)) {
+        return false;
+    }
+    copies.outgoing.retain(|it| (it.to, it.id, it.source) != (to, id, source));
+    copies.outgoing.push(Outgoing { to, id, source, sent: offset.try_into().unwrap_or(0), whole });
     send_pieces(rt);
-}
-
-/// False if there is no whole copy here.
-fn send_whole(rt: &mut Runtime<impl Host>, to: PeerId, id: CopyId, source: PeerId) -> bool {
-    let Some(Copy { value, .. }) = rt.objects.copies.whole.get(&id) else { return false };
-    send_rest(rt, to, Label { id, source, total: value.len() as u64 }, value.clone());
     true
 }
 
@@ -269,12 +337,15 @@ fn awaits(rt: &Runtime<impl Host>, id: CopyId, source: PeerId) -> bool {
 /// `None` unless the value is on its way from this source, or is wanted from it.
 fn incoming_from(rt: &mut Runtime<impl Host>, id: CopyId, source: PeerId) -> Option<&mut Incoming> {
     if awaits(rt, id, source) && !rt.objects.copies.incoming.contains_key(&(id, source)) {
-        let (bytes, children) = Default::default();
+        let (bytes, last_piece) = Default::default();
         rt.objects
             .copies
             .incoming
-            .insert((id, source), Incoming { bytes, total: 0, children, heard_at: Some(rt.now) });
+            .insert((id, source), Incoming { bytes, total: 0, last_piece, heard_at: Some(rt.now) });
         rt.timers.set(Alarm::Copies, rt.now + CHECK_EVERY);
+        if let CopyId::Value(object) = id {
+            refer_borrowers(rt, object);
+        }
     }
     rt.objects.copies.incoming.get_mut(&(id, source))
 }
@@ -285,7 +356,14 @@ pub fn on_copy_message(rt: &mut Runtime<impl Host>, from: PeerId, message: CopyM
             let now = rt.now;
             incoming_from(rt, id, from).into_iter().for_each(|incoming| incoming.heard_at = Some(now));
         }
-        CopyMessage::Forward { id, to } if !to.is_guest() && to != rt.me => forward(rt, id, from, to),
+        CopyMessage::Forward { id, to, offset } if !to.is_guest() && to != rt.me => {
+            if !pass_on(rt, id, from, to, offset) {
+                tell_holder(rt, from, CopyMessage::Stalled { id, node: to, offset });
+            }
+        }
+        CopyMessage::Refer { object, client, gateway } if awaits(rt, CopyId::Value(object), from) => {
+            take_referral(rt, object, client, gateway)
+        }
         CopyMessage::Piece { id, source, bytes, .. } if from == rt.me => {
             take_copy(rt, id, source, bytes.bytes)
         }
@@ -298,9 +376,9 @@ pub fn on_copy_message(rt: &mut Runtime<impl Host>, from: PeerId, message: CopyM
             // A peer that has it all is the better parent, but a client's link may be slow.
             copy.free.push_front(parent.filter(|parent| !parent.is_guest()).unwrap_or(from));
         }
-        CopyMessage::Stalled { id, node } if !node.is_guest() => {
+        CopyMessage::Stalled { id, node, offset } if !node.is_guest() => {
             match id {
-                _ if help_stalled(rt, id, node, from) || node != from => {}
+                _ if help_stalled(rt, id, node, from, offset) || node != from => {}
                 CopyId::Value(id) => values::serve_value(rt, node, id),
                 CopyId::Code(id) => blobs::serve_blob(rt, node, id),
             };
@@ -310,17 +388,29 @@ pub fn on_copy_message(rt: &mut Runtime<impl Host>, from: PeerId, message: CopyM
         {
             drop_copy(rt, id)
         }
+        CopyMessage::Drop(id) => forget_incoming(rt, id, from),
         CopyMessage::Forward { .. }
         | CopyMessage::Piece { .. }
         | CopyMessage::Stalled { .. }
-        | CopyMessage::Drop(_) => {}
+        | CopyMessage::Refer { .. } => {}
+    }
+}
+
+/// The source may no longer have the value. If that is wanted here all the same, the ref's owner is asked for it.
+fn forget_incoming(rt: &mut Runtime<impl Host>, id: CopyId, source: PeerId) {
+    if let CopyId::Value(object) = id
+        && rt.objects.copies.incoming.remove(&(id, source)).is_some()
+        && awaits(rt, id, source)
+    {
+        rt.objects.stop_asking(object);
+        values::fetch(rt, object, None);
     }
 }
 
 /// Puts a node that gets no pieces under one that the source is sending to, or else sends it the value.
 /// If the source sent to all that stall, its link would be split, and the rest would stall too.
 /// `from` is the node itself, or a parent that has nothing to give it. False if there is no whole copy here.
-fn help_stalled(rt: &mut Runtime<impl Host>, id: CopyId, node: PeerId, from: PeerId) -> bool {
+fn help_stalled(rt: &mut Runtime<impl Host>, id: CopyId, node: PeerId, from: PeerId, offset: u64) -> bool {
     let me = rt.me;
     let Some(copy) = rt.objects.copies.whole.get_mut(&id) else { return false };
     if from != node {
@@ -328,7 +418,7 @@ fn help_stalled(rt: &mut Runtime<impl Host>, id: CopyId, node: PeerId, from: Pee
     }
     let is_served = |peer: &PeerId| copy.holders.get(peer) == Some(&Some(me));
     // It asked before the first piece came.
-    if is_served(&node) && rt.objects.copies.outgoing.iter().any(|it| it.to == node && it.label.id == id) {
+    if is_served(&node) && rt.objects.copies.outgoing.iter().any(|it| it.to == node && it.id == id) {
         return true;
     }
     let answers = |peer: &PeerId| rt.peers.live.get(peer).is_some_and(|it| !it.quiet);
@@ -336,25 +426,14 @@ fn help_stalled(rt: &mut Runtime<impl Host>, id: CopyId, node: PeerId, from: Pee
     let parent = served.min().filter(|_| !is_served(&node)).unwrap_or(me);
     copy.holders.insert(node, Some(parent));
     if parent == me {
-        return send_whole(rt, node, id, me);
+        return pass_on(rt, id, me, node, offset);
     }
     tell_holder(rt, node, CopyMessage::Expect(id));
-    tell_holder(rt, parent, CopyMessage::Forward { id, to: node });
+    tell_holder(rt, parent, CopyMessage::Forward { id, to: node, offset });
     true
 }
 
-fn forward(rt: &mut Runtime<impl Host>, id: CopyId, source: PeerId, to: PeerId) {
-    if send_whole(rt, to, id, source) {
-        return;
-    }
-    match rt.objects.copies.incoming.get_mut(&(id, source)) {
-        Some(incoming) if incoming.children.iter().any(|(child, _)| *child == to) => {}
-        Some(incoming) => incoming.children.push((to, 0)),
-        None => tell_holder(rt, source, CopyMessage::Stalled { id, node: to }),
-    }
-}
-
-/// Every sender starts from the beginning, so after a change of sender there are repeats and never a gap.
+/// A sender starts from no further than this node has come, so a change of sender may bring repeats, and never a gap.
 fn take_piece(rt: &mut Runtime<impl Host>, from: PeerId, label: Label, offset: u64, piece: Bytes) {
     let (now, Label { id, source, total }) = (rt.now, label);
     rt.counters.copied_bytes += piece.len() as u64;
@@ -366,50 +445,36 @@ fn take_piece(rt: &mut Runtime<impl Host>, from: PeerId, label: Label, offset: u
     }
     let Some(incoming) = incoming_from(rt, id, source) else { return };
     incoming.heard_at = incoming.heard_at.filter(|_| from != source).and(Some(now));
-    if piece.is_empty() || offset != incoming.bytes.len() as u64 || offset + piece.len() as u64 > total {
-        return;
+    // A sender that is catching up cuts its pieces elsewhere.
+    let known = (incoming.bytes.len() as u64).checked_sub(offset).filter(|known| *known < piece.len() as u64);
+    let Some(known) = known.filter(|_| offset + piece.len() as u64 <= total) else { return };
+    (incoming.total, incoming.last_piece) = (total, piece.slice(known as usize..));
+    if let Err(error) = incoming.bytes.append(&incoming.last_piece, total as usize..total as usize + 1) {
+        return refuse(rt, label, &error);
     }
-    incoming.total = total;
-    let Some(incoming) = rt.objects.copies.incoming.get_mut(&(id, source)) else { return };
-    match incoming.add(piece, |child| rt.host.backlog(child) < BACKLOG_BYTES) {
-        Ok(parts) => {
-            parts.into_iter().for_each(|(child, offset, part)| send_piece(rt, child, label, offset, part))
-        }
-        Err(error) => return refuse(rt, label, &error),
+    let is_whole = incoming.bytes.len() as u64 == total;
+    let whole = is_whole.then(|| rt.objects.copies.incoming.remove(&(id, source))).flatten();
+    match whole.map(|it| it.bytes.into_bytes()) {
+        Some(Ok(bytes)) => take_whole(rt, id, source, bytes),
+        Some(Err(error)) => refuse(rt, label, &error),
+        None => {}
     }
-    let is_whole = rt.objects.copies.incoming[&(id, source)].bytes.len() as u64 == total;
-    let Some(Incoming { bytes, children, .. }) =
-        is_whole.then(|| rt.objects.copies.incoming.remove(&(id, source))).flatten()
-    else {
-        return;
-    };
-    match bytes.into_bytes() {
-        Ok(bytes) => {
-            children.into_iter().for_each(|(child, sent)| send_rest(rt, child, label, bytes.slice(sent..)));
-            tell_holder(rt, source, CopyMessage::Has(id));
-            take_copy(rt, id, source, bytes);
-        }
-        Err(error) => refuse(rt, label, &error),
-    }
+    send_pieces(rt);
 }
 
-impl Incoming {
-    /// Gives what each child is to be sent now, with its offset.
-    ///
-    /// Pieces can come from many sources faster than one child takes them, and its tasks use the same channel.
-    fn add(
-        &mut self,
-        piece: Bytes,
-        has_room: impl Fn(PeerId) -> bool,
-    ) -> io::Result<Vec<(PeerId, usize, Bytes)>> {
-        let (start, total) = (self.bytes.len(), self.total as usize);
-        self.bytes.append(&piece, total..total + 1)?;
-        let next_for = |(child, sent): &mut (PeerId, usize)| {
-            let end = self.bytes.len().min(*sent + CATCH_UP_BYTES);
-            let part = if *sent == start { piece.clone() } else { self.bytes.copy(*sent..end)? };
-            Ok((*child, std::mem::replace(sent, *sent + part.len()), part))
-        };
-        self.children.iter_mut().filter(|(child, _)| has_room(*child)).map(next_for).collect()
+fn take_whole(rt: &mut Runtime<impl Host>, id: CopyId, source: PeerId, bytes: Bytes) {
+    let children = rt.objects.copies.outgoing.iter_mut().filter(|it| (it.id, it.source) == (id, source));
+    children.for_each(|child| _ = child.whole.get_or_insert_with(|| bytes.clone()));
+    tell_holder(rt, source, CopyMessage::Has(id));
+    match id {
+        // The tasks that wanted it have been given up, and the next is likely to want it too.
+        CopyId::Value(object)
+            if !rt.objects.table.contains_key(&object) && rt.host.has_room_for(bytes.len() as u64) =>
+        {
+            let bytes = rt.host.keep_value(object, bytes);
+            keep_copy(rt, id, Some(source), || bytes);
+        }
+        _ => take_copy(rt, id, source, bytes),
     }
 }
 
@@ -480,6 +545,9 @@ pub fn drop_copy_of_code(rt: &mut Runtime<impl Host>, id: BlobId) {
 }
 
 fn drop_copy(rt: &mut Runtime<impl Host>, id: CopyId) {
+    if matches!(id, CopyId::Value(_)) {
+        rt.objects.copies.outgoing.retain(|it| (it.id, it.source) != (id, rt.me));
+    }
     let holders = rt.objects.copies.whole.remove(&id).map(|copy| copy.holders).unwrap_or_default();
     holders.into_keys().for_each(|holder| tell_holder(rt, holder, CopyMessage::Drop(id)));
 }
@@ -500,11 +568,8 @@ pub fn drop_unused_values(rt: &mut Runtime<impl Host>) -> bool {
 pub fn copies_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
     drop_copies(rt, |copy| copy.source == Some(peer));
     rt.objects.copies.incoming.retain(|(_, source), _| *source != peer);
+    // Pieces may have been lost with the channel, so a child there must stall.
     rt.objects.copies.outgoing.retain(|outgoing| outgoing.to != peer);
-    // Pieces may have been lost with the channel, so its child must stall.
-    for incoming in rt.objects.copies.incoming.values_mut() {
-        incoming.children.retain(|(child, _)| *child != peer);
-    }
     for copy in rt.objects.copies.whole.values_mut() {
         copy.free.retain(|other| *other != peer);
         copy.holders.entry(peer).and_modify(|parent| *parent = None);
@@ -521,21 +586,27 @@ fn is_here(rt: &Runtime<impl Host>, id: CopyId) -> bool {
 
 pub fn check_copies(rt: &mut Runtime<impl Host>) {
     let now = rt.now;
+    for (id, copy) in &mut rt.objects.copies.whole {
+        if matches!(id, CopyId::Value(id) if !copy.holders.is_empty() || rt.objects.table.contains_key(id)) {
+            copy.used_at = now;
+        }
+    }
     drop_copies(rt, |copy| now >= copy.used_at + UNUSED_LIFE);
     for key @ (id, source) in rt.objects.copies.incoming.keys().copied().collect::<Vec<_>>() {
-        let &Incoming { total, ref children, heard_at, .. } = &rt.objects.copies.incoming[&key];
-        let is_stalled = heard_at.is_some_and(|at| now >= at + PATIENCE);
-        for (child, _) in children.clone() {
-            send_piece(rt, child, Label { id, source, total }, 0, Bytes::new());
-        }
+        let Incoming { bytes, heard_at, .. } = &rt.objects.copies.incoming[&key];
+        let (offset, is_stalled) = (bytes.len() as u64, heard_at.is_some_and(|at| now >= at + PATIENCE));
         if !awaits(rt, id, source) && (is_stalled || is_here(rt, id)) {
             rt.objects.copies.incoming.remove(&key);
         } else if is_stalled {
             rt.objects.copies.incoming.entry(key).and_modify(|incoming| incoming.heard_at = None);
-            tell_holder(rt, source, CopyMessage::Stalled { id, node: rt.me });
+            tell_holder(rt, source, CopyMessage::Stalled { id, node: rt.me, offset });
         }
     }
-    for (to, label) in Vec::from_iter(rt.objects.copies.outgoing.iter().map(|it| (it.to, it.label))) {
+    send_pieces(rt);
+    let copies = &rt.objects.copies;
+    for (to, label) in
+        Vec::from_iter(copies.outgoing.iter().filter_map(|it| Some((it.to, copies.label_of(it)?))))
+    {
         send_piece(rt, to, label, 0, Bytes::new());
     }
     let Copies { whole, incoming, outgoing, .. } = &rt.objects.copies;

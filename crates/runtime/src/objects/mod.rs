@@ -6,6 +6,7 @@ mod held;
 mod invariants;
 mod loans;
 mod owner_chain;
+mod pacing;
 mod receipts;
 mod table;
 mod titles;
@@ -18,8 +19,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 pub use self::contents::{offer_loans, take_offer};
 pub use self::copies::{
-    BACKLOG_BYTES, PIECE_BYTES, SEND_EVERY, check_copies, copies_lost_peer, drop_copy_of_code,
-    drop_unused_values, is_copying_for, on_copy_message, on_value_moved, send_pieces, serve_code,
+    SEND_EVERY, check_copies, copies_lost_peer, drop_copy_of_code, drop_unused_values, is_copying_for,
+    on_copy_message, on_value_moved, send_pieces, serve_code,
 };
 pub use self::held::Replacer;
 pub use self::invariants::assert_invariants;
@@ -31,6 +32,7 @@ pub use self::owner_chain::{
     ask_again_for_value, ask_earlier_owner_for, keep_returned_refs_of, lack_room_for,
     release_returned_refs_of, serve_later_owner,
 };
+pub use self::pacing::{PIECE_BYTES, takes_piece};
 pub use self::receipts::{ask_again_for_receipts, take_ask_for_receipt, take_receipt};
 use self::table::Table;
 pub use self::titles::{
@@ -70,6 +72,7 @@ pub struct Objects<A: Records> {
     /// How often an object has been given a lost outcome.
     losses: u64,
     copies: copies::Copies,
+    paces: pacing::Paces,
     titles: titles::Titles,
     unread: unread::Unread,
 }

@@ -375,6 +375,7 @@ pub fn serve_value(rt: &mut Runtime<impl Host>, to: PeerId, id: ObjectId) {
         rt.send(to, Message::Value { object: id, value, transfer: Transfer::default() });
     } else if wait_for(rt, id, Waiter::Borrower(to)) {
         owner::note_needed(rt, id);
+        copies::refer_borrowers(rt, id);
     } else {
         send_value(rt, to, id, false);
     }

@@ -8,7 +8,7 @@ use hopstep_protocol::peer::{Message, Run};
 use hopstep_protocol::{Payload, PeerId, TaskId};
 
 use super::OwnedState;
-use crate::objects::{BACKLOG_BYTES, PIECE_BYTES, SEND_EVERY};
+use crate::objects::{PIECE_BYTES, SEND_EVERY, takes_piece};
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
 
@@ -36,7 +36,7 @@ pub fn send_arguments(rt: &mut Runtime<impl Host>) {
         if !is_there && !rt.owner.backups.has_original_on(task, to) {
             continue;
         }
-        while sent < all.len() && rt.host.backlog(to) < BACKLOG_BYTES {
+        while sent < all.len() && takes_piece(rt, to) {
             let bytes = all.slice(sent..all.len().min(sent + PIECE_BYTES));
             let (offset, total) = (sent as u64, all.len() as u64);
             sent += bytes.len();
