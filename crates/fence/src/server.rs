@@ -29,7 +29,11 @@ pub struct Tracers {
 impl Tracers {
     /// `report` is told why a worker, which it names by its pid, has been ended.
     pub fn listen(report: fn(i32, &str)) -> io::Result<Self> {
-        let address = format!("hopstep-fence-{:016x}", rand::random::<u64>());
+        Self::listen_at(format!("hopstep-fence-{:016x}", rand::random::<u64>()), report)
+    }
+
+    /// For descendants that were given this address by an earlier image of this process.
+    pub fn listen_at(address: String, report: fn(i32, &str)) -> io::Result<Self> {
         let listener = Arc::new(UnixListener::bind_addr(&SocketAddr::from_abstract_name(&address)?)?);
         let removals = Removals::default();
         let (accepting, shared) = (listener.clone(), removals.clone());

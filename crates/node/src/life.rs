@@ -176,6 +176,9 @@ impl Node {
             _ = &mut drain => Some(Ending::Left),
         };
         if let Some(ending) = ended {
+            if ending == Ending::Evicted {
+                workers.kill_all();
+            }
             return Ok(ending);
         }
 
@@ -254,7 +257,7 @@ impl Node {
                 tokio::join!(workers.close(), control.leave());
             }
             Ending::Evicted => {
-                drop(workers);
+                workers.kill_all();
                 warn!("the cluster declared {} lost, so it has ended all its tasks", me.name);
             }
             Ending::Abandoned => workers.close().await,

@@ -113,7 +113,7 @@ impl Gauge {
             available = available.min(total.saturating_sub(group.rss + in_files));
         }
         let (limit, own) = (self.limit.unwrap_or(total - total / KEPT_FREE), own_resident() + in_files);
-        let trees: Vec<_> = pids.iter().map(|&(id, pid)| (id, with_descendants(pid))).collect();
+        let trees: Vec<_> = pids.iter().map(|it| it.0).zip(sizes.trees(pids.iter().map(|it| it.1))).collect();
         let with = |size: &dyn Fn(i32, Resident) -> u64| {
             let sum = |tree: &Residents| tree.iter().map(|&(pid, resident)| size(pid, resident)).sum::<u64>();
             let workers: Vec<_> = trees.iter().map(|(id, tree)| (*id, sum(tree))).collect();

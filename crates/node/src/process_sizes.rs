@@ -31,12 +31,29 @@ struct Exact {
 
 #[derive(Default)]
 pub struct Sizes {
+    /// Each process that had no child at the last look, with its CPU time before that.
+    childless: FxHashMap<i32, (Duration, Resident)>,
     exact: FxHashMap<i32, Exact>,
 }
 
 pub type Residents = Vec<(i32, Resident)>;
 
 impl Sizes {
+    /// Each process with its descendants. One that has not run has neither grown nor forked, so it is not read again.
+    pub fn trees(&mut self, pids: impl Iterator<Item = i32>) -> Vec<Residents> {
+        let earlier = std::mem::take(&mut self.childless);
+        let tree_of = |pid| {
+            let cpu = hopstep_ring::cpu_time_of(pid);
+            let same = earlier.get(&pid).filter(|(then, _)| Some(*then) == cpu);
+            let tree = same.map_or_else(|| with_descendants(pid), |(_, resident)| vec![(pid, *resident)]);
+            if let (Some(cpu), &[(_, resident)]) = (cpu, &tree[..]) {
+                self.childless.insert(pid, (cpu, resident));
+            }
+            tree
+        };
+        pids.map(tree_of).collect()
+    }
+
     /// Measures again the trees that have changed most, and then those that were measured longest ago.
     ///
     /// A tree is measured whole, as a fork or an exit changes every member's part of the pages that they share.

@@ -177,6 +177,11 @@ impl Workers {
         self.doorbell.get_ref()
     }
 
+    /// Kills every worker. The fork servers stay for the next life of this process.
+    pub fn kill_all(self) {
+        self.servers.leave_to_next_life();
+    }
+
     /// Lets every worker clean up and leave, and kills those that take too long.
     pub async fn close(mut self) {
         self.rings.set_threads(0);

@@ -5,17 +5,18 @@
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
 use std::os::unix::process::ExitStatusExt;
-use std::process::{Child, Command, ExitStatus};
+use std::process::{Command, ExitStatus};
 use std::time::{Duration, Instant};
 
 use hopstep_protocol::{WorkerId, wire};
-use rustix::io::Errno;
+use rustix::io::{Errno, FdFlags, fcntl_setfd, retry_on_intr};
 use rustix::net::{
     AddressFamily, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, Shutdown, SocketFlags,
     SocketType, recv, sendmsg, shutdown, socketpair,
 };
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use serde::{Deserialize, Serialize};
 
 use crate::Descriptors;
@@ -31,6 +32,10 @@ pub(crate) enum Request {
     Start(WorkerId),
     Kill(WorkerId),
     Import(String),
+    /// Kills all that is below it.
+    Clear,
+    /// Comes with the file for descriptors 1 and 2.
+    Output,
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,45 +51,104 @@ pub enum Report {
     },
     /// One for each `import`. An error says why the server is no longer safe to fork.
     Imported(Result<(), String>),
+    /// Nothing is left below it.
+    Cleared,
 }
 
 /// Only `stop` blocks. Dropping it ends the fork server, its workers and their subprocesses.
 pub struct ForkServer {
-    process: Child,
+    pid: Pid,
+    /// Once it has been reaped. Its pid may then be another's.
+    ending: Option<String>,
     socket: OwnedFd,
     /// Requests that did not fit in the socket. They are sent as reports come back.
-    backlog: VecDeque<(Request, Option<Descriptors>)>,
+    backlog: VecDeque<(Request, Vec<OwnedFd>)>,
+}
+
+/// A fork server with no workers, which outlasts an `exec` of its node.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Bequest {
+    pid: i32,
+    socket: RawFd,
 }
 
 impl ForkServer {
     /// Runs `command`, which must call [`serve`](crate::serve). Requests can be made at once.
     pub fn spawn(mut command: Command) -> io::Result<Self> {
         let (socket, theirs) = socket_pair()?;
-        Ok(Self {
-            process: crate::cores::unconfined(|| command.stdin(theirs).spawn())?,
-            socket,
-            backlog: VecDeque::new(),
-        })
+        let pid = Pid::from_child(&crate::cores::unconfined(|| command.stdin(theirs).spawn())?);
+        Ok(Self { pid, ending: None, socket, backlog: VecDeque::new() })
+    }
+
+    /// Kills the workers of all these, and gives those that have then said so. No worker runs on after this.
+    pub fn bequeath<T>(mut all: Vec<(Self, T)>) -> Vec<(Bequest, T)> {
+        for (server, _) in &mut all {
+            server.backlog.clear();
+            server.request(Request::Clear, Vec::new());
+        }
+        let deadline = Instant::now() + STOP_WITHIN;
+        let bequeath = |(mut server, label): (Self, T)| {
+            if !server.awaits_clearing(deadline) || fcntl_setfd(&server.socket, FdFlags::empty()).is_err() {
+                server.end();
+                return None;
+            }
+            let bequest = Bequest { pid: server.pid.as_raw_pid(), socket: server.socket.as_raw_fd() };
+            std::mem::forget(server);
+            Some((bequest, label))
+        };
+        all.into_iter().filter_map(bequeath).collect()
+    }
+
+    /// False if it has not said so in time.
+    fn awaits_clearing(&mut self, deadline: Instant) -> bool {
+        loop {
+            match self.next_report() {
+                Ok(Report::Cleared) => return true,
+                Ok(_) => {}
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock || Instant::now() >= deadline => {
+                    return false;
+                }
+                Err(_) => std::thread::sleep(Duration::from_millis(1)),
+            }
+        }
+    }
+
+    /// # Safety
+    ///
+    /// This process must have made the bequest before its last `exec`, and must take it only once.
+    pub unsafe fn inherit(bequest: Bequest) -> io::Result<Self> {
+        // SAFETY: nothing in this image has opened or closed that descriptor.
+        let socket = unsafe { OwnedFd::from_raw_fd(bequest.socket) };
+        fcntl_setfd(&socket, FdFlags::CLOEXEC)?;
+        let pid = Pid::from_raw(bequest.pid.max(0)).ok_or(io::ErrorKind::InvalidData)?;
+        Ok(Self { pid, ending: None, socket, backlog: VecDeque::new() })
     }
 
     pub fn pid(&self) -> u32 {
-        self.process.id()
+        self.pid.as_raw_pid().cast_unsigned()
+    }
+
+    fn request(&mut self, request: Request, passed: Vec<OwnedFd>) {
+        self.backlog.push_back((request, passed));
+        self.send_backlog();
+    }
+
+    /// For its descriptors 1 and 2, and those of later workers.
+    pub fn set_output(&mut self, output: OwnedFd) {
+        self.request(Request::Output, vec![output]);
     }
 
     pub fn start(&mut self, worker: WorkerId, descriptors: Descriptors) {
-        self.backlog.push_back((Request::Start(worker), Some(descriptors)));
-        self.send_backlog();
+        self.request(Request::Start(worker), descriptors.0.into());
     }
 
     pub fn kill(&mut self, worker: WorkerId) {
-        self.backlog.push_back((Request::Kill(worker), None));
-        self.send_backlog();
+        self.request(Request::Kill(worker), Vec::new());
     }
 
     /// Later workers start with this module imported.
     pub fn import(&mut self, module: String) {
-        self.backlog.push_back((Request::Import(module), None));
-        self.send_backlog();
+        self.request(Request::Import(module), Vec::new());
     }
 
     /// The next report. `WouldBlock` means none yet, and any other error that the fork server is dead.
@@ -101,20 +165,38 @@ impl ForkServer {
         // It kills all that is below it when its socket ends.
         let _ = shutdown(&self.socket, Shutdown::Both);
         let deadline = Instant::now() + STOP_WITHIN;
-        while matches!(self.process.try_wait(), Ok(None)) && Instant::now() < deadline {
+        while self.reap(WaitOptions::NOHANG).is_none() && Instant::now() < deadline {
             std::thread::sleep(Duration::from_millis(1));
         }
-        let _ = self.process.kill();
-        self.process.wait().map_or_else(|error| error.to_string(), describe)
+        self.end();
+        self.reap(WaitOptions::empty()).unwrap_or_default()
+    }
+
+    /// Its workers die with it.
+    fn end(&self) {
+        if self.ending.is_none() {
+            let _ = kill_process(self.pid, Signal::KILL);
+        }
+    }
+
+    /// Says how it ended, if it has.
+    fn reap(&mut self, options: WaitOptions) -> Option<String> {
+        if self.ending.is_none() {
+            self.ending = match retry_on_intr(|| waitpid(Some(self.pid), options)) {
+                Ok(ended) => ended.map(|(_, status)| describe(ExitStatus::from_raw(status.as_raw()))),
+                Err(error) => Some(error.to_string()),
+            };
+        }
+        self.ending.clone()
     }
 
     fn send_backlog(&mut self) {
-        while let Some((request, descriptors)) = self.backlog.front() {
-            match send_request(&self.socket, request, descriptors.as_ref().map_or(&[], |all| &all.0)) {
+        while let Some((request, passed)) = self.backlog.front() {
+            match send_request(&self.socket, request, passed) {
                 Ok(()) => drop(self.backlog.pop_front()),
                 Err(Errno::AGAIN) => return,
                 // The request is lost, so end the fork server: that accounts for every worker.
-                Err(_) => return drop(self.process.kill()),
+                Err(_) => return self.end(),
             }
         }
     }

@@ -115,6 +115,17 @@ pub fn serve(mut interpreter: impl Interpreter) -> io::Result<WorkerEnd> {
                     kill_process(child.pid, Signal::KILL)?;
                 }
             }
+            (Request::Clear, _) => {
+                (children, standby, wants_standby) = (Vec::new(), None, false);
+                kill_children_but([].into_iter());
+                report(&socket, &Report::Cleared);
+            }
+            (Request::Output, passed) => {
+                let output = passed.first().ok_or_else(|| io::Error::other("too many open files"))?;
+                rustix::stdio::dup2_stdout(output)?;
+                rustix::stdio::dup2_stderr(output)?;
+                wants_standby = has_imports;
+            }
             (Request::Import(module), _) => {
                 standby.take().into_iter().for_each(|standby| end(standby.pid));
                 let imported = interpreter.import(&module);

@@ -8,6 +8,7 @@
 //! calls [`serve`], which returns a [`WorkerEnd`] in each forked worker.
 
 mod cores;
+mod cpu_time;
 mod doorbell;
 mod files;
 mod fork_server;
@@ -27,9 +28,10 @@ mod stream;
 mod worker_end;
 
 pub use cores::{CoreClaim, HomeCore, change_policy};
+pub use cpu_time::cpu_time_of;
 pub use doorbell::{Doorbell, MAX_WORKERS, Urgency};
 pub use files::{FileName, Files, Moved};
-pub use fork_server::{ForkServer, Report};
+pub use fork_server::{Bequest, ForkServer, Report};
 pub use forking::{Interpreter, serve};
 pub use frames::RingError;
 pub use given::{GIVEN_VARIABLE, decode_given, encode_given};

@@ -120,9 +120,7 @@ impl Server {
     }
 
     pub(super) fn cpu_time(&self) -> Duration {
-        let figures = std::fs::read_to_string(format!("/proc/{}/schedstat", self.process.get_ref().pid()));
-        let nanos = figures.ok().and_then(|it| it.split(' ').next()?.parse().ok());
-        Duration::from_nanos(nanos.unwrap_or(0))
+        hopstep_ring::cpu_time_of(self.process.get_ref().pid().cast_signed()).unwrap_or_default()
     }
 
     fn look_for_progress(&mut self) {

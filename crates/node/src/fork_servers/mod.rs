@@ -4,6 +4,7 @@
 //! lost to an import that fails.
 
 mod choice;
+mod next_life;
 mod preloads;
 mod teaching;
 
@@ -24,11 +25,13 @@ use hopstep_protocol::worker::{Misfit, Profile};
 use hopstep_protocol::{BlobId, Import, Needs, PeerId, Variables, WorkerId};
 use hopstep_ring::{Descriptors, FILES_VARIABLE, ForkServer, GIVEN_VARIABLE, Report, encode_given};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tracing::{debug, info, warn};
 
 use self::choice::Order;
+use self::next_life::Estate;
 use self::preloads::{Lessons, Preload};
 
 /// Numerical libraries size their pools by these, once, as they are imported.
@@ -61,7 +64,7 @@ pub enum News {
     Exited(WorkerId, String),
 }
 
-#[derive(Clone, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Environment {
     threads: u32,
     variables: BTreeMap<String, String>,
@@ -157,6 +160,10 @@ impl ForkServers {
         // They are never synced, so those of an earlier life may be damaged.
         let _ = std::fs::remove_dir_all(&files);
         let (all, lessons, uses, waiting, news) = Default::default();
+        let (estate, report) =
+            (Estate::take(), |pid, why: &str| warn!("the worker with pid {pid} is ended, as {why}"));
+        let same_tracers =
+            estate.as_ref().and_then(|it| Tracers::listen_at(it.tracers_address(), report).ok());
         let mut servers = Self {
             python,
             output,
@@ -164,7 +171,7 @@ impl ForkServers {
             authority: credential.authority(),
             files,
             folder: std::env::current_dir().unwrap_or_default(),
-            tracers: Tracers::listen(|pid, why| warn!("the worker with pid {pid} is ended, as {why}"))?,
+            tracers: same_tracers.map_or_else(|| Tracers::listen(report), Ok)?,
             all,
             lessons,
             uses,
@@ -172,7 +179,12 @@ impl ForkServers {
             next_look: Instant::now(),
             news,
         };
-        servers.spawn(Environment { threads: 1, ..Environment::default() })?;
+        estate.into_iter().for_each(|estate| servers.inherit(estate));
+        let usual = Environment { threads: 1, ..Environment::default() };
+        if !servers.all.first().is_some_and(|it| it.environment == usual && it.is_plain()) {
+            servers.spawn(usual)?;
+            servers.all.rotate_right(1);
+        }
         Ok(servers)
     }
 
@@ -208,7 +220,11 @@ impl ForkServers {
             .env(hopstep_fence::ADDRESS_VARIABLE, self.tracers.address())
             .env(hopstep_protocol::TASK_AUTHORITY_VARIABLE, &self.authority)
             .env("HOPSTEP_NODE_FOLDER", &self.folder);
-        let process = watch(ForkServer::spawn(command)?)?;
+        self.add(environment, ForkServer::spawn(command)?)
+    }
+
+    fn add(&mut self, environment: Environment, process: ForkServer) -> io::Result<&mut Server> {
+        let process = watch(process)?;
         let (preload, imported, is_outdated, has_forked, workers) = Default::default();
         let last_use = self.uses;
         Ok(self.all.push_mut(Server {
@@ -439,6 +455,7 @@ impl ForkServers {
                     server.workers.remove(&worker);
                     self.news.push(News::Exited(worker, how));
                 }
+                Report::Cleared => {}
                 Report::Started { worker, pid } => self.news.push(News::Started(worker, pid)),
             }
         }

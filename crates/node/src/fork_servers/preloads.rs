@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 
 use hopstep_protocol::{BlobId, Import, Needs, Variables};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use super::Environment;
 
@@ -16,7 +17,7 @@ const MAX_REMEMBERED: usize = 4096;
 /// They are given to a server in one variable of its own.
 const MAX_VARIABLE_BYTES: usize = 16 << 10;
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Preload {
     /// The modules that clients' code asked for. A package's part counts by itself, as its import may change the rest.
     pub libraries: BTreeSet<String>,
@@ -44,7 +45,7 @@ impl Preload {
     }
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Lessons {
     /// The libraries that a version's workers have imported. Its arguments can need some that its code does not name.
     imported_by: FxHashMap<BlobId, BTreeSet<String>>,
