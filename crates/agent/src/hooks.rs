@@ -19,7 +19,7 @@ use crate::actors::{self, lines};
 use crate::adoption::{launches, lent, newcomers, orphans, renaming, retries, siblings, twin_jobs};
 use crate::attach::{recall, reservations};
 use crate::census::Census;
-use crate::marking::{origins, preforks, warm_nodes};
+use crate::marking::{libraries, origins, preforks, warm_nodes};
 use crate::runtime::{Host, Object, Owned, Request};
 use crate::state::{AttemptDebug, ObjectDebug, OwnedDebug, RequestDebug};
 use crate::steps::{claims, fence, follow, job_steps, stops, stored};
@@ -115,6 +115,9 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
     fn worker_message(rt: &mut Runtime<H>, worker: WorkerId, message: &mut FromWorker) {
         if !rt.agent.is_dormant() && may_concern(&rt.agent.census, message) {
             renaming::with_refs_renamed(rt, worker, message);
+            if matches!(message, FromWorker::LongImport(_)) {
+                libraries::teach_if_it_may_stop(rt, worker);
+            }
             race::on_worker_message(rt, message)
         }
     }

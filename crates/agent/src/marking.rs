@@ -1,5 +1,6 @@
 //! The marker on the call path: from a launch to its owner, to its executor, to a worker's tracer.
 
+pub(crate) mod libraries;
 pub(crate) mod origins;
 pub(crate) mod preforks;
 pub(crate) mod turns;
@@ -274,6 +275,9 @@ pub(crate) fn debug_offer(
     subscriptions::introduce(rt, session, worker);
     warm_nodes::prepare_if_it_may_stop(rt, session, ticket);
     preforks::note_worker_taken(rt, session, ticket);
+    if rt.executor[&ticket].spec.depth == 0 {
+        libraries::teach_if_it_may_stop(rt, worker);
+    }
     let cold = !preforks::is_warm_for(rt, ticket);
     let mut stop = None;
     change_attempt(rt, ticket, |state| {

@@ -41,6 +41,7 @@ pub struct Subscription {
     pub used_at: Option<Duration>,
     pub expected: Option<crate::marking::preforks::ExpectedStep>,
     pub warm_nodes: crate::marking::warm_nodes::WarmNodes,
+    pub taught: crate::marking::libraries::Taught,
     /// Attempts that must not start before the config is here.
     pub waiting: Vec<Ticket>,
     /// The tracers that know the session, and the version that each has confirmed.

@@ -11,7 +11,7 @@ use hopstep_runtime::{DebugAttempt, Runtime};
 use crate::adoption::{launches, orphans, renaming, twin_jobs};
 use crate::attach::catch;
 use crate::holds::{parentless, reports, showing};
-use crate::marking::warm_nodes;
+use crate::marking::{libraries, warm_nodes};
 use crate::race::Reading;
 use crate::runtime::Host;
 use crate::send::{fail_step, notify, relay, tell_tracer};
@@ -60,6 +60,7 @@ pub(crate) fn note_paused(rt: &mut Runtime<impl Host>, worker: WorkerId, paused:
         [paused.clone()].into_iter().chain(others).for_each(|paused| showing::show_when_held(rt, paused));
         adoption::keep_values_of(rt, ticket);
         warm_nodes::prepare_after_stop(rt, ticket);
+        libraries::teach_targets(rt, worker);
     } else {
         tell_tracer(rt, worker, ToTracer::Move { stop, motion: Motion::Continue, step: StepId(0) });
     }
