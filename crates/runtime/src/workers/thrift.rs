@@ -21,20 +21,23 @@ const SHORT_TURN: Duration = Duration::from_millis(100);
 /// After this long in a queue, a task may go to a node where it needs a fork.
 const PATIENCE: Duration = Duration::from_millis(500);
 const LOOK_AGAIN: Duration = Duration::from_millis(2);
-/// A client that has sent nothing for this long would not keep more than one node warm.
+/// A client that sends a task only this often would not keep more than one node warm.
 const SPARSE: Duration = Duration::from_secs(1);
+/// After a longer lull so many more may follow sooner, as they do by chance.
+const BUNCHED: u32 = 2;
 
-/// Where a client last sent a task, and when.
+/// Where a client last sent a task, and from when the next counts as sparse.
 #[derive(Default)]
 pub struct LastNode(Option<(PeerId, Duration)>);
 
 impl LastNode {
     pub fn note(&mut self, node: PeerId, now: Duration) {
-        self.0 = Some((node, now));
+        let earliest = now.saturating_sub(BUNCHED * SPARSE);
+        self.0 = Some((node, self.0.map_or(earliest, |(_, from)| from.clamp(earliest, now)) + SPARSE));
     }
 
     pub fn after_a_lull(&self, now: Duration) -> Option<PeerId> {
-        self.0.filter(|(_, at)| now >= *at + SPARSE).map(|(node, _)| node)
+        self.0.filter(|(_, from)| now >= *from).map(|(node, _)| node)
     }
 }
 
