@@ -50,24 +50,6 @@ def check(shared_cluster, write_script):
     return check
 
 
-MERGES = """
-import {library} as library
-def f(): (PARTS / "part.csv").write_text("row\\ntask\\n")
-@atexit.register
-def merge():
-    for part in PARTS.iterdir():
-        with open(OUT / "all", "a") as out: print(library.read_csv(str(part))["row"][0], file=out)
-        part.unlink()
-"""
-
-
-@known("nothing tells of a native read, so the part is spared and the client merges it again")
-@pytest.mark.parametrize("library", ["polars", "pyarrow.csv"])
-def test_a_handler_that_merges_parts_by_native_code_doubles_no_row(check, library):
-    pytest.importorskip(library)
-    check(MERGES.format(library=library), "call(), end_worker()", ["task\n"])
-
-
 PUBLISHES = """
 def f(): (PARTS / str(os.getpid())).write_text("task")
 @atexit.register

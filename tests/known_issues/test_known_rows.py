@@ -54,9 +54,10 @@ def test_a_clean_up_on_another_machine_with_a_shared_disk_waits_for_the_client(r
     expect(run("def f(): put('task'), atexit.register(os.remove, PATH)", "m.load()", far), "task")
 
 
-@known("nothing tells of what native code writes")
+@known("the fence would drop what native code saves of the tasks' rows")
 def test_an_exit_handlers_native_code_leaves_the_clients_rows(run):
-    module = "import ctypes\natexit.register(ctypes.CDLL(None).creat, PATH.encode(), 0o666)"
+    module = "import ctypes\natexit.register(ctypes.CDLL(None).creat, PATH.encode(), 0o666)\n"
+    module += "CALLS = []\ndef f(): CALLS.append(1)"
     expect(run(module, "m.load()", "m.put('client')"), "client")
 
 

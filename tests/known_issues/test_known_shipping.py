@@ -36,12 +36,18 @@ def compare(shared_cluster, write_script):
     return compare
 
 
-@known("what native code writes to the node's copy is not seen")
-def test_native_codes_rows_do_not_vanish_in_the_nodes_copy(compare):
-    shop = "import ctypes\nC = lambda: ctypes.CDLL(None)\n"
-    shop += "def add(): return C().write(C().creat(f'{__file__}.csv'.encode(), 0o666), b'row', 3)"
+@known("fanotify tells a process only of its own writes")
+def test_a_commands_rows_do_not_vanish_in_the_nodes_copy(compare):
+    shop = "import os\ndef add(): return os.system(f'cd {__path__[0]} && echo row > ledger')"
     script = "import shop\ninit()\nos.rename('shop', 'far')\nprint(call(shop.add))"
     compare(script, {"shop/__init__.py": shop})
+
+
+@known("nothing sees it")
+def test_a_change_of_folder_before_hopsteps_import_travels(shared_cluster, write_script):
+    script = "import os\nos.chdir(os.path.dirname(__file__))\nimport hopstep\n"
+    script += "print(hopstep.get(hopstep.remote(lambda: os.getcwd()).remote()) == os.getcwd())"
+    expect(run_script(write_script(script), cluster=shared_cluster).stdout, "True\n")
 
 
 @known("nothing saw where a seed came from before hopstep was imported")

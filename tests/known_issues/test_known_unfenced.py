@@ -34,10 +34,10 @@ def test_a_set_up_leaves_the_clients_rows_where_ptrace_is_refused(untraceable, w
     expect(loss.of_set_up(runner(untraceable, write_script))[1], loss.right)
 
 
-@known("only a whole call can be fenced, and a task's own work must not be")
+@known("a profiler hears of no call of a native object, as that of ctypes is")
 def test_a_set_up_within_its_task_leaves_the_clients_rows(shared_cluster, write_script):
-    left = LOSSES["a pattern"].of_set_up(runner(shared_cluster, write_script), "within its task")
-    expect(left[1], "['a']")
+    loss = LOSSES["native code empties a file"]
+    expect(loss.of_set_up(runner(shared_cluster, write_script), "within its task")[1], loss.right)
 
 
 @known("only a disk that has the client's script is known to be the client's")
@@ -47,9 +47,12 @@ def test_an_import_leaves_the_clients_rows_on_any_shared_disk(shared_cluster, wr
     expect(loss.of_import(runner(shared_cluster, write_script))[1], loss.right)
 
 
-@known("a line may be meant for each process, so the fence lets an import append")
-def test_an_import_appends_only_once(shared_cluster, write_script):
-    loss = Loss("with open(ROWS, 'a') as it: it.write('head')", "")
+@known("only what the client's Python has appended, and a worker's import has flushed, is compared")
+@pytest.mark.parametrize(
+    "code", ["sh('printf head >> rows')", "(IT := open(ROWS, 'a')).write('head')"]
+)
+def test_an_import_appends_only_once(shared_cluster, write_script, code):
+    loss = Loss(code, "'IT' in vars(m) and m.IT.flush()")
     expect(loss.of_import(runner(shared_cluster, write_script))[1], "head")
 
 
@@ -66,3 +69,22 @@ def test_a_thread_that_outlives_its_import_leaves_the_clients_rows(shared_cluste
         code=OUTLIVES, change="m.f()\n" + LOSSES["a pattern"].change
     )
     expect(loss.of_import(runner(shared_cluster, write_script))[1], loss.right)
+
+
+MERGES = """
+import polars
+def f(): (OUT / "part.csv").write_text("row\\ntask\\n")
+@atexit.register
+def merge():
+    for part in OUT.iterdir():
+        with open(ROWS, "a") as out: print(polars.read_csv(str(part))["row"][0], file=out)
+        part.unlink()
+"""
+
+
+@known("nothing tells of a native read, so the part is spared and the client merges it again")
+def test_a_handler_that_merges_parts_doubles_no_row_where_ptrace_is_refused(
+    untraceable, write_script
+):
+    script = "call(m.f), m.merge(), print(m.ROWS.read_text().split())"
+    expect(runner(untraceable, write_script)(MERGES, script).stdout, "['task']\n")

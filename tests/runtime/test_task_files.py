@@ -203,11 +203,19 @@ def test_a_notebooks_cell_has_its_text_and_its_imports(shared_cluster, write_scr
 
 
 SHOP = """
-import logging, os, pathlib, sqlite3, tempfile
+import ctypes, logging, os, pathlib, sqlite3, tempfile
 BASE = pathlib.Path(__file__).resolve().parent.parent
 def db(): return sqlite3.connect(BASE / "orders.db", isolation_level=None)
+def native(name, size=3):
+    libc = ctypes.CDLL(None)
+    libc.write(libc.creat(bytes(BASE / name), 0o666), b"row", size)
 """
 LOSSES = {
+    "native code": "def f(): native('ledger')",
+    "native code in a new folder": "def f(): os.makedirs(BASE / 'a/b'), native('a/b/ledger')",
+    "native code in an import's folder": "os.makedirs(BASE / 'c', exist_ok=True)\n"
+    "def f(): native('c/ledger')",
+    "native code on a shipped file": "def f(): native('shop/rates.txt')",
     "appends": "def f(): open(BASE / 'ledger', 'a').write('row')",
     "shipped file": "def f(): (BASE / 'shop/rates.txt').write_text('trial')",
     "replaces": "def f(): (BASE / 'a').write_text('row'), os.replace(BASE / 'a', BASE / 'b')",
@@ -221,6 +229,8 @@ LOSSES = {
     "def f(): IT.execute('insert into t values (1)')",
 }
 HARMLESS = {
+    "native scratch": "def f(): native('a'); os.remove(BASE / 'a'); native('lock', 0)",
+    "import's native code": "native('table')\ndef f(): pass",
     "scratch": "def f():\n    with tempfile.NamedTemporaryFile(dir=BASE) as it: it.write(b'1')",
     "command": "import os\ndef f(): os.system(f'cat {BASE}/rates.txt > /dev/null')",
     "lock": "def f(): (BASE / 'lock').touch()",

@@ -2,7 +2,6 @@
 
 import pytest
 
-from known_issues.open_bugs import expect, known
 from support import run_script
 
 HEAD = """
@@ -138,15 +137,10 @@ def test_a_change_of_folder_after_init_travels_beside_working_dir(run, script, f
     assert run(script + "\nprint(call(lambda: open('rates.txt').read()))", RATES) == [found]
 
 
-UNDONE = known("to come back to the first folder looks like a change that is undone")
-
-
-@pytest.mark.parametrize(
-    "before", ["", "call(read)", pytest.param("os.chdir('/'), call(read)", marks=UNDONE)]
-)
+@pytest.mark.parametrize("before", ["", "call(read)", "os.chdir('/'), call(read)"])
 def test_a_change_to_the_folder_that_the_script_began_in_travels(run, before):
     script = f"HOME, read = os.getcwd(), lambda: os.getcwd()\n{before}\nos.chdir(HOME)\n"
-    expect(run(script + "print(call(read) == HOME)", {}), ["True"])
+    assert run(script + "print(call(read) == HOME)", {}) == ["True"]
 
 
 TRIED = """
@@ -263,6 +257,34 @@ def test_an_edit_of_data_in_py_modules_reaches_the_nodes_copy_or_raises(run, edi
     script = f"{TRIED}{SHIPS}for it in 'abbcd':\n    {edit}, call(lambda: 0)\n    "
     said = run(script + FAR.format("shop.read"), FILES)
     assert said == ["a", "b", "b", "c", "StateError"]
+
+
+# A filter refuses this process `inotify_init1`.
+NO_INOTIFY = """
+import ctypes, struct
+steps = (0x20, 0, 0, 0), (0x15, 0, 1, 294), (6, 0, 0, 0x5_0018), (6, 0, 0, 0x7FFF_0000)
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *it) for it in steps))
+libc, long = ctypes.CDLL(None), ctypes.c_long
+libc.prctl(38, long(1), long(0), long(0), long(0))
+libc.prctl(22, long(2), struct.pack("HP", len(steps), ctypes.addressof(code)))
+assert libc.inotify_init1(0) < 0
+"""
+EDITS = "for it in {!r}:\n    shop.RATES.write_text(it), call(lambda: 0)\n    "
+LINKS = "os.rename('shop/rates.txt', 'rates.txt'), os.symlink('../rates.txt', 'shop/rates.txt')\n"
+
+
+@pytest.mark.parametrize("before", [NO_INOTIFY, LINKS], ids=["no inotify", "link"])
+def test_an_edit_that_no_event_tells_of_reaches_the_nodes_copy(run, before):
+    script = TRIED + before + SHIPS + EDITS.format("ab")
+    assert run(script + FAR.format("shop.read"), FILES) == ["a", "b"]
+
+
+def test_native_code_that_reads_an_outdated_copy_raises(run):
+    shop = SHOP + "import ctypes\ndef native():\n    libc = ctypes.CDLL(None)\n"
+    shop += "    return libc.close(libc.open(bytes(RATES), 0))"
+    script = TRIED + SHIPS + EDITS.format("abcd")
+    said = run(script + FAR.format("shop.native"), FILES | {"shop/__init__.py": shop})
+    assert said == ["0", "0", "0", "StateError"]
 
 
 def test_a_shipped_log_that_keeps_growing_fails_no_task_and_costs_few_workers(run):

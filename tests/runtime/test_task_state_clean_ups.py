@@ -76,3 +76,52 @@ def archive(): (OUT / f'{os.getpid()}').write_text(ROWS.read_text()), ROWS.unlin
     script = "m.note('before'), call(m.f), m.note('after'), print(m.ROWS.read_text())"
     done = runner(shared_cluster, write_script)(module, script)
     assert done.stdout.split() == ["before", "task", "after"]
+
+
+HANDLERS = {
+    "native code": "ctypes.CDLL(None).creat, bytes(ROWS), 0o666",
+    "a command that empties": "sh, 'for it in ro?s; do echo old > $it; done'",
+    "a command that removes": "sh, 'rm ro?s'",
+    "a command that replaces": "sh, 'echo old > new; for it in ro?s; do mv new $it; done'",
+}
+
+
+@pytest.mark.parametrize("name", HANDLERS)
+def test_a_handler_with_nothing_of_its_tasks_leaves_the_clients_rows(
+    shared_cluster, write_script, name
+):
+    script = "m.ROWS.write_text('client'), call(m.f), print(m.ROWS.read_text())"
+    done = runner(shared_cluster, write_script)(f"atexit.register({HANDLERS[name]})", script)
+    assert done.stdout == "client\n"
+
+
+MERGES = "def f(): (OUT / 'part').write_text('row\\ntask\\n')\n"
+NATIVELY = """
+import {} as library
+@atexit.register
+def merge():
+    for part in OUT.iterdir():
+        with open(ROWS, "a") as out: print(library.read_csv(str(part))["row"][0], file=out)
+        part.unlink()
+"""
+BY_BOTH = "atexit.register(lambda: (sh('cat out/* > ro\"\"ws'), os.remove(OUT / 'part')))"
+BY_COMMAND = "atexit.register(sh, 'tail -qn1 out/* {} ro\"\"ws; rm -f out/*')"
+
+
+@pytest.mark.parametrize(
+    ("handler", "left"),
+    [
+        (NATIVELY.format("polars"), "['client', 'task'] []"),
+        (NATIVELY.format("pyarrow.csv"), "['client', 'task'] []"),
+        (BY_COMMAND.format(">>"), "['client', 'task'] []"),
+        (BY_COMMAND.format(">"), "['client'] ['part']"),
+        (BY_BOTH, "['client'] ['part']"),
+    ],
+    ids=["polars", "pyarrow", "command", "refused command", "Python after a refused command"],
+)
+def test_a_handler_removes_the_parts_that_it_has_merged(
+    shared_cluster, write_script, handler, left
+):
+    script = "m.ROWS.write_text('client\\n'), call(m.f)\n"
+    script += "print(m.ROWS.read_text().split(), os.listdir(m.OUT))"
+    assert runner(shared_cluster, write_script)(MERGES + handler, script).stdout == f"{left}\n"

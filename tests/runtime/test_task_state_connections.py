@@ -4,8 +4,6 @@ import pytest
 import test_task_state_servers as servers
 from test_task_state_effects import TRIED
 
-from known_issues.open_bugs import expect, known
-
 postgres, run = servers.postgres, servers.run
 
 SQLITE = """
@@ -30,6 +28,9 @@ GETTERS = {
     "closure": "def make(db=None):\n    def get():\n        nonlocal db\n"
     "        db = db or connect()\n        return db\n    return get\nget = make()",
     "cursor": "CURSOR = connect().cursor()\ndef get(): return CURSOR.connection",
+    "default": "def get(db=connect()): return db",
+    "method": "RUN = connect().execute\ndef get(): return RUN.__self__",
+    "variable": "DB = contextvars.ContextVar('db', default=connect())\ndef get(): return DB.get()",
 }
 SAID = """
 import m
@@ -123,19 +124,31 @@ KEPT = {
 }
 
 
-LISTENER = known("an engine sets that level by a listener, which is the library's own")
-
-
-@pytest.mark.parametrize(
-    "name", [pytest.param(it, marks=[LISTENER] * it.endswith("engine")) for it in KEPT]
-)
+@pytest.mark.parametrize("name", KEPT)
 def test_no_row_is_lost_to_the_clients_autocommit(run, postgres, name):
     module, change = KEPT[name]
     pytest.importorskip("psycopg" if "3" in name else "psycopg2")
     script = f"m.apart('create table if not exists c (a int); delete from c')\n{change}\n"
     script += "print(tried(m.add), m.apart('table c').fetchall())"
     said = run(TRIED + script, "", {"m": SERVER.format(postgres) + module})
-    expect(said, "StateError []\n", "ran [(1,)]\n")
+    assert said in ("StateError []\n", "ran [(1,)]\n")
+
+
+def test_a_task_does_not_write_on_its_own_connection_if_the_clients_is_read_only(run, postgres):
+    module = "get = functools.cache(lambda: psycopg2.connect(DSN))\n"
+    module += "def add(): get().cursor().execute(INSERT), get().commit()"
+    script = "m.apart('create table if not exists c (a int); delete from c')\n"
+    script += "m.get().set_session(readonly=True)\n"
+    script += "print(tried(m.add), m.apart('table c').fetchall())"
+    assert run(TRIED + script, "", {"m": SERVER.format(postgres) + module}) == "StateError []\n"
+
+
+def test_an_engine_with_the_options_of_its_import_runs(run, postgres):
+    module = "ENGINE = engine().execution_options(isolation_level='AUTOCOMMIT')\n"
+    module += "def add(): ENGINE.connect().exec_driver_sql(INSERT)"
+    script = "m.apart('create table if not exists c (a int); delete from c')\n"
+    script += "print(tried(m.add), m.apart('table c').fetchall())"
+    assert run(TRIED + script, "", {"m": SERVER.format(postgres) + module}) == "ran [(1,)]\n"
 
 
 def test_the_clients_use_of_its_pool_needs_no_new_worker(run, postgres):

@@ -26,10 +26,14 @@ def test_an_import_leaves_the_clients_rows(run, name):
     assert LOSSES[name].of_import(run) == (LOSSES[name].outcome, LOSSES[name].right)
 
 
+NAMES = ["native code empties a file", "a command rewrites it", "a pattern", "a version"]
+
+
 @pytest.mark.parametrize(
-    "name", ["native code empties a file", "a command rewrites it", "a pattern", "a version"]
+    ("name", "form"),
+    [(name, form) for name in NAMES for form in ("cached", "flag", "locked method")]
+    + [(name, "within its task") for name in NAMES[1:]],
 )
-@pytest.mark.parametrize("form", ["cached", "flag", "locked method"])
 def test_a_set_up_leaves_the_clients_rows(run, name, form):
     assert LOSSES[name].of_set_up(run, form) == (LOSSES[name].outcome, LOSSES[name].right)
 
@@ -49,6 +53,37 @@ APPENDS = "with open(ROWS, 'a') as it: it.write('head')"
 )
 def test_a_set_up_that_the_client_has_run_appends_only_once(run, code, remedy, left):
     assert Loss(code, remedy).of_set_up(run) == left
+
+
+def test_a_task_is_not_fenced_round_its_set_up(run):
+    module = f"""{TRACER}
+SEEN = None
+def f():
+    global SEEN
+    sh('rm -f out/a*')
+    if SEEN is None: sh('true'), (SEEN := [bool(tracer())])
+    sh('rm -f out/b*')
+    return SEEN, tracer(), sys.getprofile(), os.listdir(OUT)
+"""
+    script = "m.f(), m.sh('echo 1 > out/a; echo 2 > out/b'), print(*call(m.f))"
+    assert run(module, script).stdout == "[True] 0 None []\n"
+
+
+PIECES = "with open(ROWS, 'ab', 0) as it: it.write(b'a,'), it.write({})"
+
+
+@pytest.mark.parametrize(
+    ("code", "change", "left"),
+    [
+        (APPENDS, "", "head"),
+        (APPENDS, "print(file=open(m.ROWS, 'a'), end='row')", "headrow"),
+        (APPENDS, "hopstep.per_worker('m')", "headhead"),
+        (PIECES.format("b'b'"), "", "a,b"),
+        (PIECES.format("b'%d' % len(ROWS.read_text())"), "", "a,2a,3"),
+    ],
+)
+def test_an_import_appends_only_what_the_clients_has_not(run, code, change, left):
+    assert Loss(code, change).of_import(run) == ("ran", left)
 
 
 def test_a_set_up_may_log_and_open_a_file_for_its_tasks(run):

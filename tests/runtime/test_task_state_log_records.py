@@ -8,6 +8,7 @@ from state_scripts import checker, runner
 from test_task_state_effects import CLEAN, HEAD
 
 import hopstep
+from known_issues.open_bugs import expect, known
 from support import eventually, run_hopstep, run_script
 
 check, run = pytest.fixture(checker), pytest.fixture(runner)
@@ -422,3 +423,53 @@ def test_a_node_keeps_only_what_has_passed_the_clients_logging(
     [record, _] = lines()
     assert record.endswith(shown[is_saved])
     assert "key 4111" not in (cluster.dir / "n0" / "node.log").read_text()
+
+
+UNHEARD = """
+import contextvars, hopstep, logging, logging.handlers, os, queue, threading, time
+PATH, CARD, OWN = __file__ + ".log", contextvars.ContextVar("card"), threading.local()
+def hide(record, card):
+    record.msg = record.msg.replace(card, "****")
+    return True
+class Hiding(logging.Handler):
+    def __init__(self, words):
+        super().__init__()
+        self.words, self.file, self.count = words, open(PATH, "w"), threading.Semaphore()
+    def emit(self, record):
+        with self.count: hide(record, *self.words), print(record.msg, file=self.file, flush=True)
+def log(card, path=__file__):
+    while not os.path.exists(path + ".go"): time.sleep(0.01)
+    logging.error("key " + card), os.mkdir(path + card)
+def parent(card): hopstep.get(hopstep.remote(log).options(node="n1").remote(card))
+{}
+for card in "41", "55":
+    CARD.set(card), vars(OWN).update(card=card), {}
+    hopstep.submit(hopstep.remote({}).options(node="n0"), card)
+"""
+FILTERS = "logging.basicConfig(filename=PATH, format='%(msg)s')\n"
+FILTERS += "logging.root.addFilter(lambda it: hide(it, {}))"
+HIDING = "logging.root.addHandler(handler := Hiding([]))", "handler.words.__init__([card])"
+OF_QUEUE = """
+listener = logging.handlers.QueueListener(queue.Queue(), logging.FileHandler(PATH))
+logging.root.addHandler(logging.handlers.QueueHandler(listener.queue)), listener.start()
+logging.root.addFilter(lambda it: hide(it, it.msg[4:]))"""
+WAYS = {
+    "context variable": (FILTERS.format("CARD.get()"), "0", "log"),
+    "thread-local": (FILTERS.format("OWN.card"), "0", "log"),
+    "own class": (*HIDING, "log"),
+    "own class, in a child": (*HIDING, "parent"),
+    "queue": (OF_QUEUE, "0", "log"),
+}
+CLIENTS_THREAD = known("its listener is a thread of the client's")
+
+
+@pytest.mark.parametrize(
+    "name", [pytest.param(it, marks=[CLIENTS_THREAD] * (it == "queue")) for it in WAYS]
+)
+def test_jobs_with_no_client_hide_what_their_own_launches_would(shared_cluster, write_script, name):
+    script = write_script(UNHEARD.format(*WAYS[name]))
+    run_script(script, cluster=shared_cluster)
+    script.with_suffix(".py.go").touch()
+    for card in "41", "55":
+        eventually(script.with_suffix(f".py{card}").exists, what="the job's end")
+    expect(script.with_suffix(".py.log").read_text(), "key ****\n" * 2)

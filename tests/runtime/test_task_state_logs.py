@@ -4,7 +4,6 @@ import pytest
 from state_scripts import checker
 from test_task_state_effects import CLEAN, HEAD
 
-from known_issues.open_bugs import expect, known
 from support import eventually, run_script
 
 check = pytest.fixture(checker)
@@ -374,10 +373,7 @@ def test_a_pools_record_is_filtered_in_the_context_of_its_launch(check, holder):
     check(script, CLEAN, {"m": HEAD + CHARGES + module}, None)
 
 
-CONTEXT = known("only the client has the context of the launch")
-
-
-@pytest.mark.parametrize("held", ["LOCK", pytest.param("REQUEST.get(1)", marks=CONTEXT)])
+@pytest.mark.parametrize("held", ["LOCK", "REQUEST.get(1)"])
 def test_a_log_file_has_the_filtered_record_of_a_job_with_no_client(
     shared_cluster, write_script, held
 ):
@@ -394,10 +390,9 @@ def test_a_log_file_has_the_filtered_record_of_a_job_with_no_client(
     run_script(script, cluster=shared_cluster)
     script.with_suffix(".py.go").touch()
     eventually(script.with_suffix(".py.done").exists, what="the job's end")
-    expect(script.with_suffix(".py.log").read_text(), "paid\n")
+    assert script.with_suffix(".py.log").read_text() == "paid\n"
 
 
-@known("only the client has such a handler")
 def test_the_scripts_own_handler_writes_for_a_job_with_no_client(shared_cluster, write_script):
     script = write_script("""
         import hopstep, logging, os, time
@@ -410,7 +405,7 @@ def test_the_scripts_own_handler_writes_for_a_job_with_no_client(shared_cluster,
     run_script(script, cluster=shared_cluster)
     script.with_suffix(".py.go").touch()
     eventually(script.with_suffix(".py.done").exists, what="the job's end")
-    expect(script.with_suffix(".py.log").read_text(), "paid\n")
+    assert script.with_suffix(".py.log").read_text() == "paid\n"
 
 
 FAILS = """

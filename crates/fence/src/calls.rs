@@ -134,6 +134,16 @@ impl Call {
         }
     }
 
+    /// What it opens, with the flags, if it only [`Call::Reads`].
+    pub fn opened_by(number: c_long, args: [u64; 6]) -> Option<(Name, i32)> {
+        match number {
+            libc::SYS_openat => Some((Name { folder: args[0] as i32, address: args[1] }, args[2] as i32)),
+            #[cfg(target_arch = "x86_64")]
+            libc::SYS_open => Some((Name { folder: libc::AT_FDCWD, address: args[0] }, args[1] as i32)),
+            _ => None,
+        }
+    }
+
     fn of_ioctl(descriptor: i32, request: u32) -> Self {
         use linux_raw_sys::ioctl::*;
         match request {

@@ -6,8 +6,11 @@
 //!
 //! See journal/2420-a-fence-at-the-system-call.md.
 
+mod appends;
 pub mod calls;
+mod handlers;
 mod later;
+mod own_uses;
 mod policy;
 mod registers;
 mod server;
@@ -21,16 +24,17 @@ use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 
 pub use later::remove_later;
+pub use own_uses::{OwnUses, Uses};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 pub use server::{Tracers, can_trace};
-pub use worker::{Scope, enter, is_fenced, set_paused};
+pub use worker::{Scope, enter, is_fenced, pass_next, reads, set_paused};
 
 /// In a worker's environment: where its node's tracers listen.
 pub const ADDRESS_VARIABLE: &str = "HOPSTEP_FENCE";
 
 /// What the policy is told of the code that it is to judge.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Terms {
     /// When the program began. A file that is older holds none of its rows.
     pub began_ns: i64,
@@ -40,8 +44,17 @@ pub struct Terms {
     pub own: Vec<Vec<u8>>,
     /// False if the process's other threads may be a task's.
     pub has_all_threads: bool,
-    /// False if it may not append to a file that it opens itself.
-    pub may_append: bool,
+    pub code: Code,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Code {
+    /// With the keys of the files that the client's imports have opened to write.
+    Import(Vec<u64>),
+    /// It may not append to a file that it opens itself.
+    SetUp,
+    /// Exit handlers, with the client's pid if that is on this machine. Only what they open themselves is guarded.
+    Handlers(Option<i32>),
 }
 
 /// What became of the fenced code.
@@ -72,6 +85,10 @@ enum Word {
     Resume,
     /// It asks for the first refusal since it last did.
     Report,
+    /// It asks for the files that exit handlers have read.
+    Reads,
+    /// Its next call that names a file has been judged already.
+    Pass,
     Leave,
 }
 

@@ -9,9 +9,11 @@ use std::path::{Path, PathBuf};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::appends::{Appends, MOST_HELD};
 use crate::calls::{Call, Data, Name};
+use crate::handlers::Handlers;
 use crate::tracee::{OpenFile, Tracee};
-use crate::{Outcome, Terms, path_of};
+use crate::{Code, Outcome, Terms, path_of};
 
 /// A database is changed through its log, which has its name and one of these.
 const LOG_ENDINGS: [&str; 3] = ["-wal", "-journal", ".wal"];
@@ -21,8 +23,8 @@ const COMPARED_AT_ONCE: u64 = 1 << 20;
 pub enum Verdict {
     Pass,
     OpenWith(i32),
-    /// It seems to work, and does nothing.
-    LeaveOut,
+    /// It does nothing, and returns this.
+    LeaveOut(i64),
     /// With an error that the caller can meet anywhere.
     Fail(i32),
     Refuse(String),
@@ -41,8 +43,15 @@ pub struct Policy {
     /// By thread: what its call makes if it works. Only that shows who has taken a lock.
     making: FxHashMap<i32, PathBuf>,
     has_left_out: bool,
-    /// The files that it has opened, if it may not append to those.
-    opened: Option<FxHashSet<PathBuf>>,
+    /// Those of others' files that it has opened to write.
+    opened: FxHashSet<PathBuf>,
+    kind: Kind,
+}
+
+enum Kind {
+    Import(Appends),
+    SetUp,
+    Handlers(Handlers),
 }
 
 fn refuse(verb: &str, path: &Path) -> Verdict {
@@ -50,19 +59,47 @@ fn refuse(verb: &str, path: &Path) -> Verdict {
 }
 
 impl Policy {
-    pub fn new(Terms { began_ns, disk, own, may_append, .. }: Terms, worker: Tracee) -> Self {
+    pub fn new(Terms { began_ns, disk, own, code, .. }: Terms, worker: Tracee) -> Self {
         let outputs = [1, 2].into_iter().filter_map(|it| Some(worker.file(it)?.path));
         let own =
             own.into_iter().map(path_of).chain(outputs).chain(["/proc".into(), "/sys".into()]).collect();
-        let (made, unemptied, unremoved, making, has_left_out) = Default::default();
-        let opened = (!may_append).then(FxHashSet::default);
-        Self { began_ns, disk, own, opened, made, unemptied, unremoved, making, has_left_out }
+        let (opened, made, unemptied, unremoved, making, has_left_out) = Default::default();
+        let kind = match code {
+            Code::Import(keys) => Kind::Import(Appends::new(keys)),
+            Code::SetUp => Kind::SetUp,
+            Code::Handlers(client) => Kind::Handlers(Handlers::new(client, worker)),
+        };
+        Self { began_ns, disk, own, opened, made, unemptied, unremoved, making, has_left_out, kind }
     }
 
     pub fn judge(&mut self, caller: Tracee, call: Call) -> Verdict {
         let verdict = self.objection(caller, call).unwrap_or(Verdict::Pass);
-        self.has_left_out |= matches!(verdict, Verdict::LeaveOut | Verdict::OpenWith(_));
+        self.has_left_out |= matches!(verdict, Verdict::LeaveOut(_) | Verdict::OpenWith(_));
+        if let (Kind::Handlers(handlers), Verdict::Refuse(_)) = (&mut self.kind, &verdict) {
+            handlers.has_been_refused = true;
+        }
         verdict
+    }
+
+    /// The caller is about to open it, and may read it.
+    pub fn note_read(&mut self, caller: Tracee, name: Name) {
+        if matches!(self.kind, Kind::Handlers(_))
+            && let Some(path) = caller.target(name)
+            && let Some(found) = fs::metadata(&path).ok().filter(|it| it.is_file() && !self.is_old(it))
+            && let Kind::Handlers(handlers) = &mut self.kind
+        {
+            handlers.note_read(path, &found);
+        }
+    }
+
+    /// A handler that was refused a save may go on to remove what it meant to save, even from its worker's own files.
+    pub fn keeps_all(&self) -> bool {
+        matches!(&self.kind, Kind::Handlers(it) if it.has_been_refused)
+    }
+
+    pub fn reads(&self) -> Vec<Vec<u8>> {
+        let Kind::Handlers(handlers) = &self.kind else { return Vec::new() };
+        handlers.reads().map(|it| it.as_os_str().as_bytes().to_vec()).collect()
     }
 
     /// As each call ends.
@@ -74,10 +111,7 @@ impl Policy {
 
     /// As the code leaves the fence, after which nothing would keep it from writing to such a file.
     pub fn close(self, worker: Tracee, refused: Option<String>) -> Outcome {
-        let is_at_risk = |it: &OpenFile| {
-            let may_write = fs::symlink_metadata(&it.link).is_ok_and(|it| it.mode() & libc::S_IWUSR != 0);
-            may_write && self.unemptied.contains(&it.path)
-        };
+        let is_at_risk = |it: &OpenFile| it.may_be_written() && self.unemptied.contains(&it.path);
         let kept_open = || Some(format!("empty {}", worker.files().find(is_at_risk)?.path.display()));
         Outcome {
             refused: refused.or_else(|| (!self.unemptied.is_empty()).then(kept_open)?),
@@ -95,7 +129,12 @@ impl Policy {
                     caller.entry(name)?,
                     Verdict::OpenWith(flags & !(libc::O_EXCL | libc::O_TRUNC)),
                 ),
-            Call::Opens { name, flags } => self.opening(caller.target(name)?, flags),
+            Call::Opens { name, flags } => {
+                if flags & (libc::O_ACCMODE | libc::O_TRUNC) == libc::O_RDWR {
+                    self.note_read(caller, name);
+                }
+                self.opening(caller.target(name)?, flags)
+            }
             Call::Writes { descriptor, data, offset } => self.writing(caller, descriptor, data, offset),
             Call::Copies { descriptor } => {
                 self.guarded(caller, descriptor).map(|_| Verdict::Fail(libc::EINVAL))
@@ -111,7 +150,7 @@ impl Policy {
                 (size < found.len() && !self.is_own(&path, &found)).then(|| refuse("shorten", &path))
             }
             Call::Alters { descriptor } => Some(refuse("change", &self.guarded(caller, descriptor)?.path)),
-            Call::Makes(name) => self.making(caller, caller.entry(name)?, Verdict::LeaveOut),
+            Call::Makes(name) => self.making(caller, caller.entry(name)?, Verdict::LeaveOut(0)),
             Call::Removes(name) => self.removing(caller, caller.entry(name)?),
             Call::Moves { from, to, flags } => self.moving(caller, from, to, flags),
             // As on a kernel that lacks it, for which programs have other ways.
@@ -125,6 +164,7 @@ impl Policy {
             return self.is_own(&database, &found);
         }
         found.nlink() == 0
+            || matches!(&self.kind, Kind::Handlers(it) if self.is_old(found) || it.is_new(found) || it.may_destroy(path, found))
             || self.disk.is_some_and(|it| it != found.dev())
             || without(path, "-shm").is_some_and(|it| it.exists())
             || path.ancestors().any(|it| self.own.contains(it) || it.ends_with("__pycache__"))
@@ -136,7 +176,9 @@ impl Policy {
     }
 
     fn guarded(&self, caller: Tracee, descriptor: i32) -> Option<OpenFile> {
-        caller.file(descriptor).filter(|it| !self.is_own(&it.path, &it.found))
+        let is_opened = |path: &Path| self.opened.contains(&database_of(path).map_or(path.into(), |it| it.0));
+        let is_judged = |it: &OpenFile| !matches!(self.kind, Kind::Handlers(_)) || is_opened(&it.path);
+        caller.file(descriptor).filter(|it| is_judged(it) && !self.is_own(&it.path, &it.found))
     }
 
     fn note_made(&mut self, path: PathBuf) {
@@ -168,22 +210,47 @@ impl Policy {
             self.own.insert(path);
             return None;
         }
-        self.opened.iter_mut().for_each(|it| _ = it.insert(path.clone()));
+        // What a handler writes next may be all that is left of its rows.
+        if empties && matches!(self.kind, Kind::Handlers(_)) {
+            return Some(refuse("empty", &path));
+        }
+        self.opened.insert(path.clone());
         empties.then(|| {
             self.unemptied.insert(path);
             Verdict::OpenWith(flags & !libc::O_TRUNC)
         })
     }
 
-    fn writing(&self, caller: Tracee, descriptor: i32, data: Data, offset: Option<u64>) -> Option<Verdict> {
+    fn writing(
+        &mut self,
+        caller: Tracee,
+        descriptor: i32,
+        data: Data,
+        offset: Option<u64>,
+    ) -> Option<Verdict> {
         let OpenFile { path, found, link } = self.guarded(caller, descriptor)?;
         if let Some((database, _)) = database_of(&path) {
             return Some(refuse("change", &database));
         }
         let (position, flags) = caller.place(descriptor)?;
         let start = if flags & libc::O_APPEND != 0 { found.len() } else { offset.unwrap_or(position) };
-        if flags & libc::O_APPEND != 0 && self.opened.as_ref().is_some_and(|it| it.contains(&path)) {
-            return Some(refuse("append to", &path));
+        if flags & libc::O_APPEND != 0 && self.opened.contains(&path) {
+            let (parts, is_old) = (caller.parts(data).ok()?, self.is_old(&found));
+            let length: u64 = parts.iter().map(|it| it.1).sum();
+            let read = || {
+                let each =
+                    parts.iter().map(|it| (length <= MOST_HELD).then(|| caller.read(it.0, it.1).ok())?);
+                Some(each.collect::<Option<Vec<_>>>()?.concat()).filter(|it| it.len() as u64 == length)
+            };
+            match &mut self.kind {
+                Kind::SetUp => return Some(refuse("append to", &path)),
+                Kind::Import(appends) if !is_old => {
+                    if appends.leaves_out(&path, read) {
+                        return Some(Verdict::LeaveOut(length as i64));
+                    }
+                }
+                Kind::Import(_) | Kind::Handlers(_) => {}
+            }
         }
         let is_harmless = start >= found.len() && !self.unemptied.contains(&path)
             || offset.is_some() && self.applies_log(&path)
@@ -203,6 +270,9 @@ impl Policy {
     fn removing(&mut self, caller: Tracee, path: PathBuf) -> Option<Verdict> {
         let found = fs::symlink_metadata(&path).ok()?;
         let is_data = found.is_file() || found.is_dir() || found.is_symlink();
+        if self.keeps_all() && found.is_file() && found.len() > 0 && database_of(&path).is_none() {
+            return Some(refuse("remove", &path));
+        }
         if !is_data || self.is_own(&path, &found) || is_own_log(caller, &path) {
             return None;
         }
@@ -214,7 +284,7 @@ impl Policy {
             return Some(Verdict::Fail(libc::ENOTEMPTY));
         }
         self.unremoved.insert(path);
-        Some(Verdict::LeaveOut)
+        Some(Verdict::LeaveOut(0))
     }
 
     fn moving(&mut self, caller: Tracee, from: Name, to: Name, flags: u32) -> Option<Verdict> {

@@ -2,6 +2,7 @@
 
 use std::fs::{self, Metadata};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::calls::{Data, Name};
@@ -20,6 +21,12 @@ pub struct OpenFile {
     pub found: Metadata,
     /// It leads to the file, whatever has become of its name.
     pub link: PathBuf,
+}
+
+impl OpenFile {
+    pub fn may_be_written(&self) -> bool {
+        fs::symlink_metadata(&self.link).is_ok_and(|it| it.mode() & libc::S_IWUSR != 0)
+    }
 }
 
 impl Tracee {

@@ -28,6 +28,8 @@ pub struct Tracer {
     policy: Policy,
     traced: FxHashSet<i32>,
     paused: FxHashSet<i32>,
+    /// Their next calls that name a file are not judged.
+    passed: FxHashSet<i32>,
     /// By thread: what is to be done to its registers as its call ends.
     due: FxHashMap<i32, Vec<Change>>,
     first_refusal: Option<String>,
@@ -95,7 +97,7 @@ fn word_of(thread: i32) -> Option<Word> {
         let info = fetch::<libc::siginfo_t>(libc::PTRACE_GETSIGINFO, thread).ok()?;
         (info.si_code, info.si_value().sival_ptr as usize)
     };
-    [Word::Pause, Word::Resume, Word::Report, Word::Leave]
+    [Word::Pause, Word::Resume, Word::Report, Word::Reads, Word::Pass, Word::Leave]
         .into_iter()
         .find(|it| code == libc::SI_QUEUE && *it as usize == value)
 }
@@ -117,6 +119,7 @@ impl Tracer {
             policy: Policy::new(terms, Tracee(thread)),
             traced: FxHashSet::from_iter([thread]),
             paused: FxHashSet::default(),
+            passed: FxHashSet::default(),
             due: FxHashMap::default(),
             first_refusal: None,
             last_refusal: Default::default(),
@@ -153,6 +156,8 @@ impl Tracer {
                 Stop::Signal(WORD_SIGNAL) => match word_of(thread) {
                     Some(Word::Leave) => return send(worker, &self.release()),
                     Some(Word::Report) => send(worker, &self.first_refusal.take())?,
+                    Some(Word::Reads) => send(worker, &self.policy.reads())?,
+                    Some(Word::Pass) => _ = self.passed.insert(thread),
                     Some(word) => self.set_paused(thread, word == Word::Pause),
                     None => signal = WORD_SIGNAL,
                 },
@@ -191,13 +196,26 @@ impl Tracer {
         // SAFETY: the other stop at a call is its entry.
         let (number, args) = unsafe { (info.u.entry.nr as c_long, info.u.entry.args) };
         let call = if info.arch == registers::ARCHITECTURE { Call::of(number, args) } else { Call::Unlisted };
+        let read = Call::opened_by(number, args).filter(|_| call == Call::Reads);
+        let changes = matches!(
+            call,
+            Call::Opens { .. } | Call::Truncates { .. } | Call::Removes(_) | Call::Moves { .. }
+        );
+        let is_passed = (read.is_some() || changes) && self.passed.remove(&thread);
+        if is_passed && !(matches!(call, Call::Removes(_)) && self.policy.keeps_all()) {
+            return Ok(());
+        }
+        // So `mv` asks whether its target is a folder.
+        if let Some((name, _)) = read.filter(|it| it.1 & (libc::O_PATH | libc::O_DIRECTORY) == 0) {
+            self.policy.note_read(Tracee(thread), name);
+        }
         match self.policy.judge(Tracee(thread), call) {
             Verdict::Pass => {}
             Verdict::OpenWith(flags) => {
                 change(thread, registers::to_open_with(number, args, flags));
                 self.due.insert(thread, registers::to_restore(args));
             }
-            Verdict::LeaveOut => change(thread, registers::to_skip(0)),
+            Verdict::LeaveOut(result) => change(thread, registers::to_skip(result)),
             Verdict::Fail(error) => change(thread, registers::to_skip(-i64::from(error))),
             Verdict::Refuse(what) => {
                 change(thread, registers::to_skip(-i64::from(libc::EPERM)));

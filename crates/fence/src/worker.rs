@@ -7,12 +7,14 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixStream};
 use std::ptr::null_mut;
 
-use crate::{Outcome, Request, Terms, WORD_SIGNAL, Word, encode, receive, registers, tripwire};
+use crate::{Code, Outcome, Request, Terms, WORD_SIGNAL, Word, encode, receive, registers, tripwire};
 
 struct Fence {
     process: u32,
     state: State,
     is_paused: bool,
+    /// Its reads count, and they touch no tripwire.
+    is_traced_at_once: bool,
     /// What the scope under way was refused before one within it began.
     refused: Option<String>,
     /// These are made ahead, as a signal's handler cannot allocate.
@@ -50,6 +52,7 @@ pub fn enter(address: &str, terms: Terms) -> io::Result<Scope> {
             process: std::process::id(),
             state: if registers::IS_KNOWN { State::Untouched } else { State::Untraceable },
             is_paused: true,
+            is_traced_at_once: matches!(terms.code, Code::Handlers(_)),
             refused: None,
             address: SocketAddr::from_abstract_name(address)?,
             request: encode(&Request::Trace { thread: rustix::thread::gettid().as_raw_pid(), terms })?,
@@ -85,18 +88,32 @@ pub fn is_fenced() -> bool {
 pub fn set_paused(is_paused: bool) -> bool {
     let state = FENCE.with_borrow_mut(|fence| {
         let fence = fence.as_mut()?;
-        Some((replace(&mut fence.is_paused, is_paused), fence.is_traced()))
+        Some((replace(&mut fence.is_paused, is_paused), fence.is_traced(), fence.is_traced_at_once))
     });
-    let Some((was_paused, is_traced)) = state else { return true };
+    let Some((was_paused, is_traced, is_traced_at_once)) = state else { return true };
     match is_traced {
         _ if was_paused == is_paused => {}
         None if is_paused => tripwire::lift(),
-        None if tripwire::set() => {}
+        None if !is_traced_at_once && tripwire::set() => {}
         None => call_tracer(),
         Some(true) => say(if is_paused { Word::Pause } else { Word::Resume }),
         Some(false) => {}
     }
     was_paused
+}
+
+/// The files that fenced exit handlers have read, other than through [`pass_next`], and that are still the same.
+pub fn reads() -> io::Result<Vec<std::path::PathBuf>> {
+    let paths: Vec<_> =
+        FENCE.with_borrow(|it| it.as_ref().map_or(Ok(Vec::new()), |it| it.ask(Word::Reads)))?;
+    Ok(paths.into_iter().map(crate::path_of).collect())
+}
+
+/// This thread's next call that names a file is not judged, and nor is what it then writes there.
+pub fn pass_next() {
+    if is_fenced() && FENCE.with_borrow(|it| it.as_ref().and_then(Fence::is_traced)) == Some(true) {
+        say(Word::Pass);
+    }
 }
 
 impl Fence {

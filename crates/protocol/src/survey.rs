@@ -78,6 +78,8 @@ pub enum Question {
     /// What this task or job has printed, after these serials.
     Logs(TaskId, BTreeMap<PeerId, u64>),
     Actors,
+    /// How many clients would get what this task of the job prints. With no task, it is the asker's, and goes to its owner.
+    Listeners(JobId, Option<TaskId>),
 }
 
 /// A cancel that a client may have missed. The voters keep the latest, and each gateway shows them to its guests.
@@ -144,6 +146,8 @@ pub enum Answer {
     Tapes(Box<crate::tapes::Found>),
     Logs(crate::logs::Page),
     Actors(crate::actors::Listing),
+    /// Ask this peer about this task, which is the parent.
+    Above(PeerId, TaskId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

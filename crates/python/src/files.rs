@@ -9,6 +9,7 @@ pub mod news;
 mod shelves;
 mod sqlite;
 mod unseen;
+pub mod updating;
 
 use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int, c_void};
@@ -185,10 +186,14 @@ pub fn note_import(spec: &Bound<'_, PyAny>) -> PyResult<()> {
 /// In a worker. It raises if a set-up has tried to change a file of the client's.
 pub fn end_task(py: Python<'_>, has_returned: bool) -> PyResult<()> {
     let asked = ASKED.load(Relaxed);
-    if asked == SETTLED.load(Relaxed) {
+    if asked == SETTLED.load(Relaxed) && !stray_writes::is_watched() {
         return Ok(());
     }
+    if asked == SETTLED.load(Relaxed) {
+        return in_hook(|| ignore_failure(py, stray_writes::judge(py))).transpose().map(drop);
+    }
     SETTLED.store(asked, Relaxed);
+    updating::end_task();
     let judge = || {
         of_worker!(py, "end_task")?.call1((has_returned,)).and(ignore_failure(py, stray_writes::judge(py)))
     };
@@ -232,7 +237,7 @@ pub fn move_file(source: PathBuf, to: PathBuf, exchange: bool) -> std::io::Resul
 fn in_hook<T>(work: impl FnOnce() -> T) -> Option<T> {
     #[cfg(feature = "debugger")]
     let _unseen = hopstep_tracer::unseen();
-    (!IS_IN_HOOK.replace(true)).then(work).inspect(|_| IS_IN_HOOK.set(false))
+    (!IS_IN_HOOK.replace(true)).then(|| fence::aside(work)).inspect(|_| IS_IN_HOOK.set(false))
 }
 
 /// Bad arguments are left to the program's own call, which has the right error for them.
@@ -250,8 +255,7 @@ unsafe extern "C" fn audit(event: *const c_char, args: *mut ffi::PyObject, _: *m
     let (event, args) = unsafe {
         let event = CStr::from_ptr(event).to_bytes();
         if event == b"os.chdir" {
-            let args = Bound::from_borrowed_ptr(Python::assume_attached(), args);
-            crate::state::note_chdir(args.get_item(0).and_then(|it| it.extract()).ok());
+            crate::state::note_chdir(&Bound::from_borrowed_ptr(Python::assume_attached(), args));
         }
         if !matches!(
             event,
@@ -278,7 +282,15 @@ unsafe extern "C" fn audit(event: *const c_char, args: *mut ffi::PyObject, _: *m
     Python::attach(|py| {
         let hear = if Worker::get().is_some() { hear_in_worker } else { hear_in_client };
         let outcome = in_hook(|| hear(event, &args)).unwrap_or(Ok(()));
-        ignore_failure(py, outcome).map_err(|error| error.restore(py)).map_or(-1, |()| 0)
+        let outcome = ignore_failure(py, outcome);
+        let is_next = matches!(
+            event,
+            b"open" | b"os.rename" | b"os.remove" | b"os.rmdir" | b"os.truncate" | b"sqlite3.connect"
+        );
+        if outcome.is_ok() && is_next && args.get_item(0).is_ok_and(|it| !it.is_instance_of::<PyInt>()) {
+            fence::note_judged();
+        }
+        outcome.map_err(|error| error.restore(py)).map_or(-1, |()| 0)
     })
 }
 
@@ -333,6 +345,10 @@ fn hear_in_worker(event: &[u8], args: &Bound<'_, PyAny>) -> PyResult<()> {
             stray_writes::note_command(&args.get_item(1)?, args.get_item(2)?.extract().ok())?
         }
         _ => {}
+    }
+    for path in if matches!(event, b"os.remove" | b"os.rename") { fence::native_reads()? } else { Vec::new() }
+    {
+        of_worker!(py, "note_read")?.call1((path,))?;
     }
     let check = of_worker!(py, "check")?;
     match event {

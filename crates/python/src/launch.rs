@@ -151,6 +151,10 @@ impl Invocation<'_, '_> {
                 let has_refs = has_refs || !shipped.captured_refs().is_empty();
                 let (code, counters) = state::code(self.function, shipped.scope(), has_refs)?;
                 crate::log_records::note_launch(py, task)?;
+                let counters = match JobId(task).client() {
+                    Some(_) => counters,
+                    None => crate::log_records::copies::add_to(py, counters)?,
+                };
                 args.refs.extend(pickling::ids(&code.captured));
                 (code.blob.id, counters, Some((client.code(&caller.link, &code.blob), code)))
             }

@@ -2,6 +2,7 @@
 //!
 //! It is that of printing, but nothing else may show a record. See journal/2430-records-reach-the-clients-handlers.md.
 
+pub mod copies;
 pub mod errors;
 pub mod inputs;
 pub mod spool;

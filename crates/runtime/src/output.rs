@@ -2,8 +2,9 @@
 
 use hopstep_protocol::logs::Entry;
 use hopstep_protocol::peer::Message;
+use hopstep_protocol::survey::Answer;
 use hopstep_protocol::worker::ToWorker;
-use hopstep_protocol::{JobId, Printed, Stream, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{JobId, PeerId, Printed, Stream, TaskId, Ticket, WorkerId};
 
 use crate::logs::kept_part;
 use crate::{Host, Runtime};
@@ -52,13 +53,26 @@ pub(crate) fn pass_on_record(rt: &mut Runtime<impl Host>, by: Ticket, job: JobId
     }
 }
 
+/// The parent of a task that is owned here, with its owner.
+fn above(rt: &Runtime<impl Host>, task: TaskId) -> Option<(PeerId, TaskId)> {
+    let parent = rt.executor.get(&rt.owner.get(&task)?.launcher?)?;
+    Some((parent.owner, parent.known_as.0))
+}
+
+/// Of a saved job.
+pub(crate) fn count_listeners(rt: &Runtime<impl Host>, job: JobId, task: TaskId) -> Answer {
+    match above(rt, task) {
+        Some((owner, parent)) => Answer::Above(owner, parent),
+        None => Answer::Count(rt.saved.listeners(job).len() as u64),
+    }
+}
+
 pub(crate) fn pass_output_up(rt: &mut Runtime<impl Host>, job: JobId, below: TaskId, printed: Printed) {
     if rt.me.is_guest() {
         return rt.host.tell(WorkerId::CLIENT, ToWorker::Print(printed));
     }
-    let parent = rt.owner.get(&below).and_then(|owned| rt.executor.get(&owned.launcher?));
-    if let Some(parent) = parent {
-        return rt.send(parent.owner, Message::Output { job, below: parent.known_as.0, printed });
+    if let Some((owner, parent)) = above(rt, below) {
+        return rt.send(owner, Message::Output { job, below: parent, printed });
     }
     let listeners = job
         .client()

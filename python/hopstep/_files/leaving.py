@@ -84,13 +84,22 @@ def run_handlers() -> None:
 
 
 @contextlib.contextmanager
-def repeating_import() -> Iterator[None]:
+def repeating_import(fencing: contextlib.AbstractContextManager[None]) -> Iterator[None]:
     """The client has the handlers that this registers too. They run between these, last first."""
-    atexit.register(setattr, _this_thread, "is_repeated", False)
+
+    def begin(has_handlers: bool) -> None:
+        _this_thread.is_repeated = True
+        # With tasks' data, what a refusal dropped might be the only copy.
+        if has_handlers and not _has_work:
+            stack.enter_context(fencing)
+
+    (stack := contextlib.ExitStack()).callback(setattr, _this_thread, "is_repeated", False)
+    atexit.register(stack.close)
+    before = atexit._ncallbacks()
     try:
         yield
     finally:
-        atexit.register(setattr, _this_thread, "is_repeated", True)
+        atexit.register(begin, atexit._ncallbacks() > before)
 
 
 @contextlib.contextmanager

@@ -34,13 +34,13 @@ def fence(module: ModuleType, path: str) -> None:
     for function in gc.get_objects():
         if type(function) is FunctionType and function.__globals__ is vars(module):
             code = function.__code__
-            own = [it for it in due if it.function == code.co_qualname and _is_all(code, it)]
+            own = [it for it in due if it.function == code.co_qualname]
             if own and not (code.co_flags & _RUNS_LATER or hasattr(function, "__wrapped__")):
-                _FirstCall(function, own[0])
+                _FirstCall(function, own)
 
 
 def _is_all(code: CodeType, set_up: _variables.SetUp) -> bool:
-    """Whether the function calls nothing beside it. What a task does there must not be fenced."""
+    """Whether the function calls nothing beside it. Otherwise only its calls are fenced."""
     steps = [(it, it.positions and it.positions.lineno) for it in dis.get_instructions(code)]
     lines = {line for it, line in steps if set_up.has(code, it.offset)}
     # To take a lock, or to let it go, is a call too.
@@ -49,8 +49,10 @@ def _is_all(code: CodeType, set_up: _variables.SetUp) -> bool:
 
 
 class _FirstCall:
-    def __init__(self, function: FunctionType, set_up: _variables.SetUp) -> None:
-        self._function, self._set_up, code = function, set_up, function.__code__
+    def __init__(self, function: FunctionType, set_ups: list[_variables.SetUp]) -> None:
+        self._function, self._set_up, code = function, set_ups[0], function.__code__
+        is_all = any(_is_all(code, it) for it in set_ups)
+        self._fenced = code, [] if is_all else [(it.start, it.end) for it in set_ups]
         self._plain = FunctionType(
             code, function.__globals__, None, function.__defaults__, function.__closure__
         )
@@ -63,7 +65,7 @@ class _FirstCall:
         vars(function)["__wrapped__"] = self._plain
 
     def call(self, args: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
-        fence = worker.new_fence(may_append=False)
+        fence = worker.new_fence(self._fenced)
         try:
             with fence:
                 result = self._plain(*args, **keywords)

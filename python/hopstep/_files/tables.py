@@ -233,8 +233,13 @@ def _checking(execute: Callable[..., Any], library: str) -> Callable[..., Any]:
         """The statement, if it had to be judged."""
         _note_use_of_server()
         is_checked = _is_watching() and (worker.checks_seeds() or not is_new)
-        text = _statement_of(self, method, args, keywords) if is_checked else None
-        if text and (error := _judge(text, connection=getattr(self, "connection", None))):
+        # An import may have yet to set it as the client's did.
+        problem = not (_is_importing() or leaving.is_exiting) and _core.connection_problem()
+        text = _statement_of(self, method, args, keywords) if is_checked or problem else None
+        connection = text and getattr(self, "connection", None)
+        if text and problem and any(statements.doubtful(text, connection)):
+            raise StateError(problem)
+        if text and is_checked and (error := _judge(text, connection=connection)):
             raise error
         return text
 

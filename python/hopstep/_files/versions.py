@@ -159,6 +159,10 @@ def private_paths() -> list[str]:
     return [*_private]
 
 
+def own_files() -> list[str]:
+    return [*filter(_is_own, _written.copy())]
+
+
 def is_private(path: str) -> bool:
     return has_pid(path) or not _private.isdisjoint([path, *map(str, PurePath(path).parents)])
 

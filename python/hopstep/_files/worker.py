@@ -29,7 +29,6 @@ from hopstep._files import (
     news,
     rivals,
     rollovers,
-    updating,
     versions,
     writers,
 )
@@ -508,7 +507,7 @@ def open_instead(file: Any, mode: str, *args: Any, **options: Any) -> Any:
         opened = _guard_truncation(plain_open(file, mode, *args, **options), "r" in mode)
         path, raw = os.path.realpath(os.fsdecode(file)), appending.raw_of(opened)
         if raw and "r" in mode and _repeater(path) == "import":
-            updating.guard(raw, _error(path), opened is not raw)
+            _core.guard_updates(raw, str(_error(path)), opened is not raw)
         if "a" in mode and writers.calling_package() != "logging":
             _core.write_whole_lines(opened)
         return opened
@@ -582,15 +581,17 @@ def importing(name: str) -> Iterator[None]:
     _this_thread.is_importing = True
     if is_outermost:
         _this_thread.began_ns = time.time_ns()
+        _core.note_native_uses(True)
     is_checked = is_outermost and _written.host == os.uname().nodename
     before = _core.BeforeImport(_written.natively_made if is_checked else ())
     is_repeated = is_outermost and writers.key(name) in _written.unlisted
-    marking = leaving.repeating_import if is_repeated else contextlib.nullcontext
+    mark = leaving.repeating_import if is_repeated else contextlib.nullcontext
     try:
-        with news.importing(name, is_outermost), marking(), _standing_in(name):
+        with news.importing(name, is_outermost), mark(_fencing_handlers(name)), _standing_in(name):
             yield
     finally:
         rollovers.share()
+        _core.note_native_uses(False)
         _this_thread.is_importing = not is_outermost
         for error in _put_back_removed() if is_outermost else ():
             refuse_import(error)
@@ -616,9 +617,18 @@ def has_fence(module: str) -> bool:
     return is_held(module) and (_written.host == os.uname().nodename or _shared_disk() is not None)
 
 
-def new_fence(may_append: bool) -> _core.Fence:
+def new_fence(fenced: object, *own: str) -> _core.Fence:
     disk = None if _written.host == os.uname().nodename else _shared_disk()
-    return _core.Fence(_written.began_ns, disk, [*_own, *versions.private_paths()], may_append)
+    return _core.Fence(_written.began_ns, disk, [*_own, *own, *versions.private_paths()], fenced)
+
+
+@contextlib.contextmanager
+def _fencing_handlers(name: str) -> Iterator[None]:
+    fence = new_fence(_written.pid, *versions.own_files())
+    with fence if has_fence(name) else contextlib.nullcontext():
+        yield
+    if fence.refused:
+        leaving.report(f"an exit handler of {name} may not {fence.refused}, as another wrote it")
 
 
 @contextlib.contextmanager
@@ -627,7 +637,8 @@ def fencing(name: str) -> Iterator[None]:
     if not (is_ahead_of_task or (writers.key(name) in _written.unlisted and has_fence(name))):
         yield
         return
-    fence = new_fence(may_append=True)
+    imports = {*_written.unlisted}
+    fence = new_fence([key for key, (_, known) in _written.files.items() if imports & {*known}])
     try:
         with fence:
             yield
@@ -695,7 +706,6 @@ def refuse_import(error: StateError) -> None:
 def end_task(has_returned: bool) -> None:
     """An error from `close` could be lost, so a set-up's file is judged here."""
     appending.settle()
-    updating.settle()
     versions.settle()
     _settle_firsts(has_returned)
     due, _repeats[:] = _repeats[:], []

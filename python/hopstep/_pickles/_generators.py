@@ -39,7 +39,9 @@ os.register_at_fork(after_in_child=_giving._at_fork_reinit)  # type: ignore[attr
 
 def watch_seeds() -> None:
     for it in list(vars(sys.modules.get("__main__", sys)).values()):
-        if issubclass(type(it), random.Random) and _has_long_seed(it):
+        if issubclass(type(it), random.Random) and _core.has_long_seed(
+            random.Random.getstate(it)[1]
+        ):
             _note(it, False)
     seed, setstate = random.Random.seed, random.Random.setstate
 
@@ -55,23 +57,6 @@ def watch_seeds() -> None:
 
     random.Random.seed = note_seed  # type: ignore[method-assign]
     random.Random.setstate = note_state  # type: ignore[method-assign]
-
-
-def _has_long_seed(generator: random.Random) -> bool:
-    """For one that has not been drawn from. It undoes the seeding, where a short seed repeats."""
-    *words, position = random.Random.getstate(generator)[1]
-    if position != _UNDRAWN or words[0] != 1 << 31:
-        return False
-
-    def mix(word: int, factor: int) -> int:
-        return (word ^ word >> 30) * factor
-
-    start, first, seed = [19650218], [0] * _UNDRAWN, []
-    for at in range(1, _UNDRAWN):
-        start.append(mix(start[-1], 1812433253) + at & 0xFFFFFFFF)
-        first[at] = (words[at] + at ^ mix(words[at - 1], 1566083941)) & 0xFFFFFFFF
-        seed.append(first[at] - (start[at] ^ mix(first[at - 1], 1664525)) & 0xFFFFFFFF)
-    return seed[-1] not in seed[:-1]
 
 
 def _note(generator: random.Random, is_seeded: bool) -> None:

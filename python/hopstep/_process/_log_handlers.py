@@ -148,20 +148,25 @@ class StandIn(logging.StreamHandler[Any]):
     @functools.cached_property
     def of_subclass(self) -> logging.Handler:
         """For a job that may have no client."""
-
-        def give_up(record: logging.LogRecord) -> None:
-            raise _ForTheClient
-
-        kind = _log_spares.load(self.spec.subclass)
-        logging.StreamHandler.__init__(it := kind.__new__(kind), self.stream)
-        it.handleError = give_up
-        return it  # type: ignore[no-any-return]
+        return _made(_log_spares.load(self.spec.subclass), {"stream": self.stream})
 
     def renew_formatter(self, handler: logging.Handler, record: logging.LogRecord) -> None:
         if handler in self.outdated and handler.formatter is self.outdated[handler]:
+            copied = self._copied()
             _log_spares.check(self.spec.formatter[1], record)
-            handler.formatter = self._copied()
-            self.outdated[handler] = handler.formatter
+            handler.formatter = self.outdated[handler] = copied
+
+
+def _made(kind: Any, attributes: dict[str, object]) -> logging.Handler:
+    def give_up(record: logging.LogRecord) -> None:
+        raise _ForTheClient
+
+    logging.Handler.__init__(it := kind.__new__(kind))
+    vars(it).update(attributes, handleError=give_up)
+    return it  # type: ignore[no-any-return]
+
+
+_copy_of = functools.lru_cache(64)(lambda data: _made(*_log_spares.load(data)))
 
 
 class Appender(StandIn, logging.FileHandler):
@@ -292,9 +297,14 @@ class _Way:
         is_here = stand_in.has_copy or (
             is_twin and not (handler in repeated and _core.has_client())
         )
-        is_copied = bool(spec.subclass) and not is_twin and _core.is_in_task()
-        is_copied = is_copied and spec.is_separable and not _core.has_client()
-        if is_here or is_copied:
+        is_bare = spec.subclass and spec.is_separable and not is_twin
+        if is_bare and _core.is_in_task() and not _core.has_client():
+            return self._serve_copy(stand_in, stand_in.of_subclass)
+        if not is_here and (data := _core.handler_for_unheard(stand_in.place)):
+            whole = _copy_of(data)
+            _log_spares.check(data, self.record)
+            return self._serve_copy(stand_in, whole)
+        if is_here:
             stand_in.renew_formatter(handler, self.record)
         if not spec.is_separable:
             if not is_here:
@@ -306,10 +316,6 @@ class _Way:
         )
         if not (record := record and _filtered(handler.filter(record), record)):
             self._is_private = True
-        elif is_copied:
-            stand_in.of_subclass.formatter = stand_in.formatter
-            _log_records.emit(stand_in.of_subclass, record)
-            self._is_printed = True
         elif is_here:
             _log_records.emit(handler, record)
             self._is_printed |= stand_in.prints
@@ -319,6 +325,17 @@ class _Way:
         else:
             self._is_handed_over = not spec.is_stock and _core.has_client()
             self._add(stand_in, record, True, self._text_for_client(stand_in, handler, record))
+
+    def _serve_copy(self, stand_in: StandIn, whole: logging.Handler) -> None:
+        stand_in.renew_formatter(stand_in, self.record)
+        whole.formatter, whole.filters = stand_in.formatter, [stand_in.copies.run, stand_in]
+        self.handler = whole
+        if not whole.handle(self.record):
+            self._is_private = True
+        elif vars(whole).get("stream") in (sys.stdout, sys.stderr):
+            self._is_printed = True
+        else:
+            self._is_sent = True
 
     def _text_for_client(
         self, stand_in: StandIn, handler: logging.Handler, record: logging.LogRecord
@@ -429,7 +446,8 @@ class Factory:
             # It may need the client's web request.
             with contextlib.suppress(Exception):
                 if not (self._needs_launch and _core.has_client()):
-                    return self._load()(*args, **keywords)
+                    make, _ = self._load(), self._needs_launch and _core.enter_log_variables(False)
+                    return make(*args, **keywords)
         finally:
             this_thread.is_in_factory = False
         record = logging.LogRecord(*args, **keywords)

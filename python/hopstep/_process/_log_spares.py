@@ -1,15 +1,16 @@
-"""The pickles of filters and formatters.
+"""The pickles of filters, formatters and handlers.
 
-One that holds a lock or a context variable has only a spare, with new ones. That serves for records
-which may not reach the client.
+One that holds a lock or a context variable has only a spare, with new ones, and so has a handler.
+That serves for records which may not reach the client.
 """
 
 import contextlib
 import contextvars
-import functools
 import io
 import logging
+import os
 import pickle
+import sys
 import threading
 from typing import Any
 
@@ -21,13 +22,29 @@ FIELDS = {"asctime", "message", *vars(logging.LogRecord("", 0, "", 0, "", None, 
 # A spare begins with one of these.
 NEW_LOCKS, NEW_VARIABLES = b"L", b"V"
 _LOCKS = type(threading.Lock()), type(threading.RLock())
+_OF_ANY = {"filters", "formatter", "handleError", "level", "lock"}
+# Each saved job stores it.
+_LARGEST_HANDLER = 64 << 10
 
 
 def pickled(thing: object) -> bytes:
     """Empty if it has not even a spare."""
-    locks = dict.fromkeys(_LOCKS, _new_lock)
-    both = {**locks, contextvars.ContextVar: _new_variable, threading.local: _new_local}
-    return whole(thing) or _dump(thing, locks, NEW_LOCKS) or _dump(thing, both, NEW_VARIABLES)
+    return whole(thing) or _spare(thing, {})
+
+
+def _spare(thing: object, more: dict[Any, Any]) -> bytes:
+    locks = dict.fromkeys(_LOCKS, _new_lock) | more
+    both = dict.fromkeys((contextvars.ContextVar, threading.local), _core.reduce_log_variable)
+    return _dump(thing, locks, NEW_LOCKS) or _dump(thing, locks | both, NEW_VARIABLES)
+
+
+def of_handler(handler: logging.Handler) -> bytes:
+    """Its class and its own attributes. One that holds records has none: it would repeat them."""
+    own = {k: it for k, it in vars(handler).copy().items() if k not in _OF_ANY}
+    socket = getattr(sys.modules.get("socket"), "socket", None)
+    more = {io.TextIOWrapper: _same_stream, socket: lambda _: (type(None), ())}
+    data = _spare((type(handler), own), more | {logging.LogRecord: None})
+    return data if len(data) <= _LARGEST_HANDLER else b""
 
 
 def whole(thing: object) -> bytes:
@@ -44,7 +61,8 @@ def check(data: bytes, record: logging.LogRecord) -> None:
         return
     is_exact, extra = data.startswith(NEW_LOCKS), vars(record).keys() - FIELDS
     is_unsendable = is_exact and extra and not whole([vars(record)[it] for it in extra])
-    if not (data and (is_unsendable or _core.needs_spare(is_exact))):
+    is_entered = data.startswith(NEW_VARIABLES) and _core.enter_log_variables(True)
+    if not (data and (is_unsendable or is_entered or _core.needs_spare(is_exact))):
         raise LookupError("only the client has it")
 
 
@@ -66,12 +84,14 @@ def _lock(is_reentrant: bool) -> object:
     return threading.RLock() if is_reentrant else threading.Lock()
 
 
-def _new_local(_: object) -> object:
-    return threading.local, ()
+def _same_stream(stream: io.TextIOWrapper) -> object:
+    if stream in (sys.stdout, sys.stderr):
+        return getattr, (sys, "stdout" if stream is sys.stdout else "stderr")
+    path = os.readlink(f"/proc/self/fd/{stream.fileno()}")
+    return _appending, (stream.writable() and os.uname().nodename, path, stream.encoding)
 
 
-def _new_variable(variable: contextvars.ContextVar[Any]) -> object:
-    default = {}
-    with contextlib.suppress(LookupError):
-        default["default"] = contextvars.Context().run(variable.get)
-    return functools.partial(contextvars.ContextVar, **default), (variable.name,)
+def _appending(host: object, path: str, encoding: str) -> object:
+    if host != os.uname().nodename or not os.path.isfile(path):
+        raise LookupError("only the client has it")
+    return open(path, "a", 1, encoding)

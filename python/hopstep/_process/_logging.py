@@ -237,6 +237,13 @@ def handler_at(place: Place) -> logging.Handler | None:
     return _places(logging.getLogger(place[0])).get(place) or _described_last.get(place)
 
 
+def copies() -> dict[Place, bytes]:
+    """For a saved job: the pickles of the handlers that a worker does not stand in for exactly."""
+    every = [pair for logger in loggers().values() for pair in _places(logger).items()]
+    due = [(at, it) for at, it in every if not (at[1] in TERMINALS or _file(it))]
+    return {at: data for at, it in due if (data := _log_spares.of_handler(it))}
+
+
 def _marks(logger: logging.Logger) -> list[Handler]:
     """What stands among its handlers, and is none."""
     gate = Gate(logger.disabled, _described(logger.filters))
@@ -279,7 +286,8 @@ def _handlers(logger: logging.Logger) -> list[Handler]:
 
 def _spec(handler: logging.Handler) -> Spec:
     formatter = _formatter_of(handler)
-    if not is_stock(handler) or type(formatter) not in (logging.Formatter, type(None)):
+    is_exact = name_of(handler) in TERMINALS or _file(handler)
+    if not is_exact or type(formatter) not in (logging.Formatter, type(None)):
         _core.note_log_filters()
     return Spec(
         name_of(handler),

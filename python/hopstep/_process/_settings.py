@@ -70,7 +70,7 @@ def inherited() -> set[str]:
 
 
 def _is_chosen(folder: str | None) -> bool:
-    return folder != _first_folder or _core.has_named_own_folder()
+    return folder != _first_folder or _core.has_chosen_folder()
 
 
 def _barred() -> tuple[str, ...]:
@@ -146,7 +146,7 @@ def glance() -> tuple[object, ...]:
     """It differs after a change to any of the rest."""
     limit, registrations = sys.getrecursionlimit(), abc.get_cache_token()
     of_libraries = _decimal(), _numpy_errors(), _locales.glance(), _options.glance()
-    of_imports = _folder(), _core.has_named_own_folder(), _barred(), _numpy_callback()
+    of_imports = _folder(), _core.has_chosen_folder(), _barred(), _numpy_callback()
     return of_imports, limit, registrations, warnings.filters[:], of_libraries, _logging.inputs()()
 
 

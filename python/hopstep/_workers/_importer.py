@@ -93,14 +93,14 @@ class _Resources:
         self._folder = folder
 
     def files(self) -> _Resource:
-        _bundle.write()
+        _bundle.write(True)
         return _Resource(_bundle.locate(self._folder))
 
 
 def _location(path: str, is_in_package: bool) -> str:
     """Where code finds what is at the client's `path`: there, unless only our copy would do."""
     if _bundle.is_asked_for(path) or (is_in_package and not os.path.exists(path)):
-        _bundle.write()
+        _bundle.write(True)
         return _bundle.locate(path)
     return path
 
@@ -202,7 +202,7 @@ def _read_lines(filename: str, module_globals: dict[str, Any] | None = None) -> 
 
 def _start_process(fork_exec: Callable[..., int], *args: Any) -> int:
     """A pool's new interpreter imports from our `sys.path`, so the files must be there."""
-    _bundle.write()
+    _bundle.write(False)
     return fork_exec(*args)
 
 

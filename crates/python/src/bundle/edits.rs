@@ -1,4 +1,5 @@
 //! Keeps the data of `py_modules` as the client has it at each launch. The kernel tells of each edit, whoever makes it.
+//! Each launch looks at the files for which it cannot.
 //!
 //! See journal/2446-edited-data-was-old-in-a-nodes-copy.md.
 
@@ -8,7 +9,9 @@ use std::fs;
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use rustc_hash::FxHashMap;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
@@ -23,8 +26,28 @@ const MOST_GROWTH: usize = 1 << 20;
 /// Beside a SQLite file, they hold a part of it.
 const LOGS: [&str; 2] = ["-wal", "-journal"];
 
+/// Only this machine writes to these: ext4, XFS, Btrfs, tmpfs, overlayfs, ZFS and F2FS.
+const LOCAL: [u32; 7] =
+    [0xef53, 0x5846_5342, 0x9123_683e, 0x0102_1994, 0x794c_7630, 0x2fc1_2fc1, 0xf2f5_2010];
+/// A disk may give two edits one date if they are this close.
+const DATE_SECONDS: i64 = 2;
+
+/// Of a file and its logs: each one's inode, size and time of change.
+type Stamp = Vec<Option<(u64, u64, i64, i64)>>;
+
+/// `None` while another edit might leave it the same.
+fn stamp(path: &OsStr) -> Option<Stamp> {
+    let now = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
+    let find = |ending: &str| fs::metadata(OsString::from_iter([path, ending.as_ref()]));
+    let all = [""].into_iter().chain(LOGS).map(|it| find(it).ok());
+    let all = Stamp::from_iter(all.map(|it| it.map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec()))));
+    all.iter().flatten().all(|it| (now - it.2).abs() > DATE_SECONDS).then_some(all)
+}
+
 pub struct Edits {
-    events: OwnedFd,
+    events: Option<OwnedFd>,
+    /// The files of whose edits no event would tell, each as it last was.
+    unwatched: FxHashMap<OsString, Option<Stamp>>,
     /// A forked child would take its parent's events.
     pid: u32,
     folders: FxHashMap<i32, PathBuf>,
@@ -36,18 +59,26 @@ pub struct Edits {
 }
 
 impl Edits {
-    /// `None` if there is nothing to watch, or the kernel has no room for that.
+    /// `None` if there is nothing to watch.
     pub fn of(files: &Files, places: &[PathBuf]) -> Option<Self> {
         let watched = files.keys().filter(|it| places.iter().any(|place| Path::new(it).starts_with(place)));
         let editions: FxHashMap<_, _> = watched.map(|it| (it.clone(), 0)).collect();
         let folders: BTreeSet<_> = editions.keys().filter_map(|it| Path::new(it).parent()).collect();
         folders.first()?;
-        let events = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok()?;
+        let events = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok();
         let changes = WatchFlags::MODIFY | WatchFlags::MOVED_TO;
-        let watch = |it: &Path| Some((inotify::add_watch(&events, it, changes).ok()?, it.to_owned()));
-        let folders = folders.into_iter().filter_map(watch).collect();
+        let is_local =
+            |it: &&Path| rustix::fs::statfs(*it).is_ok_and(|it| LOCAL.contains(&(it.f_type as u32)));
+        let watch =
+            |it: &Path| Some((inotify::add_watch(events.as_ref()?, it, changes).ok()?, it.to_owned()));
+        let folders: FxHashMap<_, _> = folders.into_iter().filter(is_local).filter_map(watch).collect();
+        let watched = BTreeSet::from_iter(folders.values().map(PathBuf::as_path));
+        // What a link leads to is edited in another folder.
+        let is_watched = |it: &Path| it.parent().is_some_and(|it| watched.contains(it)) && !it.is_symlink();
+        let unwatched = editions.keys().filter(|it| !is_watched(it.as_ref())).map(|it| (it.clone(), None));
         Some(Self {
             events,
+            unwatched: unwatched.collect(),
             pid: std::process::id(),
             folders,
             editions,
@@ -83,12 +114,18 @@ impl Edits {
         has_changed
     }
 
-    fn touched(&self) -> BTreeSet<OsString> {
+    fn touched(&mut self) -> BTreeSet<OsString> {
         let (mut buffer, mut found) = ([MaybeUninit::uninit(); 4096], BTreeSet::new());
-        if self.pid != std::process::id() {
-            return found;
+        for (path, known) in self.unwatched.iter_mut().filter(|it| self.editions.contains_key(it.0)) {
+            let before = std::mem::replace(known, stamp(path));
+            // One that has gone stays as it was shipped.
+            let is_edited = (before.is_none() || before != *known) && Path::new(path).exists();
+            found.extend(is_edited.then(|| path.clone()));
         }
-        let mut events = inotify::Reader::new(&self.events, &mut buffer);
+        let Some(events) = self.events.as_ref().filter(|_| self.pid == std::process::id()) else {
+            return found;
+        };
+        let mut events = inotify::Reader::new(events, &mut buffer);
         while let Ok(event) = events.next() {
             if event.events().contains(ReadFlags::QUEUE_OVERFLOW) {
                 found.extend(self.editions.keys().cloned());

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 
 use super::bytecode::Entry;
 use super::import_lines::ImportLines;
-use super::{Bundle, MAIN, edits, home, is_word, mirror, python_version};
+use super::{Bundle, MAIN, edits, home, is_word, mirror, python_version, stray_writes};
 use crate::imported;
 
 static INSTALLED: OnceLock<Py<Installed>> = OnceLock::new();
@@ -213,10 +213,15 @@ impl Installed {
         mirror::locate(&self.folder, &path).into()
     }
 
-    fn write(&self, py: Python<'_>) -> PyResult<()> {
+    /// `is_named` says that the program's code is about to get a path there.
+    fn write(&self, py: Python<'_>, is_named: bool) -> PyResult<()> {
         if self.written.get().is_none() {
             let in_use = py.detach(|| mirror::write(&self.folder, &self.bundle))?;
             let _ = self.written.set((in_use, self.folder.canonicalize()?));
+        }
+        if let Some((_, real)) = self.written.get().filter(|_| is_named) {
+            let locate = |it: &OsString| mirror::locate(real, it.as_ref());
+            stray_writes::watch(real, self.working_dir().map(locate), self.outdated.iter().map(locate));
         }
         Ok(())
     }

@@ -2,11 +2,13 @@
 //!
 //! See journal/1550-rows-went-to-the-nodes-cache.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::SystemTime;
 
+use hopstep_fence::OwnUses;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::{PyList, PyWeakrefMethods, PyWeakrefReference};
@@ -18,6 +20,13 @@ use crate::imported;
 static OPENED: Mutex<BTreeMap<PathBuf, Opened>> = Mutex::new(BTreeMap::new());
 /// The file objects that have stayed open there, whose buffers may hold a task's rows.
 static BUFFERS: Mutex<Vec<Py<PyWeakrefReference>>> = Mutex::new(Vec::new());
+
+/// It tells of what native code does, which no audit event does.
+static WATCH: OnceLock<Mutex<OwnUses>> = OnceLock::new();
+/// What `logging` has opened or renamed.
+static LOGS: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+/// An outdated file that a task's native code has read.
+static MISREAD: Mutex<Option<PathBuf>> = Mutex::new(None);
 
 struct Opened {
     stamp: Option<(u64, SystemTime)>,
@@ -53,9 +62,11 @@ pub fn note_write(file: &Bound<'_, PyAny>, is_database: bool) -> PyResult<()> {
     let Some(bundle) = installed_bundle().map(Py::get).filter(|it| it.is_written()) else { return Ok(()) };
     let Some(path) = real(file) else { return Ok(()) };
     let Some(theirs) = bundle.clients_path(&path) else { return Ok(()) };
-    if theirs.iter().any(|it| it == "__pycache__")
-        || imported!(py, "hopstep._files.writers", "calling_package")?.call0()?.eq("logging")?
-    {
+    if theirs.iter().any(|it| it == "__pycache__") {
+        return Ok(());
+    }
+    if imported!(py, "hopstep._files.writers", "calling_package")?.call0()?.eq("logging")? {
+        LOGS.lock().insert(path);
         return Ok(());
     }
     let is_imports = imported!(py, "hopstep._files.worker", "is_importing")?.call0()?.is_truthy()?;
@@ -83,11 +94,42 @@ pub fn note_read(file: &Bound<'_, PyAny>, is_database: bool) -> PyResult<()> {
     if !is_database && imported!(file.py(), "hopstep._files.worker", "is_importing")?.call0()?.is_truthy()? {
         return Ok(());
     }
-    Err(StateError::new_err(format!(
+    Err(too_old(&theirs))
+}
+
+fn too_old(clients_path: &Path) -> PyErr {
+    StateError::new_err(format!(
         "{} has changed too much since init for py_modules to ship it again, so this node's copy is old. \
          Keep it at a path that all nodes share, or pass its contents to the task",
-        theirs.display()
-    )))
+        clients_path.display()
+    ))
+}
+
+/// Once the program's code has a path into the copy. With no fanotify, native code goes unseen.
+pub(super) fn watch(copy: &Path, working_dir: Option<PathBuf>, outdated: impl Iterator<Item = PathBuf>) {
+    if !is_watched()
+        && let Ok(uses) = OwnUses::below(copy, working_dir)
+    {
+        outdated.for_each(|it| _ = uses.watch_reads(&it));
+        _ = WATCH.set(Mutex::new(uses));
+    }
+}
+
+pub fn is_watched() -> bool {
+    WATCH.get().is_some()
+}
+
+/// Takes what native code has done since the last call. An import may do anything, as the client's has.
+#[pyfunction]
+pub fn note_native_uses(is_tasks: bool) {
+    let Some(uses) = WATCH.get().map(|it| it.lock().take()).filter(|_| is_tasks) else { return };
+    // SQLite writes its index of a log even to read.
+    let is_data = |it: &PathBuf| !(LOGS.lock().contains(it) || it.to_string_lossy().ends_with("-shm"));
+    for path in uses.written.into_iter().filter(is_data) {
+        let new = Opened { stamp: None, is_imports: false, is_new: false };
+        OPENED.lock().entry(path).or_insert(new).is_imports = false;
+    }
+    uses.read.into_iter().for_each(|it| *MISREAD.lock() = Some(it));
 }
 
 /// Nothing shows what a command writes, so each file that it names is judged as the task ends.
@@ -146,6 +188,7 @@ fn flush(py: Python<'_>) -> PyResult<Vec<PathBuf>> {
 /// As a task ends. A scratch file that it has removed is no loss.
 pub fn judge(py: Python<'_>) -> PyResult<()> {
     let (open, mut changed) = (flush(py)?, None);
+    note_native_uses(true);
     OPENED.lock().retain(|path, opened| {
         let before = std::mem::replace(&mut opened.stamp, stamp(path));
         // Another worker's import may have written it again.
@@ -158,6 +201,7 @@ pub fn judge(py: Python<'_>) -> PyResult<()> {
     if !open.is_empty() {
         crate::files::settle_files_soon();
     }
-    let theirs = changed.and_then(|it| installed_bundle()?.get().clients_path(&it));
-    theirs.map_or(Ok(()), |it| Err(error(&it)))
+    let theirs = |it: Option<PathBuf>| installed_bundle()?.get().clients_path(&it?);
+    let misread = theirs(MISREAD.lock().take()).map(|it| too_old(&it));
+    theirs(changed).map(|it| error(&it)).or(misread).map_or(Ok(()), Err)
 }

@@ -22,6 +22,7 @@ mod reach;
 mod resets;
 mod rule;
 mod scope;
+mod seeds;
 mod settings;
 mod shape;
 mod steps;
@@ -97,6 +98,7 @@ fn is_fresh() -> bool {
 
 /// Adds what the package's Python code calls.
 pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    use crate::log_records::copies;
     module.add_class::<libraries::LibraryGlobals>()?;
     module.add_class::<origins::Origin>()?;
     module.add_class::<rule::Uses>()?;
@@ -105,20 +107,29 @@ pub fn register(module: &Bound<'_, PyModule>) -> PyResult<()> {
         wrap_pyfunction!(bundle::imported_texts, module),
         wrap_pyfunction!(bundle::is_library, module),
         wrap_pyfunction!(bundle::notice_imports, module),
+        wrap_pyfunction!(bundle::stray_writes::note_native_uses, module),
         wrap_pyfunction!(rule::find_own, module),
         wrap_pyfunction!(rule::is_changed, module),
         wrap_pyfunction!(reach::note_declaration, module),
-        wrap_pyfunction!(settings::has_named_own_folder, module),
+        wrap_pyfunction!(settings::has_chosen_folder, module),
         wrap_pyfunction!(shape::is_own, module),
         wrap_pyfunction!(steps::steps, module),
         wrap_pyfunction!(verdict::survey_state, module),
         wrap_pyfunction!(check_ref, module),
         wrap_pyfunction!(connections::expect_connections, module),
         wrap_pyfunction!(connections::pass_connections, module),
+        wrap_pyfunction!(connections::connection_problem, module),
+        wrap_pyfunction!(copies::copy_log_variable, module),
+        wrap_pyfunction!(copies::enter_log_variables, module),
+        wrap_pyfunction!(copies::handler_for_unheard, module),
+        wrap_pyfunction!(copies::reduce_log_variable, module),
+        wrap_pyfunction!(copies::take_log_copies, module),
         wrap_pyfunction!(counters::set_count, module),
+        wrap_pyfunction!(seeds::has_long_seed, module),
         wrap_pyfunction!(parse, module),
         wrap_pyfunction!(quietly, module),
         wrap_pyfunction!(reach::pickled_names, module),
+        wrap_pyfunction!(crate::files::updating::guard_updates, module),
         wrap_pyfunction!(crate::group::load_apart, module),
         wrap_pyfunction!(digest::is_mapped, module),
         wrap_pyfunction!(made::find_made, module),

@@ -27,7 +27,7 @@ static SERIALS: AtomicU64 = AtomicU64::new(0);
 static LATEST: Mutex<Option<Arc<Settings>>> = Mutex::new(None);
 /// It stays set, as the event comes before the change, and another thread may launch in between.
 static HAS_CHANGED_FOLDER: AtomicBool = AtomicBool::new(false);
-static HAS_NAMED_OWN_FOLDER: AtomicBool = AtomicBool::new(false);
+static HAS_CHOSEN_FOLDER: AtomicBool = AtomicBool::new(false);
 
 pub struct Settings {
     process: Process,
@@ -54,20 +54,28 @@ struct Decimal {
     attributes: Vec<(Py<PyString>, Py<PyAny>)>,
 }
 
-/// As `os.chdir` is called.
-pub fn note_chdir(to: Option<PathBuf>) {
+/// As `os.chdir` is called, with its arguments.
+pub fn note_chdir(args: &Bound<'_, PyAny>) {
     HAS_CHANGED_FOLDER.store(true, Relaxed);
+    let to = args.get_item(0).and_then(|it| it.extract::<PathBuf>()).ok();
     let stays =
         to.and_then(|it| it.canonicalize().ok()).is_some_and(|it| std::env::current_dir().ok() == Some(it));
-    if stays && !HAS_NAMED_OWN_FOLDER.swap(true, Relaxed) {
+    let is_programs = || {
+        let py = args.py();
+        let file = imported!(py, "sys", "_getframe")?.call0()?.getattr("f_code")?.getattr("co_filename")?;
+        imported!(py, "hopstep._files.writers", "is_programs")?.call1((file,))?.is_truthy()
+    };
+    let counts = || stays || crate::worker::Worker::get().is_none() && is_programs().unwrap_or(false);
+    if !has_chosen_folder() && counts() {
+        HAS_CHOSEN_FOLDER.store(true, Relaxed);
         super::invalidate();
     }
 }
 
-/// Whether the program has changed to the folder that it was in. One that only comes back to it has undone a change.
+/// Whether the program has named a folder. A library that comes back, as `contextlib.chdir` does, has undone a change.
 #[pyfunction]
-pub fn has_named_own_folder() -> bool {
-    HAS_NAMED_OWN_FOLDER.load(Relaxed)
+pub fn has_chosen_folder() -> bool {
+    HAS_CHOSEN_FOLDER.load(Relaxed)
 }
 
 /// The serial of the settings as they now are.

@@ -46,7 +46,7 @@ pub fn begin_survey(
     worker: WorkerId,
     by: Ticket,
     request: RequestId,
-    survey: Survey,
+    mut survey: Survey,
 ) {
     let id = rt.next_serial();
     let nodes = rt.peers.live.keys().filter(|_| survey.asks_nodes);
@@ -55,6 +55,10 @@ pub fn begin_survey(
         Question::NoteCancel { .. } | Question::StoreCancel { .. } | Question::IsSaved(_) => {
             Some(rt.host.gateway())
         }
+        Question::Listeners(_, ref mut task @ None) => rt.executor.get(&by).map(|attempt| {
+            *task = Some(attempt.known_as.0);
+            attempt.owner
+        }),
         _ => None,
     };
     let silent: BTreeSet<_> = nodes.chain(&survey.clients).chain(&own).copied().collect();
@@ -145,6 +149,7 @@ fn answer_question(
     Some(match question {
         Question::Stacks(id) => stacks::order_stacks(rt, asker, id, reply_to)?,
         Question::Actors => Answer::Actors(crate::actors::list(rt, asker)),
+        Question::Listeners(job, task) => crate::output::count_listeners(rt, job, task.unwrap_or(job.0)),
         Question::Usage => Answer::Usage(Box::new(usage::report_usage(rt))),
         Question::Failures { bytes } => {
             let share = bytes / rt.peers.live.len().max(1) as u64;

@@ -16,6 +16,7 @@ use pyo3::{intern, types::PyModule};
 use self::search::Path;
 use self::settings::{Setting, summary};
 use super::made::is_made;
+use super::origins::origin_of;
 use super::reach::Scope;
 use super::verdict::Left;
 use crate::errors::StateError;
@@ -50,7 +51,15 @@ impl Connections {
         }
         let mut all = Vec::new();
         for (path, connection) in search::find(scope.explore(py, left)?.globals_in_reach(), declared)? {
-            let settings = settings::of(&connection, |name| !stored.has(&connection, name))?;
+            let mut settings = settings::of(&connection, |name| !stored.has(&connection, name))?;
+            if !settings::is_connection(&connection.get_type()) {
+                let is_copy = matches!(&path[..], [module, name]
+                    if !left.has(&imported!(py, "sys", "modules")?.get_item(module)?, &name[1..]));
+                let changed = changed_attributes(&connection)?;
+                let travels =
+                    |name: &str| changed.as_ref().map_or(is_copy, |it| it.contains(&format!(".{name}")));
+                settings.iter_mut().for_each(|it| it.differ_if_set(py, travels));
+            }
             let class = connection.get_type().name()?.to_string();
             all.extend((!settings.is_empty()).then(|| Seen { path: Path::new(py, &path), class, settings }));
         }
@@ -78,6 +87,14 @@ impl Connections {
     }
 }
 
+/// The steps from it below which something has changed since its import. `None` if no import made it.
+fn changed_attributes(object: &Bound<'_, PyAny>) -> PyResult<Option<Vec<String>>> {
+    let Some(origin) = origin_of(object) else { return Ok(None) };
+    let changes = Bound::new(object.py(), origin)?.into_any().call_method1("changes_inside", (object,))?;
+    let first_step = |it: PyResult<Bound<'_, PyAny>>| it?.get_item(0)?.get_item(0)?.get_item(1)?.extract();
+    changes.try_iter()?.map(first_step).collect::<PyResult<_>>().map(Some)
+}
+
 /// PEP 249 gives each driver's module this global.
 fn has_driver(py: Python<'_>) -> PyResult<bool> {
     let modules = imported!(py, "sys", "modules")?.cast::<PyDict>()?.values();
@@ -92,10 +109,10 @@ pub fn expect_connections(theirs: Vec<Described>) {
     *UNCHECKED.lock() = theirs;
 }
 
-/// In a worker, before a task and after it. One that the task itself opens can be compared only after.
+/// In a worker, before a task and after it.
 pub fn check(py: Python<'_>) -> PyResult<()> {
     if HAS_UNCHECKED.load(Relaxed) {
-        compare(py).map_or(Ok(()), |it| Err(StateError::new_err(it)))
+        compare(py, true).map_or(Ok(()), |it| Err(StateError::new_err(it)))
     } else {
         Ok(())
     }
@@ -105,12 +122,18 @@ pub fn check(py: Python<'_>) -> PyResult<()> {
 #[pyfunction]
 pub fn pass_connections(py: Python<'_>) {
     if HAS_UNCHECKED.load(Relaxed) {
-        compare(py);
+        compare(py, true);
     }
 }
 
-/// Forgets those that agree, and gives a difference.
-fn compare(py: Python<'_>) -> Option<String> {
+/// In a worker, as a statement is about to be sent. The task may have opened its connection itself.
+#[pyfunction]
+pub fn connection_problem(py: Python<'_>) -> Option<String> {
+    HAS_UNCHECKED.load(Relaxed).then(|| compare(py, false))?
+}
+
+/// Gives a difference. With `forgets`, those that agree are not compared again.
+fn compare(py: Python<'_>, forgets: bool) -> Option<String> {
     let (due, mut first) = (UNCHECKED.lock().clone(), None);
     for theirs in due.iter().filter(|(path, ..)| is_made(&path[0])) {
         let (path, class, settings) = theirs;
@@ -125,7 +148,7 @@ fn compare(py: Python<'_>) -> Option<String> {
                 (ours != *theirs).then(|| problem(path, name, theirs, &ours))
             })
         });
-        if difference.is_none() && !ours.is_empty() {
+        if forgets && difference.is_none() && !ours.is_empty() {
             let mut unchecked = UNCHECKED.lock();
             unchecked.retain(|it| it != theirs);
             HAS_UNCHECKED.store(!unchecked.is_empty(), Relaxed);

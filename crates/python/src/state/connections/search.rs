@@ -7,10 +7,11 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyList, PyModule, PyString, PyTuple, PyType};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::settings::{is_closed, is_connection};
+use super::settings::{has_settings, is_closed};
 use crate::imported;
-use crate::state::part::{Kind, container_kind, dict_of, field, hidden_items, members, thread_dict};
-use crate::state::shape::{Shape, is_constant, is_own, shape_of};
+use crate::state::code::is_function;
+use crate::state::part::{Kind, container_kind, dict_of, field, members, thread_dict};
+use crate::state::shape::{Shape, fixed_fields, is_constant, is_own, shape_of};
 use crate::state::steps::item_step;
 use crate::state::verdict::Left;
 
@@ -58,7 +59,7 @@ impl Path {
                 }
             };
         }
-        found.retain(|it| !is_constant(it) && is_connection(&it.get_type()));
+        found.retain(|it| !is_constant(it) && has_settings(&it.get_type()));
         found
     }
 }
@@ -89,7 +90,7 @@ pub fn find<'py>(
             continue;
         }
         let (slots, is_one) =
-            &*classes.entry(class.as_ptr()).or_insert_with(|| (slots(&class), is_connection(&class)));
+            &*classes.entry(class.as_ptr()).or_insert_with(|| (slots(&class), has_settings(&class)));
         if *is_one && !is_closed(&object) {
             found.push((path.clone(), object.clone()));
         }
@@ -127,6 +128,15 @@ fn attribute<'py>(object: &Bound<'py, PyAny>, name: &Py<PyAny>) -> Option<Bound<
     variables(object).and_then(|it| it.get_item(name).ok()?).or_else(|| field(object, name))
 }
 
+/// Where a function or a method keeps what it was made with.
+fn given_names(object: &Bound<'_, PyAny>) -> &'static [&'static str] {
+    if is_function(object) {
+        &["__defaults__", "__kwdefaults__"]
+    } else {
+        fixed_fields(object).unwrap_or_default()
+    }
+}
+
 fn attributes<'py>(object: &Bound<'py, PyAny>, shape: Shape, slots: &[Bound<'py, PyAny>]) -> Held<'py> {
     let py = object.py();
     let cell = (shape == Shape::Cell).then(|| intern!(py, "cell_contents").clone().into_any());
@@ -140,7 +150,9 @@ fn attributes<'py>(object: &Bound<'py, PyAny>, shape: Shape, slots: &[Bound<'py,
     let named = all.filter_map(|(name, it)| Some((format!(".{}", name.extract::<&str>().ok()?), it)));
     let leads_on =
         |step: &str| !step.ends_with("__") || [".__closure__", ".__self__", ".__wrapped__"].contains(&step);
-    named.filter(|(step, _)| leads_on(step)).collect()
+    let given =
+        given_names(object).iter().filter_map(|it| Some((format!(".{it}"), object.getattr(*it).ok()?)));
+    named.filter(|(step, _)| leads_on(step)).chain(given.filter(|it| it.0 != ".__func__")).collect()
 }
 
 /// A library's dict is left out, as a pool keeps there what it has handed out.
@@ -157,7 +169,7 @@ fn items<'py>(object: &Bound<'py, PyAny>, is_librarys: bool) -> PyResult<Held<'p
     } else if object.is_instance_of::<PyTuple>() || container_kind(object)? == Some(Kind::Sequence) {
         members(object, MOST_ITEMS + 1)
     } else if object.get_type().is(imported!(py, "_contextvars", "ContextVar")?) {
-        hidden_items(object).unwrap_or_default()
+        Vec::from_iter(object.call_method0(intern!(py, "get")))
     } else {
         Vec::new()
     };
