@@ -765,6 +765,11 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2420 [A fence at the system call](2420-a-fence-at-the-system-call.md)
 - 2421 [Set-ups behind the fence](2421-set-ups-behind-the-fence.md)
 - 2422 [A task's removal waits for its client](2422-a-tasks-removal-waits-for-its-client.md)
+- 2560 [A saved job handles its own records when no client would](2560-a-saved-jobs-records.md)
+- 2561 [Native writes to the node's copy raise](2561-native-writes-to-the-nodes-copy.md)
+- 2562 [An import appends once, and a set-up within a task is fenced](2562-an-import-appends-once.md)
+- 2563 [Exit handlers behind the fence](2563-exit-handlers-behind-the-fence.md)
+- 2564 [Every row on lost rows and differences, after a second pass](2564-the-rows-after-a-second-pass.md)
 - 2443 [Three ways in which a task still had another package than its client](2443-the-package-that-a-task-gets.md)
 - 2444 [Three more ways to lose a shared file's rows](2444-a-shared-files-rows.md)
 - 2446 [Data that was edited after `init` was old in a node's copy](2446-edited-data-was-old-in-a-nodes-copy.md)
