@@ -180,6 +180,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2110 [Debugging ended a worker's subprocesses (open)](2110-debugging-ended-a-workers-subprocesses.md)
 - 2112 [A catch misses another session's tasks in silence](2112-a-catch-misses-another-sessions-tasks.md)
 - 2472 [A debugged worker's subprocesses](2472-a-debugged-workers-subprocesses.md)
+- 2681 [A slow call is found by its node, and looked at as it runs](2681-slow-calls.md)
 
 ### Holds, timeouts and races
 
@@ -1084,6 +1085,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1261 [Trace context travels in a call's rare options](1261-trace-context.md)
 - 1262 [Another Python for a client, and nodes as pods](1262-another-python-and-pods.md)
 - 1263 [Sixty pages are sixty commands](1263-sixty-web-views.md)
+- 2680 [Labels go with a call, and nodes search their own records](2680-labels.md)
 
 ### Speed and its measurement
 

@@ -64,11 +64,19 @@ class ActorMethod:
         )
         keywords = _of_method(declared | options)
         keywords["name"] = f"{keywords.get('name') or description[0]}.{name}"
-        self.remote: Callable[..., Any] = _core.Method(ref, stand_in, keywords).remote
+        self._method = _core.Method(ref, stand_in, keywords)
+        self.remote: Callable[..., Any] = self._method.remote
 
     def options(self, **options: Any) -> "ActorMethod":
         """The same method with other options."""
-        return ActorMethod(*self._parts[:3], self._parts[3] | options)
+        ref, description, name, own = self._parts
+        if len(options) != 1 or "labels" not in options:
+            return ActorMethod(ref, description, name, own | options)
+        labelled = object.__new__(ActorMethod)
+        labelled._parts = ref, description, name, own | options
+        labelled._method = self._method.with_labels(options)
+        labelled.remote = labelled._method.remote
+        return labelled
 
     def __call__(self, *args: object, **kwargs: object) -> NoReturn:
         name = self._parts[2]

@@ -174,3 +174,23 @@ def test_a_jobs_page_says_which_tasks_it_lacks(site, page):
     hopstep.get(ref := hides_its_child.remote(), timeout=PATIENCE)
     page.goto(f"{site}#/job/{hopstep.job(ref).id}")
     see(page, "the list lacks 1 of the job's tasks")
+
+
+def test_a_label_or_the_start_of_an_id_leads_to_the_job(site, page):
+    labels = {"order": "O-40123", "note": f"{MARKUP}\u202e /"}
+    ref = price.options(labels=labels, record=True).remote(["A7"])
+    other = price.options(labels={"order": "O-401230"}, record=True).remote(["B2"])
+    hopstep.get([ref, other], timeout=PATIENCE)
+    page.goto(site)
+    box = page.get_by_label("Find by label")
+    for text in ("order=O-40123", f"O-40123 {hopstep.job(ref).id[:6]}"):
+        box.fill(text)
+        box.press("Enter")
+        see(page, f"Search: {text.replace(' ', '')}")
+        see(page, "quoting A7")
+        page.get_by_role("link", name="price(['A7'])").wait_for()
+        assert "B2" not in page.inner_text("main") and not page.locator("main img, main b").count()
+    page.get_by_role("link", name=f"note={MARKUP}\\u202e /").click()
+    see(page, "Search: note=")
+    page.get_by_role("link", name="price(['A7'])").click()
+    see(page, f"price: job {hopstep.job(ref).id}")

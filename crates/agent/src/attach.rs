@@ -1,9 +1,11 @@
 //! Attaching: sending the marker down the tree of a job that is already running.
 
 pub(crate) mod catch;
+pub(crate) mod examinations;
 pub(crate) mod leave;
 pub(crate) mod recall;
 pub(crate) mod reservations;
+pub(crate) mod slow;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -73,6 +73,10 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
         input::on_debug(rt, from, message)
     }
 
+    fn stacks_read(rt: &mut Runtime<H>, id: u64, stacks: hopstep_protocol::stacks::Stacks) {
+        attach::examinations::take_stacks(rt, id, stacks)
+    }
+
     #[inline]
     fn tracer_message(rt: &mut Runtime<H>, worker: WorkerId, message: debug::FromTracer) {
         input::on_tracer(rt, worker, message)

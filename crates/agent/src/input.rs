@@ -7,7 +7,7 @@ use hopstep_runtime::view::requests;
 
 use crate::actors::{self, release, sharing};
 use crate::adoption::{copies, launches, lent, newcomers, orphans, renaming, retries, twin_jobs};
-use crate::attach::{catch, leave, recall, reservations};
+use crate::attach::{catch, examinations, leave, recall, reservations, slow};
 use crate::credit::jobs::Submission;
 use crate::holds::{parentless, reports, showing, unheard};
 use crate::marking::{preforks, warm_nodes};
@@ -68,8 +68,10 @@ fn on_command(rt: &mut Runtime<impl Host>, session: PeerId, command: Command) {
         Command::Catch { catches, lasts } => catch::set_catches(rt, session, catches, lasts),
         Command::Take { ticket, take } => catch::take_caught(rt, session, ticket, take),
         Command::Guard { id, guards } => twin_jobs::set_guards(rt, session, id, guards),
+        Command::Descendants(id, of) => examinations::examine_descendants(rt, session, id, of),
         Command::Keep(ticket) => catch::keep_match(rt, session, ticket),
         Command::List { id, job } => listing::list_tasks(rt, session, id, job),
+        Command::Find { id, filter } => listing::find_jobs(rt, session, id, &filter),
         Command::AnyWork(id, submitter) => stored::tell_if_working(rt, session, id, submitter),
         Command::Describe { id, object } => listing::describe(rt, route_to(rt, session), id, object),
     }
@@ -197,6 +199,7 @@ pub(crate) fn on_tracer(rt: &mut Runtime<impl Host>, worker: WorkerId, message: 
         FromTracer::Reprs { ticket, session, catch, variables } => {
             notify(rt, session, Notice::Reprs { ticket, catch, variables })
         }
+        FromTracer::Examined { id, finding } => examinations::take_finding(rt, id, finding),
         FromTracer::Offered { ticket, session, catch } => {
             catch::note_offered(rt, worker, ticket, session, catch)
         }
@@ -236,6 +239,8 @@ pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
         Alarm::LostReads(ticket) => renaming::resume_lost_reads(rt, ticket),
         Alarm::Catches(session) => catch::drop_catches(rt, session),
         Alarm::Untaken(ticket) => catch::give_up_on_taker(rt, ticket),
+        Alarm::Slow => slow::scan(rt),
+        Alarm::Examination(id) => examinations::ring(rt, id),
         Alarm::Prefork(session) => preforks::top_up_prefork(rt, session),
         Alarm::Prepare(ticket) => warm_nodes::prepare_next_step(rt, ticket),
         Alarm::Turn(task) => marking::turns::look_at_turn(rt, task),

@@ -76,6 +76,8 @@ pub struct Agent {
     adoptions: adoption::Adoptions,
     dropped: adoption::strays::Dropped,
     catches: Vec<attach::catch::Catching>,
+    suspects: attach::slow::Suspects,
+    examinations: attach::examinations::Examinations,
     guards: adoption::twin_jobs::Guards,
     /// The nodes that have been sent those since they last changed.
     lent_guards: FxHashSet<PeerId>,
@@ -114,6 +116,8 @@ pub enum Alarm {
     NewsOfLoss(TaskId, u32, std::time::Duration),
     Catches(PeerId),
     Untaken(Ticket),
+    Slow,
+    Examination(u64),
     SweepTarget(JobId),
     Leases,
     Prepare(Ticket),

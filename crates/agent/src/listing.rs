@@ -6,7 +6,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{AgentMessage, Notice, ObjectRow, SessionRoute, TaskRow, TaskState};
-use hopstep_protocol::{JobId, ObjectId, Outcome, PeerId, Spec, Ticket};
+use hopstep_protocol::{Filter, JobId, ObjectId, Outcome, PeerId, Spec, Ticket};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::actors::{calls_in_mailbox, instance_of};
 use hopstep_runtime::view::executor::AttemptState;
@@ -53,6 +53,22 @@ impl Asker {
 pub(crate) fn list_tasks(rt: &mut Runtime<impl Host>, asker: PeerId, id: u64, job: Option<JobId>) {
     let its = &Asker::new(asker);
     let rows = job.map_or_else(|| job_rows(rt, its), |job| task_rows(rt, its, job));
+    subscriptions::answer_broadcast(rt, asker, Notice::Tasks(id, rows));
+}
+
+pub(crate) fn find_jobs(rt: &mut Runtime<impl Host>, asker: PeerId, id: u64, filter: &Filter) {
+    let running = rt.executor.iter().filter(|(ticket, it)| **ticket != Ticket::CLIENT && !it.given_up);
+    let running = running.map(|(ticket, it)| (&it.spec, Some(*ticket)));
+    let all = running.chain(rt.owner.values().map(|owned| (&owned.spec, None)));
+    let mut found: Vec<_> = all.filter(|(spec, _)| filter.keeps_spec(spec)).collect();
+    found.sort_by_key(|(spec, _)| (spec.job, spec.depth, spec.call.task));
+    found.dedup_by_key(|(spec, _)| spec.job);
+    let its = &Asker::new(asker);
+    let rows = found.into_iter().take(MAX_ROWS).map(|(spec, ticket)| match ticket {
+        Some(ticket) => attempt_row(rt, its, ticket),
+        None => owned_row(rt, its, &rt.owner[&spec.call.task]),
+    });
+    let rows = rows.collect();
     subscriptions::answer_broadcast(rt, asker, Notice::Tasks(id, rows));
 }
 
@@ -138,6 +154,7 @@ fn row(
         } else {
             HIDDEN.into()
         },
+        labels: spec.call.options.labels().clone(),
         attempt,
         at: None,
         pid: None,

@@ -300,6 +300,8 @@ pub struct AttemptRecord {
     pub unwanted: bool,
     /// The session whose catch it matched, until that has answered.
     pub caught_by: Option<PeerId>,
+    /// It matched by being slow, and did not wait for that answer.
+    pub is_caught_running: bool,
     /// The catches that have had their turn at it. One that lets it go leaves it to the others.
     pub matched: Vec<(PeerId, u32)>,
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Result, bail};
 use hopstep_client::{NoSuchFailure, Surveyor, Tool};
 use hopstep_protocol::survey::{Answer, FailureRow, Question, Response};
-use hopstep_protocol::{TaskId, printable};
+use hopstep_protocol::{Filter, TaskId, printable, printable_json};
 use serde_json::{Value, json};
 
 use crate::connect::cluster_file;
@@ -29,6 +29,9 @@ pub struct FailuresArgs {
     /// Only this user's
     #[arg(long, value_name = "NAME", conflicts_with = "task")]
     user: Option<String>,
+    /// Only those with this label, each on a line of its own. If it is repeated, all must hold
+    #[arg(long, value_name = "KEY=VALUE", value_parser = Filter::label, conflicts_with = "task")]
+    label: Vec<String>,
     /// Only those of the last TIME, such as 10min
     #[arg(long, value_name = "TIME", conflicts_with = "task")]
     since: Option<humantime::Duration>,
@@ -51,7 +54,9 @@ struct Listing {
 }
 
 pub fn failures(args: FailuresArgs, cluster: Option<&Path>) -> Result<()> {
-    let question = args.task.map_or(Question::Failures { bytes: MAX_ANSWER_BYTES }, Question::Failure);
+    let filter = args.label.clone().try_into()?;
+    let question =
+        args.task.map_or(Question::Failures { bytes: MAX_ANSWER_BYTES, filter }, Question::Failure);
     let mut tool = Tool::connect(cluster_file(cluster)?)?;
     let responses = tool.ask_nodes(question)?;
     let mut listing = Listing::of(&responses);
@@ -69,21 +74,21 @@ pub fn failures(args: FailuresArgs, cluster: Option<&Path>) -> Result<()> {
         listing.rows.retain(|(_, row)| seen.insert(row.task));
     }
     say(match args {
-        FailuresArgs { json: true, .. } => format!("{:#}", listing.json()),
+        FailuresArgs { json: true, .. } => printable_json(&format!("{:#}", listing.json())),
         FailuresArgs { task: Some(task), .. } => {
             let job = listing.rows[0].1.job.0;
             let top = (job != task).then(|| tool.ask_nodes(Question::Failure(job))).transpose()?;
             let top = Listing::of(&top.unwrap_or_default()).rows;
             in_full(&listing.rows[0], top.first().map(|(_, row)| row))
         }
-        _ => listing.text(args.function.is_none()),
+        _ => listing.text(args.function.is_none() && args.label.is_empty()),
     });
     Ok(())
 }
 
 #[cfg(feature = "debugger")]
-pub fn all_as_json(tool: &mut Tool) -> Result<Value> {
-    Ok(Listing::of(&tool.ask_nodes(Question::Failures { bytes: MAX_ANSWER_BYTES })?).json())
+pub fn as_json(tool: &mut Tool, filter: Filter) -> Result<Value> {
+    Ok(Listing::of(&tool.ask_nodes(Question::Failures { bytes: MAX_ANSWER_BYTES, filter })?).json())
 }
 
 impl Listing {
@@ -113,6 +118,7 @@ impl Listing {
                 "user": row.user,
                 "function": printable(&row.function),
                 "args": printable(&row.args),
+                "labels": row.labels.to_map(),
                 "node": node,
                 "attempt": row.attempt,
                 "retried": row.is_retried,
@@ -162,10 +168,13 @@ impl Listing {
     }
 
     fn each(&self) -> String {
+        let has_labels = self.rows.iter().any(|(_, row)| !row.labels.is_empty());
         let rows = self.rows.iter().map(|(node, row)| {
-            vec![row.task.to_string(), node.clone(), ago(row.age), short_error(row), call_of(row)]
+            let cells = [row.task.to_string(), node.clone(), ago(row.age), short_error(row), call_of(row)];
+            cells.into_iter().chain(has_labels.then(|| row.labels.to_string())).collect()
         });
-        table(&["TASK", "MACHINE", "WHEN", "ERROR", "CALL"], rows)
+        let headings = ["TASK", "MACHINE", "WHEN", "ERROR", "CALL"].into_iter();
+        table(&Vec::from_iter(headings.chain(has_labels.then_some("LABELS"))), rows)
     }
 }
 
@@ -176,8 +185,9 @@ fn in_full((node, row): &(String, FailureRow), top: Option<&FailureRow>) -> Stri
     let error = if row.traceback.is_empty() { error_of(row) } else { row.traceback.clone() };
     let (call, when) = (call_of(row), ago(row.age));
     let request = top.map(|top| format!(": {}", call_of(top))).unwrap_or_default();
+    let labels = if row.labels.is_empty() { String::new() } else { format!("\nlabels {}", row.labels) };
     let mut text = format!(
-        "{call}\ntask {task} of {user}'s job {job}{request}\nattempt {attempt}{retried}, on {node}, {when}\n\n{error}"
+        "{call}{labels}\ntask {task} of {user}'s job {job}{request}\nattempt {attempt}{retried}, on {node}, {when}\n\n{error}"
     );
     if cfg!(feature = "debugger") {
         text += &format!("\n\n`hopstep debug --replay {task}` runs it again under the debugger.");

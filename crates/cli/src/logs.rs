@@ -7,9 +7,9 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
 use hopstep_client::{Surveyor, Tool};
-use hopstep_protocol::logs::Entry;
+use hopstep_protocol::logs::{Entry, Wanted};
 use hopstep_protocol::survey::{Answer, Question, Response};
-use hopstep_protocol::{PeerId, Stream, TaskId, printable};
+use hopstep_protocol::{Filter, PeerId, Stream, TaskId, printable, printable_json};
 use serde_json::{Value, json};
 
 use crate::connect::cluster_file;
@@ -19,7 +19,11 @@ const FOLLOW_EVERY: Duration = Duration::from_millis(500);
 #[derive(clap::Args)]
 pub struct LogsArgs {
     /// A task, or a job for all of its tasks
-    id: TaskId,
+    #[arg(required_unless_present = "label")]
+    id: Option<TaskId>,
+    /// Only the lines of tasks with this label. If it is repeated, all must hold
+    #[arg(long, value_name = "KEY=VALUE", value_parser = Filter::label)]
+    label: Vec<String>,
     /// Go on printing new lines, until interrupted
     #[arg(short, long)]
     follow: bool,
@@ -39,21 +43,25 @@ pub struct Listing {
     silent: Vec<String>,
 }
 
-pub fn logs(LogsArgs { id, follow, json }: LogsArgs, cluster: Option<&Path>) -> Result<()> {
+pub fn logs(LogsArgs { id, label, follow, json }: LogsArgs, cluster: Option<&Path>) -> Result<()> {
+    let wanted = Wanted { id, filter: label.try_into()? };
     let mut tool = Tool::connect(cluster_file(cluster)?)?;
     let (mut cursor, mut silent) = (Cursor::default(), Vec::new());
     loop {
-        let listing = cursor.read(&mut tool, id)?;
+        let listing = cursor.read(&mut tool, &wanted)?;
         let text = match (json, follow) {
-            (true, false) => format!("{:#}\n", listing.json()),
-            (true, true) if !listing.entries.is_empty() => format!("{}\n", listing.json()),
-            _ => listing.text(),
+            (true, false) => printable_json(&format!("{:#}\n", listing.json())),
+            (true, true) if !listing.entries.is_empty() => printable_json(&format!("{}\n", listing.json())),
+            _ => listing.text(id.is_none()),
         };
         let is_read = io::stdout().write_all(text.as_bytes()).is_ok();
         if !listing.silent.is_empty() && listing.silent != silent {
             let _ = writeln!(io::stderr(), "No answer from {}.", printable(&listing.silent.join(", ")));
         } else if listing.entries.is_empty() && !follow && !json {
-            let _ = writeln!(io::stderr(), "No node has a line of {id}.");
+            let of = id.map(|id| format!(" of {id}")).unwrap_or_default();
+            let with =
+                if wanted.filter.is_empty() { String::new() } else { format!(" with {}", wanted.filter) };
+            let _ = writeln!(io::stderr(), "No node has a line{of}{with}.");
         }
         if !follow || !is_read {
             return Ok(());
@@ -64,15 +72,20 @@ pub fn logs(LogsArgs { id, follow, json }: LogsArgs, cluster: Option<&Path>) -> 
 }
 
 impl Cursor {
-    pub fn read(&mut self, tool: &mut Tool, id: TaskId) -> Result<Listing> {
+    pub fn read(&mut self, tool: &mut Tool, wanted: &Wanted) -> Result<Listing> {
         /// A node keeps fewer pages than this, but its tasks may print faster than they are read.
         const MAX_PAGES: usize = 80;
         let mut listing = Listing::default();
-        for Response { peer, name, mut answer } in tool.ask_nodes(Question::Logs(id, self.0.clone()))? {
+        for Response { peer, name, mut answer } in
+            tool.ask_nodes(Question::Logs(wanted.clone(), self.0.clone()))?
+        {
             for _ in 0..MAX_PAGES {
                 let page = match answer {
                     Some(Answer::Logs(page)) => page,
-                    Some(Answer::Forbidden(user)) => bail!("{id} is {user}'s: its logs need the oncall role"),
+                    Some(Answer::Forbidden(user)) => {
+                        let id = wanted.id.map_or("that".into(), |id| id.to_string());
+                        bail!("{id} is {user}'s: its logs need the oncall role")
+                    }
                     _ => {
                         listing.silent.push(name);
                         break;
@@ -84,7 +97,7 @@ impl Cursor {
                 if !page.has_more {
                     break;
                 }
-                answer = tool.ask_peer(peer, Question::Logs(id, after))?;
+                answer = tool.ask_peer(peer, Question::Logs(wanted.clone(), after))?;
             }
         }
         listing.entries.sort_by_key(|(_, entry)| entry.time);
@@ -104,6 +117,7 @@ impl Listing {
             json!({
                 "task_id": entry.task.to_string(),
                 "job_id": entry.job.to_string(),
+                "labels": entry.labels().to_map(),
                 "attempt": entry.attempt,
                 "node": node,
                 "time": entry.time.as_secs_f64(),
@@ -114,10 +128,11 @@ impl Listing {
         json!({"lines": lines.collect::<Value>(), "silent_nodes": self.silent})
     }
 
-    fn text(&self) -> String {
+    fn text(&self, names_jobs: bool) -> String {
         let lines = self.lines().map(|(node, entry, text)| {
             let time = humantime::format_rfc3339_millis(SystemTime::UNIX_EPOCH + entry.time);
-            format!("{time} {} {} {text}\n", printable(node), entry.task)
+            let job = if names_jobs { format!("job {} ", entry.job) } else { String::new() };
+            format!("{time} {} {job}{} {text}\n", printable(node), entry.task)
         });
         lines.collect()
     }

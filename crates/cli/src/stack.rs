@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use hopstep_client::{Surveyor, Tool};
 use hopstep_protocol::stacks::{Frame, StackRow, lines_of};
 use hopstep_protocol::survey::{Answer, Question, Response};
-use hopstep_protocol::{TaskId, printable};
+use hopstep_protocol::{TaskId, printable, printable_json};
 use serde_json::{Value, json};
 
 use crate::connect::cluster_file;
@@ -38,7 +38,7 @@ pub struct Listing {
 pub fn stack(StackArgs { id, json }: StackArgs, cluster: Option<&Path>) -> Result<()> {
     let mut tool = Tool::connect(cluster_file(cluster)?)?;
     let listing = Listing::gather(&mut tool, id)?;
-    say(if json { format!("{:#}", listing.json()) } else { printable(&listing.text()) });
+    say(if json { printable_json(&format!("{:#}", listing.json())) } else { printable(&listing.text()) });
     Ok(())
 }
 
@@ -75,6 +75,7 @@ impl Listing {
                 "task_id": row.task.to_string(),
                 "job_id": row.job.to_string(),
                 "function": printable(&row.function),
+                "labels": row.labels.to_map(),
                 "attempt": row.attempt,
                 "node": node,
                 "pid": row.pid,
@@ -109,11 +110,13 @@ impl Listing {
 
 /// Tasks with the same stack, and then that stack.
 fn group_text(rows: &[&(String, StackRow)]) -> String {
-    let named =
-        rows.iter().take(MAX_NAMED).map(|(node, StackRow { function, task, pid, running_for, .. })| {
+    let named = rows.iter().take(MAX_NAMED).map(
+        |(node, StackRow { function, task, pid, running_for, labels, .. })| {
             let pid = pid.map(|pid| format!(", pid {pid}")).unwrap_or_default();
-            format!("{function} (task {task}) on {node}{pid}, for {:.1}s", running_for.as_secs_f64())
-        });
+            let labels = if labels.is_empty() { String::new() } else { format!(", with {labels}") };
+            format!("{function} (task {task}) on {node}{pid}, for {:.1}s{labels}", running_for.as_secs_f64())
+        },
+    );
     let more = (rows.len() > MAX_NAMED).then(|| format!("and {} more", rows.len() - MAX_NAMED));
     let mut text = named.chain(more).collect::<Vec<_>>().join("\n");
     let stack = match &rows[0].1.stack {

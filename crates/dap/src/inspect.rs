@@ -137,7 +137,15 @@ impl Inspector {
             _ => "Locals (as at the launch)",
         };
         let scope = json!({"name": name, "presentationHint": "locals", "variablesReference": frame_id, "expensive": false});
-        Ok(json!({"scopes": [scope]}))
+        let mut scopes = vec![scope];
+        if name == "Locals" && !stop.labels().is_empty() {
+            let (expression, children) =
+                ("__labels__".to_owned().into(), stop.labels().iter().count() as u32);
+            let value = Some(ValueAt { expression, path: Vec::new(), children });
+            let id = self.threads.lock().register(Handle { stop, frame, value });
+            scopes.push(json!({"name": "Labels", "variablesReference": id, "expensive": false}));
+        }
+        Ok(json!({"scopes": scopes}))
     }
 
     fn variables(&self, request: &Request) -> Result<Value> {

@@ -8,7 +8,7 @@ mod script;
 mod words;
 
 pub use debuggee::{Debuggee, EXPLAIN_AFTER, Happening};
-pub use hopstep_protocol::printable;
+pub use hopstep_protocol::{printable, printable_json};
 pub use keyboard::Keyboard;
 pub use script::{Script, Streams};
 pub use words::{

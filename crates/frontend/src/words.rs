@@ -82,7 +82,7 @@ pub fn into_target(text: &str) -> Target {
     }
 }
 
-/// What follows `catch`: `[COUNT] PLACE [raises | returns] [sample=SHARE] [pause=False] [if CONDITION]`.
+/// What follows `catch`: `[COUNT] PLACE [raises | returns | slower=SECONDS] [sample=SHARE] [pause=False] [if CONDITION]`.
 pub fn catch_spec(text: &str) -> Result<CatchSpec> {
     const USAGE: &str =
         "a catch names a task's function or a line, as in: catch 2 price_route if order['lane'] == 'X'";
@@ -97,6 +97,12 @@ pub fn catch_spec(text: &str) -> Result<CatchSpec> {
             ("returns", _) if word != head.trim() => spec.returns = true,
             (_, Some(("pause", "False" | "false"))) => spec.pause = false,
             (_, Some(("pause", "True" | "true"))) => spec.pause = true,
+            (_, Some(("slower", seconds))) => {
+                let limit = seconds.trim_end_matches('s').parse().ok();
+                let limit = limit.and_then(|it| std::time::Duration::try_from_secs_f64(it).ok());
+                spec.slower =
+                    Some(limit.ok_or_else(|| anyhow::anyhow!("slower takes seconds, as in slower=1.5"))?);
+            }
             (_, Some(("sample", share))) => {
                 spec.sample = Share::new(share.parse().unwrap_or(0.0)).map_err(anyhow::Error::msg)?;
             }
@@ -127,17 +133,43 @@ pub fn snapshots(session: &Session, number: Option<u32>) -> Result<String> {
 
 /// A headline, and then so many of its frames with their variables.
 pub fn snapshot_text(snapshot: &Snapshot, depth: usize) -> String {
-    let Snapshot { number, task, job, node, frames, variables, .. } = snapshot;
-    let place = |index: usize| {
-        let frame = &frames[index];
-        format!("{} at {}:{}", frame.function, frame.file.rsplit('/').next().unwrap_or_default(), frame.line)
+    let mut text = format!("Snapshot {} in {}", snapshot.number, task_text(snapshot, depth));
+    if depth > 0 {
+        let shown = snapshot.children.iter().take(depth.saturating_mul(CHILDREN_IN_SHORT));
+        let more = snapshot.children.len() - shown.len();
+        for child in shown {
+            let _ = write!(text, "\n  Below it: {}", task_text(child, depth).replace('\n', "\n  "));
+        }
+        text.extend((more > 0).then(|| format!("\n  `snapshots {}` shows {more} more.", snapshot.number)));
+        text.extend(snapshot.missing.as_ref().map(|gap| format!("\n  Warning: {gap}.")));
+    }
+    text
+}
+
+const CHILDREN_IN_SHORT: usize = 5;
+
+/// The frames up to its own are always named, as they say where a slow call is.
+fn task_text(
+    Snapshot { task, job, node, labels, frames, variables, own, .. }: &Snapshot,
+    depth: usize,
+) -> String {
+    let place = |index: usize| match &frames[index] {
+        frame if frame.file.is_empty() => frame.function.clone(),
+        frame => format!(
+            "{} at {}:{}",
+            frame.function,
+            frame.file.rsplit('/').next().unwrap_or_default(),
+            frame.line
+        ),
     };
-    let mut text = format!("Snapshot {number} in {} on {node} (task {task}, job {job})", place(0));
-    for (index, variables) in variables.iter().enumerate().take(depth) {
+    let mut text = format!("{} on {node} (task {task}, job {job})", place(0));
+    text.extend((!labels.is_empty()).then(|| format!(", with {labels}")));
+    let shown = if depth == 0 { 0 } else { depth.saturating_add(*own) };
+    for (index, variables) in variables.iter().enumerate().take(shown) {
         if index > 0 {
             let _ = write!(text, "\n  called by {}", place(index));
         }
-        for (name, value) in variables {
+        for (name, value) in variables.iter().filter(|_| index >= *own || depth > 1) {
             let _ = write!(text, "\n    {name} = {}", value.replace('\n', "\n        "));
         }
     }
@@ -158,6 +190,8 @@ mod tests {
         let spec = catch_spec("5 pricing.py:3 sample=0.5 pause=False").unwrap();
         assert_eq!((&*spec.function, spec.sample.get(), spec.pause), ("pricing.py:3", 0.5, false));
         assert!(catch_spec("route returns if __return__ > 1").is_ok_and(|spec| spec.returns && spec.pause));
+        assert!(catch_spec("route slower=1.5s").is_ok_and(|it| it.slower.unwrap().as_millis() == 1500));
+        assert!(["a slower=-1", "a slower=nan", "a slower=5ms"].iter().all(|bad| catch_spec(bad).is_err()));
         for bad in
             ["", "0 route", "route if", "pricing.py", "a b c", "a sample=2", "a sample=x", "a pause=no"]
         {

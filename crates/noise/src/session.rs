@@ -19,7 +19,7 @@ enum Event {
     Any(PeerId, Sent),
     // These two are among `Any`, but lead the furthest.
     Notice(PeerId, Notice),
-    Paused(PeerId, Stopped),
+    Paused(PeerId, Box<Stopped>),
     Pass(u8),
     Peer(PeerId, Fate),
     Guests(Vec<Guest>),
@@ -96,7 +96,7 @@ fn happen(engine: &mut Engine, event: Event) -> Option<Request> {
     match event {
         Event::Any(from, sent) => sent.arrive().into_iter().for_each(|message| hear(from, message)),
         Event::Notice(from, it) => hear(from, notice(it)),
-        Event::Paused(from, stopped) => hear(from, notice(Notice::Paused(stopped.into()))),
+        Event::Paused(from, stopped) => hear(from, notice(Notice::Paused(stopped))),
         Event::Pass(_) => {}
         Event::Peer(peer, Fate::Quiet(quiet)) => engine.on_peer_quiet(peer, quiet),
         Event::Peer(peer, Fate::Gateway) if !peer.is_guest() => engine.on_gateway(peer),

@@ -89,6 +89,11 @@ pub fn arguments(pickle: &[u8], width: usize) -> String {
     arguments_given(pickle, &[], width)
 }
 
+/// Each argument of a call apart, with its keyword if it has one. Those past the first 64 are left out.
+pub fn each_argument(pickle: &[u8], given: &[String], width: usize) -> Vec<(Option<String>, String)> {
+    show::each_argument(pickle, given, width)
+}
+
 /// `arguments`, with these texts in place of the first so many refs.
 pub fn arguments_given(pickle: &[u8], given: &[String], width: usize) -> String {
     show::text(pickle, width, |text, root| text.call(root, given))

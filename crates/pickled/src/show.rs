@@ -10,6 +10,7 @@ use crate::value::{Graph, Id, Kind, Object, Value};
 /// A pickle of more opcodes is shown as its size, as nodes do this on the thread that serves tasks.
 const MAX_SHOWN_STEPS: usize = 1 << 16;
 const MAX_SHOWN_DEPTH: usize = 12;
+const MAX_ARGUMENTS: usize = 64;
 const ELLIPSIS: &str = "...";
 
 /// Every method gives `None` once the width is used up, which ends the whole walk.
@@ -22,14 +23,48 @@ pub struct Text<'a> {
 }
 
 pub fn text(pickle: &[u8], width: usize, show: impl FnOnce(&mut Text, Id) -> Option<()>) -> String {
-    let (graph, empty) = (read_within(pickle, MAX_SHOWN_STEPS), Graph::default());
-    let mut text =
-        Text { graph: graph.as_ref().unwrap_or(&empty), shown: String::new(), room: width, open: Vec::new() };
-    let whole = match &graph {
-        Some(graph) => show(&mut text, graph.root),
-        None => text.put(&format!("<{} bytes>", pickle.len())),
+    match read_within(pickle, MAX_SHOWN_STEPS) {
+        Some(graph) => written(&graph, width, |text| show(text, graph.root)),
+        None => written(&Graph::default(), width, |text| text.put(&format!("<{} bytes>", pickle.len()))),
+    }
+}
+
+pub fn each_argument(pickle: &[u8], given: &[String], width: usize) -> Vec<(Option<String>, String)> {
+    let graph = read_within(pickle, MAX_SHOWN_STEPS);
+    let Some((graph, [args, kwargs, deps])) =
+        graph.as_ref().and_then(|it| Some((it, parts_of_call(it, it.root)?)))
+    else {
+        return vec![(Some("*args".into()), format!("<{} bytes>", pickle.len()))];
     };
-    match whole {
+    let shown = |value, dep: Option<usize>| {
+        written(graph, width, |text| match dep {
+            Some(index) => text.put(given.get(index).map_or("<ref>", String::as_str)),
+            None => text.value(value),
+        })
+    };
+    let positional = args.iter().zip(0..).map(|(arg, position)| {
+        (
+            None,
+            shown(*arg, deps.iter().position(|dep| matches!(graph[*dep], Value::Int(at) if at == position))),
+        )
+    });
+    let named = kwargs.as_chunks().0.iter().map(|&[key, value]| {
+        let name = graph.str(key).unwrap_or(b"?");
+        let dep = deps.iter().position(|dep| graph.str(*dep) == Some(name));
+        (Some(written(graph, width, |text| text.escaped(name, None))), shown(value, dep))
+    });
+    positional.chain(named).take(MAX_ARGUMENTS).collect()
+}
+
+/// Its arguments, its keywords and their values in turn, and the places of its refs.
+fn parts_of_call<'a>(graph: &'a Graph, id: Id) -> Option<[&'a [Id]; 3]> {
+    let [args, kwargs, deps] = *graph.items(id, Kind::Tuple)? else { return None };
+    Some([graph.items(args, Kind::Tuple)?, graph.items(kwargs, Kind::Dict)?, graph.items(deps, Kind::Tuple)?])
+}
+
+fn written(graph: &Graph, width: usize, show: impl FnOnce(&mut Text) -> Option<()>) -> String {
+    let mut text = Text { graph, shown: String::new(), room: width, open: Vec::new() };
+    match show(&mut text) {
         Some(()) => text.shown,
         None => text
             .shown
@@ -44,17 +79,8 @@ pub fn text(pickle: &[u8], width: usize, show: impl FnOnce(&mut Text, Id) -> Opt
 impl<'a> Text<'a> {
     /// `given` has the text of the first so many refs' values.
     pub fn call(&mut self, id: Id, given: &[String]) -> Option<()> {
-        let graph = self.graph;
-        let parts = || {
-            let [args, kwargs, deps] = *graph.items(id, Kind::Tuple)? else { return None };
-            Some((
-                graph.items(args, Kind::Tuple)?,
-                graph.items(kwargs, Kind::Dict)?,
-                graph.items(deps, Kind::Tuple)?,
-            ))
-        };
-        match parts() {
-            Some((args, kwargs, deps)) => self.arguments(args, kwargs, deps, given),
+        match parts_of_call(self.graph, id) {
+            Some([args, kwargs, deps]) => self.arguments(args, kwargs, deps, given),
             None => self.value(id),
         }
     }

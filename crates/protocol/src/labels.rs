@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::hash::BuildHasher;
 
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use smol_str::{SmolStr, SmolStrBuilder};
 
-use crate::{JobId, printable};
+use crate::{JobId, Spec, TaskId, printable};
 
 pub const MAX_LABELS: usize = 8;
 /// Of all keys and values together, in UTF-8.
@@ -81,10 +83,21 @@ impl Labels {
         if own.is_empty() { Ok(self.clone()) } else { Self::new(self.iter().chain(own.iter())) }
     }
 
+    /// A Bloom filter of its values, by which a search passes over most records without reading them.
+    pub fn sketch(&self) -> u32 {
+        self.iter().fold(0, |all, (_, value)| all | sketch_of(value))
+    }
+
     /// As JSON and the store hold them.
     pub fn to_map(&self) -> BTreeMap<String, String> {
         self.iter().map(|(key, value)| (key.into(), value.into())).collect()
     }
+}
+
+/// The same for a value and for a term that names it.
+fn sketch_of(text: &str) -> u32 {
+    let hash = FxBuildHasher.hash_one(text.rsplit('=').next()).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    [59, 54, 49].into_iter().fold(0, |bits, shift| bits | 1 << (hash >> shift & 31))
 }
 
 impl TryFrom<SmolStr> for Labels {
@@ -120,7 +133,7 @@ impl fmt::Debug for Labels {
 
 /// Which work a listing is to keep. All of its terms must hold, so the default keeps everything.
 ///
-/// A term is `KEY=VALUE`, or else a word: a label's whole value, or the start of the job's id.
+/// A term is `KEY=VALUE`, or else a word: a label's whole value, or the start of an id.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Vec<String>")]
 pub struct Filter(Vec<String>);
@@ -139,22 +152,42 @@ impl Filter {
     }
 
     pub fn keeps(&self, job: JobId, labels: &Labels) -> bool {
+        self.keeps_task(job, job.0, labels)
+    }
+
+    /// A test of a job, a task and its `Labels::sketch`. It is true of all that passes, and of little else.
+    pub fn sieve(&self) -> impl Fn(JobId, TaskId, u32) -> bool {
+        let terms = Vec::from_iter(self.0.iter().map(|term| (term, sketch_of(term))));
+        move |job, task, sketch| {
+            terms
+                .iter()
+                .all(|(term, bits)| sketch & bits == *bits || begins_id(term, job.0) || begins_id(term, task))
+        }
+    }
+
+    pub fn keeps_spec(&self, spec: &Spec) -> bool {
+        self.keeps_task(spec.job, spec.call.task, spec.call.options.labels())
+    }
+
+    pub fn keeps_task(&self, job: JobId, task: TaskId, labels: &Labels) -> bool {
         // A key may have a `=` of its own, so a term is not split.
         let names = |term: &str, (key, value): (&str, &str)| match term.strip_prefix(key) {
             Some(rest) if rest.strip_prefix('=') == Some(value) => true,
             _ => term == value && !term.contains('='),
         };
-        self.0.iter().all(|term| labels.iter().any(|label| names(term, label)) || begins_id(term, job))
+        self.0.iter().all(|term| {
+            labels.iter().any(|label| names(term, label)) || begins_id(term, job.0) || begins_id(term, task)
+        })
     }
 }
 
 /// It makes no text of an id that cannot match, as a node may have a million to test.
-fn begins_id(term: &str, job: JobId) -> bool {
+fn begins_id(term: &str, id: TaskId) -> bool {
     let origin = term.get(..term.len().min(16)).filter(|it| it.bytes().all(|it| it.is_ascii_hexdigit()));
     let Some((digits, Ok(number))) = origin.map(|it| (it.len(), u64::from_str_radix(it, 16))) else {
         return false;
     };
-    job.0.origin >> (64 - 4 * digits) == number && (term.len() <= 16 || job.to_string().starts_with(term))
+    id.origin >> (64 - 4 * digits) == number && (term.len() <= 16 || id.to_string().starts_with(term))
 }
 
 impl TryFrom<Vec<String>> for Filter {
@@ -211,7 +244,13 @@ mod tests {
     fn a_filter_takes_whole_labels_values_and_the_start_of_an_id() {
         let labels = Labels::new([("order", "O-17"), ("a=b", "c=d")]).unwrap();
         let job: JobId = "0a12131415161718-2f".parse().unwrap();
-        let keeps = |terms: &[&str]| Filter(terms.iter().map(|&it| it.into()).collect()).keeps(job, &labels);
+        let keeps = |terms: &[&str]| {
+            let filter = Filter(terms.iter().map(|&it| it.into()).collect());
+            filter.sieve()(job, job.0, labels.sketch()) && filter.keeps(job, &labels)
+        };
+        let (sought, other) = (Filter(vec!["order=O-17".into()]), |it| format!("O-{it}"));
+        let sketches = (0..10_000).map(|it| Labels::new([("order", &*other(it))]).unwrap().sketch());
+        assert!(sketches.filter(|it| sought.sieve()(job, job.0, *it)).count() < 50);
         assert!(keeps(&[]) && keeps(&["order=O-17", "a=b=c=d", "O-17", "0a1", "0a12131415161718-2"]));
         for other in ["order=O-1", "order=O-177", "c=d", "O-1", "order", "a1", "+a", "", "0a12131415161718-3"]
         {

@@ -33,7 +33,7 @@ pub use needs::*;
 pub use options::*;
 pub use origin::*;
 pub use task::*;
-pub use text::printable;
+pub use text::{printable, printable_json};
 
 /// The `tracing` target of the lines that say who did what, which a node also keeps in `audit.log`.
 pub const AUDIT: &str = "hopstep::audit";

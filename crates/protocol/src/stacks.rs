@@ -25,6 +25,8 @@ pub struct Stack {
     pub frames: Vec<Frame>,
     /// The other threads of a process that the task has to itself.
     pub threads: Vec<Vec<Frame>>,
+    /// The positional ones of the outermost frame, if they were asked for.
+    pub parameters: Vec<String>,
 }
 
 /// One node's part of a job, or one task.
@@ -44,6 +46,7 @@ pub struct StackRow {
     pub job: JobId,
     pub depth: u32,
     pub function: String,
+    pub labels: crate::Labels,
     pub attempt: u32,
     pub pid: Option<u32>,
     pub running_for: Duration,

@@ -26,6 +26,7 @@ pub enum Question {
     /// The failures that the asker may see, in about this many bytes from all nodes together.
     Failures {
         bytes: u64,
+        filter: crate::Filter,
     },
     Failure(TaskId),
     FailedCall(TaskId),
@@ -75,8 +76,8 @@ pub enum Question {
     /// Where this task is, or each running task of this job.
     Stacks(TaskId),
     Tapes(crate::tapes::Wanted),
-    /// What this task or job has printed, after these serials.
-    Logs(TaskId, BTreeMap<PeerId, u64>),
+    /// What has been printed, after these serials.
+    Logs(crate::logs::Wanted, BTreeMap<PeerId, u64>),
     Actors,
     /// How many clients would get what this task of the job prints. With no task, it is the asker's, and goes to its owner.
     Listeners(JobId, Option<TaskId>),
@@ -189,6 +190,7 @@ pub struct FailureRow {
     pub user: SmolStr,
     pub function: String,
     pub args: String,
+    pub labels: crate::Labels,
     pub attempt: u32,
     /// The task had retries left for this error.
     pub is_retried: bool,

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use crate::{Blob, BlobId, Function, JobId, ObjectId, Outcome, Payload, TaskId, Ticket};
+use crate::{Blob, BlobId, Filter, Function, JobId, Labels, ObjectId, Outcome, Payload, TaskId, Ticket};
 
 /// The most that one task's script may take. Large values do not count, as its node holds those.
 pub const MAX_SCRIPT_BYTES: usize = 32 << 20;
@@ -86,10 +86,12 @@ pub struct Take {
 }
 
 /// A question in a survey.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Wanted {
     /// The rows of the newest top-level tasks that the asker may see.
     Finished,
+    /// The same, but for each job the outermost task that passes.
+    Matching(Filter),
     Rows(JobId),
     /// The rows of those that have launched anything, with no arguments or results.
     Parents(JobId),
@@ -111,8 +113,10 @@ pub struct Found {
 }
 
 /// One attempt that has ended. Any text may hold control codes.
+///
+/// `L` is another type only while a file from before labels is read.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Row {
+pub struct Row<L = Labels> {
     pub task: TaskId,
     pub job: JobId,
     pub depth: u32,
@@ -131,6 +135,7 @@ pub struct Row {
     pub times: Option<[Duration; 2]>,
     /// How long before the question it came to its node, and ended.
     pub ages: [Duration; 2],
+    pub labels: L,
 }
 
 impl Row {
@@ -145,8 +150,8 @@ pub fn is_among(id: TaskId, first: TaskId, count: u64) -> bool {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Tape {
-    pub row: Row,
+pub struct Tape<L = Labels> {
+    pub row: Row<L>,
     /// False if some of it was too large to keep.
     pub is_whole: bool,
     pub code: BlobId,
@@ -166,8 +171,8 @@ pub struct Tape {
 
 /// Tapes, with the code and the large values that they name.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Recording {
-    pub tapes: Vec<Tape>,
+pub struct Recording<L = Labels> {
+    pub tapes: Vec<Tape<L>>,
     pub blobs: BTreeMap<BlobId, Blob>,
     pub values: BTreeMap<ObjectId, Outcome>,
 }

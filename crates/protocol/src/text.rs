@@ -16,6 +16,20 @@ pub fn printable(text: &str) -> String {
     safe
 }
 
+/// The same for encoded JSON, whose strings still decode to what they were.
+pub fn printable_json(json: &str) -> String {
+    let mut safe = String::with_capacity(json.len());
+    for letter in json.chars() {
+        let _ = match letter {
+            '\u{7f}'..='\u{9f}' | '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => {
+                write!(safe, "\\u{:04x}", letter as u32)
+            }
+            _ => safe.write_char(letter),
+        };
+    }
+    safe
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -160,6 +160,10 @@ const _: () = {
 
 /// The longest wait for peers to acknowledge an edit, an attach or a listing.
 pub const ACK_WITHIN: Duration = Duration::from_secs(4);
+/// How long a node waits for a worker to look at a slow call. Native code may keep Python's lock for ever.
+pub const EXAMINE_WITHIN: Duration = Duration::from_millis(1500);
+/// How long a snapshot waits for its reprs, whose worker may be gone. Their copy has 3 seconds.
+pub const REPRS_WITHIN: Duration = Duration::from_secs(4);
 /// An attach is several waits in a row, which share this time.
 pub const ATTACH_WITHIN: Duration = Duration::from_millis(4500);
 /// Once that is used up, each of its last two waits still gets this.

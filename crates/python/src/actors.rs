@@ -187,6 +187,12 @@ impl Method {
         Ok(Self { handle, signature, options })
     }
 
+    /// Labels differ from call to call, and checking a new stand-in's signature takes longer than several launches.
+    fn with_labels(&self, labels: &Bound<'_, PyDict>) -> PyResult<Self> {
+        let (py, options) = (labels.py(), options::parse(&self.options, Some(labels))?);
+        Ok(Self { handle: self.handle.clone_ref(py), signature: self.signature.clone_ref(py), options })
+    }
+
     #[pyo3(signature = (*args, **kwargs))]
     fn remote(&self, args: &Bound<'_, PyTuple>, kwargs: Option<&Bound<'_, PyDict>>) -> PyResult<Py<PyAny>> {
         let (py, options) = (args.py(), &self.options);

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use hopstep_protocol::logs::{Entry, Page};
+use hopstep_protocol::logs::{Entry, Page, Wanted};
 use hopstep_protocol::survey::Answer;
-use hopstep_protocol::{Identity, TaskId};
+use hopstep_protocol::{Identity, Labels};
 use smol_str::SmolStr;
 
 use crate::survey::permits;
@@ -27,7 +27,8 @@ struct Ring {
 
 /// A queue may be half empty.
 fn size(entry: &Entry) -> usize {
-    2 * size_of::<Entry>() + entry.text.len()
+    let labels = entry.labels.as_ref().map_or(0, |it| size_of::<Labels>() + it.heap_bytes());
+    2 * size_of::<Entry>() + entry.text.len() + labels
 }
 
 /// As much of a text as is kept.
@@ -56,15 +57,14 @@ impl Logs {
         }
     }
 
-    /// `id` names a task or a job.
-    pub fn page(&self, asker: &Identity, id: TaskId, after: u64) -> Answer {
+    pub fn page(&self, asker: &Identity, wanted: &Wanted, after: u64) -> Answer {
         let (mut found, mut refusal) = (Vec::new(), None);
         for (user, Ring { entries, .. }) in &self.rings {
             let new = entries.range(entries.partition_point(|it| it.serial <= after)..);
-            let mut named = new.filter(|it| it.task == id || it.job.0 == id || it.call == Some(id));
+            let mut named = new.filter(|it| wanted.includes(it));
             if permits(asker, user) {
                 found.extend(named);
-            } else if named.next().is_some() {
+            } else if wanted.id.is_some() && named.next().is_some() {
                 refusal = Some(Answer::Forbidden(user.clone()));
             }
         }

@@ -24,15 +24,18 @@ pub(crate) fn print(
     };
     if matches!(stream, Stream::Stdout | Stream::Stderr | Stream::Logged) {
         let (call, job, time) = (&attempt.spec.call, attempt.spec.job, rt.host.date());
+        let served = serving.and_then(|call| rt.executor.get(&call)).map(|it| &it.spec.call);
+        let labels = served.unwrap_or(call).options.labels();
         let entry = Entry {
             serial,
             task: call.task,
-            call: serving.and_then(|call| rt.executor.get(&call)).map(|it| it.spec.call.task),
+            call: served.map(|it| it.task),
             job,
             attempt: attempt.number,
             time,
             stream,
             text: kept_part(&text),
+            labels: (!labels.is_empty()).then(|| labels.clone().into()),
         };
         rt.logs.add(&call.options.tenant.user, entry);
     }

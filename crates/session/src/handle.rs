@@ -279,6 +279,17 @@ impl Session {
         self.call(Request::Jobs, expect!(Tasks))
     }
 
+    /// For each job that runs, or else for each recorded one, its outermost task that passes. This blocks.
+    pub fn find_jobs(&self, filter: &crate::Filter, are_finished: bool) -> Result<Vec<TaskInfo>> {
+        let running = || self.call(Request::Find(filter.clone()), expect!(Tasks)).wait();
+        match (filter.is_empty(), are_finished) {
+            (true, false) => self.jobs().wait(),
+            (true, true) => self.finished_jobs(),
+            (false, false) => running(),
+            (false, true) => self.0.shared.find_finished(filter, running),
+        }
+    }
+
     /// A job's live tasks as a tree: each is followed by its children.
     pub fn tasks(&self, job: JobId) -> Pending<Vec<TaskInfo>> {
         self.call(Request::Tasks(job), expect!(Tasks))

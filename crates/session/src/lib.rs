@@ -28,7 +28,7 @@ pub use hopstep_protocol::debug::{
     Candidate, Input, Location, Motion, Outcome, Reason, SessionRoute, Share, StepId, Target, TaskState,
     Variable,
 };
-pub use hopstep_protocol::{JobId, ObjectId, PeerId, TaskId};
+pub use hopstep_protocol::{Filter, JobId, Labels, ObjectId, PeerId, TaskId};
 pub use past::{Goal, Past, Tree, kept_tasks};
 pub use pending::Pending;
 pub use point::{CatchPoint, CatchSpec, Doubts, Hits, Point, PointSpec};

@@ -17,8 +17,6 @@ pub const MAX_TEXT_BYTES: usize = 64 << 10;
 pub const CATCH_LASTS: Duration = Duration::from_secs(600);
 /// How long a catch waits for some node to know its function, before it says that none does.
 pub(crate) const CATCH_SEEN_WITHIN: Duration = Duration::from_secs(1);
-/// How long a snapshot waits for its reprs, whose worker may be gone. Their copy has 3 seconds.
-pub(crate) const REPRS_WITHIN: Duration = Duration::from_secs(4);
 pub const MAX_CATCH_LASTS: Duration = Duration::from_secs(24 * 3600);
 
 /// The longest that an attach then waits for all nodes. A silent one does its part when it wakes.

@@ -178,6 +178,8 @@ pub struct CatchSpec {
     pub raises: bool,
     /// Only tasks that return, as they do.
     pub returns: bool,
+    /// Only tasks that are still running after this long.
+    pub slower: Option<Duration>,
     /// If not, a match leaves a snapshot and runs on.
     pub pause: bool,
     pub sample: Share,
@@ -192,6 +194,7 @@ impl CatchSpec {
             condition: None,
             raises: false,
             returns: false,
+            slower: None,
             pause: true,
             sample: Share::ALL,
             count: 1,
@@ -205,12 +208,16 @@ impl CatchSpec {
             true => self.function.parse::<PointSpec>()?.location,
             false => Location::Function(self.function.clone()),
         };
-        let (place, moment) = match (location, self.raises, self.returns) {
-            (Location::Function(name), false, false) => (name, Moment::Start),
-            (Location::Function(name), true, false) => (name, Moment::Raise),
-            (Location::Function(name), false, true) => (name, Moment::Return),
-            (Location::Line { file, line }, false, false) => (file, Moment::Line(line)),
-            _ => return Err(Error::Invalid("a catch has only one of a line, raises and returns".into())),
+        let (place, moment) = match (location, self.raises, self.returns, self.slower) {
+            (Location::Function(name), false, false, None) => (name, Moment::Start),
+            (Location::Function(name), true, false, None) => (name, Moment::Raise),
+            (Location::Function(name), false, true, None) => (name, Moment::Return),
+            (Location::Function(name), false, false, Some(limit)) => (name, Moment::Slower(limit)),
+            (Location::Line { file, line }, false, false, None) => (file, Moment::Line(line)),
+            _ => {
+                let why = "a catch has only one of a line, raises and returns, or else slower";
+                return Err(Error::Invalid(why.into()));
+            }
         };
         let (condition, keeps) = (self.condition.clone(), (!self.pause).then_some(self.count));
         Ok(Catch { id, place, moment, condition, sample: self.sample, keeps, serial: 0 })

@@ -70,6 +70,7 @@ pub enum Request {
         object: ObjectId,
     },
     Jobs,
+    Find(crate::Filter),
     Tasks(JobId),
     Sessions,
     Release(PeerId),

@@ -113,6 +113,10 @@ impl Stop {
         })
     }
 
+    pub fn labels(&self) -> &hopstep_protocol::Labels {
+        &self.raw.labels
+    }
+
     fn own_frames(&self) -> (Option<u32>, Cow<'_, [debug::Frame]>) {
         match self.chosen_error.lock().clone() {
             Some((number, error)) => (Some(number), error.frames.into()),

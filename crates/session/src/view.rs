@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::debug::{Frame, KeptVariables, StepId, TaskState, Variable};
-use hopstep_protocol::{JobId, ObjectId, PeerId, Role, TaskId};
+use hopstep_protocol::{JobId, Labels, ObjectId, PeerId, Role, TaskId};
 
 use crate::{Error, Point, Stop, StopKey};
 
@@ -136,9 +136,16 @@ pub struct Snapshot {
     pub task: TaskId,
     pub job: JobId,
     pub node: String,
+    pub labels: Labels,
     /// Innermost first. There is at least one, and each has its `variables`.
     pub frames: Vec<Frame>,
     pub variables: KeptVariables,
+    /// The frame that it is about: the innermost, or for a slow call that of the task's own function.
+    pub own: usize,
+    /// A slow call's unfinished descendants, outermost first. These have none of their own.
+    pub children: Vec<Snapshot>,
+    /// Which of those are not known, as a sentence.
+    pub missing: Option<String>,
 }
 
 /// The variables of a frame, or the one value of an expression.
@@ -162,6 +169,7 @@ pub struct TaskInfo {
     pub user: String,
     pub function: String,
     pub args: String,
+    pub labels: Labels,
     pub attempt: u32,
     pub node: Option<String>,
     /// Of its worker, once it has started.

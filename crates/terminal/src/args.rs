@@ -47,6 +47,9 @@ pub struct JobsArgs {
     /// Only those in this state, such as running, queued, blocked or paused
     #[arg(long)]
     pub state: Option<String>,
+    /// Only those with a task that has this label. If it is repeated, all must hold
+    #[arg(long, value_name = "KEY=VALUE", value_parser = hopstep_session::Filter::label)]
+    pub label: Vec<String>,
     /// A line for each user and function [default: when there are over 50 jobs]
     #[arg(long, conflicts_with_all = ["all", "json"])]
     pub group: bool,

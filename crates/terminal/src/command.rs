@@ -52,6 +52,8 @@ pub enum Command {
     Resume(Option<String>),
     Exceptions(Option<u32>),
     Jobs,
+    /// The options of `hopstep jobs`.
+    JobsWith(String),
     Failures(String),
     Tasks(Option<String>),
     Attach(String),
@@ -283,6 +285,7 @@ pub fn jobs(text: &str) -> Parsed {
     match text.trim_start_matches("--") {
         "" => Ok(Command::Jobs),
         "finished" => Ok(Command::Finished),
+        _ if text.starts_with("--") => Ok(Command::JobsWith(text.into())),
         _ => bail!("{text:?} is too much"),
     }
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Result, ensure};
-use hopstep_session::{JobId, Options, Session};
+use hopstep_session::{Filter, JobId, Options, Session};
 use serde_json::{Value, json};
 
 use crate::listing::{task_json, tree_json};
@@ -13,9 +13,8 @@ fn connect(cluster: &Path) -> Result<Session> {
     Ok(Session::connect(Options { cluster: cluster.into(), tool: true, ..Options::default() })?)
 }
 
-pub fn jobs_as_json(cluster: &Path, finished: bool) -> Result<Value> {
-    let session = connect(cluster)?;
-    let jobs = if finished { session.finished_jobs()? } else { session.jobs().wait()? };
+pub fn jobs_as_json(cluster: &Path, filter: &Filter, finished: bool) -> Result<Value> {
+    let jobs = connect(cluster)?.find_jobs(filter, finished)?;
     Ok(json!({"jobs": jobs.iter().map(task_json).collect::<Value>()}))
 }
 

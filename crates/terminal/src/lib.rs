@@ -20,8 +20,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 pub use args::{DebugArgs, JobsArgs, SessionsArgs, TasksArgs};
-use hopstep_frontend::printable;
-use hopstep_session::{JobId, Options, Session, Tree};
+use hopstep_frontend::{printable, printable_json};
+use hopstep_session::{Filter, JobId, Options, Session, Tree};
 pub use json::{jobs_as_json, tasks_as_json};
 use screen::{Screen, Text};
 use serde_json::{Value, json};
@@ -33,8 +33,13 @@ pub fn debug(args: DebugArgs, cluster: Option<&Path>, python: &Path) -> Result<u
 
 /// `hopstep jobs`.
 pub fn jobs(args: JobsArgs, cluster: Option<&Path>) -> Result<u8> {
+    let filter = Filter::try_from(args.label.clone())?;
     look(cluster, |session| {
-        let mut jobs = if args.finished { session.finished_jobs()? } else { session.jobs().wait()? };
+        let mut jobs = session.find_jobs(&filter, args.finished)?;
+        if jobs.is_empty() && !filter.is_empty() && !args.json {
+            let ended = if args.finished { Vec::new() } else { session.find_jobs(&filter, true)? };
+            return Ok(listing::no_job_has(&filter, args.finished, &ended));
+        }
         let fits =
             |wanted: &Option<String>, found: &str| wanted.as_ref().is_none_or(|wanted| wanted == found);
         jobs.retain(|job| {
@@ -55,7 +60,7 @@ pub fn jobs(args: JobsArgs, cluster: Option<&Path>) -> Result<u8> {
 /// `hopstep tasks`.
 pub fn tasks(args: TasksArgs, cluster: Option<&Path>) -> Result<u8> {
     let show = |tree: &Tree| {
-        if args.json { format!("{:#}", listing::tree_json(tree)).into() } else { listing::tasks(tree) }
+        if args.json { json_text(listing::tree_json(tree)) } else { listing::tasks(tree) }
     };
     if Path::new(&args.job).is_file() {
         let tasks =
@@ -95,7 +100,11 @@ fn look(cluster: Option<&Path>, ask: impl FnOnce(&Session) -> Result<Text>) -> R
 }
 
 fn as_json<T>(key: &str, rows: &[T], convert: fn(&T) -> Value) -> Text {
-    format!("{:#}", json!({key: rows.iter().map(convert).collect::<Vec<_>>()})).into()
+    json_text(json!({key: rows.iter().map(convert).collect::<Vec<_>>()}))
+}
+
+fn json_text(value: Value) -> Text {
+    printable_json(&format!("{value:#}")).into()
 }
 
 /// Errors may quote a job's text, and the caller prints them.

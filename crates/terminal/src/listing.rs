@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hopstep_frontend::{call, printable};
-use hopstep_session::{SessionInfo, TaskInfo, Tree};
+use hopstep_session::{Filter, SessionInfo, TaskInfo, Tree};
 use serde_json::{Value, json};
 
 use crate::screen::{NOTICE, Text};
@@ -20,7 +20,7 @@ pub fn jobs(jobs: &[TaskInfo]) -> Text {
         return each_job(jobs);
     }
     job_groups(jobs)
-        .join("\n`hopstep jobs --all` lists each. `--user`, `--function` and `--state` narrow that.\n`hopstep top` shows each client's load, and `hopstep cancel --user NAME` ends all of a user's jobs.".into())
+        .join("\n`hopstep jobs --all` lists each. `--label`, `--user`, `--function` and `--state` narrow that.\n`hopstep top` shows each client's load, and `hopstep cancel --user NAME` ends all of a user's jobs.".into())
 }
 
 pub fn job_groups(jobs: &[TaskInfo]) -> Text {
@@ -49,7 +49,27 @@ pub fn each_job(jobs: &[TaskInfo]) -> Text {
         ]
         .concat()
     };
-    Text::table(&["JOB", "USER", "MACHINE", "STATE", "AGE", "SESSION", "CALL"], jobs.iter().map(row))
+    labelled_table(&["JOB", "USER", "MACHINE", "STATE", "AGE", "SESSION", "CALL"], jobs, row)
+}
+
+/// It has a column of labels only if some task has any.
+fn labelled_table(headings: &[&str], tasks: &[TaskInfo], row: impl Fn(&TaskInfo) -> Vec<String>) -> Text {
+    if tasks.iter().all(|task| task.labels.is_empty()) {
+        return Text::table(headings, tasks.iter().map(row));
+    }
+    let rows = tasks.iter().map(|task| [row(task), vec![task.labels.to_string()]].concat());
+    Text::table(&[headings, &["LABELS"]].concat(), rows)
+}
+
+/// An order's job has often ended by the time that somebody looks for it.
+pub fn no_job_has(filter: &Filter, only_finished: bool, ended: &[TaskInfo]) -> Text {
+    if !ended.is_empty() {
+        let first = Text::from(format!("No running job has {filter}. These have ended, and are recorded:\n"));
+        return first.join(finished_jobs(ended, false));
+    }
+    let kind = if only_finished { "recorded" } else { "running or recorded" };
+    format!("No {kind} job has {filter}. `hopstep logs` and `hopstep failures` take `--label` too, and need no record.")
+        .into()
 }
 
 /// The jobs are newest first.
@@ -67,10 +87,8 @@ pub fn finished_jobs(jobs: &[TaskInfo], all: bool) -> Text {
         .concat()
     };
     let shown = if all { jobs } else { &jobs[..jobs.len().min(MAX_UNGROUPED)] };
-    let table = Text::table(
-        &["JOB", "USER", "MACHINE", "STATE", "AGE", "CALL", "TOOK", "RESULT"],
-        shown.iter().map(row),
-    );
+    let table =
+        labelled_table(&["JOB", "USER", "MACHINE", "STATE", "AGE", "CALL", "TOOK", "RESULT"], shown, row);
     match jobs.len() - shown.len() {
         0 => table,
         more => table.join(format!("\n`hopstep jobs --finished --all` lists {more} more.").into()),
@@ -102,10 +120,8 @@ pub fn tasks(Tree { tasks, missing }: &Tree) -> Text {
         [vec![task.task.to_string()], state_cells(task), vec![pid, text], last].concat()
     };
     let last: &[_] = if has_ended { &["TOOK", "RESULT"] } else { &["WAITS FOR"] };
-    let table = Text::table(
-        &[&["TASK", "MACHINE", "STATE", "AGE", "PID", "CALL"], last].concat(),
-        tasks.iter().map(row),
-    );
+    let table =
+        labelled_table(&[&["TASK", "MACHINE", "STATE", "AGE", "PID", "CALL"], last].concat(), tasks, row);
     missing.iter().fold(table, |table, missing| table.and(NOTICE, format!("\nWarning: {missing}.")))
 }
 
@@ -142,6 +158,7 @@ pub fn task_json(task: &TaskInfo) -> Value {
         "user": printable(&task.user),
         "function": printable(&task.function),
         "args": printable(&task.args),
+        "labels": task.labels.to_map(),
         "attempt": task.attempt,
         "node": task.node,
         "pid": task.pid,

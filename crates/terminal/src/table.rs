@@ -87,7 +87,7 @@ pub const GROUPS: &[(&str, &[Entry])] = &[
         entry(&["catch"], "[COUNT] PLACE [HOW...] [if COND]", Places, parse::catch,
             "Take the next matching task out of live traffic, at FILE:LINE or before its function's first statement. \
              With `returns` it stops as it returns, and COND sees `__return__`. With `raises` it stops only if it fails, \
-             in its failed frame. `sample=0.1` watches a tenth of the calls. `pause=False` keeps a snapshot, and stops \
+             in its failed frame. With `slower=1.5` it stops once it has run for that many seconds. `sample=0.1` watches a tenth of the calls. `pause=False` keeps a snapshot, and stops \
              nothing. COND can read data and fields, but runs none of your code. This needs the oncall role."),
         entry(&["snapshots"], "[N]", Nothing, parse::snapshots,
             "List what catches with `pause=False` have kept, or show the frames and variables of one."),
@@ -140,8 +140,8 @@ pub const GROUPS: &[(&str, &[Entry])] = &[
             "Go to another paused task, by its number in `paused` or its id."),
         entry(&["resume"], "[N | TASK | all]", Tasks, |rest| Ok(Command::Resume(parse::optional(rest))),
             "Resume this task, another one, or all, and stay at the prompt."),
-        entry(&["jobs"], "[finished]", Nothing, parse::jobs,
-            "List the running jobs, or the recorded ones that have finished."),
+        entry(&["jobs"], "[finished | OPTIONS]", Nothing, parse::jobs,
+            "List the running jobs, or the recorded ones that have finished. It takes the options of `hopstep jobs`, such as `--label order=O-17`."),
         entry(&["tasks"], "[JOB]", Jobs, |rest| Ok(Command::Tasks(parse::optional(rest))),
             "Show a job's live tasks as a tree, or the recorded tasks of one that has ended. The default is the job that you are in."),
         entry(&["attach"], "JOB", Jobs, |rest| Ok(Command::Attach(parse::required(rest)?)),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hopstep_protocol::debug::FromTracer;
-use hopstep_protocol::{ObjectId, Ticket};
+use hopstep_protocol::{Labels, ObjectId, Ticket};
 use parking_lot::RwLock;
 use pyo3::ffi;
 use pyo3::prelude::*;
@@ -38,6 +38,9 @@ pub trait Host: Send + Sync {
 
     /// In an actor, the call that the calling code works for.
     fn call(&self, py: Python<'_>) -> Option<Ticket>;
+
+    /// Those of the call that a thread works for, by default the calling one. It has entered that thread's context.
+    fn labels(&self, py: Python<'_>, thread: Option<ThreadHandle>) -> Labels;
 
     /// The arguments of a recorded attempt that were refs.
     fn given(&self, ticket: Ticket) -> Vec<crate::Given>;

@@ -40,23 +40,10 @@ impl Snapshot<'_> {
     pub fn keep<'py>(&self, py: Python<'py>, frames: Vec<(Frame, Scope)>, outcome: Outcome<'_, 'py>) {
         let Self { ticket, session, catch: &Catch { id: catch, serial, .. } } = *self;
         let (frames, scopes): (Vec<_>, Vec<_>) = frames.into_iter().unzip();
-        let Some(innermost) = scopes.first().filter(|_| !watches::has_ended(serial)) else { return };
-        let named = |scope: &Scope| members::named(scope.locals.bind(py));
-        let mut values: Vec<_> = scopes.iter().map(named).collect();
-        values[0].splice(..0, outcome.map(|(name, value)| (name.to_owned(), value.clone())));
-        let mut is_plain = true;
-        let variables = written(&values, |value, width| {
-            display(value, width, Reprs::Known).or_else(|| {
-                is_plain = false;
-                display(value, width, Reprs::Stored)
-            })
-        });
-        let in_copy = |_: &Scope| {
-            let began = std::time::Instant::now();
-            let limit = || REPR_LIMIT.min(REPRS_LIMIT.saturating_sub(began.elapsed()));
-            Ok(written(&values, |value, width| display(value, width, Reprs::Call(limit()))))
-        };
-        let copy = if is_plain { None } else { sandbox::Aside::fork(py, innermost, in_copy) };
+        if scopes.is_empty() || watches::has_ended(serial) {
+            return;
+        }
+        let (variables, copy) = variables(py, &scopes, 0, outcome);
         let stack = KeptStack { catch, frames, variables, awaits_reprs: copy.is_some() };
         send(FromTracer::Snapshot { ticket, session, stack });
         if let Some(copy) = copy {
@@ -65,8 +52,36 @@ impl Snapshot<'_> {
     }
 }
 
+/// With the copy that is running the other reprs, if there are any. The frame `first` has the outcome, and is shown in full.
+pub(crate) fn variables<'py>(
+    py: Python<'py>,
+    scopes: &[Scope],
+    first: usize,
+    outcome: Outcome<'_, 'py>,
+) -> (KeptVariables, Option<sandbox::Aside>) {
+    let named = |scope: &Scope| members::named(scope.locals.bind(py));
+    let mut values: Vec<_> = scopes.iter().map(named).collect();
+    values[first].splice(..0, outcome.map(|(name, value)| (name.to_owned(), value.clone())));
+    values[..=first].rotate_right(1);
+    let mut is_plain = true;
+    let variables = written(&values, first, |value, width| {
+        display(value, width, Reprs::Known).or_else(|| {
+            is_plain = false;
+            display(value, width, Reprs::Stored)
+        })
+    });
+    let in_copy = |_: &Scope| {
+        let began = std::time::Instant::now();
+        let limit = || REPR_LIMIT.min(REPRS_LIMIT.saturating_sub(began.elapsed()));
+        Ok(written(&values, first, |value, width| display(value, width, Reprs::Call(limit()))))
+    };
+    (variables, if is_plain { None } else { sandbox::Aside::fork(py, &scopes[0], in_copy) })
+}
+
+/// The first of the frames goes back to `place`.
 fn written<'py>(
     frames: &[Vec<members::Member<'py>>],
+    place: usize,
     mut show: impl FnMut(&Bound<'py, PyAny>, Width) -> Option<String>,
 ) -> KeptVariables {
     let mut spent = 0;
@@ -76,5 +91,8 @@ fn written<'py>(
         spent += text.len();
         (name.clone(), text)
     };
-    frames.iter().map(|members| members.iter().take(MAX_VARIABLES).map(&mut write).collect()).collect()
+    let all = frames.iter().map(|members| members.iter().take(MAX_VARIABLES).map(&mut write).collect());
+    let mut all: KeptVariables = all.collect();
+    all[..=place].rotate_left(1);
+    all
 }

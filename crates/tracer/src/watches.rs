@@ -129,6 +129,7 @@ pub fn watch(
     contained(py, || {
         let is_watching = |catch: &Catch| match catch.moment {
             Moment::Line(_) => Ok(true),
+            Moment::Slower(_) => Ok(false),
             Moment::Return => is_function_named(function, &catch.place),
             Moment::Start | Moment::Raise => Ok(awaits_entry(catch, called, function)),
         };

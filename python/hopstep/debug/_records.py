@@ -1,6 +1,6 @@
 """What a session reports. Each is a snapshot."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 
 @dataclass(frozen=True)
@@ -98,6 +98,7 @@ class CatchInfo:
     returns: bool
     pause: bool
     sample: float
+    slower: float | None = None
 
 
 @dataclass(frozen=True)
@@ -126,6 +127,7 @@ class TaskInfo:
     started: float | None = None
     """This and `ended` are seconds since 1970, for a task that has ended."""
     ended: float | None = None
+    labels: dict[str, str] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)

@@ -164,6 +164,7 @@ class Session:
         *,
         raises: bool = False,
         returns: bool = False,
+        slower: float | None = None,
         pause: bool = True,
         sample: float = 1.0,
         count: int = 1,
@@ -172,15 +173,17 @@ class Session:
         """Stops the next `count` tasks in live traffic that match. It needs the oncall role.
 
         `function` is a task's name, or `FILE:LINE`. A task is taken before its first statement, on
-        that line, as it `returns` (the condition sees `__return__`), or where it `raises`. The
-        condition can read data and fields, but runs none of your code. `sample` is the share of
-        calls that are watched. With `pause=False` nothing stops: see `snapshots`.
+        that line, as it `returns` (the condition sees `__return__`), where it `raises`, or once
+        it is `slower` than so many seconds. The condition can read data, fields and `__labels__`,
+        but runs none of your code. `sample` is the share of calls that are watched.
+        With `pause=False` nothing stops: see `snapshots`.
         """
         options: dict[str, object] = {
             "function": function,
             "condition": condition,
             "raises": raises,
             "returns": returns,
+            "slower": slower,
             "pause": pause,
             "sample": sample,
             "count": count,
@@ -223,12 +226,19 @@ class Session:
         """All notices so far."""
         return [Event(**row) for row in self._handle.events()]
 
-    def jobs(self, *, finished: bool = False) -> list[TaskInfo]:
+    def jobs(
+        self, *, finished: bool = False, labels: dict[str, str] | None = None
+    ) -> list[TaskInfo]:
         """Each job's top-level task, or its oldest other once that has ended. Oldest first.
 
-        With `finished`, those of the recorded jobs that have ended, newest first.
+        With `finished`, those of the recorded jobs that have ended, newest first. With `labels`,
+        each job's outermost task that has them all.
         """
-        rows = self._handle.finished_jobs() if finished else self._handle.jobs()
+        if labels:
+            terms = [f"{key}={value}" for key, value in labels.items()]
+            rows = self._handle.find_jobs(terms, finished)
+        else:
+            rows = self._handle.finished_jobs() if finished else self._handle.jobs()
         return [TaskInfo(**row) for row in rows]
 
     def tasks(self, job_id: str, *, all: bool = False) -> list[TaskInfo]:

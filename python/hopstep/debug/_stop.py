@@ -37,6 +37,7 @@ class Stop:
     line = _Field[int]()
     args = _Field[str]()
     """The task's arguments, in short."""
+    labels = _Field[dict[str, str]]()
     reason = _Field[str]()
     """`breakpoint`, `step`, `into`, `follow`, `pause`, `catch`, `exception` or `ambiguous`.
     In a record, also `entry`, `back` or `up`."""

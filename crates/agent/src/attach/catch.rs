@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hopstep_protocol::actors::Part;
-use hopstep_protocol::debug::{AgentMessage, Catch, KeptStack, Moment, Notice, Reason, ToTracer};
+use hopstep_protocol::debug::{AgentMessage, Catch, KeptStack, Moment, Notice, Reason, StepId, ToTracer};
 use hopstep_protocol::timing::KEEP_MATCH_FOR;
 use hopstep_protocol::{JobId, PeerId, Role, Ticket, WorkerId};
 use hopstep_runtime::view::executor;
@@ -13,6 +13,7 @@ use hopstep_runtime::{DebugAttempt, Runtime};
 use crate::runtime::Host;
 use crate::send::{cancel_alarm, notify, route_to, set_alarm, tell_agent, tell_tracer};
 use crate::state::{attempt_state, attempts_where, change_attempt};
+use crate::steps::fence;
 use crate::{Alarm, marking, subscriptions};
 
 pub struct Catching {
@@ -62,6 +63,11 @@ pub(crate) fn set_catches(
     }
     cancel_alarm(rt, Alarm::Catches(session));
     set_alarm(rt, Alarm::Catches(session), lasts);
+    super::slow::scan(rt);
+}
+
+pub(crate) fn shortest_limit(rt: &Runtime<impl Host>) -> Option<Duration> {
+    rt.agent.catches.iter().filter_map(|it| it.catch.slower()).min()
 }
 
 fn recall(rt: &mut Runtime<impl Host>, serial: u64, workers: BTreeSet<WorkerId>) {
@@ -106,22 +112,23 @@ pub(crate) fn tests_for(
     if rt.agent.catches.is_empty() {
         return Vec::new();
     }
-    let tests = catches_for(rt, ticket);
+    let mut tests = catches_for(rt, ticket);
     for (session, catch) in &tests {
         let own = rt.agent.catches.iter_mut().find(|it| (it.session, it.catch.id) == (*session, catch.id));
         let Some(own) = own else { continue };
         if catch.lives_in_workers() && own.workers.insert(worker) {
             own.workers.retain(|worker| rt.workers.get(worker).is_some());
         }
-        if catch.is_bare_name() && !std::mem::replace(&mut own.is_seen, true) {
+        if (catch.is_bare_name() || catch.slower().is_some()) && !std::mem::replace(&mut own.is_seen, true) {
             notify(rt, *session, Notice::CatchSeen(catch.id));
         }
     }
+    tests.retain(|(_, catch)| catch.slower().is_none());
     tests
 }
 
 /// The catches that may yet take this attempt.
-fn catches_for(rt: &Runtime<impl Host>, ticket: Ticket) -> Vec<(PeerId, Catch)> {
+pub(crate) fn catches_for(rt: &Runtime<impl Host>, ticket: Ticket) -> Vec<(PeerId, Catch)> {
     let attempt = &rt.executor[&ticket];
     let function = match attempt.spec.call.options.actor() {
         Some(Part::Life(_)) => return Vec::new(),
@@ -141,27 +148,45 @@ fn catches_for(rt: &Runtime<impl Host>, ticket: Ticket) -> Vec<(PeerId, Catch)> 
     due.map(|it| (it.session, it.catch.clone())).collect()
 }
 
-/// A node counts too, so that production stops paying for snapshots even if the session is silent.
 pub(crate) fn pass_on_snapshot(
     rt: &mut Runtime<impl Host>,
     ticket: Ticket,
     session: PeerId,
     stack: KeptStack,
 ) {
-    let Some((job, task)) = rt.executor.get(&ticket).map(|it| (it.spec.job, it.spec.call.task)) else {
-        return;
-    };
-    let own = rt.agent.catches.iter_mut().find(|it| (it.session, it.catch.id) == (session, stack.catch));
-    if let Some(Catching { catch: Catch { keeps: Some(left @ 1..), serial, .. }, workers, .. }) = own {
-        *left -= 1;
-        if *left == 0 {
-            let (serial, workers) = (*serial, std::mem::take(workers));
-            recall(rt, serial, workers);
-        }
-    } else if stack.catch != Catch::OF_STEP {
-        return;
+    let Some(spec) = rt.executor.get(&ticket).map(|it| &it.spec) else { return };
+    let (job, task, labels) = (spec.job, spec.call.task, spec.call.options.labels().clone());
+    if count_snapshot(rt, session, stack.catch) || stack.catch == Catch::OF_STEP {
+        notify(rt, session, Notice::Snapshot { ticket, job, task, labels, stack: Box::new(stack) });
     }
-    notify(rt, session, Notice::Snapshot { ticket, job, task, stack: Box::new(stack) });
+}
+
+/// False if the catch wants no more. A node counts too, so that production stops paying even if the session is silent.
+pub(crate) fn count_snapshot(rt: &mut Runtime<impl Host>, session: PeerId, catch: u32) -> bool {
+    let own = rt.agent.catches.iter_mut().find(|it| (it.session, it.catch.id) == (session, catch));
+    let Some(Catching { catch: Catch { keeps: Some(left @ 1..), serial, .. }, workers, .. }) = own else {
+        return false;
+    };
+    *left -= 1;
+    if *left == 0 {
+        let (serial, workers) = (*serial, std::mem::take(workers));
+        recall(rt, serial, workers);
+    }
+    true
+}
+
+/// The attempt runs on while the session attaches to its job.
+pub(crate) fn offer_running(rt: &mut Runtime<impl Host>, ticket: Ticket, session: PeerId, catch: u32) {
+    if may_offer(rt, ticket, session, catch) {
+        change_attempt(rt, ticket, |state| state.is_caught_running = true);
+        offer_match(rt, ticket, session, catch);
+    }
+}
+
+fn may_offer(rt: &Runtime<impl Host>, ticket: Ticket, session: PeerId, catch: u32) -> bool {
+    rt.executor.is_working(ticket)
+        && attempt_state(rt, ticket).is_none_or(|state| state.caught_by.is_none())
+        && catches_for(rt, ticket).iter().any(|(its, it)| (*its, it.id) == (session, catch))
 }
 
 /// Unlike a match at its start, the attempt keeps its worker, where its frames are.
@@ -172,13 +197,10 @@ pub(crate) fn note_offered(
     session: PeerId,
     catch: u32,
 ) {
-    let is_wanted = rt.executor.is_working(ticket)
-        && rt.executor[&ticket].worker() == Some(worker)
-        && attempt_state(rt, ticket).is_none_or(|state| state.caught_by.is_none())
-        && catches_for(rt, ticket).iter().any(|(its, it)| (*its, it.id) == (session, catch));
-    if !is_wanted {
+    if !may_offer(rt, ticket, session, catch) || rt.executor[&ticket].worker() != Some(worker) {
         return tell_tracer(rt, worker, ToTracer::Take { ticket, take: false });
     }
+    change_attempt(rt, ticket, |state| state.is_caught_running = false);
     executor::begin_wait(rt, ticket);
     offer_match(rt, ticket, session, catch);
 }
@@ -276,6 +298,13 @@ fn let_caught_go(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     cancel_alarm(rt, Alarm::Untaken(ticket));
     if attempt_state(rt, ticket).is_some_and(|state| state.caught_by.is_some()) {
         change_attempt(rt, ticket, |state| state.caught_by = None);
+        if attempt_state(rt, ticket).is_some_and(|state| state.is_caught_running) {
+            if rt.executor[&ticket].debug.is_awaited() {
+                // No session gives out this id, so the stop is no step's landing.
+                fence::pause_thread(rt, ticket, StepId(0), Reason::Caught);
+            }
+            return;
+        }
         match rt.executor[&ticket].worker() {
             Some(worker) => {
                 let take = rt.executor[&ticket].debug.is_awaited();

@@ -131,6 +131,8 @@ fn tell_of_pause(rt: &mut Runtime<impl Host>, id: u64) {
     let callers =
         actors::marker_of(rt, paused.call).or(marker).map(|it| it.callers.clone()).unwrap_or_default();
     let method = actors::method_call(rt, paused.call);
+    let served = paused.call.and_then(|call| rt.executor.get(&call));
+    let labels = served.unwrap_or(attempt).spec.call.options.labels().clone();
     let has_more = rt.agent.unshown.values().any(|it| it.stop == paused.stop);
     route_of(rt, ticket).into_iter().for_each(|route| permits::tell_time(rt, route.session));
     let is_over_budget = attempt_state(rt, ticket).is_some_and(|state| state.is_over_budget);
@@ -147,6 +149,7 @@ fn tell_of_pause(rt: &mut Runtime<impl Host>, id: u64) {
         has_more,
         callers,
         method,
+        labels,
     };
     relay(rt, ticket, Notice::Paused(Box::new(stopped)));
 }

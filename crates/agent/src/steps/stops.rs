@@ -250,7 +250,11 @@ pub(crate) fn on_concluding(
     }
     // The last word on its lag goes with the verdict, so that the owner can tell how long that took to come.
     reports::report_hold(rt, ticket, Reading::Last);
-    catch::report_untaken(rt, ticket, "it was cancelled, or lost its worker or its parent");
+    let why = match verdict {
+        Some(Verdict::Returned(_) | Verdict::Raised { .. }) => "it ended first",
+        _ => "it was cancelled, or lost its worker or its parent",
+    };
+    catch::report_untaken(rt, ticket, why);
     halt::free_launches(rt, ticket, None);
     end_step_of(rt, ticket, verdict.as_ref());
     adoption::copies::on_concluding(rt, ticket);

@@ -4,6 +4,8 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 use hopstep_client::Tool;
+use hopstep_protocol::Filter;
+use hopstep_protocol::logs::Wanted;
 use serde_json::Value;
 
 use crate::{failures, logs, stack};
@@ -12,17 +14,30 @@ const MAX_LINES: usize = 5000;
 
 pub fn ask(cluster: &Path, view: &str, subject: &str) -> Result<Value> {
     let tool = || Tool::connect(cluster);
+    // The subject of a search is its terms, in JSON.
+    let filter = || serde_json::from_str::<Filter>(subject);
     Ok(match (view, subject) {
-        ("failures", "all") => failures::all_as_json(&mut tool()?)?,
-        ("jobs", "running" | "finished") => hopstep_terminal::jobs_as_json(cluster, subject == "finished")?,
+        ("failures", "all") => failures::as_json(&mut tool()?, Filter::default())?,
+        ("jobs", "running" | "finished") => {
+            hopstep_terminal::jobs_as_json(cluster, &Filter::default(), subject == "finished")?
+        }
+        ("running" | "finished", _) => {
+            hopstep_terminal::jobs_as_json(cluster, &filter()?, view == "finished")?
+        }
+        ("failed", _) => failures::as_json(&mut tool()?, filter()?)?,
+        ("logged", _) => last_lines(&mut tool()?, Wanted { id: None, filter: filter()? })?,
         ("tasks", job) => hopstep_terminal::tasks_as_json(cluster, job.parse()?)?,
         ("stack", id) => stack::Listing::gather(&mut tool()?, id.parse()?)?.json(),
         ("logs", id) => {
-            let mut logs = logs::Cursor::default().read(&mut tool()?, id.parse()?)?.json();
-            let lines = logs["lines"].as_array_mut();
-            logs["omitted"] = lines.map(|it| it.drain(..it.len().saturating_sub(MAX_LINES)).count()).into();
-            logs
+            last_lines(&mut tool()?, Wanted { id: Some(id.parse()?), filter: Filter::default() })?
         }
         _ => bail!("there is no such view"),
     })
+}
+
+fn last_lines(tool: &mut Tool, wanted: Wanted) -> Result<Value> {
+    let mut logs = logs::Cursor::default().read(tool, &wanted)?.json();
+    let lines = logs["lines"].as_array_mut();
+    logs["omitted"] = lines.map(|it| it.drain(..it.len().saturating_sub(MAX_LINES)).count()).into();
+    Ok(logs)
 }

@@ -5,10 +5,21 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 
 use hopstep_protocol::tapes::Recording;
-use hopstep_protocol::{BlobId, wire};
+use hopstep_protocol::{BlobId, Labels, wire};
+use serde::{Deserialize, Serialize, Serializer};
 
 const MAGIC: &[u8] = b"hopstep job\n";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
+
+/// Where version 1 has no labels. It is read from no bytes, and written as an empty set.
+#[derive(Deserialize)]
+struct NoLabels;
+
+impl Serialize for NoLabels {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        Labels::NONE.serialize(to)
+    }
+}
 
 fn encode(recording: &Recording) -> [Vec<u8>; 2] {
     let body = wire::encode_one(recording);
@@ -25,12 +36,18 @@ fn decode(mut file: impl Read) -> io::Result<Recording> {
     file.read_to_end(&mut bytes)?;
     let (version, rest) = bytes.split_first_chunk().ok_or_else(damaged)?;
     let version = u32::from_le_bytes(*version);
-    if version != VERSION {
+    if !(1..=VERSION).contains(&version) {
         let why = format!("it is damaged, or a later release has written it in format {version}");
         return Err(refusal(&why));
     }
     let checked = rest.split_first_chunk().filter(|(sum, body)| BlobId::of(body).0 == **sum);
-    checked.and_then(|(_, body)| wire::decode_one(body).ok()).ok_or_else(damaged)
+    let body = checked.ok_or_else(damaged)?.1;
+    let recording = match version {
+        1 => wire::decode_one::<Recording<NoLabels>>(body)
+            .and_then(|it| wire::decode_one(&wire::encode_one(&it))),
+        _ => wire::decode_one(body),
+    };
+    recording.map_err(|_| damaged())
 }
 
 /// Only its owner may read the file. It appears whole, or not at all.
@@ -98,6 +115,7 @@ mod tests {
             pid: Some(15),
             times: Some(times),
             ages: times,
+            labels: Labels::new([("order", "O-17")]).unwrap(),
         };
         let values = [(id, outcomes[0].clone())];
         let tape = Tape {
@@ -122,7 +140,18 @@ mod tests {
     /// If this fails, users' files no longer open: keep the old types for this version, and raise it.
     #[test]
     fn the_bytes_of_the_format_are_pinned() {
-        assert_eq!(BlobId::of(&encode(&sample()).concat()).to_string(), "d7c449035258f7d864deb2f2a94e4a21");
+        assert_eq!(BlobId::of(&encode(&sample()).concat()).to_string(), "0eafbb7b2fbbd2512b7868c1c3301202");
+    }
+
+    #[test]
+    fn version_1_opens_with_no_labels() {
+        let (mut recording, mut body) = (sample(), encode(&sample())[1].clone());
+        let labels = wire::encode_one(&std::mem::take(&mut recording.tapes[0].row.labels));
+        let at = body.windows(labels.len()).position(|it| it == labels).unwrap();
+        body.drain(at..at + labels.len());
+        let file = [MAGIC, &1_u32.to_le_bytes(), &BlobId::of(&body).0, &body].concat();
+        assert_eq!(BlobId::of(&file).to_string(), "d7c449035258f7d864deb2f2a94e4a21");
+        assert_eq!(decode(&file[..]).unwrap(), recording);
     }
 
     #[test]

@@ -46,7 +46,7 @@ impl<F: FnMut(Survey) -> std::result::Result<Vec<Response>, String>> Search<F> {
     fn ask(&mut self, wanted: Wanted, only: Option<&str>) -> Result<Found> {
         let asked = self.nodes.iter().flatten().filter(|(_, name)| only.is_none_or(|only| only == name));
         let survey = Survey {
-            question: Question::Tapes(wanted),
+            question: Question::Tapes(wanted.clone()),
             asks_nodes: self.nodes.is_none(),
             clients: asked.map(|(peer, _)| *peer).collect(),
             within: match wanted {

@@ -82,7 +82,9 @@ impl StackReaders {
                 return None;
             }
             let (sender, answer) = sync_channel(1);
-            self.for_failures.try_send(Box::new(move |reader| _ = sender.send(reader.read(&target)))).ok()?;
+            self.for_failures
+                .try_send(Box::new(move |reader| _ = sender.send(reader.read(&target, false))))
+                .ok()?;
             let reading = answer.recv_timeout(LONGEST_WAIT);
             self.paid_at = self.paid_at.max(began) + began.elapsed().min(LONGEST_WAIT) * TIME_SHARE;
             tracing::debug!("waited {:?} for a failing task's stack", began.elapsed());
@@ -95,11 +97,15 @@ impl StackReaders {
     pub fn order(&self, mut order: StackOrder, targets: FxHashMap<WorkerId, Target>) {
         let (filled, deadline) = (self.filled.0.clone(), Instant::now() + ORDER_WITHIN);
         let _ = self.for_orders.try_send(Box::new(move |reader| {
-            let mut readings = FxHashMap::default();
+            let (mut readings, wants_parameters) = (FxHashMap::default(), order.wants_parameters());
             for (row, (worker, ticket)) in order.stacks.rows.iter_mut().zip(&order.attempts) {
                 let reading = readings.entry(*worker).or_insert_with(|| match targets.get(worker) {
                     _ if Instant::now() > deadline => Err("its node had no time to read it".into()),
-                    Some(target) => reader.read(target),
+                    // Reading variables fails more often, and the frames matter more.
+                    Some(target) if wants_parameters => {
+                        reader.read(target, true).or_else(|_| reader.read(target, false))
+                    }
+                    Some(target) => reader.read(target, false),
                     None => Ok(Reading::default()),
                 });
                 row.stack = match reading {

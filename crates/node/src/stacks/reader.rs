@@ -24,7 +24,8 @@ pub struct Target {
 }
 
 pub type Reading = FxHashMap<Ticket, Stack>;
-type Threads = FxHashMap<u64, Vec<Frame>>;
+/// Each thread's frames, and the parameters of each.
+type Threads = FxHashMap<u64, (Vec<Frame>, Vec<Vec<String>>)>;
 
 #[derive(Default)]
 pub struct Reader {
@@ -49,31 +50,38 @@ impl Reader {
     }
 
     /// The stack of each attempt that ran throughout the read.
-    pub fn read(&mut self, target: &Target) -> Result<Reading, String> {
+    pub fn read(&mut self, target: &Target, wants_parameters: bool) -> Result<Reading, String> {
         let before = target.seats.running();
         // The bytes are a task's, and may be anything.
-        let threads = catch_unwind(AssertUnwindSafe(|| self.threads(target)));
+        let threads = catch_unwind(AssertUnwindSafe(|| self.threads(target, wants_parameters)));
         let threads = threads.unwrap_or_else(|_| Err(anyhow!("its frames make no sense")));
         let after: FxHashSet<_> = target.seats.running().iter().map(|it| it.ticket).collect();
         let mut threads = threads.map_err(|error| format!("its process cannot be read: {error:#}"))?;
         let stacks = before.into_iter().filter(|it| after.contains(&it.ticket)).map(|seated| {
-            let frames = without_worker(threads.remove(&seated.thread).unwrap_or_default());
+            let (frames, parameters) = threads.remove(&seated.thread).unwrap_or_default();
+            let frames = without_worker(frames);
+            let parameters = parameters.into_iter().take(frames.len()).next_back().unwrap_or_default();
             let others = if target.is_shared { Threads::default() } else { std::mem::take(&mut threads) };
-            let others = others.into_values().filter(|frames| !frames.is_empty());
+            let others = others.into_values().map(|it| it.0).filter(|frames| !frames.is_empty());
             let mut threads: Vec<_> = others.take(MAX_OTHER_THREADS).collect();
             threads.sort();
-            (seated.ticket, Stack { frames, threads })
+            (seated.ticket, Stack { frames, threads, parameters })
         });
         Ok(stacks.collect())
     }
 
-    fn threads(&mut self, &Target { pid, is_shared, .. }: &Target) -> Result<Threads> {
+    fn threads(
+        &mut self,
+        &Target { pid, is_shared, .. }: &Target,
+        wants_parameters: bool,
+    ) -> Result<Threads> {
         let server = parent_of(pid).context("it has ended")?;
         // One that fails is not put back, as its server's pid may be another's by now.
         let mut spy = self.spies.remove(&server).map_or_else(|| spy_on(server), Ok)?;
         (spy.pid, spy.process) = (pid, remoteprocess::Process::new(pid)?);
+        spy.config.dump_locals = wants_parameters.into();
         // A generator that yields during the read has no caller, so the chain stops short.
-        let is_whole = |all: &Threads| is_shared || all.values().any(|it| it.last().is_some_and(is_runpy));
+        let is_whole = |all: &Threads| is_shared || all.values().any(|it| it.0.last().is_some_and(is_runpy));
         let mut threads = sample(&mut spy);
         for _ in 1..TRIES {
             if !threads.as_ref().is_ok_and(is_whole) {
@@ -101,8 +109,14 @@ fn sample(spy: &mut PythonSpy) -> Result<Threads> {
         file: it.filename,
         line: it.line.try_into().unwrap_or(0),
     };
+    // Only the names are taken, as py-spy shows the text that a subclass of `str` may hide.
+    let with_parameters = |mut it: py_spy::Frame| {
+        let parameters =
+            it.locals.take().into_iter().flatten().filter(|it| it.arg).map(|it| it.name).collect();
+        (frame(it), parameters)
+    };
     let traces = spy.get_stack_traces()?.into_iter();
-    Ok(traces.map(|trace| (trace.thread_id, trace.frames.into_iter().map(frame).collect())).collect())
+    Ok(traces.map(|it| (it.thread_id, it.frames.into_iter().map(with_parameters).unzip())).collect())
 }
 
 fn parent_of(pid: i32) -> Option<i32> {

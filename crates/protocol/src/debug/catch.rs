@@ -1,5 +1,7 @@
 //! Catches, which take tasks out of live traffic, and the snapshots that they keep.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::Frame;
@@ -27,6 +29,8 @@ pub enum Moment {
     Line(u32),
     Return,
     Raise,
+    /// Once it has run for this long. Its node keeps the time, and no offer names the catch.
+    Slower(Duration),
 }
 
 impl Catch {
@@ -51,8 +55,17 @@ impl Catch {
     /// Whether a worker that was offered it needs `ToTracer::Uncatch`.
     pub fn lives_in_workers(&self) -> bool {
         matches!(self.moment, Moment::Line(_) | Moment::Return)
-            || self.keeps.is_some()
+            || self.keeps.is_some() && self.slower().is_none()
             || self.reads_parameters()
+    }
+
+    pub fn slower(&self) -> Option<Duration> {
+        if let Moment::Slower(limit) = self.moment { Some(limit) } else { None }
+    }
+
+    /// Whether only a worker can tell that a call of a function with its bare name matches.
+    pub fn needs_test(&self) -> bool {
+        self.condition.is_some() || !self.is_bare_name()
     }
 
     pub fn reads_parameters(&self) -> bool {

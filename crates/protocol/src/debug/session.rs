@@ -10,7 +10,7 @@ use super::{
     Answer, AttemptAt, Breakpoints, Catch, Guard, GuardNotice, Hop, KeptStack, KeptVariables, LaunchCommand,
     LaunchNotice, Motion, Paused, Progress, Query, Remark, Sole, StepId, StopId, Submitters, Who,
 };
-use crate::{Identity, JobId, ObjectId, Origin, PeerId, TaskId, Ticket};
+use crate::{Filter, Identity, JobId, Labels, ObjectId, Origin, PeerId, TaskId, Ticket};
 
 /// All that an agent needs to run a session's work. Each edit sends the whole of it to every subscriber.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,12 +128,19 @@ pub enum Command {
     },
     /// The session is still attaching to this match's job.
     Keep(Ticket),
+    /// To every node, for a slow call's snapshot: the unfinished tasks below this job's task at this depth.
+    Descendants(u64, (JobId, TaskId, u32)),
     /// Answered by `Tasks`: those of this job that the peer owns or runs, or else one for each job that
     /// has a task here with no parent.
     /// It needs no subscription.
     List {
         id: u64,
         job: Option<JobId>,
+    },
+    /// As `List` with no job, but for each job the outermost task here that passes.
+    Find {
+        id: u64,
+        filter: Filter,
     },
     /// Answered by `HasWork`: whether the peer owns or runs anything that the session has marked, or that attempt.
     AnyWork(u64, Option<Ticket>),
@@ -221,6 +228,7 @@ pub enum Notice {
         ticket: Ticket,
         job: JobId,
         task: TaskId,
+        labels: Labels,
         stack: Box<KeptStack>,
     },
     /// That snapshot's variables, unless the copy that ran their reprs has failed.
@@ -229,6 +237,13 @@ pub enum Notice {
         catch: u32,
         variables: Option<KeptVariables>,
     },
+    /// What a catch with `Moment::Slower` has kept.
+    Slow {
+        ticket: Ticket,
+        catch: u32,
+        call: Box<super::RunningCall>,
+    },
+    Descendants(u64, super::Descendants),
     /// A task that had matched can no longer stop for that, and why.
     Untaken(TaskId, String),
     CatchRefused(String),
@@ -288,6 +303,8 @@ pub struct Stopped {
     pub callers: Vec<Arc<Hop>>,
     /// The call that an actor is paused in. `who` is then the actor.
     pub method: Option<MethodCall>,
+    /// Those of that call, if there is one.
+    pub labels: Labels,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -331,6 +348,7 @@ pub struct TaskRow {
     pub user: String,
     pub function: String,
     pub args: String,
+    pub labels: Labels,
     pub attempt: u32,
     /// Where it was sent. That peer knows better how it stands, and owns its children.
     pub at: Option<PeerId>,

@@ -104,6 +104,8 @@ pub enum ToTracer {
     },
     /// The catch with this `serial` has ended, for tasks that are running or offered too.
     Uncatch(u64),
+    /// Answered by `Examined`. The attempt runs on.
+    Examine(Box<super::Examination>),
     /// The step is over: stop stepping for it, free its launches, and let breakpoints fire again.
     Disarm(StepId),
     Ask {
@@ -261,6 +263,10 @@ pub enum FromTracer {
         ticket: Ticket,
         request: crate::worker::RequestId,
         blocks: bool,
+    },
+    Examined {
+        id: (u64, u32),
+        finding: super::Finding,
     },
     /// As `Follow`, for the results of a call that this actor is serving.
     FollowCall {

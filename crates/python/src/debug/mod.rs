@@ -5,6 +5,7 @@ pub mod clients;
 pub mod clock;
 pub mod names;
 pub mod script;
+pub mod slow;
 mod subprocesses;
 pub mod tape;
 
@@ -166,6 +167,20 @@ impl tracer::Host for Host {
 
     fn call(&self, py: Python<'_>) -> Option<Ticket> {
         crate::worker::mailbox::current_call(py)
+    }
+
+    fn labels(&self, py: Python<'_>, thread: Option<ThreadHandle>) -> hopstep_protocol::Labels {
+        let Port::Worker(worker) = &self.0.port else { return Default::default() };
+        let is_own = thread.is_none_or(|it| it == ThreadHandle::current(py));
+        let attempt = crate::worker::attempts::of_this_thread().filter(|_| is_own).or_else(|| {
+            let has_it =
+                |it: &Arc<Attempt>| thread.is_some_and(|own| it.threads.lock().running().contains(&own));
+            worker
+                .live_attempts()
+                .into_iter()
+                .find(|it| has_it(it) || worker.runs_one_task() && !it.has_ended())
+        });
+        attempt.map(|it| crate::labels::current(py, &it)).unwrap_or_default()
     }
 
     fn runs_one_task(&self) -> bool {

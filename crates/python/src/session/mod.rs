@@ -138,10 +138,18 @@ impl SessionHandle {
     }
 
     fn catch(&self, py: Python<'_>, options: CatchOptions) -> PyResult<u32> {
-        let CatchOptions { function, condition, raises, returns, pause, sample, count, expires } = options;
+        let CatchOptions { function, condition, raises, returns, slower, pause, sample, count, expires } =
+            options;
         let (sample, lasts) =
             (Share::new(sample).map_err(pyo3::exceptions::PyValueError::new_err)?, seconds(expires)?);
-        let spec = CatchSpec { function, condition, raises, returns, pause, sample, count, lasts };
+        let limit = |it| {
+            let why = |_| {
+                pyo3::exceptions::PyValueError::new_err(format!("slower is a number of seconds, not {it}"))
+            };
+            std::time::Duration::try_from_secs_f64(it).map_err(why)
+        };
+        let slower = slower.map(limit).transpose()?;
+        let spec = CatchSpec { function, condition, raises, returns, slower, pause, sample, count, lasts };
         Ok(self.0.call(py, |session| session.catch(spec))?.id)
     }
 
@@ -195,6 +203,14 @@ impl SessionHandle {
 
     fn jobs(&self, py: Python<'_>) -> PyResult<Vec<TaskRecord>> {
         Ok(self.0.call(py, Session::jobs)?.into_iter().map(Into::into).collect())
+    }
+
+    fn find_jobs(&self, py: Python<'_>, terms: Vec<String>, finished: bool) -> PyResult<Vec<TaskRecord>> {
+        let filter = hopstep_session::Filter::try_from(terms);
+        let filter = filter.map_err(|why| pyo3::exceptions::PyValueError::new_err(why.to_string()))?;
+        let jobs =
+            py.detach(|| self.0.session.find_jobs(&filter, finished)).map_err(|error| raise(py, error))?;
+        Ok(jobs.into_iter().map(Into::into).collect())
     }
 
     fn tasks(&self, py: Python<'_>, job: &str) -> PyResult<Vec<TaskRecord>> {

@@ -1,5 +1,7 @@
 //! A session's reports as dicts, whose keys are the fields of the classes in `hopstep.debug`.
 
+use std::collections::BTreeMap;
+
 use hopstep_session::{
     CatchPoint, Event, Frame, Hits, Point, RefInfo, SessionInfo, Snapshot, TaskInfo, Variable,
 };
@@ -97,6 +99,7 @@ pub(super) struct CatchRecord {
     condition: Option<String>,
     raises: bool,
     returns: bool,
+    slower: Option<f64>,
     pause: bool,
     sample: f64,
     count: u32,
@@ -111,6 +114,7 @@ impl From<CatchPoint> for CatchRecord {
             condition: spec.condition,
             raises: spec.raises,
             returns: spec.returns,
+            slower: spec.slower.map(|it| it.as_secs_f64()),
             pause: spec.pause,
             sample: spec.sample.get(),
             count: spec.count,
@@ -127,6 +131,7 @@ pub(super) struct CatchOptions {
     pub condition: Option<String>,
     pub raises: bool,
     pub returns: bool,
+    pub slower: Option<f64>,
     pub pause: bool,
     pub sample: f64,
     pub count: u32,
@@ -137,12 +142,18 @@ pub(super) struct CatchOptions {
 pub(super) struct SnapshotRecord {
     catch_id: u32,
     job_id: String,
+    labels: BTreeMap<String, String>,
     frames: Vec<FrameRecord>,
     variables: Vec<Vec<(String, String)>>,
+    own: usize,
+    children: Vec<SnapshotRecord>,
+    missing: Option<String>,
 }
 
 impl From<&Snapshot> for SnapshotRecord {
-    fn from(Snapshot { catch, task, job, node, frames, variables, .. }: &Snapshot) -> Self {
+    fn from(
+        Snapshot { catch, task, job, node, labels, frames, variables, own, children, missing, .. }: &Snapshot,
+    ) -> Self {
         let frames = frames.iter().cloned().map(|it| FrameRecord {
             function: it.function,
             file: it.file,
@@ -150,7 +161,16 @@ impl From<&Snapshot> for SnapshotRecord {
             node: node.clone(),
             task_id: text(task),
         });
-        Self { catch_id: *catch, job_id: text(job), frames: frames.collect(), variables: variables.clone() }
+        Self {
+            catch_id: *catch,
+            job_id: text(job),
+            labels: labels.to_map(),
+            frames: frames.collect(),
+            variables: variables.clone(),
+            own: *own,
+            children: children.iter().map(Into::into).collect(),
+            missing: missing.clone(),
+        }
     }
 }
 
@@ -163,6 +183,7 @@ pub(super) struct TaskRecord {
     user: String,
     function: String,
     args: String,
+    labels: BTreeMap<String, String>,
     attempt: u32,
     node: Option<String>,
     pid: Option<u32>,
@@ -187,6 +208,7 @@ impl From<TaskInfo> for TaskRecord {
             user: task.user,
             function: task.function,
             args: task.args,
+            labels: task.labels.to_map(),
             attempt: task.attempt,
             node: task.node,
             pid: task.pid,

@@ -35,6 +35,7 @@ struct StopRecord {
     file: String,
     line: u32,
     args: String,
+    labels: std::collections::BTreeMap<String, String>,
     reason: &'static str,
     exception: Option<String>,
 }
@@ -77,6 +78,7 @@ impl StopHandle {
             file: stop.file.clone(),
             line: stop.line,
             args: stop.args.clone(),
+            labels: stop.labels().to_map(),
             reason: stop.reason_name(),
             exception: if let Reason::Raised(exception) = &stop.reason {
                 Some(exception.clone())

@@ -54,6 +54,9 @@ pub struct Attempt {
     pub ended_launches: AtomicU64,
     #[cfg(feature = "debugger")]
     pub is_marked: bool,
+    /// In nanoseconds of `monotonic`, or 0 while it loads.
+    #[cfg(feature = "debugger")]
+    pub called_at: AtomicU64,
     /// Made at its first launch or `put`.
     mint: Mutex<Option<Mint>>,
     pub unsent: Mutex<Unsent>,
@@ -102,6 +105,8 @@ impl Attempt {
             ended_launches: AtomicU64::new(0),
             #[cfg(feature = "debugger")]
             is_marked: crate::debug::is_marked(offer),
+            #[cfg(feature = "debugger")]
+            called_at: AtomicU64::new(0),
             mint: Mutex::default(),
             unsent: Mutex::default(),
             #[cfg(feature = "debugger")]

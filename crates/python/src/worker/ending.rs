@@ -37,8 +37,17 @@ pub fn interrupt(main: libc::pthread_t) {
     unsafe { libc::pthread_kill(main, interrupt_signal()) };
 }
 
+/// Has the main thread run `on_interrupt` when it next looks for signals. None is sent, so no system call is cut short.
+#[cfg(feature = "debugger")]
+pub fn have_handler_run() {
+    // SAFETY: any thread may call it, with or without Python's lock.
+    unsafe { pyo3::ffi::PyErr_SetInterruptEx(interrupt_signal()) };
+}
+
 #[pyfunction]
 fn on_interrupt(py: Python<'_>, _signal: i32, _frame: &Bound<'_, PyAny>) -> PyResult<()> {
+    #[cfg(feature = "debugger")]
+    crate::debug::slow::yield_lock(py);
     let Some(attempt) = attempts::of_this_thread().filter(|attempt| attempt.awaits_interrupt()) else {
         return Ok(());
     };

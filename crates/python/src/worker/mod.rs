@@ -304,6 +304,11 @@ impl Worker {
         self.schedule.lock().attempt(ticket)
     }
 
+    #[cfg(feature = "debugger")]
+    pub fn live_attempts(&self) -> Vec<Arc<Attempt>> {
+        self.schedule.lock().attempts().collect()
+    }
+
     /// `sleep`, with Python's signal handlers run as their signals come.
     fn sleep_through_signals(&'static self, py: Python<'_>, me: &Sleeper) -> PyResult<Wake> {
         loop {
@@ -498,10 +503,15 @@ impl Worker {
                 #[cfg(feature = "debugger")]
                 ToWorker::Import(modules) => self.schedule.lock().import_ahead(modules),
                 #[cfg(feature = "debugger")]
-                ToWorker::Debug(message) => {
-                    _ = hopstep_discreet::attach(|py| crate::debug::handle(py, self, *message));
-                    awaits::wake_loop();
-                }
+                ToWorker::Debug(message) => match *message {
+                    hopstep_protocol::debug::ToTracer::Examine(order) => {
+                        crate::debug::slow::examine(self, *order)
+                    }
+                    message => {
+                        _ = hopstep_discreet::attach(|py| crate::debug::handle(py, self, message));
+                        awaits::wake_loop();
+                    }
+                },
                 ToWorker::Setup { .. } | ToWorker::Print(_) => {}
             }
         }

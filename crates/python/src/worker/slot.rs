@@ -163,6 +163,11 @@ impl Schedule {
         self.live.get(&ticket).map(|live| live.attempt.clone())
     }
 
+    #[cfg(feature = "debugger")]
+    pub fn attempts(&self) -> impl Iterator<Item = Arc<Attempt>> {
+        self.live.values().map(|live| live.attempt.clone())
+    }
+
     fn backlog(&self) -> usize {
         self.offers.len() + self.answered.len()
     }

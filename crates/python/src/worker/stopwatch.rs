@@ -30,7 +30,7 @@ pub struct Samples {
 
 pub struct Stopwatch {
     began: Duration,
-    loaded: Duration,
+    pub loaded: Duration,
     clock: ClockId,
     is_sampled: bool,
 }

@@ -138,6 +138,8 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
     crate::debug::begin(py, &attempt);
     let was_called = loaded.is_ok();
     let stopwatch = Stopwatch::after_loading(began, task.samples(), worker.main.is_some());
+    #[cfg(feature = "debugger")]
+    attempt.called_at.store(stopwatch.loaded.as_nanos() as u64, Relaxed);
     let value = loaded.and_then(|loaded| attempt.interruptibly(py, || task.call(loaded)));
     if !worker.link().is_open() {
         die("a process that a task forked has returned from the task");

@@ -38,6 +38,8 @@ hooks! {
     fn node_joined(rt: &mut Runtime<H>, node: PeerId);
     fn peer_lost(rt: &mut Runtime<H>, peer: PeerId);
     fn peer_quiet(rt: &mut Runtime<H>, peer: PeerId, is_quiet: bool);
+    /// Answers `read_stacks`.
+    fn stacks_read(rt: &mut Runtime<H>, id: u64, stacks: hopstep_protocol::stacks::Stacks);
     fn worker_lost(rt: &mut Runtime<H>, worker: WorkerId);
     /// Before the runtime reads any message of a worker.
     fn worker_message(rt: &mut Runtime<H>, worker: WorkerId, message: &mut FromWorker);

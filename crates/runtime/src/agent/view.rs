@@ -56,7 +56,7 @@ pub mod saved {
 }
 
 pub mod survey {
-    pub use crate::survey::permits;
+    pub use crate::survey::{permits, read_stacks};
 }
 
 pub mod timers {

@@ -125,6 +125,7 @@ fn keep_failure(rt: &mut Runtime<impl Host>, ticket: Ticket, error: &Outcome, ca
             ..=MAX_SHOWN_PICKLE_BYTES => hopstep_pickled::arguments(pickle, ARGUMENTS_WIDTH),
             bytes => format!("<{bytes} bytes>"),
         },
+        labels: call.options.labels().clone(),
         attempt: attempt.number,
         // Some retries are free, so this can only err towards listing the failure as the last.
         is_retried: can_retry && attempt.number <= call.options.max_retries,
@@ -147,6 +148,7 @@ pub(crate) fn loss_of(spec: &Spec, function: &str, message: String) -> FailureRo
         user: spec.call.options.tenant.user.clone(),
         function: shortened(function.into(), MAX_NAME_BYTES),
         args: "...".into(),
+        labels: spec.call.options.labels().clone(),
         attempt: 1,
         is_retried: false,
         is_passed_on: false,

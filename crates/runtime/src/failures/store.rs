@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use hopstep_protocol::survey::{Answer, FailedCall, FailureRow};
-use hopstep_protocol::{Identity, ObjectId, Outcome, TaskId, survey};
+use hopstep_protocol::{Filter, Identity, ObjectId, Outcome, TaskId, survey};
 use smol_str::SmolStr;
 
 use super::inputs::{Inputs, size_of};
@@ -132,19 +132,31 @@ impl Failures {
     }
 
     /// The newest of each group, then the next newest, and so on until `bytes` are used.
-    pub fn list(&self, asker: &Identity, mut bytes: usize, now: Duration) -> survey::Failures {
+    pub fn list(
+        &self,
+        asker: &Identity,
+        filter: &Filter,
+        mut bytes: usize,
+        now: Duration,
+    ) -> survey::Failures {
         let listed = self.groups.iter().filter(|((.., is_passed_on), _)| !is_passed_on);
         let count: usize = listed.clone().map(|(_, group)| group.kept.len()).sum();
         let groups = listed.filter(|((user, ..), _)| permits(asker, user));
         let mut visible: Vec<_> = groups.flat_map(|(_, group)| group.kept.iter().rev().enumerate()).collect();
+        let hidden = count - visible.len();
+        visible.retain(|(_, Kept { row, .. })| filter.keeps_task(row.job, row.task, &row.labels));
         visible.sort_by_key(|(rank, kept)| (*rank, now - kept.at));
         let fitting = visible.iter().take_while(|(_, Kept { row, .. })| {
-            let size = ROW_BYTES + row.args.len() + row.message.len() + row.traceback.len();
+            let size = ROW_BYTES
+                + row.args.len()
+                + row.message.len()
+                + row.traceback.len()
+                + row.labels.heap_bytes();
             let left = bytes.saturating_sub(size);
             std::mem::replace(&mut bytes, left) > 0
         });
         let rows: Vec<_> = fitting.map(|(_, kept)| kept.row(now)).collect();
-        let (omitted, hidden) = (visible.len() - rows.len(), count - visible.len());
+        let omitted = visible.len() - rows.len();
         survey::Failures { rows, omitted: omitted as u64, hidden: hidden as u64 }
     }
 
@@ -198,6 +210,7 @@ mod tests {
             user: "ada".into(),
             function: "price".into(),
             args: String::new(),
+            labels: Default::default(),
             attempt: 1,
             is_retried: false,
             is_passed_on: false,
@@ -227,7 +240,7 @@ mod tests {
         assert!(is_replayable(&failures, 0) && is_replayable(&failures, 5000));
         assert!(matches!(failures.call(&ada(), task(4500)), Answer::NotKept));
         assert!(matches!(failures.call(&ada(), task(1)), Answer::Unknown));
-        let listed = failures.list(&ada(), 2 * ROW_BYTES, Duration::from_secs(5000));
+        let listed = failures.list(&ada(), &Filter::default(), 2 * ROW_BYTES, Duration::from_secs(5000));
         assert_eq!(listed.rows.iter().map(|row| row.task.serial).collect::<Vec<_>>(), [5000, 0]);
         assert_eq!(listed.omitted, 998);
     }

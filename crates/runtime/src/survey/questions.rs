@@ -11,7 +11,7 @@ use hopstep_protocol::worker::{Reply, RequestId};
 use hopstep_protocol::{Identity, JobId, PeerId, Role, TaskId, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
 
-use super::{StackOrder, cancel, stacks, unheard, usage};
+use super::{cancel, stacks, unheard, usage};
 use crate::timers::Alarm;
 use crate::{Host, Runtime, requests, saved};
 
@@ -92,7 +92,7 @@ fn send_to_nodes(rt: &mut Runtime<impl Host>, message: SurveyMessage) {
     nodes.into_iter().for_each(|node| send_survey(rt, node, message.clone()));
 }
 
-fn send_survey(rt: &mut Runtime<impl Host>, to: PeerId, message: SurveyMessage) {
+pub(super) fn send_survey(rt: &mut Runtime<impl Host>, to: PeerId, message: SurveyMessage) {
     rt.send(to, Message::Survey(Box::new(message)));
 }
 
@@ -135,10 +135,6 @@ pub fn has_inherited(rt: &mut Runtime<impl Host>, name: JobId) -> bool {
     true
 }
 
-pub fn on_stacks(rt: &mut Runtime<impl Host>, StackOrder { stacks, reply_to: (asker, id), .. }: StackOrder) {
-    send_survey(rt, asker, SurveyMessage::Answer { id, answer: Answer::Stacks(stacks) });
-}
-
 /// `None` if the answer comes later.
 fn answer_question(
     rt: &mut Runtime<impl Host>,
@@ -151,11 +147,13 @@ fn answer_question(
         Question::Actors => Answer::Actors(crate::actors::list(rt, asker)),
         Question::Listeners(job, task) => crate::output::count_listeners(rt, job, task.unwrap_or(job.0)),
         Question::Usage => Answer::Usage(Box::new(usage::report_usage(rt))),
-        Question::Failures { bytes } => {
+        Question::Failures { bytes, filter } => {
             let share = bytes / rt.peers.live.len().max(1) as u64;
-            Answer::Failures(rt.failures.list(asker, share as usize, rt.now))
+            Answer::Failures(rt.failures.list(asker, &filter, share as usize, rt.now))
         }
-        Question::Logs(id, after) => rt.logs.page(asker, id, after.get(&rt.me).copied().unwrap_or(0)),
+        Question::Logs(wanted, after) => {
+            rt.logs.page(asker, &wanted, after.get(&rt.me).copied().unwrap_or(0))
+        }
         Question::Failure(task) => rt.failures.row(asker, task, rt.now),
         Question::FailedCall(task) => rt.failures.call(asker, task),
         Question::KeptRefs(refs) => Answer::Refs(rt.failures.values(asker, &refs).into_keys().collect()),
@@ -165,7 +163,7 @@ fn answer_question(
             let jobs = tasks.map(|owned| owned.spec.job).chain(rt.saved.unfinished());
             Answer::Count(jobs.collect::<BTreeSet<_>>().len() as u64)
         }
-        Question::Tapes(wanted) => crate::tapes::answer(rt, asker, wanted),
+        Question::Tapes(wanted) => crate::tapes::answer(rt, asker, &wanted),
         Question::Inherit => Answer::Unknown,
         Question::StoreCancel { .. } | Question::IsSaved(_) if rt.me.is_guest() => Answer::Unknown,
         Question::StoreCancel { target: Target::AllOf(Whose::User(user)), .. }

@@ -19,9 +19,13 @@ const MAX_SHOWN_REFS: usize = 32;
 const MAX_SHOWN_BYTES: usize = 64 << 10;
 const MAX_READ_BYTES: usize = 16 << 20;
 
-pub(crate) fn answer(rt: &Runtime<impl Host>, asker: &Identity, wanted: Wanted) -> Answer {
-    let is_wanted = |kept: &&Kept| match wanted {
+pub(crate) fn answer(rt: &Runtime<impl Host>, asker: &Identity, wanted: &Wanted) -> Answer {
+    let is_of_jobs = matches!(wanted, Wanted::Finished | Wanted::Matching(_));
+    let sieve = if let Wanted::Matching(filter) = wanted { Some(filter.sieve()) } else { None };
+    let may_pass = |kept: &Kept| sieve.as_ref().is_some_and(|sieve| sieve(kept.job, kept.task, kept.labels));
+    let is_wanted = |kept: &&Kept| match *wanted {
         Wanted::Finished => kept.task == kept.job.0,
+        Wanted::Matching(ref filter) => may_pass(kept) && filter.keeps_spec(&kept.spec),
         Wanted::Rows(job) | Wanted::Job(job) => kept.job == job,
         Wanted::Parents(job) => kept.job == job && kept.take.as_ref().is_none_or(|it| it.launches > 0),
         Wanted::Maker(id) => {
@@ -31,18 +35,20 @@ pub(crate) fn answer(rt: &Runtime<impl Host>, asker: &Identity, wanted: Wanted) 
         }
         Wanted::Task(task) => kept.task == task,
     };
-    let most = match wanted {
-        Wanted::Finished => (MAX_JOBS / rt.peers.live.len().max(1)).max(100),
-        _ => MAX_ROWS,
-    };
+    let most = if is_of_jobs { (MAX_JOBS / rt.peers.live.len().max(1)).max(100) } else { MAX_ROWS };
     let mut matching = Vec::new();
     for (user, shelf) in &rt.tapes.store.shelves {
         let mut tapes = shelf.tapes.iter().rev().filter(is_wanted);
         if permits(asker, user) {
             matching.extend(tapes.map(|kept| (shelf, kept)));
-        } else if !matches!(wanted, Wanted::Finished) && tapes.next().is_some() {
+        } else if !is_of_jobs && tapes.next().is_some() {
             return Answer::Forbidden(user.clone());
         }
+    }
+    if let Wanted::Matching(_) = wanted {
+        // The sort is stable, so the newest of several attempts stays.
+        matching.sort_by_key(|(_, kept)| (kept.job, kept.spec.depth));
+        matching.dedup_by_key(|(_, kept)| kept.job);
     }
     let lost = rt.tapes.lost.iter().map(|(name, at)| (name.clone(), rt.now - *at)).collect();
     let mut found = Found { lost, ..Found::default() };
@@ -118,6 +124,7 @@ fn row(rt: &Runtime<impl Host>, shelf: &Shelf, kept: &Kept, readable: &mut usize
         pid: kept.pid,
         times: take.map(|it| [it.started, it.ended]),
         ages: [rt.now - kept.arrived, rt.now - kept.ended],
+        labels: call.options.labels().clone(),
     }
 }
 

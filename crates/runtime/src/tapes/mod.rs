@@ -128,6 +128,7 @@ pub(crate) fn keep(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<
         task: call.task,
         job: attempt.spec.job,
         returns: call.options.returns,
+        labels: call.options.labels().sketch(),
         spec: attempt.spec.clone(),
         attempt: attempt.number,
         pid: rt.host.pid(worker),

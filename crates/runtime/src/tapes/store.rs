@@ -20,6 +20,8 @@ pub struct Kept {
     pub task: TaskId,
     pub job: JobId,
     pub returns: u32,
+    /// As `Labels::sketch`.
+    pub labels: u32,
     pub spec: Arc<Spec>,
     pub attempt: u32,
     pub pid: Option<u32>,
@@ -40,6 +42,7 @@ impl Kept {
         let ids = call.deps.len() + call.args.refs.len() + self.large.len();
         let values = self.values.iter().map(|it| 2 * size_of::<Outcome>() + it.size() + 16 * it.refs().len());
         TAPE_BYTES
+            + call.options.process.as_ref().map_or(0, |it| size_of_val(&**it) + it.labels.heap_bytes())
             + call.args.bytes.len()
             + script.map_or(0, |it| it.len())
             + 16 * ids
@@ -181,6 +184,7 @@ mod tests {
             task,
             job,
             returns: 1,
+            labels: 0,
             spec,
             attempt,
             pid,

@@ -3,11 +3,12 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopstep_protocol::debug::{Notice, TaskRow, TaskState};
-use hopstep_protocol::{GuestKind, JobId, PeerId, TaskId};
+use hopstep_protocol::debug::{Command, Notice, TaskRow, TaskState};
+use hopstep_protocol::timing::ACK_WITHIN;
+use hopstep_protocol::{Filter, GuestKind, JobId, PeerId, TaskId};
 
 use crate::engine::Engine;
-use crate::engine::peer_waits::{Gathered, Heard};
+use crate::engine::peer_waits::{Expect, Gathered, Heard};
 use crate::{CallId, Error, Reply, TaskInfo};
 
 /// What is known of each task so far.
@@ -70,17 +71,34 @@ impl Engine {
         self.with_jobs(call, move |engine, jobs| engine.reply(call, Ok(Reply::Tasks(jobs))));
     }
 
-    /// If no node answers, the call fails: an empty list would be false.
+    pub(crate) fn find_jobs(&mut self, call: CallId, filter: Filter) {
+        let question = move |id| Command::Find { id, filter };
+        self.gather_jobs(call, question, move |engine, jobs| engine.reply(call, Ok(Reply::Tasks(jobs))));
+    }
+
     pub(crate) fn with_jobs(
         &mut self,
         call: CallId,
+        then: impl FnOnce(&mut Self, Vec<TaskInfo>) + Send + 'static,
+    ) {
+        self.gather_jobs(call, |id| Command::List { id, job: None }, then);
+    }
+
+    /// If no node answers, the call fails: an empty list would be false.
+    fn gather_jobs(
+        &mut self,
+        call: CallId,
+        question: impl FnOnce(u64) -> Command + Send + 'static,
         then: impl FnOnce(&mut Self, Vec<TaskInfo>) + Send + 'static,
     ) {
         self.with_guests(move |engine, guests| {
             let Some(guests) = guests else { return engine.reply_unlisted(call, "the cluster") };
             let clients = guests.into_iter().filter(|guest| guest.kind == GuestKind::Client);
             let owners = clients.map(|client| client.peer).chain(engine.peers.live_nodes());
-            engine.list(owners.map(|owner| (owner, None)).collect(), move |engine, gathered| {
+            let (owners, id) = (BTreeSet::from_iter(owners), engine.next_serial());
+            let question = question(id);
+            owners.iter().for_each(|owner| engine.command(*owner, question.clone()));
+            engine.gather(owners, Expect::Tasks(id), ACK_WITHIN, move |engine, gathered| {
                 if gathered.answers.is_empty() {
                     return engine.reply_unlisted(call, "the cluster");
                 }
@@ -198,6 +216,7 @@ impl Engine {
                 user,
                 function,
                 args,
+                labels,
                 attempt,
                 at,
                 pid,
@@ -216,6 +235,7 @@ impl Engine {
                 user,
                 function,
                 args,
+                labels,
                 attempt,
                 node,
                 pid,

@@ -183,6 +183,7 @@ impl Engine {
             Request::Source { stop, file } => self.source(call, stop, file)?,
             Request::Describe { stop, frame, object } => self.describe(call, stop, frame, object)?,
             Request::Jobs => self.list_jobs(call),
+            Request::Find(filter) => self.find_jobs(call, filter),
             Request::Tasks(job) => self.list_tasks(call, job),
             Request::Sessions => self.list_sessions(call),
             Request::Release(session) => self.release(call, session)?,
@@ -233,8 +234,11 @@ impl Engine {
             Notice::Matched { ticket, catch, job, task } => {
                 self.on_matched(AttemptAt { peer: from, ticket }, catch, job, task)
             }
-            Notice::Snapshot { ticket, job, task, stack } => {
-                self.on_snapshot(AttemptAt { peer: from, ticket }, job, task, *stack)
+            Notice::Snapshot { ticket, job, task, labels, stack } => {
+                self.on_snapshot(AttemptAt { peer: from, ticket }, job, task, labels, *stack)
+            }
+            Notice::Slow { ticket, catch, call } => {
+                self.on_slow(AttemptAt { peer: from, ticket }, catch, *call)
             }
             Notice::Reprs { ticket, catch, variables } => {
                 self.finish_snapshot(AttemptAt { peer: from, ticket }, catch, variables)
@@ -277,6 +281,7 @@ impl Engine {
             | Notice::AttachRefused(..)
             | Notice::Tasks(..)
             | Notice::HasWork(..)
+            | Notice::Descendants(..)
             | Notice::Object(..) => self.hear(from, Heard::Notice(notice)),
         }
     }

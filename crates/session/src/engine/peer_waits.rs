@@ -62,11 +62,10 @@ impl Expect {
             }
             (Self::Guarded(asked), Heard::Notice(Notice::Guarded(id))) if id == asked => Bearing::SenderDone,
             (Self::Dropped(asked), Heard::Dropped(stray)) if stray == asked => Bearing::SenderDone,
-            (Self::Tasks(asked), Heard::Notice(Notice::Tasks(id, _) | Notice::HasWork(id, _)))
-                if id == asked =>
-            {
-                Bearing::SenderDone
-            }
+            (
+                Self::Tasks(asked),
+                Heard::Notice(Notice::Tasks(id, _) | Notice::HasWork(id, _) | Notice::Descendants(id, _)),
+            ) if id == asked => Bearing::SenderDone,
             (Self::Ended, Heard::Notice(Notice::Ended))
             | (Self::Description, Heard::Admin(Admin::Description { .. })) => Bearing::SenderDone,
             (Self::Answer(asked, _), Heard::Notice(Notice::Answer(id, _) | Notice::Object(id, _)))

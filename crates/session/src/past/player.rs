@@ -103,6 +103,23 @@ impl Shared {
         Ok(jobs)
     }
 
+    /// A job in which something that passes is still `running` has not ended, though some of its tasks have.
+    pub(crate) fn find_finished(
+        self: &Arc<Self>,
+        filter: &crate::Filter,
+        running: impl FnOnce() -> Result<Vec<TaskInfo>>,
+    ) -> Result<Vec<TaskInfo>> {
+        let mut rows = self.search()?.rows(Wanted::Matching(filter.clone()))?.0;
+        rows.sort_by_key(|row| (row.job, row.depth, row.ages[1]));
+        rows.dedup_by_key(|row| row.job);
+        if rows.iter().any(|row| row.task != row.job.0) {
+            let running = std::collections::BTreeSet::from_iter(running()?.iter().map(|it| it.job));
+            rows.retain(|row| row.task == row.job.0 || !running.contains(&row.job));
+        }
+        rows.sort_by_key(|row| row.ages[1]);
+        Ok(rows.iter().map(|row| tree::task_info(row, None)).collect())
+    }
+
     /// `live` comes first, so that a task which ends meanwhile is in one list or the other.
     pub(crate) fn all_tasks(self: &Arc<Self>, job: JobId, mut live: Pending<Vec<TaskInfo>>) -> Result<Tree> {
         if let Some((file, _)) = self.player.in_file(job.0.result(0)) {
@@ -303,6 +320,7 @@ impl Runs<'_> {
             ..Default::default()
         };
         options.tenant.taping = Taping::Replay;
+        options.set_labels(tape.row.labels.clone());
         // Its process is confined for good.
         options.change_process(|it| {
             (it.max_calls, it.env, it.trace) = (1, tape.env.clone(), tape.trace.clone())

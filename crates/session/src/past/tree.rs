@@ -94,6 +94,7 @@ pub(super) fn task_info(row: &Row, parent: Option<TaskId>) -> TaskInfo {
         user: row.user.to_string(),
         function: row.function.clone(),
         args: row.args.clone(),
+        labels: row.labels.clone(),
         attempt: row.attempt,
         node: Some(row.node.clone()),
         pid: row.pid,

@@ -58,6 +58,7 @@ pub fn paused(chain: &[Who], serial: u32, reason: Reason, step: Option<StepId>) 
         has_more: false,
         callers: Vec::new(),
         method: None,
+        labels: Default::default(),
     }))
 }
 

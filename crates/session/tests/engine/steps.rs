@@ -299,6 +299,7 @@ fn a_pause_fails_with_its_tasks_machine_while_the_attach_still_waits() {
         user,
         function,
         args,
+        labels: Default::default(),
         attempt,
         at,
         pid: None,

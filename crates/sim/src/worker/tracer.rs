@@ -141,6 +141,7 @@ impl Worker {
             ToTracer::Clock { .. }
             | ToTracer::Held { .. }
             | ToTracer::Uncatch(_)
+            | ToTracer::Examine(_)
             | ToTracer::Watch { .. }
             | ToTracer::Take { .. } => {}
             ToTracer::Disarm(step) => self.each_thread(cx, |turn| turn.disarm(step)),

@@ -273,6 +273,7 @@ impl Debugger {
             Command::Switch(which) => self.switch(&which),
             Command::Resume(which) => self.resume(which.as_deref()),
             Command::Jobs => self.list_jobs(),
+            Command::JobsWith(rest) => self.debuggee.listing("jobs", &rest).map(|it| self.screen.show(it)),
             Command::Failures(rest) => {
                 self.debuggee.listing("failures", &rest).map(|it| self.screen.show(it))
             }

@@ -132,6 +132,7 @@ fn describe_catch(CatchPoint { id, spec, taken }: &CatchPoint) -> String {
     let remarks = [
         spec.raises.then(|| " when it raises".into()),
         spec.returns.then(|| " when it returns".into()),
+        spec.slower.map(|limit| format!(" when it has run for {} s", limit.as_secs_f64())),
         spec.condition.as_ref().map(|condition| format!(" if {condition}")),
         (spec.sample != Share::ALL).then(|| format!(", watching {} of the calls", spec.sample.get())),
     ];

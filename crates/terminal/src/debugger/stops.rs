@@ -102,6 +102,9 @@ impl Debugger {
             self.show_candidates(candidates, stop.has_passed_actor);
         }
         self.screen.show(headline(&stop));
+        if stop.reason != Reason::Step && !stop.labels().is_empty() {
+            self.screen.show(Text::new(FAINT, format!("Labels: {}", stop.labels())));
+        }
         if let Reason::Raised(error) = &stop.reason {
             self.screen.show(Text::new(ERROR, error));
             self.show_failure(&stop);

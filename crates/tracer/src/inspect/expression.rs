@@ -6,7 +6,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyString};
 
 use super::display::{exception, shorten, type_name};
-use super::implied::Implied;
+use super::implied::{self, Implied};
 pub(crate) use super::in_place::Failure;
 use super::in_place::{InPlace, Outcome, truth};
 use super::statements;
@@ -70,6 +70,9 @@ impl Expression {
         let mut asks_for_locals = false;
         for word in self.input.text.split(|letter: char| !letter.is_alphanumeric() && letter != '_') {
             asks_for_locals |= word == "locals";
+            if word == implied::LABELS && !names.contains(word)? {
+                names.set_item(word, implied::labels(py, scope)?)?;
+            }
             if let (Some(implied), false) = (&self.implied, names.contains(word)?) {
                 implied.imported(py, word).map(|value| names.set_item(word, value)).transpose()?;
             }

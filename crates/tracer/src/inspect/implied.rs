@@ -4,12 +4,21 @@
 //! is often missing from a frame whose source imports it.
 
 use pyo3::prelude::*;
-use pyo3::types::{PyDict, PyString, PyType};
+use pyo3::types::{IntoPyDict, PyDict, PyString, PyType};
 
 use super::in_place::{Failure, Outcome};
 use super::known::{export, loaded};
-use crate::frames::instance_dict;
+use crate::frames::{Scope, instance_dict};
+use crate::host::host;
 use crate::inspect::known::import;
+
+/// Any expression may use this one.
+pub(super) const LABELS: &str = "__labels__";
+
+pub(super) fn labels<'py>(py: Python<'py>, scope: &Scope) -> PyResult<Bound<'py, PyAny>> {
+    let labels = host().map(|host| host.labels(py, scope.home.thread)).unwrap_or_default();
+    labels.iter().into_py_dict(py).map(Bound::into_any)
+}
 
 pub(crate) struct Implied {
     /// Otherwise the name stands for the class.

@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::attributes::{self, class_attribute};
 use super::display::type_name;
-use super::implied::Implied;
+use super::implied::{self, Implied};
 use super::known::{Scalar, Shield, is_numeric_array};
 use super::members;
 use super::plain::{Budget, Shape, Survey, shape, weight};
@@ -168,6 +168,9 @@ impl<'a, 'py> InPlace<'a, 'py> {
             {
                 return Ok(value);
             }
+        }
+        if name.bind(py) == implied::LABELS {
+            return Ok(implied::labels(py, self.scope)?);
         }
         let implied = self.implied.and_then(|implied| implied.in_place(name.bind(py)));
         implied.unwrap_or_else(|| {

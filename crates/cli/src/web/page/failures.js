@@ -16,6 +16,7 @@ function failureGroup(rows, index) {
       Node: (it) => it.node,
       Attempt: (it) => `${it.attempt}${it.retried ? ", retried" : ""}`,
       Call: call,
+      Labels: labels,
       Error: (it) => it.error,
     }),
   );

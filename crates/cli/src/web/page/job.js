@@ -40,10 +40,10 @@ function tree(all, chosen, choose) {
     rows.replaceChildren(...tasks.slice(top, top + ROWS_DRAWN).map((task, index) => row(task, top + index)));
   };
   // The browser's own search cannot see the other rows.
-  const hint = "Find by call, result, machine or state";
+  const hint = "Find by call, label, result, machine or state";
   const search = Object.assign(tag("input"), { type: "search", size: 40, placeholder: hint, ariaLabel: hint });
   search.oninput = () => {
-    const text = (it) => [call(it), it.node, it.state, it.error, it.result, it.task_id].join("\n").toLowerCase();
+    const text = (it) => [call(it), it.node, it.state, it.error, it.result, it.task_id, ...Object.values(it.labels)].join("\n").toLowerCase();
     tasks = all.filter((it) => text(it).includes(search.value.toLowerCase()));
     element.scrollTop = 0;
     draw();
@@ -66,8 +66,8 @@ async function stackOf(id) {
   return { row, shown: [stacks ?? tag("p.faint", "It is not running."), gaps(answer)] };
 }
 
-async function logsOf(id) {
-  const answer = await ask("logs", id);
+async function logsOf(subject, view = "logs") {
+  const answer = await ask(view, subject);
   const line = (it) => [tag("span.faint", clock(it.time), " "), link(["job", it.job_id, it.task_id], it.node), ` ${it.text}\n`];
   return [answer.lines.length ? tag("pre.logs", answer.lines.map(line)) : tag("p.faint", "No lines are kept."), gaps(answer)];
 }
@@ -77,6 +77,7 @@ function details(task) {
   return [
     tag("h2", task.function),
     tag("p.faint", facts.filter(Boolean).join(" · ")),
+    tag("p", labels(task)),
     tag("pre", call(task), task.ended && `\n→ ${task.error ?? task.result}`),
     tag("h3", "Open it in the debugger"),
     command(task.ended ? `debug --job ${task.task_id}` : `debug --attach ${task.job_id}`),

@@ -1,6 +1,6 @@
 // Shows the view that the address names after its "#".
 
-const VIEWS = new Map(Object.entries({ cluster: clusterView, jobs: jobsView, job: jobView, task: taskView, failures: failuresView }));
+const VIEWS = new Map(Object.entries({ cluster: clusterView, jobs: jobsView, job: jobView, task: taskView, failures: failuresView, search: searchView }));
 const CLUSTER_EVERY_MS = 2000;
 const main = document.querySelector("main");
 let turn = 0;
@@ -29,6 +29,7 @@ function go() {
 addEventListener("hashchange", go);
 document.querySelector("#refresh").onclick = go;
 document.querySelector("#find").onchange = ({ target }) => {
-  if (target.value.trim()) location.hash = `#/job/${encodeURIComponent(target.value.trim())}`;
+  const terms = termsOf(target.value);
+  if (terms.length) location.hash = link([terms.length === 1 && WHOLE_ID.test(terms[0]) ? "job" : "search", ...terms]).hash;
 };
 go();

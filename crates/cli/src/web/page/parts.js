@@ -73,6 +73,17 @@ function call(task) {
   return `${task.function}(${task.args})`;
 }
 
+// Spells out what could hide text or reorder it.
+function visible(text) {
+  return text.replace(/[\p{Cc}\u202a-\u202e\u2066-\u2069]/gu, (it) => `\\u${it.charCodeAt(0).toString(16).padStart(4, "0")}`);
+}
+
+// Each leads to all that has it.
+function labels(row) {
+  const terms = Object.entries(row.labels).map(([key, value]) => `${key}=${value}`);
+  return terms.map((term) => link(["search", term], tag("bdi.label", visible(term))));
+}
+
 function command(words) {
   return tag("pre.command", `hopstep ${words}`);
 }

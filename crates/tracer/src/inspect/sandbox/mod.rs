@@ -107,7 +107,8 @@ impl Aside {
         crate::alarm::after(Duration::ZERO, move || take(self.answer()));
     }
 
-    fn answer<T: DeserializeOwned>(&mut self) -> Option<T> {
+    /// A copy ends with the thread that has forked it, so one that is about to end must wait here.
+    pub fn answer<T: DeserializeOwned>(&mut self) -> Option<T> {
         wire::decode_one::<Answer<T>>(&self.0.receive(Instant::now(), TIME_LIMIT, false).ok()??).ok()?.ok()
     }
 }

@@ -1,0 +1,30 @@
+// All that the nodes have with some labels, or whose id begins so. The nodes do the search, so no listing's limit hides a match.
+
+const WHOLE_ID = /^[0-9a-f]{16}-[0-9a-f]+$/;
+
+// Quotes keep a value's spaces.
+function termsOf(text) {
+  return (text.match(/(?:[^\s"]|"[^"]*")+/g) ?? []).map((it) => it.replaceAll('"', "")).filter(Boolean);
+}
+
+function searchView(...terms) {
+  const subject = JSON.stringify(terms);
+  const jobs = async (view, columns) => table((await ask(view, subject)).jobs, columns);
+  const failures = async () => {
+    const answer = await ask("failed", subject);
+    const columns = { ...JOB_COLUMNS, When: (it) => clock(it.time), Error: (it) => it.error };
+    return [table(answer.failures, columns), gaps(answer)];
+  };
+  return [
+    tag("h1", "Search: ", terms.map((it) => tag("bdi.label", visible(it)))),
+    tag("p.faint", "Each term is KEY=VALUE, a label's whole value, or the start of an id. All must hold."),
+    tag("h2", "Running"),
+    part(jobs("running", RUNNING_COLUMNS)),
+    tag("h2", "Recorded"),
+    part(jobs("finished", RECORDED_COLUMNS)),
+    tag("h2", "Failures"),
+    part(failures()),
+    tag("h2", "Logs"),
+    part(logsOf(subject, "logged")),
+  ];
+}
