@@ -23,7 +23,7 @@ static IS_RUNNING: AtomicBool = AtomicBool::new(false);
 pub(super) fn confine(py: Python<'_>) -> PyResult<()> {
     // A later import may need the client's files on disk.
     if let Some(bundle) = crate::bundle::installed_bundle() {
-        bundle.call_method0(py, "write")?;
+        bundle.call_method1(py, "write", (false,))?;
     }
     py.import("sys")?.setattr("dont_write_bytecode", true)?;
     // SAFETY: Python's lock is held, and the hook lives for good.
