@@ -42,7 +42,9 @@ def test_a_library_is_not_imported_again_after_a_deploy_or_an_eviction(
     importers, make_cluster, write_script, tmp_path
 ):
     def deploy(version):
-        own = f"import os\nVERSION = {version}\nopen({str(tmp_path)!r} + f'/own{{os.getpid()}}', 'a')"
+        own = (
+            f"import os\nVERSION = {version}\nopen({str(tmp_path)!r} + f'/own{{os.getpid()}}', 'a')"
+        )
         write_script(own, f"v{version}/prices.py")
         script = write_script(SERVICE, f"v{version}/service.py")
         said, worker, server = map(int, run_script(script, cluster=cluster).stdout.split())
