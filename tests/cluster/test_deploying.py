@@ -26,6 +26,8 @@ from support import (
 )
 
 MANIFEST = (ROOT / "deploy/kubernetes.yaml").read_text()
+SPOT_MANIFEST = (ROOT / "deploy/kubernetes-spot.yaml").read_text()
+SPOT = "hopstep-spot-7d4b9c-x2k8p"
 NAMES = [f"hopstep-{it}" for it in range(5)]
 PATH = os.path.dirname(sys.executable) + os.pathsep + os.environ["PATH"]
 
@@ -35,6 +37,7 @@ class Pods:
         self.dir, self.stack, self.running = folder, stack, {}
         self.addresses = {name: (self._reserve(), self._reserve()) for name in NAMES}
         listed = [f"--node={name}={it[0]}" for name, it in self.addresses.items()]
+        self.addresses[SPOT] = self._reserve(), self._reserve()
         mount = re.search(r"name: witness, mountPath: (\S+)", MANIFEST)[1]
         assert f"--witness {mount} " in (ROOT / "docs/deploying.md").read_text()
         listed.append(f"--witness={folder}/share")
@@ -53,14 +56,16 @@ class Pods:
 
     def start(self, *names):
         for name in names:
-            script = textwrap.dedent(re.search(r"- \|\n(.*?)\n +env:", MANIFEST, re.DOTALL)[1])
+            manifest = SPOT_MANIFEST if name == SPOT else MANIFEST
+            host = "$POD_IP" if name == SPOT else "$POD.hopstep.$NAMESPACE.svc"
+            script = textwrap.dedent(re.search(r"- \|\n(.*?)\n +env:", manifest, re.DOTALL)[1])
             (self.dir / name).mkdir(exist_ok=True)
             for theirs, ours in {
                 "/etc/hopstep": self.dir / "secret",
                 "/run/hopstep": self.dir / name,
                 "/var/lib/hopstep": self.dir / name,
                 "0.0.0.0:7411": self.addresses[name][0],
-                "$POD.hopstep.$NAMESPACE.svc:7411": self.addresses[name][0],
+                f"{host}:7411": self.addresses[name][0],
                 "0.0.0.0:9411": self.addresses[name][1],
             }.items():
                 assert theirs in script
@@ -105,6 +110,9 @@ def test_the_stateful_set_founds_its_cluster_once(tmp_path):
         result = job.result(PATIENCE)
         hopstep.shutdown()
         assert status()["witness"]
+        pods.start(SPOT)
+        eventually(lambda: pods.passes(SPOT, "readiness"), timeout=60)
+        eventually(lambda: [it["name"] for it in status()["nodes"] if not it["may_vote"]] == [SPOT])
 
         pods.kill()
         shutil.rmtree(tmp_path / "hopstep-0")

@@ -111,3 +111,16 @@ def test_a_slow_leader_hands_over(make_cluster):
             pytest.skip("this machine is so busy that no voter is quick")
         pytest.fail(f"{slow} still leads")
     eventually(lambda: status(cluster)["leader"] not in (slow, None))
+
+
+def test_status_warns_of_a_cluster_file_that_lists_one_zone(make_cluster):
+    cluster = make_cluster(4, 1, zones=2, connect=False)
+    whole, file = json.loads((cluster.dir / "cluster.json").read_text()), cluster.dir / "part.json"
+
+    def printed(*names):
+        listed = [node for node in whole["nodes"] if node["name"] in names]
+        file.write_text(json.dumps(whole | {"nodes": listed}))
+        return run_hopstep("status", cluster=file).stdout
+
+    assert "The cluster file lists only zone z1" in printed("n2", "n3")
+    assert "lists only" not in printed("n1", "n2")

@@ -145,6 +145,22 @@ def test_every_answer_is_right_through_the_loss_of_a_zone():
     assert [event.split()[3] for event in report["events"]] == ["n0,", "n1,"]
 
 
+def test_a_deploy_beside_spot_machines_fails_no_job_and_is_counted():
+    options = ["--nodes", 4, "--workers", 1, "--rate", 300, "--duration", 7, "--sessions", 0]
+    report = bench(*options, "--generators", 1, "--beside", "table", "--deploy", 1, "--spot", 1)
+    assert report["correct"] and report["restart"]["count"] == 1
+    assert report["job"]["count"] == pytest.approx(300 * 7 / 17, rel=0.3)
+    assert re.fullmatch(r"[\d.]+ s: spot[01] went, and spot2 started", report["events"][0])
+    assert report["after_deploy"] == report["after_spot"]
+    assert report["after_spot"]["worst_p99_ms"] == report["job_p99_ms_by_second"][6]
+    counts = report["footprint"]
+    old, new = counts["clients"]
+    assert all(1 <= it["reached"] <= 5 and it["allowed"] == 8 for it in (old, new))
+    assert 2 <= counts["copies"] - counts["repeated_copies"] <= 2 * 5
+    assert 0 < counts["new_processes_since_event"] <= counts["new_processes"]
+    assert all(f"\n{row} " in render(report) for row in ("Deploy", "Spot", "Reach", "Copies"))
+
+
 def test_shards_start_together_and_merge(shared_cluster, tmp_path):
     options = [*LIGHT, "--rate", 800, "--duration", 2, "--sessions", 0]
     options += ["--start-at", time.time() + 15]

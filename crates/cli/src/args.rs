@@ -158,6 +158,9 @@ pub struct NodeArgs {
     /// Start a new cluster. Give it to one node, on its first start only
     #[arg(long)]
     pub found: bool,
+    /// Never give this node a vote. It is for spot machines
+    #[arg(long, conflicts_with = "found")]
+    pub no_vote: bool,
     /// Go on from the newest store, without the missing voters. A waiting node's log has the token
     #[arg(long, value_name = "TOKEN", value_parser = token)]
     pub accept_data_loss: Option<u32>,

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use hopstep_net::{Cluster, Event, Net};
+use hopstep_control::voters_for;
+use hopstep_net::{Cluster, Event, Net, NodeAddress};
 use hopstep_node::admin;
 use hopstep_protocol::timing::SUSPECT_AFTER;
 use hopstep_protocol::{Member, PeerId};
@@ -26,6 +27,9 @@ pub struct Status {
     leader: Option<String>,
     saving_waits: Option<SavingWaits>,
     witness: Option<PathBuf>,
+    /// The nodes of the cluster file.
+    #[serde(skip)]
+    listed: Vec<NodeAddress>,
 }
 
 #[cfg(feature = "debugger")]
@@ -59,6 +63,8 @@ struct Row {
     version: Option<String>,
     left: bool,
     fenced: bool,
+    may_vote: bool,
+    quarantined: bool,
 }
 
 pub async fn status(args: StatusArgs, cluster: Option<&Path>) -> Result<()> {
@@ -78,7 +84,8 @@ pub async fn warn_if_saving_waits(cluster: Option<&Path>) -> Result<()> {
 
 pub async fn read(cluster_file: &Path) -> Result<Status> {
     let cluster = Cluster::load(cluster_file)?;
-    visit(&cluster, &cluster.load_credential()?, gather).await
+    let status = visit(&cluster, &cluster.load_credential()?, gather).await?;
+    Ok(Status { listed: cluster.nodes, ..status })
 }
 
 async fn gather(net: &mut Net) -> Result<Status> {
@@ -101,6 +108,8 @@ async fn gather(net: &mut Net) -> Result<Status> {
         version: given(&member.version),
         left: member.left,
         fenced: !member.is_unfenced,
+        may_vote: !member.never_votes,
+        quarantined: member.quarantine().is_some() && !group_status.voters.contains(&member.name),
     };
     let mut nodes: Vec<_> = net.members().filter(|it| it.incarnation > 0).map(row).collect();
     // Shorter names first, so that n2 comes before n10.
@@ -113,6 +122,7 @@ async fn gather(net: &mut Net) -> Result<Status> {
     Ok(Status {
         nodes,
         saving_waits,
+        listed: Vec::new(),
         witness: group_status.witness,
         leader: group_status.leader.filter(|_| group_status.has_lease),
     })
@@ -141,11 +151,49 @@ fn zone_with_majority(nodes: &[Row]) -> Option<&str> {
     voters.iter().flatten().copied().find(has_majority)
 }
 
+/// The zone whose loss would leave a new client no node to call, though others are up.
+fn only_listed_zone(status: &Status) -> Option<&str> {
+    let zone_of = |listed: &NodeAddress| {
+        let node = status.nodes.iter().find(|it| it.name == listed.name || it.address == listed.address);
+        node.map(|it| it.zone.as_deref())
+    };
+    let mut zones = status.listed.iter().filter_map(zone_of);
+    let first = zones.next()?;
+    let has_others = status.nodes.iter().any(|it| it.state == "up" && it.zone.as_deref() != first);
+    first.filter(|_| has_others && zones.all(|zone| zone == first))
+}
+
+/// As "n3 and 2 more".
+fn some_of<'a>(mut nodes: impl Iterator<Item = &'a Row>) -> Option<String> {
+    let first = &nodes.next()?.name;
+    Some(match nodes.count() {
+        0 => first.clone(),
+        more => format!("{first} and {more} more"),
+    })
+}
+
+fn notes_on_votes(nodes: &[Row]) -> String {
+    let (mut text, up) = (String::new(), || nodes.iter().filter(|node| node.state == "up"));
+    if let Some(names) = some_of(up().filter(|node| node.voter && !node.may_vote)) {
+        text += &format!("\nDespite --no-vote, a vote stays on {names} until another node can take it.");
+    }
+    let (voters, electable) =
+        (nodes.iter().filter(|it| it.voter).count(), up().filter(|it| it.may_vote).count());
+    if voters_for(up().count()) > voters.max(voters_for(electable)) {
+        text += &format!(
+            "\nOnly {electable} of the nodes may vote, so saved jobs are on {voters} disk(s). With five they outlast the loss of any two."
+        );
+    }
+    text
+}
+
 fn text(status: &Status) -> String {
     let has_zones = status.nodes.iter().any(|node| node.zone.is_some());
     let rows = status.nodes.iter().map(|node| {
         let leads = status.leader.as_ref() == Some(&node.name);
-        let part = [(leads, "leader"), (node.voter, "voter")].into_iter().find(|(plays, _)| *plays);
+        let part = [(leads, "leader"), (node.voter, "voter"), (!node.may_vote, "no-vote")]
+            .into_iter()
+            .find(|(plays, _)| *plays);
         let (slots, pid) =
             (if node.draining { "draining".into() } else { node.workers.to_string() }, node.pid.to_string());
         let part = part.map_or("-", |(_, part)| part);
@@ -160,15 +208,24 @@ fn text(status: &Status) -> String {
             "\nZone {zone} has most of the voters, so its loss would stop saving. Three zones of two nodes each avoid that."
         );
     }
+    if let Some(zone) = only_listed_zone(status) {
+        text += &format!(
+            "\nThe cluster file lists only zone {zone}, so without it no new client or node could connect. List nodes of each zone."
+        );
+    }
+    text += &notes_on_votes(&status.nodes);
+    if let Some(names) = some_of(status.nodes.iter().filter(|node| node.quarantined)) {
+        text += &format!(
+            "\nIn quarantine, for falling silent again and again: {names}. Such a node joins once its link is steady, or it is restarted."
+        );
+    }
     for Row { name, .. } in status.nodes.iter().filter(|node| node.behind) {
         text += &format!("\nThe store on {name} has not caught up. If that lasts, see its log and its disk.");
     }
     let unfenced = status.nodes.iter().filter(|node| node.state == "up" && !node.fenced);
-    if let [first, others @ ..] = &Vec::from_iter(unfenced)[..] {
-        let others = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+    if let Some(names) = some_of(unfenced) {
         text += &format!(
-            "\nThere is no fence on {}{others}, where ptrace is refused: code that a worker repeats can destroy files.",
-            first.name
+            "\nThere is no fence on {names}, where ptrace is refused: code that a worker repeats can destroy files."
         );
     }
     if status.leader.is_none() {

@@ -160,6 +160,8 @@ pub enum Error {
          give them empty data folders"
     )]
     RestoredBesideCluster,
+    #[error("a restored folder starts a new cluster, whose first node must vote: start it without --no-vote")]
+    RestoredWithoutVote,
     #[error(
         "by the clocks, {} names a later restore than this folder's. Start that one's nodes. Or, to give it up with \
          all that it has saved, put its data folders away and remove \"replaces\" from every cluster file",

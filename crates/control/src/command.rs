@@ -121,7 +121,7 @@ pub enum Command {
     Drained(PeerId),
     /// A `Drained` that an operator ordered. From format 7.
     Retired(PeerId),
-    /// An `Evict` of which some were not seen to have ended. From format 7.
+    /// As formats 7 and 8 wrote it: an `Evict` of which some were not seen to have ended.
     EvictSilent {
         peers: Vec<PeerId>,
         silent: Vec<PeerId>,
@@ -134,6 +134,13 @@ pub enum Command {
         command: Option<Box<Command>>,
     },
     Witness(WitnessChange),
+    /// An `EvictSilent` that counts flaps. From format 9.
+    EvictAndCount {
+        peers: Vec<PeerId>,
+        silent: Vec<PeerId>,
+        /// The silent ones that had only lately joined.
+        brief: Vec<PeerId>,
+    },
 }
 
 impl Command {

@@ -114,11 +114,12 @@ impl Crowd {
         connection
     }
 
-    async fn join(&self, index: usize) -> Arc<StandIn> {
+    /// Also gives the version of its first roster, and its place among the joiners.
+    async fn enter(&self, index: usize) -> (Member, u64, Connection) {
         // It does not listen, so it gives an address that the leader does not try.
         let me = member(index, self.leader().life.config.me.address.clone(), "/var/lib/hopstep".into());
-        let roster = loop {
-            let welcome = self
+        loop {
+            let mut connection = self
                 .dial(
                     self.leader(),
                     false,
@@ -130,22 +131,28 @@ impl Crowd {
                         is_directed: true,
                     })),
                 )
-                .await
-                .recv()
                 .await;
+            let mut welcome = connection.recv().await;
+            while let Ok(Welcome::Queued(_)) = welcome {
+                welcome = connection.recv().await;
+            }
             match welcome {
-                Ok(Welcome::Joined { roster, .. }) => break roster,
+                Ok(Welcome::Joined { roster, .. }) => return (me, roster.version, connection),
                 _ => sleep(BEAT_EVERY).await,
             }
-        };
-        let stand_in = Arc::new(StandIn { seen: roster.version.into(), ..StandIn::default() });
+        }
+    }
+
+    async fn dial_to_beat(&self, voter: &Control, by_socket: bool, me: &Member) -> Connection {
+        let service = Service::Heartbeat { name: me.name.clone(), peer: me.peer };
+        self.dial(voter, by_socket, Purpose::Replica(None, voter.life.raft_node, service)).await
+    }
+
+    async fn join(&self, index: usize) -> Arc<StandIn> {
+        let (me, version, _place) = self.enter(index).await;
+        let stand_in = Arc::new(StandIn { seen: version.into(), ..StandIn::default() });
         for (raft_node, voter) in self.voters.iter().enumerate() {
-            let service = Service::Heartbeat { name: me.name.clone(), peer: me.peer };
-            let link = self.dial(
-                voter,
-                raft_node == 0 && index < WITH_SOCKETS,
-                Purpose::Replica(None, voter.life.raft_node, service),
-            );
+            let link = self.dial_to_beat(voter, raft_node == 0 && index < WITH_SOCKETS, &me);
             tokio::spawn(beat(stand_in.clone(), link.await));
         }
         stand_in
@@ -217,4 +224,38 @@ async fn a_crowd_joins_rests_and_loses_a_twentieth() {
     let (began, (lost, left)) = (now().await, nodes.split_at(size.div_ceil(20)));
     lost.iter().for_each(|node| node.is_frozen.store(true, Relaxed));
     crowd.report("5% fall silent", began, left, size + 1 - lost.len()).await;
+}
+
+#[tokio::test]
+async fn a_voter_whose_listener_is_late_evicts_a_silent_node_and_not_one_that_may_be_calling() {
+    let (credential, folder) = (node_credential(), tempfile::tempdir().unwrap());
+    let (voter, _listener) = start_node(0, folder.path(), &credential, &mut Vec::new());
+    let crowd = Crowd { voters: vec![voter], credential };
+    let voter = &crowd.voters[0];
+    let is_member =
+        |name| voter.life.supervisor.replica().unwrap().store.machine.roster().living(name).is_some();
+    let until = async |holds: &dyn Fn() -> bool| {
+        let began = Instant::now();
+        while !holds() {
+            assert!(began.elapsed() < Duration::from_secs(60));
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    until(&|| voter.has_lease()).await;
+    let (release, released) = std::sync::mpsc::channel::<()>();
+    voter.life.listener.spawn(async move { released.recv() });
+    let mut links = Vec::new();
+    for index in [1, 2] {
+        let (me, ..) = crowd.enter(index).await;
+        let mut link = crowd.dial_to_beat(voter, false, &me).await;
+        let beat = Beat { seen: 0, guests: None, wants_guests: false, silences: Vec::new() };
+        link.send(beat).await.unwrap();
+        while !matches!(link.recv().await.unwrap(), Pulse::Ack { .. }) {}
+        // The first has lost its connection, and was last heard before the second.
+        links.extend((index == 2).then_some(link));
+    }
+    until(&|| !is_member("n2")).await;
+    assert!(is_member("n1"));
+    drop(release);
+    until(&|| !is_member("n1")).await;
 }

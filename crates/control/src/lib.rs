@@ -34,6 +34,7 @@ use hopstep_protocol::{Guest, PeerId, Silence};
 use interim::InterimChange;
 use life::Life;
 pub use member::boot_time;
+pub use roster::voters_for;
 use store::{Notes, Store};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
@@ -71,7 +72,7 @@ impl Control {
     /// Starts a thread that founds or joins the cluster, and keeps trying until it has. Needs no runtime.
     pub fn start(config: Config, incoming: Incoming) -> Result<(Self, Events), Error> {
         let (teller, events) = mpsc::unbounded_channel();
-        let life = Arc::new(Life::new(config, teller)?);
+        let life = Arc::new(Life::new(config, teller, incoming.listener())?);
         let path = life.path(STORE);
         let store =
             Store::open_sound(&path, life.has_fellow_voters()).map_err(|why| Error::Store { path, why })?;
@@ -176,7 +177,7 @@ impl Control {
         let roster = self.life.roster.borrow();
         let votes = |raft_node| roster.raft_membership.voter_ids().any(|voter| voter == raft_node);
         let leads = self.life.leader_id() == Some(self.life.raft_node);
-        let mut staying = roster.live().filter(|record| !record.member.is_draining());
+        let mut staying = roster.live().filter(|record| record.member.can_take_vote());
         let can_succeed = |record: &roster::Record| leads || !votes(command::raft_id_of(&record.member.name));
         self.has_lease() && votes(self.life.raft_node) && staying.any(can_succeed)
     }
@@ -185,7 +186,7 @@ impl Control {
     pub fn must_hand_on_vote(&self) -> bool {
         let roster = self.life.roster.borrow();
         let votes = |raft_node| roster.raft_membership.voter_ids().any(|voter| voter == raft_node);
-        let mut staying = roster.live().filter(|record| !record.member.is_draining());
+        let mut staying = roster.live().filter(|record| record.member.can_take_vote());
         votes(self.life.raft_node)
             && replica::needs_leavers(&roster)
             && staying.any(|record| !votes(command::raft_id_of(&record.member.name)))
@@ -196,7 +197,7 @@ impl Control {
         let roster = self.life.roster.borrow();
         roster.raft_membership.voter_ids().any(|voter| voter == self.life.raft_node)
             && replica::needs_leavers_stores(&roster)
-            && roster.records.values().any(|it| !it.member.left && it.member.slots > 0)
+            && roster.records.values().any(|it| replica::is_to_stay(&it.member))
             // Once most voters have been stopped on purpose, the whole cluster is stopping.
             && command::is_majority(&roster.raft_membership, |voter| {
                 let name = roster.raft_membership.get_node(&voter).map(|it| &it.name);

@@ -62,12 +62,18 @@ pub struct Life {
     /// The replicas that have looked for a leader, and when each last did so with a sealed store.
     sightings: Mutex<HashMap<RaftNodeId, (String, Option<Instant>)>>,
     events: mpsc::UnboundedSender<Event>,
+    /// The thread that shakes callers' hands.
+    pub listener: Handle,
     /// From when this node first has a replica.
     pub beat_thread: Mutex<Option<Runtime>>,
 }
 
 impl Life {
-    pub fn new(config: Config, events: mpsc::UnboundedSender<Event>) -> Result<Self, Error> {
+    pub fn new(
+        config: Config,
+        events: mpsc::UnboundedSender<Event>,
+        listener: Handle,
+    ) -> Result<Self, Error> {
         let known = Known::read(&config.data_dir.join(FOLDER).join(VOTERS_FILE));
         let authority = config.credential.authority();
         let witness = config.cluster_file.as_ref().map(|file| Cluster::witness_for(file, &authority));
@@ -94,6 +100,7 @@ impl Life {
             superseded: watch::Sender::default(),
             sightings: Mutex::default(),
             events,
+            listener,
             beat_thread: Mutex::default(),
         })
     }
@@ -341,14 +348,18 @@ impl Life {
             serve::spawn(self, far);
             near
         } else {
-            let stream =
-                hopstep_net::dial(address, &self.config.credential).await.map_err(|why| match why {
-                    hopstep_net::Error::Refused { .. } => {
-                        io::Error::new(io::ErrorKind::PermissionDenied, why)
-                    }
-                    hopstep_net::Error::Unreachable { ref source, .. } => io::Error::new(source.kind(), why),
-                    _ => io::Error::other(why),
-                })?;
+            // A node with a store may be needed for a majority.
+            let can_wait =
+                matches!(purpose, Purpose::Join(_) | Purpose::News(..)) && self.supervisor.store().is_none();
+            let stream = match can_wait {
+                true => hopstep_net::dial_patiently(address, &self.config.credential).await,
+                false => hopstep_net::dial(address, &self.config.credential).await,
+            };
+            let stream = stream.map_err(|why| match why {
+                hopstep_net::Error::Refused { .. } => io::Error::new(io::ErrorKind::PermissionDenied, why),
+                hopstep_net::Error::Unreachable { ref source, .. } => io::Error::new(source.kind(), why),
+                _ => io::Error::other(why),
+            })?;
             Connection::Remote(stream.into())
         };
         connection.send(Hello { cluster: self.cluster(), purpose }).await?;

@@ -21,7 +21,7 @@ const DEDICATED_FROM_NODES: usize = 100;
 /// Dedicating the voters may cost a cluster one slot in this many.
 const SLOTS_FOR_ONE_DEDICATED: u64 = 20;
 
-/// How many voters a cluster of this many live nodes calls for.
+/// How many voters a cluster calls for that has this many live nodes which may vote.
 pub fn voters_for(nodes: usize) -> usize {
     match nodes {
         0..=2 => 1,
@@ -161,7 +161,25 @@ impl Roster {
 
     pub fn is_complete(&self) -> bool {
         let ready = self.live().filter(|record| self.ready.contains(&record.member.peer));
-        ready.count() >= voters_for(self.live_count())
+        ready.count() >= voters_for(self.electable())
+    }
+
+    /// How many live nodes may vote, up to the most that can.
+    pub fn electable(&self) -> usize {
+        self.live().filter(|record| !record.member.never_votes).take(MOST_VOTERS).count()
+    }
+
+    /// Gives nodes with no vote a seniority while too few have one.
+    pub fn promote(&mut self, index: u64) {
+        let is_senior = |it: &&Record| it.member.seniority().is_some();
+        while self.live().filter(is_senior).take(Member::SENIORS).count() < Member::SENIORS
+            && let juniors = self.live().filter(|it| it.member.never_votes && !is_senior(it))
+            && let Some(next) = juniors.min_by_key(|it| it.member.number).map(|it| it.member.peer)
+        {
+            self.lives += 1;
+            let number = Some(self.lives);
+            self.change(&[next], index, |it| it.member.promoted_at = number);
+        }
     }
 
     /// Starts a life, and returns the one that its name had before.
@@ -171,6 +189,7 @@ impl Roster {
             return None;
         }
         member.incarnation = before.map_or(1, |before| before.incarnation + 1);
+        member.flaps = before.filter(|it| it.may_run_on && it.pid == member.pid).map_or(0, |it| it.flaps);
         let is_restart = before.is_some_and(|before| before.left || before.slots == 0);
         member.former_size =
             before.and_then(|it| match it.size() > member.slots || it.memory > member.memory {

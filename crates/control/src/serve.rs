@@ -38,7 +38,7 @@ async fn serve(life: &Arc<Life>, mut connection: Connection) -> io::Result<()> {
     let Hello { cluster, purpose } = within(HELLO_WITHIN, connection.recv()).await?;
     let is_foreign = cluster.zip(life.cluster()).is_some_and(|(theirs, ours)| theirs != ours);
     match purpose {
-        Purpose::Join(joiner) => connection.send(Box::pin(welcome(life, cluster, *joiner)).await?).await,
+        Purpose::Join(joiner) => Box::pin(welcome(life, cluster, *joiner, connection)).await,
         Purpose::Recover { asker, is_sealed } => {
             if cluster.is_some() && !is_foreign {
                 life.note_sighting(&asker.name, asker.address, is_sealed);
@@ -94,13 +94,20 @@ fn next_group(life: &Life, group: GroupId, is_foreign: bool) -> Option<(ClusterI
     life.cluster().zip(stored.or_else(|| whole(&life.roster.borrow())))
 }
 
-async fn welcome(life: &Life, from: Option<ClusterId>, joiner: Joiner) -> io::Result<Welcome> {
+async fn welcome(
+    life: &Life,
+    from: Option<ClusterId>,
+    joiner: Joiner,
+    mut connection: Connection,
+) -> io::Result<()> {
     let (mut backoff, mut waited) = (Backoff::default(), Duration::ZERO);
     while waited < HOLD_JOIN_FOR {
         let is_stranded = life.is_stranded();
         let interim = life.interim.borrow().clone().filter(|_| !is_stranded);
         let elsewhere = match interim.unwrap_or_else(|| life.supervisor.clone()).replica() {
-            Some(replica) if replica.raft.is_leader() => return replica.admit(from, joiner).await,
+            Some(replica) if replica.raft.is_leader() => {
+                return replica.admit(from, joiner, connection).await;
+            }
             // One that is no longer a replica hears from no leader, though its store may still be open.
             Some(replica) if is_stranded || !life.has_joined() || life.is_replica() => {
                 replica.leader_elsewhere().map(|(_, address)| address)
@@ -109,7 +116,7 @@ async fn welcome(life: &Life, from: Option<ClusterId>, joiner: Joiner) -> io::Re
             _ => life.leader_id().and_then(|raft_node| life.address_of(raft_node)),
         };
         if let Some(address) = elsewhere {
-            return Ok(Welcome::AskAt(address));
+            return connection.send(Welcome::AskAt(address)).await;
         }
         let pause = backoff.next_pause();
         tokio::time::sleep(pause).await;

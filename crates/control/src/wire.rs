@@ -34,7 +34,7 @@ pub struct Hello {
 
 #[derive(Serialize, Deserialize)]
 pub enum Purpose {
-    /// Answered by a `Welcome`.
+    /// Answered by a `Welcome`. After `Joined`, the joiner hangs up once it has its lease.
     Join(Box<Joiner>),
     /// From a founder, or a replica with no leader. Answered by a `ReplicaStatus`; a `Floor` may follow,
     /// with any `Handover`.
@@ -112,6 +112,10 @@ pub enum Welcome {
     LeftBehind,
     /// What has to be mended first.
     NotYet(String),
+    /// Others are ahead of it. Another `Welcome` follows within about this time.
+    Queued(Duration),
+    /// It must answer each of these for this long. Another `Welcome` follows each answer.
+    Quarantined(Duration),
 }
 
 /// How far the group is known to have got. A node takes no part in Raft until it has one.
@@ -128,6 +132,7 @@ pub struct Floor {
 pub struct ReplicaStatus {
     pub name: String,
     pub peer: PeerId,
+    pub never_votes: bool,
     pub cluster: Option<ClusterId>,
     pub disk: Option<Disk>,
     /// The clusters that its own was restarted from.
@@ -202,6 +207,8 @@ pub enum Pulse {
     /// Answers a beat. If it vouches, this voter will not condemn the sender before its lease ends.
     Ack {
         vouches: bool,
+        /// The next answer may take long, and a new connection would take longer.
+        is_swamped: bool,
     },
     News(Box<Roster>),
     /// As `News::Moved`. Nothing follows it.
@@ -233,6 +240,7 @@ pub struct Progress {
     pub is_installing: bool,
     /// How late its timers have lately fired.
     pub lateness: Duration,
+    pub is_swamped: bool,
     /// While saving waits for the witness: it can read that.
     pub reaches_witness: bool,
 }

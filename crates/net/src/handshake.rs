@@ -7,11 +7,13 @@ use std::time::Duration;
 use hopstep_protocol::survey::CancelOrder;
 use hopstep_protocol::{GuestKind, Member, PeerId, wire};
 use rustls::pki_types::ServerName;
+use rustls::server::Acceptor;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio::sync::Mutex;
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
 
 use crate::credential::{Credential, Holder, SERVER_NAME};
 use crate::error::Error;
@@ -22,6 +24,10 @@ pub(crate) const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
 /// A stream's caller may have another address to try. Giving up at this stage wastes nothing of the far
 /// side's, while giving up on a handshake makes a crowd larger.
 const REACH_WITHIN: Duration = Duration::from_millis(2500);
+/// Offered as a TLS protocol by a caller that can wait, so the listener knows that before it has done any work.
+const CAN_WAIT: &[u8] = b"hopstep-can-wait";
+/// Such a caller is then turned away, as it would give up in the middle of its handshake.
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
 const MAX_HELLO_BYTES: usize = 1024;
 /// By itself, rustls asks the kernel for only 4 KiB at a time.
 const READ_BYTES: usize = 32 << 10;
@@ -41,6 +47,14 @@ pub(crate) enum Hello {
         nonce: u64,
         kind: GuestKind,
     },
+    /// A `Stream` whose handshake comes after all others.
+    PatientStream,
+}
+
+impl Hello {
+    pub fn is_stream(self) -> bool {
+        matches!(self, Self::Stream | Self::PatientStream)
+    }
 }
 
 /// The answer to a hello is a `Result` of these two. A stream's welcome is `()`.
@@ -77,10 +91,12 @@ pub(crate) async fn connect<W: DeserializeOwned>(
 ) -> Result<(Socket, W), Error> {
     let attempt = async {
         let name = ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?;
-        let reach_within = if matches!(hello, Hello::Stream) { REACH_WITHIN } else { HANDSHAKE_WITHIN };
+        let reach_within = if hello.is_stream() { REACH_WITHIN } else { HANDSHAKE_WITHIN };
         let reached = tokio::time::timeout(reach_within, tcp::connect(&address)).await;
         let tcp = buffered(reached.map_err(|_| io::ErrorKind::HostUnreachable)??)?;
-        let mut socket = TlsConnector::from(credential.client.clone()).connect(name, tcp).await?.into();
+        let offers = Vec::from_iter(matches!(hello, Hello::PatientStream).then(|| CAN_WAIT.to_vec()));
+        let connector = TlsConnector::from(credential.client.clone());
+        let mut socket = connector.with_alpn(offers).connect(name, tcp).await?.into();
         write(&mut socket, &(wire::VERSION, hello)).await?;
         let answer = postcard::from_bytes(&read(&mut socket, MAX_FRAME_BYTES).await?).map_err(malformed)?;
         io::Result::Ok((socket, answer))
@@ -105,9 +121,19 @@ pub(crate) struct Accepted {
     pub hello: Hello,
 }
 
-pub(crate) async fn accept(tcp: TcpStream, credential: &Credential) -> io::Result<Accepted> {
-    let mut socket: Socket =
-        TlsAcceptor::from(credential.server.clone()).accept(buffered(tcp)?).await?.into();
+/// Callers that can wait take turns in `line`, and between two of them all other tasks of the thread run.
+pub(crate) async fn accept(
+    tcp: TcpStream,
+    credential: &Credential,
+    line: &Mutex<()>,
+) -> io::Result<Accepted> {
+    let start = LazyConfigAcceptor::new(Acceptor::default(), buffered(tcp)?).await?;
+    if start.client_hello().alpn().is_some_and(|mut offers| offers.any(|it| it == CAN_WAIT)) {
+        let turn = tokio::time::timeout(LONGEST_WAIT, line.lock()).await;
+        let _turn = turn.map_err(|_| io::ErrorKind::ConnectionReset)?;
+        tokio::task::yield_now().await;
+    }
+    let mut socket: Socket = start.into_stream(credential.server.clone()).await?.into();
     let certificate = socket.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let holder =
         certificate.and_then(|it| Holder::of(it)).ok_or_else(|| malformed("a certificate names no user"))?;
@@ -175,6 +201,32 @@ mod tests {
         let socket =
             TlsConnector::from(guest.client.clone()).connect(SERVER_NAME.try_into().unwrap(), tcp).await;
         (Net::node(NODE, listener), socket.unwrap().into(), guest)
+    }
+
+    #[tokio::test]
+    async fn a_caller_passes_a_crowd_that_can_wait() {
+        const CROWD: usize = 100;
+        let identity = Identity { user: "node".into(), role: Role::Node };
+        let credential = Authority::create().unwrap().issue(&identity).unwrap();
+        let door = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (line, mut served) = (std::sync::Arc::<Mutex<()>>::default(), tokio::task::JoinSet::new());
+        let mut sockets = Vec::new();
+        for hello in [Hello::PatientStream; CROWD].into_iter().chain([Hello::Stream]) {
+            let address = door.local_addr().unwrap().to_string();
+            tokio::spawn(connect::<()>(address, credential.clone(), hello));
+            let (tcp, _) = door.accept().await.unwrap();
+            tcp.readable().await.unwrap();
+            sockets.push(tcp);
+        }
+        for tcp in sockets {
+            let (line, credential) = (line.clone(), credential.clone());
+            served.spawn(async move { accept(tcp, &credential, &line).await.unwrap().hello });
+        }
+        let mut ahead = 0;
+        while let Hello::PatientStream = served.join_next().await.unwrap().unwrap() {
+            ahead += 1;
+        }
+        assert!(ahead < CROWD / 10, "{ahead}");
     }
 
     #[tokio::test]

@@ -54,6 +54,6 @@ pub use error::Error;
 pub use event::{Asker, Counters, Event};
 pub use listener::{Incoming, Listener};
 pub use net::Net;
-pub use stream::{Stream, StreamReader, StreamWriter, dial};
+pub use stream::{Stream, StreamReader, StreamWriter, dial, dial_patiently};
 pub use task_user::mark_as_task_of;
 pub use tcp::connect as connect_tcp;

@@ -2,16 +2,18 @@
 
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::mpsc;
+use tokio::runtime::Handle;
+use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 
 use crate::credential::Credential;
 use crate::error::Error;
-use crate::handshake::{self, Accepted, HANDSHAKE_WITHIN, Hello, Refusal, Socket};
+use crate::handshake::{self, Accepted, HANDSHAKE_WITHIN, Refusal, Socket};
 use crate::stream::Stream;
 
 /// The most connections that have yet to prove who they are. A further one ends the oldest.
@@ -29,13 +31,14 @@ pub struct Listener {
 }
 
 /// The raw streams that other nodes open with `dial`. Only a node's credential may open one.
-pub struct Incoming(mpsc::Receiver<Socket>);
+pub struct Incoming(mpsc::Receiver<Socket>, Handle);
 
 #[derive(Clone)]
 struct Doors {
     credential: Credential,
     links: mpsc::Sender<Accepted>,
     streams: mpsc::Sender<Socket>,
+    line: Arc<Mutex<()>>,
 }
 
 impl Listener {
@@ -44,12 +47,12 @@ impl Listener {
         credential.holder.require_node()?;
         let (links, accepted) = mpsc::channel(MAX_WAITING);
         let (streams, incoming) = mpsc::channel(MAX_WAITING);
-        let doors = Doors { credential: credential.clone(), links, streams };
-        let (address, thread) =
+        let doors = Doors { credential: credential.clone(), links, streams, line: Arc::default() };
+        let ((address, runtime), thread) =
             start(address, doors).map_err(|source| Error::Listen { address: address.to_owned(), source })?;
         Ok((
             Self { credential: credential.clone(), accepted, address, thread: Some(thread) },
-            Incoming(incoming),
+            Incoming(incoming, runtime),
         ))
     }
 
@@ -67,6 +70,11 @@ impl Drop for Listener {
 }
 
 impl Incoming {
+    /// The runtime that shakes hands. A task that is spawned there shows how long callers wait.
+    pub fn listener(&self) -> Handle {
+        self.1.clone()
+    }
+
     /// The stream belongs to the caller's runtime. Cancel-safe. `None` once the listener is gone.
     pub async fn accept(&mut self) -> Option<Stream> {
         loop {
@@ -78,7 +86,7 @@ impl Incoming {
     }
 }
 
-fn start(address: &str, doors: Doors) -> io::Result<(SocketAddr, JoinHandle<()>)> {
+fn start(address: &str, doors: Doors) -> io::Result<((SocketAddr, Handle), JoinHandle<()>)> {
     let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
     let (bound, outcome) = std::sync::mpsc::channel();
     let thread = thread::Builder::new().name("hopstep-listen".into()).spawn(move || {
@@ -88,7 +96,7 @@ fn start(address: &str, doors: Doors) -> io::Result<(SocketAddr, JoinHandle<()>)
                 socket.set_reuseaddr(true)?;
                 socket.bind(address)?;
                 let listener = socket.listen(BACKLOG)?;
-                let _ = bound.send(listener.local_addr());
+                let _ = bound.send(listener.local_addr().map(|address| (address, Handle::current())));
                 tokio::select! {
                     () = serve(listener, &doors) => Ok(()),
                     () = doors.links.closed() => Ok(()),
@@ -137,9 +145,9 @@ async fn serve(listener: TcpListener, doors: &Doors) {
 }
 
 async fn admit(tcp: TcpStream, doors: Doors) -> io::Result<()> {
-    let mut accepted = handshake::accept(tcp, &doors.credential).await?;
+    let mut accepted = handshake::accept(tcp, &doors.credential, &doors.line).await?;
     // A door that has closed drops the connection, which is all there is to say.
-    if let Hello::Stream = accepted.hello {
+    if accepted.hello.is_stream() {
         handshake::write(&mut accepted.socket, &Ok::<(), Refusal>(())).await?;
         let _ = doors.streams.send(accepted.socket).await;
     } else {

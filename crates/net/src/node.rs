@@ -133,7 +133,7 @@ impl Node {
                 self.visits.insert(link, Visit { guest, holder, wants_directory: false, is_shortcut });
                 self.shortcuts.extend(is_shortcut.then_some((peer, link)));
             }
-            Hello::Stream => {}
+            Hello::Stream | Hello::PatientStream => {}
         }
         Ok(())
     }

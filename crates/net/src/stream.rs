@@ -16,7 +16,16 @@ const READ_BYTES: usize = 1024;
 /// Opens a raw stream to a node. It gives up after 2.5 s on a port that is silent, and with `TimedOut` after 10 s
 /// on a node that is slow.
 pub async fn dial(address: &str, credential: &Credential) -> Result<Stream, Error> {
-    let (socket, ()) = handshake::connect(address.to_owned(), credential.clone(), Hello::Stream).await?;
+    open(address, credential, Hello::Stream).await
+}
+
+/// The same, but that node serves all other callers first.
+pub async fn dial_patiently(address: &str, credential: &Credential) -> Result<Stream, Error> {
+    open(address, credential, Hello::PatientStream).await
+}
+
+async fn open(address: &str, credential: &Credential, hello: Hello) -> Result<Stream, Error> {
+    let (socket, ()) = handshake::connect(address.to_owned(), credential.clone(), hello).await?;
     Ok(Stream::new(socket))
 }
 

@@ -45,6 +45,7 @@ pub struct Config {
     pub join: Vec<String>,
     /// Start a new cluster, unless this node or one on its join list has been in one.
     pub found: bool,
+    pub never_votes: bool,
     /// These credentials have had no cluster.
     pub is_first_start: bool,
     /// The cluster has no other nodes than this one and those on its join list.
@@ -125,6 +126,7 @@ impl Node {
             resources: config.resources.clone(),
             version: env!("CARGO_PKG_VERSION").into(),
             is_unfenced,
+            never_votes: config.never_votes,
             ..Member::default()
         };
         Ok(Self {

@@ -1,9 +1,14 @@
 //! Who is in the cluster.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::PeerId;
+
+const FIRST_QUARANTINE: Duration = Duration::from_secs(5);
+const QUARANTINE_DOUBLINGS: u32 = 3;
 
 /// The name of a set of machines that can fail together. It is empty for a node that was given none.
 pub type Zone = SmolStr;
@@ -45,6 +50,12 @@ pub struct Member {
     pub resources: crate::actors::Resources,
     /// It may not trace its workers, so nothing fences the code that they run again.
     pub is_unfenced: bool,
+    /// It was started with `--no-vote`.
+    pub never_votes: bool,
+    /// The `number` that such a node took as it got a `seniority`, when too few others had one.
+    pub promoted_at: Option<u64>,
+    /// How many of its process's lives in a row have been evicted for silence, each soon after the last.
+    pub flaps: u32,
 }
 
 /// A size that a name no longer has.
@@ -81,6 +92,9 @@ impl Default for Member {
             version,
             resources: Default::default(),
             is_unfenced: false,
+            never_votes: false,
+            promoted_at: None,
+            flaps: 0,
         }
     }
 }
@@ -89,6 +103,8 @@ impl Member {
     pub const MAX_SLOTS: u32 = 1024;
     /// The node that carries the session of a script that has no cluster yet. It has no slots, and no other can have this name.
     pub const DEBUGGERS: &str = "(debugger)";
+    /// The most senior node keeps actors' names and owns the detached ones, and the next two are its deputies.
+    pub const SENIORS: usize = 3;
 
     /// The slots that it started with, and that its next life is likely to have.
     pub fn size(&self) -> u32 {
@@ -105,6 +121,23 @@ impl Member {
     /// It takes no more work, and leaves when it has done what it has.
     pub fn is_draining(&self) -> bool {
         self.up && self.slots == 0 && self.name != Self::DEBUGGERS
+    }
+
+    /// Whether it may be given a vote or the leadership. If not, it hands on any that it has.
+    pub fn can_take_vote(&self) -> bool {
+        !self.never_votes && !self.is_draining()
+    }
+
+    /// The lowest comes first. A node that gets one comes last, so the first changes only when its life ends.
+    pub fn seniority(&self) -> Option<u64> {
+        let rank = if self.never_votes { self.promoted_at } else { Some(self.number) };
+        rank.filter(|_| self.name != Self::DEBUGGERS)
+    }
+
+    /// For how long it must answer without a gap before it joins again, if it has kept falling silent.
+    pub fn quarantine(&self) -> Option<Duration> {
+        let doublings = self.flaps.checked_sub(2).filter(|_| !self.up && self.may_run_on)?;
+        Some(FIRST_QUARANTINE * (1 << doublings.min(QUARANTINE_DOUBLINGS)))
     }
 }
 

@@ -19,6 +19,8 @@ use crate::wire::{Backoff, Beat, Pulse, Service, within};
 /// A new or restarted voter is dialled by every node, and this is the time that it gets for each.
 const DIAL_SPACING: Duration = Duration::from_millis(3);
 const LOOK_AT_STUCK_NODE_EVERY: Duration = Duration::from_millis(20);
+/// The wait for an answer from a voter that is swamped, in place of `LEASE`.
+const SWAMPED_ANSWERS_WITHIN: Duration = Duration::from_secs(12);
 
 impl Control {
     /// For each turn of the node's own loop. Once those stop for long, so do its heartbeats, and it is evicted.
@@ -32,6 +34,9 @@ fn next_turn(life: &Life, schedule: &Mutex<BeatSchedule>, raft_node: RaftNodeId)
     // A learner's answer counts for no lease, so it takes no voter's turn.
     let voters = || roster.raft_membership.voter_ids();
     let place = voters().filter(|voter| *voter < raft_node).count() as f64 / voters().count().max(1) as f64;
+    if life.lease.are_most_swamped(&roster.raft_membership) {
+        schedule.lock().ease(Instant::now());
+    }
     schedule.lock().next_turn(place, beat_every(roster.live_count()), Instant::now())
 }
 
@@ -66,6 +71,7 @@ async fn keep_link(life: Arc<Life>, raft_node: RaftNodeId, schedule: Arc<Mutex<B
             tracing::trace!("the heartbeat link to {raft_node:x} ended: {why}");
         }
         life.lease.record(&life.roster.borrow().raft_membership, raft_node, None);
+        life.lease.note_swamped(raft_node, false);
         backoff.pause().await;
     }
 }
@@ -79,7 +85,9 @@ async fn beat(
 ) -> io::Result<()> {
     let (me, group) = (&life.config.me, life.group());
     let service = Service::Heartbeat { name: me.name.clone(), peer: me.peer };
-    let mut connection = life.dial_replica(raft_node, service).await?;
+    let (dialled_at, mut connection) = (Instant::now(), life.dial_replica(raft_node, service).await?);
+    // Until the voter has answered, only the handshake shows how slow it is.
+    let mut patience = (LEASE + 2 * dialled_at.elapsed()).min(SWAMPED_ANSWERS_WITHIN);
     let (mut guests, mut asked) = (life.guests.subscribe(), life.asked_for_guests.subscribe());
     let (mut guests_changed, mut wants_guests) = (true, false);
     let (mut unanswered, mut due) = (None, Instant::now());
@@ -93,14 +101,17 @@ async fn beat(
                 Pulse::Moved(cluster, roster) => life.move_to(cluster, *roster),
                 Pulse::Leader(vote) => life.note_leader(vote),
                 Pulse::Guests(all) => drop(life.all_guests.send_replace(all)),
-                Pulse::Ack { vouches: true } => {
-                    life.lease.record(&life.roster.borrow().raft_membership, raft_node, unanswered.take());
-                    *backoff = Backoff::default();
+                Pulse::Ack { vouches, is_swamped } => {
+                    patience = if is_swamped { SWAMPED_ANSWERS_WITHIN } else { LEASE };
+                    life.lease.note_swamped(raft_node, vouches && is_swamped);
+                    let sent = unanswered.take();
                     due = next_turn(life, schedule, raft_node);
-                }
-                Pulse::Ack { vouches: false } => {
-                    let soon = Instant::now() + backoff.next_pause() + leeway(life);
-                    (unanswered, due) = (None, soon.min(next_turn(life, schedule, raft_node)));
+                    if vouches {
+                        life.lease.record(&life.roster.borrow().raft_membership, raft_node, sent);
+                        *backoff = Backoff::default();
+                    } else {
+                        due = due.min(Instant::now() + backoff.next_pause() + leeway(life));
+                    }
                 }
             },
             _ = guests.changed(), if unanswered.is_none() => (guests_changed, due) = (true, Instant::now()),
@@ -122,7 +133,7 @@ async fn beat(
                 let wants_guests = std::mem::take(&mut wants_guests);
                 let silences = life.silences.lock().clone();
                 within(LEASE, connection.send(Beat { seen, guests, wants_guests, silences })).await?;
-                due = Instant::now() + LEASE;
+                due = Instant::now() + patience;
             }
         }
     }

@@ -14,7 +14,7 @@ use crate::life::Life;
 use crate::replica::{Source, Supervisor};
 use crate::serve::HOLD_JOIN_FOR;
 use crate::store::Seal;
-use crate::wire::{Backoff, Joiner, Purpose, Welcome, within};
+use crate::wire::{Backoff, Connection, Joiner, Purpose, Welcome, within};
 use crate::{Error, STORE};
 
 /// This many addresses of each list are asked again and again. The others take turns, as many at a time.
@@ -33,8 +33,13 @@ const SHED_AFTER: Duration = Duration::from_millis(100);
 /// The longest that an address is left alone, once it has shed this node one, two, or more times in a row.
 const SHED_PAUSES: [Duration; 3] = [Duration::from_secs(1), Duration::from_secs(8), Duration::from_secs(32)];
 
-/// When several contacts lead to one leader, it is asked once at a time.
-type Turns = Mutex<HashMap<String, Arc<tokio::sync::Mutex<Sheds>>>>;
+#[derive(Default)]
+struct Turns {
+    /// When several contacts lead to one leader, it is asked once at a time.
+    by_address: Mutex<HashMap<String, Arc<tokio::sync::Mutex<Sheds>>>>,
+    /// Held while a leader keeps this node waiting. No other contact is called meanwhile.
+    waiting: tokio::sync::Mutex<()>,
+}
 
 /// How many handshakes in a row an address has shed.
 #[derive(Default)]
@@ -52,7 +57,9 @@ impl Sheds {
 }
 
 /// Tries every contact until one leads to the leader, or all that the operator named have refused.
-pub async fn join(life: &Arc<Life>, has_store: bool) -> Result<(), Error> {
+///
+/// The leader lets the next node in once the connection that this gives is dropped.
+pub async fn join(life: &Arc<Life>, has_store: bool) -> Result<Connection, Error> {
     // In turns, as either list may have gone stale.
     let (named, known) = (&life.config.join, life.known_addresses());
     let others = (0..FIRST_ADDRESSES).flat_map(|place| [named.get(place), known.get(place)]).flatten();
@@ -93,8 +100,8 @@ pub async fn join(life: &Arc<Life>, has_store: bool) -> Result<(), Error> {
         };
         let is_first = !asking.remove(&address);
         match result {
-            Ok(true) => return Ok(()),
-            Ok(false) => {}
+            Ok(Some(place)) => return Ok(place),
+            Ok(None) => {}
             Err(why @ Error::Refused(_)) if is_first && is_named(life, &address) && named == 1 => {
                 return Err(why);
             }
@@ -118,16 +125,21 @@ pub(super) fn is_named(life: &Life, address: &String) -> bool {
     life.config.join.contains(address) && *address != life.config.me.address
 }
 
-/// True once it has joined. False if the contact gives no answer, and that is to end it.
+/// Ends once it has joined, or with `None` if the contact gives no answer, and that is to end it.
 async fn keep_asking(
     life: &Arc<Life>,
     address: &String,
     turns: &Turns,
     until_silent: bool,
-) -> Result<bool, Error> {
+) -> Result<Option<Connection>, Error> {
     let (mut backoff, mut refused_since) = (Backoff::default(), None);
     let (mut jitter, mut has_explained) = (Duration::ZERO, false);
     loop {
+        while turns.waiting.try_lock().is_err() {
+            drop(turns.waiting.lock().await);
+            // Or all its contacts would be called at once.
+            sleep(JITTER.0.mul_f64(rand::random())).await;
+        }
         let (asked_at, opening) = (Instant::now(), life.supervisor.opening());
         let answer = ask(life, address, turns).await;
         // A slow answer means a crowd, which asking again at once would keep going.
@@ -136,7 +148,7 @@ async fn keep_asking(
             _ => asked_at.elapsed().min(JITTER.0),
         };
         let refusal = match answer {
-            Ok(Welcome::Joined { floor, roster })
+            Ok((Welcome::Joined { floor, roster }, place))
                 if let supervisor = life.supervisor_of(roster.group())
                     && let supervisor = supervisor.unwrap_or_else(|| Supervisor::new(roster.group()).into())
                     // An interim group's store is first opened once this life is in it.
@@ -147,19 +159,19 @@ async fn keep_asking(
                 life.enter(supervisor);
                 life.note_leader(floor.vote);
                 life.learn(*roster);
-                return Ok(true);
+                return Ok(Some(place));
             }
-            Ok(Welcome::Taken { address, is_heard: true }) => {
+            Ok((Welcome::Taken { address, is_heard: true }, _)) => {
                 Some(Error::NameTaken { name: life.config.me.name.clone(), address })
             }
-            Ok(Welcome::OtherCluster) => Some(Error::Refused(format!(
+            Ok((Welcome::OtherCluster, _)) => Some(Error::Refused(format!(
                 "{address} is in another cluster than the one whose files are in {}",
                 life.path("").display()
             ))),
-            Ok(Welcome::LeftBehind) => {
+            Ok((Welcome::LeftBehind, _)) => {
                 Some(Error::LeftBehind { address: address.clone(), path: life.path("") })
             }
-            Ok(Welcome::NotYet(why)) => {
+            Ok((Welcome::NotYet(why), _)) => {
                 if !std::mem::replace(&mut has_explained, true) {
                     tracing::warn!("{why}");
                 }
@@ -168,7 +180,7 @@ async fn keep_asking(
             Err(why) if why.kind() == io::ErrorKind::PermissionDenied => {
                 Some(Error::Refused(why.to_string()))
             }
-            Err(_) if until_silent => return Ok(false),
+            Err(_) if until_silent => return Ok(None),
             _ => None,
         };
         match refusal {
@@ -182,9 +194,9 @@ async fn keep_asking(
     }
 }
 
-async fn ask(life: &Arc<Life>, contact: &String, turns: &Turns) -> io::Result<Welcome> {
+async fn ask(life: &Arc<Life>, contact: &String, turns: &Turns) -> io::Result<(Welcome, Connection)> {
     let ask_at = async |address: &str| {
-        let turn = turns.lock().entry(address.to_owned()).or_default().clone();
+        let turn = turns.by_address.lock().entry(address.to_owned()).or_default().clone();
         let mut sheds = timeout(ANSWER_WITHIN, turn.lock()).await?;
         let disk = life.supervisor.disk()?;
         let joiner = Joiner {
@@ -200,11 +212,31 @@ async fn ask(life: &Arc<Life>, contact: &String, turns: &Turns) -> io::Result<We
         if let Some(pause) = sheds.pause_after(began.elapsed(), failure) {
             sleep(pause.mul_f64(rand::random())).await;
         }
-        within(HOLD_JOIN_FOR + ANSWER_WITHIN, connection?.recv()).await
+        await_welcome(connection?, turns).await
     };
     match ask_at(contact).await? {
-        Welcome::AskAt(leader) => ask_at(&leader).await,
-        welcome => Ok(welcome),
+        (Welcome::AskAt(leader), _) => ask_at(&leader).await,
+        answer => Ok(answer),
+    }
+}
+
+async fn await_welcome(mut connection: Connection, turns: &Turns) -> io::Result<(Welcome, Connection)> {
+    let (mut next_within, mut waiting) = (HOLD_JOIN_FOR, None);
+    loop {
+        next_within = match within(next_within + ANSWER_WITHIN, connection.recv()).await? {
+            Welcome::Queued(pause) => pause.max(HOLD_JOIN_FOR),
+            Welcome::Quarantined(length) => {
+                if waiting.is_none() {
+                    tracing::warn!(
+                        "this node has kept falling silent, so it joins once its link has been steady for {length:?}"
+                    );
+                }
+                connection.send(()).await?;
+                HOLD_JOIN_FOR
+            }
+            welcome => return Ok((welcome, connection)),
+        };
+        waiting = waiting.or_else(|| turns.waiting.try_lock().ok());
     }
 }
 

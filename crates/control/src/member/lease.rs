@@ -3,7 +3,7 @@
 //! A voter condemns only a node that it has not heard for `SUSPECT_AFTER`, and eviction takes a majority.
 //! So a node that a majority has answered is safe for a shorter time, counted from when it asked.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -28,6 +28,8 @@ pub struct Lease {
     has_ended: AtomicBool,
     /// When the last beat that each voter vouched for was sent.
     vouched: Mutex<HashMap<RaftNodeId, Duration>>,
+    /// The voters that said so as they last vouched, on a connection that is still open.
+    swamped: Mutex<HashSet<RaftNodeId>>,
     renewed: Notify,
     /// When the node's own loop last began a turn, or 0 before its first.
     turned_ms: AtomicU64,
@@ -75,6 +77,24 @@ impl Lease {
         let until = vouched.values().filter(holds).max().map_or(Duration::ZERO, |since| *since + LEASE);
         self.until_ms.store(until.as_millis() as u64, Ordering::Release);
         self.renewed.notify_one();
+    }
+
+    pub fn note_swamped(&self, raft_node: RaftNodeId, is_swamped: bool) {
+        let mut swamped = self.swamped.lock();
+        if is_swamped {
+            swamped.insert(raft_node)
+        } else {
+            swamped.remove(&raft_node)
+        };
+    }
+
+    pub fn are_most_swamped(&self, raft_membership: &RaftMembership) -> bool {
+        is_majority(raft_membership, |voter| self.swamped.lock().contains(&voter))
+    }
+
+    /// Whether a majority is in touch, though its answers may be too late for a lease.
+    pub fn is_in_touch(&self, raft_membership: &RaftMembership) -> bool {
+        is_majority(raft_membership, |voter| self.hears(voter) || self.swamped.lock().contains(&voter))
     }
 
     pub async fn granted(&self) {

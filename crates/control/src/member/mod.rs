@@ -28,14 +28,16 @@ use crate::roster::Roster;
 use crate::wire::Order;
 
 pub async fn run(life: Arc<Life>, has_store: bool, requests: mpsc::UnboundedReceiver<JobRequest>) {
-    if let Err(why) = join::join(&life, has_store).await {
-        return life.tell(Event::Failed(why));
-    }
+    let place = match join::join(&life, has_store).await {
+        Ok(place) => place,
+        Err(why) => return life.tell(Event::Failed(why)),
+    };
     tokio::spawn(heartbeat::keep_links(life.clone()));
     tokio::spawn(known::remember_voters(life.clone()));
     tokio::spawn(news::seek_news(life.clone()));
     tokio::spawn(offer_token(life.clone()));
     life.lease.granted().await;
+    drop(place);
     life.tell(Event::Joined);
     orders::forward(life, requests).await;
 }

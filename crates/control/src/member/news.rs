@@ -26,7 +26,8 @@ pub async fn seek_news(life: Arc<Life>) {
     loop {
         sleep(SEEK_WHEN_CLOSED_EVERY).await;
         let _ = timeout(SEEK_EVERY - SEEK_WHEN_CLOSED_EVERY, until_closed(&life)).await;
-        if life.has_real_lease() {
+        // Swamped voters send any news with their answers, and a call would swamp them more.
+        if life.group().is_none() && life.lease.is_in_touch(&life.roster.borrow().raft_membership) {
             continue;
         }
         let mut asked = Vec::from_iter(life.config.join.iter().choose(&mut rand::rng()).cloned());

@@ -13,6 +13,8 @@ const BEATS_PER_S: u32 = 480;
 const SHORTEST_ROUND: Duration = Duration::from_millis(500);
 /// A turn that is less than this much of a round away is the one just taken, moved by a change of pace.
 const JUST_TAKEN: f64 = 0.05;
+/// The longest round is kept for this long after the voters were swamped, as it may be why they no longer are.
+const EASES_FOR: Duration = Duration::from_secs(15);
 
 pub fn beat_every(nodes: usize) -> Duration {
     (Duration::from_secs(nodes as u64) / BEATS_PER_S).clamp(SHORTEST_ROUND, LONGEST_BEAT_ROUND)
@@ -22,14 +24,20 @@ pub fn beat_every(nodes: usize) -> Duration {
 pub struct BeatSchedule {
     place: f64,
     as_of: Instant,
+    eases_until: Instant,
 }
 
 impl BeatSchedule {
     pub fn new(now: Instant) -> Self {
-        Self { place: rand::random(), as_of: now }
+        Self { place: rand::random(), as_of: now, eases_until: now }
+    }
+
+    pub fn ease(&mut self, now: Instant) {
+        self.eases_until = now + EASES_FOR;
     }
 
     pub fn next_turn(&mut self, place: f64, round: Duration, now: Instant) -> Instant {
+        let round = if now < self.eases_until { LONGEST_BEAT_ROUND } else { round };
         self.place = (self.place + (now - self.as_of).div_duration_f64(round)).fract();
         self.as_of = now;
         now + round.mul_f64((place - self.place - JUST_TAKEN).rem_euclid(1.0) + JUST_TAKEN)
@@ -79,6 +87,18 @@ mod tests {
     fn a_change_of_size_neither_bunches_the_turns_nor_adds_any() {
         let (rate, longest) = play(&ALL, |time| 800 - 40 * (time.as_secs() as usize / 7 % 2));
         assert!(rate < 0.64 && longest < Duration::from_millis(1100), "{rate}, {longest:?}");
+    }
+
+    #[test]
+    fn swamped_voters_get_the_longest_round_for_a_while() {
+        let start = Instant::now();
+        let (mut schedule, mut now, mut turns) = (BeatSchedule::new(start), start, [0; 2]);
+        schedule.ease(start);
+        while now < start + 2 * EASES_FOR {
+            turns[usize::from(now >= start + EASES_FOR)] += 1;
+            now = schedule.next_turn(0.0, SHORTEST_ROUND, now);
+        }
+        assert!(turns[0] <= 10 && turns[1] >= 26, "{turns:?}");
     }
 
     #[test]

@@ -7,17 +7,42 @@ use hopstep_net::connect_tcp;
 use hopstep_protocol::PeerId;
 
 use super::Replica;
-use crate::command::{Command, LogId, StoreId, Vote};
+use super::queue::Place;
+use crate::command::{Command, LogId, StoreId, Vote, raft_id_of};
 use crate::member::check_growth_can_be_noted;
 use crate::roster::Roster;
 use crate::store::ClusterId;
 use crate::wire::{Connection, Floor, Joiner, Welcome, within};
 
 const KNOCK_WITHIN: Duration = Duration::from_secs(4);
+/// A node that has joined keeps its place until it has a lease, or for this long.
+const LEASE_WITHIN: Duration = Duration::from_secs(5);
 
 impl Replica {
     /// `from` is the cluster that the joiner's folder belongs to.
-    pub async fn admit(&self, from: Option<ClusterId>, joiner: Joiner) -> io::Result<Welcome> {
+    pub async fn admit(
+        &self,
+        from: Option<ClusterId>,
+        joiner: Joiner,
+        mut connection: Connection,
+    ) -> io::Result<()> {
+        let mut place = None;
+        let welcome = self.decide(from, joiner, &mut connection, &mut place).await?;
+        let has_joined = matches!(welcome, Welcome::Joined { .. });
+        connection.send(welcome).await?;
+        if has_joined && place.is_some() {
+            let _ = within::<()>(LEASE_WITHIN, connection.recv()).await;
+        }
+        Ok(())
+    }
+
+    async fn decide(
+        &self,
+        from: Option<ClusterId>,
+        joiner: Joiner,
+        connection: &mut Connection,
+        place: &mut Option<Place>,
+    ) -> io::Result<Welcome> {
         let (Joiner { member, log, store, may_follow, is_directed }, cluster) = (joiner, self.store.cluster);
         // This may be a trial of a backup, at an address that the original's nodes only remember.
         let is_listed = self.life.config.join.contains(&member.address)
@@ -51,6 +76,26 @@ impl Replica {
             && let Err(why) = check_growth_can_be_noted(&self.life).await
         {
             return Ok(Welcome::NotYet(format!("this node cannot join yet: {why}")));
+        }
+        // A majority may depend on a replica.
+        if self.raft_membership().get_node(&raft_id_of(&member.name)).is_none() {
+            let latest = || self.store.machine.roster().record(&member.name).map(|it| it.member.peer);
+            let before = latest();
+            let waiting = async {
+                self.quarantine(&member, connection).await?;
+                self.joiners.wait(connection, || self.is_swamped()).await
+            };
+            let mut leaders = self.leader.subscribe();
+            *place = tokio::select! {
+                biased;
+                place = waiting => Some(place?),
+                _ = self.until_stopped(std::future::pending()) => return Err(io::Error::other("the replica has stopped")),
+                _ = leaders.changed() => return Err(io::Error::other("the leader has changed")),
+            };
+            // This joiner may have been killed while it waited, and must not end its successor's life.
+            if latest().is_some_and(|peer| Some(peer) != before && peer != member.peer) {
+                return Err(io::Error::other("another life of its name has joined meanwhile"));
+            }
         }
         if self.names_another_store(&member, store) {
             // With no majority, the change would stay in the log and shut out the old store, which may be needed for one.

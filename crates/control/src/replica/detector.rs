@@ -6,9 +6,11 @@ use std::time::Duration;
 use hopstep_protocol::timing::{LONGEST_VOTER_TICK, RECENTLY_HEARD, SUSPECT_AFTER, SUSPECT_CROWD_AFTER};
 use hopstep_protocol::{Guest, Member, PeerId, Silence};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 
-use super::lateness::Lateness;
+use super::lateness::{Backlog, Lateness};
 use super::sessions::Leases;
 use crate::roster::{Record, Roster};
 use crate::wire::Report;
@@ -27,6 +29,7 @@ const CROWD: (usize, usize) = (20, 5);
 /// Times are on the failure detector's own clock.
 #[derive(Default)]
 struct File {
+    opened_at: Duration,
     /// Silence counts from here.
     excused_until: Duration,
     heard_at: Option<Duration>,
@@ -48,6 +51,10 @@ struct Notes {
     files: HashMap<PeerId, File>,
     leases: Leases,
     lateness: Lateness,
+    /// Of the thread that hears heartbeats, and of the *doors*: the threads that a new connection passes first.
+    backlogs: [Backlog; 2],
+    /// Since when a probe has waited at the doors.
+    probed_at: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -62,17 +69,55 @@ impl Detector {
             // Uneven, or it would fall into step with a throttle, and never be late.
             let (before, pause) = (Instant::now(), TICK.mul_f64(0.5 + rand::random::<f64>()));
             sleep(pause).await;
-            self.tick(before.elapsed());
             self.0.lock().lateness.note(pause, before.elapsed());
+            // A timer would run ahead of the heartbeats that wait.
+            yield_now().await;
+            self.tick(before.elapsed());
+            self.0.lock().backlogs[0].note(before.elapsed() - pause);
         }
+    }
+
+    /// Keeps sending a probe through those threads' queues.
+    pub async fn time_doors(&self, doors: [Handle; 2]) {
+        loop {
+            let began = Instant::now();
+            self.note_probe(true);
+            for door in &doors {
+                // It fails only as the node stops.
+                let _ = door.spawn(yield_now()).await;
+            }
+            self.note_probe(false);
+            self.0.lock().backlogs[1].note(began.elapsed());
+            sleep((2 * TICK).saturating_sub(began.elapsed())).await;
+        }
+    }
+
+    fn note_probe(&self, is_waiting: bool) {
+        let notes = &mut *self.0.lock();
+        notes.probed_at = is_waiting.then_some(notes.now);
+    }
+
+    pub fn is_swamped(&self) -> bool {
+        self.0.lock().backlogs.iter().any(Backlog::is_swamped)
+    }
+
+    /// A voter that is newer than the life has not known it for all of that.
+    pub fn known_for(&self, peer: PeerId) -> Duration {
+        self.with_file(peer, |file, now| now - file.opened_at)
     }
 
     pub fn lateness(&self) -> Duration {
         self.0.lock().lateness.reported()
     }
 
+    /// A node with no connection may be waiting at the doors, so each pass through them is one tick of its silence.
     fn tick(&self, elapsed: Duration) {
-        self.0.lock().now += elapsed.min(LONGEST_VOTER_TICK);
+        let (Notes { now, files, probed_at, .. }, step) =
+            (&mut *self.0.lock(), elapsed.min(LONGEST_VOTER_TICK));
+        if probed_at.is_some_and(|at| at < *now) {
+            files.values_mut().filter(|it| it.connections == 0).for_each(|it| it.excused_until += step);
+        }
+        *now += step;
     }
 
     pub fn listen(&self, peer: PeerId) -> Listening<'_> {
@@ -128,9 +173,11 @@ impl Detector {
         for Record { member, joined_at, .. } in roster.live() {
             let is_new = (has_moved || !was_isolated) && *joined_at > newcomers_after;
             let first_due = if is_new { now + FIRST_BEAT_GRACE } else { now };
-            let file = files
-                .entry(member.peer)
-                .or_insert_with(|| File { excused_until: first_due, ..File::default() });
+            let file = files.entry(member.peer).or_insert_with(|| File {
+                opened_at: now,
+                excused_until: first_due,
+                ..File::default()
+            });
             if was_isolated {
                 file.excused_until = file.excused_until.max(now);
             }
@@ -165,7 +212,7 @@ impl Detector {
 
     fn with_file<T>(&self, peer: PeerId, change: impl FnOnce(&mut File, Duration) -> T) -> T {
         let Notes { now, files, .. } = &mut *self.0.lock();
-        change(files.entry(peer).or_default(), *now)
+        change(files.entry(peer).or_insert_with(|| File { opened_at: *now, ..File::default() }), *now)
     }
 }
 
@@ -267,6 +314,24 @@ mod tests {
         assert_eq!(after(&detector, TICK, &[NODE]).suspects, []);
         (0..600).for_each(|_| detector.tick(TICK));
         assert_eq!(after(&detector, TICK, &[NODE]).suspects, []);
+    }
+
+    #[test]
+    fn slow_doors_excuse_only_a_node_that_has_to_pass_them() {
+        // Each pass takes five seconds. Gives the ticks until the node is a suspect.
+        let suspected_after = |is_connected: bool| {
+            let (detector, mut ticks) = (Detector::default(), 0);
+            let _link = Some(detector.listen(NODE)).filter(|_| is_connected);
+            while detector.report(&roster(), 0, &[], &[]).0.suspects.is_empty() {
+                if ticks % 50 == 0 {
+                    detector.note_probe(true);
+                }
+                detector.tick(TICK);
+                ticks += 1;
+            }
+            ticks
+        };
+        assert_eq!([suspected_after(true), suspected_after(false)], [30, 29 * 50 + 1]);
     }
 
     #[test]

@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Replica;
 use super::ports::knock;
+use super::quarantine::BRIEF;
 use crate::command::{Command, RaftMembership, RaftNodeId, is_majority, raft_id_of};
 use crate::links::Links;
 use crate::wire::{Backoff, Connection, Progress, Report, Service, within};
@@ -82,9 +83,11 @@ impl Replica {
             }
             let ended = BTreeSet::from_iter(reports.borrow().values().flat_map(|it| &it.ended).copied());
             let silent = Vec::from_iter(peers.iter().copied().filter(|peer| !ended.contains(peer)));
+            let is_brief = |peer: &PeerId| self.supervisor.detector.known_for(*peer) < BRIEF;
+            let brief = Vec::from_iter(silent.iter().copied().filter(is_brief));
             if !peers.is_empty()
                 && !roster.is_closed()
-                && self.commit(Command::EvictSilent { peers, silent }).await.is_ok()
+                && self.commit(Command::EvictAndCount { peers, silent, brief }).await.is_ok()
             {
                 tracing::warn!("evicted {}: a majority of the voters lost touch", names.join(", "));
             }
@@ -160,6 +163,7 @@ impl Replica {
                 received_bytes,
                 is_installing,
                 lateness,
+                is_swamped: self.supervisor.detector.is_swamped(),
                 reaches_witness: self.reaches_witness(),
             };
             connection.send(Report { free_bytes: self.store.free_bytes(), progress, ..report }).await?;

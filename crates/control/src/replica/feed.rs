@@ -15,7 +15,8 @@ use crate::wire::{Beat, Connection, Pulse, within};
 const PUSH_SPACING: Duration = Duration::from_millis(1);
 
 impl Replica {
-    /// The leader pushes changes. The others send them only to a node whose beat shows it to be behind.
+    /// The leader pushes changes. The others send them only to a node whose beat shows it to be behind, as does
+    /// a leader that is swamped.
     pub(super) async fn feed(&self, name: &str, peer: PeerId, mut connection: Connection) -> io::Result<()> {
         let listening = self.supervisor.detector.listen(peer);
         let (mut rosters, mut leaders) = (self.store.machine.watch_roster(), self.leader.subscribe());
@@ -40,13 +41,13 @@ impl Replica {
                     let may_be_member = (is_member || seen > roster.version) && !roster.is_closed();
                     let vouches = listening.hear(guests, silences) && may_be_member && self.has_caught_up();
                     pulses.extend(wants_guests.then(|| Pulse::Guests(self.supervisor.detector.guests(&roster))));
-                    Some(Pulse::Ack { vouches })
+                    Some(Pulse::Ack { vouches, is_swamped: self.supervisor.detector.is_swamped() })
                 }
                 _ = leaders.changed() => {
                     pulses.extend(leaders.borrow_and_update().map(Pulse::Leader));
                     None
                 }
-                () = push_due, if leads && sent.is_some() => None,
+                () = push_due, if leads && sent.is_some() && !self.supervisor.detector.is_swamped() => None,
                 () = sleep_until(heard_at + GRACE) => return Err(io::ErrorKind::TimedOut.into()),
             };
             // News goes before the ack, so that a lease is never counted among voters who have been replaced.

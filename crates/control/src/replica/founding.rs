@@ -26,6 +26,9 @@ const LISTENS_FOR: Duration = Duration::from_secs(3);
 
 /// A restored store starts a cluster or nothing. Clients of one cluster file would reach it and any listed cluster in turn.
 pub async fn found_restored(life: &Arc<Life>, store: &Store) -> Result<(), Error> {
+    if life.config.me.never_votes {
+        return Err(Error::RestoredWithoutVote);
+    }
     let machine = store.machine.clone();
     let old = blocking(move || machine.predecessor())
         .await

@@ -10,12 +10,14 @@ use tokio::time::{Instant, sleep};
 use super::Replica;
 use super::lateness::can_relieve;
 use super::rpc::time_for;
-use crate::command::{RaftMembership, RaftNodeId, is_majority, raft_id_of};
+use crate::command::{RaftMembership, RaftNodeId, is_majority};
 use crate::roster::{self, Roster};
 use crate::wire::Progress;
 
 /// A voter that restarts within this time stays a voter, which saves copying the store.
 const REPLACE_DOWN_AFTER: Duration = Duration::from_millis(1500);
+/// The same while the voters are swamped. A new one would be too, and every node would have to dial it.
+const REPLACE_SWAMPED_AFTER: Duration = Duration::from_secs(60);
 /// For a node that lives while its replica is behind and gets no further, or does not answer, as when its disk is
 /// full or hangs. It doubles each time that one node is replaced, in case its link is only too slow for one entry.
 const REPLACE_STUCK_AFTER: Duration = Duration::from_secs(10);
@@ -55,6 +57,7 @@ impl Troubles {
         roster: &Roster,
         raft_membership: &RaftMembership,
         progress: &BTreeMap<RaftNodeId, Progress>,
+        is_swamped: bool,
     ) -> BTreeSet<RaftNodeId> {
         let (now, front) = (Instant::now(), progress.values().filter_map(|it| it.applied).max());
         self.records.retain(|raft_node, _| raft_membership.get_node(raft_node).is_some());
@@ -79,7 +82,11 @@ impl Troubles {
             let (lasted, strikes) = (now - record.well_at, self.strikes.get(&id).copied().unwrap_or(0));
             let installing = progress.filter(|it| it.is_installing).map(|it| time_for(it.received_bytes));
             let limit = REPLACE_STUCK_AFTER * (1 << strikes.min(6)) + installing.unwrap_or_default();
-            if !is_up && lasted > REPLACE_DOWN_AFTER {
+            let flaps = roster.record(&raft_node.name).is_some_and(|it| it.member.quarantine().is_some());
+            if is_swamped && lasted <= REPLACE_SWAMPED_AFTER {
+                continue;
+            }
+            if !is_up && (flaps || lasted > REPLACE_DOWN_AFTER) {
                 unfit.insert(id);
             } else if is_up && lasted > limit && !self.resting_until.contains_key(&id) {
                 tracing::warn!("the store on {} makes no progress: see its log and its disk", raft_node.name);
@@ -88,8 +95,8 @@ impl Troubles {
             }
         }
         unfit.extend(self.resting_until.keys());
-        let draining = roster.live().filter(|it| it.member.is_draining());
-        unfit.extend(draining.map(|it| raft_id_of(&it.member.name)));
+        let is_leaving = |name| roster.living(name).is_some_and(|it| !it.member.can_take_vote());
+        unfit.extend(raft_membership.nodes().filter(|(_, it)| is_leaving(&it.name)).map(|(id, _)| *id));
         unfit
     }
 }
@@ -105,11 +112,17 @@ impl Replica {
         all
     }
 
+    /// Whether this leader is swamped, and knows of no majority that is not.
+    pub(super) fn is_swamped(&self) -> bool {
+        let keeps_up = |voter| self.reported.lock().get(&voter).is_some_and(|it| !it.is_swamped);
+        self.supervisor.detector.is_swamped() && !is_majority(&self.raft_membership(), keeps_up)
+    }
+
     /// The voter to take over from this leader, if that is slow and half of the others are not.
     fn relief(&self, all: &BTreeMap<RaftNodeId, Progress>) -> Option<RaftNodeId> {
         let (own, roster) = (self.supervisor.detector.lateness(), self.store.machine.roster());
         let is_ready =
-            |it: &&roster::Record| roster.ready.contains(&it.member.peer) && !it.member.is_draining();
+            |it: &&roster::Record| roster.ready.contains(&it.member.peer) && it.member.can_take_vote();
         let quick = roster.raft_membership.voter_ids().filter_map(|voter| {
             let progress = all.get(&voter).filter(|it| can_relieve(it.lateness, own))?;
             roster.living(&roster.raft_membership.get_node(&voter)?.name).filter(is_ready)?;
@@ -169,5 +182,42 @@ impl Replica {
                 None => quick_at = Instant::now(),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hopstep_protocol::Member;
+
+    use super::*;
+    use crate::command::{RaftNode, raft_id_of};
+
+    /// Of two voters, one is down and the other does not report. Gives the second at which each is to be replaced.
+    fn replaced_after(is_swamped: bool) -> [u64; 2] {
+        let (mut roster, mut troubles) = (Roster::default(), Troubles::default());
+        for (peer, name) in [(1, "down"), (2, "late")] {
+            roster
+                .join(Member { name: name.into(), peer: PeerId(peer), slots: 1, ..Member::default() }, peer);
+        }
+        let voters = BTreeMap::from_iter(
+            roster.live().map(|it| (raft_id_of(&it.member.name), RaftNode::of(&it.member))),
+        );
+        let voters = openraft::Membership::new(vec![voters.keys().copied().collect()], voters).unwrap();
+        let voters = RaftMembership::new(None, voters);
+        roster.change(&[PeerId(1)], 3, |it| it.member.up = false);
+        let mut seconds = [0; 2];
+        for _ in 0..100 {
+            let unfit = troubles.unfit(&roster, &voters, &BTreeMap::new(), is_swamped);
+            for (name, seconds) in ["down", "late"].into_iter().zip(&mut seconds) {
+                *seconds += u64::from(!unfit.contains(&raft_id_of(name)));
+            }
+            troubles.records.values_mut().for_each(|it| it.well_at -= Duration::from_secs(1));
+        }
+        seconds
+    }
+
+    #[test]
+    fn swamped_voters_move_no_vote_for_a_minute() {
+        assert_eq!([replaced_after(false), replaced_after(true)], [[2, 10], [60, 60]]);
     }
 }

@@ -82,8 +82,7 @@ impl Replica {
     pub(super) fn is_regrowing(&self) -> bool {
         let (roster, cluster) = (self.store.machine.roster(), self.store.cluster);
         let Some((_, taken_over)) = cluster.origin else { return false };
-        let hoped_for =
-            if self.began.elapsed() < REGROW_WITHIN { voters_for(roster.live_count()) } else { 1 };
+        let hoped_for = if self.began.elapsed() < REGROW_WITHIN { voters_for(roster.electable()) } else { 1 };
         let needed = hoped_for.max(if cluster.needs_copies { FEWEST_COPIES } else { 1 });
         // Until the log has been replayed, the roster is the old cluster's, or empty.
         self.store.machine.applied() <= Some(taken_over)
@@ -97,7 +96,7 @@ impl Replica {
             if self.raft_membership().voter_ids().count() >= FEWEST_COPIES {
                 return;
             }
-            if self.store.machine.roster().live_count() < FEWEST_COPIES {
+            if self.store.machine.roster().electable() < FEWEST_COPIES {
                 tracing::warn!(
                     "this node starts again, as too few others are left to hold copies of its store"
                 );

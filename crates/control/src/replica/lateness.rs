@@ -1,4 +1,5 @@
 //! Whether a voter's machine is slow, by how late its timers fire. Its leadership would slow every saved job.
+//! And whether it is swamped, so that heartbeats wait for it.
 
 use std::time::Duration;
 
@@ -28,6 +29,25 @@ impl Lateness {
 
     pub fn reported(&self) -> Duration {
         if self.counts_as_slow_for.is_zero() { self.mean } else { self.mean.max(SLOW) }
+    }
+}
+
+/// The mean wait for one thread.
+#[derive(Default)]
+pub(super) struct Backlog(Duration);
+
+impl Backlog {
+    const SWAMPED: Duration = Duration::from_millis(150);
+    /// One stall, however long, swamps nothing.
+    const MOST_COUNTED: Duration = Duration::from_millis(750);
+    const WAITS: u32 = 8;
+
+    pub fn note(&mut self, waited: Duration) {
+        self.0 = (self.0 * (Self::WAITS - 1) + waited.min(Self::MOST_COUNTED)) / Self::WAITS;
+    }
+
+    pub fn is_swamped(&self) -> bool {
+        self.0 > Self::SWAMPED
     }
 }
 

@@ -24,9 +24,13 @@ fn staying(roster: &Roster) -> impl Iterator<Item = &Record> {
     roster.live().filter(|record| !record.member.is_draining())
 }
 
-/// The nodes that nobody has stopped, and that may be back at any moment.
+/// Whether nobody has stopped it, and it is up or may be back at any moment. A spot machine that is lost stays so.
+pub fn is_to_stay(member: &Member) -> bool {
+    !member.left && member.slots > 0 && (member.up || !member.never_votes)
+}
+
 fn missing(roster: &Roster) -> impl Iterator<Item = &Member> {
-    roster.records.values().map(|record| &record.member).filter(|it| !it.up && !it.left && it.slots > 0)
+    roster.records.values().map(|record| &record.member).filter(|it| !it.up && is_to_stay(it))
 }
 
 fn stays(roster: &Roster, voter: RaftNodeId) -> bool {
@@ -87,16 +91,20 @@ impl Replica {
             }
             let voters =
                 roster.raft_membership.get_joint_config().iter().map(|set| set.len()).max().unwrap_or(0);
-            // Each of them is a voter, or can become one.
-            let left = staying(&roster).filter(|record| record.member.peer != peer).count();
-            if left > 0 && left * 2 <= voters && staying(&roster).any(|record| record.member.peer == peer) {
+            let votes = |it: &Member| roster.raft_membership.voter_ids().any(|id| id == raft_id_of(&it.name));
+            let (own, others): (Vec<_>, Vec<_>) =
+                staying(&roster).map(|it| &it.member).partition(|it| it.peer == peer);
+            // Those that are voters, or can become ones.
+            let count = |nodes: &[&Member]| nodes.iter().filter(|it| !it.never_votes || votes(it)).count();
+            let left = count(&others);
+            if !others.is_empty() && left * 2 <= voters && count(&own) > 0 {
                 return Ok(Some(format!(
                     "cannot drain it: that would leave {left} of the {voters} voters, and nothing could be saved or read. \
                      Start another node first. To stop the whole cluster, send every node SIGTERM"
                 )));
             }
-            if left == 0
-                && staying(&roster).any(|record| record.member.peer == peer)
+            if others.is_empty()
+                && !own.is_empty()
                 && let Some(Member { name, .. }) = missing(&roster).next()
             {
                 return Ok(Some(format!(

@@ -19,6 +19,8 @@ mod leader;
 mod leaving;
 mod ports;
 mod predecessor;
+mod quarantine;
+mod queue;
 mod recovery;
 mod repair;
 mod rpc;
@@ -40,7 +42,7 @@ use std::time::Duration;
 pub use founding::{found_restored, founds};
 use hopstep_protocol::PeerId;
 pub use interim::run_interim;
-pub use leaving::{needs_leavers, needs_leavers_stores, note_drain};
+pub use leaving::{is_to_stay, needs_leavers, needs_leavers_stores, note_drain};
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::ClientWriteResponse;
 use openraft::{Raft, RaftMetrics};
@@ -76,6 +78,7 @@ pub struct Replica {
     shut_ports: Mutex<Vec<PeerId>>,
     /// The most that has arrived of a snapshot since one was installed, and whether that is being done.
     receiving: Arc<Mutex<(u64, bool)>>,
+    joiners: queue::Queue,
     drains: tokio::sync::Mutex<()>,
     /// Jobs that have been let in but are not yet applied.
     admitted_bytes: AtomicU64,

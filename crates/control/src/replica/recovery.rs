@@ -261,6 +261,7 @@ fn status(life: &Life) -> io::Result<ReplicaStatus> {
     Ok(ReplicaStatus {
         name: life.config.me.name.clone(),
         peer: life.config.me.peer,
+        never_votes: life.config.me.never_votes,
         cluster: life.cluster(),
         origins: life.lineage().into_iter().filter(|id| Some(*id) != life.cluster()).collect(),
         salt: if disk.is_some() && !life.has_real_lease() { life.notes.salt() } else { 0 },

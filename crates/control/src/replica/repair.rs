@@ -41,7 +41,7 @@ impl Survey<'_> {
         }
         let (lost, fit): (Vec<_>, Vec<_>) =
             voters.iter().partition(|raft_node| self.unfit.contains(raft_node));
-        let size = voters.len().max(voters_for(self.roster.live().count()));
+        let size = voters.len().max(voters_for(self.roster.electable()));
         let vacancies = size - fit.len();
 
         let all_learners: BTreeSet<_> = self.raft_membership.membership().non_write_voter_ids().collect();
@@ -74,10 +74,10 @@ impl Survey<'_> {
             .then(|| Change::ReplaceAllVoters(fit.into_iter().chain(ready).chain(lost).take(size).collect()))
     }
 
-    /// A leader that is draining hands over, so that its end costs no election timeout.
+    /// A leader that is to lose its vote hands over, so that this costs no election timeout.
     fn next_leader(&self, leader: RaftNodeId) -> Option<RaftNodeId> {
         let name = &self.raft_membership.get_node(&leader)?.name;
-        self.roster.living(name).filter(|record| record.member.is_draining())?;
+        self.roster.living(name).filter(|record| !record.member.can_take_vote())?;
         let is_ready = |raft_node: &RaftNodeId| {
             let life = self
                 .raft_membership
@@ -116,11 +116,11 @@ impl Replica {
             {
                 tracing::debug!("the number of voters is {logged}");
             }
-            let progress = self.progress_of_all();
-            let mut unfit = troubles.unfit(&roster, &raft_membership, &progress);
+            let (progress, is_swamped) = (self.progress_of_all(), self.is_swamped());
+            let mut unfit = troubles.unfit(&roster, &raft_membership, &progress, is_swamped);
             // It votes on until its successor has caught up, as a voter that is draining does.
             let spread = Spread { roster: &roster, raft_membership: &raft_membership, unfit: &unfit };
-            let surplus = spread.surplus(self.life.raft_node).filter(|_| roster.is_complete());
+            let surplus = spread.surplus(self.life.raft_node).filter(|_| roster.is_complete() && !is_swamped);
             unfit.extend(surplus);
             let mut matched = self.metrics(|metrics| metrics.replication.clone()).unwrap_or_default();
             matched.retain(|raft_node, _| progress.get(raft_node).is_some_and(|it| it.is_sealed));

@@ -32,7 +32,7 @@ fn count_in(zone: &str, records: &[&Record]) -> usize {
 
 impl Spread<'_> {
     fn is_fit(&self, record: &Record) -> bool {
-        !record.member.is_draining() && (self.unfit.is_empty() || !self.unfit.contains(&id_of(record)))
+        record.member.can_take_vote() && (self.unfit.is_empty() || !self.unfit.contains(&id_of(record)))
     }
 
     /// A voter whose vote should go to a zone that has at least two fewer. None moves while any is in trouble.

@@ -9,6 +9,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::storage::RaftLogStorage;
 use openraft::{LogIdOptionExt, Raft, SnapshotPolicy, StorageHelper};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
@@ -391,7 +392,9 @@ async fn serve_term(
     supervisor.state.send_replace(State::Running(replica.clone()));
     // Silence counts only while the thread that would hear a heartbeat runs.
     let (mut clock, timed) = (JoinSet::new(), supervisor.clone());
-    clock.spawn_on(async move { timed.detector.keep_time().await }, &replica.beat_thread);
+    let doors = [life.listener.clone(), Handle::current()];
+    let timing = async move { tokio::join!(timed.detector.keep_time(), timed.detector.time_doors(doors)) };
+    clock.spawn_on(timing, &replica.beat_thread);
     let duties = async { tokio::join!(replica.lead(), replica.compact(), replica.look_for_witness()).0 };
     let ending = tokio::select! {
         // Only the first says why Raft has stopped.
@@ -503,6 +506,7 @@ async fn start(
         reported: Mutex::default(),
         shut_ports: Mutex::default(),
         receiving: Arc::default(),
+        joiners: Default::default(),
         drains: Default::default(),
         admitted_bytes: 0.into(),
         backups: Default::default(),

@@ -365,9 +365,9 @@ impl Answers<'_> {
         self.all.values().filter(|it| it.cluster.is_none_or(|cluster| cluster == self.disk.cluster.id))
     }
 
-    /// One node can answer at two addresses.
+    /// The nodes that may vote. One can answer at two addresses.
     fn count(&self) -> usize {
-        BTreeSet::from_iter(self.ours().map(|it| &it.name)).len()
+        BTreeSet::from_iter(self.ours().filter(|it| !it.never_votes).map(|it| &it.name)).len()
     }
 
     fn disks(&self) -> impl Iterator<Item = (&ReplicaStatus, &Disk)> {

@@ -333,6 +333,12 @@ impl Step<'_> {
                 Arc::make_mut(self.roster).change(&silent, self.id.index, |it| it.member.may_run_on = true);
                 return self.obey(Command::Evict(peers));
             }
+            Command::EvictAndCount { peers, silent, brief } => {
+                Arc::make_mut(self.roster).change(&silent, self.id.index, |Record { member, .. }| {
+                    member.flaps = if brief.contains(&member.peer) { member.flaps + 1 } else { 1 };
+                });
+                return self.obey(Command::EvictSilent { peers, silent });
+            }
             Command::Drain(peer) => {
                 Arc::make_mut(self.roster).change(&[peer], self.id.index, |record| record.member.slots = 0)
             }
@@ -420,6 +426,7 @@ impl Step<'_> {
                 self.note_departed(ended)?;
             }
         }
+        self.edit().promote(at);
         self.find_owners()
     }
 
@@ -429,6 +436,7 @@ impl Step<'_> {
             self.jobs.forget_batches(before)?;
             self.reassign(before, &[peer])?;
         }
+        Arc::make_mut(self.roster).promote(self.id.index);
         Ok(())
     }
 
@@ -441,6 +449,7 @@ impl Step<'_> {
     fn end(&mut self, peers: &[PeerId], left: bool) -> Fallible<()> {
         Arc::make_mut(self.roster)
             .change(peers, self.id.index, |it| (it.member.up, it.member.left) = (false, left));
+        Arc::make_mut(self.roster).promote(self.id.index);
         peers
             .iter()
             .try_for_each(|peer| self.jobs.forget_batches(*peer).and_then(|()| self.note_departed(*peer)))
@@ -456,17 +465,20 @@ impl Step<'_> {
     fn find_owners(&mut self) -> Fallible<()> {
         let all_drain = self.roster.live().all(|record| record.member.is_draining());
         let successors = self.roster.live().filter(|record| all_drain || !record.member.is_draining());
-        let mut live: Vec<_> = successors.map(|it| (it.member.peer, it.member.zone.clone())).collect();
+        let traits = |it: &Record| (it.member.zone.clone(), it.member.never_votes);
+        let mut live: Vec<_> = successors.map(|it| (it.member.peer, traits(it))).collect();
         while !live.is_empty()
             && let Some(owner) = self.departed.pop()
         {
-            // The rest of its zone may be lost too, and not yet evicted.
-            let lost =
-                self.roster.records.values().find(|it| it.member.peer == owner).map(|it| &it.member.zone);
-            let is_suspect = |zone: &Zone| !zone.is_empty() && Some(zone) == lost;
+            // The rest of its zone may be lost too, and not yet evicted. So may other spot machines.
+            let lost = self.roster.records.values().find(|it| it.member.peer == owner);
+            let (lost_zone, was_spot) = lost.map(|it| traits(it)).unwrap_or_default();
+            let risk = |(zone, is_spot): &(Zone, bool)| {
+                (!zone.is_empty() && *zone == lost_zone, *is_spot && was_spot)
+            };
             // Peer ids are random, so this picks other successors for each owner, the same on every replica.
-            live.sort_by_key(|(successor, zone)| (is_suspect(zone), successor.0 ^ owner.0));
-            let best = live.iter().take_while(|(_, zone)| is_suspect(zone) == is_suspect(&live[0].1));
+            live.sort_by_key(|(successor, its)| (risk(its), successor.0 ^ owner.0));
+            let best = live.iter().take_while(|(_, its)| risk(its) == risk(&live[0].1));
             self.reassign(
                 owner,
                 &Vec::from_iter(best.take(MAX_SUCCESSORS).map(|(successor, _)| *successor)),

@@ -6,4 +6,5 @@ mod figures;
 mod jobs;
 mod membership;
 mod rig;
+mod spots;
 mod spread;

@@ -76,6 +76,8 @@ pub struct Rig {
     pub advertised: HashMap<usize, String>,
     /// Each node's, if they have any.
     pub zones: Vec<&'static str>,
+    /// The nodes that start with no vote.
+    pub spots: Vec<usize>,
     credential: Credential,
     folder: TempDir,
 }
@@ -94,6 +96,7 @@ impl Rig {
             addresses: ports.iter().map(|port| port.local_addr().unwrap().to_string()).collect(),
             advertised: HashMap::new(),
             zones: Vec::new(),
+            spots: Vec::new(),
             credential: Authority::create().unwrap().issue(&identity).unwrap(),
             folder: TempDir::new().unwrap(),
         }
@@ -142,6 +145,7 @@ impl Rig {
                 data_dir,
                 up: true,
                 zone: self.zones.get(index).copied().unwrap_or_default().into(),
+                never_votes: self.spots.contains(&index),
                 ..Member::default()
             },
             join: (self.addresses.iter().enumerate().take(5))

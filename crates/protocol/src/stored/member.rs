@@ -39,6 +39,10 @@ enum Field {
     /// From format 8.
     Resource(String, u64),
     IsUnfenced,
+    /// From format 9, as are the next two.
+    NeverVotes,
+    PromotedAt(u64),
+    Flaps(u32),
 }
 
 impl From<PlainMember> for live::Member {
@@ -72,6 +76,9 @@ impl Stored for live::Member {
             version,
             resources,
             is_unfenced,
+            never_votes,
+            promoted_at,
+            flaps,
         } = self.clone();
         let mut fields =
             vec![Field::Left(left), Field::Number(number), Field::Zone(zone), Field::Version(version)];
@@ -83,6 +90,9 @@ impl Stored for live::Member {
         fields.extend(may_run_on.then_some(Field::MayRunOn));
         fields.extend(resources.into_iter().map(|(name, amount)| Field::Resource(name, amount)));
         fields.extend(is_unfenced.then_some(Field::IsUnfenced));
+        fields.extend(never_votes.then_some(Field::NeverVotes));
+        fields.extend(promoted_at.map(Field::PromotedAt));
+        fields.extend((flaps > 0).then_some(Field::Flaps(flaps)));
         Member(PlainMember { name, peer, incarnation, address, slots, pid, data_dir, up }, fields)
     }
 
@@ -97,6 +107,9 @@ impl Stored for live::Member {
                 Field::SlotsBeforeDrain(slots) => member.slots_before_drain = slots,
                 Field::MayRunOn => member.may_run_on = true,
                 Field::IsUnfenced => member.is_unfenced = true,
+                Field::NeverVotes => member.never_votes = true,
+                Field::PromotedAt(number) => member.promoted_at = Some(number),
+                Field::Flaps(flaps) => member.flaps = flaps,
                 Field::HasDrained => member.has_drained = true,
                 Field::Memory(bytes) => member.memory = bytes,
                 Field::FormerSize(slots, memory, until) => {

@@ -1,4 +1,4 @@
-//! Actors' names. The oldest live node is the *registrar*, which knows each name's owner.
+//! Actors' names. The most senior live node is the *registrar*, which knows each name's owner.
 //!
 //! Its table is only a copy: owners tell a new registrar their names, and it decides nothing until they have had time to.
 //! That time counts only while it runs and has a lease, as nothing may have been able to reach it otherwise.
@@ -22,7 +22,7 @@ const LOOK_AGAIN: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(super) struct Names {
     pub registrar: Option<PeerId>,
-    /// The live nodes, oldest first.
+    /// The live nodes that have a seniority, in its order.
     nodes: BTreeSet<(u64, PeerId)>,
     searches: BTreeMap<u64, Search>,
     /// The handles that seek a new lender, and who was asked.
@@ -66,11 +66,13 @@ pub(super) fn user_of(rt: &Runtime<impl Host>, from: PeerId, claimed: &str) -> S
 
 /// Ahead of `on_peer_lost`, if the member's life is over.
 pub fn choose_registrar(rt: &mut Runtime<impl Host>, member: &Member) {
-    let (names, node) = (&mut rt.actors.names, (member.number, member.peer));
-    if member.up && member.name != Member::DEBUGGERS {
-        names.nodes.insert(node);
-    } else {
-        names.nodes.remove(&node);
+    let names = &mut rt.actors.names;
+    if let Some(node) = member.seniority().map(|rank| (rank, member.peer)) {
+        if member.up {
+            names.nodes.insert(node)
+        } else {
+            names.nodes.remove(&node)
+        };
     }
     let oldest = names.by_age().next();
     if std::mem::replace(&mut names.registrar, oldest) != oldest {

@@ -67,6 +67,7 @@ impl Voter {
             is_intact: matches!(self, RanOn(_) | Noted(_)),
         });
         ReplicaStatus {
+            never_votes: false,
             name: name(place),
             peer: PeerId(place as u64),
             cluster: (self != Empty).then_some(CLUSTER.id + u64::from(self == MovedOn)),

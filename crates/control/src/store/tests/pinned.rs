@@ -192,3 +192,14 @@ fn sizes_and_retirements_have_the_bytes_that_are_on_users_disks() {
     assert_eq!(encode(&Command::Retired(NODE)).unwrap()[0], 17);
     assert_eq!(encode(&Command::EvictSilent { peers: vec![], silent: vec![] }).unwrap(), [18, 0, 0]);
 }
+
+#[test]
+fn votes_and_flaps_have_the_bytes_that_are_on_users_disks() {
+    let member = Member { never_votes: true, promoted_at: Some(21), flaps: 22, ..member("n0", NODE) };
+    let bytes = encode(&member.store()).unwrap();
+    assert!(bytes.ends_with(&[12, 13, 21, 14, 22]));
+    assert_eq!(Member::load(decode(&bytes).unwrap()), member);
+    let evict = Command::EvictAndCount { peers: vec![NODE; 2], silent: vec![NODE], brief: vec![] };
+    let node = encode(&NODE).unwrap();
+    assert_eq!(encode(&evict).unwrap(), [&[21, 2], &node[..], &node, &[1], &node, &[0]].concat());
+}
