@@ -19,7 +19,7 @@ A seat's time includes loading, so a cold worker's import would spend the catch 
 | option | verdict |
 |---|---|
 | Show objects' fields from the pickle, on the node | The first plan. It would bring back [the leak of what a repr hides](820-secrets-that-a-repr-hides.md) |
-| Take py-spy's text for the variables | It shows the contents of a subclass of `str`, which is one of those leaks. Only its names are used |
+| Take py-spy's text for the variables | It shows the contents of a subclass of `str`, which is one of those leaks. Only its names are shown |
 | Write the arguments out as each call starts | Every call pays, and descendants are of any function |
 | Unpickle them in another worker | It needs a slot when all may be stuck, and runs imports |
 | Signal the thread, and fork in the handler | It would cover all native code. But a real signal cuts a system call short in production, and the copy may start inside `malloc` |
@@ -33,9 +33,9 @@ It reads after 150 ms, as the call may end, but waits 1.5 s for the worker's bet
 ## What failed
 
 - **Every user's `repr` was missing at first.** A forked copy is killed when the *thread* that forked it ends, and this one ended at once. It now waits for its copy.
+- From outside, arguments were first named by their places. py-spy leaves out a parameter that has been deleted, so a later one's name could go to its value. A name is now given only if the frame's value agrees.
 - The worker's thread that reads the node's messages takes Python's lock for every other debugging message. Behind a regular expression it would never read the next, so this one gets its own thread.
 
 ## Limits
 
 - A call of an actor has no parent in its records, so it is not among a snapshot's children.
-- From outside, py-spy leaves out a parameter that has been deleted. If the function also has defaults, a later argument can then get the wrong name.

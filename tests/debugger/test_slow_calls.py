@@ -50,7 +50,8 @@ def check_postcode(order, route):
 
 
 @hopstep.remote
-def keeps_the_lock(order, route, *, km):
+def keeps_the_lock(order, route, spent, default=1, *, km):
+    del spent
     ctypes.PyDLL(None).sleep(3600)  # @native
 
 
@@ -107,10 +108,15 @@ def test_a_task_that_is_already_stuck_shows_its_descendants(s, stuck):
 
 def test_native_code_that_never_yields_is_read_from_outside(s, stuck):
     s.catch("keeps_the_lock", slower=0.3, pause=False)
-    stuck(keeps_the_lock, {"id": "O-7731"}, hopstep.put(Order("O-1")), km=3)
+    stuck(keeps_the_lock, {"id": "O-7731"}, hopstep.put(Order("O-1")), 12, km=3)
     [it] = kept(s)
     assert (it.function, it.line) == ("keeps_the_lock", line_of(__file__, "native"))
-    assert it.locals() == {"order": "{'id': 'O-7731'}", "route": "<Order object>", "km": "3"}
+    assert it.locals() == {
+        "order": "{'id': 'O-7731'}",
+        "route": "<Order object>",
+        "args[2]": "12",
+        "km": "3",
+    }
 
 
 def test_a_slow_call_stops_where_it_is(s, gate):

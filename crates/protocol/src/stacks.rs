@@ -25,8 +25,29 @@ pub struct Stack {
     pub frames: Vec<Frame>,
     /// The other threads of a process that the task has to itself.
     pub threads: Vec<Vec<Frame>>,
-    /// The positional ones of the outermost frame, if they were asked for.
-    pub parameters: Vec<String>,
+    /// The positional ones of the outermost frame that have values. Only a node's own agent gets them.
+    pub parameters: Vec<Parameter>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Parameter {
+    pub name: String,
+    /// As py-spy writes it. It is never shown, as it has the text that a subclass of `str` may hide.
+    pub value: String,
+}
+
+impl Parameter {
+    /// Whether it still has the argument that a listing shows so. It may have been assigned to, or an earlier one deleted.
+    pub fn has(&self, argument: &str) -> bool {
+        let letters = |text: &str| String::from_iter(text.chars().filter(|it| it.is_alphanumeric()));
+        let start =
+            self.value.split(" at 0x").next().and_then(|it| it.split("...").next()).unwrap_or_default();
+        let known = if start.starts_with('<') { start.rsplit('.').next().unwrap_or(start) } else { start };
+        match start == self.value {
+            true => letters(argument.trim_end_matches(".0")) == letters(known),
+            false => letters(argument).starts_with(&letters(known)),
+        }
+    }
 }
 
 /// One node's part of a job, or one task.

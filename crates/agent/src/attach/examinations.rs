@@ -242,8 +242,6 @@ fn stack_from_outside(rt: &Runtime<impl Host>, subject: &Subject) -> CallStack {
     let shown =
         |it: hopstep_protocol::stacks::Frame| Frame { function: it.function, file: it.file, line: it.line };
     let mut frames: Vec<_> = frames.into_iter().map(shown).collect();
-    // A decorator may pass on other arguments than it got.
-    let is_called_directly = frames.last().is_some_and(|it| it.function == subject.function);
     if frames.is_empty() {
         frames.push(Frame { function: subject.function.clone(), file: String::new(), line: 0 });
     }
@@ -252,10 +250,9 @@ fn stack_from_outside(rt: &Runtime<impl Host>, subject: &Subject) -> CallStack {
     let given = deps.map_while(|it| it.as_ref()?.outcome.payload()).take(parameters.len().max(8));
     let given: Vec<_> = given.map(|it| hopstep_pickled::summary(&it.bytes, ARGUMENT_WIDTH)).collect();
     let arguments = hopstep_pickled::each_argument(&subject.spec.call.args.bytes, &given, ARGUMENT_WIDTH);
-    let positional = arguments.iter().filter(|(keyword, _)| keyword.is_none()).count();
-    let names = if is_called_directly && parameters.len() >= positional { parameters } else { Vec::new() };
     let named = arguments.into_iter().enumerate().map(|(index, (keyword, text))| {
-        (keyword.or_else(|| names.get(index).cloned()).unwrap_or_else(|| format!("args[{index}]")), text)
+        let name = || parameters.get(index).filter(|it| it.has(&text)).map(|it| it.name.clone());
+        (keyword.or_else(name).unwrap_or_else(|| format!("args[{index}]")), text)
     });
     let mut variables = vec![Vec::new(); frames.len()];
     variables[own] = named.collect();

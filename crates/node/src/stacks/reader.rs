@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use anyhow::{Context, Result, anyhow};
 use hopstep_protocol::Ticket;
-use hopstep_protocol::stacks::{Frame, Stack};
+use hopstep_protocol::stacks::{Frame, Parameter, Stack};
 use hopstep_ring::Seats;
 use py_spy::config::LockingStrategy;
 use py_spy::{Config, PythonSpy};
@@ -25,7 +25,7 @@ pub struct Target {
 
 pub type Reading = FxHashMap<Ticket, Stack>;
 /// Each thread's frames, and the parameters of each.
-type Threads = FxHashMap<u64, (Vec<Frame>, Vec<Vec<String>>)>;
+type Threads = FxHashMap<u64, (Vec<Frame>, Vec<Vec<Parameter>>)>;
 
 #[derive(Default)]
 pub struct Reader {
@@ -109,10 +109,15 @@ fn sample(spy: &mut PythonSpy) -> Result<Threads> {
         file: it.filename,
         line: it.line.try_into().unwrap_or(0),
     };
-    // Only the names are taken, as py-spy shows the text that a subclass of `str` may hide.
     let with_parameters = |mut it: py_spy::Frame| {
-        let parameters =
-            it.locals.take().into_iter().flatten().filter(|it| it.arg).map(|it| it.name).collect();
+        let parameters = it
+            .locals
+            .take()
+            .into_iter()
+            .flatten()
+            .filter(|it| it.arg)
+            .map(|it| Parameter { name: it.name, value: it.repr.unwrap_or_default() })
+            .collect();
         (frame(it), parameters)
     };
     let traces = spy.get_stack_traces()?.into_iter();
