@@ -98,6 +98,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1303 [Fixes that were brought over](1303-fixes-that-were-brought-over.md)
 - 1160 [Tapes: what a recorded task leaves, and what that costs](1160-tapes.md)
 - 1161 [A run from a tape is a marked job](1161-a-run-from-a-tape-is-a-marked-job.md)
+- 2660 [Confining a copy](2660-confining-a-copy.md)
+- 2661 [A whole version of a database](2661-a-whole-version-of-a-database.md)
 - 1170 [Actors and resources](1170-actors.md)
 - 1250 [A vote belongs to one store](1250-a-vote-belongs-to-one-store.md)
 - 1270 [The debugger in actors](1270-the-debugger-in-actors.md)

@@ -102,12 +102,14 @@ def write_natively(path):
     return libc.close(libc.open(os.fsencode(path), os.O_CREAT | os.O_WRONLY, 0o600))
 
 
-EFFECTS = {
-    "write to": lambda path, _: path.write_text("x"),
-    "make the folder": lambda path, _: path.mkdir(),
-    "start the process": lambda path, _: subprocess.run(["touch", path], check=True),
+WRITES = {
+    "write a file": lambda path, _: path.write_text("x"),
+    "make a folder": lambda path, _: path.mkdir(),
+    "make a table": lambda path, _: sqlite3.connect(path).execute("create table t (x)"),
+}
+EFFECTS = WRITES | {
+    "run touch": lambda path, _: subprocess.run(["touch", path], check=True),
     "connect to 127": lambda _, port: socket.create_connection(("127.0.0.1", port)).close(),
-    "connect to /": lambda path, _: sqlite3.connect(path).execute("create table t (x)"),
 }
 
 

@@ -1,16 +1,19 @@
 """Stepping through tasks that have ended: `open`, `into`, `back`, `up`, and kept files."""
 
+import contextlib
 import importlib
+import logging
 import os
 import pickle
 import socket
+import sqlite3
 import sys
 import time
 
 import pytest
 import recorded
 from debugging import result
-from recorded import EFFECTS, affect, call, forgiving, rate, route, wander
+from recorded import EFFECTS, WRITES, affect, call, forgiving, rate, route, wander
 from test_records import ended, listed
 
 import hopstep
@@ -181,28 +184,44 @@ def test_a_run_that_differs_says_how(s, tmp_path, work, words):
     assert [words in it.detail for it in s.events() if it.kind == "differs"] == [True]
 
 
+def undo(what, path, server):
+    """Takes away what the original has done."""
+    server.accept()[0].close() if "127" in what else path.rename(path.with_name("first"))
+
+
+def assert_nothing_happened(path, server):
+    server.setblocking(False)
+    with pytest.raises(BlockingIOError):
+        server.accept()
+    assert not path.exists()
+
+
 @pytest.mark.parametrize("what", EFFECTS)
-def test_an_effect_stops_the_run_and_never_happens(s, tmp_path, what):
+def test_a_write_stays_private_and_any_other_effect_stops_the_run(s, tmp_path, what):
     path = tmp_path / "effect"
     with socket.create_server(("127.0.0.1", 0)) as server:
         job = ended(affect, what, path, server.getsockname()[1])
-        server.accept()[0].close() if "127" in what else path.rename(tmp_path / "first")
-        first = s.open(job)
-        assert f"it would {what}" in first.differs
-        first.resume()
-        stop = s.wait(PATIENCE)
-        assert f"it would {what}" in stop.exception and stop.file == recorded.__file__
+        undo(what, path, server)
+        stop = s.open(job)
+        if what in WRITES:
+            assert stop.differs is None
+            stop = stop.next(PATIENCE).next(PATIENCE)
+            assert stop.eval("path.exists()") == "True"
+        else:
+            assert f"it would {what}" in stop.differs
+            stop.resume()
+            stop = s.wait(PATIENCE)
+            assert (stop.reason, stop.file) == ("effect", recorded.__file__) and what in stop.detail
+            with pytest.raises(ValueError, match="a record never sends"):
+                stop.allow(PATIENCE)
         run_out(s, stop)
-        server.setblocking(False)
-        with pytest.raises(BlockingIOError):
-            server.accept()
-    assert not path.exists()
+        assert_nothing_happened(path, server)
 
 
 def test_native_code_cannot_write_either(s, tmp_path):
     job = ended(call, recorded.write_natively, tmp_path / "effect")
     (tmp_path / "effect").unlink()
-    assert s.open(job).differs == "it returned -1 where the task returned 0"
+    assert s.open(job).differs is None
     assert not (tmp_path / "effect").exists()
 
 
@@ -222,14 +241,15 @@ def test_nor_can_unpickling_the_call(s, tmp_path, way, what):
             job = ended(hopstep.remote(lambda: str(value)))
         else:
             job = ended(call, str, hopstep.put(value) if way == "ref" else value)
-        server.accept()[0].close() if "127" in what else path.rename(tmp_path / "first")
-        with pytest.raises(TaskFinished, match=f"it would {what}"):
-            s.open(job)
-        eventually(lambda: any(it.kind == "differs" for it in s.events()))
-        server.setblocking(False)
-        with pytest.raises(BlockingIOError):
-            server.accept()
-    assert not path.exists()
+        undo(what, path, server)
+        stop = s.open(job)
+        if what in WRITES:
+            assert (stop.reason, stop.differs) == ("entry", None)
+        else:
+            assert what in stop.detail and f"it would {what}" in stop.differs
+            with pytest.raises(TaskFinished):
+                stop.next(PATIENCE)
+        assert_nothing_happened(path, server)
 
 
 def test_an_argument_that_opens_its_file_again_does_not_empty_it(s, log):
@@ -241,10 +261,23 @@ def test_an_argument_that_opens_its_file_again_does_not_empty_it(s, log):
             self.file = path.open("wb", buffering=0)
 
     job = ended(call, lambda it: it.file.write(b"rows"), Writer())
-    with pytest.raises(TaskFinished, match=f"it would write to {log}"):
-        s.open(job)
-    eventually(lambda: any(it.kind == "differs" for it in s.events()))
-    assert log.read_bytes() == b"rows"
+    log.write_bytes(b"later rows")
+    assert s.open(job).differs is None
+    assert log.read_bytes() == b"later rows"
+
+
+def test_a_task_that_logs_to_a_file_and_reads_a_database_runs_to_its_end(s, log, tmp_path):
+    def work():
+        logger = logging.Logger("billing")
+        logger.addHandler(logging.FileHandler(log))
+        logger.warning("pricing")
+        with contextlib.closing(sqlite3.connect(tmp_path / "rates")) as rates:
+            return rates.execute("select 15").fetchone()
+
+    stop = s.open(ended(call, len, call.options(record=True).remote(work))).back(
+        "args[0]", PATIENCE
+    )
+    assert (stop.retval, stop.differs, log.read_text()) == ("(15,)", None, "pricing\n")
 
 
 @pytest.mark.parametrize("rows", [3, 100_000])
@@ -278,15 +311,13 @@ def test_what_an_import_has_opened_cannot_be_written(s, log, tmp_path, import_op
 
             hopstep.per_worker(__name__)  # The fence would refuse the mapping.
 
-            def connect():
-                return (
+            if os.getpid() != {os.getpid()}:
+                sys.opened = [
                     open({str(log)!r}, "ab", buffering=0),
                     mmap.mmap(os.open({str(mapped)!r}, os.O_RDWR), 0),
-                    socket.create_connection({server.getsockname()}),
-                )
-
-            if os.getpid() != {os.getpid()}:
-                sys.opened = connect()
+                    socket.socket(),
+                ]
+                sys.opened[2].connect_ex({server.getsockname()})
 
             def use():
                 file, pages, connection = sys.opened
@@ -304,14 +335,17 @@ def test_what_an_import_has_opened_cannot_be_written(s, log, tmp_path, import_op
             job = ended(call, lambda it: it[1](), after_a_buffer)
         else:
             job = ended(call, use)
-        stop = s.open(job)
-        assert stop.differs is None
+        importing = s.open(job)
+        assert (importing.reason, importing.function) == ("effect", "<module>")
+        assert importing.differs == f"it would {importing.detail}"
+        stop = importing.next(PATIENCE)
+        assert stop.reason == "entry"
         run_out(s, stop)
-        for expected in b"x", b"", b"":
-            with server.accept()[0] as connection:
-                assert connection.recv(9) == expected
+        with server.accept()[0] as connection:
+            assert connection.recv(9) == b"x"
+        assert_nothing_happened(tmp_path / "nothing", server)
     assert (log.read_bytes(), mapped.read_bytes()) == (b"x", b"b")
-    assert sum("Bad file descriptor" in it.detail for it in s.events() if it.kind == "log") == 2
+    assert sum("Broken pipe" in it.detail for it in s.events() if it.kind == "log") == 1
 
 
 def assert_all_replay_alike(s, job):

@@ -1,4 +1,4 @@
-"""A cluster whose nodes are refused ptrace, as some containers' filters refuse it."""
+"""A cluster whose nodes are refused a system call, as some containers' filters refuse it."""
 
 import ctypes
 import errno
@@ -7,17 +7,17 @@ from concurrent.futures import ThreadPoolExecutor
 
 from .cluster import Cluster
 
-PTRACE = 101
+PTRACE, SECCOMP = 101, 317
 PR_SET_SECCOMP, PR_SET_NO_NEW_PRIVS, SECCOMP_MODE_FILTER = 22, 38, 2
 LOAD_NUMBER, IF_EQUAL, RETURN = 0x20, 0x15, 0x06
 FAIL, ALLOW = 0x0005_0000, 0x7FFF_0000
 
 
-def _refuse_ptrace() -> None:
+def _refuse(call: int) -> None:
     """To this thread, and all that it starts."""
     steps = [
         (LOAD_NUMBER, 0, 0, 0),
-        (IF_EQUAL, 0, 1, PTRACE),
+        (IF_EQUAL, 0, 1, call),
         (RETURN, 0, 0, FAIL | errno.EPERM),
         (RETURN, 0, 0, ALLOW),
     ]
@@ -29,6 +29,12 @@ def _refuse_ptrace() -> None:
 
 
 class UntraceableCluster(Cluster):
+    refused = PTRACE
+
     def up(self) -> None:
-        with ThreadPoolExecutor(1, initializer=_refuse_ptrace) as thread:
+        with ThreadPoolExecutor(1, initializer=_refuse, initargs=(self.refused,)) as thread:
             thread.submit(super().up).result()
+
+
+class UnconfinableCluster(UntraceableCluster):
+    refused = SECCOMP

@@ -1,6 +1,7 @@
 //! Attaching: sending the marker down the tree of a job that is already running.
 
 pub(crate) mod catch;
+pub(crate) mod copying;
 pub(crate) mod examinations;
 pub(crate) mod leave;
 pub(crate) mod recall;

@@ -7,7 +7,7 @@ use hopstep_runtime::view::requests;
 
 use crate::actors::{self, release, sharing};
 use crate::adoption::{copies, launches, lent, newcomers, orphans, renaming, retries, twin_jobs};
-use crate::attach::{catch, examinations, leave, recall, reservations, slow};
+use crate::attach::{catch, copying, examinations, leave, recall, reservations, slow};
 use crate::credit::jobs::Submission;
 use crate::holds::{parentless, reports, showing, unheard};
 use crate::marking::{preforks, warm_nodes};
@@ -69,6 +69,7 @@ fn on_command(rt: &mut Runtime<impl Host>, session: PeerId, command: Command) {
         Command::Take { ticket, take } => catch::take_caught(rt, session, ticket, take),
         Command::Guard { id, guards } => twin_jobs::set_guards(rt, session, id, guards),
         Command::Descendants(id, of) => examinations::examine_descendants(rt, session, id, of),
+        Command::GiveCall(ticket, step) => copying::give_call(rt, session, ticket, step),
         Command::Keep(ticket) => catch::keep_match(rt, session, ticket),
         Command::List { id, job } => listing::list_tasks(rt, session, id, job),
         Command::Find { id, filter } => listing::find_jobs(rt, session, id, &filter),
@@ -238,6 +239,7 @@ pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
         Alarm::LostArgument(task) => lent::fail_unless_put_off(rt, task),
         Alarm::LostReads(ticket) => renaming::resume_lost_reads(rt, ticket),
         Alarm::Catches(session) => catch::drop_catches(rt, session),
+        Alarm::Copying(id) => copying::gather_values(rt, id),
         Alarm::Untaken(ticket) => catch::give_up_on_taker(rt, ticket),
         Alarm::Slow => slow::scan(rt),
         Alarm::Examination(id) => examinations::ring(rt, id),

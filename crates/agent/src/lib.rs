@@ -78,6 +78,7 @@ pub struct Agent {
     catches: Vec<attach::catch::Catching>,
     suspects: attach::slow::Suspects,
     examinations: attach::examinations::Examinations,
+    copying: BTreeMap<u64, attach::copying::Copying>,
     guards: adoption::twin_jobs::Guards,
     /// The nodes that have been sent those since they last changed.
     lent_guards: FxHashSet<PeerId>,
@@ -118,6 +119,7 @@ pub enum Alarm {
     Untaken(Ticket),
     Slow,
     Examination(u64),
+    Copying(u64),
     SweepTarget(JobId),
     Leases,
     Prepare(Ticket),

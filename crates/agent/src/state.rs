@@ -304,6 +304,8 @@ pub struct AttemptRecord {
     pub is_caught_running: bool,
     /// The catches that have had their turn at it. One that lets it go leaves it to the others.
     pub matched: Vec<(PeerId, u32)>,
+    /// The sessions that run copies of it.
+    pub copied_by: Vec<PeerId>,
 }
 
 impl DebugAttempt for AttemptDebug {

@@ -36,6 +36,11 @@ pub fn mend(failed: &mut FailedCall, folder: &Path) -> Result<(), String> {
     Ok(())
 }
 
+/// As in "returned 3".
+pub fn ending_of(outcome: &Outcome) -> String {
+    hopstep_runtime::view::failures::ending_of(outcome, 200)
+}
+
 /// The task's last failed attempt.
 pub fn failed_call<S: Surveyor>(
     asker: &mut S,

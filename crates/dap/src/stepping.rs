@@ -12,7 +12,7 @@ use crate::arguments::{Evaluate, OnFrame, OnThread};
 use crate::inspect::Inspector;
 use crate::wire::Request;
 
-pub const CONSOLE_COMMANDS: &str = ":into [TARGET], :follow [EXPR], :back EXPR, :up, :open ID, :keep FILE, :until [LINE], :catch [COUNT] PLACE [HOW...] [if COND], :snapshots [N], :exceptions [N], :failures [TASK], :jobs [finished], :tasks JOB and :cancel";
+pub const CONSOLE_COMMANDS: &str = ":into [TARGET], :follow [EXPR], :back EXPR, :up, :allow, :rerun [DIR], :open ID, :keep FILE, :until [LINE], :catch [COUNT] PLACE [HOW...] [if COND], :snapshots [N], :exceptions [N], :failures [TASK], :jobs [finished], :tasks JOB and :cancel";
 
 impl Inspector {
     /// The ways to step in at this stop, each with its label. Step Into takes the first.
@@ -138,6 +138,12 @@ impl Adapter {
                 });
             }
             ":up" => self.debuggee()?.revisit(Goal::Up(inspector.frame_or_newest(frame_id)?.stop.key)),
+            ":allow" => step(Motion::Allow)?,
+            ":rerun" => {
+                let code = (!rest.is_empty()).then(|| rest.into());
+                self.debuggee()?
+                    .revisit(Goal::Rerun { from: inspector.frame_or_newest(frame_id)?.stop.key, code });
+            }
             ":keep" => {
                 let job = inspector.frame_or_newest(frame_id)?.stop.job;
                 let gaps = inspector.session.keep(job, rest.as_ref())?;
@@ -186,12 +192,12 @@ impl Adapter {
 
     pub fn stopped(&mut self, stop: Arc<Stop>) {
         let Ok(debuggee) = self.debuggee() else { return };
-        if !in_script(&stop.node) && stop.past.is_none() {
+        if !in_script(&stop.node) && stop.past.is_none() && stop.copy.is_none() {
             debuggee.watch(stop.job);
         }
         // A script always stops on entry, which is how we learn the id to pause it by.
         let is_unwanted = match stop.reason {
-            Reason::Entry => !self.stop_on_entry && stop.past.is_none(),
+            Reason::Entry => !self.stop_on_entry && in_script(&stop.node),
             Reason::Raised(_) => {
                 in_script(&stop.node) && stop.step.is_none() && !self.breakpoints.post_mortem
             }
@@ -206,6 +212,12 @@ impl Adapter {
             Reason::Step | Reason::Into | Reason::Follow | Reason::Back | Reason::Up => ("step", None),
             Reason::Pause => ("pause", None),
             Reason::Entry => ("entry", None),
+            Reason::Effect(what) => {
+                let advice = hopstep_frontend::before_effect(&stop, "`:allow`").unwrap_or_default();
+                self.editor.output("important", &format!("{advice}\n"));
+                ("pause", Some(format!("About to {what}")))
+            }
+            Reason::Caught if stop.copy.is_some() => ("breakpoint", Some("A copy of a live call".into())),
             Reason::Caught => ("breakpoint", Some("Caught in live traffic".into())),
             Reason::Raised(error) => ("exception", Some(error.clone())),
             _ if stop.has_passed_actor => {

@@ -12,5 +12,6 @@ pub use hopstep_protocol::{printable, printable_json};
 pub use keyboard::Keyboard;
 pub use script::{Script, Streams};
 pub use words::{
-    call, catch_spec, distinct_calls, in_script, into_target, is_at, snapshot_text, snapshots, values,
+    before_effect, call, catch_spec, distinct_calls, in_script, into_target, is_at, snapshot_text, snapshots,
+    values,
 };

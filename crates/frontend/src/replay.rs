@@ -5,15 +5,13 @@ use std::thread::{self, JoinHandle};
 
 use anyhow::Result;
 use hopstep_client::Tool;
-use hopstep_client::replay::{Replay, failed_call, mend};
+use hopstep_client::replay::{Replay, ending_of, failed_call, mend};
 use hopstep_protocol::worker::{FromWorker, Reply, Waiting};
-use hopstep_protocol::{GuestKind, JobId, Outcome, Printed, Stream, TaskId, Ticket};
+use hopstep_protocol::{GuestKind, JobId, Printed, Stream, TaskId, Ticket};
 use hopstep_session::Session;
 
 use crate::Happening;
 use crate::debuggee::Tell;
-
-const VALUE_WIDTH: usize = 200;
 
 /// The job's tasks end if the handle is dropped once the thread has ended, as that closes their client.
 pub(crate) fn start(
@@ -48,15 +46,4 @@ pub(crate) fn start(
         tool
     });
     Ok((job, reading))
-}
-
-fn ending_of(outcome: &Outcome) -> String {
-    match outcome {
-        Outcome::Value(value) => format!("returned {}", hopstep_pickled::summary(&value.bytes, VALUE_WIDTH)),
-        Outcome::Raised(error) => {
-            let error = hopstep_pickled::raised(&error.bytes).unwrap_or_default();
-            format!("raised {}: {}", error.kind, error.message)
-        }
-        Outcome::Failed(failure, why) => format!("ended with {}: {why}", failure.exception_name()),
-    }
 }

@@ -74,6 +74,15 @@ pub fn is_at(point: &Point, file: &str, line: u32) -> bool {
             && matches!(&point.spec.location, Location::Line { file, line } if same(file, *line))
 }
 
+/// What a stop before an effect is for, and the ways on from it. `allow` is that command's name.
+pub fn before_effect(stop: &hopstep_session::Stop, allow: &str) -> Option<String> {
+    let hopstep_session::Reason::Effect(what) = &stop.reason else { return None };
+    let first = if stop.past.is_some() { "A record never does".into() } else { format!("{allow} lets it") };
+    Some(format!(
+        "It is about to {what}. {first}. A step makes the call raise PermissionError, and to continue ends the run."
+    ))
+}
+
 /// What follows `into`.
 pub fn into_target(text: &str) -> Target {
     match text.trim() {
@@ -82,7 +91,7 @@ pub fn into_target(text: &str) -> Target {
     }
 }
 
-/// What follows `catch`: `[COUNT] PLACE [raises | returns | slower=SECONDS] [sample=SHARE] [pause=False] [if CONDITION]`.
+/// What follows `catch`: `[COUNT] PLACE [raises | returns | slower=SECONDS] [sample=SHARE] [copy | pause=False] [if CONDITION]`.
 pub fn catch_spec(text: &str) -> Result<CatchSpec> {
     const USAGE: &str =
         "a catch names a task's function or a line, as in: catch 2 price_route if order['lane'] == 'X'";
@@ -94,6 +103,8 @@ pub fn catch_spec(text: &str) -> Result<CatchSpec> {
     for word in head.split_whitespace() {
         match (word.trim_start_matches("--"), word.split_once('=')) {
             ("raises", _) if word != head.trim() => spec.raises = true,
+            ("copy", _) if word != head.trim() => spec.copy = true,
+            (_, Some(("copy", "True" | "true"))) => spec.copy = true,
             ("returns", _) if word != head.trim() => spec.returns = true,
             (_, Some(("pause", "False" | "false"))) => spec.pause = false,
             (_, Some(("pause", "True" | "true"))) => spec.pause = true,

@@ -49,25 +49,15 @@ pub fn leaves(pickle: &[u8], context: u32) -> Vec<u32> {
     read::read(pickle).map(|graph| leaves::leaves(&graph, context)).unwrap_or_default()
 }
 
-/// The modules that unpickling would import, in order: those of its names, and those that cloudpickle has captured.
-pub fn modules(pickle: &[u8]) -> Vec<String> {
-    read::read(pickle).map(|graph| modules_in(&graph, &[SUBIMPORT])).unwrap_or_default()
-}
-
-/// The same for any value, as far as it can be read, and with those that hopstep's pickler names in strings.
-pub fn leading_modules(value: &[u8]) -> Vec<String> {
-    let importers = [SUBIMPORT, (b"pkgutil", b"resolve_name"), (b"importlib", b"import_module")];
-    modules_in(&read::read_start(value), &importers)
-}
-
 const SUBIMPORT: (&[u8], &[u8]) = (b"cloudpickle.cloudpickle", b"subimport");
 
-/// `importers` take "module" or "module:name".
-fn modules_in(graph: &value::Graph, importers: &[(&[u8], &[u8])]) -> Vec<String> {
+/// The modules that unpickling would import, in order: those of its names, and those that cloudpickle has captured.
+pub fn modules(pickle: &[u8]) -> Vec<String> {
+    let Some(graph) = read::read(pickle) else { return Vec::new() };
     let module_of = |value: &Value| match value {
         Value::Global { module, .. } => graph.str(*module),
-        Value::Object(call) if importers.contains(&graph.global(call.maker)?) => {
-            graph.str(*graph.items(call.args, Kind::Tuple)?.first()?)?.split(|it| *it == b':').next()
+        Value::Object(call) if graph.global(call.maker)? == SUBIMPORT => {
+            graph.str(*graph.items(call.args, Kind::Tuple)?.first()?)
         }
         _ => None,
     };

@@ -42,22 +42,6 @@ pub fn read_within(pickle: &[u8], steps: usize) -> Option<Graph<'_>> {
     None
 }
 
-/// The values up to the first thing that is not understood, with `None` for each buffer. It has no root.
-pub fn read_start(value: &[u8]) -> Graph<'_> {
-    const NEXT_BUFFER: u8 = 0x97;
-    const READONLY_BUFFER: u8 = 0x98;
-    // A value with buffers beside it has this before its pickle.
-    let mut machine = Machine { rest: value.strip_prefix(&[0xff]).unwrap_or(value), ..Machine::default() };
-    (0..MAX_STEPS).try_for_each(|_| match machine.take(1)?[0] {
-        op::STOP => None,
-        NEXT_BUFFER => machine.step(op::NONE),
-        READONLY_BUFFER => Some(()),
-        op::FRAME => machine.step(op::FRAME),
-        code => machine.step(code).map(|()| machine.previous_code = code),
-    });
-    machine.graph
-}
-
 impl<'a> Machine<'a> {
     fn step(&mut self, code: u8) -> Option<()> {
         match code {

@@ -53,9 +53,31 @@ pub struct ProcessOptions {
     pub actor: Option<Part>,
     /// The W3C headers of its launcher's trace context.
     pub trace: BTreeMap<String, String>,
+    /// Set for a copy or a reopened record, and all that it launches. It is never stored.
+    pub confined: Option<Confinement>,
     /// With the inherited ones, once it is launched. `encoded_process` sends them.
     #[serde(skip)]
     pub labels: Labels,
+}
+
+/// Work that must change nothing outside itself (journal/2660).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Confinement {
+    /// A client's tasks that have the same see each other's writes.
+    pub run: u64,
+    /// The client and the user whose actors' names it knows: its original's.
+    pub namer: Option<(u64, SmolStr)>,
+    /// The actors that it is known to have made. A call of any other is an effect.
+    pub own_actors: Vec<crate::TaskId>,
+}
+
+impl Confinement {
+    /// In the error of a task whose worker could not be confined, after the node's name.
+    pub const REFUSAL: &str = "cannot confine a copy or a record, which needs seccomp and Linux 5.14";
+
+    pub fn of(job: crate::JobId) -> Self {
+        Self { run: job.0.serial, namer: None, own_actors: Vec::new() }
+    }
 }
 
 /// A call with no labels has no byte for them, and one that has only labels has none for the other fields.
@@ -160,6 +182,7 @@ static DEFAULT_PROCESS: ProcessOptions = ProcessOptions {
     resources: Resources::new(),
     actor: None,
     trace: BTreeMap::new(),
+    confined: None,
     labels: Labels::NONE,
 };
 
@@ -171,6 +194,22 @@ impl Options {
     #[inline]
     pub fn labels(&self) -> &Labels {
         &self.process().labels
+    }
+
+    #[inline]
+    pub fn confined_run(&self) -> Option<u64> {
+        Some(self.process.as_ref()?.confined.as_ref()?.run)
+    }
+
+    /// The client and the user in whose namespace it looks for actors.
+    pub fn namer(&self) -> (u64, SmolStr) {
+        let original = self.process().confined.as_ref().and_then(|it| it.namer.clone());
+        original.unwrap_or_else(|| (self.tenant.client, self.tenant.user.clone()))
+    }
+
+    /// Its effects must be told from any other task's, so it shares no process.
+    pub fn confine(&mut self, confinement: Confinement) {
+        self.change_process(|process| (process.confined, process.shared) = (Some(confinement), false));
     }
 
     pub fn set_labels(&mut self, labels: Labels) {

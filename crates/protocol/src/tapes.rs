@@ -59,6 +59,33 @@ pub enum Entry<'a> {
     Resources(Vec<(String, String, crate::actors::Resources)>),
 }
 
+/// What a key begins with. Kept files depend on these numbers.
+#[derive(Clone, Copy)]
+pub enum Kind {
+    Get = 1,
+    Check,
+    Wait,
+    Submit,
+    Nodes,
+    Resources,
+    Made,
+    JobId,
+    Numpy,
+    Reading,
+    Gauss,
+}
+
+#[inline]
+pub fn key(kind: Kind, words: impl IntoIterator<Item = u64>) -> u64 {
+    let mix = |key: u64, word: u64| (key.rotate_left(29) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    words.into_iter().fold(kind as u64, mix)
+}
+
+#[inline]
+pub fn key_of_refs(kind: Kind, refs: &[ObjectId]) -> u64 {
+    key(kind, refs.iter().flat_map(|id| [id.0.origin, id.0.serial]))
+}
+
 fn as_bytes<S: serde::Serializer>(bytes: &&[u8], serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bytes(bytes)
 }

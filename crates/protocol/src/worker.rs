@@ -39,11 +39,21 @@ pub struct Profile {
     pub is_shared: bool,
     /// It yields the CPU to other processes. That cannot be undone without privilege.
     pub is_low: bool,
+    /// As `Confinement::run`.
+    pub confined: Option<u64>,
 }
 
 impl Profile {
     pub fn plain(client: u64, code: BlobId) -> Self {
-        Self { client, code, threads: 1, env: BTreeMap::new(), is_shared: false, is_low: false }
+        Self {
+            client,
+            code,
+            threads: 1,
+            env: BTreeMap::new(),
+            is_shared: false,
+            is_low: false,
+            confined: None,
+        }
     }
 
     pub fn of(call: &Call, is_shared: bool) -> Self {
@@ -55,6 +65,7 @@ impl Profile {
             env,
             is_shared,
             is_low: call.options.tenant.is_low,
+            confined: call.options.confined_run(),
         }
     }
 
@@ -64,6 +75,7 @@ impl Profile {
         (self.client, self.code, self.threads, self.is_shared, self.is_low)
             == (tenant.client, call.code, threads_for(call), is_shared, tenant.is_low)
             && self.env == call.options.process().env
+            && self.confined == call.options.confined_run()
     }
 }
 

@@ -59,6 +59,10 @@ fn check_options(keywords: &Bound<'_, PyDict>) -> PyResult<()> {
 /// Of the client whose work this is.
 #[pyfunction]
 fn client_id(py: Python<'_>) -> PyResult<u64> {
+    #[cfg(feature = "debugger")]
+    if let Some(client) = crate::debug::confined::originals_client() {
+        return Ok(client);
+    }
     let caller = Caller::here(py)?;
     Ok(caller
         .attempt
@@ -127,6 +131,8 @@ fn find_actor<'py>(
 #[pyfunction]
 fn kill_actor(py: Python<'_>, handle: &ObjectRef, restarts: bool) -> PyResult<()> {
     let actor = handle.live_id()?.0;
+    #[cfg(feature = "debugger")]
+    crate::debug::confined::before_kill(py, actor)?;
     handle.link.send(FromWorker::Actors(Box::new(ActorRequest::Kill { actor, restarts })));
     match Caller::on(handle.link.clone()).ok().filter(|caller| caller.live_ticket(py).is_ok()) {
         Some(caller) => ask(py, &caller, |request| ActorRequest::AwaitKill { actor, request }).map(drop),

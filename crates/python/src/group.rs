@@ -176,10 +176,6 @@ impl Received {
             None => stored::leave(py)?,
         }
         state::begin_task(py)?;
-        #[cfg(feature = "debugger")]
-        if let Some(replay) = crate::debug::tape::replay::get() {
-            replay.confine(py, &self.pickle)?;
-        }
         let (members, classes) = match self.members.get() {
             Some(loaded) => loaded,
             None => {

@@ -198,6 +198,10 @@ impl Invocation<'_, '_> {
     ) -> PyResult<T> {
         let py = self.function.py();
         #[cfg(feature = "debugger")]
+        let mut call = call;
+        #[cfg(feature = "debugger")]
+        crate::debug::confined::before_launch(py, self.function.get().name(), &mut call)?;
+        #[cfg(feature = "debugger")]
         if let Some(tape) = caller.tape() {
             tape.note_launch(py, self.function.get().name(), &call)?;
         }

@@ -218,6 +218,8 @@ impl Caller {
             (Port::Worker(worker), Some(attempt)) => {
                 let ask = || worker.ask(py, attempt, request, &message, slot);
                 #[cfg(feature = "debugger")]
+                crate::debug::confined::before_request(py, &message)?;
+                #[cfg(feature = "debugger")]
                 if let Some(tape) = &attempt.tape {
                     return tape.ask(py, worker, &message, ask);
                 }

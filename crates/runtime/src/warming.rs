@@ -60,7 +60,8 @@ fn tell(rt: &mut Runtime<impl Host>, to: PeerId, message: WarmingMessage) {
 /// Has the node get ready for tasks like this one. `teacher` is a node that has run some.
 pub fn ask(rt: &mut Runtime<impl Host>, node: PeerId, like: &Spec, teacher: Option<PeerId>) {
     let client = like.call.options.tenant.client;
-    if rt.peers.is_gone(node) || !rt.warming.awaited.insert((node, client)) {
+    let is_confined = like.call.options.confined_run().is_some();
+    if is_confined || rt.peers.is_gone(node) || !rt.warming.awaited.insert((node, client)) {
         return;
     }
     rt.timers.set(Alarm::Warmed(node, client), rt.now + PATIENCE);
@@ -79,6 +80,10 @@ pub(crate) fn stop_awaiting(rt: &mut Runtime<impl Host>, node: PeerId, client: u
 
 /// Has the node's fork servers import the libraries that this node's workers of that profile have.
 pub fn teach(rt: &mut Runtime<impl Host>, node: PeerId, profile: Profile) {
+    // A fork server is not confined.
+    if profile.confined.is_some() {
+        return;
+    }
     let needs = rt.blobs.get(profile.code).map(|code| Needs::of(&code.bytes)).unwrap_or_default();
     let lesson = rt.host.lesson(profile.code);
     tell(rt, node, WarmingMessage::Lesson { profile, needs, lesson });

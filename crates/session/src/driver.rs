@@ -74,6 +74,8 @@ async fn run(mut net: Net, shared: &Arc<Shared>) {
                 Output::Shortcut(node) => net.open_shortcut(node),
                 Output::ListGuests => net.ask_guests(),
                 Output::Revisit(step, goal, from) => past::revisit(shared.clone(), step, goal, from),
+                Output::Copy(order) => past::run_copy(shared.clone(), order),
+                Output::EndRun(job) => past::end_run(shared.clone(), job),
                 Output::Reply(..) | Output::Update(_) => {}
             }
         }

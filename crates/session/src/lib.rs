@@ -29,7 +29,7 @@ pub use hopstep_protocol::debug::{
     Variable,
 };
 pub use hopstep_protocol::{Filter, JobId, Labels, ObjectId, PeerId, TaskId};
-pub use past::{Goal, Past, Tree, kept_tasks};
+pub use past::{Copy, Goal, Past, Tree, kept_tasks};
 pub use pending::Pending;
 pub use point::{CatchPoint, CatchSpec, Doubts, Hits, Point, PointSpec};
 pub use request::{CallId, Inspection, Output, Reply, Request};

@@ -182,6 +182,8 @@ pub struct CatchSpec {
     pub slower: Option<Duration>,
     /// If not, a match leaves a snapshot and runs on.
     pub pause: bool,
+    /// A match runs on, and the session gets a copy of its call.
+    pub copy: bool,
     pub sample: Share,
     pub count: u32,
     pub lasts: Duration,
@@ -196,6 +198,7 @@ impl CatchSpec {
             returns: false,
             slower: None,
             pause: true,
+            copy: false,
             sample: Share::ALL,
             count: 1,
             lasts: CATCH_LASTS,
@@ -219,8 +222,11 @@ impl CatchSpec {
                 return Err(Error::Invalid(why.into()));
             }
         };
-        let (condition, keeps) = (self.condition.clone(), (!self.pause).then_some(self.count));
-        Ok(Catch { id, place, moment, condition, sample: self.sample, keeps, serial: 0 })
+        let (condition, keeps) = (self.condition.clone(), (!self.pause || self.copy).then_some(self.count));
+        if self.copy && !self.pause {
+            return Err(Error::Invalid("a catch has only one of copy and pause=False".into()));
+        }
+        Ok(Catch { id, place, moment, condition, sample: self.sample, keeps, copies: self.copy, serial: 0 })
     }
 }
 

@@ -121,6 +121,10 @@ pub enum Output {
     ListGuests,
     /// Run a task from its tape, so that it lands this step, which began at that stop.
     Revisit(StepId, Goal, Option<Arc<Stop>>),
+    /// Launch a copy. `end_copy` follows.
+    Copy(crate::past::Order),
+    /// Cancel this copy, or this run of a tape.
+    EndRun(JobId),
     /// Each request gets exactly one, unless it is withdrawn or `Update::Closed` comes first.
     Reply(CallId, Result<Reply>),
     Update(Update),

@@ -136,6 +136,8 @@ impl State {
                 | Output::Watch(..)
                 | Output::Shortcut(_)
                 | Output::ListGuests
+                | Output::Copy(_)
+                | Output::EndRun(_)
                 | Output::Revisit(..) => self.outbox.push(output),
             }
         }

@@ -43,6 +43,8 @@ pub struct Stop {
     pub has_passed_actor: bool,
     /// Set if the task has ended, and is being run from its tape.
     pub past: Option<Arc<crate::Past>>,
+    /// Set in a copy, and in all that it launches.
+    pub copy: Option<Arc<crate::Copy>>,
     pub(crate) raw: Stopped,
     /// Its actor's callers, and then its ancestors.
     pub(crate) hops: Vec<Arc<Hop>>,
@@ -106,6 +108,7 @@ impl Stop {
             from: None,
             has_passed_actor: false,
             past: None,
+            copy: None,
             raw,
             hops,
             found_lineage: Arc::default(),
@@ -169,7 +172,7 @@ impl Stop {
     }
 
     /// One word for the reason: `breakpoint`, `step`, `into`, `follow`, `pause`, `catch`, `entry`,
-    /// `exception`, `ambiguous`, `back` or `up`.
+    /// `exception`, `ambiguous`, `back`, `up` or `effect`.
     pub fn reason_name(&self) -> &'static str {
         match self.reason {
             Reason::Breakpoint(_) | Reason::Hardcoded => "breakpoint",
@@ -181,6 +184,7 @@ impl Stop {
             Reason::Entry => "entry",
             Reason::Back => "back",
             Reason::Up => "up",
+            Reason::Effect(_) => "effect",
             Reason::Raised(_) => "exception",
             Reason::Ambiguous(_) => "ambiguous",
         }

@@ -127,7 +127,9 @@ impl Engineer {
             earlier.into_iter().chain(std::iter::from_fn(|| self.engine.poll_output())).collect::<Vec<_>>()
         {
             match output {
-                Output::Revisit(..) => unreachable!("no simulated engineer opens a record"),
+                Output::Copy(_) | Output::EndRun(_) | Output::Revisit(..) => {
+                    unreachable!("no simulated engineer opens a record")
+                }
                 Output::ListGuests => {
                     self.engine.on_guests(guests.to_vec());
                     cx.schedule(Event::Turn(self.me), cx.now);

@@ -61,6 +61,7 @@ pub enum Command {
     Open(String),
     Back(String),
     Keep(String),
+    Rerun(Option<String>),
     Finished,
     Help(Option<String>),
     Quit,
@@ -127,6 +128,8 @@ impl Command {
     pub fn again(&self) -> Option<Self> {
         match self {
             Self::Move(Motion::Follow(_)) => Some(Self::Move(Motion::Follow(None))),
+            // Each effect is allowed by name.
+            Self::Move(Motion::Allow) => None,
             Self::Move(_) | Self::Continue | Self::Up(_) | Self::Down(_) => Some(self.clone()),
             Self::List(_) => Some(Self::List(Listing::More)),
             _ => None,

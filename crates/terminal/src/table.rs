@@ -59,6 +59,12 @@ pub const GROUPS: &[(&str, &[Entry])] = &[
         entry(&["back"], "EXPR", Variables, |rest| Ok(Command::Back(parse::required(rest)?)),
             "Go to the `return` that made a value. EXPR is a ref, or a parameter that was given as one. Its task \
              has ended, and is run again from its record. This task stays paused."),
+        entry(&["allow"], "", Nothing, |_| Ok(Command::Move(parse::Motion::Allow)),
+            "In a copy that has stopped before an effect: let that server or command through from now on, and go to \
+             the next line. It really happens, and is audited."),
+        entry(&["rerun"], "[DIR]", Nothing, |rest| Ok(Command::Rerun(parse::optional(rest))),
+            "Run this task's call again as a new copy, with the code in DIR. Its result is shown beside the old one. \
+             This task stays paused."),
         entry(&["wait"], "", Nothing, |_| Ok(Command::Wait),
             "Wait for the step that is under way, or else for a new stop. It resumes nothing."),
         entry(&["cancel"], "", Nothing, |_| Ok(Command::Cancel),
@@ -88,7 +94,7 @@ pub const GROUPS: &[(&str, &[Entry])] = &[
             "Take the next matching task out of live traffic, at FILE:LINE or before its function's first statement. \
              With `returns` it stops as it returns, and COND sees `__return__`. With `raises` it stops only if it fails, \
              in its failed frame. With `slower=1.5` it stops once it has run for that many seconds. `sample=0.1` watches a tenth of the calls. `pause=False` keeps a snapshot, and stops \
-             nothing. COND can read data and fields, but runs none of your code. This needs the oncall role."),
+             nothing. `copy` lets the task go on, and gives you a confined copy of it. COND can read data and fields, but runs none of your code. This needs the oncall role."),
         entry(&["snapshots"], "[N]", Nothing, parse::snapshots,
             "List what catches with `pause=False` have kept, or show the frames and variables of one."),
         entry(&["uncatch"], "", Nothing, |_| Ok(Command::Uncatch),

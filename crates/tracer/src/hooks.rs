@@ -26,7 +26,7 @@ pub(crate) const RETURNED: &str = "__return__";
 const SHOWN_TO: &str = "_shown_to";
 
 /// A session's `Configure` is sent before its first offer, but is read by another thread.
-const CONFIGURE_PATIENCE: Duration = Duration::from_secs(10);
+pub(crate) const CONFIGURE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// For `OfferDebug::Marked`: on the task's thread, with its arguments loaded, just before `function` is called.
 pub fn enter(
@@ -38,7 +38,7 @@ pub fn enter(
     // Which function `singledispatch` calls is not known yet.
     let dispatches = instance_dict(function).is_some_and(|dict| dict.contains("dispatch").unwrap_or(false));
     let code = Code::of_function(function).filter(|_| !dispatches).map(|code| share(&code.0));
-    begin(function.py(), ticket, session, stop, code);
+    begin(function.py(), ticket, session, crate::effects::end_loading(stop), code);
 }
 
 /// Makes the calling thread's code marked work, as `Ticket::CLIENT`: sends `Enlist` and waits for the answer.

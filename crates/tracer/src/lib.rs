@@ -16,6 +16,7 @@ mod breakpoints;
 mod call_ids;
 mod chained;
 mod control;
+mod effects;
 mod events;
 mod failures;
 mod fast_locals;
@@ -46,6 +47,7 @@ mod versions;
 mod watches;
 
 pub use control::{handle, interrupt};
+pub use effects::{EffectStop, Verdict, begin_loading, give_up_loading, stop_at_effect};
 pub use failures::raised;
 pub use fast_locals::reader_of_variables;
 pub use guard::{Unseen, in_sandbox, is_active, is_unseen, unseen};
@@ -56,7 +58,6 @@ pub use hooks::{
 pub use host::{Host, ThreadHandle, install};
 pub use inspect::catch::{check_catch_condition, check_syntax, test_catches};
 pub use inspect::known::import;
-pub use inspect::sandbox::confine_worker;
 pub use methods::{enter_method, leave_constructor, leave_method};
 pub use past::{Given, pause_now};
 pub use slow::examine;

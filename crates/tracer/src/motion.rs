@@ -44,15 +44,18 @@ pub(crate) fn depart(py: Python<'_>, id: StopId, motion: Motion, step: StepId) -
         fail(ticket, step, StepError::Invalid, "the task has already moved on from this stop");
         return Ok(());
     };
+    if state::with(|state| state.judge_effect(departure.thread, &motion, step)) {
+        return Ok(());
+    }
     match motion {
         Motion::Continue => departure.resume(Mode::Run, None),
-        Motion::Onward => state::with(|state| {
+        Motion::Onward | Motion::AllowOnward => state::with(|state| {
             let mode = state.stop_mut(departure.thread).map(|stop| std::mem::take(&mut stop.interrupted));
             state.resume(departure.thread, mode.unwrap_or_default(), None);
         }),
         Motion::Step => departure.stride(py, Stride::Step { enters_launch: false }),
         Motion::StepOrInto => departure.stride(py, Stride::Step { enters_launch: true }),
-        Motion::Next => departure.stride(py, Stride::Next),
+        Motion::Next | Motion::Allow => departure.stride(py, Stride::Next),
         Motion::Until(line) => {
             departure.stride(py, Stride::Until(line.unwrap_or(departure.view.shown.line + 1)));
         }

@@ -43,6 +43,10 @@ impl Snapshot<'_> {
         if scopes.is_empty() || watches::has_ended(serial) {
             return;
         }
+        if self.catch.copies {
+            let stack = KeptStack { catch, frames: Vec::new(), variables: Vec::new(), awaits_reprs: false };
+            return send(FromTracer::Snapshot { ticket, session, stack });
+        }
         let (variables, copy) = variables(py, &scopes, 0, outcome);
         let stack = KeptStack { catch, frames, variables, awaits_reprs: copy.is_some() };
         send(FromTracer::Snapshot { ticket, session, stack });

@@ -113,7 +113,7 @@ impl State {
             return self.discard(scene);
         };
         let interrupted = match (&reason, self.threads.get_mut(&handle)) {
-            (Reason::Breakpoint(_), Some(thread)) if thread.mode.step() == step => {
+            (Reason::Breakpoint(_) | Reason::Effect(_), Some(thread)) if thread.mode.step() == step => {
                 std::mem::take(&mut thread.mode)
             }
             _ => Mode::Run,
@@ -147,6 +147,7 @@ impl State {
         {
             send(FromTracer::Resumed(stop.paused.stop));
             stop.held.free(thread.ticket, chosen);
+            crate::effects::note_resumed(stop.paused.stop);
             thread.callbacks = None;
             self.discard(stop);
             self.review_pace(handle);

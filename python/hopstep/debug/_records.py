@@ -99,6 +99,7 @@ class CatchInfo:
     pause: bool
     sample: float
     slower: float | None = None
+    copy: bool = False
 
 
 @dataclass(frozen=True)

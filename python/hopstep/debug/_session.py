@@ -166,6 +166,7 @@ class Session:
         returns: bool = False,
         slower: float | None = None,
         pause: bool = True,
+        copy: bool = False,
         sample: float = 1.0,
         count: int = 1,
         expires: float = 600,
@@ -177,6 +178,9 @@ class Session:
         it is `slower` than so many seconds. The condition can read data, fields and `__labels__`,
         but runs none of your code. `sample` is the share of calls that are watched.
         With `pause=False` nothing stops: see `snapshots`.
+
+        With `copy=True` the call runs on, and `wait` gives a stop in a copy of it. What a copy
+        writes reaches nobody, and it stops before any other effect: see `Stop.allow`.
         """
         options: dict[str, object] = {
             "function": function,
@@ -185,6 +189,7 @@ class Session:
             "returns": returns,
             "slower": slower,
             "pause": pause,
+            "copy": copy,
             "sample": sample,
             "count": count,
             "expires": expires,

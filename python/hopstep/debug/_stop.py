@@ -1,5 +1,6 @@
 """A paused task."""
 
+import os
 import pickle
 from typing import Any, Generic, TypeVar, cast
 
@@ -40,7 +41,11 @@ class Stop:
     labels = _Field[dict[str, str]]()
     reason = _Field[str]()
     """`breakpoint`, `step`, `into`, `follow`, `pause`, `catch`, `exception` or `ambiguous`.
-    In a record, also `entry`, `back` or `up`."""
+    In a copy or a record, also `entry` or `effect`, and in a record `back` or `up`."""
+    detail = _Field[str | None]()
+    """What the task is about to do, if the reason is `effect`."""
+    copy_of = _Field[str | None]()
+    """In a copy and all that it launches, the id of the task that was copied."""
     exception = _Field[str | None]()
     """The exception in short, if that is the reason."""
 
@@ -97,13 +102,30 @@ class Stop:
         """Lands on this task's launch, in its ended parent. This stop stays usable."""
         return Stop(self._handle.up(timeout))
 
+    def allow(self, timeout: float | None = 5) -> "Stop":
+        """Lets a copy's effect through, now and from now on, and then steps as `next` does.
+
+        It really happens, and is audited. Any other step makes the call raise `PermissionError`.
+        """
+        return Stop(self._handle.allow(timeout))
+
+    def rerun(
+        self, code: str | os.PathLike[str] | None = None, timeout: float | None = 30
+    ) -> "Stop":
+        """Runs this task's call again as a new copy, and stops before its first statement.
+
+        `code` names a folder whose modules take the place of the task's. The event `run_ended`
+        gives the new result beside the old. This stop stays usable.
+        """
+        return Stop(self._handle.rerun(code, timeout))
+
     @property
     def differs(self) -> str | None:
         """The first way in which this run differs from its record. It waits for the comparison."""
         return self._handle.differs()
 
     def resume(self) -> None:
-        """Lets the task run on."""
+        """Lets the task run on. Before an effect, this ends the run."""
         self._handle.resume()
 
     def eval(self, expr: str, frame: int = 0) -> str:

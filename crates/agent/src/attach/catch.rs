@@ -156,7 +156,14 @@ pub(crate) fn pass_on_snapshot(
 ) {
     let Some(spec) = rt.executor.get(&ticket).map(|it| &it.spec) else { return };
     let (job, task, labels) = (spec.job, spec.call.task, spec.call.options.labels().clone());
-    if count_snapshot(rt, session, stack.catch) || stack.catch == Catch::OF_STEP {
+    let copies = rt
+        .agent
+        .catches
+        .iter()
+        .any(|it| (it.session, it.catch.id) == (session, stack.catch) && it.catch.copies);
+    if copies {
+        super::copying::copy(rt, ticket, session, stack.catch);
+    } else if count_snapshot(rt, session, stack.catch) || stack.catch == Catch::OF_STEP {
         notify(rt, session, Notice::Snapshot { ticket, job, task, labels, stack: Box::new(stack) });
     }
 }

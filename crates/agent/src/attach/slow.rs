@@ -94,6 +94,8 @@ pub(crate) fn take(rt: &mut Runtime<impl Host>, suspect: Suspect, catch: &Catch,
     let Suspect { session, ticket, .. } = suspect;
     if catch.keeps.is_none() {
         catch::offer_running(rt, ticket, session, catch.id);
+    } else if catch.copies {
+        super::copying::copy(rt, ticket, session, catch.id);
     } else if catch::count_snapshot(rt, session, catch.id) {
         notify(rt, session, Notice::Slow { ticket, catch: catch.id, call: Box::new(call) });
     }

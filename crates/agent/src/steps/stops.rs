@@ -239,6 +239,7 @@ pub(crate) fn on_concluding(
     if !is_touched {
         return verdict;
     }
+    crate::attach::copying::tell_of_end(rt, ticket, verdict.as_ref());
     showing::show_stops_of(rt, ticket);
     reports::end_floors(rt, ticket);
     if matches!(verdict, Some(Verdict::Failed(hopstep_protocol::Failure::TimedOut, _))) {

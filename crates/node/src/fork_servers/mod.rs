@@ -125,6 +125,19 @@ struct Forked {
     at: Instant,
 }
 
+/// Removes what copies have written, once their workers have gone. It may be much.
+fn sweep_layers() {
+    drop(std::thread::Builder::new().spawn(hopstep_confine::sweep));
+}
+
+struct SweptLayers;
+
+impl Drop for SweptLayers {
+    fn drop(&mut self) {
+        hopstep_confine::sweep();
+    }
+}
+
 /// Dropping this kills every worker.
 pub struct ForkServers {
     python: PathBuf,
@@ -144,6 +157,8 @@ pub struct ForkServers {
     waiting: Vec<Order>,
     next_look: Instant,
     news: Vec<News>,
+    /// It comes after the servers, so that it is dropped after their workers have ended.
+    _layers: SweptLayers,
 }
 
 impl ForkServers {
@@ -159,6 +174,7 @@ impl ForkServers {
         let files = data_dir.join("hopstep-cache");
         // They are never synced, so those of an earlier life may be damaged.
         let _ = std::fs::remove_dir_all(&files);
+        sweep_layers();
         let (all, lessons, uses, waiting, news) = Default::default();
         let (estate, report) =
             (Estate::take(), |pid, why: &str| warn!("the worker with pid {pid} is ended, as {why}"));
@@ -178,6 +194,7 @@ impl ForkServers {
             waiting,
             next_look: Instant::now(),
             news,
+            _layers: SweptLayers,
         };
         estate.into_iter().for_each(|estate| servers.inherit(estate));
         let usual = Environment { threads: 1, ..Environment::default() };
@@ -217,6 +234,7 @@ impl ForkServers {
             .envs(&environment.variables)
             .env(GIVEN_VARIABLE, encode_given(&environment.given))
             .env(FILES_VARIABLE, &self.files)
+            .env(hopstep_confine::STORE_VARIABLE, hopstep_confine::store())
             .env(hopstep_fence::ADDRESS_VARIABLE, self.tracers.address())
             .env(hopstep_protocol::TASK_AUTHORITY_VARIABLE, &self.authority)
             .env("HOPSTEP_NODE_FOLDER", &self.folder);
@@ -452,7 +470,9 @@ impl ForkServers {
                     }
                 }
                 Report::Exited { worker, how } => {
-                    server.workers.remove(&worker);
+                    if server.workers.remove(&worker).is_some_and(|it| it.session.is_some()) {
+                        sweep_layers();
+                    }
                     self.news.push(News::Exited(worker, how));
                 }
                 Report::Cleared => {}

@@ -18,6 +18,8 @@ pub struct Catch {
     pub sample: Share,
     /// It stops nothing, and keeps this many snapshots.
     pub keeps: Option<u32>,
+    /// In place of each snapshot, the session gets the call, to run a copy of it.
+    pub copies: bool,
     /// A node's own number for it, if `lives_in_workers`. A node that drops it and gets it again gives it another.
     pub serial: u64,
 }
@@ -40,7 +42,16 @@ impl Catch {
     /// Keeps the arguments of one call that a step could not land in.
     pub fn for_step(function: &str) -> Self {
         let (id, place, moment) = (Self::OF_STEP, function.into(), Moment::Start);
-        Self { id, place, moment, condition: None, sample: Share::ALL, keeps: Some(1), serial: u64::MAX }
+        Self {
+            id,
+            place,
+            moment,
+            condition: None,
+            sample: Share::ALL,
+            keeps: Some(1),
+            copies: false,
+            serial: u64::MAX,
+        }
     }
 
     /// A node knows a function by its bare name, and any may come to a line. The tracer checks the rest.
@@ -78,6 +89,13 @@ impl Catch {
         let draw = mix(mix(mix(task.origin ^ u64::from(self.id)) ^ task.serial));
         (draw >> 32) as f64 / 2f64.powi(32) < self.sample.get()
     }
+}
+
+/// Why a session is sent a call.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum CopyFor {
+    Catch(u32),
+    Rerun(super::StepId),
 }
 
 /// Over 0, and at most 1. It holds the number's bits, so that it is `Eq`.

@@ -130,6 +130,8 @@ pub enum Command {
     Keep(Ticket),
     /// To every node, for a slow call's snapshot: the unfinished tasks below this job's task at this depth.
     Descendants(u64, (JobId, TaskId, u32)),
+    /// Answered by `Call`, for this rerun.
+    GiveCall(Ticket, StepId),
     /// Answered by `Tasks`: those of this job that the peer owns or runs, or else one for each job that
     /// has a task here with no parent.
     /// It needs no subscription.
@@ -247,6 +249,10 @@ pub enum Notice {
     /// A task that had matched can no longer stop for that, and why.
     Untaken(TaskId, String),
     CatchRefused(String),
+    /// A running attempt's call, or why it cannot be copied.
+    Call(super::CopyFor, Result<Box<crate::survey::FailedCall>, String>),
+    /// How an attempt that a catch has copied has ended, as in "returned 3".
+    OriginalEnded(TaskId, String),
     /// The sender has code or tasks of this catch's function.
     CatchSeen(u32),
     /// This catch's condition raised, or could not be judged.

@@ -51,6 +51,8 @@ pub enum Reason {
     /// In a run from a tape: as the task returns, and as it launches the child that the step came from.
     Back,
     Up,
+    /// A copy or a run from a tape is about to do this, as in "connect to 10.0.0.7:5432".
+    Effect(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,6 +81,9 @@ pub enum Motion {
     Onward,
     /// From this frame of the stop, counting from the innermost.
     Outer(u32, OuterMotion),
+    /// `Next` and `Onward`, once the effect that the thread has stopped before is let through.
+    Allow,
+    AllowOnward,
 }
 
 /// The motions that depend on a frame. `Motion` itself would let a message nest with no bound.

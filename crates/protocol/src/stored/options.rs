@@ -76,7 +76,7 @@ impl Stored for live::ProcessOptions {
     type Form = ProcessOptions;
 
     fn store(&self) -> ProcessOptions {
-        let Self { shared, memory, max_calls, env, resources: _, actor: _, trace: _, labels: _ } =
+        let Self { shared, memory, max_calls, env, resources: _, actor: _, trace: _, labels: _, confined: _ } =
             self.clone();
         ProcessOptions { shared, memory, max_calls, env }
     }

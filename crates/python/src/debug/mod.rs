@@ -3,6 +3,7 @@
 pub mod actors;
 pub mod clients;
 pub mod clock;
+pub mod confined;
 pub mod names;
 pub mod script;
 pub mod slow;
@@ -338,7 +339,12 @@ pub fn enter(offer: &Offer, Loaded { function, args, kwargs }: &Loaded<'_>) -> P
                 Some(_) => args.get_item(0)?.getattr("__init__")?,
                 None => known_as(function),
             };
-            tracer::enter(offer.ticket, *session, stop.clone(), &function);
+            tracer::enter(
+                offer.ticket,
+                *session,
+                stop.clone().or_else(|| confined::first_stop(offer)),
+                &function,
+            );
         }
     }
     Ok(())
@@ -354,6 +360,9 @@ pub fn leave<T>(py: Python<'_>, attempt: &Attempt, value: PyResult<T>) -> PyResu
     let error = value.as_ref().err().filter(|_| !attempt.is_interrupted());
     let caught = error.map_or(Ok(false), |error| tracer::raised(py, attempt.ticket, error));
     attempt.threads.lock().own = None;
+    if confined::is_confined() {
+        tracer::give_up_loading(py, attempt.ticket);
+    }
     if clock::is_armed() {
         clock::forget(attempt.ticket);
     }

@@ -36,6 +36,14 @@ pub fn prepare() {
     OWN.lock().extend(real().map(bytes_of));
 }
 
+/// Such a worker can destroy nothing, and may not call its node's tracers.
+fn is_confined() -> bool {
+    cfg_select! {
+        feature = "debugger" => crate::debug::confined::is_confined(),
+        _ => false,
+    }
+}
+
 fn bytes_of(path: PathBuf) -> Vec<u8> {
     path.into_os_string().into_vec()
 }
@@ -67,7 +75,7 @@ pub fn unfenced<'py>(work: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
 /// Has the node remove it once the process `client` has ended. False if it will not.
 #[pyfunction]
 pub fn remove_later(client: i32, path: PathBuf) -> bool {
-    hopstep_fence::remove_later(&ADDRESS, client, bytes_of(path)).unwrap_or(false)
+    !is_confined() && hopstep_fence::remove_later(&ADDRESS, client, bytes_of(path)).unwrap_or(false)
 }
 
 /// Runs one of the guards in Python.
@@ -116,6 +124,9 @@ pub struct Fence {
 
 impl Fence {
     fn enter(&mut self, py: Python<'_>) -> PyResult<()> {
+        if is_confined() {
+            return Ok(());
+        }
         let mut terms = self.terms.clone();
         terms.own.extend(OWN.lock().iter().cloned());
         terms.has_all_threads = Worker::get().map_or(Ok(false), |it| it.has_no_tasks_threads(py))?;

@@ -138,8 +138,18 @@ impl SessionHandle {
     }
 
     fn catch(&self, py: Python<'_>, options: CatchOptions) -> PyResult<u32> {
-        let CatchOptions { function, condition, raises, returns, slower, pause, sample, count, expires } =
-            options;
+        let CatchOptions {
+            function,
+            condition,
+            raises,
+            returns,
+            slower,
+            pause,
+            copy,
+            sample,
+            count,
+            expires,
+        } = options;
         let (sample, lasts) =
             (Share::new(sample).map_err(pyo3::exceptions::PyValueError::new_err)?, seconds(expires)?);
         let limit = |it| {
@@ -149,7 +159,8 @@ impl SessionHandle {
             std::time::Duration::try_from_secs_f64(it).map_err(why)
         };
         let slower = slower.map(limit).transpose()?;
-        let spec = CatchSpec { function, condition, raises, returns, slower, pause, sample, count, lasts };
+        let spec =
+            CatchSpec { function, condition, raises, returns, slower, pause, copy, sample, count, lasts };
         Ok(self.0.call(py, |session| session.catch(spec))?.id)
     }
 

@@ -38,6 +38,8 @@ struct StopRecord {
     labels: std::collections::BTreeMap<String, String>,
     reason: &'static str,
     exception: Option<String>,
+    detail: Option<String>,
+    copy_of: Option<String>,
 }
 
 impl StopHandle {
@@ -80,6 +82,8 @@ impl StopHandle {
             args: stop.args.clone(),
             labels: stop.labels().to_map(),
             reason: stop.reason_name(),
+            detail: if let Reason::Effect(what) = &stop.reason { Some(what.clone()) } else { None },
+            copy_of: stop.copy.as_ref().map(|copy| copy.of.to_string()),
             exception: if let Reason::Raised(exception) = &stop.reason {
                 Some(exception.clone())
             } else {
@@ -131,6 +135,19 @@ impl StopHandle {
 
     fn up(&self, py: Python<'_>, timeout: Option<f64>) -> PyResult<Self> {
         self.revisit(py, Goal::Up(self.stop().key), timeout)
+    }
+
+    fn allow(&self, py: Python<'_>, timeout: Option<f64>) -> PyResult<Self> {
+        self.go(py, Motion::Allow, timeout)
+    }
+
+    fn rerun(
+        &self,
+        py: Python<'_>,
+        code: Option<std::path::PathBuf>,
+        timeout: Option<f64>,
+    ) -> PyResult<Self> {
+        self.revisit(py, Goal::Rerun { from: self.stop().key, code }, timeout)
     }
 
     fn differs(&self, py: Python<'_>) -> PyResult<Option<String>> {

@@ -44,6 +44,8 @@ use hopstep_protocol::worker::{Ending, FromWorker, Readiness, Reply, RequestId, 
 use hopstep_protocol::{BlobId, Ticket};
 use hopstep_ring::{Receiver, Sender, Signals, Urgency, WorkerEnd};
 use parking_lot::Mutex;
+#[cfg(feature = "debugger")]
+pub use prefork::give_up_if_importing;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use rustc_hash::FxHashMap;
@@ -127,12 +129,16 @@ pub fn serve(py: Python<'_>, prepare: &Bound<'_, PyAny>) -> PyResult<()> {
     // SAFETY: it only reads the calling thread's id.
     let id = unsafe { libc::pthread_self() };
     let main = (!profile.is_shared).then(|| MainThread { sleeper: Inbox::new(), id });
+    #[cfg(feature = "debugger")]
+    let confined = crate::debug::confined::confine(py, &profile, &node);
+    #[cfg(not(feature = "debugger"))]
+    let confined = profile.confined.map_or(Ok(()), |_| Err(format!("node {node} has no debugger")));
     let (files, state) = bundle::split(&code.bytes);
     preloaded::inherit(hopstep_protocol::Needs::of(&files).libraries.unwrap_or_default());
-    let has_other_versions = bundle::compare_versions(py, &files, &node)?;
+    let has_other_versions = confined.is_ok() && bundle::compare_versions(py, &files, &node)?;
     let worker = WORKER.get_or_init(|| Worker {
         has_other_versions,
-        unfit: bundle::install(py, &files, &node).err(),
+        unfit: confined.and_then(|()| bundle::install(py, &files, &node)).err(),
         node,
         code: code.id,
         link: OnceLock::new(),
@@ -207,7 +213,7 @@ impl Worker {
     /// Writes a message, and leaves the node asleep.
     pub fn post(&self, message: &FromWorker) {
         #[cfg(feature = "debugger")]
-        if crate::debug::tape::replay::swallows(message) {
+        if crate::debug::confined::swallows(message) {
             return;
         }
         if !self.is_committed.load(Relaxed) && imports::commits(message) {

@@ -106,6 +106,8 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
     let loaded;
     (loaded, task.has_imported) = loading::tell_if_importing(attempt.ticket, || {
         task.take_inputs()?;
+        #[cfg(feature = "debugger")]
+        crate::debug::confined::begin_task(py, &task.started.offer, &attempt);
         if worker.is_on_main_thread() { attempt.interruptibly(py, || task.load()) } else { task.load() }
     });
     worker.end_loading(py);

@@ -222,7 +222,7 @@ pub(super) fn find(
 ) {
     let search = rt.next_serial();
     let attempt = rt.executor.get(&by).filter(|_| by != Ticket::CLIENT);
-    let user = attempt.map_or(rt.user.clone(), |it| it.spec.call.options.tenant.user.to_string());
+    let user = attempt.map_or(rt.user.clone(), |it| it.spec.call.options.namer().1.to_string());
     let is_detached = |call: &&Call| call.options.life().is_some_and(|life| life.is_detached);
     let question = match sought {
         Sought::Named(name) => Some(ActorMessage::Find(Name { user, ..name }, search)),

@@ -17,6 +17,10 @@ pub mod executor {
     };
 }
 
+pub mod failures {
+    pub use crate::failures::ending_of;
+}
+
 pub mod lanes {
     pub use crate::lanes::LaneId;
 }

@@ -49,6 +49,18 @@ pub fn error_in(outcome: &Outcome) -> Option<Raised> {
     })
 }
 
+/// As in "returned 3".
+pub fn ending_of(outcome: &Outcome, width: usize) -> String {
+    match outcome {
+        Outcome::Value(value) => format!("returned {}", hopstep_pickled::summary(&value.bytes, width)),
+        Outcome::Raised(error) => {
+            let error = hopstep_pickled::raised(&error.bytes).unwrap_or_default();
+            format!("raised {}: {}", error.kind, error.message)
+        }
+        Outcome::Failed(failure, why) => format!("ended with {}: {why}", failure.exception_name()),
+    }
+}
+
 fn shortened(text: String, limit: usize) -> String {
     if text.len() <= limit {
         return text;

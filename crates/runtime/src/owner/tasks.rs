@@ -248,6 +248,13 @@ pub fn inherit_options(rt: &mut Runtime<impl Host>, launch: &mut Launch) {
         options.tenant.taping = taping;
     }
     options.origin.clone_from(&inherited.origin);
+    // A job that a copy has been allowed to submit is a real one.
+    if let Some(confined) = &inherited.process().confined
+        && options.confined_run() != Some(confined.run)
+        && JobId(launch.call.task).client().is_some()
+    {
+        options.confine(confined.clone());
+    }
     let is_its_own = |name: &str| name == VISIBLE_DEVICES && inherited.process().resources.contains_key(GPU);
     for (name, value) in inherited.process().env.iter().filter(|(name, _)| !is_its_own(name)) {
         options

@@ -42,7 +42,11 @@ pub fn fork_worker(rt: &mut Runtime<impl Host>, lane: LaneId, profile: Profile) 
     rt.workers.started += 1;
     let id = WorkerId(WorkerId::CLIENT.0 + rt.workers.started);
     let code = rt.blobs.get(profile.code).cloned();
-    let needs = code.as_ref().map(|code| Needs::of(&code.bytes)).unwrap_or_default();
+    let mut needs = code.as_ref().map(|code| Needs::of(&code.bytes)).unwrap_or_default();
+    if profile.confined.is_some() {
+        // A fork server is not confined, so it imports nothing for such a worker's sake.
+        needs.preload.clear();
+    }
     rt.host.start_worker(id, lane.session(), &profile, needs);
     if let Some(code) = code {
         let (node, mint) = (rt.name.clone(), Mint::new(rt.me, id));
@@ -132,7 +136,14 @@ pub fn workers_where(rt: &Runtime<impl Host>, is_wanted: impl Fn(&Worker) -> boo
 
 pub fn reap_workers(rt: &mut Runtime<impl Host>) {
     let unused = workers_where(rt, |worker| worker.alive == 0 && rt.now >= worker.idle_since + IDLE_LIFE);
-    for id in unused {
+    let confined =
+        workers_where(rt, |worker| worker.profile.confined.is_some() && worker.life == Life::Serving);
+    // A copy's writes last while the machine has any confined worker of its session.
+    let keepers: rustc_hash::FxHashMap<_, _> =
+        confined.into_iter().map(|id| (rt.workers[&id].lane, id)).collect();
+    for id in
+        unused.into_iter().filter(|id| !keepers.iter().any(|(lane, it)| it == id && !lane.is_production()))
+    {
         // A pause may be all that has kept its job from using them.
         let Worker { lane, life, .. } = rt.workers[&id];
         if lane.is_production() || life != Life::Serving || !rt.host.has_subprocesses(id) {

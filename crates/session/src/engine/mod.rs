@@ -6,6 +6,7 @@
 mod admin;
 mod adoption;
 mod attach;
+mod copies;
 mod listing;
 mod peer_waits;
 mod peers;
@@ -42,6 +43,7 @@ pub struct Engine {
     catches: attach::catches::Catches,
     snapshots: attach::snapshots::Snapshots,
     matches: attach::matches::Matches,
+    copies: copies::Copies,
     guards: adoption::twin_jobs::Guards,
     stops: stops::Stops,
     steps: BTreeMap<StepId, steps::Step>,
@@ -71,6 +73,7 @@ impl Engine {
             catches: attach::catches::Catches::default(),
             snapshots: attach::snapshots::Snapshots::default(),
             matches: attach::matches::Matches::default(),
+            copies: copies::Copies::default(),
             guards: adoption::twin_jobs::Guards::default(),
             stops: stops::Stops::default(),
             steps: BTreeMap::new(),
@@ -249,6 +252,8 @@ impl Engine {
             Notice::Untaken(task, why) => self.miss_caught(from, Some(task), &why),
             Notice::Unasked(step, job) => self.on_unasked(step, job),
             Notice::Guard(notice) => self.on_guard_notice(from, notice),
+            Notice::Call(purpose, call) => self.on_call(purpose, call),
+            Notice::OriginalEnded(task, ending) => self.on_original_ended(task, ending),
             Notice::CatchSeen(catch) => self.catches.note_seen(catch),
             Notice::CatchRefused(why) => self.on_catch_refused(&why),
             Notice::Attached { job, task, .. } => {

@@ -152,6 +152,11 @@ impl Engine {
         self.push_config(move |engine| engine.reply(call, Ok(Reply::Done)));
     }
 
+    pub(crate) fn stop_where_it_raises(&mut self, job: JobId) {
+        self.points.replays.insert(job);
+        self.push_config(|_| {});
+    }
+
     /// A task may have stopped at its exception only because another job is a replay, or its node missed an edit.
     pub(crate) fn wants_exception(&self, stop: &Stop) -> bool {
         self.points.on_raise || self.points.replays.contains(&stop.job) || stop.at().ticket == Ticket::CLIENT

@@ -98,6 +98,13 @@ impl Step {
         !self.followed.is_empty()
     }
 
+    /// The job whose result it follows if it comes to the end of its task, which is then that job's top-level one.
+    pub fn runs_off(&self) -> Option<JobId> {
+        let (stop, motion) = self.from.as_ref()?;
+        let has_other_target = matches!(motion, Motion::Into(_) | Motion::Follow(Some(_)));
+        (stop.task == stop.job.0 && !has_other_target).then_some(stop.job)
+    }
+
     /// Where it began, unless it follows a ref that the task there holds.
     fn producer(&self) -> Option<PeerId> {
         let (stop, motion) = self.from.as_ref()?;
@@ -155,10 +162,11 @@ impl Engine {
         let stop = self.stops.usable(from)?;
         let (motion, frame) = motion.and_frame();
         let goal = match &motion {
-            Motion::Continue | Motion::Onward | Motion::Outer(..) => {
+            Motion::Continue | Motion::Onward | Motion::AllowOnward | Motion::Outer(..) => {
                 return Err(Error::Invalid("continuing has no landing: resume instead".into()));
             }
             Motion::Next | Motion::Step | Motion::StepOrInto => "to finish its line",
+            Motion::Allow => self.allow(&stop).map(|()| "to finish its line")?,
             Motion::Until(_) => "to get to a later line",
             Motion::Finish => "to return",
             Motion::Into(Target::Only | Target::Written | Target::Index(_)) => "to launch the child",
@@ -327,6 +335,13 @@ impl Engine {
             Progress::Recorded(child) => return self.enter_recorded(id, child),
             Progress::DroppedUnread => step.dropped += 1,
             Progress::CutOff(peers) => return self.fail_if_cut_off(id, from, &peers),
+            // The end of the copy fails it, in words that give the result.
+            Progress::Failed(StepError::TaskFinished, _)
+                if step.runs_off().is_some_and(|job| self.copies.of(job).is_some())
+                    && step.is_following() =>
+            {
+                return;
+            }
             Progress::Failed(kind, why) => {
                 let error = match kind {
                     StepError::MachineLost => Error::MachineLost(why),
@@ -344,7 +359,7 @@ impl Engine {
         }
     }
 
-    fn depend_on(&mut self, id: StepId, peers: impl IntoIterator<Item = PeerId>) {
+    pub(crate) fn depend_on(&mut self, id: StepId, peers: impl IntoIterator<Item = PeerId>) {
         let Some(step) = self.steps.get_mut(&id) else { return };
         step.depends.extend(peers);
         step.involved.extend(&step.depends);

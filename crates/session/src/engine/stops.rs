@@ -120,6 +120,9 @@ impl Engine {
         let step = StepId(self.next_serial());
         self.stops.held.entry(stop.key).and_modify(|held| held.moving = Some(step));
         self.waiters.unqueue(stop.key);
+        if motion == Motion::Continue {
+            self.end_run_if_at_effect(stop);
+        }
         let by = Some(self.permits.grant(stop.at().peer, stop.key, step, self.now));
         self.tell_of_unshown_twins(stop);
         self.command(stop.at().peer, Command::Move { stop: stop.id(), motion, step, by });

@@ -1,6 +1,7 @@
 //! Tasks that have ended: listing their tapes, and running one again under the debugger (journal/1161).
 
 mod connection;
+mod copier;
 mod player;
 mod tree;
 
@@ -8,6 +9,8 @@ use std::fmt;
 
 use std::time::Duration;
 
+pub use copier::{Copy, Order};
+pub(crate) use copier::{end_run, run_copy};
 use hopstep_protocol::ObjectId;
 use hopstep_protocol::debug::Frame;
 use hopstep_protocol::tapes::Row;
@@ -28,6 +31,8 @@ pub enum Goal {
     Back { from: StopKey, frame: usize, expression: String },
     /// In the task's parent, at its launch.
     Up(StopKey),
+    /// Before the first statement of a new copy of the stop's task, with the modules in a folder in place of its own.
+    Rerun { from: StopKey, code: Option<std::path::PathBuf> },
 }
 
 /// One run of a task from its tape.

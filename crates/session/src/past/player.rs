@@ -10,11 +10,16 @@ use std::thread;
 use std::time::Duration;
 
 use hopstep_client::recordings::{self, NoRecord, Search, file};
+use hopstep_client::replay::ending_of;
 use hopstep_protocol::debug::{LaunchDebug, StepId, Variable};
 use hopstep_protocol::survey::{Response, Survey};
-use hopstep_protocol::tapes::{Halt, Playback, Recording, Row, Tape, Taping, Wanted, is_among};
+use hopstep_protocol::tapes::{
+    Entry, Halt, Kind, Playback, Recording, Row, Tape, Taping, Wanted, is_among, key_of_refs,
+};
 use hopstep_protocol::worker::{self, FromWorker, Launch, Waiting};
-use hopstep_protocol::{Call, Failure, JobId, ObjectId, Outcome, Payload, TaskId, Ticket, wire};
+use hopstep_protocol::{
+    Blob, Call, Confinement, Failure, JobId, ObjectId, Outcome, Payload, TaskId, Ticket, wire,
+};
 use parking_lot::Mutex;
 
 use super::connection::Connection;
@@ -78,11 +83,11 @@ impl Player {
 type Surveyed = std::result::Result<Vec<Response>, String>;
 
 impl Shared {
-    fn connection(self: &Arc<Self>) -> Result<Arc<Connection>> {
+    pub(super) fn connection(self: &Arc<Self>) -> Result<Arc<Connection>> {
         let shared = Arc::downgrade(self);
         let show = move |printed: hopstep_protocol::Printed| {
             let Some(shared) = shared.upgrade() else { return };
-            shared.act(|state| state.engine.on_run_printed(JobId(printed.task), &printed.text));
+            shared.act(|state| state.engine.on_run_printed(&printed));
         };
         let mut known = self.player.connection.lock();
         match &*known {
@@ -188,7 +193,7 @@ pub(crate) fn revisit(shared: Arc<Shared>, step: StepId, goal: Goal, from: Optio
 }
 
 /// A tape, and the rows of its job's launchers.
-struct Chosen {
+pub(super) struct Chosen {
     recording: Arc<Recording>,
     index: usize,
     launchers: Vec<Row>,
@@ -197,7 +202,7 @@ struct Chosen {
 }
 
 impl Chosen {
-    fn find(shared: &Arc<Shared>, id: ObjectId) -> Result<Self> {
+    pub fn find(shared: &Arc<Shared>, id: ObjectId) -> Result<Self> {
         if let Some((recording, index)) = shared.player.in_file(id) {
             return Ok(Self { launchers: tree::rows_of(&recording), recording, index, node: None });
         }
@@ -208,8 +213,71 @@ impl Chosen {
         Ok(Self { recording, index: 0, launchers, node: Some(row.node.into()) })
     }
 
-    fn tape(&self) -> &Tape {
+    pub fn tape(&self) -> &Tape {
         &self.recording.tapes[self.index]
+    }
+
+    pub fn blobs(&self) -> impl Iterator<Item = &Blob> {
+        [self.tape().code, self.tape().function.group]
+            .into_iter()
+            .filter_map(|id| self.recording.blobs.get(&id))
+    }
+
+    /// Those of a call that runs its task again.
+    pub fn options(&self) -> hopstep_protocol::Options {
+        let tape = self.tape();
+        let mut options = hopstep_protocol::Options {
+            max_retries: 0,
+            // A smaller machine must be able to open a file.
+            milli_cpus: if self.node.is_some() { tape.milli_cpus } else { tape.milli_cpus.min(1000) },
+            node: self.node.clone(),
+            name: tape.name.clone(),
+            ..Default::default()
+        };
+        options.set_labels(tape.row.labels.clone());
+        options.change_process(|it| (it.env, it.trace) = (tape.env.clone(), tape.trace.clone()));
+        options
+    }
+
+    /// A large value is kept beside the tape.
+    pub fn whole(&self, id: ObjectId, value: &Outcome) -> Outcome {
+        self.recording
+            .values
+            .get(&id)
+            .filter(|_| value.is_value() && value.size() == 0)
+            .unwrap_or(value)
+            .clone()
+    }
+
+    pub fn result(&self, id: ObjectId) -> Option<Outcome> {
+        let Tape { row, outcomes, .. } = self.tape();
+        let index = id.0.serial.wrapping_sub(row.task.serial) as usize;
+        outcomes.get(index).or(outcomes.first().filter(|it| !it.is_value())).map(|it| self.whole(id, it))
+    }
+
+    /// As in "returned 3".
+    pub fn ending(&self) -> String {
+        self.result(self.tape().row.task.result(0)).as_ref().map_or("returned".into(), ending_of)
+    }
+
+    /// A ref's value, if it is large, or the task has read it alone or with all the refs in its arguments.
+    pub fn value_read(&self, id: ObjectId) -> Option<Outcome> {
+        let tape = self.tape();
+        let read_in = |refs: &[ObjectId]| {
+            let (key, index) = (key_of_refs(Kind::Get, refs), refs.iter().position(|it| *it == id)?);
+            wire::decode::<(u64, Entry)>(&tape.script).map_while(|it| it.ok()).find_map(|pair| match pair {
+                (its, Entry::Got(values)) if its == key && values.len() == refs.len() => {
+                    Some(values[index].clone())
+                }
+                _ => None,
+            })
+        };
+        self.recording
+            .values
+            .get(&id)
+            .cloned()
+            .or_else(|| read_in(&[id]))
+            .or_else(|| read_in(&tape.args.refs))
     }
 
     /// The nearest first, as far as they have tapes.
@@ -230,6 +298,7 @@ fn play(shared: &Arc<Shared>, step: StepId, goal: &Goal, from: Option<&Stop>) ->
             Err(_) => (shared.player.load(Path::new(name))?.0.result(0), Halt::Entry),
         },
         Goal::Child(id) => (*id, Halt::Into),
+        Goal::Rerun { .. } => unreachable!("the engine orders a copy for it"),
         Goal::Back { from, frame, expression } => (shared.ref_of(*from, *frame, expression)?, Halt::Return),
         Goal::Up(_) => match from.and_then(|stop| Some((stop.parent?, stop.task))) {
             Some((parent, child)) => (parent.result(0), Halt::Launch(child)),
@@ -310,25 +379,15 @@ impl Runs<'_> {
         timeout: Option<Duration>,
     ) -> Result<Option<String>> {
         let (tape, recording, client) = (self.chosen.tape(), &self.chosen.recording, &self.connection.client);
-        let mut options = hopstep_protocol::Options {
-            max_retries: 0,
-            // A smaller machine must be able to open a file.
-            milli_cpus: if self.chosen.node.is_some() { tape.milli_cpus } else { tape.milli_cpus.min(1000) },
-            node: self.chosen.node.clone(),
-            name: tape.name.clone(),
-            timeout,
-            ..Default::default()
-        };
+        let mut options = hopstep_protocol::Options { timeout, ..self.chosen.options() };
         options.tenant.taping = Taping::Replay;
-        options.set_labels(tape.row.labels.clone());
-        // Its process is confined for good.
-        options.change_process(|it| {
-            (it.max_calls, it.env, it.trace) = (1, tape.env.clone(), tape.trace.clone())
-        });
+        options.confine(Confinement::of(JobId(task)));
+        // Its process keeps the tape for good.
+        options.change_process(|it| it.max_calls = 1);
         let playback = Playback { tape: tape.clone(), values: recording.values.clone(), stop };
         let args = Payload { bytes: wire::encode_one(&playback).into(), refs: Vec::new() };
         let call = Call { task, code: tape.code, function: tape.function, args, deps: Vec::new(), options };
-        for blob in [tape.code, tape.function.group].iter().filter_map(|id| recording.blobs.get(id)) {
+        for blob in self.chosen.blobs() {
             client.send(FromWorker::Define(blob.clone()));
         }
         let debug = Some(Box::new(self.marking.clone()));
@@ -340,6 +399,9 @@ impl Runs<'_> {
         let unread = || Error::Invalid("its worker could not read the record".into());
         match outcomes.into_iter().next() {
             Some(Outcome::Value(value)) => wire::decode_one(&value.bytes).map_err(|_| unread()),
+            Some(error @ Outcome::Raised(_)) => {
+                Err(Error::TaskFinished(format!("its run {}", ending_of(&error))))
+            }
             Some(Outcome::Failed(Failure::Crashed, why)) => Err(Error::MachineLost(why)),
             Some(Outcome::Failed(_, why)) => Err(Error::TaskFinished(why)),
             _ => Err(unread()),

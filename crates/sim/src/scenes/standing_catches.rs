@@ -14,7 +14,16 @@ fn node_with_a_catch() -> Scene {
     let mut scene = Scene::new();
     scene.node.host.strangers.insert(SESSION);
     let (place, moment) = ("f".to_owned(), Moment::Start);
-    let catch = Catch { id: 1, place, moment, condition: None, sample: Share::ALL, keeps: None, serial: 0 };
+    let catch = Catch {
+        id: 1,
+        place,
+        moment,
+        condition: None,
+        sample: Share::ALL,
+        keeps: None,
+        copies: false,
+        serial: 0,
+    };
     scene.command(Command::Catch { catches: vec![(catch, None)], lasts: 600 * SECOND });
     ask(&mut scene);
     assert!(!is_in_touch(&scene));

@@ -191,6 +191,7 @@ impl Turn<'_> {
             self.process.report(FromTracer::Follow { ticket, step, object });
         };
         match motion {
+            Motion::Allow | Motion::AllowOnward => unreachable!("no simulated task is confined"),
             Motion::Follow(None) => follow(None),
             Motion::Follow(Some(name)) => match name.parse::<TaskId>() {
                 Ok(id) => follow(Some(ObjectId(id))),

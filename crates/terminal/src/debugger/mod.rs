@@ -235,6 +235,7 @@ impl Debugger {
             Command::Replay(task) => self.replay(task.as_deref()),
             Command::Open(what) => self.open(&what),
             Command::Back(expression) => self.back(expression),
+            Command::Rerun(code) => self.rerun(code.as_deref()),
             Command::Keep(file) => self.keep(&file),
             Command::Finished => self.list_finished(),
             Command::Break(spec) => self.add_point(spec),

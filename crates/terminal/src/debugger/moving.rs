@@ -29,7 +29,14 @@ impl Debugger {
 
     pub(super) fn carry_on(&mut self) -> Result<()> {
         if let Some(focus) = self.focus.take() {
+            let ended = self.replays.last_ending.1;
             answer(self.session.resume(focus.stop.key))?;
+            // Its result is wanted, and not the stop that it was rerun from.
+            if focus.stop.copy.is_some() && self.session.stops().iter().all(|it| it.job != focus.stop.job) {
+                let is_over = |this: &Self| this.replays.last_ending.1 > ended;
+                self.wait_until(|this| this.focus.is_some() || this.leaving || is_over(this), |_| None);
+                return Ok(());
+            }
         }
         match self.others.next().or_else(|| self.left_paused()) {
             Some(stop) if !self.stepping => self.go_to(stop),
@@ -42,7 +49,7 @@ impl Debugger {
         let (from, frame) = self.focus().map(|focus| (focus.stop.clone(), focus.frame))?;
         self.begin_step()?;
         let is_finish = motion == Motion::Finish;
-        self.replays.note_step(from.task, &motion);
+        self.replays.note_step(&from, &motion);
         self.debuggee.step(&from, frame, motion).inspect_err(|_| self.stepping = false)?;
         self.wait()?;
         if is_finish && self.focus().is_ok_and(|focus| focus.stop.from == Some(from.key)) {
@@ -180,8 +187,12 @@ impl Debugger {
             Happening::Update(Update::Stopped(stop)) => self.stopped(stop),
             Happening::Update(Update::Resumed(stop)) => self.resumed(&stop),
             Happening::Update(Update::Event(event)) => {
-                self.catching &= event.kind != EventKind::CatchEnded || !self.session.catches().is_empty();
+                let may_be_last = matches!(event.kind, EventKind::CatchEnded | EventKind::RunEnded);
+                self.catching &= !may_be_last || !self.session.catches().is_empty();
                 self.differing.extend(event.task.filter(|_| event.kind == EventKind::Differs));
+                if event.kind == EventKind::RunEnded {
+                    self.replays.last_ending = (event.detail.clone(), self.replays.last_ending.1 + 1);
+                }
                 self.show_event(&event);
             }
             Happening::Update(Update::Snapshot { snapshot, is_last }) => {
@@ -206,7 +217,9 @@ impl Debugger {
             }
             Happening::StepEnded { outcome: Err(error), .. } => {
                 self.stepping = false;
-                self.screen.error(error);
+                if error.to_string() != self.replays.last_ending.0 {
+                    self.screen.error(error);
+                }
             }
             Happening::RanOut => (self.stepping, self.ran_out) = (false, true),
             Happening::JobEnded(job) => self.screen.show(format!("Job {job} has ended.")),

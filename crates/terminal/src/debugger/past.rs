@@ -29,6 +29,11 @@ impl Debugger {
         self.revisit(Goal::Back { from: focus.stop.key, frame: focus.frame, expression })
     }
 
+    pub(super) fn rerun(&mut self, folder: Option<&str>) -> Result<()> {
+        let code = folder.map(|it| unquoted(it).into()).or(self.replays.code.clone());
+        self.revisit(Goal::Rerun { from: self.focus()?.stop.key, code })
+    }
+
     /// Through so many launches.
     pub(super) fn go_up(&mut self, hops: u32) -> Result<()> {
         for _ in 0..hops {

@@ -138,6 +138,12 @@ fn describe_catch(CatchPoint { id, spec, taken }: &CatchPoint) -> String {
     ];
     let remarks: String = remarks.into_iter().flatten().collect();
     let (left, minutes) = (spec.count.saturating_sub(*taken), spec.lasts.as_secs() / 60);
-    let verb = if spec.pause { "take" } else { "keep without pausing" };
+    let verb = if spec.copy {
+        "copy"
+    } else if spec.pause {
+        "take"
+    } else {
+        "keep without pausing"
+    };
     format!("Catch {id} for {}{remarks}, {left} to {verb}, set for {minutes} minutes", spec.function)
 }

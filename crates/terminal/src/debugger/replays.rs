@@ -1,7 +1,7 @@
 //! `replay` and `--replay`.
 
 use anyhow::{Context, Result};
-use hopstep_session::{Motion, TaskId};
+use hopstep_session::{Motion, Stop, TaskId};
 
 use super::Debugger;
 
@@ -11,6 +11,8 @@ pub(super) struct Replays {
     /// From `--code`. Each replay reads it afresh.
     pub code: Option<std::path::PathBuf>,
     pub running: usize,
+    /// The last words on the end of a copy or a record's run, and how many have ended.
+    pub last_ending: (String, usize),
     /// The top-level task of each run.
     tasks: Vec<TaskId>,
     /// The step under way can end with a run's result, which has no reader to land in.
@@ -18,9 +20,9 @@ pub(super) struct Replays {
 }
 
 impl Replays {
-    pub fn note_step(&mut self, from: TaskId, motion: &Motion) {
+    pub fn note_step(&mut self, from: &Stop, motion: &Motion) {
         let has_other_target = matches!(motion, Motion::Into(_) | Motion::Follow(Some(_)));
-        self.step_may_run_out = self.tasks.contains(&from) && !has_other_target;
+        self.step_may_run_out = self.tasks.contains(&from.task) && !has_other_target;
     }
 }
 

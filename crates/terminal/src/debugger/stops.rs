@@ -50,7 +50,11 @@ impl Debugger {
     pub(super) fn stopped(&mut self, stop: Arc<Stop>) {
         let landing = stop.step.is_some() || matches!(stop.reason, Reason::Ambiguous(_));
         self.others.newest = self.others.newest.max(Some(stop.key));
-        if self.script == ScriptState::None && !in_script(&stop.node) && stop.past.is_none() {
+        if self.script == ScriptState::None
+            && !in_script(&stop.node)
+            && stop.past.is_none()
+            && stop.copy.is_none()
+        {
             self.debuggee.watch(stop.job);
         }
         self.catching &=
@@ -110,6 +114,9 @@ impl Debugger {
             self.show_failure(&stop);
         } else {
             self.show_line(stop.reason != Reason::Step);
+        }
+        if let Some(advice) = hopstep_frontend::before_effect(&stop, "`allow`") {
+            self.screen.notice(advice);
         }
         if matches!(stop.reason, Reason::Caught | Reason::Back) {
             // There is none unless it was caught by its result.
@@ -274,15 +281,21 @@ fn headline(stop: &Stop) -> Text {
         Reason::Up => "Went up to".into(),
         Reason::Entry => "Starting in".into(),
         Reason::Raised(_) => "Exception in".into(),
+        Reason::Effect(_) => "Before an effect in".into(),
     };
     let whose = match stop.attempt {
         _ if in_script(&stop.node) => "the script".into(),
         ..=1 => format!("task {}", stop.task),
         attempt => format!("task {}, attempt {attempt}", stop.task),
     };
+    let kind = match (&stop.past, &stop.copy) {
+        (Some(_), _) => ", from its record".into(),
+        (_, Some(copy)) => format!(", in a copy of task {}", copy.of),
+        _ => String::new(),
+    };
     Text::new(PLAIN, how + " ")
         .and(STRONG, &stop.function)
         .and(PLAIN, format!(" at {} on ", position(&stop.file, stop.line)))
         .and(MACHINE, &stop.node)
-        .and(FAINT, format!(" ({whose}{})", if stop.past.is_some() { ", from its record" } else { "" }))
+        .and(FAINT, format!(" ({whose}{kind})"))
 }

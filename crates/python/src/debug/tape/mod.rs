@@ -6,7 +6,6 @@
 
 mod numpy;
 mod readings;
-mod refusals;
 pub mod replay;
 
 use std::borrow::Cow;
@@ -14,7 +13,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
-use hopstep_protocol::tapes::{Entry, MAX_SCRIPT_BYTES, Take, Taped, Taping};
+use hopstep_protocol::tapes::{Entry, Kind, MAX_SCRIPT_BYTES, Take, Taped, Taping, key, key_of_refs};
 use hopstep_protocol::wire::{self, SHARED_BYTES};
 use hopstep_protocol::worker::{Ending, FromWorker, Offer, Reply};
 use hopstep_protocol::{Call, JobId, ObjectId, Outcome, Payload, TaskId};
@@ -28,31 +27,6 @@ use crate::worker::{Attempt, Worker};
 
 /// How many attempts in this process are in their functions with a tape.
 static LIVE: AtomicUsize = AtomicUsize::new(0);
-
-/// What a key begins with. Kept files depend on these numbers.
-#[derive(Clone, Copy)]
-enum Kind {
-    Get = 1,
-    Check,
-    Wait,
-    Submit,
-    Nodes,
-    Resources,
-    Made,
-    JobId,
-    Numpy,
-    Reading,
-    Gauss,
-}
-
-fn key(kind: Kind, words: impl IntoIterator<Item = u64>) -> u64 {
-    let mix = |key: u64, word: u64| (key.rotate_left(29) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    words.into_iter().fold(kind as u64, mix)
-}
-
-fn key_of_refs(kind: Kind, refs: &[ObjectId]) -> u64 {
-    key(kind, refs.iter().flat_map(|id| [id.0.origin, id.0.serial]))
-}
 
 /// The key of a request's reply, and its refs. `None` for one that is not taped.
 fn key_of_request(message: &FromWorker) -> Option<(u64, &[ObjectId])> {

@@ -1,6 +1,8 @@
 //! Running a task from its tape. The process does nothing else, before or after.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use hopstep_protocol::actors::{ActorReply, ActorRequest};
@@ -10,16 +12,18 @@ use hopstep_protocol::tapes::{Entry, Halt, Playback, Row, Taping};
 use hopstep_protocol::worker::{Ending, FromWorker, Offer, Reply};
 use hopstep_protocol::{Mint, ObjectId, Outcome, Payload, TaskId, wire};
 use parking_lot::Mutex;
-use pyo3::exceptions::{PyException, PyRuntimeError};
+use pyo3::exceptions::{PyBaseException, PyRuntimeError};
 use pyo3::prelude::*;
 use rustc_hash::FxHashMap;
 
-use super::{Kind, key_of_refs, key_of_request, refusals};
+use super::{Kind, key_of_refs, key_of_request};
 use crate::worker::Attempt;
 
 const WIDTH: usize = 120;
 /// How much of two values is searched for the place where they differ.
 const SEARCHED_WIDTH: usize = 20_000;
+
+pyo3::create_exception!(hopstep, RecordEnds, PyBaseException, "A run from a record can go no further.");
 
 static REPLAY: OnceLock<Replay> = OnceLock::new();
 
@@ -31,8 +35,6 @@ pub struct Replay {
     /// Those that are still to come, each with its place in the script.
     entries: Mutex<FxHashMap<u64, VecDeque<(usize, Entry<'static>)>>>,
     difference: OnceLock<String>,
-    /// Those that its arguments name.
-    modules: Vec<String>,
 }
 
 #[inline]
@@ -45,6 +47,9 @@ pub fn prepare(offer: &mut Offer, attempt: &Attempt) -> PyResult<()> {
     if offer.spec.call.options.tenant.taping != Taping::Replay {
         return Ok(());
     }
+    if !crate::debug::confined::is_confined() {
+        return Err(PyRuntimeError::new_err("a record runs only in a confined process"));
+    }
     let damaged = |_| PyRuntimeError::new_err("the record is damaged");
     let Playback { tape, values, stop } = wire::decode_one(&offer.spec.call.args.bytes).map_err(damaged)?;
     let mut entries = FxHashMap::<_, VecDeque<_>>::default();
@@ -53,16 +58,13 @@ pub fn prepare(offer: &mut Offer, attempt: &Attempt) -> PyResult<()> {
         entries.entry(key).or_default().push_back((place, entry));
     }
     let (entries, difference) = (Mutex::new(entries), OnceLock::new());
-    let (row, outcomes, modules) = (tape.row, tape.outcomes, Vec::new());
-    let mut replay = Replay { row, outcomes, large: values, stop, entries, difference, modules };
+    let replay = Replay { row: tape.row, outcomes: tape.outcomes, large: values, stop, entries, difference };
 
     let call = &mut Arc::make_mut(&mut offer.spec).call;
     (call.args, call.options.returns) = (tape.args, tape.returns);
     call.deps = tape.deps.iter().map(|(id, _)| *id).collect();
     offer.deps =
         tape.deps.iter().filter_map(|(id, value)| replay.whole(*id, value).payload().cloned()).collect();
-    let inputs = [&call.args].into_iter().chain(&offer.deps);
-    replay.modules = inputs.flat_map(|it| hopstep_pickled::leading_modules(&it.bytes)).collect();
     replay.row.minted.into_iter().for_each(|(first, _)| attempt.mint_with(Mint::from_first(first)));
     REPLAY.set(replay).map_err(|_| PyRuntimeError::new_err("this process has run a record already"))
 }
@@ -81,7 +83,7 @@ pub fn swallows(message: &FromWorker) -> bool {
         | Interrupted(_)
         | Pulse
         | Debug(_) => false,
-        Imports(..) | LongImport(_) | GivesWay(_) => false,
+        GivesWay(_) => false,
         _ => true,
     })
 }
@@ -119,18 +121,21 @@ impl Replay {
         }
     }
 
-    /// Before the function or any argument is unpickled, as that runs the program's code.
-    #[cold]
-    pub fn confine(&self, py: Python<'_>, function: &[u8]) -> PyResult<()> {
-        // Many imports cannot do without a log file or a connection.
-        for module in hopstep_pickled::leading_modules(function).iter().chain(&self.modules) {
-            match py.import(module) {
-                Err(error) if !error.is_instance_of::<PyException>(py) => return Err(error),
-                // Unpickling raises it again, if it matters.
-                _ => {}
-            }
-        }
-        refusals::confine(py)
+    /// The step that is to land in the run. `None` for one that nobody sees.
+    pub fn step(&self) -> Option<StepId> {
+        self.stop.map(|(step, _)| step)
+    }
+
+    /// The first refusal is a stop. Gives the exception that then ends the run.
+    fn refuse(&self, py: Python<'_>, what: &str) -> PyErr {
+        static HAS_STOPPED: AtomicBool = AtomicBool::new(false);
+        let why = format!("{what}, so the run from its record ends there");
+        self.differ(why.clone());
+        let paused = match HAS_STOPPED.swap(true, Relaxed) {
+            false => hopstep_tracer::pause_now(py, Reason::Raised(format!("RecordEnds: {why}"))),
+            true => Ok(()),
+        };
+        paused.err().unwrap_or_else(|| RecordEnds::new_err(why))
     }
 
     pub(super) fn take(&self, key: u64) -> Option<Entry<'static>> {
@@ -138,7 +143,7 @@ impl Replay {
     }
 
     /// Only the first counts.
-    pub(super) fn differ(&self, how: String) {
+    pub fn differ(&self, how: String) {
         let _ = self.difference.set(how);
     }
 
@@ -169,11 +174,7 @@ impl Replay {
                 FromWorker::Survey { survey, .. } if matches!(survey.question, Question::MayRead(_)) => {
                     Ok(Reply::Responses(Vec::new()))
                 }
-                _ => Err(refusals::refuse(
-                    py,
-                    self,
-                    "it asks the cluster for something that is never recorded",
-                )),
+                _ => Err(self.refuse(py, "it asks the cluster for something that is never recorded")),
             };
         };
         Ok(match self.take(key) {
@@ -188,11 +189,7 @@ impl Replay {
             Some(Entry::Resources(nodes)) => Reply::Actors(ActorReply::Nodes(nodes).into()),
             _ => {
                 let what = refs.first().map_or("an answer".into(), |id| format!("ref {id}"));
-                return Err(refusals::refuse(
-                    py,
-                    self,
-                    &format!("it waits for {what}, which the task did not"),
-                ));
+                return Err(self.refuse(py, &format!("it waits for {what}, which the task did not")));
             }
         })
     }
@@ -216,7 +213,6 @@ impl Replay {
     }
 
     pub(super) fn end(&self, ending: Ending, was_called: bool) -> Ending {
-        refusals::end();
         let outcomes = match &ending {
             Ending::Returned(values) => values.iter().cloned().map(Outcome::Value).collect(),
             Ending::Raised { error, .. } | Ending::Unfit { error, .. } => {

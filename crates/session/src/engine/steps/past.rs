@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopstep_protocol::debug::StepId;
-use hopstep_protocol::{JobId, ObjectId, TaskId};
+use hopstep_protocol::{JobId, ObjectId, Printed, Stream, TaskId};
 
 use super::Step;
 use crate::{CallId, Engine, Error, EventKind, Goal, Output, Past, Result};
@@ -14,14 +14,24 @@ const WAITING_FOR: &str = "the task to be run again from its record";
 impl Engine {
     pub(crate) fn revisit(&mut self, call: CallId, goal: Goal, timeout: Option<Duration>) -> Result<()> {
         let from = match &goal {
-            Goal::Back { from, .. } | Goal::Up(from) => Some(self.stops.usable(*from)?),
+            Goal::Back { from, .. } | Goal::Up(from) | Goal::Rerun { from, .. } => {
+                Some(self.stops.usable(*from)?)
+            }
             Goal::Open(_) | Goal::Child(_) => None,
         };
         let task = from.as_ref().map_or(TaskId { origin: self.me.0, serial: 0 }, |stop| stop.task);
         let id = StepId(self.next_serial());
         self.steps.insert(id, Step::new(task, None, WAITING_FOR.into(), self.now));
         self.await_step(call, id, timeout);
-        self.outputs.push_back(Output::Revisit(id, goal, from));
+        match (goal, from) {
+            (Goal::Rerun { code, .. }, Some(from)) => {
+                self.steps
+                    .entry(id)
+                    .and_modify(|step| step.waiting_for = format!("a copy of {from} to start"));
+                self.rerun(id, from, code);
+            }
+            (goal, from) => self.outputs.push_back(Output::Revisit(id, goal, from)),
+        }
         Ok(())
     }
 
@@ -57,14 +67,20 @@ impl Engine {
         self.event(kind, Some(past.row.task), Some(past.row.node.clone()), detail);
     }
 
-    pub(crate) fn on_run_printed(&mut self, job: JobId, text: &str) {
-        if let Some(past) = self.stops.pasts.get(&job).cloned() {
-            self.tell_of_run(&past, EventKind::Log, text.strip_suffix('\n').unwrap_or(text).into());
+    pub(crate) fn on_run_printed(&mut self, printed: &Printed) {
+        let text = printed.text.strip_suffix('\n').unwrap_or(&printed.text).into();
+        match self.stops.pasts.get(&JobId(printed.task)).cloned() {
+            _ if printed.stream == Stream::Record => {}
+            Some(past) => self.tell_of_run(&past, EventKind::Log, text),
+            None if self.copies.any() => {
+                self.event(EventKind::Log, Some(printed.task), Some(printed.node.clone()), text)
+            }
+            None => {}
         }
     }
 
-    /// Whether any task is being run from its tape.
+    /// Whether any task is being run from its tape, or as a copy.
     pub fn has_runs(&self) -> bool {
-        !self.stops.pasts.is_empty()
+        !self.stops.pasts.is_empty() || self.copies.any()
     }
 }

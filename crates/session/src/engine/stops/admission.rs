@@ -26,6 +26,7 @@ impl Engine {
         }
         let id = stopped.paused.stop;
         stopped.who.at = AttemptAt { peer: from, ticket: id.ticket };
+        self.copies.note_pause(&mut stopped);
         stopped.paused.step.take_if(|step| !self.steps.contains_key(step));
         let known = self.stops.held().find(|stop| stop.raw.paused.stop == id && stop.at().peer == from);
         let known = known.map(|stop| stop.key);
@@ -40,6 +41,7 @@ impl Engine {
         let Some(mut stop) = Stop::new(StopKey(self.stops.last_key + 1), stopped) else {
             return self.let_go(from, id);
         };
+        stop.copy = self.copies.of(stop.job);
         if let Some(past) = self.stops.pasts.get(&stop.job) {
             stop.set_past(past.clone());
         }
@@ -59,6 +61,10 @@ impl Engine {
         let disposition = self.judge(stop.chain());
         if disposition != Disposition::Counts {
             return self.drop_stale(&stop, disposition);
+        }
+        if self.copies.allows(&stop) {
+            let step = stop.step.unwrap_or_else(|| StepId(self.next_serial()));
+            return self.move_unseen(from, id, Motion::AllowOnward, step);
         }
         let can_wait = !self.matches.has(stop.at()) && self.is_doubted(&stop);
         if let Some((error, why)) = self.rival_of(&stop).filter(|_| !can_wait) {
@@ -120,7 +126,7 @@ impl Engine {
         };
         let counts = match stop.reason {
             Reason::Breakpoint(_) => !hit.is_empty(),
-            Reason::Hardcoded | Reason::Caught => true,
+            Reason::Hardcoded | Reason::Caught | Reason::Effect(_) => true,
             Reason::Entry => stop.past.is_none(),
             Reason::Raised(_) => is_caught || stop.past.is_some() || self.wants_exception(stop),
             // The landing of a step that has ended.

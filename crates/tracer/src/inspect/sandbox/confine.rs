@@ -139,7 +139,7 @@ fn protect_shared_memory() -> io::Result<()> {
 
 type Rules = BTreeMap<libc::c_long, Vec<SeccompRule>>;
 
-pub(super) fn allowed() -> Result<Rules, BackendError> {
+fn allowed() -> Result<Rules, BackendError> {
     use SeccompCmpOp::{Eq, MaskedEq, Ne};
     let only_if = |argument, test: SeccompCmpOp, values: &[libc::c_int]| -> Result<Vec<_>, BackendError> {
         let condition = |value| SeccompCondition::new(argument, SeccompCmpArgLen::Dword, test.clone(), value);
@@ -162,7 +162,7 @@ pub(super) fn allowed() -> Result<Rules, BackendError> {
     Ok(allowed)
 }
 
-pub(super) fn allow_only(allowed: Rules) -> Result<[BpfProgram; 2], BackendError> {
+fn allow_only(allowed: Rules) -> Result<[BpfProgram; 2], BackendError> {
     let arch = std::env::consts::ARCH.try_into()?;
     let fails = |error: libc::c_int| SeccompAction::Errno(error as u32);
     // A filter cannot see the flags of `clone3`. On this error, the C library falls back on `clone`.

@@ -7,7 +7,6 @@ mod opening;
 mod others;
 mod pools;
 pub(crate) mod threads;
-mod worker;
 
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
@@ -24,7 +23,6 @@ pub(crate) use interpreter::within;
 use pyo3::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-pub use worker::confine_worker;
 
 use crate::frames::Scope;
 use crate::inspect::known::import;

@@ -1,0 +1,186 @@
+//! Copies: calls that run again as confined jobs of the session's own, and their stops before effects.
+//!
+//! The driver launches each, through the session's own client.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use hopstep_protocol::debug::{Command, CopyFor, Reason, StepId, Stopped};
+use hopstep_protocol::survey::FailedCall;
+use hopstep_protocol::{JobId, TaskId};
+
+use crate::engine::Engine;
+use crate::past::Order;
+use crate::{Copy, Error, EventKind, Output, Result, Stop};
+
+#[derive(Default)]
+pub(crate) struct Copies {
+    running: BTreeMap<JobId, Running>,
+    /// How many the driver has yet to launch.
+    ordered: usize,
+    /// The reruns that wait for their calls.
+    asked: BTreeMap<StepId, Order>,
+    /// How each original has ended, as in "returned 3".
+    endings: BTreeMap<TaskId, String>,
+}
+
+struct Running {
+    copy: Arc<Copy>,
+    /// The rerun that its first stop is the landing of.
+    step: Option<StepId>,
+    has_stopped: bool,
+    allowed: BTreeSet<String>,
+}
+
+impl Copies {
+    pub fn any(&self) -> bool {
+        self.ordered > 0 || !self.running.is_empty()
+    }
+
+    pub fn of(&self, job: JobId) -> Option<Arc<Copy>> {
+        self.running.get(&job).map(|it| it.copy.clone())
+    }
+
+    /// A pause has come from this job.
+    pub fn note_pause(&mut self, stopped: &mut Stopped) {
+        if let Some(running) = self.running.get_mut(&stopped.job) {
+            stopped.paused.step = stopped.paused.step.or(running.step.take());
+            running.has_stopped = true;
+            if running.copy.is_caught && stopped.paused.reason == Reason::Entry {
+                stopped.paused.reason = Reason::Caught;
+            }
+        }
+    }
+
+    pub fn allows(&self, stop: &Stop) -> bool {
+        let Reason::Effect(what) = &stop.reason else { return false };
+        self.running.get(&stop.job).is_some_and(|it| it.allowed.contains(what))
+    }
+}
+
+impl Engine {
+    /// The step has been armed.
+    pub(crate) fn rerun(&mut self, step: StepId, from: Arc<Stop>, code: Option<PathBuf>) {
+        let shown = from.clone().as_shown();
+        let top_of = from.copy.as_ref().filter(|_| from.task == from.job.0);
+        let of = top_of.map_or(shown.task, |copy| copy.of);
+        if let (Reason::Raised(error), None, None) = (&from.reason, top_of, &from.past) {
+            self.copies.endings.insert(of, format!("raised {error}"));
+        }
+        let copy = Arc::new(Copy { of, function: from.task_function.clone(), is_caught: false });
+        let order = Order { copy, call: None, code, step: Some(step) };
+        if from.past.is_some() {
+            return self.order_copy(order);
+        }
+        self.copies.asked.retain(|step, _| self.steps.contains_key(step));
+        self.copies.asked.insert(step, order);
+        self.command(from.at().peer, Command::GiveCall(from.at().ticket, step));
+        self.depend_on(step, [from.at().peer]);
+    }
+
+    pub(crate) fn on_call(&mut self, purpose: CopyFor, call: std::result::Result<Box<FailedCall>, String>) {
+        match (purpose, call) {
+            (CopyFor::Rerun(step), call) => match (self.copies.asked.remove(&step), call) {
+                (Some(order), Ok(call)) => self.order_copy(Order { call: Some(call), ..order }),
+                (_, Err(why)) => {
+                    self.fail_step(step, Error::Invalid(format!("it cannot be run again: {why}")))
+                }
+                (None, Ok(_)) => {}
+            },
+            (CopyFor::Catch(catch), _) if !self.catch_has_room(catch) => {}
+            (CopyFor::Catch(catch), Err(why)) => {
+                let tally = self.count_against_catch(catch);
+                let detail = format!("catch {catch} cannot copy the call that has matched{tally}, as {why}");
+                self.event(EventKind::RunEnded, None, None, detail.clone());
+                self.fail_wait(Error::StopRefused(detail));
+                self.push_catches_if_changed();
+            }
+            (CopyFor::Catch(catch), Ok(call)) => {
+                let (of, index) = (call.call.task, call.call.function.index as usize);
+                let group = call.blobs.iter().find(|it| it.id == call.call.function.group);
+                let function = group.and_then(|it| it.functions.get(index)).cloned().unwrap_or_default();
+                self.catches.note_seen(catch);
+                let tally = self.count_against_catch(catch);
+                let detail = format!("catch {catch} copied {function} (task {of}), which runs on{tally}");
+                let copy = Arc::new(Copy { of, function, is_caught: true });
+                self.order_copy(Order { copy, call: Some(call), code: None, step: None });
+                self.event(EventKind::Caught, Some(of), None, detail);
+                self.push_catches_if_changed();
+            }
+        }
+    }
+
+    pub(crate) fn on_original_ended(&mut self, task: TaskId, ending: String) {
+        self.copies.endings.insert(task, ending);
+    }
+
+    pub(crate) fn ending_of_original(&self, task: TaskId) -> Option<String> {
+        self.copies.endings.get(&task).cloned()
+    }
+
+    fn order_copy(&mut self, order: Order) {
+        self.copies.ordered += 1;
+        self.outputs.push_back(Output::Copy(order));
+    }
+
+    /// Before this job is launched. False if it is no longer wanted.
+    pub(crate) fn expect_copy(&mut self, job: JobId, order: &Order) -> bool {
+        let is_wanted = self.ending.is_none() && order.step.is_none_or(|step| self.steps.contains_key(&step));
+        if is_wanted {
+            let (copy, step, allowed) = (order.copy.clone(), order.step, BTreeSet::new());
+            let code = order.code.as_ref().map(|it| format!(", with the code in {}", it.display()));
+            self.record(format!("runs a copy of task {} as job {job}{}", copy.of, code.unwrap_or_default()));
+            self.copies.running.insert(job, Running { copy, step, has_stopped: false, allowed });
+            self.stop_where_it_raises(job);
+        }
+        is_wanted
+    }
+
+    /// Each order comes to this. `outcome` is a sentence on the end of its job, or why it had none.
+    pub(crate) fn end_copy(&mut self, order: &Order, job: Option<JobId>, outcome: Result<String>) {
+        self.copies.ordered -= 1;
+        let has_stopped =
+            job.and_then(|job| self.copies.running.remove(&job)).is_some_and(|it| it.has_stopped);
+        let error = outcome.map_or_else(|error| error, Error::TaskFinished);
+        if has_stopped || order.step.is_none() {
+            self.event(EventKind::RunEnded, Some(order.copy.of), None, error.to_string());
+        }
+        let from_top = self.steps.iter().filter(|(_, step)| job.is_some() && step.runs_off() == job);
+        for step in Vec::from_iter(from_top.map(|(id, _)| *id)) {
+            self.fail_step(step, error.clone());
+        }
+        match order.step {
+            Some(step) => self.fail_step(step, error),
+            None if has_stopped => {}
+            None => self.fail_wait(error),
+        }
+    }
+
+    /// In place of a catch's stop.
+    fn fail_wait(&mut self, error: Error) {
+        let step = StepId(self.next_serial());
+        self.deliver(step, Err(error));
+    }
+
+    pub(crate) fn allow(&mut self, stop: &Stop) -> Result<()> {
+        let Reason::Effect(what) = &stop.reason else {
+            return Err(Error::Invalid(
+                "there is nothing to allow: this stop is not before an effect".into(),
+            ));
+        };
+        if stop.past.is_some() {
+            return Err(Error::Invalid("a record never sends: `rerun` it, and allow that copy".into()));
+        }
+        self.record(format!("allows the copy {stop} to {what}"));
+        self.copies.running.entry(stop.job).and_modify(|it| _ = it.allowed.insert(what.clone()));
+        Ok(())
+    }
+
+    /// A run that is resumed before an effect ends there, with all its tasks.
+    pub(crate) fn end_run_if_at_effect(&mut self, stop: &Stop) {
+        if matches!(stop.reason, Reason::Effect(_)) && (stop.past.is_some() || stop.copy.is_some()) {
+            self.outputs.push_back(Output::EndRun(stop.job));
+        }
+    }
+}

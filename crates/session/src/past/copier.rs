@@ -1,0 +1,117 @@
+//! Launches a copy, and tells of its end beside its original's. All of this blocks, so each copy has a thread.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
+
+use hopstep_client::replay::{Replay, ending_of, mend};
+use hopstep_protocol::debug::StepId;
+use hopstep_protocol::survey::FailedCall;
+use hopstep_protocol::worker::{FromWorker, Reply, Waiting};
+use hopstep_protocol::{Call, Confinement, Failure, JobId, Options, Outcome, Role, TaskId, Tenant, Ticket};
+
+use super::player::Chosen;
+use crate::shared::Shared;
+use crate::{Error, Result};
+
+/// A call that runs again, confined.
+#[derive(Debug)]
+pub struct Copy {
+    /// The original.
+    pub of: TaskId,
+    pub function: String,
+    /// A catch has made it, and not `rerun`.
+    pub is_caught: bool,
+}
+
+#[derive(Debug)]
+pub struct Order {
+    pub copy: Arc<Copy>,
+    /// With none, the call is in the original's record.
+    pub call: Option<Box<FailedCall>>,
+    /// A folder whose modules take the place of the call's.
+    pub code: Option<PathBuf>,
+    /// The rerun that is to land in it.
+    pub step: Option<StepId>,
+}
+
+pub(crate) fn run_copy(shared: Arc<Shared>, mut order: Order) {
+    thread::spawn(move || {
+        let mut job = None;
+        let outcome = run(&shared, &mut order, &mut job);
+        shared.act(|state| state.engine.end_copy(&order, job, outcome));
+        if let (Some(job), Ok(connection)) = (job, shared.connection()) {
+            connection.client.send(FromWorker::Release(job.0.result(0)));
+        }
+    });
+}
+
+pub(crate) fn end_run(shared: Arc<Shared>, job: JobId) {
+    thread::spawn(move || shared.connection().map(|it| it.client.send(FromWorker::Cancel(job.0.result(0)))));
+}
+
+fn run(shared: &Arc<Shared>, order: &mut Order, launched: &mut Option<JobId>) -> Result<String> {
+    let (connection, Copy { of, function, .. }) = (shared.connection()?, &*order.copy);
+    let mut call = order.call.take().map_or_else(|| recorded_call(shared, *of), |call| Ok(*call))?;
+    order.code.as_ref().map(|folder| mend(&mut call, folder)).transpose().map_err(Error::Invalid)?;
+    let max_retries = call.call.options.max_retries;
+    let mut replay = Replay::new(call, &mut connection.mint.lock());
+    let (job, options) = (replay.job(), &mut replay.call.options);
+    // It outlives a machine as its original would, but one exception is the answer.
+    (options.max_retries, options.retry_exceptions) = (max_retries, None);
+    let namer = Some(options.namer());
+    options.tenant =
+        Tenant { is_engineer: connection.client.identity().role == Role::Engineer, ..Tenant::default() };
+    options.confine(Confinement { namer, ..Confinement::of(job) });
+    let marking = shared.act(|state| {
+        let engine = &mut state.engine;
+        engine.expect_copy(job, order).then(|| (engine.route(), engine.config_version()))
+    });
+    let (route, edits) = marking.ok_or(Error::Cancelled)?;
+    *launched = Some(job);
+    let (blobs, others) = (replay.blobs.clone(), replay.call.results().skip(1));
+    let messages = blobs.iter().cloned().map(FromWorker::Define).chain(replay.messages(route, edits));
+    messages.chain(others.map(FromWorker::Release)).for_each(|message| connection.client.send(message));
+
+    let get = |request| FromWorker::Get(Waiting::aside(Ticket::CLIENT, request, job.0.result(0), None));
+    let reply = connection.ask(get).map_err(Error::MachineLost)?;
+    let Reply::Got(outcomes) = reply else { unreachable!("a get was answered with {reply:?}") };
+    let ending = match outcomes.first() {
+        Some(Outcome::Failed(Failure::Cancelled, _)) => "was ended".into(),
+        outcome => outcome.map(ending_of).unwrap_or_default(),
+    };
+    if let Some(at) = ending.find("node ").filter(|_| ending.contains(Confinement::REFUSAL)) {
+        return Err(Error::StopRefused(format!(
+            "{function} (task {of}) is not copied, as {}",
+            &ending[at..]
+        )));
+    }
+    let recorded = || Some(Chosen::find(shared, of.result(0)).ok()?.ending());
+    let before = shared.act(|state| state.engine.ending_of_original(*of)).or_else(recorded);
+    let before = before.unwrap_or_else(|| "has no result yet".into());
+    Ok(format!("the copy of {function} {ending}; the original (task {of}) {before}"))
+}
+
+/// The values of refs inside its arguments come from the records of the tasks that made them.
+fn recorded_call(shared: &Arc<Shared>, task: TaskId) -> Result<FailedCall> {
+    let chosen = Chosen::find(shared, task.result(0))?;
+    let tape = chosen.tape();
+    let (client, user) = (tape.row.job.client().map_or(0, |it| it.0), tape.row.user.clone());
+    let tenant = Tenant { client, user, ..Tenant::default() };
+    let options = Options { returns: tape.returns, tenant, ..chosen.options() };
+    let mut objects: Vec<_> = tape.deps.iter().map(|(id, value)| (*id, chosen.whole(*id, value))).collect();
+    let mut seen: BTreeSet<_> = objects.iter().map(|it| it.0).collect();
+    let mut unvisited: Vec<_> =
+        tape.args.refs.iter().chain(objects.iter().flat_map(|it| it.1.refs())).copied().collect();
+    while let Some(id) = unvisited.pop() {
+        let made = || Chosen::find(shared, id).ok()?.result(id);
+        if let Some(value) = seen.insert(id).then(|| chosen.value_read(id).or_else(made)).flatten() {
+            unvisited.extend(value.refs());
+            objects.push((id, value));
+        }
+    }
+    let (args, deps) = (tape.args.clone(), tape.deps.iter().map(|it| it.0).collect());
+    let call = Call { task, code: tape.code, function: tape.function, args, deps, options };
+    Ok(FailedCall { call, attempt: tape.row.attempt, blobs: chosen.blobs().cloned().collect(), objects })
+}
