@@ -28,6 +28,7 @@ mod plan;
 #[cfg(test)]
 mod scenes;
 mod trace;
+pub mod traffic;
 mod value;
 mod worker;
 mod world;

@@ -25,6 +25,8 @@ enum Command {
         #[arg(value_parser = clap::value_parser!(u16).range(2..))]
         nodes: u16,
     },
+    /// Count the nodes, processes and copies that placement takes, and time the jobs
+    Traffic(hopstep_sim::traffic::Scenario),
 }
 
 fn main() -> ExitCode {
@@ -35,6 +37,10 @@ fn main() -> ExitCode {
         Command::Fleet { nodes } => {
             let broken = hopstep_sim::fleet::run(nodes.into());
             broken.map(|(rule, detail)| Violation { seed: 0, rule, detail, events: 0 }).into_iter().collect()
+        }
+        Command::Traffic(scenario) => {
+            print!("{}", scenario.play());
+            Vec::new()
         }
         Command::Run { seeds, from, .. } => {
             let report = hopstep_sim::run_all(from..from.saturating_add(seeds));

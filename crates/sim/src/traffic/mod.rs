@@ -1,0 +1,79 @@
+//! Placement under load: real runtimes on hundreds of machines, where forks, imports and large values take time.
+//!
+//! It has no debugger and checks no promise. It counts nodes, processes and copies, and times each job.
+
+mod cluster;
+mod machine;
+mod program;
+mod record;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+pub use self::record::Record;
+
+/// What is played. Times are in seconds from the start, unless they say otherwise.
+#[derive(Clone, Debug, clap::Parser)]
+pub struct Scenario {
+    #[arg(long, default_value_t = 120)]
+    pub nodes: usize,
+    #[arg(long, default_value_t = 1)]
+    pub slots: u32,
+    #[arg(long, default_value_t = 16)]
+    pub clients: usize,
+    /// The clients take turns at being of each
+    #[arg(long, default_value_t = 1)]
+    pub services: usize,
+    /// The share of the slots that the clients' jobs fill
+    #[arg(long, default_value_t = 0.6)]
+    pub load: f64,
+    /// How long each of a job's twelve leaves takes
+    #[arg(long, default_value_t = 40.0)]
+    pub leaf_ms: f64,
+    /// Kestrel's jobs in place of those, whose fan-out and task times have heavy tails
+    #[arg(long)]
+    pub kestrel: bool,
+    /// Each client's leaves read a value of this size
+    #[arg(long, default_value_t = 0)]
+    pub table_mb: usize,
+    #[arg(long, default_value_t = 400.0)]
+    pub mbit: f64,
+    /// What a service's first process on a node takes to import its libraries
+    #[arg(long, default_value_t = 0.0)]
+    pub import_ms: f64,
+    #[arg(long, default_value_t = 30)]
+    pub seconds: u64,
+    /// When one of the three zones is lost
+    #[arg(long)]
+    pub cut: Option<u64>,
+    /// When its nodes start again
+    #[arg(long)]
+    pub back: Option<u64>,
+    /// When every client is replaced by one with new code
+    #[arg(long)]
+    pub deploy: Option<u64>,
+    /// When one more client launches a batch, of another service
+    #[arg(long)]
+    pub batch: Option<u64>,
+    /// How many seconds of the whole cluster that is
+    #[arg(long, default_value_t = 8.0)]
+    pub batch_s: f64,
+    #[arg(long, default_value_t = 500.0)]
+    pub batch_task_ms: f64,
+    /// A task launches it
+    #[arg(long)]
+    pub nested: bool,
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+}
+
+impl Scenario {
+    pub fn play(&self) -> Record {
+        cluster::Cluster::new(self.clone()).run()
+    }
+}
+
+fn millis(count: f64) -> Duration {
+    Duration::from_secs_f64(count / 1000.0)
+}
