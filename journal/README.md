@@ -21,6 +21,7 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 | [200](200-what-faults-took.md) | How a race or a deadline is judged after a pause and a fault |
 | [128](128-fair-shares.md), [129](129-large-values.md) | Why a batch or a large table does not slow other clients |
 | [32](32-looking-without-touching.md) | Why nothing that is typed can change a job |
+| [2620](2620-cells.md) | Why each client keeps to a few nodes, and who chooses them |
 | [09](09-pushing-or-stealing.md) | Pushing tasks or stealing them, with both built and timed |
 | [15](15-old-disks.md), [800](800-saving-waits-for-every-voter.md) | Raft on disks that come back old or empty, and why saving waits for every voter after a power cut |
 | [50](50-simulation.md) | The simulation, and what a million seeds at a time found |
@@ -43,6 +44,7 @@ In the entries, a *twin* is a second copy of a paused task, a *stray* is a task 
 | Races | 92 and 105; 138 | 135; 200 |
 | Adoption | 04 and 90; 89; making only the closest launch wait (131, 408, 641) | 130; 132, which 870 and 871 extend; 872, as 1023 amends it |
 | Paused memory | Lending it to production (411, 480, 598) | 895 |
+| Placement | Groups of neighbours (240), far nodes (1221), the slow start (1150) and the search for free slots (1060) | 2620 |
 | Steps, sessions and processes | 07; 14; 24 and 25 | 201; 140; 120 |
 
 ## Old and new names
@@ -1141,6 +1143,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1073 [Sixty catches kept every node busy](1073-a-standing-catch.md)
 - 1150 [A slow start for jobs whose table is on its way](1150-a-slow-start-for-tables.md)
 - 1221 [Far neighbours in a full cluster](1221-far-neighbours-in-a-full-cluster.md)
+- 2620 [Cells](2620-cells.md)
+- 2621 [Placing tasks where their processes and values already are](2621-placing-by-locality.md)
 - 1222 [Two thousand joiners](1222-two-thousand-joiners.md)
 - 1231 [The bad days, on one host](1231-the-bad-days-on-one-host.md)
 - 1151 [Rehearsing for a thousand machines](1151-rehearsing-for-a-thousand-machines.md)

@@ -79,7 +79,7 @@ def test_a_task_of_several_slots_leaves_a_queue_for_a_node_that_comes_free(make_
     assert hopstep.get(held) == [1, 1]
 
 
-def test_one_task_fills_more_nodes_than_it_has_neighbours(make_cluster, tmp_path):
+def test_one_task_fills_more_nodes_than_its_cell_began_with(make_cluster, tmp_path):
     make_cluster(24, 1)
     batch = fan_out.remote(hold, 48, tmp_path)
     eventually(lambda: len(set(lines(tmp_path / "began"))) == 24, 2 * PATIENCE)

@@ -158,6 +158,7 @@ impl Driver {
     pub async fn new(
         net: Net,
         user: &str,
+        script: &str,
         mailbox: Arc<Mailbox>,
         deliver: Box<dyn FnMut(Delivery) + Send>,
     ) -> Self {
@@ -171,17 +172,12 @@ impl Driver {
         let thread = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         mailbox.set_reader(thread.clone());
         let born = Instant::now();
+        let files = Files::new(std::env::temp_dir(), VALUE_BUDGET_BYTES, false);
+        let host = ClientHost { files, net, told: Vec::new(), tasks_sent: BTreeMap::new(), born };
+        let mut runtime = Runtime::new(settings, host);
+        runtime.set_script(script);
         Self {
-            runtime: Runtime::new(
-                settings,
-                ClientHost {
-                    files: Files::new(std::env::temp_dir(), VALUE_BUDGET_BYTES, false),
-                    net,
-                    told: Vec::new(),
-                    tasks_sent: BTreeMap::new(),
-                    born,
-                },
-            ),
+            runtime,
             mailbox,
             deliver,
             thread,

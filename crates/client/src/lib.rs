@@ -69,25 +69,27 @@ pub struct Client {
 
 impl Client {
     /// Returns once a node has answered. `deliver` must not block or wait for Python's lock, as the client
-    /// cannot answer its peers meanwhile.
+    /// cannot answer its peers meanwhile. Clients of one user and `script` keep to the same nodes.
     pub fn connect(
         cluster_file: &Path,
         preferred_node: Option<&str>,
+        script: &str,
         deliver: impl FnMut(Delivery) + Send + 'static,
     ) -> Result<Self, Error> {
-        Self::connect_as(GuestKind::Client, cluster_file, preferred_node, deliver)
+        Self::connect_as(GuestKind::Client, cluster_file, preferred_node, script, deliver)
     }
 
     pub fn connect_as(
         kind: GuestKind,
         cluster_file: &Path,
         preferred_node: Option<&str>,
+        script: &str,
         deliver: impl FnMut(Delivery) + Send + 'static,
     ) -> Result<Self, Error> {
         let cluster = Cluster::load(cluster_file)?;
         let credential = cluster.load_credential()?;
         let identity = credential.identity().clone();
-        let preferred = preferred_node.map(str::to_owned);
+        let (preferred, script) = (preferred_node.map(str::to_owned), script.to_owned());
         let mailbox = Arc::new(Mailbox::default());
         let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (connected, outcome) = mpsc::channel();
@@ -97,7 +99,7 @@ impl Client {
             match Net::guest(&cluster, &credential, kind, preferred.as_deref()).await {
                 Ok(net) => {
                     let (me, user) = (net.me(), &credential.identity().user);
-                    let driver = Driver::new(net, user, its_mailbox, Box::new(deliver)).await;
+                    let driver = Driver::new(net, user, &script, its_mailbox, Box::new(deliver)).await;
                     let _ = connected.send(Ok(me));
                     driver::run(&shared, driver).await;
                 }

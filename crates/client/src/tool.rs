@@ -30,7 +30,7 @@ impl Tool {
     ) -> Result<Self, Error> {
         let (sender, deliveries) = mpsc::channel();
         let deliver = move |delivery| drop(sender.send(delivery));
-        let client = Client::connect_as(kind, cluster_file, None, deliver)?;
+        let client = Client::connect_as(kind, cluster_file, None, "", deliver)?;
         Ok(Self { client, deliveries, last_request: 0, show: Box::new(show) })
     }
 

@@ -44,7 +44,7 @@ fn connect(on_guest: impl Fn(&mut Net) + Send + 'static) -> (Client, mpsc::Recei
         })
     });
     let (deliver, delivered) = mpsc::channel();
-    (Client::connect(&file, None, move |delivery| drop(deliver.send(delivery))).unwrap(), delivered)
+    (Client::connect(&file, None, "", move |delivery| drop(deliver.send(delivery))).unwrap(), delivered)
 }
 
 #[test]

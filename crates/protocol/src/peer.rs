@@ -1,5 +1,6 @@
 //! Messages between peers. Each arrives once and in order, until the channel is reported lost.
 
+pub mod cells;
 pub mod warming;
 
 use std::sync::Arc;
@@ -160,6 +161,7 @@ pub enum Message {
     /// Climbs from an attempt below a timeout: it has spent this much longer in starting up.
     StartingUp(Descendant, Duration),
     Warming(Box<warming::WarmingMessage>),
+    Cells(Box<cells::CellMessage>),
     #[cfg(feature = "debugger")]
     Debug(Box<debug::Debug>),
 }
@@ -230,7 +232,7 @@ pub enum Leeway {
     None,
     /// It may give the task back if it cannot start it.
     Decline,
-    /// Also if a neighbour is idle.
+    /// Also if another node of its cell is idle.
     PassOn,
     /// It is draining, and no other node will do. It takes the task only if its own work may be waiting for that.
     PutOff,
@@ -381,10 +383,8 @@ pub enum TitleMessage {
 pub enum MoveMessage {
     /// Executor to owner: this many of its tasks wait. It replaces the last count.
     Waiting(Shape, u32),
-    /// Owner to any node: report each slot that comes free for a while. Answered by `Vacancy`.
-    AskVacancy(Shape),
-    /// Whether such a task could start at once, or the asker's own are what keeps it out.
-    Vacancy(bool),
+    /// Owner to any node: report your load now, and for a while each slot that comes free.
+    Watch,
     /// Owner to executor: bounce up to this many, with the name of this node.
     GiveBack(Shape, u32, Option<PeerId>),
 }

@@ -9,7 +9,7 @@ use hopstep_protocol::usage::Lag;
 use hopstep_protocol::worker::{FromWorker, Reply};
 use hopstep_protocol::{JobId, Lapse, Member, ObjectId, PeerId, Ticket, WorkerId};
 
-use crate::cluster::{balance, peers, vacancies, waiting};
+use crate::cluster::{balance, cells, moves, peers, waiting};
 use crate::lanes::LaneId;
 use crate::requests::{Goal, Reads};
 use crate::{
@@ -51,11 +51,11 @@ impl<H: Host> Runtime<H> {
             Message::Load(load, stamp) => balance::note_load(self, from, load, stamp),
             Message::HasWork => self.balance.note_has_work(from),
             Message::Moves(message) => match message {
-                MoveMessage::Waiting(shape, count) => vacancies::note_waiting(self, from, shape, count),
-                MoveMessage::AskVacancy(shape) => waiting::answer_for_vacancy(self, from, shape),
-                MoveMessage::Vacancy(has_one) => vacancies::take_answer(self, from, has_one),
+                MoveMessage::Waiting(shape, count) => moves::note_waiting(self, from, shape, count),
+                MoveMessage::Watch => waiting::take_watch(self, from),
                 MoveMessage::GiveBack(shape, count, to) => waiting::give_back(self, from, shape, count, to),
             },
+            Message::Cells(message) => cells::on_message(self, from, *message),
             Message::NeedBlob(blob) => blobs::serve_blob(self, from, blob),
             Message::Blob(blob) => blobs::store_blob(self, blob),
             Message::NoBlob(blob) => blobs::take_no_blob(self, from, blob),
@@ -208,7 +208,8 @@ impl<H: Host> Runtime<H> {
         survey::surveys_lost_peer(self, peer);
         crate::actors::actors_lost_peer(self, peer);
         self.balance.forget(peer);
-        self.vacancies.forget(peer);
+        cells::cells_lost_peer(self, peer);
+        self.moves.forget(peer);
         self.waiting.forget(peer);
         self.outbox.forget(peer);
         workers::drain_lane(self, LaneId::Client(peer.0));

@@ -62,7 +62,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 pub use survey::{StackOrder, Totals};
 
-use crate::cluster::{arrival_rate, balance, outbox, peers, vacancies, waiting};
+use crate::cluster::{arrival_rate, balance, cells, moves, outbox, peers, waiting};
 use crate::timers::Alarm;
 
 pub struct Settings {
@@ -115,7 +115,8 @@ pub struct Runtime<H: Host> {
     pub peers: peers::Peers,
     balance: balance::Balance,
     waiting: waiting::Waiting,
-    vacancies: vacancies::Vacancies,
+    cells: cells::Cells,
+    moves: moves::Moves,
     arrival_rate: arrival_rate::ArrivalRate,
     outbox: outbox::Outbox,
     pub warming: warming::Warming,
@@ -162,7 +163,8 @@ impl<H: Host> Runtime<H> {
             peers: Default::default(),
             balance: Default::default(),
             waiting: Default::default(),
-            vacancies: Default::default(),
+            cells: Default::default(),
+            moves: Default::default(),
             arrival_rate: Default::default(),
             outbox: Default::default(),
             warming: Default::default(),
@@ -223,7 +225,7 @@ impl<H: Host> Runtime<H> {
             }
             executor::fill_slots(self);
             balance::balance_load(self);
-            vacancies::fill_vacancies(self);
+            moves::fill_vacancies(self);
             objects::free_unheld(self);
             agent::settle(self);
             if self.inbox.is_empty()
@@ -253,7 +255,9 @@ impl<H: Host> Runtime<H> {
             Alarm::Outbox | Alarm::Contents(_) => {}
             Alarm::Balance | Alarm::Deadlock => self.balance.note_input(),
             Alarm::Waiting => waiting::tell_owners(self),
-            Alarm::Vacancies => vacancies::look_again(self),
+            Alarm::Moves => moves::look_again(self),
+            Alarm::Cells => cells::look(self),
+            Alarm::Keeper => cells::redraw(self),
             Alarm::Stuck(worker) => workers::check_stuck(self, worker),
             Alarm::Parked(worker) => workers::look_at_parked(self, worker),
             Alarm::Admission => executor::admit_if_stalled(self),
@@ -266,7 +270,6 @@ impl<H: Host> Runtime<H> {
             Alarm::Survivors => executor::ask_for_heirs(self),
             Alarm::Arguments => owner::send_arguments(self),
             Alarm::Pieces => objects::send_pieces(self),
-            Alarm::SlowStart => owner::refill_window(self),
             Alarm::Copies => objects::check_copies(self),
             Alarm::Blob(id) => blobs::ask_another_client(self, id),
             Alarm::Reap => workers::reap_workers(self),

@@ -21,7 +21,9 @@ pub enum Alarm<A> {
     Outbox,
     Balance,
     Waiting,
-    Vacancies,
+    Moves,
+    Cells,
+    Keeper,
     Deadlock,
     Stuck(WorkerId),
     Parked(WorkerId),
@@ -35,7 +37,6 @@ pub enum Alarm<A> {
     Departures,
     Survivors,
     Copies,
-    SlowStart,
     Blob(BlobId),
     /// More pieces of large values may be sent.
     Pieces,

@@ -4,7 +4,7 @@
 
 use hopstep_protocol::{BlobId, WorkerId};
 use hopstep_runtime::Runtime;
-use hopstep_runtime::view::warming;
+use hopstep_runtime::view::{cells, warming};
 
 use crate::runtime::Host;
 
@@ -33,7 +33,7 @@ pub(crate) fn teach_targets(rt: &mut Runtime<impl Host>, worker: WorkerId) {
     if std::mem::replace(&mut subscription.taught, taught) == taught {
         return;
     }
-    rt.peers.choose_neighbours(rt.me);
-    let others = rt.peers.neighbours.iter().copied().filter(|it| *it != rt.me).take(MOST_NODES);
+    cells::prepare(rt, profile.client);
+    let others = cells::near(rt, profile.client).iter().copied().filter(|it| *it != rt.me).take(MOST_NODES);
     Vec::from_iter(others).into_iter().for_each(|node| warming::teach(rt, node, profile.clone()));
 }

@@ -1,4 +1,4 @@
-//! The few neighbours that a session's tasks go to again and again, as those have its breakpoints and a warm worker.
+//! The few nodes that a session's tasks go to again and again, as those have its breakpoints and a warm worker.
 //!
 //! One is kept for the task that a step lands in, and is made ready while the engineer is still at the stop before.
 //! Every owner picks the same one for that if it can, so the session has one such worker.
@@ -10,9 +10,9 @@ use hopstep_protocol::debug::AgentMessage;
 use hopstep_protocol::timing::RENEW_PREPARE_AFTER;
 use hopstep_protocol::usage::Lag;
 use hopstep_protocol::{PeerId, TaskId, Ticket};
-use hopstep_runtime::view::balance;
 use hopstep_runtime::view::balance::LIGHT_CLIENT;
 use hopstep_runtime::view::owner::OwnedState;
+use hopstep_runtime::view::{balance, cells};
 use hopstep_runtime::{DebugAttempt, Runtime};
 use rand::RngExt;
 
@@ -23,8 +23,9 @@ use crate::send::{set_alarm, tell_agent};
 use crate::state::route_of;
 use crate::steps::follow;
 
-/// A wider fan-out goes by load alone.
-const MOST_WARM_NODES: usize = 8;
+/// A wider fan-out goes by load alone. Marked tasks are never moved, so they cannot wait for their cell to grow, and
+/// those that find all of it taken go outside.
+const MOST_WARM_NODES: usize = 32;
 /// A new worker on a sound node starts a task sooner than a warm one that takes this long to answer.
 const WORTH_A_FORK: Lag = Lag(25);
 /// A stop is shown, and its locals are read, before a fork competes for the core.
@@ -59,6 +60,7 @@ pub(crate) fn choose_warm_node(rt: &mut Runtime<impl Host>, task: TaskId) -> Opt
     let owned = &rt.owner[&task];
     let marker = owned.debug.marker().filter(|marker| !marker.passive)?;
     let (session, depth, call) = (marker.route.session, owned.spec.depth, &owned.spec.call);
+    let client = call.options.tenant.client;
     let is_awaited = marker.step.is_some() || follow::has_followed_argument(rt, task);
     if !call.options.spread && rt.slots > 0 {
         return Some(rt.me).filter(|me| is_awaited && is_open(rt, *me, depth));
@@ -74,7 +76,8 @@ pub(crate) fn choose_warm_node(rt: &mut Runtime<impl Host>, task: TaskId) -> Opt
     if warm_nodes.others.len() == MOST_WARM_NODES {
         return None;
     }
-    let warm_node = find_new_warm_node(rt, session, depth)?;
+    let warm_node = find_new_warm_node(rt, session, client, depth)
+        .or_else(|| find_outside(rt, session, client, depth))?;
     rt.agent.sessions.get_mut(&session)?.warm_nodes.others.push(warm_node);
     Some(warm_node.node)
 }
@@ -105,8 +108,9 @@ pub(crate) fn note_spare(rt: &mut Runtime<impl Host>, session: PeerId, node: Pee
 /// If the session's tasks have so far needed one node, the task that is there now.
 pub(super) fn task_on_only_node(rt: &Runtime<impl Host>, session: PeerId) -> Option<TaskId> {
     let [only] = &rt.agent.sessions.get(&session)?.warm_nodes.others[..] else { return None };
-    // With no third neighbour, there is none that a wait could spare.
-    only.last_task.filter(|_| !is_free(rt, only) && rt.peers.neighbours.len() > 3)
+    let client = rt.owner.get(&only.last_task?)?.spec.call.options.tenant.client;
+    // With no third other node, there is none that a wait could spare.
+    only.last_task.filter(|_| !is_free(rt, only) && cells::near(rt, client).len() > 3)
 }
 
 fn is_free(rt: &Runtime<impl Host>, warm_node: &WarmNode) -> bool {
@@ -120,33 +124,44 @@ fn is_open(rt: &Runtime<impl Host>, node: PeerId, depth: u32) -> bool {
 }
 
 fn forget_lost_warm_nodes(rt: &mut Runtime<impl Host>, session: PeerId) {
-    rt.peers.choose_neighbours(rt.me);
     let known = rt.agent.sessions.get(&session).into_iter().flat_map(|it| it.warm_nodes.all());
     let slow: Vec<_> = known.map(|it| it.node).filter(|it| balance::lags_by(rt, *it, WORTH_A_FORK)).collect();
     let Some(subscription) = rt.agent.sessions.get_mut(&session) else { return };
-    let is_kept = |it: &WarmNode| rt.peers.neighbours.contains(&it.node) && !slow.contains(&it.node);
+    let is_kept = |it: &WarmNode| rt.peers.is_willing(it.node) && !slow.contains(&it.node);
     subscription.warm_nodes.for_steps.take_if(|warm_node| !is_kept(warm_node));
     subscription.warm_nodes.others.retain(is_kept);
 }
 
-/// The least busy neighbour that is not one yet. Chance breaks a tie, or every session would have the same.
-fn find_new_warm_node(rt: &mut Runtime<impl Host>, session: PeerId, depth: u32) -> Option<WarmNode> {
-    let first = rt.random.random_range(0..rt.peers.neighbours.len().max(1));
+/// The least busy member that is not one yet. Chance breaks a tie, or every session would have the same.
+fn find_new_warm_node(
+    rt: &mut Runtime<impl Host>,
+    session: PeerId,
+    client: u64,
+    depth: u32,
+) -> Option<WarmNode> {
+    let first = rt.random.random_range(0..cells::near(rt, client).len().max(1));
     let warm_nodes = &rt.agent.sessions.get(&session)?.warm_nodes;
-    let (before, after) = rt.peers.neighbours.split_at(first);
+    let (before, after) = cells::near(rt, client).split_at(first);
     let is_new = |node: &PeerId| *node != rt.me && warm_nodes.all().all(|warm_node| warm_node.node != *node);
     let open = after.iter().chain(before).copied().filter(|it| is_new(it) && is_open(rt, *it, depth));
     open.min_by_key(|node| balance::pressure(rt, *node, LIGHT_CLIENT))
         .map(|node| WarmNode { node, last_task: None })
 }
 
-/// The first sound neighbour that is not one yet, in an order that is the session's own and the same on every node.
-fn find_common_node(rt: &Runtime<impl Host>, session: PeerId, depth: u32) -> Option<WarmNode> {
+fn find_outside(rt: &Runtime<impl Host>, session: PeerId, client: u64, depth: u32) -> Option<WarmNode> {
+    let warm_nodes = &rt.agent.sessions.get(&session)?.warm_nodes;
+    let is_new = |node: &PeerId| *node != rt.me && warm_nodes.all().all(|warm_node| warm_node.node != *node);
+    let mut others = cells::outsiders(rt, client, MOST_WARM_NODES).into_iter();
+    others.find(|it| is_new(it) && is_open(rt, *it, depth)).map(|node| WarmNode { node, last_task: None })
+}
+
+/// The first sound member that is not one yet, in an order that is the session's own and the same on every node.
+fn find_common_node(rt: &Runtime<impl Host>, session: PeerId, client: u64, depth: u32) -> Option<WarmNode> {
     let warm_nodes = &rt.agent.sessions.get(&session)?.warm_nodes;
     let is_new = |node: &PeerId| *node != rt.me && warm_nodes.all().all(|warm_node| warm_node.node != *node);
     let is_sound = |node: &PeerId| is_open(rt, *node, depth) && !balance::is_slow(rt, *node);
     let rank = |node: &PeerId| (node.0 ^ session.0).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    let node = rt.peers.neighbours.iter().copied().filter(is_new).filter(is_sound).min_by_key(rank)?;
+    let node = cells::near(rt, client).iter().copied().filter(is_new).filter(is_sound).min_by_key(rank)?;
     Some(WarmNode { node, last_task: None })
 }
 
@@ -176,19 +191,27 @@ pub(crate) fn prepare_next_step(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     // A module may be fit only for the node that its task names.
     let mut prefork = preforks::prefork_for(rt, &spec.call);
     prefork.modules.retain(|_| spec.call.options.node.is_none());
-    let elsewhere = spec.call.options.spread.then(|| warm_node_for_steps(rt, route.session, spec.depth + 1));
+    let client = spec.call.options.tenant.client;
+    let elsewhere =
+        spec.call.options.spread.then(|| warm_node_for_steps(rt, route.session, client, spec.depth + 1));
     let prepare = AgentMessage::Prepare { route, prefork };
     if let Some(node) = elsewhere.unwrap_or(Some(rt.me)) {
         tell_agent(rt, node, prepare);
     }
 }
 
-fn warm_node_for_steps(rt: &mut Runtime<impl Host>, session: PeerId, depth: u32) -> Option<PeerId> {
+fn warm_node_for_steps(
+    rt: &mut Runtime<impl Host>,
+    session: PeerId,
+    client: u64,
+    depth: u32,
+) -> Option<PeerId> {
+    cells::prepare(rt, client);
     forget_lost_warm_nodes(rt, session);
     let known = rt.agent.sessions.get(&session)?.warm_nodes.for_steps;
     let warm_node = known
-        .or_else(|| find_common_node(rt, session, depth))
-        .or_else(|| find_new_warm_node(rt, session, depth))?;
+        .or_else(|| find_common_node(rt, session, client, depth))
+        .or_else(|| find_new_warm_node(rt, session, client, depth))?;
     let warm_nodes = &mut rt.agent.sessions.get_mut(&session)?.warm_nodes;
     (warm_nodes.for_steps, warm_nodes.prepared_at) = (Some(warm_node), Some(rt.now));
     // While the last step's task is still there, it needs no second worker.

@@ -258,10 +258,16 @@ fn connect(py: Python<'_>, wanted: &Wanted) -> PyResult<Arc<Link>> {
     Ok(Link::install(Port::Client(port), mint))
 }
 
+/// Without its folder, which a deploy often changes. An embedded interpreter may have no `sys.argv`.
+fn script_name(py: Python<'_>) -> String {
+    let path = py.import("sys").and_then(|sys| sys.getattr("argv")?.get_item(0)?.extract::<PathBuf>());
+    path.unwrap_or_default().file_name().unwrap_or_default().to_string_lossy().into()
+}
+
 /// Connects to the `given` cluster, or else to a new embedded one.
 fn open(py: Python<'_>, wanted: &Wanted, given: Option<PathBuf>) -> PyResult<(ClientPort, Mint)> {
     let python: PathBuf = imported!(py, "sys", "executable")?.extract()?;
-    let replies = Arc::new(Replies::default());
+    let (replies, script) = (Arc::new(Replies::default()), script_name(py));
     let connecting = || -> Result<_, hopstep_client::Error> {
         let (cluster_file, embedded) = match given {
             Some(file) => (file, None),
@@ -271,7 +277,7 @@ fn open(py: Python<'_>, wanted: &Wanted, given: Option<PathBuf>) -> PyResult<(Cl
         let replies = replies.clone();
         let deliver = move |delivery| replies.deliver(delivery);
         Ok((
-            Arc::new(Client::connect(&cluster_file, wanted.node.as_deref(), deliver)?),
+            Arc::new(Client::connect(&cluster_file, wanted.node.as_deref(), &script, deliver)?),
             cluster_file,
             embedded,
         ))

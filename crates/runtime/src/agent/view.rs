@@ -9,6 +9,10 @@ pub mod balance {
     pub use crate::cluster::balance::{LIGHT_CLIENT, has_room, is_slow, lags_by, pressure};
 }
 
+pub mod cells {
+    pub use crate::cluster::cells::{near, outsiders, prepare};
+}
+
 pub mod executor {
     pub use crate::executor::{
         Attempt, AttemptMut, AttemptState, abort_attempt, add_refs, attempt_timed_out, begin_wait,

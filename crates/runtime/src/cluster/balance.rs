@@ -5,15 +5,15 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::PeerId;
 use hopstep_protocol::peer::{Leeway, Load, Message, Shape, Stamp, Verdict};
 use hopstep_protocol::usage::Lag;
+use hopstep_protocol::{PeerId, Ticket};
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
 use super::load::{abridged, own_load};
 use super::round_trip::{RoundTrip, UsualRoundTrip};
-use super::waiting;
+use super::{cells, waiting};
 use crate::timers::Alarm;
 use crate::workers::thrift;
 use crate::{Host, Runtime, executor};
@@ -32,13 +32,11 @@ const MOST_WEIGHT: u64 = 8;
 const PATIENCE: Duration = Duration::from_millis(2);
 /// The same while packets cost more than the tasks in them.
 const PATIENCE_WHILE_BATCHING: Duration = Duration::from_millis(10);
-/// The same before it goes to a far neighbour, where its client is likely to have no process.
-const FAR_PATIENCE: Duration = Duration::from_millis(100);
 /// A load that has not changed still rides this often, for its stamp.
 const STAMP_EVERY: Duration = Duration::from_millis(50);
-/// How many more neighbours hear of our queue at each look.
+/// How many more members hear of our queue at each look.
 const OFFERS_AT_ONCE: usize = 2;
-/// A node is passed over while a neighbour's jam is this many levels lower, so that its slots turn eight times as fast.
+/// A node is passed over while another member's jam is this many levels lower, so that its slots turn eight times as fast.
 const JAM_MARGIN: u8 = 3;
 /// A node whose workers are slow to answer is taken to need this many times as long for each task.
 const SLOWDOWN: u64 = 10;
@@ -46,10 +44,6 @@ const SLOWDOWN: u64 = 10;
 pub const IDLE_BUT_SLOW: u64 = (SLOWDOWN - 1) * FULL;
 /// How long a slot is kept for a task that another node has been told to give back. It may have started there.
 const PROMISE_FOR: Duration = Duration::from_millis(200);
-/// A node is crowded with this many of others' tasks for each slot. One client's queue counts for a quarter at most.
-const CROWD_PER_SLOT: u32 = 16;
-/// An owner whose tasks wait has its neighbours' reports renewed sooner than this.
-const CROWD_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 struct Link {
@@ -188,7 +182,7 @@ pub fn refresh_own_load(rt: &mut Runtime<impl Host>) {
 
 pub fn note_load(rt: &mut Runtime<impl Host>, from: PeerId, load: Load, stamp: Stamp) {
     let has_free_slot = load.free(slots_of(rt, from)) > 0;
-    rt.vacancies.note_report(from);
+    rt.moves.note_report(from);
     let link = rt.balance.links.entry(from).or_default();
     let (before, lag) = (link.heard.lag, load.lag);
     (link.heard, link.heard_at) = (load, rt.now);
@@ -240,15 +234,11 @@ pub(super) fn jam_at(rt: &Runtime<impl Host>, peer: PeerId, client: u64) -> u8 {
     rt.balance.links.get(&peer).map_or(0, |link| link.heard.jam(client))
 }
 
-/// Whether the client's tasks keep this node's slots many times as long as those of a neighbour that is large enough.
+/// Whether the client's tasks keep this node's slots many times as long as those of a member that is large enough.
 pub fn is_passed_over(rt: &Runtime<impl Host>, peer: PeerId, client: u64, milli_cpus: u32) -> bool {
     jam_at(rt, peer, client).checked_sub(JAM_MARGIN).is_some_and(|most| {
         let fits = |other| slots_of(rt, other) >= milli_cpus.div_ceil(1000);
-        rt.peers.neighbours.iter().enumerate().any(|(rank, &other)| {
-            jam_at(rt, other, client) <= most
-                && fits(other)
-                && (rank < rt.peers.near || can_warm_up(rt, other, client))
-        })
+        cells::near(rt, client).iter().any(|&other| jam_at(rt, other, client) <= most && fits(other))
     })
 }
 
@@ -278,28 +268,11 @@ pub fn has_room(rt: &Runtime<impl Host>, peer: PeerId, client: u64, depth: u32) 
     })
 }
 
-/// Whether a far neighbour can afford processes for one more client.
-///
-/// Others' queues are no `pressure`. So in a full cluster every client would find the far nodes better than its own,
-/// and nodes that each serve every client do a third less (journal 1221).
-pub fn can_warm_up(rt: &Runtime<impl Host>, peer: PeerId, client: u64) -> bool {
-    let Some(link) = rt.balance.links.get(&peer) else { return true };
-    let (load, slots) = (&link.heard, slots_of(rt, peer));
-    if link.heard_at.is_zero() || rt.now >= link.heard_at + CROWD_FOR {
-        return link.unreported() < slots;
-    }
-    let crowd = CROWD_PER_SLOT * slots;
-    let others = load.backlogs.iter().fold(load.runnable, |left, it| {
-        let counted = if it.client == client || it.is_low { 0 } else { crowd / 4 };
-        left.saturating_sub(it.runnable.saturating_sub(counted))
-    });
-    others < crowd
-}
-
 pub fn balance_load(rt: &mut Runtime<impl Host>) {
     if !rt.balance.changed || rt.slots == 0 {
         return;
     }
+    cells::watch(rt);
     let load = own_load(rt);
     if load.deferred > 0 || rt.lanes.has_production_queue() {
         waiting::watch_queues(rt);
@@ -351,7 +324,7 @@ fn is_misled(rt: &Runtime<impl Host>, peer: PeerId, link: &Link, load: &Load) ->
             || rt.now < link.seeks_until && misses_vacancy())
 }
 
-/// Bounces tasks that have waited long to idle neighbours, and tells the others that there is work here.
+/// Bounces tasks that have waited long to idle members of their cells, and tells the others that there is work here.
 fn shed_load(rt: &mut Runtime<impl Host>) {
     let movable =
         rt.lanes.production_queues().flat_map(|queue| queue.iter().take(QUEUE_PER_SLOT as usize)).filter(
@@ -367,12 +340,23 @@ fn shed_load(rt: &mut Runtime<impl Host>) {
         rt.now >= rt.executor[ticket].arrived + patience(rt) && !thrift::keeps(rt, *ticket)
     });
     let mut look_again = !fresh.is_empty();
-    rt.peers.choose_neighbours(rt.me);
-    let goes_far = waited.iter().any(|ticket| rt.now >= rt.executor[ticket].arrived + FAR_PATIENCE);
-    let in_reach = if goes_far { &rt.peers.neighbours[..] } else { &rt.peers.neighbours[..rt.peers.near] };
-    look_again |= !waited.is_empty() && in_reach.len() < rt.peers.neighbours.len();
-    let mut others: Vec<_> =
-        in_reach.iter().copied().filter(|it| *it != rt.me && !is_slow(rt, *it)).collect();
+    cells::refresh(rt);
+    let client_of = |rt: &Runtime<_>, ticket: &Ticket| rt.executor[ticket].spec.call.options.tenant.client;
+    while let Some(client) = waited.last().map(|ticket| client_of(rt, ticket)) {
+        let is_alike = |it: &mut Ticket| rt.cells.group_of(client_of(rt, it)) == rt.cells.group_of(client);
+        let alike = waited.extract_if(.., is_alike).collect();
+        look_again |= bounce(rt, client, alike);
+    }
+    if look_again {
+        rt.timers.set(Alarm::Balance, rt.now + patience(rt));
+    }
+}
+
+/// For tasks that have the same members as this client's. Says whether any was told that there is work here.
+fn bounce(rt: &mut Runtime<impl Host>, client: u64, mut waited: Vec<Ticket>) -> bool {
+    cells::prepare(rt, client);
+    let near = cells::near(rt, client).iter().copied();
+    let mut others: Vec<_> = near.filter(|it| *it != rt.me && !is_slow(rt, *it)).collect();
     others.shuffle(&mut rt.random);
     for &peer in &others {
         let slots = slots_of(rt, peer);
@@ -385,14 +369,12 @@ fn shed_load(rt: &mut Runtime<impl Host>) {
             .for_each(|ticket| executor::give_up(rt, ticket, Some(Verdict::Bounced(Some(peer)))));
     }
     others.retain(|peer| !rt.balance.links[peer].offered_work);
-    for peer in others.into_iter().take(waited.len().min(OFFERS_AT_ONCE)) {
+    others.truncate(waited.len().min(OFFERS_AT_ONCE));
+    for &peer in &others {
         rt.balance.links.entry(peer).or_default().offered_work = true;
         rt.send(peer, Message::HasWork);
-        look_again = true;
     }
-    if look_again {
-        rt.timers.set(Alarm::Balance, rt.now + patience(rt));
-    }
+    !others.is_empty()
 }
 
 /// Adds our load to each batch that is about to leave.

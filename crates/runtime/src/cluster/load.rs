@@ -77,7 +77,7 @@ pub(super) fn abridged(load: &Load, clients: &[u64]) -> Load {
 }
 
 /// The last turn counts too, or a stream of long tasks would seem quick as each began. A start-up is the same anywhere.
-fn likely_turn(worker: &Worker, now: Duration) -> Duration {
+pub(super) fn likely_turn(worker: &Worker, now: Duration) -> Duration {
     if worker.readiness == Readiness::Ready {
         worker.last_turn.max(now - worker.turn_began)
     } else {

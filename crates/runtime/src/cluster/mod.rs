@@ -2,10 +2,10 @@
 
 pub mod arrival_rate;
 pub mod balance;
+pub mod cells;
 mod load;
-mod neighbours;
+pub mod moves;
 pub mod outbox;
 pub mod peers;
 mod round_trip;
-pub mod vacancies;
 pub mod waiting;

@@ -1,4 +1,4 @@
-//! The other nodes, and the few of them that this runtime gives work to.
+//! The other nodes, and which of them take work.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -8,7 +8,7 @@ use hopstep_protocol::timing::GRACE;
 use hopstep_protocol::{FormerSize, Member, PeerId, Zone};
 use rustc_hash::FxHashMap;
 
-use super::neighbours::{self, Candidate};
+use super::cells;
 use crate::{Host, Runtime, agent, objects, owner, survey};
 
 /// How long a task waits for a lost node, if no other can take it. That is time for a machine to start again.
@@ -16,6 +16,8 @@ const RETURN_PATIENCE: Duration = Duration::from_secs(300);
 
 pub struct Node {
     pub name: String,
+    /// As in `Member`. The oldest node has the lowest.
+    pub number: u64,
     pub zone: Zone,
     pub address: String,
     pub resources: hopstep_protocol::actors::Resources,
@@ -63,10 +65,6 @@ pub struct Peers {
 
     /// The voters of a large cluster. They get only the tasks that no other node can take.
     pub dedicated: Vec<PeerId>,
-    /// With this node itself, unless it is dedicated. Empty when it has to be chosen afresh.
-    pub neighbours: Vec<PeerId>,
-    /// How many of them, from the first, are near.
-    pub near: usize,
 }
 
 impl Peers {
@@ -149,24 +147,6 @@ impl Peers {
         names.sort_by(|a, b| (a.len(), a).cmp(&(b.len(), b)));
         names
     }
-
-    pub fn choose_neighbours(&mut self, me: PeerId) {
-        if !self.neighbours.is_empty() {
-            return;
-        }
-        let answering = self.live.iter().filter(|(_, node)| !node.quiet && !node.is_draining);
-        let nodes = answering.map(|(&peer, node)| Candidate {
-            peer,
-            zone: &node.zone,
-            is_dedicated: self.dedicated.contains(&peer),
-        });
-        let zone = self.live.get(&me).map_or("", |node| &node.zone);
-        (self.neighbours, self.near) = neighbours::choose(me, zone, nodes.collect());
-        // The last node to drain still has to run its tasks' children.
-        if self.neighbours.is_empty() && self.live.contains_key(&me) {
-            (self.neighbours, self.near) = (vec![me], 1);
-        }
-    }
 }
 
 pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
@@ -175,17 +155,18 @@ pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
     }
     survey::note_fate(rt, member);
     crate::actors::choose_registrar(rt, member);
+    cells::note_change(rt);
     let peers = &mut rt.peers;
     if member.peer == rt.me {
         let address = member.address.parse::<SocketAddr>();
         rt.arrival_rate.is_on_one_host = address.is_ok_and(|address| address.ip().is_loopback());
     }
-    peers.neighbours.clear();
     let life = peers.names.entry(member.name.clone()).or_default();
     if member.up {
         *life = Some(member.peer);
         let node = Node {
             name: member.name.clone(),
+            number: member.number,
             zone: member.zone.clone(),
             address: member.address.clone(),
             resources: member.resources.clone(),
@@ -233,7 +214,7 @@ pub fn on_member(rt: &mut Runtime<impl Host>, member: &Member) {
 
 pub fn on_dedicated(rt: &mut Runtime<impl Host>, nodes: Vec<PeerId>) {
     rt.peers.dedicated = nodes;
-    rt.peers.neighbours.clear();
+    cells::note_change(rt);
 }
 
 pub fn on_peer_quiet(rt: &mut Runtime<impl Host>, peer: PeerId, quiet: bool) {
@@ -241,7 +222,7 @@ pub fn on_peer_quiet(rt: &mut Runtime<impl Host>, peer: PeerId, quiet: bool) {
     if let Some(node) = rt.peers.live.get_mut(&peer) {
         node.quiet = quiet;
         node.is_out_of_reach &= quiet;
-        rt.peers.neighbours.clear();
+        cells::note_change(rt);
         survey::note_silence(rt, peer, quiet);
         if quiet { owner::start_backups(rt, peer) } else { owner::withdraw_backups(rt, peer) }
     }

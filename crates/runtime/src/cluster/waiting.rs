@@ -11,7 +11,7 @@ use hopstep_protocol::{PeerId, Ticket};
 
 use super::balance::QUEUE_PER_SLOT;
 use super::load::own_load;
-use super::vacancies::ASK_EVERY;
+use super::moves::ASK_EVERY;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, executor};
 
@@ -40,16 +40,19 @@ pub(super) fn watch_queues(rt: &mut Runtime<impl Host>) {
     }
 }
 
-/// The undebugged attempts that could go to another node, and have waited long.
-fn movable(rt: &Runtime<impl Host>) -> impl Iterator<Item = (Ticket, PeerId, Shape)> {
+/// The undebugged attempts that could go to another node, and have waited this long.
+pub(super) fn movable(
+    rt: &Runtime<impl Host>,
+    age: Duration,
+) -> impl Iterator<Item = (Ticket, PeerId, Shape)> {
     let most = 2 * (QUEUE_PER_SLOT * rt.slots) as usize;
     let queued = rt.lanes.production_queues().flat_map(move |queue| queue.iter().take(most));
-    queued.chain(rt.executor.short_of_memory(most)).filter_map(|ticket| {
+    queued.chain(rt.executor.short_of_memory(most)).filter_map(move |ticket| {
         let attempt = &rt.executor[&ticket];
         let is_free = attempt.leeway == Leeway::PassOn && attempt.spec.call.options.node.is_none();
         let is_free =
             is_free && crate::resources::are_elsewhere(rt, &attempt.spec.call.options.process().resources);
-        let is_due = is_free && attempt.lane().is_production() && rt.now >= attempt.arrived + LONG_WAIT;
+        let is_due = is_free && attempt.lane().is_production() && rt.now >= attempt.arrived + age;
         is_due.then(|| (ticket, attempt.owner, Shape::of(&attempt.spec)))
     })
 }
@@ -59,7 +62,7 @@ pub fn tell_owners(rt: &mut Runtime<impl Host>) {
     let starting = executor::busy_in_production(rt).filter(|(_, it)| it.readiness != Readiness::Ready);
     let starting: Vec<_> = starting.map(|(_, worker)| worker.profile.client).collect();
     let mut counts = BTreeMap::<_, u32>::new();
-    for (_, owner, shape) in movable(rt).filter(|(.., shape)| !starting.contains(&shape.client)) {
+    for (_, owner, shape) in movable(rt, LONG_WAIT).filter(|(.., shape)| !starting.contains(&shape.client)) {
         *counts.entry((owner, shape)).or_default() += 1;
     }
     let (load, mut before) = (own_load(rt), std::mem::take(&mut rt.waiting.seen));
@@ -82,18 +85,15 @@ pub fn tell_owners(rt: &mut Runtime<impl Host>) {
 pub fn give_back(rt: &mut Runtime<impl Host>, owner: PeerId, shape: Shape, count: u32, to: Option<PeerId>) {
     // The owner has changed its own count, so the next look tells it the true one.
     rt.waiting.seen.entry((owner, shape)).and_modify(|told| *told = Some((0, 0)));
-    let its = movable(rt).filter(|it| (it.1, it.2) == (owner, shape)).take(count as usize);
+    let its = movable(rt, LONG_WAIT).filter(|it| (it.1, it.2) == (owner, shape)).take(count as usize);
     for (ticket, ..) in its.collect::<Vec<_>>() {
         executor::give_up(rt, ticket, Some(Verdict::Bounced(to)));
     }
 }
 
-pub fn answer_for_vacancy(rt: &mut Runtime<impl Host>, from: PeerId, shape: Shape) {
-    rt.balance.note_seeker(from, rt.now + 2 * ASK_EVERY);
-    let is_askers = |ticket| rt.executor.get(&ticket).is_some_and(|attempt| attempt.owner == from);
-    // The asker's tasks may have been bounced here, which is no sign of a busy cluster.
-    let runs_askers = executor::busy_in_production(rt)
-        .any(|(id, it)| rt.host.running(id).or(it.offers.first().copied()).is_some_and(is_askers));
-    let has_one = runs_askers || own_load(rt).vacancies(rt.slots, 0, shape) > 0;
-    rt.send(from, Message::Moves(MoveMessage::Vacancy(has_one)));
+pub fn take_watch(rt: &mut Runtime<impl Host>, from: PeerId) {
+    if from != rt.me {
+        rt.balance.note_seeker(from, rt.now + 2 * ASK_EVERY);
+        rt.balance.note_traffic(from);
+    }
 }

@@ -20,8 +20,9 @@ use rustc_hash::FxHashMap;
 
 use super::pacing::{PIECE_BYTES, takes_piece};
 use super::values::{self, Waiter};
+use crate::cluster::cells;
 use crate::timers::Alarm;
-use crate::{Host, Runtime, agent, blobs, executor, owner};
+use crate::{Host, Runtime, agent, blobs, executor};
 
 /// A smaller value takes little more memory than its record does.
 pub(super) const COUNTED_BYTES: usize = 512;
@@ -95,13 +96,6 @@ impl<A: crate::Records> super::Objects<A> {
     pub fn size_if_shared(&self, id: ObjectId) -> Option<u64> {
         let copy = self.copies.whole.get(&CopyId::Value(id))?;
         (copy.holders.len() > 1).then_some(copy.value.len() as u64)
-    }
-
-    pub fn is_being_copied(&self, id: ObjectId) -> bool {
-        self.copies
-            .whole
-            .get(&CopyId::Value(id))
-            .is_some_and(|copy| copy.holders.values().any(Option::is_some))
     }
 }
 
@@ -218,7 +212,7 @@ pub(super) fn serve_copy(
         return false;
     }
     add_to_tree(rt, to, CopyId::Value(object), || bytes.clone());
-    owner::note_transfer(rt, object, bytes.len());
+    cells::note_transfer(rt, object, bytes.len());
     true
 }
 

@@ -18,7 +18,7 @@ use crate::timers::Alarm;
 use crate::{Host, Runtime};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// An owner of more tasks than this does not go through them. It takes all its neighbours to have some.
+/// An owner of more tasks than this does not go through them. It takes all the near members of its cells to have some.
 const MAX_VISITED: usize = 4096;
 /// A task that has run for longer gains little from a backup, and is not worth the pings.
 const WATCH_FOR: Duration = Duration::from_secs(5);
@@ -89,7 +89,7 @@ pub fn look_at_executors(rt: &mut Runtime<impl Host>) {
     if rt.owner.backups.placed_at.is_some_and(|at| rt.now < at + WATCH_FOR) {
         match rt.owner.tasks.len() {
             ..=MAX_VISITED => nodes.extend(rt.owner.tasks.values().filter_map(|it| it.node_to_back_up())),
-            _ => nodes.extend(&rt.peers.neighbours),
+            _ => nodes.extend(crate::cluster::cells::all_near(rt)),
         }
         nodes.retain(|node| *node != rt.me);
         nodes.sort_unstable();

@@ -11,8 +11,8 @@ use hopstep_protocol::{Failure, Member, PeerId, TaskId, Zone};
 
 use super::Owned;
 use crate::agent::DebugTask;
-use crate::cluster::balance;
 use crate::cluster::peers::{Absence, Node};
+use crate::cluster::{balance, cells};
 use crate::{Host, Runtime};
 
 /// So many nodes may fail to start a worker for one task. After that, its own imports are the likelier cause.
@@ -153,9 +153,8 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
         return Choice::Node(node);
     }
     // Draining nodes take no new work, but cannot leave while a task of theirs waits for this one.
-    let is_last_call = owned.is_needed
-        && rt.peers.neighbours.is_empty()
-        && rt.peers.live.values().any(|node| node.is_draining);
+    let is_last_call =
+        owned.is_needed && rt.cells.is_closed() && rt.peers.live.values().any(|node| node.is_draining);
     let unfit = rt.owner.unfit.nodes(&owned.spec.call);
     let is_elsewhere = |peer: &&PeerId| !avoided.has_zone(&rt.peers.live[peer].zone);
     // A node that was lost is no reason to look at every other.
@@ -170,7 +169,7 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
             return Choice::Any;
         }
         // It does not queue again. With a whole zone's tasks to place, looking at every node would take too long.
-        let others = rt.peers.neighbours.iter().filter(is_elsewhere);
+        let others = cells::near(rt, client).iter().filter(is_elsewhere);
         if let Some(&node) = others.min_by_key(|peer| balance::pressure(rt, **peer, client)) {
             return Choice::Node(node);
         }
@@ -178,19 +177,21 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
             return Choice::Any;
         }
     }
-    // An idle neighbour is as good as any node, and saves looking at them all.
+    // An idle member is as good as any node, and saves looking at them all.
     let is_idle = |peer: &&PeerId| {
         let is_fresh = !avoided.has(**peer) && !avoided.detours.contains(peer) && !unfit.contains(peer);
         fits(rt.peers.live[peer].slots) && is_fresh && balance::pressure(rt, **peer, client) == 0
     };
-    if let Some(&node) = rt.peers.neighbours.iter().filter(is_elsewhere).find(is_idle) {
+    if let Some(&node) = cells::near(rt, client).iter().filter(is_elsewhere).find(is_idle) {
         return Choice::Node(node);
     }
+    // A cell is sized by slots, so it may have no node with room for a task of several, or for a reservation.
+    let keeps_to_cell = fits(1) && options.process().memory == 0;
     let rank = |(peer, node): &(&PeerId, &Node)| {
         let (has_declined, is_dedicated) =
             (avoided.declined.contains(peer), rt.peers.dedicated.contains(peer));
         let failed_last = avoided.failed.iter().position(|failed| failed == *peer);
-        let is_far = !rt.peers.neighbours.contains(peer);
+        let is_outside = !cells::is_member(rt, client, **peer);
         let pressure = balance::pressure(rt, **peer, client);
         let is_paused = avoided.paused == Some(**peer);
         let gave_back = avoided.detours.iter().position(|tried| tried == *peer);
@@ -204,8 +205,8 @@ pub(super) fn choose<H: Host>(rt: &Runtime<H>, owned: &Owned<H::Agent>) -> Choic
             is_dedicated,
             avoided.has_zone(&node.zone),
             gave_back,
-            (balance::is_passed_over(rt, **peer, client, options.milli_cpus), pressure),
-            is_far,
+            (is_outside && keeps_to_cell, balance::is_passed_over(rt, **peer, client, options.milli_cpus)),
+            (pressure, is_outside),
         )
     };
     // A saved job's refusal is stored for good, and its owner may have started after the node that it needs had gone.

@@ -14,7 +14,6 @@ mod large_results;
 mod placement;
 mod retries;
 mod rushes;
-mod slow_start;
 mod tasks;
 mod unfit;
 
@@ -45,7 +44,6 @@ pub use self::placement::{dispatch, place_for_the_last_time, place_tasks};
 pub use self::retries::{
     has_stored_retry, inherit_retries, retries_lost_peer, take_heard_of_retry, take_retry, tell_later_owners,
 };
-pub use self::slow_start::{note_transfer, refill_window};
 pub use self::tasks::{
     AttemptEnd, Owned, OwnedMut, OwnedState, allow_start, argument_ready, await_arguments,
     await_other_arguments, cancelled, change_launcher, fail, give_away, inherit_options, judge_lost_ref,
@@ -69,12 +67,12 @@ pub struct Owner<A: Records> {
     unheard: retries::Unheard,
     unstored: retries::Unstored,
     rushes: rushes::Rushes,
-    slow_start: slow_start::SlowStart,
     unfit: unfit::Unfit,
     uploads: Vec<large_arguments::Upload>,
     downloads: FxHashMap<PeerId, large_results::Download>,
-    /// Goes round the neighbours.
+    /// These go round a cell's near members, and round the rest.
     turn: usize,
+    wide_turn: usize,
     last_node: crate::workers::thrift::LastNode,
     /// The share of the tasks to be spread that have lately stayed here.
     home_share: home_share::HomeShare,
@@ -98,7 +96,7 @@ impl<A: Records> Owner<A> {
 
     /// How many tasks wait for a node with room.
     pub fn unsent(&self) -> usize {
-        self.backlog.len() + self.slow_start.waiting()
+        self.backlog.len()
     }
 
     /// Has the task placed in this turn, if it is ready by then.

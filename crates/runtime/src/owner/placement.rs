@@ -1,14 +1,14 @@
 //! Choosing a node for each task that is ready, and sending it there.
 
-use hopstep_protocol::peer::{Dep, Haste, Message, Run, Shape};
+use hopstep_protocol::peer::{Dep, Haste, Message, Run};
 use hopstep_protocol::{Call, Failure, Outcome, PeerId, TaskId};
 use rand::RngExt;
 
 use super::choice::{Choice, JOIN_PATIENCE};
-use super::{Owned, OwnedState, backups, choice, deadlines, large_arguments, slow_start, tasks, unfit};
+use super::{Owned, OwnedState, backups, choice, deadlines, large_arguments, tasks, unfit};
 use crate::agent::DebugTask;
 use crate::cluster::balance::{FULL, IDLE_BUT_SLOW};
-use crate::cluster::{balance, outbox, vacancies};
+use crate::cluster::{balance, cells, outbox};
 use crate::lanes::LaneId;
 use crate::objects::INLINE_BYTES;
 use crate::queue::DepthQueue;
@@ -19,13 +19,14 @@ use crate::{Host, Runtime, agent, objects};
 /// The most bytes of argument values inside one submission.
 const INLINE_TOTAL_BYTES: usize = 1 << 20;
 
-/// A far neighbour is likely to need a fork, which takes as long as this much pressure.
-const FAR_COST: u64 = 16 * FULL;
+/// In a large cell, an owner looks at this many more members once the near ones have this much pressure.
+const WINDOW: usize = 16;
+const WIDEN_AT: u64 = 2 * FULL;
 /// While short tasks go in batches, a packet of its own counts as this much pressure.
 const PACKET_COST: u64 = 4 * FULL;
 /// And so does copying the values of a task's ref arguments to another node.
 const VALUES_COST: u64 = 16 * FULL;
-/// Batches keep to this many neighbours. A packet to another costs double, so it goes only under imbalance.
+/// Batches keep to this many members. A packet to another costs double, so it goes only under imbalance.
 const NEAR: usize = 6;
 /// Each parent needs a process, and a node keeps as many as it has ever needed at once. So no more than this
 /// many of those that are placed together go to one node.
@@ -35,7 +36,6 @@ pub fn place_tasks(rt: &mut Runtime<impl Host>) {
     if rt.owner.unblocked.is_empty() && rt.owner.backlog.is_empty() {
         return;
     }
-    rt.peers.choose_neighbours(rt.me);
     rt.owner.unfit.expire(rt.now);
     balance::refresh_own_load(rt);
     while let Some(task) = rt.owner.unblocked.pop_front() {
@@ -47,6 +47,7 @@ pub fn place_tasks(rt: &mut Runtime<impl Host>) {
 }
 
 fn place_queue(rt: &mut Runtime<impl Host>, client: u64, queue: &mut DepthQueue<TaskId>) {
+    cells::prepare(rt, client);
     // The node that the last task went to, and how many more may follow it there.
     let mut run = None;
     // Where the latest parents went.
@@ -54,9 +55,7 @@ fn place_queue(rt: &mut Runtime<impl Host>, client: u64, queue: &mut DepthQueue<
     while let Some(task) = queue.peek() {
         if let Some(owned) = rt.owner.tasks.get(&task).filter(|owned| owned.state == OwnedState::Ready) {
             // It may have been marked, or sent and lost, since it joined the queue. The agent unblocks it again.
-            if owned.debug.is_touched() && agent::withholds(rt, task)
-                || rt.owner.unheard.contains_key(&task)
-                || slow_start::holds_back(rt, task)
+            if owned.debug.is_touched() && agent::withholds(rt, task) || rt.owner.unheard.contains_key(&task)
             {
                 queue.pop();
                 continue;
@@ -80,8 +79,7 @@ fn place_queue(rt: &mut Runtime<impl Host>, client: u64, queue: &mut DepthQueue<
                         least_loaded(rt, client, depth, spread, has_values, siblings)?,
                         rt.arrival_rate.longest_run(),
                     ))
-                })
-                .or_else(|| Some((vacancies::find(rt, Shape::of(&rt.owner.tasks[&task].spec))?, 1)));
+                });
             let Some((node, left)) = next else { break };
             run = Some((node, left - 1));
             if parents.len() == PARENTS_TOGETHER * (NEAR + 1) {
@@ -91,6 +89,7 @@ fn place_queue(rt: &mut Runtime<impl Host>, client: u64, queue: &mut DepthQueue<
             if spread {
                 rt.owner.home_share.note(node == rt.me);
             }
+            cells::share_tables(rt, task);
             dispatch(rt, task, node);
         }
         queue.pop();
@@ -120,12 +119,18 @@ fn place_unblocked(rt: &mut Runtime<impl Host>, task: TaskId) {
         true => &rt.owner.tasks[&task],
     };
     let (depth, client) = (owned.spec.depth, owned.spec.call.options.tenant.client);
-    let choice = choice::choose(rt, owned);
+    let is_actor = owned.spec.call.options.life().is_some();
+    if cells::parks(rt, client, task) {
+        return;
+    }
+    let choice = choice::choose(rt, &rt.owner.tasks[&task]);
     if agent::withholds(rt, task) {
         return;
     }
     let choice = match choice {
-        Choice::Any => agent::choose_node(rt, task).map_or(choice, Choice::Node),
+        Choice::Any => agent::choose_node(rt, task)
+            .or_else(|| is_actor.then(|| cells::next_for_actor(rt, client))?)
+            .map_or(choice, Choice::Node),
         _ => choice,
     };
     match choice {
@@ -146,6 +151,7 @@ fn place_unblocked(rt: &mut Runtime<impl Host>, task: TaskId) {
 }
 
 pub fn place_for_the_last_time(rt: &mut Runtime<impl Host>, task: TaskId) {
+    cells::refresh(rt);
     if unfit::stays_parked(rt, task) {
         return;
     }
@@ -174,7 +180,7 @@ pub(super) fn place_bounced(rt: &mut Runtime<impl Host>, task: TaskId, from: Pee
     }
 }
 
-/// A bounce names one of the executor's neighbours, which are mostly ours too.
+/// A bounce names a member of the task's cell, which the executor may know better than this owner does.
 fn can_take(rt: &Runtime<impl Host>, idle: PeerId, task: TaskId) -> bool {
     let Some(owned) = rt.owner.tasks.get(&task).filter(|_| rt.peers.is_willing(idle)) else { return false };
     let (depth, client) = (owned.spec.depth, owned.spec.call.options.tenant.client);
@@ -193,56 +199,81 @@ fn least_loaded(
     has_values: bool,
     parents: &[PeerId],
 ) -> Option<PeerId> {
-    let neighbours = &rt.peers.neighbours;
-    if neighbours.is_empty() {
-        return None;
-    }
-    let stays = !spread && neighbours[0] == rt.me && balance::has_room(rt, rt.me, client, depth);
+    let near = cells::near(rt, client);
+    // A pinned task's children begin beside it, in its cell or not.
+    let is_home = *near.first()? == rt.me || depth > 0 && rt.peers.is_willing(rt.me);
+    let stays = !spread && is_home && balance::has_room(rt, rt.me, client, depth);
     let here = balance::pressure(rt, rt.me, client);
     if stays && (here < FULL || thrift::is_thrifty(rt, LaneId::Client(client))) {
         return Some(rt.me);
     }
-    let last = rt.owner.last_node.after_a_lull(rt.now).filter(|it| !spread && neighbours.contains(it));
+    let last = rt.owner.last_node.after_a_lull(rt.now).filter(|it| !spread && near.contains(it));
     if let Some(last) = last
         .filter(|it| balance::pressure(rt, *it, client) < FULL && balance::has_room(rt, *it, client, depth))
     {
         return Some(last);
     }
-    rt.owner.turn = (rt.owner.turn + 1) % rt.peers.near;
+    let count = near.len();
+    rt.owner.turn = (rt.owner.turn + 1) % count;
     if outbox::may_batch(rt, LaneId::Client(client)) {
-        return cheapest(rt, client, depth, spread, has_values, parents);
+        let near = cheapest(rt, client, depth, spread, has_values, parents);
+        let packet = 2 * PACKET_COST + VALUES_COST * u64::from(has_values);
+        return or_further(rt, client, depth, near, packet).map(|(_, node)| node);
     }
-    let offset = rt.random.random_range(1..rt.peers.near.max(2));
-    let (near, far) = rt.peers.neighbours.split_at(rt.peers.near);
-    // Only a node with very few neighbours comes to keep more than its share by chance.
+    let offset = rt.random.random_range(1..count.max(2));
+    let near = cells::near(rt, client);
+    // Only a node with very few others to turn to comes to keep more than its share by chance.
     let home = rt.owner.home_share.excess().filter(|_| spread).map_or(0, |tasks| tasks * FULL / 4);
     let cost = |peer| balance::pressure(rt, peer, client) + home * u64::from(peer == rt.me);
-    let best_of = |peers: &[PeerId], are_far: bool| {
-        let open = peers.iter().filter(|peer| is_open(rt, **peer, client, depth, are_far));
+    let best = |peers: &[PeerId]| {
+        let open = peers.iter().filter(|peer| balance::has_room(rt, **peer, client, depth));
         open.map(|peer| (cost(*peer), *peer)).min_by_key(|(pressure, _)| *pressure)
     };
-    let best = |peers: &[PeerId]| best_of(peers, false);
-    let (there, node) = if far.is_empty() {
+    let (there, node) = if cells::is_all_near(rt, client) {
         // Two different ones, or a node that has fallen silent would now and then have no rival.
         let other = rt.owner.turn + offset;
-        let of_two = best(&[rt.owner.turn, other].map(|index| near[index % near.len()]));
+        let of_two = best(&[rt.owner.turn, other].map(|index| near[index % count]));
         let is_sound =
             |&(pressure, node): &(u64, PeerId)| pressure < IDLE_BUT_SLOW || !balance::is_slow(rt, node);
         of_two.filter(is_sound).or_else(|| best(near))?
     } else {
-        // Of equals the first wins, so in a large cluster work keeps to the nodes that are warm for it.
-        let far = best_of(far, true).map(|(pressure, node)| (pressure + FAR_COST, node));
-        best(near).into_iter().chain(far).min()?
+        // Of equals the first wins, so light work keeps to the processes that it has.
+        let near = best(near);
+        or_further(rt, client, depth, near, 0)?
     };
     let worth_the_trip = there < FULL || there * 2 < here;
     Some(if stays && !worth_the_trip { rt.me } else { node })
 }
 
-fn is_open(rt: &Runtime<impl Host>, peer: PeerId, client: u64, depth: u32, is_far: bool) -> bool {
-    balance::has_room(rt, peer, client, depth) && (!is_far || balance::can_warm_up(rt, peer, client))
+/// The best of the near members, with its cost, unless one of the next few of a large cell is better.
+fn or_further(
+    rt: &mut Runtime<impl Host>,
+    client: u64,
+    depth: u32,
+    near: Option<(u64, PeerId)>,
+    fare: u64,
+) -> Option<(u64, PeerId)> {
+    if near.is_some_and(|(cost, _)| cost < WIDEN_AT + fare) {
+        return near;
+    }
+    let all = cells::members(rt, client);
+    let further = &all[cells::near(rt, client).len()..all.len().min(cells::reach(rt))];
+    let (mut best, mut turn, windows) = (near, rt.owner.wide_turn, further.len().div_ceil(WINDOW));
+    for _ in 0..windows {
+        turn = (turn + 1) % windows;
+        let window = further[turn * WINDOW..].iter().take(WINDOW);
+        let open = window.filter(|it| balance::has_room(rt, **it, client, depth));
+        let costs = open.map(|peer| (balance::pressure(rt, *peer, client) + fare, *peer));
+        best = best.into_iter().chain(costs).min_by_key(|(cost, _)| *cost);
+        if best.is_some() {
+            break;
+        }
+    }
+    rt.owner.wide_turn = turn;
+    best
 }
 
-/// The neighbour with the least pressure, counting what a packet to it would cost.
+/// The near member with the least pressure, counting what a packet to it would cost.
 fn cheapest(
     rt: &Runtime<impl Host>,
     client: u64,
@@ -250,8 +281,8 @@ fn cheapest(
     spread: bool,
     has_values: bool,
     parents: &[PeerId],
-) -> Option<PeerId> {
-    let ranked = rt.peers.neighbours.iter().copied().enumerate();
+) -> Option<(u64, PeerId)> {
+    let ranked = cells::near(rt, client).iter().copied().enumerate();
     let in_turn = ranked.clone().skip(rt.owner.turn).chain(ranked.take(rt.owner.turn));
     // Past its share, a task that is to be spread takes a packet that is leaving anyway, and soon one of its own.
     let excess = rt.owner.home_share.excess().filter(|_| spread);
@@ -261,12 +292,12 @@ fn cheapest(
         _ if parents.iter().filter(|it| **it == peer).count() >= PARENTS_TOGETHER => 2 * PACKET_COST,
         _ if peer == rt.me || rt.outbox.is_holding_for(peer) => 0,
         _ if rank <= NEAR => PACKET_COST,
-        _ if rank < rt.peers.near => 2 * PACKET_COST,
-        _ => 2 * PACKET_COST + FAR_COST,
+        _ => 2 * PACKET_COST,
     };
-    let open = in_turn.filter(|&(rank, peer)| is_open(rt, peer, client, depth, rank >= rt.peers.near));
-    open.min_by_key(|&(rank, peer)| balance::pressure(rt, peer, client) + cost(rank, peer) + move_cost(peer))
-        .map(|(_, peer)| peer)
+    let open = in_turn.filter(|&(_, peer)| balance::has_room(rt, peer, client, depth));
+    let costs =
+        open.map(|(rank, it)| (balance::pressure(rt, it, client) + cost(rank, it) + move_cost(it), it));
+    costs.min_by_key(|(cost, _)| *cost)
 }
 
 pub fn dispatch(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {

@@ -47,7 +47,7 @@ impl Connection {
             Delivery::Failed(_) => theirs.lock().close(),
         };
         let kind = if options.tool { GuestKind::Tool } else { GuestKind::Client };
-        let client = Client::connect_as(kind, &options.cluster, options.node.as_deref(), deliver)
+        let client = Client::connect_as(kind, &options.cluster, options.node.as_deref(), "", deliver)
             .map_err(|error| Error::Connect(error.to_string()))?;
         Ok(Self { mint: Mutex::new(client.mint()), client, askers })
     }

@@ -7,10 +7,13 @@ use hopstep_protocol::worker::{FromWorker, Launch};
 use hopstep_protocol::{Member, Mint, PeerId, TaskId, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
 
+use super::cells::give_cell;
 use super::{CLIENT, NODE, call, the_node};
 use crate::host::SimHost;
 
 pub const NODES: u64 = 200;
+/// The first so many are the client's cell.
+pub const MEMBERS: u64 = 64;
 
 pub fn client_with(tasks: usize) -> Runtime<SimHost> {
     let settings = Settings { me: CLIENT, name: "client".into(), slots: 0, user: String::new(), seed: 0 };
@@ -18,6 +21,7 @@ pub fn client_with(tasks: usize) -> Runtime<SimHost> {
     for number in 1..=NODES {
         client.on_member(&Member { name: format!("n{number}"), peer: PeerId::node(number), ..the_node() });
     }
+    give_cell(&mut client, CLIENT.0, 1..=MEMBERS);
     launch(&mut client, tasks);
     client
 }
@@ -46,8 +50,8 @@ fn bounce(client: &mut Runtime<SimHost>, (by, task): (PeerId, TaskId), idle: Pee
     placements(client).into_iter().filter(|(_, placed)| *placed == task).map(|(node, _)| node).collect()
 }
 
-fn stranger_to(neighbours: &BTreeSet<PeerId>) -> PeerId {
-    (1..=NODES).map(PeerId::node).find(|node| !neighbours.contains(node)).unwrap()
+fn stranger_to(members: &BTreeSet<PeerId>) -> PeerId {
+    (1..=NODES).map(PeerId::node).find(|node| !members.contains(node)).unwrap()
 }
 
 pub fn nodes_of(placed: &[(PeerId, TaskId)]) -> BTreeSet<PeerId> {
@@ -88,7 +92,7 @@ fn dedicated_nodes_get_only_the_tasks_that_no_other_can_take() {
     let mut client = client_with(1000);
     client.on_dedicated(dedicated.clone());
     let placed = placements(&mut client);
-    assert_eq!(nodes_of(&placed).len(), 64);
+    assert_eq!(nodes_of(&placed).len(), MEMBERS as usize - 5);
     assert!(placed.iter().all(|(node, _)| !dedicated.contains(node)));
     let again = bounce(&mut client, placed[0], dedicated[0]);
     assert!(again.len() == 1 && !dedicated.contains(&again[0]));
@@ -100,13 +104,13 @@ fn dedicated_nodes_get_only_the_tasks_that_no_other_can_take() {
 }
 
 #[test]
-fn a_client_keeps_to_its_near_neighbours_until_they_all_have_long_queues() {
-    assert_eq!(nodes_of(&placements(&mut client_with(300))).len(), 32);
-    assert_eq!(nodes_of(&placements(&mut client_with(1000))).len(), 64);
+fn a_client_turns_to_all_of_a_large_cell_only_for_a_batch_and_never_leaves_it() {
+    assert_eq!(nodes_of(&placements(&mut client_with(60))).len(), 32);
+    assert_eq!(nodes_of(&placements(&mut client_with(10_000))), (1..=MEMBERS).map(PeerId::node).collect());
 }
 
 #[test]
-fn a_bounced_task_goes_to_the_idle_node_though_that_is_no_neighbour() {
+fn a_bounced_task_goes_to_the_idle_node_though_its_owner_has_an_older_cell() {
     let stranger = stranger_to(&nodes_of(&placements(&mut client_with(1000))));
     let mut client = client_with(10);
     let placed = placements(&mut client)[0];

@@ -6,6 +6,7 @@ use hopstep_protocol::peer::{Leeway, Load, Message, Run, Verdict};
 use hopstep_protocol::worker::{FromWorker, Launch, Waiting};
 use hopstep_protocol::{Call, JobId, Member, Mint, Outcome, PeerId, Spec, TaskId, Ticket, WorkerId};
 
+use super::cells::give_cell;
 use super::executor::Scene;
 use super::{CLIENT, NODE, call, the_node};
 use crate::value::Value;
@@ -38,6 +39,7 @@ impl Busy {
                 ..the_node()
             });
         }
+        give_cell(&mut busy.scene.node, 0, 1..=nodes);
         busy
     }
 

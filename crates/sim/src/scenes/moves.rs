@@ -1,15 +1,16 @@
-//! Tasks that wait behind long ones, the search for a free slot, and nodes that are slow.
+//! Tasks that wait behind long ones, their moves to free slots, and nodes that are slow.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hopstep_protocol::peer::{Jam, Leeway, Load, Message, MoveMessage, Run, Shape, Stamp, Verdict};
 use hopstep_protocol::usage::Lag;
-use hopstep_protocol::worker::{FromWorker, Readiness};
-use hopstep_protocol::{JobId, Member, Mint, PeerId, Spec, TaskId, WorkerId};
+use hopstep_protocol::worker::{FromWorker, Launch, Readiness};
+use hopstep_protocol::{JobId, Member, Mint, PeerId, Spec, TaskId, Ticket, WorkerId};
 use hopstep_runtime::Runtime;
 
-use super::bounces::{NODES, client_with, launch, nodes_of, placements};
+use super::bounces::{MEMBERS, NODES, client_with, launch, nodes_of, placements};
+use super::cells::give_cell;
 use super::executor::Scene;
 use super::{CLIENT, call, the_node};
 use crate::host::SimHost;
@@ -32,21 +33,30 @@ fn jammed(level: u8) -> Load {
 }
 
 /// Plays every node's answers for ten seconds. Gives the nodes that were asked, and those that tasks were moved to.
-fn search(waiting: u32, is_idle: impl Fn(PeerId) -> bool) -> (BTreeSet<PeerId>, Vec<PeerId>) {
+fn moves_of(waiting: u32, shape: Shape, members: u64) -> (BTreeSet<PeerId>, Vec<PeerId>) {
     let (mut client, mut asked, mut targets) = (client_with(0), BTreeSet::new(), Vec::new());
-    client.on_message(PeerId::node(1), Message::Moves(MoveMessage::Waiting(SHAPE, waiting)));
+    let mut mint = Mint::new(CLIENT, WorkerId::CLIENT);
+    for _ in 0..waiting {
+        let mut call = call(mint.task(1));
+        call.options.node = Some("n1".into());
+        client.on_worker(
+            WorkerId::CLIENT,
+            FromWorker::Launch(Launch { by: Ticket::CLIENT, call, debug: None }),
+        );
+    }
+    give_cell(&mut client, CLIENT.0, 1..=members);
+    client.on_message(PeerId::node(1), Message::Moves(MoveMessage::Waiting(shape, waiting)));
     for millis in (0..10_000).step_by(10) {
         client.set_time(millis * MS);
         for (node, message) in moves(&mut client) {
             let busy = Load { runnable: 1, ..Load::default() };
             match message {
-                MoveMessage::AskVacancy(_) => {
-                    let is_idle = is_idle(node) && !targets.contains(&node);
+                MoveMessage::Watch => {
+                    let idle = Load { reservable_mib: 1, ..Load::default() };
                     asked.insert(node);
-                    client.on_message(node, Message::Moves(MoveMessage::Vacancy(is_idle)));
-                    report(&mut client, node, if is_idle { Load::default() } else { busy });
+                    report(&mut client, node, if targets.contains(&node) { busy } else { idle });
                 }
-                MoveMessage::GiveBack(SHAPE, 1, Some(to)) => {
+                MoveMessage::GiveBack(_, 1, Some(to)) => {
                     targets.push(to);
                     report(&mut client, to, busy);
                 }
@@ -58,28 +68,30 @@ fn search(waiting: u32, is_idle: impl Fn(PeerId) -> bool) -> (BTreeSet<PeerId>, 
 }
 
 #[test]
-fn one_owners_waiting_tasks_fill_an_idle_cluster() {
-    let (_, targets) = search(1000, |_| true);
-    assert_eq!((targets.len(), BTreeSet::from_iter(targets).len()), (NODES as usize - 1, NODES as usize - 1));
+fn one_owners_waiting_tasks_fill_their_cell_and_no_other_node() {
+    for members in [MEMBERS + 1, NODES] {
+        let (asked, mut targets) = moves_of(1000, SHAPE, members);
+        targets.sort_unstable();
+        assert_eq!((asked.len() as u64, targets), (members, Vec::from_iter((2..=members).map(PeerId::node))));
+    }
 }
 
 #[test]
-fn an_owner_asks_no_stranger_while_its_neighbours_have_room() {
-    let (asked, targets) = search(10, |_| true);
-    assert_eq!((asked.len(), targets.len()), (64, 10));
+fn an_owner_of_few_tasks_asks_few_members_of_a_large_cell() {
+    let (asked, targets) = moves_of(10, SHAPE, NODES);
+    assert_eq!((asked.len(), targets.len()), (32 + 10, 10));
 }
 
 #[test]
-fn an_owner_asks_few_strangers_in_a_busy_cluster() {
-    assert_eq!(search(1000, |_| false).0.len(), 64 + 8);
-    assert!(search(1000, |node| node.0 % 10 == 0).0.len() <= 64 + 8 + 16);
+fn tasks_that_wait_for_memory_may_leave_their_cell() {
+    assert_eq!(moves_of(1000, Shape { memory_mib: 1, ..SHAPE }, MEMBERS).1.len(), NODES as usize - 1);
 }
 
 #[test]
-fn a_jammed_node_gets_nothing_while_a_neighbour_moves_and_gives_back_what_it_has() {
-    let (mut client, neighbours) = (client_with(0), nodes_of(&placements(&mut client_with(1000))));
-    let stuck = *neighbours.first().unwrap();
-    for node in &neighbours {
+fn a_jammed_node_gets_nothing_while_another_member_moves_and_gives_back_what_it_has() {
+    let (mut client, members) = (client_with(0), nodes_of(&placements(&mut client_with(1000))));
+    let stuck = *members.first().unwrap();
+    for node in &members {
         report(&mut client, *node, if *node == stuck { jammed(5) } else { jammed(2) });
     }
     client.on_message(stuck, Message::Moves(MoveMessage::Waiting(SHAPE, 3)));
@@ -114,7 +126,7 @@ fn a_node_is_avoided_only_while_its_workers_lag_behind_the_others() {
 }
 
 impl Scene {
-    /// Its one slot has a task that never ends, and three more wait, the first of them pinned. Its neighbour is busy.
+    /// Its one slot has a task that never ends, and three more wait, the first of them pinned. The other node is busy.
     fn behind_a_long_task() -> (Self, Vec<TaskId>) {
         let (mut scene, mut mint) = (Self::new(), Mint::new(CLIENT, WorkerId::CLIENT));
         scene.node.on_member(&Member { name: "n1".into(), peer: PeerId::node(2), ..the_node() });

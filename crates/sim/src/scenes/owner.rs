@@ -222,7 +222,7 @@ fn an_arbiter_that_was_out_of_touch_hears_that_its_result_may_have_been_read() {
 }
 
 #[test]
-fn a_task_for_two_cpus_goes_to_a_neighbour_while_one_is_idle() {
+fn a_task_for_two_cpus_goes_to_a_member_while_one_is_idle() {
     let Scene { mut client, .. } = Scene::new();
     for index in 10..5000 {
         client.on_member(&Member {
@@ -232,6 +232,7 @@ fn a_task_for_two_cpus_goes_to_a_neighbour_while_one_is_idle() {
             ..the_node()
         });
     }
+    super::cells::give_cell(&mut client, CLIENT.0, 10..=17);
     let mut mint = Mint::new(CLIENT, WorkerId(1));
     for milli_cpus in [2000].into_iter().chain([1000; 1000]) {
         let mut call = call(mint.task(1));

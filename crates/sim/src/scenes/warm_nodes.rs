@@ -9,6 +9,7 @@ use hopstep_protocol::worker::{FromWorker, Launch};
 use hopstep_protocol::{Member, Mint, PeerId};
 
 use super::bounces::placements;
+use super::cells::give_cell;
 use super::executor::Scene;
 use super::{NODE, SESSION, call, the_node};
 
@@ -18,6 +19,7 @@ fn fan_out_after(count: usize, meanwhile: impl FnOnce(&mut Scene)) -> Scene {
         let (name, peer) = (format!("n{number}"), PeerId::node(number));
         scene.node.on_member(&Member { name, peer, ..the_node() });
     }
+    give_cell(&mut scene.node, 0, 1..=8);
     scene.send_with(Marker::new(SessionRoute { session: SESSION, via: NODE }));
     scene.command(Command::Configure(Config { version: 1, ..Config::default() }));
     let (worker, by) = scene.offered();
@@ -41,6 +43,16 @@ fn a_child_is_told_of_the_gateway_that_its_session_has_now() {
         _ => None,
     });
     assert_eq!(Vec::from_iter(routes), [SessionRoute { session: SESSION, via }]);
+}
+
+#[test]
+fn marked_siblings_leave_their_cell_only_once_they_have_filled_it() {
+    for (count, outside) in [(5, 0), (10, 3)] {
+        let mut scene = fan_out_after(count, |_| {});
+        scene.pass(Duration::from_millis(200));
+        let placed = placements(&mut scene.node);
+        assert_eq!(placed.iter().filter(|(node, _)| node.0 > 8).count(), outside, "{placed:?}");
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ use hopstep_protocol::worker::{FromWorker, Launch};
 use hopstep_protocol::{Member, Mint, PeerId, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
 
+use super::cells::give_cell;
 use super::{CLIENT, NODE, call, the_node};
 use crate::host::SimHost;
 
@@ -28,6 +29,7 @@ fn client_of(members: &[Member], seed: u64) -> Runtime<SimHost> {
     client.on_worker(WorkerId::CLIENT, FromWorker::Launch(launch));
     assert_eq!(runs(&mut client), [members[0].peer]);
     members.iter().for_each(|member| client.on_member(member));
+    give_cell(&mut client, CLIENT.0, 1..=8);
     client
 }
 

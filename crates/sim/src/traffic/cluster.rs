@@ -95,6 +95,7 @@ impl Cluster {
         self.rate = load * f64::from(nodes as u32 * slots) / clients as f64 / (work / 10_000).as_secs_f64();
         self.start_nodes(0..nodes);
         self.start_clients();
+        (0..self.scenario.rivals).for_each(|_| _ = self.start_batch());
         for (at, event) in
             [(cut, Event::Cut), (back, Event::Back), (deploy, Event::Deploy), (batch, Event::Batch)]
         {
@@ -159,17 +160,18 @@ impl Cluster {
                     .for_each(|id| self.leave_if_done(id));
                 self.start_clients();
             }
-            Event::Batch => {
-                let Scenario { nodes, slots, batch_s, batch_task_ms: ms, nested, .. } = self.scenario;
-                let (id, count) =
-                    (self.start_client(BATCHES), f64::from(nodes as u32 * slots) * batch_s * 1e3 / ms);
-                self.record.batch = Some(id.0);
-                match nested {
-                    true => self.launch(id, &[Program::Parent { leaves: count as u32, leaf_ms: ms }]),
-                    false => self.launch(id, &vec![Program::Leaf { ms }; count as usize]),
-                }
-            }
+            Event::Batch => self.record.batch = Some(self.start_batch().0),
         }
+    }
+
+    fn start_batch(&mut self) -> PeerId {
+        let Scenario { nodes, slots, batch_s, batch_task_ms: ms, nested, .. } = self.scenario;
+        let (id, count) = (self.start_client(BATCHES), f64::from(nodes as u32 * slots) * batch_s * 1e3 / ms);
+        match nested {
+            true => self.launch(id, &[Program::Parent { leaves: count as u32, leaf_ms: ms }]),
+            false => self.launch(id, &vec![Program::Leaf { ms }; count as usize]),
+        }
+        id
     }
 
     fn add_peer(&mut self, me: PeerId, name: String, slots: u32, index: usize) {
@@ -228,7 +230,10 @@ impl Cluster {
         let table = Vec::from_iter((!bytes.is_empty() && service != BATCHES).then(|| mint.object()));
         self.record.tables += table.len();
         self.turn(id, |runtime| {
-            // SERVICE
+            if service == BATCHES {
+                runtime.user = id.to_string();
+            }
+            runtime.set_script(&format!("service{service}.py"));
             let blob = Blob { id: code, functions: vec!["f".into(); 3], bytes: Bytes::new() };
             runtime.on_worker(WorkerId::CLIENT, FromWorker::Define(blob));
             if let Some(&object) = table.first() {

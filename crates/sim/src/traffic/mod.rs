@@ -56,6 +56,9 @@ pub struct Scenario {
     /// When one more client launches a batch, of another service
     #[arg(long)]
     pub batch: Option<u64>,
+    /// So many others, each of a user of its own, have launched one at the start
+    #[arg(long, default_value_t = 0)]
+    pub rivals: usize,
     /// How many seconds of the whole cluster that is
     #[arg(long, default_value_t = 8.0)]
     pub batch_s: f64,

@@ -1,0 +1,147 @@
+//! No task is the first to bring a client's code or its table to a node. An owner has the node get warm beforehand.
+
+use std::time::Duration;
+
+use hopstep_protocol::peer::cells::Cell;
+use hopstep_protocol::{ObjectId, PeerId, Spec, TaskId};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::agent::DebugTask;
+use crate::warming::{self, Warming};
+use crate::{Host, Runtime};
+
+/// A smaller value arrives in about the time of a fork.
+const TABLE_BYTES: usize = 1 << 20;
+/// A call with more refs than this is likely to read only some.
+const FEW_REFS: usize = 4;
+/// Each task that carries a table sends it to so many more members, so one that is seldom used goes to few.
+const COPIES_PER_TASK: usize = 4;
+const MOST_TABLES: usize = 64;
+/// An owner looks through no more of its tasks for one of the client's.
+const MOST_VISITED: usize = 4096;
+
+/// The members that are new to a cell, as one owner knows them.
+#[derive(Default)]
+pub(super) struct Joiners {
+    cold: FxHashSet<PeerId>,
+    /// Those of them that have yet to be asked, each with its place in the owner's order. The first comes last.
+    unasked: Vec<(usize, PeerId)>,
+    asked: FxHashSet<PeerId>,
+    /// They have told this owner that they are warm, and the cell does not say so yet.
+    warm: FxHashSet<PeerId>,
+    polled_at: Duration,
+    /// This node is a joiner itself.
+    pub has_me: bool,
+}
+
+impl Joiners {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.unasked.is_empty() && self.asked.is_empty()
+    }
+
+    pub fn note_cell(&mut self, cell: &Cell, me: PeerId) {
+        self.cold = cell.joining.iter().copied().collect();
+        self.has_me = self.cold.remove(&me);
+        self.warm.retain(|it| self.cold.remove(it));
+        self.asked.retain(|it| self.cold.contains(it));
+    }
+
+    /// Says whether any has become warm.
+    pub fn take_answers(&mut self, warming: &Warming, client: u64, now: Duration) -> bool {
+        if self.asked.is_empty() || std::mem::replace(&mut self.polled_at, now) == now {
+            return false;
+        }
+        let before = self.warm.len();
+        self.warm.extend(self.asked.extract_if(|it| !warming.is_awaited(*it, client)));
+        self.cold.retain(|it| !self.warm.contains(it));
+        self.warm.len() > before
+    }
+
+    /// Gives the members that are warm, or all if none is.
+    pub fn leave_out(&mut self, mut all: Vec<PeerId>) -> Vec<PeerId> {
+        let is_unasked = |(_, it): &(usize, PeerId)| self.cold.contains(it) && !self.asked.contains(it);
+        self.unasked = all.iter().copied().enumerate().rev().filter(is_unasked).collect();
+        if all.iter().any(|it| !self.cold.contains(it)) {
+            all.retain(|it| !self.cold.contains(it));
+        }
+        all
+    }
+}
+
+/// Whether a node that is ready for it is ready for most of its client's tasks.
+fn is_typical(spec: &Spec) -> bool {
+    let options = &spec.call.options;
+    options.node.is_none() && options.actor().is_none() && options.process().resources.is_empty()
+}
+
+/// Asks the joiners that this owner may turn to. They get ready for a task like this one, or else like any that is here.
+pub(super) fn warm_joiners(rt: &mut Runtime<impl Host>, client: u64, task: Option<TaskId>) {
+    let reach = super::reach(rt);
+    let is_due = |(place, _): &(usize, PeerId)| *place < reach;
+    if rt.cells.views.get(&client).is_none_or(|view| !view.joiners.unasked.last().is_some_and(is_due)) {
+        return;
+    }
+    let mut owned =
+        task.and_then(|it| rt.owner.get(&it)).into_iter().chain(rt.owner.values().take(MOST_VISITED));
+    let like = owned.find(|it| {
+        it.spec.call.options.tenant.client == client && is_typical(&it.spec) && !it.debug.is_touched()
+    });
+    let Some((like, runs_it)) = like.map(|it| (it.spec.clone(), it.peer())) else { return };
+    let teacher = runs_it.or(super::near(rt, client).first().copied());
+    while let Some(joiners) = rt.cells.views.get_mut(&client).map(|view| &mut view.joiners)
+        && let Some((_, node)) = joiners.unasked.pop_if(|it| is_due(it))
+    {
+        joiners.asked.insert(node);
+        warming::ask(rt, node, &like, teacher);
+    }
+}
+
+/// The large values that nodes have fetched from here, each with the members that have been asked to fetch it.
+#[derive(Default)]
+pub(super) struct Tables(FxHashMap<ObjectId, FxHashSet<PeerId>>);
+
+impl Tables {
+    pub fn retain(&mut self, exists: impl Fn(&ObjectId) -> bool) {
+        self.0.retain(|id, _| exists(id));
+    }
+}
+
+/// A node has asked for a copy of this value.
+pub fn note_transfer(rt: &mut Runtime<impl Host>, value: ObjectId, bytes: usize) {
+    let tables = &mut rt.cells.tables.0;
+    if bytes >= TABLE_BYTES && !rt.cells.views.is_empty() && rt.objects.size_if_shared(value).is_some() {
+        if tables.len() == MOST_TABLES && !tables.contains_key(&value) {
+            tables.clear();
+        }
+        tables.entry(value).or_default();
+    }
+}
+
+/// For a task that is being placed. Once several nodes have wanted a value that it carries, any member may be next.
+#[inline]
+pub fn share_tables(rt: &mut Runtime<impl Host>, task: TaskId) {
+    if !rt.cells.tables.0.is_empty() {
+        send_ahead(rt, task);
+    }
+}
+
+fn send_ahead(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let spec = &rt.owner[&task].spec;
+    let (call, client) = (&spec.call, spec.call.options.tenant.client);
+    let members = if rt.me.is_guest() { super::members(rt, client) } else { super::near(rt, client) };
+    let lacks = |id: &ObjectId| rt.cells.tables.0.get(id).is_some_and(|asked| asked.len() < members.len());
+    let table = call.refs().take(FEW_REFS).find(lacks);
+    let Some(table) = table.filter(|_| call.refs().nth(FEW_REFS).is_none() && is_typical(spec)) else {
+        return;
+    };
+    let is_new = |it: &PeerId| !rt.cells.tables.0[&table].contains(it) && !rt.warming.is_awaited(*it, client);
+    let next: Vec<_> = members.iter().copied().filter(is_new).take(COPIES_PER_TASK).collect();
+    let (spec, teacher) = (spec.clone(), members.first().copied());
+    for node in next {
+        rt.cells.tables.0.entry(table).and_modify(|asked| _ = asked.insert(node));
+        if node != rt.me {
+            warming::ask(rt, node, &spec, teacher);
+        }
+    }
+}

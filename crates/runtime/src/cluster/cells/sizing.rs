@@ -1,0 +1,86 @@
+//! How many slots a cell should have.
+
+use std::time::Duration;
+
+/// A cell or a node is full once a second's work takes this share of it.
+pub(super) const FULL: f32 = 0.8;
+/// A full cell grows at once, to this many times that work.
+const BURST_ROOM: f32 = 2.5;
+/// It also grows once all cells' average use of its members passes this share, to `ROOM` times its own.
+const BUSY: f32 = 0.37;
+const ROOM: f32 = 4.0;
+/// A smaller step is not worth new processes.
+const LEAST_STEP: f32 = 1.25;
+/// It shrinks once it has this many times its peak.
+const MOST_ROOM: f32 = 6.0;
+const AVERAGE_OVER: Duration = Duration::from_secs(10);
+const PEAK_HALF_LIFE: Duration = Duration::from_secs(20);
+
+/// What a cell's members have last reported, in slots.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Demand {
+    pub slots: f32,
+    pub used: f32,
+    pub queued: f32,
+    /// The slots of those on which it is behind.
+    pub behind: f32,
+}
+
+impl Demand {
+    pub fn is_full(&self) -> bool {
+        self.used + self.queued >= FULL * self.slots
+    }
+
+    /// Its tasks wait nearly everywhere, though others may be what keeps the slots.
+    pub fn is_behind(&self) -> bool {
+        self.behind >= 0.75 * self.slots
+    }
+}
+
+/// What a client could have of the cluster, in slots. A cell past that would only add processes to nodes that are full.
+#[derive(Clone, Copy)]
+pub(super) struct Entitlement {
+    /// By user, and then by client, among those that are busy.
+    pub fair: f32,
+    /// Its part of what nobody uses.
+    pub idle: f32,
+}
+
+pub(super) struct History {
+    pub average: f32,
+    peak: f32,
+    /// The time that the average covers.
+    span: Duration,
+}
+
+impl History {
+    /// Until more is known, a client is taken to be as busy as its cell's size says.
+    pub fn new(slots: f32) -> Self {
+        Self { average: slots / ROOM, peak: slots / ROOM, span: Duration::from_secs(2) }
+    }
+
+    pub fn note(&mut self, used: f32, elapsed: Duration) {
+        self.span = (self.span + elapsed).min(AVERAGE_OVER);
+        self.average += (used - self.average) * elapsed.div_duration_f32(self.span).min(1.0);
+        self.peak = used.max(self.peak * (-elapsed.div_duration_f32(PEAK_HALF_LIFE)).exp2());
+    }
+
+    /// `None` while the present size will do. `others` is the slots that other cells claim of its members.
+    pub fn wanted(&mut self, demand: Demand, others: f32, entitled: Entitlement) -> Option<f32> {
+        let Demand { slots, used, queued, .. } = demand;
+        let for_burst = (BURST_ROOM * (used + queued)).min(ROOM * entitled.fair.max(used + entitled.idle));
+        let reasons = [
+            (demand.is_full(), for_burst),
+            (demand.is_behind(), (2.0 * slots).min(ROOM * entitled.fair)),
+            (
+                self.average + others > BUSY * slots && ROOM * self.average > LEAST_STEP * slots,
+                ROOM * self.average,
+            ),
+        ];
+        let larger = reasons.into_iter().filter(|it| it.0 && it.1 > slots).map(|it| it.1).reduce(f32::max);
+        // A cell that has just grown, or that others hold back, has yet to show what it can use.
+        let hope = larger.or(demand.is_behind().then_some(slots.min(ROOM * entitled.fair)));
+        self.peak = self.peak.max(hope.unwrap_or_default() / ROOM);
+        larger.or((slots > MOST_ROOM * self.peak).then_some(ROOM * self.peak))
+    }
+}

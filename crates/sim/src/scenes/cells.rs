@@ -1,0 +1,196 @@
+//! A keeper and the clients that ask it, with no load. `traffic` has the cells that grow and move.
+
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use hopstep_protocol::peer::Message;
+use hopstep_protocol::peer::cells::{Cell, CellLoad, CellMessage, CellUse, Service};
+use hopstep_protocol::{Member, PeerId};
+use hopstep_runtime::{Runtime, Settings};
+
+use super::bounces::{launch, nodes_of, placements};
+use super::{CLIENT, NODE, SECOND, the_node};
+use crate::host::SimHost;
+
+const NODES: u64 = 90;
+
+fn say(runtime: &mut Runtime<SimHost>, from: PeerId, message: CellMessage) {
+    runtime.on_message(from, Message::Cells(message.into()));
+    runtime.settle();
+}
+
+/// As a keeper would. A cell that reaches further replaces an earlier one.
+pub fn give_cell(runtime: &mut Runtime<SimHost>, client: u64, members: RangeInclusive<u64>) {
+    let (version, warm) = (*members.end(), members.map(PeerId::node).collect());
+    let cell = Arc::new(Cell { client, version, warm, ..Cell::default() });
+    runtime.on_message(PeerId::node(2), Message::Cells(CellMessage::Cell(cell).into()));
+}
+
+/// The nodes' ids are those of their `life`.
+fn peer_among_nodes(me: PeerId, life: u64) -> Runtime<SimHost> {
+    let settings = Settings { me, name: String::new(), slots: 0, user: String::new(), seed: 0 };
+    let mut runtime = Runtime::new(settings, SimHost::new(me, NODE));
+    for number in 1..=NODES {
+        let (name, peer) = (format!("n{number}"), PeerId::node(number + 1000 * life));
+        runtime.on_member(&Member {
+            name,
+            peer,
+            number,
+            zone: (number % 3).to_string().into(),
+            ..the_node()
+        });
+    }
+    runtime
+}
+
+/// The last cell that the keeper has sent to this peer.
+fn sent_to(keeper: &mut Runtime<SimHost>, peer: PeerId) -> Option<Arc<Cell>> {
+    let cells = keeper.host.sent.drain(..).filter_map(|(to, message)| match message {
+        Message::Cells(it) if to == peer => {
+            if let CellMessage::Cell(cell) = *it {
+                Some(cell)
+            } else {
+                None
+            }
+        }
+        _ => None,
+    });
+    cells.last()
+}
+
+fn ask(keeper: &mut Runtime<SimHost>, client: u64, script: u32) -> Arc<Cell> {
+    let (client, service) = (PeerId::guest(client), Service { user: 0, script });
+    say(
+        keeper,
+        client,
+        CellMessage::Report(vec![CellUse { client: client.0, service, ..CellUse::default() }]),
+    );
+    sent_to(keeper, client).expect("it answers at once")
+}
+
+fn names(cell: &Cell) -> BTreeSet<u64> {
+    cell.warm.iter().chain(&cell.joining).map(|it| it.0 % 1000).collect()
+}
+
+#[test]
+fn a_service_has_the_same_names_in_every_zone_whatever_its_client_and_the_nodes_lives() {
+    let first = |life, client, script| {
+        names(&ask(&mut peer_among_nodes(PeerId::node(1 + 1000 * life), life), client, script))
+    };
+    assert_eq!(first(0, 1, 7), first(1, 2, 7));
+    assert_ne!(first(0, 1, 7), first(0, 1, 8));
+    let mut in_zones = [0, 1, 2].map(|zone| first(0, 1, 7).iter().filter(|it| *it % 3 == zone).count());
+    in_zones.sort_unstable();
+    assert_eq!(in_zones, [2, 3, 3]);
+}
+
+#[test]
+fn clients_share_no_node_while_others_are_free_and_a_successor_takes_the_same() {
+    let mut keeper = peer_among_nodes(NODE, 0);
+    keeper.on_dedicated((80..=NODES).map(PeerId::node).collect());
+    let cells = Vec::from_iter((1..=9).map(|client| names(&ask(&mut keeper, client, client as u32 % 2))));
+    let all = BTreeSet::from_iter(cells.iter().flatten());
+    assert!(all.len() == 72 && all.iter().all(|name| **name < 80), "{all:?}");
+    keeper.on_peer_lost(PeerId::guest(1));
+    assert_eq!(names(&ask(&mut keeper, 10, 1)), cells[0]);
+}
+
+#[test]
+fn new_code_takes_the_nodes_of_a_client_that_still_runs_and_the_same_code_does_not() {
+    for (code, is_deploy) in [(0, false), (1, true)] {
+        let mut keeper = peer_among_nodes(NODE, 0);
+        let old = names(&ask(&mut keeper, 1, 0));
+        keeper.set_time(10 * SECOND);
+        let (client, busy) = (PeerId::guest(1).0, CellLoad { used: 250, ..CellLoad::default() });
+        for node in old.iter().copied().map(PeerId::node) {
+            say(
+                &mut keeper,
+                node,
+                CellMessage::Report(vec![CellUse { client, load: busy, ..CellUse::default() }]),
+            );
+        }
+        say(
+            &mut keeper,
+            CLIENT,
+            CellMessage::Report(vec![CellUse { client: CLIENT.0, code, ..CellUse::default() }]),
+        );
+        let new = names(&sent_to(&mut keeper, CLIENT).expect("it answers at once"));
+        assert_eq!(new.intersection(&old).count(), if is_deploy { 8 } else { 0 });
+    }
+}
+
+#[test]
+fn a_cell_that_a_batch_has_grown_shrinks_over_minutes_to_the_nodes_that_it_had() {
+    let mut keeper = peer_among_nodes(NODE, 0);
+    let first = ask(&mut keeper, CLIENT.0, 0);
+    let (mut cell, mut sizes) = (first.clone(), Vec::new());
+    for second in 1..=240 {
+        let load = if second < 5 {
+            CellLoad { used: 1000, queued: 9000, is_behind: true }
+        } else {
+            CellLoad::default()
+        };
+        let its =
+            CellUse { client: CLIENT.0, version: cell.version, load, is_warm: true, ..CellUse::default() };
+        for &from in cell.warm.iter().chain(&cell.joining).chain([&CLIENT]) {
+            say(&mut keeper, from, CellMessage::Report(vec![its]));
+        }
+        keeper.set_time(second * SECOND);
+        keeper.settle();
+        cell = sent_to(&mut keeper, CLIENT).unwrap_or(cell);
+        sizes.push(names(&cell).len() as u64);
+    }
+    assert_eq!((sizes[0], sizes[30], names(&cell)), (NODES, NODES, names(&first)));
+}
+
+#[test]
+fn the_next_keeper_takes_a_cell_as_it_finds_it_and_replaces_only_what_is_lost() {
+    let mut keeper = peer_among_nodes(PeerId::node(2), 0);
+    keeper.on_member(&Member { name: "n1".into(), up: false, ..the_node() });
+    let (client, warm) = (CLIENT.0, (1..=8).map(PeerId::node).collect());
+    say(&mut keeper, CLIENT, CellMessage::Report(vec![CellUse { client, version: 5, ..CellUse::default() }]));
+    say(&mut keeper, CLIENT, CellMessage::Known(Cell { client, version: 5, warm, ..Cell::default() }.into()));
+    keeper.set_time(SECOND);
+    keeper.settle();
+    let cell = sent_to(&mut keeper, CLIENT).expect("it has changed");
+    assert_eq!((&cell.warm, cell.joining.len()), (&Vec::from_iter((2..=8).map(PeerId::node)), 1));
+}
+
+#[test]
+fn a_client_cannot_speak_of_anothers_cell() {
+    let mut keeper = peer_among_nodes(NODE, 0);
+    let cell = ask(&mut keeper, 1, 0);
+    let forged = Cell { version: u64::MAX, warm: vec![NODE], ..(*cell).clone() };
+    say(&mut keeper, CLIENT, CellMessage::Known(forged.into()));
+    assert_eq!(ask(&mut keeper, 1, 0), cell);
+}
+
+#[test]
+fn tasks_wait_for_a_silent_keeper_only_for_a_moment() {
+    let mut client = peer_among_nodes(CLIENT, 0);
+    launch(&mut client, 100);
+    assert_eq!(placements(&mut client), []);
+    client.on_peer_quiet(NODE, true);
+    client.set_time(SECOND / 2);
+    client.settle();
+    assert!(matches!(client.host.sent[..], [(to, Message::Cells(_))] if to == PeerId::node(2)));
+    client.set_time(2 * SECOND);
+    let placed = placements(&mut client);
+    assert_eq!((placed.len(), nodes_of(&placed).len()), (100, 8));
+}
+
+#[test]
+fn a_joiner_gets_no_task_until_it_is_warm() {
+    let mut client = peer_among_nodes(CLIENT, 0);
+    let (warm, joiner) = ((1..=8).map(PeerId::node).collect(), PeerId::node(9));
+    let cell = Cell { client: CLIENT.0, version: 1, warm, joining: vec![joiner], ..Cell::default() };
+    say(&mut client, NODE, CellMessage::Cell(cell.into()));
+    launch(&mut client, 1000);
+    assert!(!nodes_of(&placements(&mut client)).contains(&joiner));
+    assert!(client.warming.is_awaited(joiner, CLIENT.0));
+    client.set_time(SECOND);
+    let done = hopstep_protocol::peer::warming::WarmingMessage::Done(CLIENT.0);
+    client.on_message(joiner, Message::Warming(done.into()));
+    assert_eq!(nodes_of(&placements(&mut client)), [joiner].into());
+}
