@@ -944,6 +944,9 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 730 [An evicted leader admitted itself](730-an-evicted-leader-admitted-itself.md)
 - 1040 [Votes follow zones](1040-votes-follow-zones.md)
 - 1041 [Forgetting names](1041-forgetting-names.md)
+- 2600 [Nodes with no vote](2600-nodes-with-no-vote.md)
+- 2601 [Joiners wait behind members](2601-joiners-wait-behind-members.md)
+- 2602 [Quarantine](2602-quarantine.md)
 
 ### Saved jobs and their store
 
@@ -1146,6 +1149,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2620 [Cells](2620-cells.md)
 - 2621 [Placing tasks where their processes and values already are](2621-placing-by-locality.md)
 - 1222 [Two thousand joiners](1222-two-thousand-joiners.md)
+- 2603 [Counts, a deploy and spot machines in the benchmark](2603-counts-in-the-benchmark.md)
 - 1231 [The bad days, on one host](1231-the-bad-days-on-one-host.md)
 - 1151 [Rehearsing for a thousand machines](1151-rehearsing-for-a-thousand-machines.md)
 - 1220 [Five hundred machines](1220-five-hundred-machines.md)
