@@ -11,6 +11,7 @@ import subprocess
 import tempfile
 import threading
 import time
+import types
 from pathlib import Path
 
 import copied
@@ -238,6 +239,32 @@ def test_a_native_call_that_keeps_pythons_lock_fails_and_says_so(s, copy_of, ser
     copy_of(copied.send_natively, server.getsockname()).resume()
     assert "its caller keeps Python's lock" in event(s, "log").detail
     assert received(server) == []
+
+
+def test_each_way_to_run_a_command_stops_and_stays_confined(s, copy_of, log):
+    def run():
+        os.system(f"printf a >> {log}")
+        os.waitpid(os.posix_spawnp("sh", ["sh", "-c", f"printf b >> {log}"], os.environ), 0)
+        return log.read_text()
+
+    stop = go_on(s, copy_of(run))
+    assert stop.detail == f"run sh -c 'printf a >> {log}'"
+    stop = go_on(s, stop.allow(PATIENCE))
+    assert stop.detail == f"run sh -c 'printf b >> {log}'"
+    stop.allow(PATIENCE).resume()
+    assert "returned 'ab';" in ending(s) and not log.exists()
+
+
+def test_results_that_are_objects_are_told_apart_by_their_fields(s, log):
+    def price():
+        log.write_text(log.read_text() + "x")
+        return types.SimpleNamespace(legs=[3, len(log.read_text())], token=log.read_text(), km=5)
+
+    log.touch()
+    s.catch("call", returns=True, copy=True)
+    result(call.remote(price))
+    s.wait(PATIENCE).resume()
+    assert ending(s).endswith(". In the copy's, .legs[1] is 2, and was 1; .token differs")
 
 
 def test_it_reaches_no_other_process(s, copy_of, tmp_path):

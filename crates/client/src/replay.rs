@@ -11,6 +11,8 @@ use hopstep_protocol::survey::{Answer, FailedCall, Question};
 use hopstep_protocol::worker::{FromWorker, Launch};
 use hopstep_protocol::{Blob, BlobId, Call, Failure, JobId, Mint, ObjectId, Outcome, TaskId, Ticket};
 
+pub use hopstep_runtime::view::failures::{changes, ending_of};
+
 use crate::{NoSuchFailure, Surveyor};
 
 /// A job of the client that launches it. It shares no id with the original, which may still be running.
@@ -34,11 +36,6 @@ pub fn mend(failed: &mut FailedCall, folder: &Path) -> Result<(), String> {
     *bundle = mender(bundle, folder)?;
     failed.call.code = bundle.id;
     Ok(())
-}
-
-/// As in "returned 3".
-pub fn ending_of(outcome: &Outcome) -> String {
-    hopstep_runtime::view::failures::ending_of(outcome, 200)
 }
 
 /// The task's last failed attempt.

@@ -1,6 +1,6 @@
 //! The calls that no layer can stand in for: those that reach a server, take a port or run a command.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::mem::offset_of;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::os::fd::OwnedFd;
@@ -141,16 +141,21 @@ pub fn of_command(files: &Files, caller: Caller, program: Subject, list: u64) ->
     while list != 0
         && let word @ 1.. = caller.word(list.wrapping_add(8 * words.len() as u64))?
     {
-        words.push(quoted(&caller.text(word, MOST_ARGUMENT_BYTES)?.to_string_lossy()));
+        words.push(caller.text(word, MOST_ARGUMENT_BYTES)?);
     }
-    let line = words.join(" ");
-    Ok(Some(match line.char_indices().nth(MOST_SHOWN_LETTERS) {
+    Ok(Some(to_run(&words)))
+}
+
+/// The effect that a command with these arguments is.
+pub fn to_run(words: &[OsString]) -> String {
+    let line = Vec::from_iter(words.iter().map(|it| quoted(&it.to_string_lossy()))).join(" ");
+    match line.char_indices().nth(MOST_SHOWN_LETTERS) {
         // Two long commands that begin alike are not the same one.
         Some((end, _)) => {
             format!("run {}... ({})", &line[..end], &blake3::hash(line.as_bytes()).to_hex()[..8])
         }
         None => format!("run {line}"),
-    }))
+    }
 }
 
 fn quoted(word: &str) -> String {

@@ -27,7 +27,7 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::os::unix::net::UnixStream;
 use std::sync::mpsc::Receiver;
 
-pub use effects::Effect;
+pub use effects::{Effect, to_run};
 use rustix::process::{Resource, Rlimit, setrlimit};
 pub use store::{STORE_VARIABLE, store, sweep};
 

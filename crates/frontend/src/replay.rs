@@ -38,7 +38,7 @@ pub(crate) fn start(
         let result = job.0.result(0);
         let get = |request| FromWorker::Get(Waiting::aside(Ticket::CLIENT, request, result, None));
         let ending = match tool.ask(get) {
-            Ok(Reply::Got(outcomes)) => outcomes.iter().map(ending_of).collect(),
+            Ok(Reply::Got(outcomes)) => outcomes.iter().map(|it| ending_of(it).words).collect(),
             Ok(other) => unreachable!("a get was answered with {other:?}"),
             Err(why) => format!("is lost: {why}"),
         };

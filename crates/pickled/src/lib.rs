@@ -2,6 +2,7 @@
 //!
 //! It knows protocols 2 to 5. Any other input, or one past a limit, is treated as plain bytes.
 
+mod changes;
 mod digest;
 mod leaves;
 mod library;
@@ -64,6 +65,11 @@ pub fn modules(pickle: &[u8]) -> Vec<String> {
     let mut seen = HashSet::new();
     let names = graph.values.iter().filter_map(module_of).filter(|name| seen.insert(*name));
     names.map(|name| String::from_utf8_lossy(name).into_owned()).collect()
+}
+
+/// The first few places in which a value differs from an earlier one, as in ".total is 70, and was 700".
+pub fn changes(old: &[u8], new: &[u8]) -> Option<Vec<String>> {
+    changes::changes(&read::read(old)?, &read::read(new)?)
 }
 
 /// A value or a task's error, in at most `width` characters. Every listing, record and page takes its text from

@@ -62,7 +62,7 @@ fn parts_of_call<'a>(graph: &'a Graph, id: Id) -> Option<[&'a [Id]; 3]> {
     Some([graph.items(args, Kind::Tuple)?, graph.items(kwargs, Kind::Dict)?, graph.items(deps, Kind::Tuple)?])
 }
 
-fn written(graph: &Graph, width: usize, show: impl FnOnce(&mut Text) -> Option<()>) -> String {
+pub fn written(graph: &Graph, width: usize, show: impl FnOnce(&mut Text) -> Option<()>) -> String {
     let mut text = Text { graph, shown: String::new(), room: width, open: Vec::new() };
     match show(&mut text) {
         Some(()) => text.shown,

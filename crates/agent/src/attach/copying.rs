@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{CopyFor, Notice, StepId};
+use hopstep_protocol::debug::{CopyFor, Ending, Notice, StepId};
 use hopstep_protocol::peer::Verdict;
 use hopstep_protocol::survey::FailedCall;
 use hopstep_protocol::{ObjectId, Outcome, PeerId, Ticket};
 use hopstep_runtime::Runtime;
 use hopstep_runtime::view::actors;
+use hopstep_runtime::view::failures::ending_of;
 use hopstep_runtime::view::objects::{self, Waiter};
 
 use crate::Alarm;
@@ -20,7 +21,6 @@ const VALUES_WITHIN: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// It travels as one message.
 const MOST_BYTES: usize = 256 << 20;
-const RESULT_WIDTH: usize = 200;
 
 pub struct Copying {
     session: PeerId,
@@ -105,13 +105,13 @@ pub(crate) fn gather_values(rt: &mut Runtime<impl Host>, id: u64) {
 /// So that a copy's result can be shown beside it.
 pub(crate) fn tell_of_end(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: Option<&Verdict>) {
     let sessions = attempt_state(rt, ticket).map(|it| it.copied_by.clone()).unwrap_or_default();
-    let tell = |outcome: &Outcome| hopstep_runtime::view::failures::ending_of(outcome, RESULT_WIDTH);
+    let only = |words: &str| Ending { words: words.into(), pickle: None };
     for session in sessions {
         let ending = match verdict {
-            Some(Verdict::Returned(values)) => values.first().map_or("returned".into(), tell),
-            Some(Verdict::Raised { error, .. }) => tell(error),
-            Some(Verdict::Failed(failure, why)) => tell(&Outcome::Failed(*failure, why.clone())),
-            _ => "was given up".into(),
+            Some(Verdict::Returned(values)) => values.first().map_or(only("returned"), ending_of),
+            Some(Verdict::Raised { error, .. }) => ending_of(error),
+            Some(Verdict::Failed(failure, why)) => ending_of(&Outcome::Failed(*failure, why.clone())),
+            _ => only("was given up"),
         };
         notify(rt, session, Notice::OriginalEnded(rt.executor[&ticket].spec.call.task, ending));
     }

@@ -98,6 +98,15 @@ pub enum CopyFor {
     Rerun(super::StepId),
 }
 
+/// How a call has ended, for the comparison with a copy of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ending {
+    /// As in "returned 3".
+    pub words: String,
+    /// Its result, if that is small.
+    pub pickle: Option<bytes::Bytes>,
+}
+
 /// Over 0, and at most 1. It holds the number's bits, so that it is `Eq`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Share(u64);

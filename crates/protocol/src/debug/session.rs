@@ -251,8 +251,8 @@ pub enum Notice {
     CatchRefused(String),
     /// A running attempt's call, or why it cannot be copied.
     Call(super::CopyFor, Result<Box<crate::survey::FailedCall>, String>),
-    /// How an attempt that a catch has copied has ended, as in "returned 3".
-    OriginalEnded(TaskId, String),
+    /// How an attempt that a catch has copied has ended.
+    OriginalEnded(TaskId, super::Ending),
     /// The sender has code or tasks of this catch's function.
     CatchSeen(u32),
     /// This catch's condition raised, or could not be judged.

@@ -21,7 +21,10 @@ pub mod executor {
     };
 }
 
+#[cfg(feature = "debugger")]
 pub mod failures {
+    pub use hopstep_pickled::changes;
+
     pub use crate::failures::ending_of;
 }
 

@@ -49,16 +49,20 @@ pub fn error_in(outcome: &Outcome) -> Option<Raised> {
     })
 }
 
-/// As in "returned 3".
-pub fn ending_of(outcome: &Outcome, width: usize) -> String {
-    match outcome {
-        Outcome::Value(value) => format!("returned {}", hopstep_pickled::summary(&value.bytes, width)),
+#[cfg(feature = "debugger")]
+pub fn ending_of(outcome: &Outcome) -> hopstep_protocol::debug::Ending {
+    let words = match outcome {
+        Outcome::Value(value) => {
+            format!("returned {}", hopstep_pickled::summary(&value.bytes, ARGUMENTS_WIDTH))
+        }
         Outcome::Raised(error) => {
             let error = hopstep_pickled::raised(&error.bytes).unwrap_or_default();
             format!("raised {}: {}", error.kind, error.message)
         }
         Outcome::Failed(failure, why) => format!("ended with {}: {why}", failure.exception_name()),
-    }
+    };
+    let small = outcome.payload().filter(|it| outcome.is_value() && it.bytes.len() <= MAX_SHOWN_PICKLE_BYTES);
+    hopstep_protocol::debug::Ending { words, pickle: small.map(|it| it.bytes.clone()) }
 }
 
 fn shortened(text: String, limit: usize) -> String {

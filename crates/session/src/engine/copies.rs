@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use hopstep_protocol::debug::{Command, CopyFor, Reason, StepId, Stopped};
+use hopstep_protocol::debug::{Command, CopyFor, Ending, Reason, StepId, Stopped};
 use hopstep_protocol::survey::FailedCall;
 use hopstep_protocol::{JobId, TaskId};
 
@@ -21,8 +21,8 @@ pub(crate) struct Copies {
     ordered: usize,
     /// The reruns that wait for their calls.
     asked: BTreeMap<StepId, Order>,
-    /// How each original has ended, as in "returned 3".
-    endings: BTreeMap<TaskId, String>,
+    /// How each original has ended.
+    endings: BTreeMap<TaskId, Ending>,
 }
 
 struct Running {
@@ -66,7 +66,7 @@ impl Engine {
         let top_of = from.copy.as_ref().filter(|_| from.task == from.job.0);
         let of = top_of.map_or(shown.task, |copy| copy.of);
         if let (Reason::Raised(error), None, None) = (&from.reason, top_of, &from.past) {
-            self.copies.endings.insert(of, format!("raised {error}"));
+            self.copies.endings.insert(of, Ending { words: format!("raised {error}"), pickle: None });
         }
         let copy = Arc::new(Copy { of, function: from.task_function.clone(), is_caught: false });
         let order = Order { copy, call: None, code, step: Some(step) };
@@ -111,11 +111,11 @@ impl Engine {
         }
     }
 
-    pub(crate) fn on_original_ended(&mut self, task: TaskId, ending: String) {
+    pub(crate) fn on_original_ended(&mut self, task: TaskId, ending: Ending) {
         self.copies.endings.insert(task, ending);
     }
 
-    pub(crate) fn ending_of_original(&self, task: TaskId) -> Option<String> {
+    pub(crate) fn ending_of_original(&self, task: TaskId) -> Option<Ending> {
         self.copies.endings.get(&task).cloned()
     }
 

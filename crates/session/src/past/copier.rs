@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
 
-use hopstep_client::replay::{Replay, ending_of, mend};
-use hopstep_protocol::debug::StepId;
+use hopstep_client::replay::{Replay, changes, ending_of, mend};
+use hopstep_protocol::debug::{Ending, StepId};
 use hopstep_protocol::survey::FailedCall;
 use hopstep_protocol::worker::{FromWorker, Reply, Waiting};
 use hopstep_protocol::{Call, Confinement, Failure, JobId, Options, Outcome, Role, TaskId, Tenant, Ticket};
@@ -77,9 +77,11 @@ fn run(shared: &Arc<Shared>, order: &mut Order, launched: &mut Option<JobId>) ->
     let get = |request| FromWorker::Get(Waiting::aside(Ticket::CLIENT, request, job.0.result(0), None));
     let reply = connection.ask(get).map_err(Error::MachineLost)?;
     let Reply::Got(outcomes) = reply else { unreachable!("a get was answered with {reply:?}") };
-    let ending = match outcomes.first() {
-        Some(Outcome::Failed(Failure::Cancelled, _)) => "was ended".into(),
-        outcome => outcome.map(ending_of).unwrap_or_default(),
+    let Ending { words: ending, pickle } = match outcomes.first() {
+        Some(Outcome::Failed(Failure::Cancelled, _)) | None => {
+            Ending { words: "was ended".into(), pickle: None }
+        }
+        Some(outcome) => ending_of(outcome),
     };
     if let Some(at) = ending.find("node ").filter(|_| ending.contains(Confinement::REFUSAL)) {
         return Err(Error::StopRefused(format!(
@@ -87,10 +89,17 @@ fn run(shared: &Arc<Shared>, order: &mut Order, launched: &mut Option<JobId>) ->
             &ending[at..]
         )));
     }
-    let recorded = || Some(Chosen::find(shared, of.result(0)).ok()?.ending());
+    let recorded = || Chosen::find(shared, of.result(0)).ok()?.result(of.result(0)).as_ref().map(ending_of);
     let before = shared.act(|state| state.engine.ending_of_original(*of)).or_else(recorded);
-    let before = before.unwrap_or_else(|| "has no result yet".into());
-    Ok(format!("the copy of {function} {ending}; the original (task {of}) {before}"))
+    let before = before.unwrap_or_else(|| Ending { words: "has no result yet".into(), pickle: None });
+    // An object is shown only by its type, and a long value by its start.
+    let hidden = before.pickle.zip(pickle).filter(|_| ending.contains('<') || ending.contains("..."));
+    let changes = match hidden.and_then(|(old, new)| changes(&old, &new)) {
+        Some(changes) if changes.is_empty() => ". They are equal".into(),
+        Some(changes) => format!(". In the copy's, {}", changes.join("; ")),
+        None => String::new(),
+    };
+    Ok(format!("the copy of {function} {ending}; the original (task {of}) {}{changes}", before.words))
 }
 
 /// The values of refs inside its arguments come from the records of the tasks that made them.

@@ -255,11 +255,6 @@ impl Chosen {
         outcomes.get(index).or(outcomes.first().filter(|it| !it.is_value())).map(|it| self.whole(id, it))
     }
 
-    /// As in "returned 3".
-    pub fn ending(&self) -> String {
-        self.result(self.tape().row.task.result(0)).as_ref().map_or("returned".into(), ending_of)
-    }
-
     /// A ref's value, if it is large, or the task has read it alone or with all the refs in its arguments.
     pub fn value_read(&self, id: ObjectId) -> Option<Outcome> {
         let tape = self.tape();
@@ -400,7 +395,7 @@ impl Runs<'_> {
         match outcomes.into_iter().next() {
             Some(Outcome::Value(value)) => wire::decode_one(&value.bytes).map_err(|_| unread()),
             Some(error @ Outcome::Raised(_)) => {
-                Err(Error::TaskFinished(format!("its run {}", ending_of(&error))))
+                Err(Error::TaskFinished(format!("its run {}", ending_of(&error).words)))
             }
             Some(Outcome::Failed(Failure::Crashed, why)) => Err(Error::MachineLost(why)),
             Some(Outcome::Failed(_, why)) => Err(Error::TaskFinished(why)),
