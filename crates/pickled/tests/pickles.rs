@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use hopstep_pickled::{MAX_DEPTH, MAX_STEPS, arguments, digest, modules, summary};
+use hopstep_pickled::{MAX_DEPTH, MAX_STEPS, arguments, changes, digest, modules, summary};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -60,6 +60,20 @@ fn plain(pickle: &[u8]) -> [u8; 32] {
 fn the_modules_of_a_pickle_come_once_and_in_order() {
     let pickle = &pickles(5, &["[decimal.Decimal(1), c.deque(), 'sys', c.Counter]"])[0];
     assert_eq!(modules(pickle), ["decimal", "collections"]);
+}
+
+#[test]
+fn changes_name_their_fields_and_show_only_numbers() {
+    let between = |old, new| {
+        let both = pickles(5, &[old, new]);
+        changes(&both[0], &both[1])
+    };
+    let found = between("Leg(Decimal(1), {'a': ['x', 2]})", "Leg(Decimal(2), {'a': ['secret', 2]})").unwrap();
+    assert_eq!(found, [".km is Decimal('2'), and was Decimal('1')", ".lane['a'][0] differs"]);
+    assert_eq!(between("Leg([1])", "Leg([1, 2])").unwrap(), [".km has another size"]);
+    assert_eq!(between("Leg(1)", "Pair(1, None)").unwrap(), ["the value differs"]);
+    assert_eq!(between("Leg(word, word)", "Leg(word, same)"), Some(Vec::new()));
+    assert_eq!(between("ring(1)", "ring(1)"), None);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //!
 //! The kernel holds its system calls (`hopstep_confine`). What it could do through its node is held here.
 
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, Weak};
@@ -17,10 +18,12 @@ use hopstep_protocol::{Call, Confinement, JobId, PeerId, Stream, TaskId};
 use hopstep_tracer::{self as tracer, EffectStop, Verdict};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyPermissionError;
+use pyo3::ffi;
 use pyo3::prelude::*;
 use rustc_hash::FxHashSet;
 
 use super::tape::replay;
+use crate::link::Link;
 use crate::worker::ending::{exit_now, spawn_without_signals};
 use crate::worker::{Attempt, Worker, give_up_if_importing};
 
@@ -58,10 +61,29 @@ pub fn confine(py: Python<'_>, profile: &Profile, node: &str) -> Result<(), Stri
         // Either would keep Python's lock until the command has started.
         let subprocess = py.import("subprocess")?;
         ["_USE_VFORK", "_USE_POSIX_SPAWN"].iter().try_for_each(|name| subprocess.setattr(*name, false))?;
+        // SAFETY: Python's lock is held, and the hook lives for good.
+        unsafe { crate::files::PySys_AddAuditHook(audit, std::ptr::null_mut()) };
         let effects = hopstep_confine::confine(profile.client, run)?;
         Ok(spawn_without_signals(move || effects.into_iter().for_each(take_effect))?)
     };
     confine().map_err(|why| format!("node {node} {}: {}", Confinement::REFUSAL, why.value(py)))
+}
+
+/// `os.posix_spawn` keeps Python's lock until its command has started, so it is judged before that.
+unsafe extern "C" fn audit(event: *const c_char, args: *mut ffi::PyObject, _: *mut c_void) -> c_int {
+    // SAFETY: CPython passes a C string.
+    if unsafe { CStr::from_ptr(event) } != c"os.posix_spawn" || Link::current().is_none_or(|it| !it.is_open())
+    {
+        return 0;
+    }
+    let judge = |py: Python<'_>| {
+        // SAFETY: CPython passes a tuple.
+        let words = unsafe { Bound::from_borrowed_ptr(py, args) }.get_item(1)?;
+        let decode = py.import("os")?.getattr("fsdecode")?;
+        let words: PyResult<Vec<_>> = words.try_iter()?.map(|it| decode.call1((it?,))?.extract()).collect();
+        require(py, &hopstep_confine::to_run(&words?))
+    };
+    Python::attach(|py| judge(py).map_err(|error| error.restore(py)).map_or(-1, |()| 0))
 }
 
 /// Whether this worker keeps the message from its node. A fork server would repeat its imports, unconfined.
@@ -113,7 +135,9 @@ fn take_effect(effect: Effect) {
 
 /// For a call that has no stop of its own.
 fn tell_of_refusal(what: &str, why: &str) {
-    let attempt = CONFINED.get().and_then(|it| it.task.lock().0.upgrade());
+    static LAST: Mutex<String> = Mutex::new(String::new());
+    let is_news = std::mem::replace(&mut *LAST.lock(), what.into()) != what;
+    let attempt = CONFINED.get().filter(|_| is_news).and_then(|it| it.task.lock().0.upgrade());
     if let Some((worker, attempt)) = Worker::get().zip(attempt) {
         let text = format!("hopstep: a call that would {what} has failed with no stop, as {why}\n");
         worker.post(&FromWorker::Output { by: attempt.ticket, stream: Stream::Stderr, text });
@@ -172,12 +196,17 @@ fn judge(what: &str, thread: i32, has_had_lock: &AtomicBool) -> bool {
 /// For an effect that goes through the node. A run from a tape sends none.
 #[cold]
 fn ask(py: Python<'_>, what: &str) -> PyResult<()> {
+    if replay::get().is_some() { Ok(()) } else { require(py, what) }
+}
+
+/// Raises unless the calling thread's effect is allowed.
+fn require(py: Python<'_>, what: &str) -> PyResult<()> {
     let thread = rustix::thread::gettid().as_raw_pid();
-    if replay::get().is_some() || py.detach(|| judge(what, thread, &AtomicBool::new(true))) {
+    if py.detach(|| judge(what, thread, &AtomicBool::new(true))) {
         return Ok(());
     }
     py.check_signals()?;
-    Err(PyPermissionError::new_err(format!("a copy may not {what}")))
+    Err(PyPermissionError::new_err(format!("it has not been allowed to {what}")))
 }
 
 impl Confined {
