@@ -32,7 +32,7 @@ Namespaces would still have needed a filter, for sockets, commands and databases
 
 - **The supervisor is a thread of the worker.** It is an ancestor of each command, which Yama asks for, and it dies with its worker. It has its own table of descriptors: closing a file there would otherwise drop the worker's POSIX locks on it, and SQLite's with them.
 - **A layer's state is all on disk,** so the workers of several nodes on one machine share it with no protocol.
-- **An effect is a pause from outside.** The thread is blocked in its call, and the tracer could already show such a thread as paused. So C libraries stop as Python does, and no audit hook names any function. The cost is a call that keeps Python's lock: it fails after 3 s. `subprocess` is told not to use `vfork`, which does that on early 3.11.
+- **An effect is a pause from outside.** The thread is blocked in its call, and the tracer could already show such a thread as paused. So C libraries stop as Python does, with no list of functions. The cost is a call that keeps Python's lock: it fails after 3 s. `subprocess` is told not to use `vfork`, which does that on early 3.11. `os.posix_spawn` always does, so an audit hook judges it beforehand.
 - **`allow` steps as `next` does.** If it resumed, it would have no stop to give when the task then ends.
 - **A command's key is its whole line,** or allowing one `sh -c` would allow all. What it runs in turn needs no stop, as it is still confined.
 - **A log that is only appended to is not copied** until it is read. An import's `FileHandler` would otherwise copy gigabytes.
@@ -40,8 +40,11 @@ Namespaces would still have needed a filter, for sockets, commands and databases
 
 ## Wrong guesses
 
-- Confined workers first came only from the plain fork server, for fear of what a preloaded library has open. A copy that used pandas and pyarrow then took 2.4 s, and a test that opens two records with pandas 8.5 s. A fork server already refuses a library that leaves a thread or a file open, so confined workers now use the servers that production has made.
+- Confined workers first came only from the plain fork server, for fear of what a preloaded library has open. A copy that used pandas and pyarrow then took 2.4 s, and a test that opens two records with pandas 8.5 s. A fork server already refuses a library that leaves a thread or a file open, so confined workers now use the servers that production has made. A rerun of a task that uses pandas then came to its first stop in 0.05 s (two runs, a development build).
 - A call that keeps Python's lock was to stop just after its refusal. The task often ended first, with no word. The refusal is now always a `log` event.
+- A refused command stopped again at once, as `subprocess` tries the next folder on `PATH`. A step's refusal now holds for the same effect until that step lands.
+- `get_actor` found nothing in a copy, whose client is another. A copy now has its original's namespace.
+- A rerun said `<Quote object>` of both results, as nothing that a `repr` may hide is shown. The two pickles are now compared field by field, and only numbers are shown.
 - A step off the end of a copy failed with "the first reader is a client", ahead of the result. It now fails with the result.
 
 **Tests.** `tests/debugger/test_copies.py` runs one function of some thirty file operations in a copy and for real, and compares all that each saw.
