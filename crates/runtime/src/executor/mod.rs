@@ -51,8 +51,8 @@ pub use self::paused_memory::is_over_pause_budget;
 pub use self::relief::on_spilled;
 pub use self::running::{attempts_on, begin_wait, end_wait, leave_worker, note_started, on_worker_exit};
 pub use self::slots::{
-    busy_in_production, enqueue, fill_slots, has_light_client, is_stocked, is_ticking, take_offers_back,
-    tick, unschedule,
+    busy_in_production, enqueue, fill_slots, has_light_client, is_stocked, is_ticking, most_busy,
+    take_offers_back, tick, unschedule,
 };
 pub use self::stalls::{note_poll, take_holds_up};
 pub use self::start_ups::{report_start_up, take_starting_up};

@@ -269,10 +269,14 @@ impl SlotUse {
     }
 }
 
+/// Tasks that ask for little or no CPU get only so many processes.
+pub fn most_busy(slots: u32) -> u32 {
+    4 * slots + 12
+}
+
 fn has_slot(rt: &Runtime<impl Host>, usage: &SlotUse, milli_cpus: u32) -> bool {
     let fits = usage.milli_cpus + u64::from(milli_cpus) <= u64::from(rt.slots) * 1000;
-    // Tasks that ask for little or no CPU get only so many processes.
-    usage.busy == 0 || (fits || milli_cpus == 0) && usage.busy < 4 * rt.slots + 12
+    usage.busy == 0 || (fits || milli_cpus == 0) && usage.busy < most_busy(rt.slots)
 }
 
 /// Whether a lane may start a task though no slot is free. If its tasks or the others are short, the kernel shares

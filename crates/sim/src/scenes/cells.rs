@@ -1,16 +1,18 @@
-//! A keeper and the clients that ask it, with no load. `traffic` has the cells that grow and move.
+//! A keeper and the clients that ask it, and what members report. `traffic` has them all together.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use hopstep_protocol::peer::Message;
 use hopstep_protocol::peer::cells::{Cell, CellLoad, CellMessage, CellUse, Service};
-use hopstep_protocol::{Member, PeerId};
-use hopstep_runtime::{Runtime, Settings};
+use hopstep_protocol::peer::{Leeway, Message, Run};
+use hopstep_protocol::worker::{FromWorker, Readiness};
+use hopstep_protocol::{JobId, Member, Mint, Options, PeerId, Spec, WorkerId};
+use hopstep_runtime::{MemoryUse, Runtime, Settings};
 
 use super::bounces::{launch, nodes_of, placements};
-use super::{CLIENT, NODE, SECOND, the_node};
+use super::executor::Scene;
+use super::{CLIENT, NODE, SECOND, call, the_node};
 use crate::host::SimHost;
 
 const NODES: u64 = 90;
@@ -193,4 +195,37 @@ fn a_joiner_gets_no_task_until_it_is_warm() {
     let done = hopstep_protocol::peer::warming::WarmingMessage::Done(CLIENT.0);
     client.on_message(joiner, Message::Warming(done.into()));
     assert_eq!(nodes_of(&placements(&mut client)), [joiner].into());
+}
+
+/// What a member of one slot last tells the keeper, after it has had 20 such tasks for three seconds.
+fn load_of(change: impl Fn(&mut Options)) -> CellLoad {
+    let (mut scene, mut mint) = (Scene::new(), Mint::new(CLIENT, WorkerId::CLIENT));
+    for number in (0..10).filter(|it| *it != NODE.0) {
+        scene.node.on_member(&Member { name: number.to_string(), peer: PeerId::node(number), ..the_node() });
+    }
+    scene.node.on_memory(MemoryUse { limit: 1, used: 0, left: 1, workers: Vec::new() });
+    for task in std::iter::repeat_with(|| mint.task(1)).take(20) {
+        let mut call = call(task);
+        change(&mut call.options);
+        let spec = Spec { call, job: JobId(task), depth: 0, callers: 0, lineage: Default::default() }.into();
+        let (sharing, haste, deps, loans, marker) = Default::default();
+        let run = Run { spec, attempt: 1, sharing, leeway: Leeway::None, haste, deps, loans, marker };
+        scene.node.on_message(CLIENT, Message::Run(run));
+    }
+    scene.node.settle();
+    for worker in Vec::from_iter(scene.node.host.workers.keys().copied()) {
+        scene.worker_says(worker, FromWorker::Readiness(Readiness::Ready));
+    }
+    (1..=70).for_each(|step| scene.pass(step * SECOND / 20));
+    let mut loads = scene.node.host.sent.iter().filter_map(|(_, message)| match message {
+        Message::Cells(it) if let CellMessage::Report(uses) = &**it => Some(uses.first()?.load),
+        _ => None,
+    });
+    loads.next_back().expect("it reports")
+}
+
+#[test]
+fn tasks_that_fill_no_slot_still_fill_a_cell() {
+    assert!(load_of(|options| options.milli_cpus = 0).used > 900);
+    assert!(load_of(|options| options.change_process(|process| process.memory = 1)).is_behind);
 }

@@ -342,7 +342,10 @@ impl Cluster {
 
     fn send(&mut self, from: PeerId, to: PeerId, message: Message) {
         let Some(receiver) = self.peers.get(&to) else {
-            return if to.is_guest() { () } else { self.doubt(from, to) };
+            if !to.is_guest() {
+                self.doubt(from, to);
+            }
+            return;
         };
         let (zone, mut in_until) = (receiver.index % ZONES, receiver.in_until);
         let Some(sender) = self.peers.get_mut(&from) else { return };

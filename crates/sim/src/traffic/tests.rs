@@ -1,4 +1,4 @@
-//! The limits on times are about half as much again as was measured. `hopstep-sim traffic` takes the same words.
+//! The limits on times leave room for chance, as any change to the runtime draws other jobs. `hopstep-sim traffic` takes the same words.
 
 use clap::Parser;
 

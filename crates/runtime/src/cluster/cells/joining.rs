@@ -6,7 +6,8 @@ use hopstep_protocol::peer::cells::Cell;
 use hopstep_protocol::{ObjectId, PeerId, Spec, TaskId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::agent::DebugTask;
+use crate::agent::{DebugTask, Records};
+use crate::owner::Owned;
 use crate::warming::{self, Warming};
 use crate::{Host, Runtime};
 
@@ -75,22 +76,32 @@ fn is_typical(spec: &Spec) -> bool {
     options.node.is_none() && options.actor().is_none() && options.process().resources.is_empty()
 }
 
-/// Asks the joiners that this owner may turn to. They get ready for a task like this one, or else like any that is here.
-pub(super) fn warm_joiners(rt: &mut Runtime<impl Host>, client: u64, task: Option<TaskId>) {
-    let reach = super::reach(rt);
-    let is_due = |(place, _): &(usize, PeerId)| *place < reach;
-    if rt.cells.views.get(&client).is_none_or(|view| !view.joiners.unasked.last().is_some_and(is_due)) {
-        return;
+fn has_joiner_to_ask(rt: &Runtime<impl Host>, client: u64) -> bool {
+    let next = rt.cells.views.get(&client).and_then(|view| view.joiners.unasked.last());
+    next.is_some_and(|(place, _)| *place < super::reach(rt))
+}
+
+fn is_example<A: Records>(owned: &Owned<A>, client: u64) -> bool {
+    owned.spec.call.options.tenant.client == client && is_typical(&owned.spec) && !owned.debug.is_touched()
+}
+
+/// As `warm_joiners`, with any task that is here. A batch may have been placed before its cell grew.
+pub(super) fn warm_joiners_for_any(rt: &mut Runtime<impl Host>, client: u64) {
+    if has_joiner_to_ask(rt, client)
+        && let Some((&task, _)) = rt.owner.iter().take(MOST_VISITED).find(|(_, it)| is_example(it, client))
+    {
+        warm_joiners(rt, client, task);
     }
-    let mut owned =
-        task.and_then(|it| rt.owner.get(&it)).into_iter().chain(rt.owner.values().take(MOST_VISITED));
-    let like = owned.find(|it| {
-        it.spec.call.options.tenant.client == client && is_typical(&it.spec) && !it.debug.is_touched()
-    });
-    let Some((like, runs_it)) = like.map(|it| (it.spec.clone(), it.peer())) else { return };
+}
+
+/// Has the joiners that this owner may turn to get ready for tasks like this one.
+pub(super) fn warm_joiners(rt: &mut Runtime<impl Host>, client: u64, task: TaskId) {
+    let owned = rt.owner.get(&task).filter(|it| has_joiner_to_ask(rt, client) && is_example(it, client));
+    let Some((like, runs_it)) = owned.map(|it| (it.spec.clone(), it.peer())) else { return };
+    let reach = super::reach(rt);
     let teacher = runs_it.or(super::near(rt, client).first().copied());
     while let Some(joiners) = rt.cells.views.get_mut(&client).map(|view| &mut view.joiners)
-        && let Some((_, node)) = joiners.unasked.pop_if(|it| is_due(it))
+        && let Some((_, node)) = joiners.unasked.pop_if(|(place, _)| *place < reach)
     {
         joiners.asked.insert(node);
         warming::ask(rt, node, &like, teacher);

@@ -322,6 +322,8 @@ fn entitlements(rt: &Runtime<impl Host>) -> Vec<(u64, Entitlement)> {
 /// The claims that the keeper has are the other cells'.
 fn redraw_one(rt: &mut Runtime<impl Host>, plan: &mut Plan, entitled: Entitlement) {
     let (now, demand) = (rt.now, plan.demand(&rt.peers));
+    // A cell of the whole cluster is not owed the nodes that come back.
+    plan.size = plan.size.min(rt.cells.open.len().max(plan.seats.len())).max(LEAST);
     // Members that were lost still count, as they are about to be replaced.
     let per_node = demand.slots / plan.seats.len().max(1) as f32;
     let demand = Demand { slots: demand.slots.max(per_node * plan.size as f32), ..demand };

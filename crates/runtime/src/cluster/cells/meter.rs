@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::view;
 use crate::cluster::{load, waiting};
-use crate::{Host, Runtime, warming};
+use crate::{Host, Runtime, executor, warming};
 
 pub(super) const SAMPLE_EVERY: Duration = Duration::from_millis(100);
 /// Those of one second.
@@ -65,10 +65,13 @@ struct Sample {
 
 pub(super) fn sample(rt: &mut Runtime<impl Host>) {
     let (mut samples, mut in_all) = (FxHashMap::<u64, Sample>::default(), 0);
+    let size_of =
+        |milli_cpus: u32| milli_cpus.clamp(1000 * rt.slots / executor::most_busy(rt.slots), 1000 * rt.slots);
     for worker in rt.lanes.busy().iter().map(|id| &rt.workers[id]) {
         let sample = samples.entry(worker.profile.client).or_default();
         if worker.readiness == Readiness::Ready {
-            (sample.used, in_all) = (sample.used + worker.milli_cpus, in_all + worker.milli_cpus);
+            (sample.used, in_all) =
+                (sample.used + size_of(worker.milli_cpus), in_all + size_of(worker.milli_cpus));
             (sample.ready, sample.turns) =
                 (sample.ready + 1, sample.turns + load::likely_turn(worker, rt.now));
         } else {
@@ -78,16 +81,21 @@ pub(super) fn sample(rt: &mut Runtime<impl Host>) {
     for (client, _, queue) in rt.lanes.client_queues() {
         samples.entry(client).or_default().has_queue = !queue.is_empty();
     }
+    // Jobs that mostly wait fill no slot, but a node has only so many under way.
+    rt.executor
+        .deferred_by_client()
+        .for_each(|(client, _)| samples.entry(client).or_default().has_queue = true);
     for (.., shape) in waiting::movable(rt, SAMPLE_EVERY) {
         let sample = samples.entry(shape.client).or_default();
-        sample.waiting = sample.waiting.saturating_add(shape.milli_cpus);
+        sample.waiting = sample.waiting.saturating_add(size_of(shape.milli_cpus));
     }
     samples.keys().for_each(|client| view::note_use(rt, *client, None));
     // More tasks than slots share the cores.
     let scale = (rt.slots as f32 * 1000.0 / in_all as f32).min(1.0);
     for client in Vec::from_iter(rt.cells.views.keys().copied()) {
         let sample = samples.get(&client).copied().unwrap_or_default();
-        let is_cold = sample.is_importing && sample.ready == 0 || warming::is_under_way(rt, client);
+        // Tasks that each have a large argument of their own keep values arriving all the time.
+        let is_cold = sample.ready == 0 && (sample.is_importing || warming::is_under_way(rt, client));
         let sample = Sample { used: (sample.used as f32 * scale) as u32, ..sample };
         rt.cells.views.entry(client).and_modify(|view| view.meter.note(sample, is_cold));
     }

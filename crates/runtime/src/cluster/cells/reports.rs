@@ -84,7 +84,7 @@ pub fn look(rt: &mut Runtime<impl Host>) {
     }
     for client in Vec::from_iter(rt.cells.views.keys().copied()) {
         view::update(rt, client);
-        joining::warm_joiners(rt, client, None);
+        joining::warm_joiners_for_any(rt, client);
     }
     let (cells, now) = (&mut rt.cells, rt.now);
     let is_large = cells.is_large();

@@ -52,7 +52,7 @@ pub(super) fn prepare(rt: &mut Runtime<impl Host>, client: u64, task: Option<Tas
     }
     note_use(rt, client, task);
     update(rt, client);
-    joining::warm_joiners(rt, client, task);
+    task.into_iter().for_each(|task| joining::warm_joiners(rt, client, task));
     !rt.cells.views[&client].order.is_empty()
 }
 
@@ -79,7 +79,7 @@ pub(super) fn take_cell(rt: &mut Runtime<impl Host>, cell: Arc<Cell>) {
     (view.service, view.heard_at, view.is_fresh, view.cell) = (cell.service, rt.now, false, Some(cell));
     reports::note_new_cell(rt);
     update(rt, client);
-    joining::warm_joiners(rt, client, None);
+    joining::warm_joiners_for_any(rt, client);
 }
 
 /// Works out the members that can take a task, and frees the tasks that have waited for those.
