@@ -30,6 +30,7 @@ async fn a_malformed_batch_or_request_harms_only_its_sender() {
     port.bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let address = port.local_addr().unwrap().to_string();
     let node = Node::open(Config {
+        never_votes: false,
         zone: Default::default(),
         resources: Default::default(),
         name: "n0".into(),
