@@ -20,6 +20,12 @@ const MOST_BYTES: usize = 4 << 20;
 const QUEUE_FOR: Duration = Duration::from_millis(10);
 /// A link that has carried no piece for this long is measured anew.
 const KEPT_FOR: Duration = Duration::from_secs(2);
+/// A channel changes its path only while little is on its way. So a client lets its own run dry after this long, and ever
+/// more rarely from then, or a copy that began before the node's shortcut was open would all pass the gateway.
+const FIRST_LULL: Duration = Duration::from_millis(500);
+const LULL_BYTES: usize = 8 << 10;
+/// Other messages may keep it from running dry.
+const LONGEST_LULL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Paces(FxHashMap<PeerId, Pace>);
@@ -30,15 +36,24 @@ struct Pace {
     /// When the piece that is being timed was sent, and how much has followed it.
     timed: Option<(Duration, usize)>,
     used_at: Duration,
+    /// When the next lull begins, and how long after the last.
+    lull: Option<(Duration, Duration)>,
 }
 
 impl Pace {
-    fn new(now: Duration) -> Self {
-        Self { window: LEAST_BYTES, quickest: KEPT_FOR, timed: None, used_at: now }
+    fn new(now: Duration, has_lulls: bool) -> Self {
+        let lull = has_lulls.then_some((now + FIRST_LULL, FIRST_LULL));
+        Self { window: LEAST_BYTES, quickest: KEPT_FOR, timed: None, used_at: now, lull }
     }
 
     fn takes_piece(&mut self, backlog: usize, now: Duration) -> bool {
         self.note_backlog(backlog, now);
+        if let Some((from, gap)) = self.lull.filter(|(from, _)| now >= *from) {
+            if backlog >= LULL_BYTES && now < from + LONGEST_LULL {
+                return false;
+            }
+            self.lull = Some((now + 4 * gap, 4 * gap));
+        }
         let has_room = backlog < self.window;
         if has_room {
             self.timed =
@@ -65,7 +80,7 @@ pub fn takes_piece(rt: &mut Runtime<impl Host>, to: PeerId) -> bool {
     if paces.get(&to).is_none_or(|pace| now >= pace.used_at + KEPT_FOR) {
         paces.retain(|_, pace| now < pace.used_at + KEPT_FOR);
     }
-    paces.entry(to).or_insert_with(|| Pace::new(now)).takes_piece(backlog, now)
+    paces.entry(to).or_insert_with(|| Pace::new(now, rt.me.is_guest())).takes_piece(backlog, now)
 }
 
 #[cfg(test)]
@@ -74,7 +89,7 @@ mod tests {
 
     /// The share of a link that is used over five seconds, and the most that waits for it.
     fn use_of(bytes_per_ms: usize, round_trip_ms: usize) -> (f64, usize) {
-        let (mut pace, mut sent, mut most, mut carried) = (Pace::new(Duration::ZERO), 0, 0, vec![0]);
+        let (mut pace, mut sent, mut most, mut carried) = (Pace::new(Duration::ZERO, false), 0, 0, vec![0]);
         for ms in 0..5000 {
             let acknowledged = carried[carried.len().saturating_sub(round_trip_ms)];
             while pace.takes_piece(sent - acknowledged, Duration::from_millis(ms as u64)) {
@@ -84,6 +99,15 @@ mod tests {
             carried.push(sent.min(carried[ms] + bytes_per_ms));
         }
         (carried[5000] as f64 / (5000 * bytes_per_ms) as f64, most)
+    }
+
+    #[test]
+    fn a_client_lets_its_channel_run_dry_now_and_then() {
+        let mut pace = Pace::new(Duration::ZERO, true);
+        let is_lull = |tenth: &u32| {
+            !pace.takes_piece(PIECE_BYTES * usize::from(*tenth % 10 != 9), *tenth * FIRST_LULL / 5)
+        };
+        assert_eq!(Vec::from_iter((0..100).filter(is_lull)), [5, 6, 7, 8]);
     }
 
     #[test]
