@@ -97,6 +97,23 @@ fn a_client_that_seldom_launches_returns_to_its_node_unless_that_is_busy() {
 }
 
 #[test]
+fn a_light_client_keeps_to_its_node_when_a_few_jobs_bunch_and_a_busy_one_does_not() {
+    let (mut client, mut mint) = (client_of(5), Mint::new(CLIENT, WorkerId::CLIENT));
+    let mut nodes = Vec::new();
+    for millis in [0, 10_000, 10_300, 10_600].into_iter().chain((10_700..11_000).step_by(20)) {
+        client.set_time(Duration::from_millis(millis));
+        let launch = Launch { by: Ticket::CLIENT, call: call(mint.task(1)), debug: None };
+        client.on_worker(WorkerId::CLIENT, FromWorker::Launch(launch));
+        let node = super::bounces::placements(&mut client)[0].0;
+        nodes.push(node);
+        let received = nodes.iter().filter(|it| **it == node).count() as u32;
+        client.on_message(node, Message::Load(Load { received, ..Load::default() }, Stamp::default()));
+    }
+    assert_eq!(nodes[..4], [nodes[0]; 4]);
+    assert!(nodes[4..].iter().any(|node| *node != nodes[0]));
+}
+
+#[test]
 fn the_first_tasks_of_many_clients_go_to_all_nodes_alike() {
     let mut counts = [0; 3];
     for number in 1..=600u64 {
