@@ -10,6 +10,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use hopstep_net::{Event, Net};
 use hopstep_protocol::ObjectId;
+use hopstep_protocol::copies::CopyMessage;
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::timing::GRACE;
 use hopstep_protocol::worker::{FromWorker, RequestId, ToWorker};
@@ -40,6 +41,8 @@ struct ClientHost {
     born: Instant,
 }
 
+/// A value of this size is worth a shortcut too, as other clients share the gateway's link.
+const BYTES_PER_SHORTCUT: u64 = 4 << 20;
 /// Past this, large values that a client holds go to its temporary folder.
 const VALUE_BUDGET_BYTES: u64 = 1 << 30;
 
@@ -56,6 +59,10 @@ impl Host for ClientHost {
             if *sent == 0 {
                 self.net.open_shortcut(to);
             }
+        } else if let Message::Copies(copy) = &message
+            && matches!(**copy, CopyMessage::Piece { offset: 0, total: BYTES_PER_SHORTCUT.., .. })
+        {
+            self.net.open_shortcut(to);
         }
         self.net.queue(to, &message);
     }
