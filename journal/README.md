@@ -1155,6 +1155,12 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1220 [Five hundred machines](1220-five-hundred-machines.md)
 - 1223 [Figures of 0.4.0 at scale](1223-figures-of-0.4.0-at-scale.md)
 - 1232 [Thirty minutes under faults](1232-a-soak.md)
+- 2640 [A node gets warm before it takes a client's tasks](2640-a-node-joins-warm.md)
+- 2641 [A value comes once, and holds up no other client](2641-a-value-comes-once.md)
+- 2642 [A bound on the tasks that wait](2642-a-bound-on-waiting-tasks.md)
+- 2643 [Fork servers outlive an eviction](2643-fork-servers-outlive-an-eviction.md)
+- 2644 [Libraries are imported ahead of a step](2644-libraries-ahead-of-a-step.md)
+- 2645 [Why light clients kept forking](2645-light-clients-forks.md)
 
 ### The simulation and fuzzing
 
