@@ -4,6 +4,7 @@ pub(crate) mod catch;
 pub(crate) mod copying;
 pub(crate) mod examinations;
 pub(crate) mod leave;
+pub(crate) mod limits;
 pub(crate) mod recall;
 pub(crate) mod reservations;
 pub(crate) mod slow;
@@ -100,8 +101,8 @@ pub(crate) fn mark_running_task(
 pub(crate) fn on_inherited(rt: &mut Runtime<impl Host>, source: TaskId, objects: &[ObjectId]) {
     credit::time_returned_refs(rt, source, objects);
     let Some(source) = rt.owner.get(&source) else { return };
-    let Some(Marker { route, passive, lineage, .. }) = source.debug.marker().cloned() else { return };
-    let (job, marker) = (source.spec.job, Marker { passive, lineage, ..Marker::new(route) });
+    let Some(Marker { route, passive, lineage, is_own, .. }) = source.debug.marker().cloned() else { return };
+    let (job, marker) = (source.spec.job, Marker { passive, lineage, is_own, ..Marker::new(route) });
     let is_missed = |owned: &Owned| {
         owned.is_inherited() && owned.spec.job == job && reach(owned.debug.marker()) < reach(Some(&marker))
     };

@@ -7,7 +7,7 @@ use hopstep_runtime::view::requests;
 
 use crate::actors::{self, release, sharing};
 use crate::adoption::{copies, launches, lent, newcomers, orphans, renaming, retries, twin_jobs};
-use crate::attach::{catch, copying, examinations, leave, recall, reservations, slow};
+use crate::attach::{catch, copying, examinations, leave, limits, recall, reservations, slow};
 use crate::credit::jobs::Submission;
 use crate::holds::{parentless, reports, showing, unheard};
 use crate::marking::{preforks, warm_nodes};
@@ -57,6 +57,7 @@ fn on_command(rt: &mut Runtime<impl Host>, session: PeerId, command: Command) {
         Command::Attach { job, passive } => reservations::attach(rt, session, job, passive),
         Command::Confirm { job, is_wanted } => reservations::confirm_attach(rt, session, job, is_wanted),
         Command::Leave(job) => leave::leave_job(rt, session, job),
+        Command::HoldSpent(job, spent) => limits::take_spent(rt, session, job, spent),
         Command::Sweep { id, jobs } => parentless::sweep(rt, session, id, jobs),
         Command::PollStep { step, followed } => {
             needs::report_needs(rt, session, step, &followed);
@@ -95,7 +96,9 @@ fn on_agent_message(rt: &mut Runtime<impl Host>, from: PeerId, message: AgentMes
         AgentMessage::MayLand(task) => reports::expect_landing(rt, from, task),
         AgentMessage::Pace { object, pace, lag } => holds::hear_pace(rt, from, object, pace, lag),
         AgentMessage::AskPace(object) => holds::answer_pace(rt, from, object),
-        AgentMessage::Ended(_) | AgentMessage::Released(_) if from.is_guest() => {}
+        AgentMessage::Ended(_) | AgentMessage::Released(_) | AgentMessage::Detach { .. }
+            if from.is_guest() => {}
+        AgentMessage::Detach { session, job } => limits::take_detach(rt, session, job),
         AgentMessage::Ended(session) => leases::take_end(rt, session),
         AgentMessage::Released(session) => leases::take_release(rt, session),
         AgentMessage::Unanswered(session) => catch::suspend_catches(rt, session),
@@ -241,6 +244,7 @@ pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
         Alarm::Catches(session) => catch::drop_catches(rt, session),
         Alarm::Copying(id) => copying::gather_values(rt, id),
         Alarm::Untaken(ticket) => catch::give_up_on_taker(rt, ticket),
+        Alarm::Hold(session, job) => limits::expire(rt, session, job),
         Alarm::Slow => slow::scan(rt),
         Alarm::Examination(id) => examinations::ring(rt, id),
         Alarm::Prefork(session) => preforks::top_up_prefork(rt, session),

@@ -76,6 +76,7 @@ pub struct Agent {
     adoptions: adoption::Adoptions,
     dropped: adoption::strays::Dropped,
     catches: Vec<attach::catch::Catching>,
+    limits: attach::limits::Limits,
     suspects: attach::slow::Suspects,
     examinations: attach::examinations::Examinations,
     copying: BTreeMap<u64, attach::copying::Copying>,
@@ -89,6 +90,13 @@ pub struct Agent {
     last_name: adoption::siblings::LastName,
     /// The jobs that were swept for lately, and each one's last sweep.
     sweeps: FxHashMap<JobId, (SessionRoute, SweepTarget, u64)>,
+}
+
+impl Agent {
+    /// Caps how long a job that is not a session's own stays paused here.
+    pub fn set_max_hold(&mut self, limit: Option<std::time::Duration>) {
+        self.limits.max_hold = limit;
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -129,4 +137,6 @@ pub enum Alarm {
     Private(u64),
     Queues,
     Release,
+    /// The session has paused the job for as long as it may.
+    Hold(PeerId, JobId),
 }

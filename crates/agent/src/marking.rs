@@ -77,7 +77,7 @@ pub(crate) fn mark_launch(
     credit::inherit_lag(rt, by, task);
     let LaunchDebug { marking, edits, frames, held, call, wants_snapshot } =
         launch.map(|launch| *launch).unwrap_or_default();
-    let marker = marking.map(|route| Marker { edits, ..Marker::new(route) });
+    let marker = marking.map(|route| Marker { edits, is_own: true, ..Marker::new(route) });
     let mut marker = marker.or_else(|| child_marker(rt, by, frames));
     if let Some((marker, call)) = marker.as_mut().zip(actors::marker_of(rt, call)) {
         marker.callers.clone_from(&call.callers);
@@ -86,7 +86,8 @@ pub(crate) fn mark_launch(
     marker.take_if(|marker| is_for_actor && marker.passive);
     let Some(marker) = marker.filter(|marker| subscriptions::subscribe(rt, marker.route)) else { return };
     if is_for_actor {
-        set_marker(rt, task, actors::without_ancestors(marker, wants_snapshot));
+        let is_own = marker.is_own;
+        set_marker(rt, task, Marker { is_own, ..actors::without_ancestors(marker, wants_snapshot) });
     } else {
         let (spec, turn) = (rt.owner[&task].spec.clone(), rt.owner[&task].debug.turn);
         let fingerprint = siblings::fingerprint(rt, by, &spec.call, turn);
@@ -116,7 +117,7 @@ pub(crate) fn submitted_marker(
     route: SessionRoute,
 ) -> Marker {
     let edits = debug.as_ref().map_or(0, |debug| debug.edits);
-    let fresh = up_to_date(rt, Marker { edits, ..Marker::new(route) });
+    let fresh = up_to_date(rt, Marker { edits, is_own: true, ..Marker::new(route) });
     let Some(parent) = child_marker(rt, *by, Vec::new()).filter(|_| *by != Ticket::CLIENT) else {
         return fresh;
     };
@@ -125,6 +126,7 @@ pub(crate) fn submitted_marker(
     let is_chosen = debug.as_ref().is_some_and(|debug| debug.marking.is_some());
     Marker {
         passive: parent.passive && !is_chosen,
+        is_own: parent.is_own || is_chosen,
         submitters: earlier.iter().cloned().chain([chain]).collect(),
         fingerprint: siblings::fingerprint(rt, *by, call, 0),
         ..fresh
@@ -180,7 +182,8 @@ pub(crate) fn mark_arrival(rt: &mut Runtime<impl Host>, ticket: Ticket, mut mark
     // Its owner may take it to be held.
     let is_retry = rt.executor[&ticket].number > 1 || marker.version > 0;
     change_attempt(rt, ticket, |state| state.unreported = is_retry);
-    if subscriptions::subscribe(rt, marker.route) {
+    let is_detached = rt.agent.limits.is_detached(marker.route.session, rt.executor[&ticket].spec.job);
+    if !is_detached && subscriptions::subscribe(rt, marker.route) {
         strays::hold_if_dropped(rt, marker.route.session, ticket);
         let step = marker.step.take();
         change_attempt(rt, ticket, |state| {
@@ -291,7 +294,7 @@ pub(crate) fn debug_offer(
 pub(crate) fn enlist(rt: &mut Runtime<impl Host>, route: SessionRoute) {
     if rt.me.is_guest() && subscriptions::subscribe(rt, route) {
         change_attempt(rt, Ticket::CLIENT, |state| {
-            (state.marker, state.ordered) = (Some(Marker::new(route)), true)
+            (state.marker, state.ordered) = (Some(Marker { is_own: true, ..Marker::new(route) }), true)
         });
         trace_script(rt, route.session);
     }

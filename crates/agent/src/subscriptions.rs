@@ -51,6 +51,7 @@ pub struct Subscription {
     /// The saved jobs that were submitted here under its marker.
     pub submitted: FxHashSet<JobId>,
     pub fence: Fence,
+    pub accounts: attach::limits::Accounts,
     pub unmarking: Option<crate::marking::unmarking::Unmarking>,
 }
 
@@ -147,6 +148,7 @@ pub(crate) fn configure(rt: &mut Runtime<impl Host>, session: PeerId, config: Co
             launches::review_replay(rt, ticket);
         }
     }
+    attach::limits::review_paused(rt, session);
     start_configured(rt, session);
 }
 

@@ -1,4 +1,6 @@
-//! What a node has besides its slots.
+//! What a node is given besides its slots, by `node` and `up` alike.
+
+use std::time::Duration;
 
 use hopstep_protocol::actors::{GPU, MAX_GPUS, Resources, custom_resources};
 use serde::{Deserialize, Serialize};
@@ -11,6 +13,14 @@ pub struct Equipment {
     /// A node's custom resources, such as '{"licence": 2}'
     #[arg(long, value_name = "JSON", value_parser = |text: &str| parse(text).map(|_| text.to_owned()))]
     resources: Option<String>,
+    /// Detach a production job once a debugger has paused it for this long in all
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    pub max_hold: Option<Duration>,
+}
+
+fn seconds(text: &str) -> Result<Duration, &'static str> {
+    let plain = text.parse().ok().and_then(|it| Duration::try_from_secs_f64(it).ok());
+    plain.or_else(|| humantime::parse_duration(text).ok()).ok_or("give seconds, as in 20 or 0.5")
 }
 
 fn parse(text: &str) -> Result<Resources, String> {
@@ -24,11 +34,16 @@ impl Equipment {
     }
 
     pub fn or(self, earlier: Self) -> Self {
-        Self { gpus: self.gpus.or(earlier.gpus), resources: self.resources.or(earlier.resources) }
+        Self {
+            gpus: self.gpus.or(earlier.gpus),
+            resources: self.resources.or(earlier.resources),
+            max_hold: self.max_hold.or(earlier.max_hold),
+        }
     }
 
     pub fn arguments(&self) -> impl Iterator<Item = String> {
         let gpus = self.gpus.iter().map(|gpus| format!("--gpus={gpus}"));
-        gpus.chain(self.resources.iter().map(|text| format!("--resources={text}")))
+        let hold = self.max_hold.map(|limit| format!("--max-hold={}", humantime::format_duration(limit)));
+        gpus.chain(hold).chain(self.resources.iter().map(|text| format!("--resources={text}")))
     }
 }

@@ -138,6 +138,7 @@ fn configure(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result<Co
         listen: args.listen.or(own).unwrap_or_else(|| DEFAULT_LISTEN.into()),
         advertise,
         found: args.found,
+        max_hold: args.equipment.max_hold,
         never_votes: args.no_vote,
         is_first_start: is_local,
         lists_all: is_local,

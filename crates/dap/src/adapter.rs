@@ -354,6 +354,8 @@ impl Adapter {
             | EventKind::Orphaned
             | EventKind::Relaunched
             | EventKind::PauseLimit
+            | EventKind::HoldExpired
+            | EventKind::HoldsLock
             | EventKind::MachineDraining
             | EventKind::Differs
             | EventKind::Released => "important",

@@ -91,7 +91,7 @@ pub fn into_target(text: &str) -> Target {
     }
 }
 
-/// What follows `catch`: `[COUNT] PLACE [raises | returns | slower=SECONDS] [sample=SHARE] [copy | pause=False] [if CONDITION]`.
+/// What follows `catch`: `[COUNT] PLACE [raises | returns | slower=SECONDS] [sample=SHARE] [hold=SECONDS | copy | pause=False] [if CONDITION]`.
 pub fn catch_spec(text: &str) -> Result<CatchSpec> {
     const USAGE: &str =
         "a catch names a task's function or a line, as in: catch 2 price_route if order['lane'] == 'X'";
@@ -108,12 +108,8 @@ pub fn catch_spec(text: &str) -> Result<CatchSpec> {
             ("returns", _) if word != head.trim() => spec.returns = true,
             (_, Some(("pause", "False" | "false"))) => spec.pause = false,
             (_, Some(("pause", "True" | "true"))) => spec.pause = true,
-            (_, Some(("slower", seconds))) => {
-                let limit = seconds.trim_end_matches('s').parse().ok();
-                let limit = limit.and_then(|it| std::time::Duration::try_from_secs_f64(it).ok());
-                spec.slower =
-                    Some(limit.ok_or_else(|| anyhow::anyhow!("slower takes seconds, as in slower=1.5"))?);
-            }
+            (_, Some(("slower", text))) => spec.slower = Some(seconds("slower", text)?),
+            (_, Some(("hold", text))) => spec.hold = Some(seconds("hold", text)?),
             (_, Some(("sample", share))) => {
                 spec.sample = Share::new(share.parse().unwrap_or(0.0)).map_err(anyhow::Error::msg)?;
             }
@@ -129,6 +125,12 @@ pub fn catch_spec(text: &str) -> Result<CatchSpec> {
         (Ok(count @ 1..), Ok(_)) => Ok(CatchSpec { function: place.into(), count, ..spec }),
         _ => bail!(USAGE),
     }
+}
+
+fn seconds(name: &str, text: &str) -> Result<std::time::Duration> {
+    let limit = text.trim_end_matches('s').parse().ok();
+    let limit = limit.and_then(|it| std::time::Duration::try_from_secs_f64(it).ok());
+    limit.ok_or_else(|| anyhow::anyhow!("{name} takes seconds, as in {name}=1.5"))
 }
 
 /// What `snapshots [NUMBER]` shows: a line for each, or all of one.

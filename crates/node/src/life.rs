@@ -46,6 +46,8 @@ pub struct Config {
     /// Start a new cluster, unless this node or one on its join list has been in one.
     pub found: bool,
     pub never_votes: bool,
+    /// How long a debugger may keep a production job paused here.
+    pub max_hold: Option<Duration>,
     /// These credentials have had no cluster.
     pub is_first_start: bool,
     /// The cluster has no other nodes than this one and those on its join list.
@@ -203,7 +205,11 @@ impl Node {
             print_gates: Default::default(),
             is_machine_full: false,
         };
-        let mut driver = Driver::new(Runtime::new(settings, host), me.name.clone(), events, scrapes, memory);
+        #[cfg_attr(not(feature = "debugger"), expect(unused_mut))]
+        let mut runtime = Runtime::new(settings, host);
+        #[cfg(feature = "debugger")]
+        runtime.agent.set_max_hold(config.max_hold);
+        let mut driver = Driver::new(runtime, me.name.clone(), events, scrapes, memory);
         (driver.on_member, driver.revoked) = (on_member, revoked);
         if !known.iter().any(|event| matches!(event, control::Event::Revoked(_))) {
             driver.on_revoked(Vec::new());

@@ -38,6 +38,8 @@ async fn a_malformed_batch_or_request_harms_only_its_sender() {
         advertise: None,
         join: Vec::new(),
         found: true,
+        max_hold: None,
+        never_votes: false,
         is_first_start: true,
         config_dir: None,
         cluster_file: None,

@@ -184,6 +184,8 @@ pub struct CatchSpec {
     pub pause: bool,
     /// A match runs on, and the session gets a copy of its call.
     pub copy: bool,
+    /// A job that it pauses is detached after this much of pauses in all.
+    pub hold: Option<Duration>,
     pub sample: Share,
     pub count: u32,
     pub lasts: Duration,
@@ -199,6 +201,7 @@ impl CatchSpec {
             slower: None,
             pause: true,
             copy: false,
+            hold: None,
             sample: Share::ALL,
             count: 1,
             lasts: CATCH_LASTS,
@@ -223,6 +226,9 @@ impl CatchSpec {
             }
         };
         let (condition, keeps) = (self.condition.clone(), (!self.pause || self.copy).then_some(self.count));
+        if self.hold == Some(Duration::ZERO) {
+            return Err(Error::Invalid("hold is over 0 seconds: pause=False and copy stop nothing".into()));
+        }
         if self.copy && !self.pause {
             return Err(Error::Invalid("a catch has only one of copy and pause=False".into()));
         }

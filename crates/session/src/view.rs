@@ -93,6 +93,10 @@ pub enum EventKind {
     Released,
     /// A paused task has run on, as others' calls of an actor were behind it.
     SharedActor,
+    /// A production job has been paused for as long as it may, and is detached.
+    HoldExpired,
+    /// A stop's process has a lock on a file, or a connection on which a transaction may be open.
+    HoldsLock,
 }
 
 impl EventKind {
@@ -123,6 +127,8 @@ impl EventKind {
             Self::RunEnded => "run_ended",
             Self::Released => "released",
             Self::SharedActor => "shared_actor",
+            Self::HoldExpired => "hold_expired",
+            Self::HoldsLock => "holds_lock",
         }
     }
 }

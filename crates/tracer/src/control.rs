@@ -50,6 +50,7 @@ fn act(py: Python<'_>, message: ToTracer) -> PyResult<()> {
             breakpoints::bind_running(py)?;
         }
         ToTracer::End { session } => state::with(|state| state.end_session(session)),
+        ToTracer::Untrace(ticket) => state::with(|state| state.untrace(ticket)),
         ToTracer::Move { stop, motion, step } => motion::depart(py, stop, motion, step)
             .unwrap_or_else(|error| fail(stop.ticket, step, StepError::Invalid, exception(py, &error))),
         ToTracer::Armed { step, success } => state::with(|state| state.armed(step, success)),

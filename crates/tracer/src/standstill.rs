@@ -3,12 +3,12 @@
 //! Nobody has chosen that place. So a copy that has begun goes on for as long as it may hold what others need.
 //! It is then *restless*, as it is while other threads or subprocesses may be doing its work, and the session shows no stop beside it.
 
-use std::fs;
-use std::os::fd::RawFd;
+mod locks;
+
 use std::time::Duration;
 
 use hopstep_protocol::Ticket;
-use hopstep_protocol::debug::FromTracer;
+use hopstep_protocol::debug::{FromTracer, Remark, StopId};
 use pyo3::prelude::*;
 
 use crate::host::send;
@@ -92,21 +92,16 @@ fn has_subprocess() -> bool {
     }
 }
 
-/// Whether this process has a lock on a file, or a connection to a server, where it may have a transaction.
 fn may_hold_others_up() -> bool {
-    let Ok(open) = fs::read_dir("/proc/self/fdinfo") else { return true };
-    open.flatten().any(|entry| {
-        fs::read_to_string(entry.path()).is_ok_and(|info| info.contains("\nlock:"))
-            || entry.file_name().to_str().and_then(|it| it.parse().ok()).is_some_and(has_named_peer)
-    })
+    locks::held().is_none_or(|held| !held.is_empty())
 }
 
-fn has_named_peer(descriptor: RawFd) -> bool {
-    let mut peer = std::mem::MaybeUninit::<libc::sockaddr_storage>::uninit();
-    let mut length = size_of_val(&peer) as libc::socklen_t;
-    // SAFETY: the buffer has that length, and is not read.
-    let is_connected = unsafe { libc::getpeername(descriptor, peer.as_mut_ptr().cast(), &mut length) } == 0;
-    is_connected && length as usize > size_of::<libc::sa_family_t>()
+/// An engineer has chosen this place, and is only told. A script's connections include those to its cluster.
+pub(crate) fn report_locks(stop: StopId) {
+    let held = (stop.ticket != Ticket::CLIENT).then(locks::held).flatten();
+    if let Some(held) = held.filter(|it| !it.is_empty()) {
+        send(FromTracer::Remark { ticket: stop.ticket, remark: Remark::Holds(stop, Vec::from_iter(held)) });
+    }
 }
 
 impl State {

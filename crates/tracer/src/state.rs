@@ -155,20 +155,24 @@ impl State {
         let theirs =
             self.attempts.iter().filter(|(_, attempt)| attempt.session.is_none_or(|own| own == session));
         for ticket in theirs.map(|(ticket, _)| *ticket).collect::<Vec<_>>() {
-            match self.attempts.get_mut(&ticket).filter(|it| it.standstill.is_some()) {
-                // The pause that it waits for may be another session's.
-                Some(attempt) => {
-                    (attempt.session, attempt.following) = Default::default();
-                    self.threads_of(ticket).into_iter().for_each(|it| self.resume(it, Mode::Run, None));
-                }
-                None => self.remove_attempt(ticket),
-            }
+            self.untrace(ticket);
         }
         let old = self.sessions.remove(&session);
         self.discard(old);
         self.ended.push_front(session);
         self.ended.truncate(REMEMBERED_ENDS);
         SESSIONS_CHANGED.notify_all();
+    }
+
+    pub fn untrace(&mut self, ticket: Ticket) {
+        match self.attempts.get_mut(&ticket).filter(|it| it.standstill.is_some()) {
+            // The pause that it waits for may be another session's.
+            Some(attempt) => {
+                (attempt.session, attempt.following) = Default::default();
+                self.threads_of(ticket).into_iter().for_each(|it| self.resume(it, Mode::Run, None));
+            }
+            None => self.remove_attempt(ticket),
+        }
     }
 
     pub fn session_of(&self, thread: ThreadHandle) -> Option<&Session> {

@@ -124,6 +124,7 @@ impl State {
         let call = if reader == handle { self.calls.if_open(call) } else { self.calls.only_one_on(handle) };
         let frames = stack.iter().map(|view| view.shown.clone()).collect();
         let paused = Paused { stop: self.next_stop_id(ticket), reason, step, frames, args, call };
+        standstill::report_locks(paused.stop);
         send(FromTracer::Paused(paused.clone()));
         if let Some(thread) = self.threads.get_mut(&handle) {
             thread.stop = Some(Stop { paused, stack, stage, held, arming: None, interrupted });

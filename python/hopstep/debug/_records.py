@@ -100,6 +100,7 @@ class CatchInfo:
     sample: float
     slower: float | None = None
     copy: bool = False
+    hold: float | None = None
 
 
 @dataclass(frozen=True)

@@ -167,6 +167,7 @@ class Session:
         slower: float | None = None,
         pause: bool = True,
         copy: bool = False,
+        hold: float | None = None,
         sample: float = 1.0,
         count: int = 1,
         expires: float = 600,
@@ -177,6 +178,7 @@ class Session:
         that line, as it `returns` (the condition sees `__return__`), where it `raises`, or once
         it is `slower` than so many seconds. The condition can read data, fields and `__labels__`,
         but runs none of your code. `sample` is the share of calls that are watched.
+        After `hold` seconds of pauses in all, the task runs on and its job is detached.
         With `pause=False` nothing stops: see `snapshots`.
 
         With `copy=True` the call runs on, and `wait` gives a stop in a copy of it. What a copy
@@ -190,6 +192,7 @@ class Session:
             "slower": slower,
             "pause": pause,
             "copy": copy,
+            "hold": hold,
             "sample": sample,
             "count": count,
             "expires": expires,

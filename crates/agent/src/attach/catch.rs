@@ -136,8 +136,11 @@ pub(crate) fn catches_for(rt: &Runtime<impl Host>, ticket: Ticket) -> Vec<(PeerI
         None => rt.blobs.function_name(&attempt.spec.call),
     };
     // An actor's other callers would wait behind a stop.
-    let is_harmless =
-        |it: &&Catching| it.catch.keeps.is_some() || !attempt.spec.call.options.tenant.is_for_actor;
+    let may_stop = |session| {
+        !attempt.spec.call.options.tenant.is_for_actor
+            && !rt.agent.limits.is_detached(session, attempt.spec.job)
+    };
+    let is_harmless = |it: &&Catching| it.catch.keeps.is_some() || may_stop(it.session);
     let free_for = |session| attempt.debug.session().is_none_or(|holder| holder == session);
     let covers = |it: &&Catching| it.only.as_ref().is_none_or(|jobs| jobs.contains(&attempt.spec.job));
     let matched = attempt_state(rt, ticket).map_or(&[][..], |state| &state.matched);

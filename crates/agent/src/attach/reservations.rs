@@ -18,8 +18,8 @@ use crate::{attach, marking, subscriptions};
 pub type SavedMarker = (SessionRoute, bool);
 
 /// It holds the marker that the job's top-level task is to get.
-fn encode(&(route, passive): &SavedMarker) -> Bytes {
-    wire::encode_one(&Marker { passive, ..Marker::new(route) }).into()
+fn encode((route, passive): SavedMarker, is_own: bool) -> Bytes {
+    wire::encode_one(&Marker { passive, is_own, ..Marker::new(route) }).into()
 }
 
 #[derive(Clone, Copy)]
@@ -158,7 +158,16 @@ pub(crate) fn saved_session(rt: &Runtime<impl Host>, job: JobId) -> Option<(Peer
 pub(crate) fn save_marker(rt: &mut Runtime<impl Host>, task: TaskId, marker: Option<SavedMarker>) {
     if let Some(record) = rt.saved.debug_mut(JobId(task)) {
         record.marker = marker;
-        rt.host.ask_control(JobRequest::Mark(JobId(task), marker.as_ref().map(encode)));
+        let is_own = rt.owner.get(&task).and_then(|top| top.debug.marker()).is_some_and(|it| it.is_own);
+        rt.host.ask_control(JobRequest::Mark(JobId(task), marker.map(|it| encode(it, is_own))));
+    }
+}
+
+/// Whatever keeps the job for the session, apart from its tasks' markers.
+pub(crate) fn give_up_job(rt: &mut Runtime<impl Host>, session: PeerId, job: JobId) {
+    rt.agent.reservations.retain(|it| (it.route.session, it.job) != (session, job));
+    if saved_session(rt, job).is_some_and(|(its, _)| its == session) {
+        save_marker(rt, job.0, None);
     }
 }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::{Motion, Notice, Reason, StepId, StopId, ToTracer};
 use hopstep_protocol::timing::{ADRIFT_AFTER, ASSURANCE, GRACE, VOUCHES_AFTER_END};
-use hopstep_protocol::{PeerId, TaskId, Ticket};
+use hopstep_protocol::{JobId, PeerId, TaskId, Ticket};
 use hopstep_runtime::view::executor::AttemptState;
 use hopstep_runtime::{DebugAttempt, Runtime};
 
@@ -43,6 +43,8 @@ pub enum Release {
     Discard(Ticket),
     /// A cancellation that has waited for a step. The thread may have paused again, unheard of as yet.
     Cancel(Ticket),
+    /// The job's time is up. The session has no say in that, so it takes a lease.
+    Detach(JobId),
     /// The session is detaching, and still answers.
     End,
     /// It has gone.
@@ -108,7 +110,7 @@ impl Fence {
         move |release| match release {
             Release::Move { .. } | Release::Armed(_) | Release::Cancel(_) => !has_gone,
             Release::End => !has_gone && !has_replaced,
-            Release::Discard(_) | Release::Expired => false,
+            Release::Discard(_) | Release::Detach(_) | Release::Expired => false,
         }
     }
 }
@@ -264,6 +266,7 @@ fn let_through(rt: &mut Runtime<impl Host>, session: PeerId, release: Release) {
         }
         Release::Cancel(ticket) => orphans::cancel_unless_paused(rt, ticket),
         Release::Discard(ticket) => orphans::discard(rt, session, ticket),
+        Release::Detach(job) => crate::attach::limits::detach(rt, session, job),
         Release::End | Release::Expired if unmarking::unmark_slice(rt, session) => {
             rt.agent.sessions.entry(session).and_modify(|subscription| subscription.fence.push(release));
             set_alarm(rt, Alarm::Fence(session), NEXT_SLICE);

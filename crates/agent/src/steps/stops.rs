@@ -9,7 +9,7 @@ use hopstep_runtime::view::{executor, workers};
 use hopstep_runtime::{DebugAttempt, Runtime};
 
 use crate::adoption::{launches, orphans, renaming, twin_jobs};
-use crate::attach::catch;
+use crate::attach::{catch, limits};
 use crate::holds::{parentless, reports, showing};
 use crate::marking::{libraries, warm_nodes};
 use crate::race::Reading;
@@ -35,6 +35,7 @@ pub(crate) fn note_paused(rt: &mut Runtime<impl Host>, worker: WorkerId, paused:
             state.is_over_budget = is_over_budget;
         });
     }
+    limits::begin_pause(rt, ticket);
     let mut others = Vec::new();
     for landed in [ticket].into_iter().chain(paused.call) {
         change_attempt(rt, landed, |state| {
@@ -82,6 +83,9 @@ pub(crate) fn note_resumed(rt: &mut Runtime<impl Host>, stop: StopId) {
     if attempt_state(rt, stop.ticket).is_some_and(|state| state.pauses.contains(&stop)) {
         change_attempt(rt, stop.ticket, |state| state.pauses.retain(|other| *other != stop));
         executor::end_wait(rt, stop.ticket);
+        if !rt.executor[&stop.ticket].debug.is_paused() {
+            limits::end_pause(rt, stop.ticket);
+        }
         relay(rt, stop.ticket, Notice::Resumed(stop));
         orphans::cancel_if_free(rt, stop.ticket);
         renaming::resume_lost_reads(rt, stop.ticket);
@@ -241,6 +245,7 @@ pub(crate) fn on_concluding(
     }
     crate::attach::copying::tell_of_end(rt, ticket, verdict.as_ref());
     showing::show_stops_of(rt, ticket);
+    limits::end_pause(rt, ticket);
     reports::end_floors(rt, ticket);
     if matches!(verdict, Some(Verdict::Failed(hopstep_protocol::Failure::TimedOut, _))) {
         crate::holds::deadlines::date_timeout(rt, ticket);

@@ -229,6 +229,11 @@ pub enum AgentMessage {
     },
     /// To every node: this session has left a catch's match unanswered.
     Unanswered(PeerId),
+    /// To every node and the job's client: it has been paused for as long as it may, and is no longer the session's.
+    Detach {
+        session: PeerId,
+        job: JobId,
+    },
     /// To a client that has sent `Silent`: a `Lapse::Released`.
     Released(PeerId),
     /// Towards the owner of the task behind a ref.

@@ -72,6 +72,8 @@ pub enum Remark {
     },
     /// Its pauses are over, as an actor's unmarked calls were behind them. The text says so.
     Released(String),
+    /// The locks and connections that its process has at this pause, which follows. Each completes "it has ...".
+    Holds(super::StopId, Vec<String>),
 }
 
 impl Remark {

@@ -39,6 +39,8 @@ pub struct Marker {
     pub callers: Vec<std::sync::Arc<Hop>>,
     /// A step was meant for this call of a shared actor.
     pub wants_snapshot: bool,
+    /// Its job was launched for the session. Any other is production, whose pauses may have a limit.
+    pub is_own: bool,
 }
 
 impl Marker {
@@ -60,6 +62,7 @@ impl Marker {
             unattached: false,
             callers: Vec::new(),
             wants_snapshot: false,
+            is_own: false,
         }
     }
 }

@@ -25,6 +25,8 @@ pub struct Config {
     pub above_stops: BTreeSet<AttemptAt>,
     /// The stops whose copies must stand still, each with the version at which the latest such task paused.
     pub sole: BTreeMap<Sole, u64>,
+    /// How long in all each of these caught jobs may be paused.
+    pub holds: BTreeMap<JobId, Duration>,
 }
 
 /// An attach has been passed on to this peer, which will report on this task.
@@ -94,6 +96,8 @@ pub enum Command {
     },
     /// To every node and the job's client: undo a passive `Attach`.
     Leave(JobId),
+    /// The highest `Notice::HoldSpent` so far, to a node that has counted less.
+    HoldSpent(JobId, Duration),
     /// To every node, after `Attach`: mark these jobs' tasks whose parents have ended. Answered by `Swept`.
     Sweep {
         id: u64,
@@ -249,6 +253,15 @@ pub enum Notice {
     /// A task that had matched can no longer stop for that, and why.
     Untaken(TaskId, String),
     CatchRefused(String),
+    /// For a job whose pauses have a limit: their total, as the sender begins or ceases to count.
+    HoldSpent(JobId, Duration),
+    /// The sender is having the job detached. `is_nodes` says that the limit was its own, and no catch's.
+    HoldExpired {
+        job: JobId,
+        who: Who,
+        limit: Duration,
+        is_nodes: bool,
+    },
     /// A running attempt's call, or why it cannot be copied.
     Call(super::CopyFor, Result<Box<crate::survey::FailedCall>, String>),
     /// How an attempt that a catch has copied has ended.

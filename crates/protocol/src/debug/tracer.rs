@@ -1,6 +1,6 @@
 //! Messages between an agent and the tracer in one of its Python processes.
 //!
-//! A tracer never resumes a thread by itself: only `Move` and `End` do, and the agent fences both.
+//! A tracer never resumes a thread by itself: only `Move`, `Untrace` and `End` do, and the agent fences them.
 
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,8 @@ pub enum ToTracer {
     End {
         session: PeerId,
     },
+    /// As `End`, for one attempt.
+    Untrace(Ticket),
     Move {
         stop: StopId,
         motion: Motion,

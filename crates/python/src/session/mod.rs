@@ -144,6 +144,7 @@ impl SessionHandle {
             raises,
             returns,
             slower,
+            hold,
             pause,
             copy,
             sample,
@@ -152,15 +153,27 @@ impl SessionHandle {
         } = options;
         let (sample, lasts) =
             (Share::new(sample).map_err(pyo3::exceptions::PyValueError::new_err)?, seconds(expires)?);
-        let limit = |it| {
+        let limit = |name, it| {
             let why = |_| {
-                pyo3::exceptions::PyValueError::new_err(format!("slower is a number of seconds, not {it}"))
+                pyo3::exceptions::PyValueError::new_err(format!("{name} is a number of seconds, not {it}"))
             };
             std::time::Duration::try_from_secs_f64(it).map_err(why)
         };
-        let slower = slower.map(limit).transpose()?;
-        let spec =
-            CatchSpec { function, condition, raises, returns, slower, pause, copy, sample, count, lasts };
+        let slower = slower.map(|it| limit("slower", it)).transpose()?;
+        let hold = hold.map(|it| limit("hold", it)).transpose()?;
+        let spec = CatchSpec {
+            function,
+            condition,
+            raises,
+            returns,
+            slower,
+            hold,
+            pause,
+            copy,
+            sample,
+            count,
+            lasts,
+        };
         Ok(self.0.call(py, |session| session.catch(spec))?.id)
     }
 

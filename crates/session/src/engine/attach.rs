@@ -1,6 +1,7 @@
 //! Finding a job's owner, and attaching to the job.
 
 pub(crate) mod catches;
+pub(crate) mod limits;
 pub(crate) mod matches;
 pub(crate) mod snapshots;
 pub(crate) mod sweeps;
@@ -140,6 +141,9 @@ impl Engine {
     }
 
     fn attach_at_owner_since(&mut self, since: Duration, job: JobId, passive: bool, then: AfterOwner) {
+        if let Err(refusal) = self.limits.check(job) {
+            return then(self, Err(refusal));
+        }
         let target = SweepTarget::new(job, passive);
         let began = (!passive).then_some(since);
         // Only its owner knows whose job it is.
@@ -232,7 +236,7 @@ impl Engine {
     }
 
     pub(crate) fn note_attached(&mut self, job: JobId) {
-        if self.attached.insert(job) {
+        if self.limits.check(job).is_ok() && self.attached.insert(job) {
             self.event(EventKind::Attached, Some(job.0), None, format!("attached to job {job}"));
         }
     }

@@ -43,6 +43,7 @@ pub struct Engine {
     catches: attach::catches::Catches,
     snapshots: attach::snapshots::Snapshots,
     matches: attach::matches::Matches,
+    limits: attach::limits::Limits,
     copies: copies::Copies,
     guards: adoption::twin_jobs::Guards,
     stops: stops::Stops,
@@ -73,6 +74,7 @@ impl Engine {
             catches: attach::catches::Catches::default(),
             snapshots: attach::snapshots::Snapshots::default(),
             matches: attach::matches::Matches::default(),
+            limits: attach::limits::Limits::default(),
             copies: copies::Copies::default(),
             guards: adoption::twin_jobs::Guards::default(),
             stops: stops::Stops::default(),
@@ -250,6 +252,12 @@ impl Engine {
                 self.on_bad_condition(catch, error, None, Some(self.peers.name(from)))
             }
             Notice::Untaken(task, why) => self.miss_caught(from, Some(task), &why),
+            Notice::HoldSpent(..) | Notice::HoldExpired { .. }
+                if from.is_guest() || self.ending.is_some() => {}
+            Notice::HoldSpent(job, spent) => self.on_hold_spent(from, job, spent),
+            Notice::HoldExpired { job, who, limit, is_nodes } => {
+                self.on_hold_expired(job, who, limit, is_nodes)
+            }
             Notice::Unasked(step, job) => self.on_unasked(step, job),
             Notice::Guard(notice) => self.on_guard_notice(from, notice),
             Notice::Call(purpose, call) => self.on_call(purpose, call),

@@ -243,6 +243,7 @@ impl Engine {
             guarded: self.retries.launches.guarded.clone(),
             above_stops: self.retries.above_stops.clone(),
             sole: self.retries.copies.sole.clone(),
+            holds: self.limits.holds(),
         }
     }
 
@@ -265,6 +266,7 @@ impl Engine {
             Remark::CannotStop(why) if why == Remark::THREAD_RUNS_ON => {
                 self.event(EventKind::BreakpointsDropped, task, node, why);
             }
+            Remark::Holds(stop, held) => self.stops.locks.note(who.at, stop, held),
             Remark::Released(why) => self.event(EventKind::SharedActor, task, node, why),
             Remark::CannotStop(why) => {
                 let news = (self.points.last_id, why.clone());

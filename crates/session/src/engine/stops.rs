@@ -3,6 +3,7 @@
 pub(crate) mod admission;
 pub(crate) mod ancestors;
 pub(crate) mod inspect;
+mod locks;
 pub(crate) mod losses;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +30,7 @@ pub(crate) struct Stops {
     pub early: Vec<(StopKey, Stopped)>,
     /// The jobs that each run a task from its tape.
     pub pasts: BTreeMap<hopstep_protocol::JobId, Arc<crate::Past>>,
+    pub locks: locks::Locks,
     pub last_key: u64,
     /// Hits that ran on because of the limit.
     pub passed: u64,

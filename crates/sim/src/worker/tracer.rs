@@ -114,6 +114,11 @@ impl Worker {
                 self.process.sessions.remove(&session);
                 self.each_thread(cx, |turn| turn.forget(session));
             }
+            ToTracer::Untrace(ticket) => {
+                self.with_thread(ticket, cx, |turn| {
+                    turn.thread.trace.session.map(|it| turn.forget(it)).unwrap_or(())
+                });
+            }
             ToTracer::Move { stop, motion, step } => {
                 let is_there =
                     |thread: &super::Thread| thread.trace.stop.as_ref().is_some_and(|it| it.stop == stop);

@@ -134,6 +134,7 @@ fn describe_catch(CatchPoint { id, spec, taken }: &CatchPoint) -> String {
         spec.returns.then(|| " when it returns".into()),
         spec.slower.map(|limit| format!(" when it has run for {} s", limit.as_secs_f64())),
         spec.condition.as_ref().map(|condition| format!(" if {condition}")),
+        spec.hold.map(|limit| format!(", holding each for at most {} s", limit.as_secs_f64())),
         (spec.sample != Share::ALL).then(|| format!(", watching {} of the calls", spec.sample.get())),
     ];
     let remarks: String = remarks.into_iter().flatten().collect();

@@ -29,6 +29,10 @@ impl Catches {
         self.set.contains_key(&id)
     }
 
+    pub fn hold_of(&self, id: u32) -> Option<Duration> {
+        self.set.get(&id)?.0.spec.hold
+    }
+
     pub fn next_deadline(&self) -> Option<Duration> {
         self.set.values().map(|(_, expires)| *expires).min()
     }

@@ -157,7 +157,10 @@ impl Engine {
         let is_ready = |it: &&mut Match| it.stage == Stage::Attaching { is_ours: true, is_reached: true };
         if let Some(it) = self.matches.waiting.get_mut(&key).filter(is_ready) {
             it.stage = Stage::Taken;
-            let AttemptAt { peer, ticket } = it.at;
+            let (AttemptAt { peer, ticket }, job) = (it.at, it.job);
+            if let Some(hold) = self.catches.hold_of(it.catch) {
+                self.limit_job(job, hold);
+            }
             self.command(peer, Command::Take { ticket, take: true });
         }
     }
@@ -200,6 +203,10 @@ impl Engine {
         missed.into_iter().rev().for_each(|key| self.miss(key, why));
     }
 
+    pub(crate) fn miss_matches_in(&mut self, job: JobId, why: &str) {
+        self.matches.matching(|it| it.job == job).into_iter().rev().for_each(|key| self.miss(key, why));
+    }
+
     fn miss(&mut self, key: u64, why: &str) {
         if let Some(Match { catch, at, task, .. }) =
             self.drop_match(key).filter(|it| it.stage != Stage::InLine)
@@ -232,6 +239,7 @@ impl Engine {
             let peers: BTreeSet<_> = self.peers.live_nodes().chain(job.client()).collect();
             peers.into_iter().for_each(|peer| self.command(peer, Command::Leave(job)));
             self.matches.left.insert(job);
+            self.limits.forget_hold(job);
         }
     }
 

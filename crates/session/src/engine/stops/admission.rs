@@ -66,6 +66,10 @@ impl Engine {
             let step = stop.step.unwrap_or_else(|| StepId(self.next_serial()));
             return self.move_unseen(from, id, Motion::AllowOnward, step);
         }
+        if let Err(refusal) = self.limits.check(stop.job) {
+            self.pass(&stop);
+            return self.fail_landing(&stop, refusal);
+        }
         let can_wait = !self.matches.has(stop.at()) && self.is_doubted(&stop);
         if let Some((error, why)) = self.rival_of(&stop).filter(|_| !can_wait) {
             return self.refuse(&stop, error, why);
@@ -288,6 +292,7 @@ impl Engine {
             return;
         }
         self.report_drains(&stop, None);
+        self.report_locks(&stop);
         self.update(Update::Stopped(stop.clone()));
         match landing {
             Some(landing) => self.deliver(landing.step, landing.outcome(stop)),
