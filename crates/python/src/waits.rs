@@ -82,11 +82,19 @@ pub fn waiting(
 pub fn get<'py>(object_refs: &Bound<'py, PyAny>, timeout: Option<f64>) -> PyResult<Bound<'py, PyAny>> {
     let (py, timeout) = (object_refs.py(), options::seconds(timeout)?);
     if let Ok(one) = object_refs.cast_exact::<ObjectRef>() {
-        return Ok(values(std::slice::from_ref(one), timeout)?.swap_remove(0));
+        let value = values(std::slice::from_ref(one), timeout)?.swap_remove(0);
+        #[cfg(feature = "debugger")]
+        hopstep_tracer::after_get(std::iter::once_with(|| one.get().present_id()), &value, false);
+        return Ok(value);
     }
     match listed(object_refs, "get")? {
         Some(refs) if refs.is_empty() => Ok(PyList::empty(py).into_any()),
-        Some(refs) => Ok(PyList::new(py, values(&refs, timeout)?)?.into_any()),
+        Some(refs) => {
+            let list = PyList::new(py, values(&refs, timeout)?)?.into_any();
+            #[cfg(feature = "debugger")]
+            hopstep_tracer::after_get(refs.iter().map(|one| one.get().present_id()), &list, true);
+            Ok(list)
+        }
         None => Err(PyValueError::new_err(format!(
             "get() takes an ObjectRef or a list of them, not a {}",
             object_refs.get_type()

@@ -23,6 +23,9 @@ pub enum Error {
     /// `into` matched none or several. The parent is paused at `stop`, which replaces the stop that stepped.
     #[error("{message}")]
     Ambiguous { message: String, candidates: Vec<Candidate>, stop: Arc<Stop> },
+    /// Several reads gave the value that `back` was to trace. The stop is as it was.
+    #[error("{message}")]
+    SeveralReads { message: String, candidates: Vec<Candidate> },
     /// The step's target is the work of an actor that others use, and runs on.
     #[error("{0}")]
     SharedActor(String),

@@ -87,6 +87,7 @@ pub enum Inspection {
     Eval(Input),
     Exec(Input),
     Pickle(Input),
+    Reads(Input),
     Children {
         expression: Input,
         path: Vec<(u32, String)>,

@@ -57,7 +57,8 @@ pub const GROUPS: &[(&str, &[Entry])] = &[
         entry(&["follow"], "[EXPR]", Variables, |rest| Ok(Command::Move(parse::Motion::Follow(parse::optional(rest)))),
             "Go to the first reader of this task's result. With EXPR, follow that ref instead."),
         entry(&["back"], "EXPR", Variables, |rest| Ok(Command::Back(parse::required(rest)?)),
-            "Go to the `return` that made a value. EXPR is a ref, or a parameter that was given as one. Its task \
+            "Go to the `return` that made a value. EXPR is a ref, a parameter that was given as one, \
+             what a `get` returned, or a task's id. Its task \
              has ended, and is run again from its record. This task stays paused."),
         entry(&["allow"], "", Nothing, |_| Ok(Command::Move(parse::Motion::Allow)),
             "In a copy that has stopped before an effect: let that server or command through from now on, and go to \
@@ -93,7 +94,8 @@ pub const GROUPS: &[(&str, &[Entry])] = &[
         entry(&["catch"], "[COUNT] PLACE [HOW...] [if COND]", Places, parse::catch,
             "Take the next matching task out of live traffic, at FILE:LINE or before its function's first statement. \
              With `returns` it stops as it returns, and COND sees `__return__`. With `raises` it stops only if it fails, \
-             in its failed frame. With `slower=1.5` it stops once it has run for that many seconds. `sample=0.1` watches a tenth of the calls. `pause=False` keeps a snapshot, and stops \
+             in its failed frame. With `slower=1.5` it stops once it has run for that many seconds. \
+             `hold=20` lets it go on after that many seconds of pauses. `sample=0.1` watches a tenth of the calls. `pause=False` keeps a snapshot, and stops \
              nothing. `copy` lets the task go on, and gives you a confined copy of it. COND can read data and fields, but runs none of your code. This needs the oncall role."),
         entry(&["snapshots"], "[N]", Nothing, parse::snapshots,
             "List what catches with `pause=False` have kept, or show the frames and variables of one."),

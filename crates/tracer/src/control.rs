@@ -202,6 +202,9 @@ fn ask(py: Python<'_>, id: u64, ticket: Ticket, query: Query) -> PyResult<Option
         Query::Returned(frame) => (frame, Question::Returned),
         Query::Locals(frame) => (frame, Question::Locals),
         Query::Eval(frame, input) => (frame, Question::Value(Expression::of(py, input))),
+        Query::Reads(frame, input) => {
+            (frame, Question::Reads(Expression::of(py, input), crate::past::reads::Reads::of(ticket)))
+        }
         Query::Exec(frame, input) => (frame, Question::exec(py, input)),
         Query::Pickle(frame, input) => (frame, Question::Pickle(Expression::of(py, input))),
         Query::Children { frame, expression, path, start, count } => {

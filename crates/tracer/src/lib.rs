@@ -59,6 +59,7 @@ pub use host::{Host, ThreadHandle, install};
 pub use inspect::catch::{check_catch_condition, check_syntax, test_catches};
 pub use inspect::known::import;
 pub use methods::{enter_method, leave_constructor, leave_method};
+pub use past::reads::after_get;
 pub use past::{Given, pause_now};
 pub use slow::examine;
 pub use stop::{is_stopped_or_stepping, time_parked};

@@ -1,5 +1,7 @@
 //! What only a task that is run from its tape needs, and the refs behind a task's parameters, for `back`.
 
+pub(crate) mod reads;
+
 use hopstep_protocol::Ticket;
 use hopstep_protocol::debug::{Reason, Variable};
 use pyo3::prelude::*;
@@ -98,13 +100,7 @@ pub(crate) fn given(py: Python<'_>, ticket: Ticket, view: &View) -> PyResult<Vec
         };
         // A decorator may have changed the arguments.
         if callers.is_empty() || found.is_some_and(|it| address(&it) == expected) {
-            named.extend(names.into_iter().map(|name| Variable {
-                name,
-                display: String::new(),
-                type_name: String::new(),
-                children: 0,
-                object: Some(id),
-            }));
+            named.extend(names.into_iter().map(|name| reads::bare_ref(name, id)));
         }
     }
     Ok(named)

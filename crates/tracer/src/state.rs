@@ -67,6 +67,7 @@ pub(crate) struct Attempt {
     pub pace: Pace,
     /// Set while it is a copy of a paused task.
     pub standstill: Option<crate::standstill::Standstill>,
+    pub reads: crate::past::reads::Reads,
 }
 
 pub(crate) struct Thread {
@@ -213,6 +214,7 @@ impl State {
                 following: Vec::new(),
                 pace: Pace::Normal,
                 standstill: None,
+                reads: Default::default(),
             };
             self.attempts.entry(ticket).or_insert(fresh);
             guard::set_active(true);
@@ -308,7 +310,8 @@ impl State {
         for handle in self.threads_of(ticket) {
             self.remove_thread(handle);
         }
-        self.attempts.remove(&ticket);
+        let attempt = self.attempts.remove(&ticket);
+        self.discard(attempt);
         guard::set_active(!self.attempts.is_empty());
     }
 }

@@ -24,6 +24,7 @@ class StopRefused(TaskFinished):
 class AmbiguousTarget(DebugError):
     """`into` matched none or several. The same stop now stands for where the task got to.
 
+    `back` raises it with the reads that gave a value, if there are several.
     Any step raises it, with no candidates, if its target runs on beside a copy that cannot stop.
     """
 

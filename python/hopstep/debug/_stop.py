@@ -94,7 +94,8 @@ class Stop:
     def back(self, expr: str, timeout: float | None = 5, *, frame: int = 0) -> "Stop":
         """Lands on the `return` that made a value, in its ended task, run again from its record.
 
-        `expr` is a ref, or a parameter that was given as one. This stop stays usable.
+        `expr` is a ref, a parameter that was given as one, what a `get` returned, or a task's id.
+        If several reads gave that value, `AmbiguousTarget` has them. This stop stays usable.
         """
         return Stop(self._handle.back(expr, frame, timeout))
 

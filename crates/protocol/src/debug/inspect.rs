@@ -167,6 +167,8 @@ pub enum Query {
     /// The parameters that were given as refs. Only their names and objects are set.
     Given(FrameOf),
     Errors(FrameOf),
+    /// The refs whose `get` returned the expression's value. Only their objects are set.
+    Reads(FrameOf, Input),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

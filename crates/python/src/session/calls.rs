@@ -103,7 +103,7 @@ pub fn raise(py: Python<'_>, error: Error) -> PyErr {
     let name = match error {
         Error::Invalid(_) => return PyValueError::new_err(message),
         Error::Connect(_) => return PyConnectionError::new_err(message),
-        Error::Ambiguous { candidates, .. } => {
+        Error::Ambiguous { candidates, .. } | Error::SeveralReads { candidates, .. } => {
             let name = if candidates.is_empty() && message.ends_with(hopstep_protocol::actors::NEVER_STOPS) {
                 "SharedActor"
             } else {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use hopstep_client::recordings::{self, NoRecord, Search, file};
 use hopstep_client::replay::ending_of;
-use hopstep_protocol::debug::{LaunchDebug, StepId, Variable};
+use hopstep_protocol::debug::{Candidate, LaunchDebug, StepId, Variable};
 use hopstep_protocol::survey::{Response, Survey};
 use hopstep_protocol::tapes::{
     Entry, Halt, Kind, Playback, Recording, Row, Tape, Taping, Wanted, is_among, key_of_refs,
@@ -32,6 +32,9 @@ use crate::{
 
 /// The unseen run may take this long, and three times as long as the task did.
 const COMPARED_WITHIN: Duration = Duration::from_secs(20);
+
+/// Each takes a question to every node.
+const READS_NAMED: u32 = 20;
 
 pub(crate) struct Player {
     options: Options,
@@ -159,7 +162,7 @@ impl Shared {
         Ok(recordings::gaps(&recording))
     }
 
-    /// The ref that `expression` gives, or that the parameter which it names was given as.
+    /// The ref that `expression` gives, that the parameter which it names was given as, or whose `get` returned it.
     fn ref_of(self: &Arc<Self>, stop: StopKey, frame: usize, expression: &str) -> Result<ObjectId> {
         let look = |what| -> Result<Vec<Variable>> {
             let unpack = |reply| match reply {
@@ -169,17 +172,48 @@ impl Shared {
             };
             Pending::start(self.clone(), Request::Inspect { stop, frame, what }, unpack).wait()
         };
+        if let Ok(task) = expression.trim().parse::<TaskId>() {
+            return Ok(task.result(0));
+        }
         let value = look(Inspection::Eval(expression.to_owned().into()))?.pop();
         if let Some(id) = value.and_then(|it| it.object) {
             return Ok(id);
         }
         let name = expression.replace(' ', "").replace('"', "'");
         let given = look(Inspection::Given)?.into_iter().find(|it| it.name == name);
-        given.and_then(|it| it.object).ok_or_else(|| {
-            Error::Invalid(format!(
-                "{expression} is not a ref, nor a parameter that a recorded task was given as one"
-            ))
-        })
+        if let Some(id) = given.and_then(|it| it.object) {
+            return Ok(id);
+        }
+        let reads = look(Inspection::Reads(expression.to_owned().into()))?;
+        match reads.iter().filter_map(|it| it.object).collect::<Vec<_>>()[..] {
+            [] => Err(Error::Invalid(format!(
+                "{expression} is not a ref, nor a parameter that a recorded task was given as one, \
+                 nor a value as a get returned it while the task was debugged"
+            ))),
+            [only] => Ok(only),
+            ref several => Err(self.several_reads(expression, several)?),
+        }
+    }
+
+    fn several_reads(self: &Arc<Self>, expression: &str, reads: &[ObjectId]) -> Result<Error> {
+        let mut search = self.search()?;
+        let mut message = format!(
+            "{} reads gave {expression}; give `back` one of their tasks' ids, or its ref:",
+            reads.len()
+        );
+        let mut candidates = Vec::new();
+        for (index, id) in (0..).zip(reads) {
+            let kept = self.player.in_file(*id).map(|(file, index)| file.tapes[index].row.clone());
+            let row = kept.or_else(|| (index < READS_NAMED).then(|| search.maker(*id).ok())?);
+            let (function, args) = row.map(|it| (it.function, it.args)).unwrap_or_default();
+            if index < READS_NAMED {
+                let call =
+                    if function.is_empty() { "no record".into() } else { format!("{function}({args})") };
+                message += &format!("\n  {} {call}", id.0);
+            }
+            candidates.push(Candidate { index, task: id.0, function, args });
+        }
+        Ok(Error::SeveralReads { message, candidates })
     }
 }
 

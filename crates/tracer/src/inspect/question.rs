@@ -28,6 +28,7 @@ pub(crate) enum Question {
     Value(Expression),
     Pickle(Expression),
     Exec(Input),
+    Reads(Expression, crate::past::reads::Reads),
     Children { of: Expression, path: Vec<(u32, String)>, start: u32, count: u32 },
 }
 
@@ -112,6 +113,7 @@ impl Question {
                 let value = evaluate(expression)?;
                 variable("", &value, Width::EXPRESSION, reprs(REPRS_LIMIT)).map(Answer::Value)
             }
+            Self::Reads(expression, reads) => Some(reads.matching(&evaluate(expression)?)),
             Self::Pickle(_) | Self::Exec(_) => None,
             Self::Children { of, path, start, count } => {
                 let mut value = match of.as_statements() {

@@ -161,6 +161,7 @@ fn query(frame: FrameOf, what: Inspection) -> Query {
         Inspection::Ancestors => Query::Stack,
         Inspection::Returned => Query::Returned(frame),
         Inspection::Given => Query::Given(frame),
+        Inspection::Reads(expression) => Query::Reads(frame, expression),
         Inspection::Errors => Query::Errors(frame),
         Inspection::Locals => Query::Locals(frame),
         Inspection::Eval(expression) => Query::Eval(frame, expression),
