@@ -107,23 +107,25 @@ with Session() as s:
     s.wait(60)
     print("stopped", flush=True)
     input()
+    s.jobs()
+    print([it.kind for it in s.events()])
 """
 
 
 def test_a_frozen_debugger_keeps_nothing_waiting(cluster, write_script):
     command = [sys.executable, write_script(DEBUGGER), str(HOLD)]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
-    with subprocess.Popen(command, env=environment(cluster), **pipes) as debugger, Session() as s:
+    with subprocess.Popen(command, env=environment(cluster), **pipes) as debugger:
         try:
             assert debugger.stdout.readline() == "set\n"
             ref = parent.options(node="n1").remote(3, "n3")
             assert debugger.stdout.readline() == "stopped\n"
             debugger.send_signal(signal.SIGSTOP)
             assert result(ref) == 7
-            assert len(s.sessions()) == 2, "the hold has ended the pause, and not the session's end"
         finally:
             debugger.send_signal(signal.SIGCONT)
-        debugger.communicate("\n", PATIENCE)
+        # So it was not the session's end that let the task go.
+        assert "hold_expired" in debugger.communicate("\n", PATIENCE)[0]
 
 
 def test_the_cap_covers_catch_attach_and_follow_and_spares_own_work(make_cluster, gate):
