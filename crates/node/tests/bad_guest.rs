@@ -31,6 +31,7 @@ async fn a_malformed_batch_or_request_harms_only_its_sender() {
     let address = port.local_addr().unwrap().to_string();
     let node = Node::open(Config {
         never_votes: false,
+        max_hold: None,
         zone: Default::default(),
         resources: Default::default(),
         name: "n0".into(),
@@ -38,8 +39,6 @@ async fn a_malformed_batch_or_request_harms_only_its_sender() {
         advertise: None,
         join: Vec::new(),
         found: true,
-        max_hold: None,
-        never_votes: false,
         is_first_start: true,
         config_dir: None,
         cluster_file: None,
