@@ -102,6 +102,9 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1161 [A run from a tape is a marked job](1161-a-run-from-a-tape-is-a-marked-job.md)
 - 2660 [Confining a copy](2660-confining-a-copy.md)
 - 2661 [A whole version of a database](2661-a-whole-version-of-a-database.md)
+- 2760 [A limit on pausing production](2760-a-limit-on-pausing-production.md)
+- 2761 [What a stop has locked](2761-what-a-stop-has-locked.md)
+- 2762 [`back` from a value that a `get` returned](2762-back-from-a-read.md)
 - 1170 [Actors and resources](1170-actors.md)
 - 1250 [A vote belongs to one store](1250-a-vote-belongs-to-one-store.md)
 - 1270 [The debugger in actors](1270-the-debugger-in-actors.md)
