@@ -5,7 +5,7 @@ and that root of the cost is taken. It errs high, as queues grow faster than loa
 
 Cold starts are dosed in the same way, in a series of their own: sessions begin and end `--dose`
 times as often as if each lasted `--session-length`. A pause that lasts costs the same at any pace,
-so no root is taken of its series.
+so no root is taken of its series. Nor is one taken of the burst, in which all stop at once.
 """
 
 import argparse
@@ -18,7 +18,7 @@ import statistics
 import subprocess
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import slices
@@ -31,11 +31,12 @@ from hopstep.kestrel.bench.report import COMMANDS
 from hopstep.kestrel.bench.tally import Tally
 from hopstep.kestrel.local import HOPSTEP, children, cores
 
-SERIES = ("without", "control", "with", "starts", "paused")
+SERIES = ("without", "control", "with", "starts", "paused", "burst")
 """In all but "with", the engineers' jobs run undebugged. In "starts", some play a round in a new
-session too, and in "paused" each has a stop."""
+session too. In "paused" each has a stop from well before the slice until its last job has ended.
+In "burst" each makes a stop and resumes it within the measured time."""
 GAP_S = 0.25
-"""For the engineers to reach their pauses. No other cluster needs the cores."""
+"""No other cluster needs the cores."""
 CORES_PER_GENERATOR = 4
 SETTLE_S = 0.5
 """A fork that follows a stop is over by then."""
@@ -70,6 +71,15 @@ def cold_starts(cluster: str, engineers: list[Player], begins: str) -> list[obje
     ]
 
 
+@contextlib.contextmanager
+def standing_pauses(engineers: list[Player]) -> Iterator[None]:
+    """Neither the stops nor the resumes fall in a slice."""
+    slices.ask(engineers, pauses=True)
+    time.sleep(SETTLE_S)
+    yield
+    slices.ask(engineers, pauses=False)
+
+
 def starters(args: argparse.Namespace) -> int:
     """How many sessions begin in a slice of "starts", with its ramp."""
     wanted: float = args.dose * args.sessions * (RAMP_S + SLICE_S) / args.session_length
@@ -97,6 +107,7 @@ def rows(
     ends += [
         root(cost(badness["control"], badness["without"]), dose),
         cost(badness["paused"], both),
+        cost(badness["burst"], both),
     ]
     without = f"{statistics.median(both) ** sign:,.1f}"
     verdicts = f"{verdict(ends[2], ends[3])}; {verdict(ends[4], ends[3])}"
@@ -132,15 +143,13 @@ def compare(args: argparse.Namespace, cluster: str, size: str, engineers: list[P
             print(f"{size}: {turns} turns at {rate or 'saturation'}", file=sys.stderr)
             load: Any = {"rate": rate, "depth": SIZES[size].jobs_per_core * cores()}
             load |= {"engineers": len(engineers), "starters": starters(args)}
-            players = generators + engineers
-            return slices.in_turn(
-                SERIES,
-                turns,
-                rng,
-                lambda name, seed: slices.play(
-                    players, gap_s=GAP_S, series=name, seed=seed, pace=args.dose, **load
-                ),
-            )
+            load |= {"gap_s": GAP_S, "pace": args.dose}
+
+            def play(name: str, seed: int) -> Played:
+                with standing_pauses(engineers) if name == "paused" else contextlib.nullcontext():
+                    return slices.play(generators + engineers, series=name, seed=seed, **load)
+
+            return slices.in_turn(SERIES, turns, rng, play)
 
         in_turn(2, None)
         closed = in_turn(args.turns // 2, None)
@@ -149,7 +158,7 @@ def compare(args: argparse.Namespace, cluster: str, size: str, engineers: list[P
     tally = engineers_tally(opened["with"])
     heads = ["without", "doses", "commands (95% interval)", "cold starts", "both", "control"]
     costs = table(
-        [f"{size} tasks", *heads, "beside pauses", "within 3%: both; pauses"],
+        [f"{size} tasks", *heads, "standing pauses", "burst of stops", "within 3%: both; pauses"],
         rows("tasks/s at saturation", closed, lambda it: it.tasks_per_s, args),
         rows("p99 of a slice at 70%, ms", opened, lambda it: quantile([it], 0.99), args),
         rows("p50 at 70%, ms", opened, lambda it: quantile([it], 0.5), args),

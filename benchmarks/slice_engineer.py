@@ -19,7 +19,7 @@ from hopstep.kestrel.bench.tally import Tally
 
 
 class Sliced(Engineer):
-    """Each slice ends with no stop left, so that the next has none that it did not ask for."""
+    """A slice leaves no stop of its own, so that the next has none that it did not ask for."""
 
     session: Session
     _rate = 1.0
@@ -36,7 +36,7 @@ class Sliced(Engineer):
         self._round(self.session, probe)
         probe.finish(self._tally)
 
-    def _stay_paused(self, stack: contextlib.ExitStack) -> None:
+    def stay_paused(self, stack: contextlib.ExitStack) -> None:
         probe = self._probe()
         point = self.session.break_at(f"{self._tasks.__file__}:{probes.AT_TOLLS.line}")
         with self.session.marking():
@@ -56,16 +56,25 @@ class Sliced(Engineer):
                 other.round(True)
             other.report()
 
+    def _stop_and_resume(self, piece: dict[str, Any]) -> None:
+        """All stop as the slice opens, and resume halfway through it."""
+        other = Sliced(self._plan, piece["seed"], Window(0, 0), self._tasks)
+        other.session = self.session
+        sleep_until(piece["opens"])
+        with contextlib.ExitStack() as stack:
+            other.stay_paused(stack)
+            sleep_until((piece["opens"] + piece["closes"]) / 2)
+        other.report()
+
     def play(self, piece: dict[str, Any]) -> None:
         self._window, self._due = Window(piece["opens"], piece["closes"]), piece["starts"]
         self._rate = piece["pace"]
         self._pace.seed(f"{piece['seed']} {self._plan.seed}")
+        asides = {"starts": self._start_session, "burst": self._stop_and_resume}
         with contextlib.ExitStack() as stack:
-            if piece["series"] == "paused":
-                self._stay_paused(stack)
-            elif piece["series"] == "starts":
+            if aside := asides.get(piece["series"]):
                 thread = stack.enter_context(ThreadPoolExecutor(1))
-                stack.callback(thread.submit(self._start_session, piece).result)
+                stack.callback(thread.submit(aside, piece).result)
             while time.monotonic() < self._window.closes:
                 self.round(piece["series"] == "with")
 
@@ -82,10 +91,13 @@ def main() -> None:
     plan = Plan(setup["index"], "short", "remote", None, 0, 0, 0, 1, True, 0, (), 1, 1)
     with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:
         engineer = Sliced(plan, 0, Window(0, 0), check_out(Path(folder), setup["index"]))
+        pause = contextlib.ExitStack()
         print("{}", flush=True)
         for order in map(json.loads, sys.stdin):
             if "series" in order:
                 engineer.play(order)
+            elif "pauses" in order:
+                engineer.stay_paused(pause) if order["pauses"] else pause.close()
             else:
                 if order["begins"] == "session":
                     engineer.session = stack.enter_context(Session())
