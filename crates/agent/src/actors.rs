@@ -49,6 +49,12 @@ pub struct Actors {
     questions: BTreeMap<u64, (WorkerId, RequestId)>,
 }
 
+impl Actors {
+    pub(crate) fn has_lines(&self) -> bool {
+        !self.lines.is_empty()
+    }
+}
+
 pub(crate) fn on_news(rt: &mut Runtime<impl Host>, from: PeerId, actor: TaskId, news: ActorNews) {
     match news {
         ActorNews::Starting(pace) => lines::hear_start(rt, from, actor, pace),

@@ -2,6 +2,7 @@
 //!
 //! So one paused task does not send all the others on its node through the slow side of each hook.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,7 +13,13 @@ const BUCKETS: usize = 1024;
 
 /// Counts the live records, by a hash of their keys.
 #[derive(Default)]
-pub(crate) struct Census(Arc<Counts>);
+pub(crate) struct Census {
+    /// As `Records::is_awake`. It is the one byte of the agent that a runtime with no session reads in a hook.
+    pub is_awake: Cell<bool>,
+    #[cfg(debug_assertions)]
+    pub hooks_called: Cell<u64>,
+    counts: Arc<Counts>,
+}
 
 struct Counts {
     all: AtomicU32,
@@ -47,19 +54,19 @@ impl Key for TaskId {
 impl Census {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.0.all.load(Relaxed) == 0
+        self.counts.all.load(Relaxed) == 0
     }
 
     /// False only if it has no record.
     #[inline]
     pub fn may_have(&self, key: impl Key) -> bool {
-        !self.is_empty() && self.0.buckets[key.bucket()].load(Relaxed) > 0
+        !self.is_empty() && self.counts.buckets[key.bucket()].load(Relaxed) > 0
     }
 
     pub fn count(&self, key: impl Key) -> Counted {
-        self.0.all.fetch_add(1, Relaxed);
-        self.0.buckets[key.bucket()].fetch_add(1, Relaxed);
-        Counted(Some((self.0.clone(), key.bucket())))
+        self.counts.all.fetch_add(1, Relaxed);
+        self.counts.buckets[key.bucket()].fetch_add(1, Relaxed);
+        Counted(Some((self.counts.clone(), key.bucket())))
     }
 }
 
@@ -88,7 +95,7 @@ mod tests {
             assert!((0..60).all(|it| census.may_have(key(it))));
             assert!((60..10_060).filter(|it| census.may_have(key(*it))).count() < 1000);
             drop(counted);
-            assert!(census.is_empty() && census.0.buckets.iter().all(|it| it.load(Relaxed) == 0));
+            assert!(census.is_empty() && census.counts.buckets.iter().all(|it| it.load(Relaxed) == 0));
         }
         check(Ticket);
         check(|serial| TaskId { origin: 7, serial });

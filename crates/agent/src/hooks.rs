@@ -1,4 +1,7 @@
-//! What the agent does at each of the runtime's hooks. `hopstep_runtime::Agent` says when each is called.
+//! What the agent does at each of the runtime's hooks. `hopstep_runtime::Agent` says when each is called,
+//! and has the test that keeps unmarked work from it.
+
+mod gate;
 
 use std::time::Duration;
 
@@ -7,68 +10,31 @@ use hopstep_protocol::actors::Letter;
 use hopstep_protocol::peer::{Abort, Resolved, ReturnedRef, Run, Verdict};
 use hopstep_protocol::saved::JobStatus;
 use hopstep_protocol::timing::GRACE;
-use hopstep_protocol::worker::{FromWorker, Launch, Offer, Waiting};
+use hopstep_protocol::worker::{FromWorker, Launch, Offer};
 use hopstep_protocol::{Call, JobId, Lapse, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId, debug};
+use hopstep_runtime::Runtime;
 use hopstep_runtime::view::objects::Waiter;
 use hopstep_runtime::view::owner::AttemptEnd;
 use hopstep_runtime::view::room::Children;
-use hopstep_runtime::{Records, Runtime};
 use rustc_hash::FxHashSet;
 
 use crate::actors::{self, lines};
 use crate::adoption::{launches, lent, newcomers, orphans, renaming, retries, siblings, twin_jobs};
 use crate::attach::{recall, reservations};
-use crate::census::Census;
 use crate::marking::{libraries, origins, preforks, warm_nodes};
 use crate::runtime::{Host, Object, Owned, Request};
-use crate::state::{AttemptDebug, ObjectDebug, OwnedDebug, RequestDebug};
+use crate::state::OwnedDebug;
 use crate::steps::{claims, fence, follow, job_steps, stops, stored};
 use crate::subscriptions::leases;
 use crate::{Agent, Alarm, adoption, attach, credit, holds, input, listing, marking, race, subscriptions};
 
-impl Records for Agent {
-    type Task = OwnedDebug;
-    type Attempt = AttemptDebug;
-    type Object = ObjectDebug;
-    type Request = RequestDebug;
-    type Job = credit::jobs::JobRecord;
-    type Alarm = Alarm;
-
-    #[inline]
-    fn is_dormant(&self) -> bool {
-        self.census.is_empty() && self.catches.is_empty() && self.sweeps.is_empty()
-    }
-
-    #[inline]
-    fn may_have_touched(&self, ticket: Ticket) -> bool {
-        self.census.may_have(ticket)
-    }
-}
-
-/// False for the messages of every task's path, if their attempt has no record.
-#[inline]
-fn may_concern(census: &Census, message: &FromWorker) -> bool {
-    match *message {
-        FromWorker::Launch(Launch { by, .. })
-        | FromWorker::Get(Waiting { by, .. })
-        | FromWorker::Await(Waiting { by, .. })
-        | FromWorker::Wait { waiting: Waiting { by, .. }, .. }
-        | FromWorker::Put { by, .. }
-        | FromWorker::Finished { ticket: by, .. } => census.may_have(by),
-        FromWorker::Release(_) | FromWorker::Started(_) => false,
-        _ => true,
-    }
-}
-
 /// A marked task that waits for an unmarked one has only the results of that watched.
-#[inline]
 fn may_be_timed(rt: &Runtime<impl Host>, task: TaskId, returns: u32) -> bool {
     let is_watched = |index| rt.objects.get(&task.result(index)).is_some_and(|it| it.debug.watch.is_some());
-    !rt.agent.is_dormant() && (rt.agent.census.may_have(task) || (0..returns).any(is_watched))
+    rt.agent.census.may_have(task) || (0..returns).any(is_watched)
 }
 
 impl<H: Host> hopstep_runtime::Agent<H> for Agent {
-    #[inline]
     fn message(rt: &mut Runtime<H>, from: PeerId, message: debug::Debug) {
         input::on_debug(rt, from, message)
     }
@@ -77,130 +43,102 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
         attach::examinations::take_stacks(rt, id, stacks)
     }
 
-    #[inline]
     fn tracer_message(rt: &mut Runtime<H>, worker: WorkerId, message: debug::FromTracer) {
         input::on_tracer(rt, worker, message)
     }
 
-    #[inline]
     fn lapse(rt: &mut Runtime<H>, lapse: Lapse) {
         leases::take_lapse(rt, lapse)
     }
 
-    #[inline]
     fn alarm(rt: &mut Runtime<H>, alarm: Alarm) {
         input::ring_agent(rt, alarm)
     }
 
-    #[inline]
     fn peer_lost(rt: &mut Runtime<H>, peer: PeerId) {
         rt.agent.stalls.note_silence(peer, false, rt.now);
         input::on_lost_peer(rt, peer)
     }
 
-    #[inline]
     fn node_joined(rt: &mut Runtime<H>, node: PeerId) {
         newcomers::lend_guards_if_paused(rt, node);
         stored::announce_to_newcomer(rt, node)
     }
 
-    #[inline]
     fn peer_quiet(rt: &mut Runtime<H>, peer: PeerId, is_quiet: bool) {
         rt.agent.stalls.note_silence(peer, is_quiet, rt.now);
         leases::on_found_quiet(rt, peer, is_quiet)
     }
 
-    #[inline]
     fn worker_lost(rt: &mut Runtime<H>, worker: WorkerId) {
         subscriptions::on_lost_worker(rt, worker)
     }
 
-    #[inline]
     fn worker_message(rt: &mut Runtime<H>, worker: WorkerId, message: &mut FromWorker) {
-        if !rt.agent.is_dormant() && may_concern(&rt.agent.census, message) {
-            renaming::with_refs_renamed(rt, worker, message);
-            if matches!(message, FromWorker::LongImport(_)) {
-                libraries::teach_if_it_may_stop(rt, worker);
-            }
-            race::on_worker_message(rt, message)
+        renaming::with_refs_renamed(rt, worker, message);
+        if matches!(message, FromWorker::LongImport(_)) {
+            libraries::teach_if_it_may_stop(rt, worker);
         }
+        race::on_worker_message(rt, message)
     }
 
-    #[inline]
     fn settle(rt: &mut Runtime<H>) {
         holds::spread_holds(rt)
     }
 
-    #[inline]
     fn sessions_and_pauses(rt: &Runtime<H>) -> (u64, u64) {
         input::sessions_and_pauses(rt)
     }
 
-    #[inline]
     fn has_leftovers(rt: &Runtime<H>) -> bool {
         !input::agent_is_idle(rt)
     }
 
-    #[inline]
     fn new_task(rt: &mut Runtime<H>, by: Ticket, call: &Call) -> OwnedDebug {
         OwnedDebug { turn: siblings::note_launch(rt, by, call), record: None }
     }
 
-    #[inline]
     fn extend_origin(rt: &mut Runtime<H>, launch: &mut Launch) {
         origins::add_launcher(rt, launch, None)
     }
 
-    #[inline]
     fn launched(rt: &mut Runtime<H>, by: Ticket, task: TaskId, debug: Option<Box<debug::LaunchDebug>>) {
-        if debug.is_some() || rt.agent.census.may_have(by) {
-            marking::mark_launch(rt, by, task, debug)
-        }
+        marking::mark_launch(rt, by, task, debug)
     }
 
-    #[inline]
     fn withholds(rt: &mut Runtime<H>, task: TaskId) -> bool {
-        rt.agent.census.may_have(task)
-            && (holds::deadlines::is_late_by_arguments(rt, task)
-                || !retries::is_cleared_for_dispatch(rt, task))
+        holds::deadlines::is_late_by_arguments(rt, task) || !retries::is_cleared_for_dispatch(rt, task)
     }
 
-    #[inline]
     fn choose_node(rt: &mut Runtime<H>, task: TaskId) -> Option<PeerId> {
-        if rt.agent.census.may_have(task) { warm_nodes::choose_warm_node(rt, task) } else { None }
+        warm_nodes::choose_warm_node(rt, task)
     }
 
-    #[inline]
     fn dispatching(rt: &mut Runtime<H>, run: &mut Run, node: PeerId) -> bool {
         newcomers::lend_guards_ahead_of(rt, run, node);
         rt.agent.census.may_have(run.spec.call.task) && marking::mark_run(rt, run, node)
     }
 
-    #[inline]
     fn dispatched(rt: &mut Runtime<H>, task: TaskId, returns: u32, node: PeerId) {
         if may_be_timed(rt, task, returns) {
             credit::on_dispatched(rt, task, node)
         }
     }
 
-    #[inline]
     fn verdict_received(rt: &mut Runtime<H>, task: TaskId, returns: u32, attempt: u32) {
         if may_be_timed(rt, task, returns) {
             credit::on_verdict(rt, task, attempt)
         }
     }
 
-    #[inline]
     fn launcher_changed(rt: &mut Runtime<H>, task: TaskId, old: Option<Ticket>) {
         holds::on_changed_launcher(rt, task, old)
     }
 
-    #[inline]
     fn defers_retry(rt: &mut Runtime<H>, task: TaskId, end: AttemptEnd, cost: Option<&Outcome>) -> bool {
         retries::defers_retry(rt, task, end, cost)
     }
 
-    #[inline]
     fn attempt_failed(rt: &mut Runtime<H>, task: TaskId, end: AttemptEnd, error: &Outcome, will_retry: bool) {
         retries::on_attempt_failed(rt, task, end, error, will_retry)
     }
@@ -209,190 +147,139 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
         lent::awaits_news(rt, task, rt.now + GRACE)
     }
 
-    #[inline]
     fn task_failing(rt: &mut Runtime<H>, task: TaskId, error: &Outcome) -> bool {
-        if rt.agent.is_dormant() {
-            return false;
-        }
         launches::on_failing(rt, task, error);
         actors::on_failing(rt, task, error);
         lent::puts_off_failure(rt, task, error)
     }
 
-    #[inline]
     fn task_removed(rt: &mut Runtime<H>, owned: &Owned) {
-        let may_matter =
-            || owned.debug.record.is_some() || owned.launcher.is_some_and(|by| rt.agent.census.may_have(by));
-        if !rt.agent.census.is_empty() && may_matter() {
-            lent::on_child_ended(rt, owned);
-            stops::on_disowned(rt, owned)
-        }
+        lent::on_child_ended(rt, owned);
+        stops::on_disowned(rt, owned)
     }
 
-    #[inline]
     fn time_taken_from_task(rt: &Runtime<H>, task: TaskId) -> Duration {
         holds::deadlines::time_taken_from_task(rt, task)
     }
 
-    #[inline]
     fn launcher_blocked(rt: &mut Runtime<H>, ticket: Ticket, by: Option<Children>) {
         holds::on_launcher_waits(rt, ticket, by)
     }
 
-    #[inline]
     fn marker_arrived(rt: &mut Runtime<H>, ticket: Ticket, marker: debug::Marker) {
         marking::mark_arrival(rt, ticket, marker)
     }
 
-    #[inline]
     fn delays_start(rt: &mut Runtime<H>, ticket: Ticket) -> bool {
         twin_jobs::hold_attempt_if_twin(rt, ticket)
     }
 
-    #[inline]
     fn prepared(rt: &mut Runtime<H>, ticket: Ticket) {
-        if rt.agent.census.may_have(ticket) {
-            race::on_prepared(rt, ticket)
-        }
+        race::on_prepared(rt, ticket)
     }
 
-    #[inline]
     fn fences_start(rt: &mut Runtime<H>, ticket: Ticket) -> bool {
         fence::fences_start(rt, ticket)
     }
 
-    #[inline]
     fn awaits_resume(rt: &mut Runtime<H>, ticket: Ticket, does: bool) {
-        if rt.agent.census.may_have(ticket) {
-            holds::on_awaiting_resume(rt, ticket, does)
-        }
+        holds::on_awaiting_resume(rt, ticket, does)
     }
 
-    #[inline]
     fn choosing_worker(rt: &mut Runtime<H>, ticket: Ticket) {
         preforks::end_preforks_unfit_for(rt, ticket)
     }
 
-    #[inline]
     fn claims_arguments(rt: &mut Runtime<H>, ticket: Ticket) -> bool {
         claims::must_claim_arguments(rt, ticket)
     }
 
-    #[inline]
     fn offering(rt: &mut Runtime<H>, worker: WorkerId, offer: &mut Offer) {
         if rt.agent.census.may_have(offer.ticket) || !rt.agent.catches.is_empty() {
             offer.debug = marking::debug_offer(rt, worker, offer.ticket);
         }
     }
 
-    #[inline]
     fn started(rt: &mut Runtime<H>, ticket: Ticket) {
-        if rt.agent.census.may_have(ticket) {
-            holds::on_started(rt, ticket)
-        }
+        holds::on_started(rt, ticket)
     }
 
-    #[inline]
     fn time_taken_from_attempt(rt: &Runtime<H>, ticket: Ticket) -> Duration {
         holds::deadlines::time_taken_from_attempt(rt, ticket)
     }
 
-    #[inline]
     fn defers_abort(rt: &mut Runtime<H>, ticket: Ticket, why: Abort) -> bool {
         orphans::defers_abort(rt, ticket, why)
     }
 
-    #[inline]
     fn concluding(rt: &mut Runtime<H>, ticket: Ticket, verdict: &mut Option<Verdict>) {
         if rt.agent.census.may_have(ticket) || !rt.agent.sweeps.is_empty() {
             *verdict = stops::on_concluding(rt, ticket, verdict.take())
         }
     }
 
-    #[inline]
     fn actor_changed(rt: &mut Runtime<H>, actor: TaskId) {
         lines::on_changed(rt, actor)
     }
 
-    #[inline]
     fn resources_changed(rt: &mut Runtime<H>) {
         if !rt.agent.census.is_empty() {
             actors::resources::review(rt)
         }
     }
 
-    #[inline]
     fn call_arrived(rt: &mut Runtime<H>, instance: Ticket, call: Ticket) {
-        if rt.agent.census.may_have(instance) || rt.agent.census.may_have(call) {
-            actors::on_call(rt, instance, call)
-        }
+        actors::on_call(rt, instance, call)
     }
 
-    #[inline]
     fn delivering(rt: &mut Runtime<H>, instance: Ticket, letters: &mut [Letter], is_idle: bool) {
-        if !rt.agent.is_dormant() {
-            actors::on_delivering(rt, instance, letters, is_idle)
-        }
+        actors::on_delivering(rt, instance, letters, is_idle)
     }
 
-    #[inline]
     fn put(rt: &mut Runtime<H>, by: Ticket, id: ObjectId) {
         marking::on_put(rt, by, id)
     }
 
-    #[inline]
     fn new_waiter(rt: &mut Runtime<H>, id: ObjectId, waiter: Waiter) {
         holds::on_new_waiter(rt, id, waiter)
     }
 
-    #[inline]
     fn resolved(rt: &mut Runtime<H>, id: ObjectId, waiters: &[Waiter]) {
         holds::on_resolved(rt, id, waiters)
     }
 
-    #[inline]
     fn woken(rt: &mut Runtime<H>) {
         adoption::on_key_changed(rt)
     }
 
-    #[inline]
     fn sending_value(rt: &mut Runtime<H>, id: ObjectId, to: PeerId) {
         follow::on_sent_value(rt, id, to)
     }
 
-    #[inline]
     fn read_by_borrower(rt: &mut Runtime<H>, id: ObjectId) {
         recall::note_handed_out(rt, id)
     }
 
-    #[inline]
     fn pending_again(rt: &mut Runtime<H>, id: ObjectId) {
         renaming::on_revived(rt, id)
     }
 
-    #[inline]
     fn freed(rt: &mut Runtime<H>, object: &Object) {
-        if object.debug.watch.is_some() {
-            follow::on_freed(rt, object)
-        }
+        follow::on_freed(rt, object)
     }
 
-    #[inline]
     fn client_leaving(rt: &mut Runtime<H>) {
         listing::report_unfinished_marked_tasks(rt)
     }
 
-    #[inline]
     fn returning_ref(rt: &Runtime<H>, returned: &mut ReturnedRef) {
         marking::mark_returned_ref(rt, returned)
     }
 
-    #[inline]
     fn taking_ref(rt: &mut Runtime<H>, from: PeerId, returned: &mut ReturnedRef) {
         marking::take_returned_ref(rt, from, returned)
     }
 
-    #[inline]
     fn took_pending_ref(
         rt: &mut Runtime<H>,
         from: PeerId,
@@ -403,67 +290,47 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
         marking::take_pending(rt, from, id, is_new, debug)
     }
 
-    #[inline]
     fn took_refs(rt: &mut Runtime<H>, source: TaskId, objects: &[ObjectId]) {
         attach::on_inherited(rt, source, objects)
     }
 
-    #[inline]
     fn asked_new_source(rt: &mut Runtime<H>, owner: PeerId, id: ObjectId) {
         holds::ask_if_held(rt, owner, id)
     }
 
-    #[inline]
     fn later_owner_lost(rt: &mut Runtime<H>, owner: PeerId, objects: &[ObjectId]) {
         follow::fail_follows_lent_to(rt, owner, objects)
     }
 
-    #[inline]
-    fn new_request(_: &Runtime<H>, waiting: &Waiting) -> RequestDebug {
-        RequestDebug::new(waiting)
+    fn requested(rt: &mut Runtime<H>, _: Ticket, key: u64, timeout: Option<Duration>) {
+        race::on_new_request(rt, key, timeout)
     }
 
-    #[inline]
-    fn requested(rt: &mut Runtime<H>, by: Ticket, key: u64, timeout: Option<Duration>) {
-        if rt.agent.census.may_have(by) {
-            race::on_new_request(rt, key, timeout)
-        }
-    }
-
-    #[inline]
     fn request_waits(rt: &mut Runtime<H>, key: u64) {
         race::on_waiting(rt, key)
     }
 
-    #[inline]
     fn defers_lost_read(rt: &mut Runtime<H>, key: u64) -> bool {
         renaming::puts_off_lost_read(rt, key)
     }
 
-    #[inline]
     fn finish_in_order(rt: &mut Runtime<H>, key: u64) -> bool {
         race::finish_in_order(rt, key)
     }
 
-    #[inline]
     fn is_too_late(rt: &Runtime<H>, request: &Request, id: ObjectId) -> bool {
         race::is_too_late(rt, request, id)
     }
 
-    #[inline]
     fn misses_deadline(rt: &Runtime<H>, key: u64) -> bool {
         race::misses_deadline(rt, key)
     }
 
-    #[inline]
     fn reading(rt: &mut Runtime<H>, by: Ticket, objects: &[ObjectId]) {
-        if rt.agent.census.may_have(by) {
-            holds::deadlines::note_reading(rt, by, objects);
-            renaming::on_reading(rt, by, objects)
-        }
+        holds::deadlines::note_reading(rt, by, objects);
+        renaming::on_reading(rt, by, objects)
     }
 
-    #[inline]
     fn claim_and_reply(
         rt: &mut Runtime<H>,
         key: u64,
@@ -473,108 +340,88 @@ impl<H: Host> hopstep_runtime::Agent<H> for Agent {
         claims::claim_for_request(rt, key, arbiters, outcomes)
     }
 
-    #[inline]
     fn extends_timeout(rt: &mut Runtime<H>, key: u64) -> bool {
         race::extends_timeout(rt, key)
     }
 
-    #[inline]
     fn timed_out(rt: &mut Runtime<H>, key: u64) {
         race::on_timed_out(rt, key)
     }
 
-    #[inline]
     fn request_closed(rt: &mut Runtime<H>, key: u64, request: &Request) {
         holds::on_closed_request(rt, key, request)
     }
 
-    #[inline]
     fn set_origin(rt: &mut Runtime<H>, launch: &mut Launch) {
         origins::set_origin_of_job(rt, launch)
     }
 
-    #[inline]
     fn marker_to_save(rt: &mut Runtime<H>, launch: &Launch) -> Option<Bytes> {
         reservations::marker_to_save(rt, launch)
     }
 
-    #[inline]
     fn defers_lost_submit(rt: &mut Runtime<H>, by: Ticket) -> bool {
         renaming::puts_off_lost_submit(rt, by)
     }
 
-    #[inline]
     fn begins_submit(rt: &mut Runtime<H>, by: Ticket) {
         race::on_begins_submit(rt, by)
     }
 
-    #[inline]
     fn withdraws_submit(rt: &mut Runtime<H>, gathering: u64) {
         holds::on_withdrawing_submit(rt, gathering)
     }
 
-    #[inline]
     fn submitting(rt: &mut Runtime<H>, by: Ticket, job: JobId, values: &[(ObjectId, Outcome)]) {
         race::on_submitting(rt, by, job, values)
     }
 
-    #[inline]
     fn saving_job(rt: &mut Runtime<H>, gateway: PeerId, job: JobId, values: &[(ObjectId, Outcome)]) {
         stored::lend_beside_store(rt, gateway, job, values.iter().map(|(id, _)| *id).collect())
     }
 
-    #[inline]
     fn job_assigned(rt: &mut Runtime<H>, job: JobId, marker: Option<Bytes>) {
         credit::jobs::on_job_assigned(rt, job);
         reservations::mark_saved_job(rt, job.0, marker);
         job_steps::on_job_assigned(rt, job);
     }
 
-    #[inline]
     fn job_status(rt: &mut Runtime<H>, job: JobId, status: &JobStatus) {
         credit::jobs::on_job_status(rt, job, status);
         holds::unheard::on_job_status(rt, job);
         job_steps::on_job_status(rt, job, status)
     }
 
-    #[inline]
     fn watching_job(rt: &mut Runtime<H>, job: JobId, node: Option<PeerId>) {
         holds::on_watching_job(rt, job, node)
     }
 
-    #[inline]
     fn new_job_watcher(rt: &mut Runtime<H>, job: JobId, watcher: PeerId) {
         holds::on_new_job_watcher(rt, job, watcher)
     }
 
-    #[inline]
     fn job_ended(rt: &mut Runtime<H>, job: JobId) {
         credit::jobs::begin_gathering(rt, job);
         stored::on_job_ended(rt, job)
     }
 
-    #[inline]
     fn storing(rt: &mut Runtime<H>, job: JobId, id: ObjectId, value: &Resolved) {
         credit::jobs::on_gathering_value(rt, job, id, &value.outcome);
         claims::on_stored(rt, job, id, value)
     }
 
-    #[inline]
     fn gathered(rt: &mut Runtime<H>, job: JobId) {
         credit::jobs::on_gathered(rt, job)
     }
 
-    #[inline]
     fn withholds_values(rt: &Runtime<H>, objects: &FxHashSet<ObjectId>) -> bool {
         claims::is_claiming_for_store(rt, objects)
     }
 
-    #[inline]
     fn withholds_result(rt: &Runtime<H>, job: JobId) -> bool {
         stored::is_result_followed(rt, job)
     }
 
-    #[inline]
     fn job_loaded(rt: &mut Runtime<H>, job: JobId, is_wanted: bool) {
         stored::settle_stored_loans(rt, job, is_wanted)
     }

@@ -12,6 +12,7 @@ use crate::steps::stepping;
 pub fn assert_invariants(rt: &Runtime<impl Host>) {
     let agent = &rt.agent;
     let is_subscribed = |session| agent.sessions.contains_key(&session);
+    assert!(agent.census.is_awake.get() || agent.is_idle(), "the agent sleeps only with nothing to look at");
     assert!(agent.unsettled.is_empty(), "every hold has been passed on");
     for (&ticket, attempt) in rt.executor.iter().filter(|(_, attempt)| !attempt.given_up) {
         if let AttemptState::Queued { lane } = attempt.state {

@@ -208,6 +208,7 @@ impl<H: Host> Runtime<H> {
 
     /// Fires due timers, places ready tasks and fills workers.
     pub fn settle(&mut self) {
+        self.agent.sleep_if_idle();
         // After a stall, a hold and the timer that it should have stopped come due in the same turn.
         agent::settle(self);
         while let Some(alarm) = self.timers.pop_due(self.now) {

@@ -4,6 +4,7 @@
 //! that ends in "-ing" comes just before its event. Without an agent, each does nothing and gives a default.
 
 #[macro_use]
+mod gate;
 mod none;
 pub mod view;
 
@@ -28,6 +29,14 @@ use crate::room::Children;
 use crate::{Host, Runtime};
 
 hooks! {
+    // What a later attach could not find out.
+    notes {
+        fn new_task(rt: &mut Runtime<H>, by: Ticket, call: &Call) -> <H::Agent as Records>::Task;
+        fn put(rt: &mut Runtime<H>, by: Ticket, id: ObjectId);
+        #[cfg(feature = "debugger")]
+        fn read_by_borrower(rt: &mut Runtime<H>, id: ObjectId);
+    }
+
     // Inputs that are the agent's own.
     #[cfg(feature = "debugger")]
     fn message(rt: &mut Runtime<H>, from: PeerId, message: debug::Debug);
@@ -42,80 +51,95 @@ hooks! {
     fn stacks_read(rt: &mut Runtime<H>, id: u64, stacks: hopstep_protocol::stacks::Stacks);
     fn worker_lost(rt: &mut Runtime<H>, worker: WorkerId);
     /// Before the runtime reads any message of a worker.
-    fn worker_message(rt: &mut Runtime<H>, worker: WorkerId, message: &mut FromWorker);
+    fn worker_message(rt: &mut Runtime<H>, worker: WorkerId, message: &mut FromWorker)
+        where gate::may_concern(&rt.agent, message);
     /// Before timers fire, and as a turn ends.
-    fn settle(rt: &mut Runtime<H>);
+    fn settle(rt: &mut Runtime<H>) where rt.agent.is_unsettled();
     fn sessions_and_pauses(rt: &Runtime<H>) -> (u64, u64);
     fn has_leftovers(rt: &Runtime<H>) -> bool;
 
     // The owner.
-    fn new_task(rt: &mut Runtime<H>, by: Ticket, call: &Call) -> <H::Agent as Records>::Task;
     /// For a launch by a retry, or by an attempt with a timeout.
     fn extend_origin(rt: &mut Runtime<H>, launch: &mut Launch);
     #[cfg(feature = "debugger")]
-    fn launched(rt: &mut Runtime<H>, by: Ticket, task: TaskId, debug: Option<Box<debug::LaunchDebug>>);
+    fn launched(rt: &mut Runtime<H>, by: Ticket, task: TaskId, debug: Option<Box<debug::LaunchDebug>>)
+        where debug.is_some() || rt.agent.may_have_touched(by);
     /// True keeps a ready task here, until `Owner::unblock`.
-    fn withholds(rt: &mut Runtime<H>, task: TaskId) -> bool;
+    fn withholds(rt: &mut Runtime<H>, task: TaskId) -> bool where rt.agent.may_have_touched_task(task);
     /// For a task that may go anywhere. `None` leaves the choice to load.
-    fn choose_node(rt: &mut Runtime<H>, task: TaskId) -> Option<PeerId>;
+    fn choose_node(rt: &mut Runtime<H>, task: TaskId) -> Option<PeerId>
+        where rt.agent.may_have_touched_task(task);
     /// Adds the task's marker, and says whether it has one.
-    fn dispatching(rt: &mut Runtime<H>, run: &mut Run, node: PeerId) -> bool;
-    fn dispatched(rt: &mut Runtime<H>, task: TaskId, returns: u32, node: PeerId);
-    fn verdict_received(rt: &mut Runtime<H>, task: TaskId, returns: u32, attempt: u32);
-    fn launcher_changed(rt: &mut Runtime<H>, task: TaskId, old: Option<Ticket>);
+    fn dispatching(rt: &mut Runtime<H>, run: &mut Run, node: PeerId) -> bool
+        where rt.agent.has_guards() || rt.agent.may_have_touched_task(run.spec.call.task);
+    fn dispatched(rt: &mut Runtime<H>, task: TaskId, returns: u32, node: PeerId)
+        where !rt.agent.is_dormant();
+    fn verdict_received(rt: &mut Runtime<H>, task: TaskId, returns: u32, attempt: u32)
+        where !rt.agent.is_dormant();
+    fn launcher_changed(rt: &mut Runtime<H>, task: TaskId, old: Option<Ticket>)
+        where rt.agent.may_have_touched_task(task);
     /// True makes the retry free for now. `cost` is the error to fail with if it cannot be paid for later.
-    fn defers_retry(rt: &mut Runtime<H>, task: TaskId, end: AttemptEnd, cost: Option<&Outcome>) -> bool;
-    fn attempt_failed(rt: &mut Runtime<H>, task: TaskId, end: AttemptEnd, error: &Outcome, will_retry: bool);
+    fn defers_retry(rt: &mut Runtime<H>, task: TaskId, end: AttemptEnd, cost: Option<&Outcome>) -> bool
+        where rt.agent.may_have_touched_task(task);
+    fn attempt_failed(rt: &mut Runtime<H>, task: TaskId, end: AttemptEnd, error: &Outcome, will_retry: bool)
+        where rt.agent.may_have_touched_task(task);
     /// For `Verdict::LostRef`. True if the agent will call `judge_lost_ref` later.
     fn awaits_news_of_loss(rt: &mut Runtime<H>, task: TaskId) -> bool;
     /// True if the task is to wait instead.
-    fn task_failing(rt: &mut Runtime<H>, task: TaskId, error: &Outcome) -> bool;
-    fn task_removed(rt: &mut Runtime<H>, owned: &Owned<H::Agent>);
+    fn task_failing(rt: &mut Runtime<H>, task: TaskId, error: &Outcome) -> bool where !rt.agent.is_dormant();
+    fn task_removed(rt: &mut Runtime<H>, owned: &Owned<H::Agent>)
+        where rt.agent.is_awake()
+            && (owned.debug.is_touched() || owned.launcher.is_some_and(|by| rt.agent.may_have_touched(by)));
     /// How much later the task's deadline is for the debugger's sake.
     fn time_taken_from_task(rt: &Runtime<H>, task: TaskId) -> Duration;
-    fn launcher_blocked(rt: &mut Runtime<H>, ticket: Ticket, by: Option<Children>);
+    fn launcher_blocked(rt: &mut Runtime<H>, ticket: Ticket, by: Option<Children>)
+        where by == Some(Children::Held) || rt.agent.may_have_touched(ticket);
 
     // The executor.
     #[cfg(feature = "debugger")]
     fn marker_arrived(rt: &mut Runtime<H>, ticket: Ticket, marker: debug::Marker);
     /// For an attempt that has its code and values. True if the agent has added a prerequisite.
-    fn delays_start(rt: &mut Runtime<H>, ticket: Ticket) -> bool;
-    fn prepared(rt: &mut Runtime<H>, ticket: Ticket);
+    fn delays_start(rt: &mut Runtime<H>, ticket: Ticket) -> bool
+        where rt.agent.has_guards() || rt.agent.may_have_touched(ticket);
+    fn prepared(rt: &mut Runtime<H>, ticket: Ticket) where rt.agent.may_have_touched(ticket);
     /// True keeps a session's attempt, and the others of its lane, in their queue for now.
     fn fences_start(rt: &mut Runtime<H>, ticket: Ticket) -> bool;
     /// Whether a deferred attempt needs memory that paused work uses.
-    fn awaits_resume(rt: &mut Runtime<H>, ticket: Ticket, does: bool);
+    fn awaits_resume(rt: &mut Runtime<H>, ticket: Ticket, does: bool)
+        where rt.agent.may_have_touched(ticket);
     /// A session's attempt is about to be given a worker.
     fn choosing_worker(rt: &mut Runtime<H>, ticket: Ticket);
     /// True takes the attempt out of its queue, until its arguments' arbiters have answered.
     fn claims_arguments(rt: &mut Runtime<H>, ticket: Ticket) -> bool;
-    fn offering(rt: &mut Runtime<H>, worker: WorkerId, offer: &mut Offer);
-    fn started(rt: &mut Runtime<H>, ticket: Ticket);
-    fn time_taken_from_attempt(rt: &Runtime<H>, ticket: Ticket) -> Duration;
+    fn offering(rt: &mut Runtime<H>, worker: WorkerId, offer: &mut Offer)
+        where rt.agent.has_catches() || rt.agent.may_have_touched(offer.ticket);
+    fn started(rt: &mut Runtime<H>, ticket: Ticket) where rt.agent.may_have_touched(ticket);
+    fn time_taken_from_attempt(rt: &Runtime<H>, ticket: Ticket) -> Duration
+        where rt.agent.may_have_touched(ticket);
     fn defers_abort(rt: &mut Runtime<H>, ticket: Ticket, why: Abort) -> bool;
     /// It may change or keep the verdict that the owner is to get.
-    fn concluding(rt: &mut Runtime<H>, ticket: Ticket, verdict: &mut Option<Verdict>);
+    fn concluding(rt: &mut Runtime<H>, ticket: Ticket, verdict: &mut Option<Verdict>)
+        where rt.agent.has_catches() || rt.agent.may_have_touched(ticket);
 
     // Actors.
     /// Its route or its mailbox may have changed.
-    fn actor_changed(rt: &mut Runtime<H>, actor: TaskId);
+    fn actor_changed(rt: &mut Runtime<H>, actor: TaskId) where rt.agent.is_awake();
     /// Who holds GPUs and resources here, or who waits for them.
-    fn resources_changed(rt: &mut Runtime<H>);
-    fn call_arrived(rt: &mut Runtime<H>, instance: Ticket, call: Ticket);
+    fn resources_changed(rt: &mut Runtime<H>) where !rt.agent.is_dormant();
+    fn call_arrived(rt: &mut Runtime<H>, instance: Ticket, call: Ticket)
+        where rt.agent.may_have_touched(instance) || rt.agent.may_have_touched(call);
     /// `is_idle` says that the instance has answered all its earlier calls.
-    fn delivering(rt: &mut Runtime<H>, instance: Ticket, letters: &mut [Letter], is_idle: bool);
+    fn delivering(rt: &mut Runtime<H>, instance: Ticket, letters: &mut [Letter], is_idle: bool)
+        where !rt.agent.is_dormant();
 
     // The objects.
-    fn put(rt: &mut Runtime<H>, by: Ticket, id: ObjectId);
     fn new_waiter(rt: &mut Runtime<H>, id: ObjectId, waiter: Waiter);
     fn resolved(rt: &mut Runtime<H>, id: ObjectId, waiters: &[Waiter]);
     /// An object that has `Waiter::Agent` has its value.
     fn woken(rt: &mut Runtime<H>);
-    fn sending_value(rt: &mut Runtime<H>, id: ObjectId, to: PeerId);
-    #[cfg(feature = "debugger")]
-    fn read_by_borrower(rt: &mut Runtime<H>, id: ObjectId);
+    fn sending_value(rt: &mut Runtime<H>, id: ObjectId, to: PeerId) where rt.agent.is_awake();
     fn pending_again(rt: &mut Runtime<H>, id: ObjectId);
-    fn freed(rt: &mut Runtime<H>, object: &Object<H::Agent>);
+    fn freed(rt: &mut Runtime<H>, object: &Object<H::Agent>) where object.debug.is_watched();
     fn client_leaving(rt: &mut Runtime<H>);
 
     // Refs that a task returns, which change owner.
@@ -128,22 +152,24 @@ hooks! {
     fn later_owner_lost(rt: &mut Runtime<H>, owner: PeerId, objects: &[ObjectId]);
 
     // `get` and `wait`.
-    fn new_request(rt: &Runtime<H>, waiting: &Waiting) -> <H::Agent as Records>::Request;
-    fn requested(rt: &mut Runtime<H>, by: Ticket, key: u64, timeout: Option<Duration>);
+    fn requested(rt: &mut Runtime<H>, by: Ticket, key: u64, timeout: Option<Duration>)
+        where rt.agent.may_have_touched(by);
     fn request_waits(rt: &mut Runtime<H>, key: u64);
     /// For an asker that the agent may have touched. True keeps a request open although one of its refs is lost.
     fn defers_lost_read(rt: &mut Runtime<H>, key: u64) -> bool;
     /// For a `wait` that keeps order and has enough results. True if the agent has replied.
     fn finish_in_order(rt: &mut Runtime<H>, key: u64) -> bool;
     /// Whether a result is here, but with no pause would have come after the timeout.
-    fn is_too_late(rt: &Runtime<H>, request: &Request<H::Agent>, id: ObjectId) -> bool;
+    fn is_too_late(rt: &Runtime<H>, request: &Request<H::Agent>, id: ObjectId) -> bool
+        where request.debug.keeps_order();
     fn misses_deadline(rt: &Runtime<H>, key: u64) -> bool;
-    fn reading(rt: &mut Runtime<H>, by: Ticket, objects: &[ObjectId]);
+    fn reading(rt: &mut Runtime<H>, by: Ticket, objects: &[ObjectId]) where rt.agent.may_have_touched(by);
     /// The agent replies, once these arbiters have answered.
     fn claim_and_reply(rt: &mut Runtime<H>, key: u64, arbiters: Vec<(ObjectId, PeerId)>, outcomes: Vec<Outcome>);
     fn extends_timeout(rt: &mut Runtime<H>, key: u64) -> bool;
     fn timed_out(rt: &mut Runtime<H>, key: u64);
-    fn request_closed(rt: &mut Runtime<H>, key: u64, request: &Request<H::Agent>);
+    fn request_closed(rt: &mut Runtime<H>, key: u64, request: &Request<H::Agent>)
+        where H::Agent::is_touched(&request.debug);
 
     // Saved jobs.
     fn set_origin(rt: &mut Runtime<H>, launch: &mut Launch);
@@ -169,6 +195,11 @@ hooks! {
     fn job_loaded(rt: &mut Runtime<H>, job: JobId, is_wanted: bool);
 }
 
+#[inline(always)]
+pub(crate) fn new_request<H: Host>(_: &Runtime<H>, waiting: &Waiting) -> <H::Agent as Records>::Request {
+    H::Agent::new_request(waiting)
+}
+
 /// The agent's state, and what it keeps in the `debug` field of each of the runtime's records.
 pub trait Records: Default {
     type Task: DebugTask;
@@ -178,10 +209,30 @@ pub trait Records: Default {
     type Job: Default;
     type Alarm: Copy + Ord + Hash;
 
+    const IS_PRESENT: bool;
+
+    fn new_request(waiting: &Waiting) -> Self::Request;
+    /// The debugger has had a part in it.
+    fn is_touched(request: &Self::Request) -> bool;
+
+    /// False only if nothing that the tests below ask about is here. Each then reads only the byte that says so.
+    fn is_awake(&self) -> bool;
+    /// Says whether it was awake.
+    fn wake(&self) -> bool;
+    /// Only while no hook is under way.
+    fn sleep_if_idle(&self);
+
     /// No task or attempt here is of interest to a session.
     fn is_dormant(&self) -> bool;
+    /// It has news to pass on before the turn ends.
+    fn is_unsettled(&self) -> bool;
+    /// A session looks for unmarked work, by a catch or an attach.
+    fn has_catches(&self) -> bool;
+    /// Unmarked work may repeat a task that is paused.
+    fn has_guards(&self) -> bool;
     /// False only if the debugger has had no part in the attempt. It is cheaper than finding that in its table.
     fn may_have_touched(&self, ticket: Ticket) -> bool;
+    fn may_have_touched_task(&self, task: TaskId) -> bool;
 }
 
 pub trait DebugTask: Default {

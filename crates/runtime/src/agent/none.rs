@@ -3,30 +3,10 @@
 use std::convert::Infallible;
 
 use hopstep_protocol::peer::{Message, Resolved};
-use hopstep_protocol::{ObjectId, PeerId, Ticket};
+use hopstep_protocol::worker::Waiting;
+use hopstep_protocol::{ObjectId, PeerId, TaskId, Ticket};
 
 use super::{DebugAttempt, DebugObject, DebugRequest, DebugTask, Records};
-
-/// Makes three things of one list: the trait, the functions by which the runtime calls it, and `NoAgent`'s side.
-macro_rules! hooks {
-    ($($(#[$attribute:meta])* fn $name:ident($($argument:ident: $type:ty),*) $(-> $result:ty)?;)*) => {
-        pub trait Agent<H: Host>: Records {
-            $($(#[$attribute])* fn $name($($argument: $type),*) $(-> $result)?;)*
-        }
-
-        $($(#[$attribute])* #[inline(always)]
-        pub(crate) fn $name<H: Host>($($argument: $type),*) $(-> $result)? {
-            H::Agent::$name($($argument),*)
-        })*
-
-        impl<H: Host<Agent = Self>> Agent<H> for NoAgent {
-            $($(#[$attribute])* #[inline(always)]
-            fn $name($(_: $type),*) $(-> $result)? {
-                Default::default()
-            })*
-        }
-    };
-}
 
 #[derive(Default)]
 pub struct NoAgent;
@@ -39,15 +19,58 @@ impl Records for NoAgent {
     type Job = ();
     type Alarm = Infallible;
 
+    const IS_PRESENT: bool = false;
+
+    #[inline]
+    fn new_request(_: &Waiting) {}
+
+    #[inline]
+    fn is_touched(_: &()) -> bool {
+        false
+    }
+
+    #[inline]
+    fn is_awake(&self) -> bool {
+        false
+    }
+
+    #[inline]
+    fn wake(&self) -> bool {
+        false
+    }
+
     #[inline]
     fn is_dormant(&self) -> bool {
         true
     }
 
     #[inline]
+    fn is_unsettled(&self) -> bool {
+        false
+    }
+
+    #[inline]
+    fn has_catches(&self) -> bool {
+        false
+    }
+
+    #[inline]
+    fn has_guards(&self) -> bool {
+        false
+    }
+
+    #[inline]
     fn may_have_touched(&self, _: Ticket) -> bool {
         false
     }
+
+    #[inline]
+    fn may_have_touched_task(&self, _: TaskId) -> bool {
+        false
+    }
+
+    #[inline]
+    fn sleep_if_idle(&self) {}
 }
 
 impl DebugTask for () {

@@ -1,9 +1,10 @@
 //! What unmarked work pays for the debugger.
 
 use hopstep_agent::Agent;
+use hopstep_protocol::debug::Command;
 use hopstep_protocol::peer::{Message, Resolved};
 use hopstep_protocol::wire::encode_one;
-use hopstep_protocol::worker::{FromWorker, Launch, Offer, ToWorker};
+use hopstep_protocol::worker::{FromWorker, Launch, Offer, Reply, ToWorker, Waiting};
 use hopstep_protocol::{Mint, Outcome, Ticket, WorkerId};
 use hopstep_runtime::{DebugAttempt, DebugTask, Records, Runtime, Settings};
 
@@ -56,4 +57,56 @@ fn a_task_beside_a_paused_one_takes_the_quick_side_of_the_hooks() {
     let node = &scene.node;
     assert!(!node.executor[&ticket].debug.is_touched() && !node.owner[&child].debug.is_touched());
     assert!(node.agent.may_have_touched(stop.ticket) && !node.agent.may_have_touched(ticket));
+}
+
+/// A client's task launches a child and gets its result. Gives how often the node's hooks got past their tests.
+#[cfg(debug_assertions)]
+fn hooks_called_by_a_job(scene: &mut Scene, tasks: &mut Mint) -> u64 {
+    let before = scene.node.agent.hooks_called();
+    let launch = |by, task| FromWorker::Launch(Launch { by, call: call(task), debug: None });
+    let settings = Settings { me: CLIENT, name: "client".into(), slots: 0, user: String::new(), seed: 0 };
+    let mut client = Runtime::new(settings, SimHost::new(CLIENT, NODE));
+    client.on_member(&the_node());
+    let started = client.agent.hooks_called();
+    client.on_worker(WorkerId::CLIENT, launch(Ticket::CLIENT, tasks.task(1)));
+    client.settle();
+    let runs = client.host.sent.drain(..).filter(|(_, it)| matches!(it, Message::Run(_)));
+    runs.for_each(|(_, run)| scene.node.on_message(CLIENT, run));
+
+    let take_offer = |scene: &mut Scene| {
+        scene.pass(scene.node.now + SECOND / 10);
+        let offered = scene.offered();
+        scene.node.host.told.clear();
+        scene.node.host.workers.values_mut().for_each(|worker| worker.cells.clear());
+        offered
+    };
+    let (worker, by) = take_offer(scene);
+    let child = Mint::new(NODE, WorkerId(100 + by.0 as u32)).task(1);
+    scene.node.on_worker(worker, launch(by, child));
+    let waiting = Waiting { aside: false, ..Waiting::aside(by, 1, child.result(0), None) };
+    scene.worker_says(worker, FromWorker::Get(waiting));
+    let (childs_worker, ticket) = take_offer(scene);
+    scene.returns(childs_worker, ticket);
+    let is_got = |it: &ToWorker| matches!(it, ToWorker::Reply { reply: Reply::Got(_), .. });
+    assert!(scene.node.host.told.drain(..).any(|(_, it)| is_got(&it)));
+    scene.worker_says(worker, FromWorker::Release(child.result(0)));
+    scene.returns(worker, by);
+    assert!(scene.node.executor.get(&by).is_none());
+    client.agent.hooks_called() - started + scene.node.agent.hooks_called() - before
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn no_hook_is_called_for_a_job_before_a_session_or_after_it() {
+    let (mut scene, mut tasks) = (Scene::new(), Mint::new(CLIENT, WorkerId(7)));
+    assert_eq!(hooks_called_by_a_job(&mut scene, &mut tasks), 0, "a hook on a task's path needs a `where`");
+
+    let (worker, stop) = scene.pause_a_task();
+    assert!(scene.node.agent.is_awake());
+    scene.command(Command::End);
+    scene.returns(worker, stop.ticket);
+    scene.pass(scene.node.now + SECOND);
+    scene.node.host.told.clear();
+    assert!(!scene.node.agent.is_awake());
+    assert_eq!(hooks_called_by_a_job(&mut scene, &mut tasks), 0);
 }
