@@ -316,6 +316,7 @@ pub struct Letter {
     pub spec: Arc<Spec>,
     pub deps: Vec<Payload>,
     #[cfg(feature = "debugger")]
+    #[serde(with = "crate::wire::out_of_line::option")]
     pub debug: Option<Box<crate::debug::OfferDebug>>,
 }
 

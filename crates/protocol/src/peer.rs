@@ -163,7 +163,7 @@ pub enum Message {
     Warming(Box<warming::WarmingMessage>),
     Cells(Box<cells::CellMessage>),
     #[cfg(feature = "debugger")]
-    Debug(Box<debug::Debug>),
+    Debug(#[serde(with = "crate::wire::out_of_line")] Box<debug::Debug>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -178,6 +178,7 @@ pub struct Run {
     pub deps: Vec<Dep>,
     pub loans: Vec<Loan>,
     #[cfg(feature = "debugger")]
+    #[serde(with = "crate::wire::out_of_line::option")]
     pub marker: Option<Box<debug::Marker>>,
 }
 
@@ -482,6 +483,7 @@ pub struct ReturnedRef {
     pub object: ObjectId,
     pub state: ReturnedRefState,
     #[cfg(feature = "debugger")]
+    #[serde(with = "crate::wire::out_of_line::option")]
     pub history: Option<Box<debug::History>>,
 }
 
@@ -500,6 +502,7 @@ pub enum ReturnedRefState {
         /// As in `Haste`.
         left: Option<Duration>,
         #[cfg(feature = "debugger")]
+        #[serde(with = "crate::wire::out_of_line")]
         debug: (Option<Box<debug::Marker>>, debug::Pace),
     },
 }

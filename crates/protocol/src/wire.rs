@@ -162,6 +162,45 @@ pub(crate) mod value {
     }
 }
 
+/// Serde's view of a field of the debugger's. Its code is kept out of the functions that code every message.
+#[cfg(feature = "debugger")]
+pub(crate) mod out_of_line {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    #[cold]
+    #[inline(never)]
+    pub fn serialize<T: Serialize, S: Serializer>(value: &T, to: S) -> Result<S::Ok, S::Error> {
+        value.serialize(to)
+    }
+
+    #[cold]
+    #[inline(never)]
+    pub fn deserialize<'de, T: Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<T, D::Error> {
+        T::deserialize(from)
+    }
+
+    /// The same for what is in an `Option`, so that unmarked work makes no call.
+    pub mod option {
+        use super::{Deserialize, Deserializer, Serialize, Serializer};
+
+        #[derive(Serialize, Deserialize)]
+        #[serde(transparent, bound(serialize = "T: Serialize", deserialize = "T: Deserialize<'de>"))]
+        struct Inner<T>(#[serde(with = "super")] T);
+
+        #[inline]
+        pub fn serialize<T: Serialize, S: Serializer>(value: &Option<T>, to: S) -> Result<S::Ok, S::Error> {
+            value.as_ref().map(Inner).serialize(to)
+        }
+
+        #[inline]
+        pub fn deserialize<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+            from: D,
+        ) -> Result<Option<T>, D::Error> {
+            Ok(Option::<Inner<T>>::deserialize(from)?.map(|it| it.0))
+        }
+    }
+}
+
 /// Serde's view of a `u64` as 8 little-endian bytes. postcard moves an array a byte at a time, but a float's
 /// bits all at once.
 pub(crate) mod word {

@@ -124,7 +124,7 @@ pub enum ToWorker {
     #[cfg(feature = "debugger")]
     Import(Vec<String>),
     #[cfg(feature = "debugger")]
-    Debug(Box<debug::ToTracer>),
+    Debug(#[serde(with = "crate::wire::out_of_line")] Box<debug::ToTracer>),
 }
 
 impl ToWorker {
@@ -186,6 +186,7 @@ pub struct Offer {
     /// The values of `spec.call.deps`, in order.
     pub deps: Vec<Payload>,
     #[cfg(feature = "debugger")]
+    #[serde(with = "crate::wire::out_of_line::option")]
     pub debug: Option<Box<debug::OfferDebug>>,
 }
 
@@ -195,7 +196,7 @@ pub enum Reply {
     Got(Vec<Outcome>),
     /// `Got`, for the first reader of a followed result.
     #[cfg(feature = "debugger")]
-    Landed(Vec<Outcome>, debug::StepId),
+    Landed(Vec<Outcome>, #[serde(with = "crate::wire::out_of_line")] debug::StepId),
     /// For `Wait`: ascending indices into its `objects`. Any past the first `count` are ready too.
     Ready(Vec<u32>),
     /// For `Get`.
@@ -309,7 +310,7 @@ pub enum FromWorker {
     /// the value, the reply is only `Ready`.
     Await(Waiting),
     #[cfg(feature = "debugger")]
-    Debug(Box<debug::FromTracer>),
+    Debug(#[serde(with = "crate::wire::out_of_line")] Box<debug::FromTracer>),
 }
 
 impl FromWorker {
@@ -336,6 +337,7 @@ pub struct Launch {
     pub by: Ticket,
     pub call: Call,
     #[cfg(feature = "debugger")]
+    #[serde(with = "crate::wire::out_of_line::option")]
     pub debug: Option<Box<debug::LaunchDebug>>,
 }
 

@@ -206,11 +206,7 @@ impl Method {
         let caller = Caller::here(py)?;
         launch::wait_for_room(py, &caller)?;
         #[cfg(feature = "debugger")]
-        if crate::debug::clock::is_armed() {
-            crate::debug::clock::polls::before_launch(py)?;
-        }
-        #[cfg(feature = "debugger")]
-        let _unseen = hopstep_tracer::unseen();
+        let _unseen = crate::debug::gate::before_launch(py)?;
         self.signature.get().check_signature(args, kwargs)?;
         let invocation = launch::Invocation { function: self.signature.bind(py), options, args, kwargs };
         let (mut pickled, refs) = invocation.pickle_arguments(None)?;

@@ -120,11 +120,7 @@ impl Invocation<'_, '_> {
     ) -> PyResult<T> {
         let py = self.function.py();
         #[cfg(feature = "debugger")]
-        if crate::debug::clock::is_armed() {
-            crate::debug::clock::polls::before_launch(py)?;
-        }
-        #[cfg(feature = "debugger")]
-        let _unseen = hopstep_tracer::unseen();
+        let _unseen = crate::debug::gate::before_launch(py)?;
         self.function.get().check_signature(self.args, self.kwargs)?;
         let (mut pickled, deps) = self.pickle_arguments(None)?;
         let has_refs = !(deps.is_empty() && pickled.refs.is_empty());
@@ -175,12 +171,10 @@ impl Invocation<'_, '_> {
             matches!(&caller.link.port, Port::Client(client) if client.identity().role == Role::Engineer);
         caller.attempt.iter().for_each(|attempt| attempt.ration.spend_bytes(shipped.undefined_bytes()));
         #[cfg(feature = "debugger")]
-        let marking = crate::debug::marking(py)?;
-        #[cfg(feature = "debugger")]
         if let Port::Client(client) = &caller.link.port {
             use hopstep_protocol::tapes::Taping;
             let is_sampled = options.tenant.taping == Taping::Unasked && client.recorded().includes(task);
-            if is_sampled || marking.is_some() || crate::debug::script::is_enlisted() {
+            if is_sampled || crate::debug::gate::is_debugged(py)? {
                 options.tenant.taping = Taping::On;
             }
         }
@@ -188,7 +182,6 @@ impl Invocation<'_, '_> {
         self.send_call(caller, call, send)
     }
 
-    /// Shows the call to the tape and the tracer on its way to `send`.
     #[inline(always)]
     pub fn send_call<T>(
         &self,
@@ -198,16 +191,33 @@ impl Invocation<'_, '_> {
     ) -> PyResult<T> {
         let py = self.function.py();
         #[cfg(feature = "debugger")]
-        let mut call = call;
-        #[cfg(feature = "debugger")]
+        if hopstep_tracer::is_engaged() || caller.tape().is_some() {
+            return self.send_debugged(caller, call, send);
+        }
+        send(Launch {
+            by: caller.live_ticket(py)?,
+            call,
+            #[cfg(feature = "debugger")]
+            debug: None,
+        })
+    }
+
+    /// Shows the call to the tape and the tracer on its way to `send`.
+    #[cfg(feature = "debugger")]
+    #[cold]
+    #[inline(never)]
+    fn send_debugged<T>(
+        &self,
+        caller: &Caller,
+        mut call: Call,
+        send: impl FnOnce(Launch) -> PyResult<T>,
+    ) -> PyResult<T> {
+        let py = self.function.py();
         crate::debug::confined::before_launch(py, self.function.get().name(), &mut call)?;
-        #[cfg(feature = "debugger")]
         if let Some(tape) = caller.tape() {
             tape.note_launch(py, self.function.get().name(), &call)?;
         }
-        #[cfg(feature = "debugger")]
-        let marking = crate::debug::marking(py)?;
-        #[cfg(feature = "debugger")]
+        let marking = crate::debug::gate::marking(py)?;
         if marking.is_some() || hopstep_tracer::is_active() {
             use hopstep_protocol::actors::Part;
             let (task, name, kwargs) = (call.task, self.function.get().name(), self.kwargs);
@@ -240,12 +250,7 @@ impl Invocation<'_, '_> {
                 send(Launch { by: caller.live_ticket(py)?, call, debug })
             })?;
         }
-        send(Launch {
-            by: caller.live_ticket(py)?,
-            call,
-            #[cfg(feature = "debugger")]
-            debug: None,
-        })
+        send(Launch { by: caller.live_ticket(py)?, call, debug: None })
     }
 
     /// Pickles `(args, kwargs, places)`. Each top-level ref gives way to `None`, and its position or keyword

@@ -218,10 +218,14 @@ impl Caller {
             (Port::Worker(worker), Some(attempt)) => {
                 let ask = || worker.ask(py, attempt, request, &message, slot);
                 #[cfg(feature = "debugger")]
-                crate::debug::confined::before_request(py, &message)?;
-                #[cfg(feature = "debugger")]
-                if let Some(tape) = &attempt.tape {
-                    return tape.ask(py, worker, &message, ask);
+                if hopstep_tracer::Flag::Confined.is_set() || attempt.tape.is_some() {
+                    return hopstep_tracer::out_of_line(|| {
+                        crate::debug::confined::before_request(py, &message)?;
+                        match &attempt.tape {
+                            Some(tape) => tape.ask(py, worker, &message, ask),
+                            None => ask(),
+                        }
+                    });
                 }
                 ask()
             }

@@ -56,12 +56,10 @@ pub fn waiting(
     let slot = if timeout == Some(Duration::ZERO) { Slot::Kept } else { Slot::Freed };
     #[cfg(feature = "debugger")]
     if slot == Slot::Freed {
-        hopstep_tracer::before_wait(refs[0].py(), &objects)?;
+        crate::debug::gate::before_wait(refs[0].py(), &objects)?;
     }
     #[cfg(feature = "debugger")]
-    let marking = caller.link.is_worker()
-        || !crate::session::is_driving_thread()
-        || crate::debug::marking(refs[0].py())?.is_some();
+    let marking = crate::debug::gate::waits_as_marked(refs[0].py(), &caller.link)?;
     let waiting = Waiting {
         by: caller.live_ticket(refs[0].py())?,
         request: caller.new_request(),
@@ -72,7 +70,7 @@ pub fn waiting(
         marking,
     };
     #[cfg(feature = "debugger")]
-    crate::debug::note_waiter(refs[0].py(), &caller.link, &waiting)?;
+    crate::debug::gate::note_waiter(refs[0].py(), &caller.link, &waiting)?;
     Ok((caller, waiting, slot))
 }
 
@@ -121,7 +119,7 @@ fn values<'py>(
         let (caller, waiting, slot) = waiting(part, timeout)?;
         let reply = caller.ask(py, waiting.request, FromWorker::Get(waiting), slot)?;
         #[cfg(feature = "debugger")]
-        crate::debug::note_wait_ended();
+        crate::debug::gate::note_wait_ended();
         let opened = match reply {
             Reply::Got(outcomes) => open(py, &caller, outcomes),
             #[cfg(feature = "debugger")]
@@ -144,9 +142,7 @@ fn values<'py>(
     }
     #[cfg(feature = "debugger")]
     if let Some(ticket) = ticket {
-        let mut landings = landings.into_iter();
-        hopstep_tracer::after_wait(py, ticket, landings.next())?;
-        landings.try_for_each(|step| hopstep_tracer::after_wait(py, ticket, Some(step)))?;
+        crate::debug::gate::after_wait(py, ticket, &landings)?;
     }
     values
 }
@@ -228,13 +224,13 @@ pub fn wait<'py>(
     let (request, count) = (waiting.request, num_returns as u32);
     let reply = caller.ask(object_refs.py(), request, FromWorker::Wait { waiting, count }, slot)?;
     #[cfg(feature = "debugger")]
-    crate::debug::note_wait_ended();
+    crate::debug::gate::note_wait_ended();
     let indices = match reply {
         Reply::Ready(indices) => indices,
         other => return Err(errors::unexpected(&other)),
     };
     #[cfg(feature = "debugger")]
-    hopstep_tracer::after_wait(object_refs.py(), caller.ticket(), None)?;
+    crate::debug::gate::after_wait(object_refs.py(), caller.ticket(), &[])?;
     let mut indices: Vec<_> = indices.into_iter().map(|index| index as usize).collect();
     indices.iter().for_each(|index| refs[*index].get().is_ready.store(true, Relaxed));
     indices.truncate(count as usize);
@@ -255,8 +251,8 @@ fn already_found<'py>(refs: &Bound<'py, PyAny>, count: i64) -> PyResult<Option<P
             let parted = part(list, &indices)?;
             #[cfg(feature = "debugger")]
             {
-                hopstep_tracer::before_wait(refs.py(), &[])?;
-                hopstep_tracer::after_wait(refs.py(), Caller::on(one.link.clone())?.ticket(), None)?;
+                crate::debug::gate::before_wait(refs.py(), &[])?;
+                crate::debug::gate::after_wait(refs.py(), Caller::on(one.link.clone())?.ticket(), &[])?;
             }
             return Ok(Some(parted));
         }

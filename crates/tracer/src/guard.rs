@@ -3,14 +3,11 @@
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Once;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use pyo3::prelude::*;
 
+use crate::flags::{Flag, out_of_line};
 use crate::interrupts;
-
-static ACTIVE: AtomicBool = AtomicBool::new(false);
-static SANDBOXED: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     static UNSEEN: Cell<u32> = const { Cell::new(0) };
@@ -19,12 +16,12 @@ thread_local! {
 /// Whether any attempt in this process is traced.
 #[inline]
 pub fn is_active() -> bool {
-    ACTIVE.load(Ordering::Relaxed)
+    Flag::Tracing.is_set()
 }
 
 pub(crate) fn set_active(active: bool) {
     extern "C" fn in_child() {
-        ACTIVE.store(false, Ordering::Relaxed);
+        Flag::Tracing.set(false);
     }
     // A process that a task forks has no agent, so nothing could ever resume it.
     static ON_FORK: Once = Once::new();
@@ -32,19 +29,19 @@ pub(crate) fn set_active(active: bool) {
         // SAFETY: the handler only stores to an atomic.
         unsafe { libc::pthread_atfork(None, None, Some(in_child)) };
     });
-    ACTIVE.store(active, Ordering::Relaxed);
+    Flag::Tracing.set(active);
 }
 
 /// Whether this process is the forked copy in which an expression runs. There, the task API must raise
 /// before it takes any lock or sends anything, and a dropped ref must do nothing.
 #[inline]
 pub fn in_sandbox() -> bool {
-    SANDBOXED.load(Ordering::Relaxed)
+    Flag::Sandbox.is_set()
 }
 
 pub(crate) fn become_sandbox() {
-    SANDBOXED.store(true, Ordering::Relaxed);
-    ACTIVE.store(false, Ordering::Relaxed);
+    Flag::Sandbox.set(true);
+    Flag::Tracing.set(false);
 }
 
 /// While this lives, no step or breakpoint stops the thread in Python code. Hold one in each API call that runs
@@ -57,7 +54,7 @@ pub struct Unseen {
 pub fn unseen() -> Unseen {
     let counted = is_active();
     if counted {
-        UNSEEN.set(UNSEEN.get() + 1);
+        out_of_line(|| UNSEEN.set(UNSEEN.get() + 1));
     }
     Unseen { counted }
 }
@@ -66,7 +63,7 @@ impl Drop for Unseen {
     #[inline]
     fn drop(&mut self) {
         if self.counted {
-            UNSEEN.set(UNSEEN.get().saturating_sub(1));
+            out_of_line(|| UNSEEN.set(UNSEEN.get().saturating_sub(1)));
         }
     }
 }

@@ -20,6 +20,7 @@ mod effects;
 mod events;
 mod failures;
 mod fast_locals;
+mod flags;
 mod frames;
 #[cfg(fuzzing)]
 pub mod fuzz;
@@ -50,6 +51,7 @@ pub use control::{handle, interrupt};
 pub use effects::{EffectStop, Verdict, begin_loading, give_up_loading, stop_at_effect};
 pub use failures::raised;
 pub use fast_locals::reader_of_variables;
+pub use flags::{Flag, MarkingSession, is_engaged, out_of_line};
 pub use guard::{Unseen, in_sandbox, is_active, is_unseen, unseen};
 pub use hooks::{
     Launching, after_wait, before_subprocess, before_wait, breakpoint, enlist, enter, is_traced, launch,

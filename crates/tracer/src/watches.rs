@@ -5,8 +5,6 @@
 mod toll;
 
 use std::collections::VecDeque;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock, Once};
 use std::time::{Duration, Instant};
 
@@ -19,6 +17,7 @@ use rustc_hash::FxHashMap;
 use toll::Toll;
 
 use crate::backend::watching;
+use crate::flags::Flag;
 use crate::frames::{Code, Live, Scope, Shared, address, share, stack_from};
 use crate::guard::{contained, in_sandbox};
 use crate::hooks::RETURNED;
@@ -36,7 +35,6 @@ const REMEMBERED_ENDS: usize = 256;
 
 /// Locked only with Python's lock held, and no Python code runs under it.
 static WATCHES: LazyLock<Mutex<Watches>> = LazyLock::new(Mutex::default);
-static IS_ON: AtomicBool = AtomicBool::new(false);
 
 #[derive(Default)]
 struct Watches {
@@ -85,7 +83,7 @@ impl Watches {
 /// Whether any attempt in this process is watched.
 #[inline]
 pub(crate) fn is_on() -> bool {
-    IS_ON.load(Relaxed) && !in_sandbox()
+    Flag::Watching.is_set() && !in_sandbox()
 }
 
 pub(crate) fn has_ended(serial: u64) -> bool {
@@ -103,7 +101,7 @@ pub(crate) fn has_returns() -> bool {
 /// Gives what `work` does, after letting go of the attempts that it has left with no catch.
 fn change<T>(py: Python<'_>, work: impl FnOnce(&mut Watches) -> T) -> T {
     extern "C" fn in_child() {
-        IS_ON.store(false, Relaxed);
+        Flag::Watching.set(false);
     }
     // A process that a task forks has no agent.
     static ON_FORK: Once = Once::new();
@@ -112,7 +110,7 @@ fn change<T>(py: Python<'_>, work: impl FnOnce(&mut Watches) -> T) -> T {
     let mut watches = WATCHES.lock();
     let result = work(&mut watches);
     let _spent: Vec<_> = watches.attempts.extract_if(|_, it| it.orders.is_empty()).collect();
-    IS_ON.store(!watches.attempts.is_empty(), Relaxed);
+    Flag::Watching.set(!watches.attempts.is_empty());
     drop(watches);
     watching::note_attempts(py);
     result
@@ -170,7 +168,7 @@ fn keep(py: Python<'_>, order: &(PeerId, Catch)) -> PyResult<Option<Order>> {
 /// For every attempt: on its thread, after its function.
 #[inline]
 pub fn unwatch(py: Python<'_>) {
-    if IS_ON.load(Relaxed) {
+    if Flag::Watching.is_set() {
         change(py, |watches| watches.attempts.remove(&ThreadHandle::current(py)));
     }
 }

@@ -18,6 +18,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use hopstep_protocol::Ticket;
 use hopstep_protocol::debug::{FromTracer, Pace};
 use hopstep_protocol::worker::FromWorker;
+use hopstep_tracer::Flag;
 use hopstep_tracer::import;
 use parking_lot::Mutex;
 use pyo3::prelude::*;
@@ -56,12 +57,11 @@ fn real_time() -> f64 {
 }
 
 static CLOCKS: Mutex<BTreeMap<Ticket, Clock>> = Mutex::new(BTreeMap::new());
-static IS_ARMED: AtomicBool = AtomicBool::new(false);
 
 /// A process that the task forks would never hear of a resume, so it goes by the real time.
 #[inline]
 pub fn is_armed() -> bool {
-    IS_ARMED.load(Relaxed) && !hopstep_tracer::in_sandbox()
+    Flag::Clock.is_set() && !hopstep_tracer::in_sandbox()
 }
 
 fn clock_of(ticket: Ticket) -> Option<Clock> {
@@ -121,7 +121,7 @@ pub(super) fn module<'py>(py: Python<'py>, name: &str) -> PyResult<Bound<'py, Py
 /// a session's client must be able to wait out its own pauses.
 pub fn arm(py: Python<'_>) -> PyResult<()> {
     extern "C" fn in_child() {
-        IS_ARMED.store(false, Relaxed);
+        Flag::Clock.set(false);
     }
     // Only once, as a signal's handler can run in any Python code, and its exception would be lost here.
     static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
@@ -134,7 +134,7 @@ pub fn arm(py: Python<'_>) -> PyResult<()> {
     imports::redirect();
     // SAFETY: the handler only stores to an atomic.
     unsafe { libc::pthread_atfork(None, None, Some(in_child)) };
-    IS_ARMED.store(true, Relaxed);
+    Flag::Clock.set(true);
     Ok(())
 }
 

@@ -15,7 +15,7 @@ use hopstep_protocol::debug::{OfferDebug, Reason, StepId};
 use hopstep_protocol::survey::Question;
 use hopstep_protocol::worker::{FromWorker, Offer, Profile};
 use hopstep_protocol::{Call, Confinement, JobId, PeerId, Stream, TaskId};
-use hopstep_tracer::{self as tracer, EffectStop, Verdict};
+use hopstep_tracer::{self as tracer, EffectStop, Flag, Verdict};
 use parking_lot::Mutex;
 use pyo3::exceptions::PyPermissionError;
 use pyo3::ffi;
@@ -47,7 +47,7 @@ struct Confined {
 
 #[inline]
 pub fn is_confined() -> bool {
-    CONFINED.get().is_some()
+    Flag::Confined.is_set()
 }
 
 /// Before any of the program's code runs. An error says why none may.
@@ -56,6 +56,7 @@ pub fn confine(py: Python<'_>, profile: &Profile, node: &str) -> Result<(), Stri
     let (task, jobs, allowed) = Default::default();
     let confinement = Mutex::new(Confinement { run, namer: None, own_actors: Vec::new() });
     CONFINED.get_or_init(|| Confined { confinement, task, jobs, allowed });
+    Flag::Confined.set(true);
     let confine = || -> PyResult<()> {
         py.import("sys")?.setattr("dont_write_bytecode", true)?;
         // Either would keep Python's lock until the command has started.
@@ -87,7 +88,6 @@ unsafe extern "C" fn audit(event: *const c_char, args: *mut ffi::PyObject, _: *m
 }
 
 /// Whether this worker keeps the message from its node. A fork server would repeat its imports, unconfined.
-#[inline]
 pub fn swallows(message: &FromWorker) -> bool {
     is_confined()
         && (matches!(message, FromWorker::Imports(..) | FromWorker::LongImport(_))
@@ -95,7 +95,6 @@ pub fn swallows(message: &FromWorker) -> bool {
 }
 
 /// Before a task's code and arguments are loaded.
-#[inline]
 pub fn begin_task(py: Python<'_>, offer: &Offer, attempt: &Arc<Attempt>) {
     let Some(confined) = CONFINED.get() else { return };
     let (session, step) = match offer.debug.as_deref() {
@@ -227,7 +226,6 @@ pub fn originals_client() -> Option<u64> {
 }
 
 /// What a confined task launches is confined. A job that it is allowed to submit is a real one.
-#[inline]
 pub fn before_launch(py: Python<'_>, function: &str, call: &mut Call) -> PyResult<()> {
     let Some(confined) = CONFINED.get().filter(|_| replay::get().is_none()) else { return Ok(()) };
     match call.options.actor() {
@@ -256,7 +254,6 @@ pub fn before_kill(py: Python<'_>, actor: TaskId) -> PyResult<()> {
 }
 
 /// A request that is not known to be harmless is an effect.
-#[inline]
 pub fn before_request(py: Python<'_>, message: &FromWorker) -> PyResult<()> {
     use FromWorker::*;
     let Some(confined) = CONFINED.get() else { return Ok(()) };

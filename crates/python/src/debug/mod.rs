@@ -4,6 +4,7 @@ pub mod actors;
 pub mod clients;
 pub mod clock;
 pub mod confined;
+pub mod gate;
 pub mod names;
 pub mod script;
 pub mod slow;
@@ -11,12 +12,12 @@ mod subprocesses;
 pub mod tape;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use hopstep_protocol::debug::{FromTracer, OfferDebug, SessionRoute, StepId, ToTracer};
 use hopstep_protocol::worker::{FromWorker, Offer, Reply, Waiting};
 use hopstep_protocol::{ObjectId, Origin, PeerId, Ticket};
+pub use hopstep_tracer::MarkingSession;
 use hopstep_tracer::{self as tracer, ThreadHandle};
 use pyo3::intern;
 use pyo3::prelude::*;
@@ -36,25 +37,6 @@ const QUICK_LOAD: Duration = Duration::from_micros(500);
 /// A `ContextVar`, made when a session first marks anything.
 static MARKING: PyOnceLock<Py<PyAny>> = PyOnceLock::new();
 
-/// How many sessions have marked something, and have yet to detach. With none, no launch looks at `MARKING`.
-static MARKING_SESSIONS: AtomicUsize = AtomicUsize::new(0);
-
-/// Counts a session in `MARKING_SESSIONS`. An asyncio task can keep a marking after its block has ended.
-pub struct MarkingSession(());
-
-impl MarkingSession {
-    pub fn new() -> Self {
-        MARKING_SESSIONS.fetch_add(1, Ordering::Relaxed);
-        Self(())
-    }
-}
-
-impl Drop for MarkingSession {
-    fn drop(&mut self) {
-        MARKING_SESSIONS.fetch_sub(1, Ordering::Relaxed);
-    }
-}
-
 /// Sets the session that marks what this thread (or asyncio task) launches, and returns the one before.
 pub(crate) fn set_marking(py: Python<'_>, route: Option<SessionRoute>) -> PyResult<Option<SessionRoute>> {
     let make =
@@ -65,11 +47,6 @@ pub(crate) fn set_marking(py: Python<'_>, route: Option<SessionRoute>) -> PyResu
     Ok(before)
 }
 
-#[inline]
-pub fn marking(py: Python<'_>) -> PyResult<Option<SessionRoute>> {
-    if MARKING_SESSIONS.load(Ordering::Relaxed) == 0 { Ok(None) } else { look_up_marking(py) }
-}
-
 fn look_up_marking(py: Python<'_>) -> PyResult<Option<SessionRoute>> {
     let Some(variable) = MARKING.get(py) else { return Ok(None) };
     let peers: Option<(u64, u64)> =
@@ -77,8 +54,7 @@ fn look_up_marking(py: Python<'_>) -> PyResult<Option<SessionRoute>> {
     Ok(peers.map(|(session, via)| SessionRoute { session: PeerId(session), via: PeerId(via) }))
 }
 
-#[inline]
-pub fn note_waiter(py: Python<'_>, link: &Link, waiting: &Waiting) -> PyResult<()> {
+fn note_waiter(py: Python<'_>, link: &Link, waiting: &Waiting) -> PyResult<()> {
     if clock::is_armed() {
         outside::before_request();
         threads::catch_up(false);
@@ -89,8 +65,7 @@ pub fn note_waiter(py: Python<'_>, link: &Link, waiting: &Waiting) -> PyResult<(
     Ok(())
 }
 
-#[inline]
-pub fn note_wait_ended() {
+fn note_wait_ended() {
     if clock::is_armed() {
         outside::note_work(false);
         threads::catch_up(true);
@@ -100,7 +75,7 @@ pub fn note_wait_ended() {
 /// In a forked child, whose work goes to a client that the parent's sessions do not know.
 pub fn disown() {
     script::disown();
-    if MARKING_SESSIONS.load(Ordering::Relaxed) > 0 {
+    if MarkingSession::exists() {
         let _ = Python::attach(|py| set_marking(py, None));
     }
 }
@@ -113,6 +88,7 @@ pub fn look_up_early(py: Python<'_>) -> PyResult<()> {
 }
 
 #[cold]
+#[inline(never)]
 pub fn refusal_in_sandbox() -> PyErr {
     pyo3::exceptions::PyRuntimeError::new_err("the debugger's expressions cannot use the task API")
 }
@@ -222,6 +198,7 @@ struct Rare {
     has_later_clock: bool,
 }
 
+#[inline(never)]
 pub fn handle(py: Python<'_>, worker: &Worker, message: ToTracer) {
     if let ToTracer::Trace { .. } = message {
         let _ = subprocesses::watch(py);
@@ -250,6 +227,7 @@ pub fn handle(py: Python<'_>, worker: &Worker, message: ToTracer) {
 }
 
 /// For a worker or a client.
+#[inline(never)]
 pub fn deliver(py: Python<'_>, message: ToTracer) {
     match message {
         ToTracer::Clock { ticket, pace, lag_nanos, is_near_pause } => {
@@ -258,16 +236,6 @@ pub fn deliver(py: Python<'_>, message: ToTracer) {
         ToTracer::Held { request, is_held } => _ = clients::note_held(py, request, is_held),
         ToTracer::Renamed { ticket, renames } => names::rename(ticket, &renames),
         other => tracer::handle(py, other),
-    }
-}
-
-#[inline]
-pub fn begin(py: Python<'_>, attempt: &Attempt) {
-    let mut threads = attempt.threads.lock();
-    (threads.own, threads.has_begun) = (Some(ThreadHandle::current(py)), true);
-    if let Some(early) = threads.rare.as_mut().map(|rare| std::mem::take(&mut rare.early)) {
-        drop(threads);
-        early.into_iter().for_each(|message| deliver_early(py, attempt, message));
     }
 }
 
@@ -288,9 +256,7 @@ fn deliver_early(py: Python<'_>, attempt: &Attempt, message: ToTracer) {
     }
 }
 
-/// What to send in place of running the task, if a catch takes it.
-#[inline]
-pub fn test_catches(offer: &Offer, loaded: &PyResult<Loaded<'_>>) -> Option<FromWorker> {
+fn test_catches(offer: &Offer, loaded: &PyResult<Loaded<'_>>) -> Option<FromWorker> {
     let OfferDebug::Test(catches) = offer.debug.as_deref()? else { return None };
     let Loaded { function, args, kwargs } = loaded.as_ref().ok()?;
     let (session, catch) =
@@ -300,6 +266,7 @@ pub fn test_catches(offer: &Offer, loaded: &PyResult<Loaded<'_>>) -> Option<From
 
 /// A job that a task has submitted may repeat one that was paused while this loaded, which began at `began`.
 #[cold]
+#[inline(never)]
 pub fn await_guards(py: Python<'_>, origin: &Origin, began: Duration) -> PyResult<()> {
     if origin.submitters().next().is_none() || hopstep_ring::monotonic() < began + QUICK_LOAD {
         return Ok(());
@@ -315,13 +282,7 @@ pub fn await_guards(py: Python<'_>, origin: &Origin, began: Duration) -> PyResul
     Ok(())
 }
 
-/// Timers stand still for a marked task until it says that it has started.
-pub fn is_marked(offer: &Offer) -> bool {
-    matches!(offer.debug.as_deref(), Some(OfferDebug::Marked { .. }))
-}
-
-#[inline]
-pub fn enter(offer: &Offer, Loaded { function, args, kwargs }: &Loaded<'_>) -> PyResult<()> {
+fn enter(offer: &Offer, Loaded { function, args, kwargs }: &Loaded<'_>) -> PyResult<()> {
     match offer.debug.as_deref() {
         None => {}
         Some(OfferDebug::Test(catches)) => {
@@ -350,14 +311,13 @@ pub fn enter(offer: &Offer, Loaded { function, args, kwargs }: &Loaded<'_>) -> P
     Ok(())
 }
 
-#[inline]
-pub fn leave<T>(py: Python<'_>, attempt: &Attempt, value: PyResult<T>) -> PyResult<T> {
+fn leave(py: Python<'_>, attempt: &Attempt, error: Option<&PyErr>) -> PyResult<()> {
     tracer::unwatch(py);
-    if let Some(worker) = value.as_ref().err().and_then(|_| Worker::get()) {
+    if let Some(worker) = error.and_then(|_| Worker::get()) {
         // A catch is in force once its node has it.
         worker.catch_up(py);
     }
-    let error = value.as_ref().err().filter(|_| !attempt.is_interrupted());
+    let error = error.filter(|_| !attempt.is_interrupted());
     let caught = error.map_or(Ok(false), |error| tracer::raised(py, attempt.ticket, error));
     attempt.threads.lock().own = None;
     if confined::is_confined() {
@@ -367,10 +327,10 @@ pub fn leave<T>(py: Python<'_>, attempt: &Attempt, value: PyResult<T>) -> PyResu
         clock::forget(attempt.ticket);
     }
     if !tracer::is_active() {
-        return value;
+        return Ok(());
     }
     let error = error.filter(|_| matches!(caught, Ok(false)));
-    caught.and(tracer::leave(py, attempt.ticket, error)).and(value)
+    caught.and(tracer::leave(py, attempt.ticket, error))
 }
 
 /// While this lives, the tracer takes the calling thread to be one of an attempt's.

@@ -3,11 +3,10 @@
 //! Messages keep the old ids, which the node replaces. No adoption changes a hash that has been taken.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use hopstep_protocol::debug::Renames;
 use hopstep_protocol::{ObjectId, Ticket};
+use hopstep_tracer::Flag;
 use parking_lot::Mutex;
 
 #[derive(Default)]
@@ -26,10 +25,9 @@ impl Names {
 
 /// Locked only with Python's lock held, so a fork never finds it taken. A ref can outlive its attempt.
 static NAMES: Mutex<BTreeMap<Ticket, Names>> = Mutex::new(BTreeMap::new());
-static IS_IN_USE: AtomicBool = AtomicBool::new(false);
 
 pub fn rename(ticket: Ticket, renames: &Renames) {
-    IS_IN_USE.store(true, Relaxed);
+    Flag::Renamed.set(true);
     let mut all = NAMES.lock();
     let names = all.entry(ticket).or_default();
     for (old, new) in renames {
@@ -41,7 +39,11 @@ pub fn rename(ticket: Ticket, renames: &Renames) {
 
 #[inline]
 fn look_up(ticket: Ticket, find: impl FnOnce(&Names) -> Option<ObjectId>) -> Option<ObjectId> {
-    if IS_IN_USE.load(Relaxed) { NAMES.lock().get(&ticket).and_then(find) } else { None }
+    if Flag::Renamed.is_set() {
+        hopstep_tracer::out_of_line(|| NAMES.lock().get(&ticket).and_then(find))
+    } else {
+        None
+    }
 }
 
 /// What refs are compared by.

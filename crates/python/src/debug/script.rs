@@ -1,15 +1,12 @@
 //! A script under `hopstep debug`. Its threads are marked work from its first statement to its end.
 
 use std::path::PathBuf;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 use hopstep_protocol::Ticket;
 use hopstep_protocol::debug::SessionRoute;
+use hopstep_tracer::Flag;
 use pyo3::exceptions::{PyException, PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
-
-static ENLISTED: AtomicBool = AtomicBool::new(false);
 
 /// Calls `script` as marked work of the session that `route` names, as "session:via" in hex.
 /// `own_cluster` is the debugger's, if no other was named. `prepare` is called once the debugger has made its imports.
@@ -37,10 +34,10 @@ pub fn run_enlisted(
     super::clock::arm(py)?;
     super::subprocesses::watch(py)?;
     prepare.call0()?;
-    ENLISTED.store(true, Relaxed);
+    Flag::Script.set(true);
     hopstep_tracer::enlist(py, route);
     let result = script.call0();
-    if !ENLISTED.load(Relaxed) {
+    if !Flag::Script.is_set() {
         return result.map(drop);
     }
     let error = result.as_ref().err().filter(|error| error.is_instance_of::<PyException>(py));
@@ -52,7 +49,7 @@ pub fn run_enlisted(
 
 #[pyfunction]
 fn leave(py: Python<'_>) -> PyResult<()> {
-    if ENLISTED.swap(false, Relaxed) { hopstep_tracer::leave(py, Ticket::CLIENT, None) } else { Ok(()) }
+    if Flag::Script.set(false) { hopstep_tracer::leave(py, Ticket::CLIENT, None) } else { Ok(()) }
 }
 
 /// While this lives, the calling thread is debugged as one of the script's.
@@ -74,7 +71,7 @@ impl Drop for ScriptThread<'_> {
 /// debugged script, and on a thread that already is one, as under gevent.
 #[pyfunction]
 pub fn start_script_thread(py: Python<'_>) -> bool {
-    let is_new = ENLISTED.load(Relaxed) && !hopstep_tracer::is_traced(py);
+    let is_new = Flag::Script.is_set() && !hopstep_tracer::is_traced(py);
     if is_new {
         super::clock::threads::begin_work();
         hopstep_tracer::thread_started(py, Ticket::CLIENT, None);
@@ -88,10 +85,10 @@ pub fn end_script_thread(py: Python<'_>) {
 }
 
 pub fn is_enlisted() -> bool {
-    ENLISTED.load(Relaxed)
+    Flag::Script.is_set()
 }
 
 /// A forked child is not being debugged.
 pub fn disown() {
-    ENLISTED.store(false, Relaxed);
+    Flag::Script.set(false);
 }

@@ -110,7 +110,7 @@ impl SessionHandle {
 
     fn mark(&self, py: Python<'_>) -> PyResult<OuterMarking> {
         crate::client::expect_cluster(&self.2)?;
-        self.1.lock().get_or_insert_with(MarkingSession::new);
+        self.1.lock().get_or_insert_with(MarkingSession::count);
         crate::debug::set_marking(py, Some(self.0.session.route())).map(OuterMarking)
     }
 

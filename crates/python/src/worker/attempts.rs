@@ -104,7 +104,7 @@ impl Attempt {
             launches: AtomicU64::new(0),
             ended_launches: AtomicU64::new(0),
             #[cfg(feature = "debugger")]
-            is_marked: crate::debug::is_marked(offer),
+            is_marked: crate::debug::gate::is_marked(offer),
             #[cfg(feature = "debugger")]
             called_at: AtomicU64::new(0),
             mint: Mutex::default(),
@@ -112,7 +112,7 @@ impl Attempt {
             #[cfg(feature = "debugger")]
             threads: Mutex::default(),
             #[cfg(feature = "debugger")]
-            tape: Tape::of(offer),
+            tape: crate::debug::gate::tape_of(offer),
         }
     }
 

@@ -213,7 +213,7 @@ impl Worker {
     /// Writes a message, and leaves the node asleep.
     pub fn post(&self, message: &FromWorker) {
         #[cfg(feature = "debugger")]
-        if crate::debug::confined::swallows(message) {
+        if crate::debug::gate::swallows(message) {
             return;
         }
         if !self.is_committed.load(Relaxed) && imports::commits(message) {

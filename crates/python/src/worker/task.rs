@@ -107,7 +107,7 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
     (loaded, task.has_imported) = loading::tell_if_importing(attempt.ticket, || {
         task.take_inputs()?;
         #[cfg(feature = "debugger")]
-        crate::debug::confined::begin_task(py, &task.started.offer, &attempt);
+        crate::debug::gate::before_loading(py, &task.started.offer, &attempt);
         if worker.is_on_main_thread() { attempt.interruptibly(py, || task.load()) } else { task.load() }
     });
     worker.end_loading(py);
@@ -117,7 +117,7 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
         spent: Default::default(),
     });
     #[cfg(feature = "debugger")]
-    let uncalled = uncalled.or_else(|| crate::debug::test_catches(&task.started.offer, &loaded));
+    let uncalled = uncalled.or_else(|| crate::debug::gate::test_catches(&task.started.offer, &loaded));
     if let Some(message) = uncalled {
         drop(loaded);
         task.keep_captured_refs(&[]);
@@ -137,7 +137,7 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
     };
     // Last, as it can be halted from here on, and a tape's imports run the finders of the user's libraries.
     #[cfg(feature = "debugger")]
-    crate::debug::begin(py, &attempt);
+    crate::debug::gate::begin(py, &attempt);
     let was_called = loaded.is_ok();
     let stopwatch = Stopwatch::after_loading(began, task.samples(), worker.main.is_some());
     #[cfg(feature = "debugger")]
@@ -147,7 +147,9 @@ pub fn run(py: Python<'_>, worker: &'static Worker, seat: &Seat, started: Starte
         die("a process that a task forked has returned from the task");
     }
     #[cfg(feature = "debugger")]
-    let value = crate::debug::leave(py, &attempt, value);
+    let mut value = value;
+    #[cfg(feature = "debugger")]
+    crate::debug::gate::leave(py, &attempt, &mut value);
     let mut results = value.and_then(|value| attempt.interruptibly(py, || task.pickle_results(value)));
     if task.started.offer.spec.joins() {
         results = results.and_then(|results| task.join(&results).map(|()| results));
@@ -324,16 +326,16 @@ impl<'py> Task<'py> {
         let (py, offer) = (self.py, &self.started.offer);
         let is_timed = self.options().timeout.is_some() || self.has_imported;
         #[cfg(feature = "debugger")]
-        let is_timed = is_timed || crate::debug::is_marked(offer);
+        let is_timed = is_timed || crate::debug::gate::is_marked(offer);
         #[cfg(feature = "debugger")]
-        if crate::debug::is_marked(offer) {
+        if crate::debug::gate::is_marked(offer) {
             self.worker.has_run_marked_task.store(true, Relaxed);
         }
         if is_timed {
             self.worker.send(&FromWorker::Started(offer.ticket));
         }
         #[cfg(feature = "debugger")]
-        crate::debug::enter(offer, &loaded)?;
+        crate::debug::gate::enter(offer, &loaded)?;
         let kwargs = (!loaded.kwargs.is_empty()).then_some(&loaded.kwargs);
         let value = context.run(|| loaded.function.call(&loaded.args, kwargs))?;
         let kind = value.get_type();

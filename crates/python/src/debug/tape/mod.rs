@@ -13,9 +13,9 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
-use hopstep_protocol::tapes::{Entry, Kind, MAX_SCRIPT_BYTES, Take, Taped, Taping, key, key_of_refs};
+use hopstep_protocol::tapes::{Entry, Kind, MAX_SCRIPT_BYTES, Take, Taped, key, key_of_refs};
 use hopstep_protocol::wire::{self, SHARED_BYTES};
-use hopstep_protocol::worker::{Ending, FromWorker, Offer, Reply};
+use hopstep_protocol::worker::{Ending, FromWorker, Reply};
 use hopstep_protocol::{Call, JobId, ObjectId, Outcome, Payload, TaskId};
 use hopstep_ring::FileName;
 use hopstep_tracer::Given;
@@ -77,12 +77,6 @@ struct Written {
 }
 
 impl Tape {
-    #[inline]
-    pub fn of(offer: &Offer) -> Option<Box<Self>> {
-        let is_asked = matches!(offer.spec.call.options.tenant.taping, Taping::On | Taping::Replay);
-        (is_asked || super::is_marked(offer) && offer.spec.call.options.life().is_none()).then(Box::default)
-    }
-
     fn write(&self, key: u64, entry: &Entry) {
         let written = &mut *self.written.lock();
         if !written.is_shut {
@@ -97,6 +91,7 @@ impl Tape {
     }
 
     /// Once the function and its arguments are loaded.
+    #[inline(never)]
     pub fn begin(&self, py: Python<'_>) -> PyResult<()> {
         // A task runs whether or not its readings can be taped, and a run from its tape then says that it differs.
         let _ = readings::install(py).and_then(|()| readings::tape_spare_normal(py, self));
@@ -109,6 +104,7 @@ impl Tape {
     }
 
     /// Sends the tape. A run from a tape ends with its first difference instead, which no store takes for a failure.
+    #[inline(never)]
     pub fn end(&self, py: Python<'_>, worker: &Worker, attempt: &Attempt, ending: Ending) -> Ending {
         let Written { started, had_numpy, .. } = *self.written.lock();
         if started.is_some() {
@@ -133,10 +129,12 @@ impl Tape {
         ending
     }
 
+    #[inline(never)]
     pub fn note_minted(&self, id: TaskId, returns: u32) {
         self.written.lock().minted.get_or_insert((id, 0)).1 += u64::from(returns.max(1));
     }
 
+    #[inline(never)]
     pub fn note_given(&self, place: &Bound<'_, PyAny>, id: ObjectId, value: &Bound<'_, PyAny>) {
         let place = place.extract().map_err(|_| place.to_string());
         self.written.lock().given.push(Given { place, id, address: value.as_ptr().addr() });
@@ -146,6 +144,7 @@ impl Tape {
         self.written.lock().given.clone()
     }
 
+    #[inline(never)]
     pub fn note_launch(&self, py: Python<'_>, function: &str, call: &Call) -> PyResult<()> {
         self.written.lock().launches += u32::from(JobId(call.task).client().is_some());
         self.note_made(call.task, function, &call.args.bytes, &call.deps);
@@ -153,6 +152,7 @@ impl Tape {
     }
 
     /// A launch, or with no function a `put`.
+    #[inline(never)]
     pub fn note_made(&self, id: TaskId, function: &str, pickle: &[u8], deps: &[ObjectId]) {
         let hash = (pickle.len() >= SHARED_BYTES).then(|| xxhash_rust::xxh3::xxh3_128(pickle).to_le_bytes());
         let entry =
@@ -174,6 +174,7 @@ impl Tape {
     }
 
     /// The reply to a request: the node's, which `ask` gets, or else the tape's.
+    #[inline(never)]
     pub fn ask(
         &self,
         py: Python<'_>,

@@ -43,6 +43,7 @@ pub fn get() -> Option<&'static Replay> {
 }
 
 /// If the offer is of a tape, makes it the offer that the task had.
+#[inline(never)]
 pub fn prepare(offer: &mut Offer, attempt: &Attempt) -> PyResult<()> {
     if offer.spec.call.options.tenant.taping != Taping::Replay {
         return Ok(());
