@@ -86,6 +86,8 @@ class Job:
     def result(self, timeout: float | None = None) -> Any: ...
     def cancel(self) -> bool:
         """Ends the job and all its tasks, for good. False if none was running."""
+    def retry(self, *, code: str | PathLike[str] | None = None, force: bool = False) -> Job:
+        """Runs a failed or cancelled saved job's call again as a new job, which its key names."""
     def keep(self, path: str | PathLike[str]) -> None:
         """Writes the records of a job that has ended to one file, which the debugger can open."""
 
@@ -151,9 +153,10 @@ def submit(
     /,
     *args: Any,
     key: str | bytes | None = None,
+    if_failed: Literal["retry"] | None = None,
     **kwargs: Any,
 ) -> Job: ...
-def job(job_id: str | ObjectRef[Any]) -> Job: ...
+def job(job_id: str | ObjectRef[Any] | None = None, *, key: str | bytes | None = None) -> Job: ...
 
 # For the rest of the package.
 

@@ -2,6 +2,7 @@
 
 Every later release must open that, so a record is never made again. The credentials are left out.
 From format 4 it also has a backup of the same jobs, and from format 8 a kept job.
+From format 9 it has labelled, failed and retried jobs.
 The jobs hold paths, so install the release at a neutral one, such as /opt/venv, and unset TMPDIR.
 """
 
@@ -68,18 +69,33 @@ def submit_each(batch, waits):
             pass
     return {kind: job.id for kind, job in jobs.items()}
 
+def fail_and_retry(batch):
+    def fail(key):
+        job = hopstep.submit(tariffs.book.options(labels={"order": key}), 6, key=key)
+        try:
+            job.result()
+        except tariffs.NoRoute:
+            return job
+
+    failed, retried = fail(f"failed {batch}"), fail(f"retried {batch}")
+    retry = hopstep.submit(tariffs.quote, False, 8, key=f"retried {batch}", if_failed="retry")
+    retry.result()
+    return {"failed": failed.id, "retried": retried.id, "retry": retry.id}
+
 session = Session()
+retries = {"early": fail_and_retry("early")}
 jobs = {"finished early": submit_each("finished early", False)}
 jobs["unfinished early"] = submit_each("unfinished early", True)
 # This much log makes the store sync its state. Earlier jobs are then rows, and later ones entries.
 for _ in range(33):
     hopstep.submit(tariffs.quote, False, 0, bytes(1 << 20)).result()
+retries["late"] = fail_and_retry("late")
 jobs["finished late"] = submit_each("finished late", False)
 jobs["unfinished late"] = submit_each("unfinished late", True)
 route = price_route.options(record=True).remote(False, Leg(10), [hopstep.put(2)], toll=1)
 hopstep.get(route)
 hopstep.job(route).keep(sys.argv[1])
-print(json.dumps({"python": sys.version_info[:2], "jobs": jobs}), flush=True)
+print(json.dumps({"python": sys.version_info[:2], "jobs": jobs, "retries": retries}), flush=True)
 os.kill(os.getpid(), signal.SIGKILL)
 """
 
@@ -114,6 +130,12 @@ def table(waits):
 def refuse(waits):
     hold(waits)
     raise NoRoute("A7")
+
+@hopstep.remote
+def book(km):
+    if "RECORDING" in os.environ:
+        raise NoRoute("B2")
+    return {"booked": RATE * km}
 """
 
 

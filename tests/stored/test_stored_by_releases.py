@@ -88,6 +88,30 @@ def check_data(batch, jobs):
         assert result(jobs["table"]).tolist() == [km % 7 + 5 for km in range(50_000)]
 
 
+def check_listing(record, file, can_run_its_code):
+    listed = json.loads(run_hopstep("jobs", "--saved", "--json", cluster=file).stdout)["jobs"]
+    rows = {row["job_id"]: row for row in listed}
+    assert len(rows) == len(listed)
+    for batch, jobs in record["jobs"].items():
+        raised, keyed = rows[jobs["raised"]], rows[jobs["keyed"]]
+        assert set(jobs.values()) <= rows.keys()
+        if batch.startswith("finished") or can_run_its_code:
+            assert (raised["state"], keyed["state"]) == ("failed", "succeeded")
+            assert "no route on A7" in raised["error"]
+        if batch.startswith("unfinished"):
+            assert (raised["function"], keyed["function"]) == ("refuse", "quote")
+        assert hopstep.job(key=f"order {batch}").id == jobs["keyed"]
+    # From format 9.
+    for batch, jobs in record.get("retries", {}).items():
+        key, failed = f"failed {batch}", rows[jobs["failed"]]
+        assert (failed["state"], failed["key"], failed["labels"]) == ("failed", key, {"order": key})
+        assert rows[jobs["retried"]]["retried_as"] == jobs["retry"]
+        again = hopstep.submit(lambda: "another job", key=f"retried {batch}")
+        assert (again.id, result(again.id)) == (jobs["retry"], {"price": 56})
+        if can_run_its_code:
+            assert result(hopstep.job(key=key).retry().id) == {"booked": 42}
+
+
 def check_jobs(record, file):
     can_run_its_code = tuple(record["python"]) == sys.version_info[:2]
     assert len(record["jobs"]) == 4
@@ -105,6 +129,7 @@ def check_jobs(record, file):
                 with pytest.raises(GetTimeoutError):
                     hopstep.job(job_id).result(timeout=0.1)
             assert hopstep.submit(lambda: "another job", key=f"order {batch}").id == jobs["keyed"]
+    check_listing(record, file, can_run_its_code)
 
 
 def was_declined(job_id, file):

@@ -53,6 +53,8 @@ pub enum Command {
     Failures(FailuresArgs),
     /// End jobs and all their tasks, for good
     Cancel(CancelArgs),
+    /// Run failed or cancelled saved jobs again, each as a new job, and print the new ids
+    Retry(crate::retry::RetryArgs),
     /// Run one node, on a real machine
     Node(Box<NodeArgs>),
     /// Let a node finish its work and leave, and wait for that
@@ -72,12 +74,15 @@ pub enum Command {
     Dap(hopstep_dap::DapArgs),
     #[cfg(feature = "debugger")]
     Jobs(hopstep_terminal::JobsArgs),
+    /// List the saved jobs that are still kept
+    #[cfg(not(feature = "debugger"))]
+    Jobs(crate::saved::SavedArgs),
     #[cfg(feature = "debugger")]
     Tasks(hopstep_terminal::TasksArgs),
     #[cfg(feature = "debugger")]
     Sessions(hopstep_terminal::SessionsArgs),
     #[cfg(not(feature = "debugger"))]
-    #[command(hide = true, aliases = ["dap", "jobs", "tasks", "sessions", "web"])]
+    #[command(hide = true, aliases = ["dap", "tasks", "sessions", "web"])]
     Debug(Rest),
     /// Play the Kestrel Freight story on a local cluster
     Demo(Rest),

@@ -212,7 +212,7 @@ fn short_error(row: &FailureRow) -> String {
     }
 }
 
-fn ago(age: Duration) -> String {
+pub fn ago(age: Duration) -> String {
     match age.as_secs() {
         seconds @ 0..120 => format!("{seconds}s ago"),
         seconds @ 120..7200 => format!("{}m ago", seconds / 60),

@@ -15,6 +15,8 @@ mod logging;
 mod logs;
 mod node;
 mod recover;
+mod retry;
+mod saved;
 mod stack;
 mod status;
 mod table;
@@ -73,6 +75,7 @@ fn run(cli: Cli, args: &[OsString], python: &Path) -> Result<u8> {
         Command::Actors(args) => actors::actors(args, cluster)?,
         Command::Failures(failures) => failures::failures(failures, cluster)?,
         Command::Cancel(cancel) => cancel::cancel(cancel, cluster)?,
+        Command::Retry(retry) => retry::retry(retry, cluster)?,
         Command::Node(node) => block_on(node::node(*node, cluster, python, args))?,
         Command::Drain(drain) => block_on(drain::drain(drain, cluster))?,
         Command::Backup(backup) => block_on(backup::backup(backup, cluster))?,
@@ -86,6 +89,15 @@ fn run(cli: Cli, args: &[OsString], python: &Path) -> Result<u8> {
         #[cfg(feature = "debugger")]
         Command::Dap(dap) => return hopstep_dap::dap(dap, cluster, python),
         #[cfg(feature = "debugger")]
+        Command::Jobs(hopstep_terminal::JobsArgs {
+            saved: true, user, function, state, label, json, ..
+        }) => {
+            let args = saved::SavedArgs { saved: true, user, function, state, label, json };
+            block_on(saved::list(args, cluster))?
+        }
+        #[cfg(not(feature = "debugger"))]
+        Command::Jobs(args) if args.saved => block_on(saved::list(args, cluster))?,
+        #[cfg(feature = "debugger")]
         Command::Jobs(jobs) => {
             let code = hopstep_terminal::jobs(jobs, cluster)?;
             // The list has been shown, whether or not this is answered.
@@ -97,7 +109,7 @@ fn run(cli: Cli, args: &[OsString], python: &Path) -> Result<u8> {
         #[cfg(feature = "debugger")]
         Command::Sessions(sessions) => return hopstep_terminal::sessions(sessions, cluster),
         #[cfg(not(feature = "debugger"))]
-        Command::Debug(_) => {
+        Command::Debug(_) | Command::Jobs(_) => {
             anyhow::bail!("this hopstep was built without the debugger, which this command needs")
         }
     }
@@ -120,11 +132,16 @@ fn report(error: anyhow::Error) -> i32 {
 
 /// Prints a line. A reader that has gone, as `head` does, is no error.
 fn say(line: impl std::fmt::Display) {
-    if let Err(why) = writeln!(io::stdout(), "{line}")
-        && why.kind() != io::ErrorKind::BrokenPipe
-    {
+    is_heard(format_args!("{line}\n"));
+}
+
+/// Prints the text. False if there is no use in printing more.
+fn is_heard(text: impl std::fmt::Display) -> bool {
+    let Err(why) = write!(io::stdout(), "{text}") else { return true };
+    if why.kind() != io::ErrorKind::BrokenPipe {
         let _ = UNWRITTEN.set(why);
     }
+    false
 }
 
 /// Why a line could not be printed, as to a full disk.

@@ -7,6 +7,7 @@ mod mailbox;
 pub mod recordings;
 #[cfg(feature = "debugger")]
 pub mod replay;
+pub mod retrying;
 mod surveyor;
 mod tool;
 

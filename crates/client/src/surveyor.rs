@@ -115,6 +115,11 @@ pub trait Surveyor {
     /// Whether an open job's result is known, after a sleep of this long.
     fn poll_result(&mut self, job: JobId, after: Duration) -> Result<bool, Self::Error>;
 
+    fn sleep(&mut self, time: Duration) -> Result<(), Self::Error> {
+        std::thread::sleep(time);
+        Ok(())
+    }
+
     /// Whether the saved job's stored result is a cancellation, or `None` if it has none by then. It polls, as a pause
     /// in the job would stop the timer of a wait.
     fn await_result(&mut self, job: JobId, timeout: Duration) -> Result<Option<bool>, Self::Error> {

@@ -3,14 +3,14 @@
 use std::fmt;
 use std::num::ParseIntError;
 
-use hopstep_protocol::saved::{JobRequest, SavedJob, SavedResult};
+use hopstep_protocol::saved::{JobRequest, Naming, SavedJob, SavedResult, Subject};
 use hopstep_protocol::survey::CancelOrder;
 use hopstep_protocol::{Blob, BlobId, JobId, Lapse, Member, PeerId, stored};
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
 use crate::interim::{Handover, Interim, InterimChange};
-use crate::store::ClusterId;
+use crate::store::{ClusterId, error_of};
 use crate::witness::{Stamp, WitnessChange};
 
 openraft::declare_raft_types!(pub Types: D = Command, R = Vec<Effect>, Node = RaftNode);
@@ -191,8 +191,10 @@ pub struct Work {
 /// A `JobRequest` without code.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
+    /// As formats 1 to 8 wrote it.
     Save(Box<Packed>),
     Find(JobId),
+    /// As formats 1 to 8 wrote it. It keeps nothing of the job but its result.
     Finish(JobId, #[serde(with = "stored")] SavedResult),
     Mark(JobId, Option<bytes::Bytes>),
     /// Changes nothing, but goes through the log, and is followed by any `Sweep` that jobs wait for. The answer
@@ -207,6 +209,12 @@ pub enum Request {
         attempt: u32,
         retries_used: u32,
     },
+    /// From format 9, as are the next two.
+    Submit(Box<Packed>, #[serde(with = "stored")] Naming),
+    /// With its error in words, so that applying it reads no pickle.
+    End(JobId, #[serde(with = "stored")] SavedResult, Option<String>),
+    /// Changes nothing.
+    Describe(JobId, #[serde(with = "stored")] Subject),
 }
 
 impl Request {
@@ -214,10 +222,15 @@ impl Request {
         match request.clone() {
             JobRequest::Save(mut job) => {
                 let blobs = job.blobs.drain(..).map(|blob| blob.id).collect();
-                Self::Save(Box::new(Packed { job: *job, blobs }))
+                let naming = std::mem::take(&mut job.naming);
+                Self::Submit(Box::new(Packed { job: *job, blobs }), naming)
             }
             JobRequest::Find(job) => Self::Find(job),
-            JobRequest::Finish(job, result) => Self::Finish(job, result),
+            JobRequest::Finish(job, result) => {
+                let error = error_of(&result.outcome);
+                Self::End(job, result, error)
+            }
+            JobRequest::Describe(name, subject) => Self::Describe(name, subject),
             JobRequest::Mark(job, marker) => Self::Mark(job, marker),
             JobRequest::Inherit(job) => Self::Claim(job),
             JobRequest::Cancel(job, order) => Self::Cancel(job, *order),
@@ -229,9 +242,11 @@ impl Request {
 
     pub fn job(&self) -> JobId {
         match self {
-            Self::Save(packed) => packed.id(),
+            Self::Save(packed) | Self::Submit(packed, _) => packed.id(),
             Self::Find(job)
             | Self::Finish(job, _)
+            | Self::End(job, ..)
+            | Self::Describe(job, _)
             | Self::Mark(job, _)
             | Self::Claim(job)
             | Self::Cancel(job, _)

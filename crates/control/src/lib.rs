@@ -29,7 +29,7 @@ pub use api::*;
 use futures_util::TryFutureExt;
 use hopstep_net::Incoming;
 use hopstep_protocol::peer::Message;
-use hopstep_protocol::saved::JobRequest;
+use hopstep_protocol::saved::{JobRequest, Page, Search};
 use hopstep_protocol::{Guest, PeerId, Silence};
 use interim::InterimChange;
 use life::Life;
@@ -50,6 +50,7 @@ const LEAVE_WITHIN: Duration = Duration::from_millis(300);
 const DRAIN_WITHIN: Duration = Duration::from_secs(5);
 const CHECK_COPIES_WITHIN: Duration = Duration::from_secs(15);
 const BACKUP_PIECE_WITHIN: Duration = Duration::from_secs(15);
+const PAGE_WITHIN: Duration = Duration::from_secs(15);
 const GIVE_WITNESS_WITHIN: Duration = Duration::from_secs(15);
 const REVOKE_WITHIN: Duration = Duration::from_secs(10);
 
@@ -160,6 +161,10 @@ impl Control {
     ) -> impl Future<Output = Result<Option<BackupPiece>, Error>> + Send + use<> {
         self.receipt(BACKUP_PIECE_WITHIN, move || Order::Backup(from.clone(), bytes))
             .map_ok(|receipt| receipt.piece)
+    }
+
+    pub fn list(&self, search: Search) -> impl Future<Output = Result<Page, Error>> + Send + use<> {
+        self.receipt(PAGE_WITHIN, move || Order::List(search.clone())).map_ok(|receipt| receipt.page)
     }
 
     /// Marks a node as draining, for the rest of its life. Ends once a majority has synced that, however late.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hopstep_net::Stream;
 use hopstep_protocol::peer::Message;
-use hopstep_protocol::saved::JobStatus;
+use hopstep_protocol::saved::{JobStatus, Page, Search};
 use hopstep_protocol::{Blob, Guest, Lapse, Member, PeerId, Silence};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -270,6 +270,7 @@ pub enum Order {
     /// Asks for about this many bytes from that place, or from the start of a new backup.
     Backup(Option<BackupPlace>, usize),
     Witness(PathBuf),
+    List(Search),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -288,6 +289,7 @@ pub struct Receipt {
     pub retention: std::time::Duration,
     /// `None` if this replica does not have the backup that was asked for.
     pub piece: Option<BackupPiece>,
+    pub page: Page,
     /// After `Order::Witness`, as the asker's roster may be behind.
     pub wait: Option<Wait>,
 }

@@ -7,6 +7,7 @@ use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use hopstep_control::{BackupPiece, BackupPlace, Control, Group, Wait};
 use hopstep_net::Net;
+use hopstep_protocol::saved::{Page, Search};
 use hopstep_protocol::{Identity, PeerId, Role, wire};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,7 @@ enum Request {
     AcceptDataLoss(u32),
     Backup(Option<BackupPlace>, usize),
     Witness(PathBuf),
+    SavedJobs(Search),
 }
 
 /// The control group, as one node sees it.
@@ -75,6 +77,11 @@ pub async fn give_witness(net: &mut Net, folder: &Path) -> Result<Option<Wait>> 
 /// About `bytes` of a backup, from that place or from the start of a new one. `None` if it has to begin again.
 pub async fn back_up(net: &mut Net, from: Option<BackupPlace>, bytes: usize) -> Result<Option<BackupPiece>> {
     ask(net, &Request::Backup(from, bytes)).await
+}
+
+/// One page of the saved jobs that the asker may see.
+pub async fn saved_jobs(net: &mut Net, search: Search) -> Result<Page> {
+    ask(net, &Request::SavedJobs(search)).await
 }
 
 async fn ask<T: DeserializeOwned>(net: &mut Net, request: &Request) -> Result<T> {
@@ -155,6 +162,16 @@ pub(crate) fn answer(
                 info!(target: hopstep_protocol::AUDIT, "{:?} takes a backup", asker.user);
             }
             let reading = control.back_up(from, bytes);
+            return Box::pin(async move { encode(&reading.await.map_err(|error| error.to_string())) });
+        }
+        Ok(Request::SavedJobs(Search { user: Some(user), .. }))
+            if asker.role < Role::Oncall && user != asker.user =>
+        {
+            refusal("another user's saved jobs need the oncall role")
+        }
+        Ok(Request::SavedJobs(search)) => {
+            let own = (asker.role < Role::Oncall).then(|| asker.user.clone());
+            let reading = control.list(Search { user: own.or(search.user), ..search });
             return Box::pin(async move { encode(&reading.await.map_err(|error| error.to_string())) });
         }
         Err(_) => refusal("the request is malformed"),

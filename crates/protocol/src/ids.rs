@@ -83,7 +83,7 @@ pub struct ObjectId(pub TaskId);
 pub struct JobId(pub TaskId);
 
 impl JobId {
-    /// The id of the saved job with this key. Equal keys give equal ids, so no table maps them.
+    /// The id of the saved job with this key. Equal keys give equal ids, so a table maps only those whose job was retried.
     pub fn saved(key: &[u8]) -> Self {
         let TaskId { origin, serial } = TaskId::from_bytes(BlobId::of(key).0);
         Self(TaskId { origin: origin & !GUEST | SAVED, serial })
@@ -96,6 +96,13 @@ impl JobId {
         let mask = TaskId::from_bytes(std::array::from_fn(|index| hash[index]));
         let origin = self.0.origin ^ mask.origin & !(GUEST | SAVED);
         Self(TaskId { origin, serial: self.0.serial ^ mask.serial })
+    }
+
+    /// The id of the job that retries this saved one. So all who retry it ask for the same job. Stores hold these.
+    pub fn retried(self) -> Self {
+        let hash = blake3::derive_key("hopstep: a job's retry", &self.0.to_bytes());
+        let TaskId { origin, serial } = TaskId::from_bytes(std::array::from_fn(|index| hash[index]));
+        Self(TaskId { origin: origin & !GUEST | SAVED, serial })
     }
 
     /// The client that began the job, or `None` for a saved job.

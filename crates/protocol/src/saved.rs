@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::survey::CancelOrder;
-use crate::{Blob, Call, JobId, ObjectId, Outcome, PeerId};
+use crate::{Blob, Call, Filter, JobId, Labels, ObjectId, Outcome, PeerId};
 
 /// All that is needed to run a job once its client has gone. Its id is `JobId(call.task)`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +21,26 @@ pub struct SavedJob {
     pub objects: Vec<(ObjectId, Outcome)>,
     /// An encoded marker, while a session has the job.
     pub marker: Option<Bytes>,
+    /// Only on its way to the store, which keeps it apart.
+    pub naming: Naming,
+}
+
+/// What a job's id was made from.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Naming {
+    /// As a listing shows it.
+    pub key: Option<String>,
+    /// The failed or cancelled job whose key it takes over. Its id is that one's `retried`.
+    pub retry_of: Option<JobId>,
+}
+
+/// The start of a text that a listing shows.
+pub fn clipped(text: &str) -> String {
+    const MOST_BYTES: usize = 1024;
+    if text.len() <= MOST_BYTES {
+        return text.into();
+    }
+    format!("{}...", &text[..text.floor_char_boundary(MOST_BYTES - 3)])
 }
 
 impl SavedJob {
@@ -52,6 +72,89 @@ pub enum JobRequest {
     Cancel(JobId, Box<CancelOrder>),
     /// Counts it, if the asking node owns its job. The answer comes under this made-up id.
     Retry(JobId, Retry),
+    /// The answer comes under this made-up id.
+    Describe(JobId, Subject),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Subject {
+    Job(JobId),
+    /// With its call, if it has failed and has yet to be retried.
+    Call(JobId),
+    /// The job that is now named by the key from which this user's id was made.
+    Key(JobId, String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Description {
+    pub row: JobRow,
+    /// Whether the store has the call of this job that has ended.
+    pub is_kept: bool,
+    pub call: Option<SavedJob>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum JobState {
+    Running,
+    Succeeded,
+    Failed,
+    Cancelled,
+}
+
+impl JobState {
+    pub const ALL: [Self; 4] = [Self::Running, Self::Succeeded, Self::Failed, Self::Cancelled];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Running => "running",
+            Self::Succeeded => "succeeded",
+            Self::Failed => "failed",
+            Self::Cancelled => "cancelled",
+        }
+    }
+}
+
+/// A saved job in a listing. Formats 1 to 8 kept no key, and no function or labels of a job that had ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobRow {
+    pub job: JobId,
+    pub user: Option<String>,
+    pub key: Option<String>,
+    pub function: Option<String>,
+    pub labels: Labels,
+    pub state: JobState,
+    pub error: Option<String>,
+    /// Since it ended, by the group's clock.
+    pub age: Option<Duration>,
+    pub retry_of: Option<JobId>,
+    pub retried_as: Option<JobId>,
+}
+
+/// Which saved jobs to list.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Search {
+    pub user: Option<String>,
+    pub function: Option<String>,
+    pub state: Option<JobState>,
+    pub filter: Filter,
+    /// The last page's `next`.
+    pub from: Option<u64>,
+}
+
+impl Search {
+    pub fn keeps(&self, row: &JobRow) -> bool {
+        (self.user.is_none() || self.user == row.user)
+            && (self.function.is_none() || self.function == row.function)
+            && self.state.is_none_or(|state| state == row.state)
+            && self.filter.keeps(row.job, &row.labels)
+    }
+}
+
+/// Newest first. It may be empty though more follow.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Page {
+    pub rows: Vec<JobRow>,
+    pub next: Option<u64>,
 }
 
 /// A job's top-level task is about to have this attempt.
@@ -80,7 +183,8 @@ impl JobRequest {
             | Self::Mark(job, _)
             | Self::Inherit(job)
             | Self::Cancel(job, _)
-            | Self::Retry(job, _) => *job,
+            | Self::Retry(job, _)
+            | Self::Describe(job, _) => *job,
         }
     }
 }
@@ -100,6 +204,10 @@ pub enum JobStatus {
     Shared,
     /// The store may say nothing, as its witness shows that it was rolled back or replaced. With those words.
     Outdated(String),
+    /// Not saved. The key's first job has expired, and the key names this retry of it.
+    Retried(JobId),
+    /// Answers a `Describe`.
+    Described(Option<Box<Description>>),
 }
 
 /// For whom the store keeps a result, and for at least how much longer.
@@ -117,6 +225,8 @@ pub enum Submitted {
     Ended,
     /// As `JobStatus::Shared`.
     Shared,
+    /// Its key names this other job.
+    As(JobId),
 }
 
 /// A job that this node must now run: it accepted the job, or the job's owner was evicted.
@@ -138,4 +248,19 @@ pub fn forbidden_result(job: JobId, user: &str) -> String {
         }
         _ => format!("job {job} is {user}'s: its result needs the oncall role"),
     }
+}
+
+/// Why a job in this state cannot be retried. It has none if the store does not know it.
+pub fn not_retriable(job: JobId, state: Option<JobState>) -> Option<String> {
+    let how = match state {
+        None => return Some(unknown_job(job)),
+        Some(JobState::Running) => "is still running",
+        Some(JobState::Succeeded) => "has succeeded",
+        Some(JobState::Failed | JobState::Cancelled) => return None,
+    };
+    Some(format!("job {job} {how}: only a failed or cancelled job can be retried"))
+}
+
+pub fn unknown_job(job: JobId) -> String {
+    format!("no saved job has the id {job}: it was never submitted, or is past its retention time")
 }

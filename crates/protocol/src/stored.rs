@@ -118,13 +118,33 @@ form!(struct Call of live::Call {
     options: Options,
 });
 
-form!(struct SavedJob of saved::SavedJob {
+#[derive(Serialize, Deserialize)]
+pub struct SavedJob {
     call: Call,
     user: String,
     blobs: Vec<Blob>,
     objects: Vec<(ObjectId, Outcome)>,
     marker: Option<Bytes>,
-});
+}
+
+/// Its naming is in the request that saves it, and then in its listing's row.
+impl Stored for saved::SavedJob {
+    type Form = SavedJob;
+
+    fn store(&self) -> SavedJob {
+        let Self { call, user, blobs, objects, marker, naming: _ } = self;
+        let (user, marker) = (user.clone(), marker.clone());
+        SavedJob { call: call.store(), user, blobs: blobs.store(), objects: objects.store(), marker }
+    }
+
+    fn load(SavedJob { call, user, blobs, objects, marker }: SavedJob) -> Self {
+        let (call, blobs, objects) = (Stored::load(call), Stored::load(blobs), Stored::load(objects));
+        Self { call, user, blobs, objects, marker, naming: Default::default() }
+    }
+}
+
+form!(struct Naming of saved::Naming { key: Option<String>, retry_of: Option<JobId> });
+form!(enum Subject of saved::Subject { Job(job: JobId), Call(job: JobId), Key(first: JobId, user: String) });
 
 form!(struct SavedResult of saved::SavedResult { outcome: Outcome, objects: Vec<(ObjectId, Outcome)> });
 

@@ -60,8 +60,12 @@ pub enum Question {
         target: Target,
         given_ms: u64,
     },
-    /// To the asker's gateway alone: 1 if the store has this job, and it is not known to be another's.
-    IsSaved(JobId),
+    /// To the asker's gateway alone: the `SavedJob` that is now named by the key from which the asker's id was made.
+    JobOfKey(JobId),
+    /// To the asker's gateway alone. If a retry of this saved job exists by the end, the answer is `Retried`.
+    Retry(JobId, RetryStep),
+    /// How many tasks of this job are owned here, or have a thread that has yet to end.
+    TasksLeft(JobId),
     /// Which nodes were evicted in silence, lately or with tasks of these jobs on them. Answered by `Nodes`.
     MayRunOn(Vec<JobId>),
     /// These clients have missed a cancel, and what they launch before they hear of it is to be refused.
@@ -81,6 +85,14 @@ pub enum Question {
     Actors,
     /// How many clients would get what this task of the job prints. With no task, it is the asker's, and goes to its owner.
     Listeners(JobId, Option<TaskId>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RetryStep {
+    /// Changes nothing. `Answer::Code` says that the job can be retried.
+    Check { wants_code: bool },
+    /// Saves the new job, with this code bundle in place of the old.
+    Run(Option<Blob>),
 }
 
 /// A cancel that a client may have missed. The voters keep the latest, and each gateway shows them to its guests.
@@ -149,6 +161,10 @@ pub enum Answer {
     Actors(crate::actors::Listing),
     /// Ask this peer about this task, which is the parent.
     Above(PeerId, TaskId),
+    SavedJob(JobId, crate::saved::JobState),
+    Retried(JobId),
+    Code(Option<Blob>),
+    Refused(String),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

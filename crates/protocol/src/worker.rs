@@ -205,6 +205,8 @@ pub enum Reply {
     Saved(Result<(), String>),
     /// For `Submit`, as `JobStatus::Shared`.
     SavedAsShared,
+    /// For `Submit`, if its key names this other job.
+    SavedAs(JobId),
     /// For `AskRoom`: whether the task may go on launching.
     Room(bool),
     Nodes(Vec<String>),
@@ -225,6 +227,7 @@ pub enum FromWorker {
     Submit {
         request: RequestId,
         launch: Launch,
+        naming: crate::saved::Naming,
     },
     /// Grants a ref to `job.result()`.
     OpenJob(JobId),

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use hopstep_protocol::limits::{LAUNCH_RATION, LAUNCH_RATION_BYTES, MAX_VALUE_BYTES};
+use hopstep_protocol::saved::{JobState, Naming, clipped};
 use hopstep_protocol::worker::{AskRoom, FromWorker, Launch, Reply};
 use hopstep_protocol::{Call, JobId, Options, Outcome, Role, TaskId};
 use parking_lot::Mutex;
@@ -390,6 +391,13 @@ impl Job {
         surveys::cancel_job(py, self.id)
     }
 
+    /// Runs a failed or cancelled saved job's call again as a new job, which its key then names.
+    #[pyo3(signature = (*, code=None, force=false))]
+    fn retry(&self, py: Python<'_>, code: Option<std::path::PathBuf>, force: bool) -> PyResult<Self> {
+        Self::link(py)?;
+        surveys::retry_job(py, self.id, code.as_deref(), force).map(Self::new)
+    }
+
     /// Writes the records of a job that has ended to one file, which the debugger can open.
     fn keep(&self, py: Python<'_>, path: std::path::PathBuf) -> PyResult<()> {
         crate::recording::keep(py, self.id, &path)
@@ -404,9 +412,15 @@ impl Job {
     }
 }
 
-/// The job with this id, or that this ref belongs to.
+/// The job with this id, or that this ref belongs to, or that this user's key now names.
 #[pyfunction]
-pub fn job(job_id: &Bound<'_, PyAny>) -> PyResult<Job> {
+#[pyo3(signature = (job_id=None, *, key=None))]
+pub fn job(job_id: Option<&Bound<'_, PyAny>>, key: Option<&Bound<'_, PyAny>>) -> PyResult<Job> {
+    let job_id = match (job_id, key) {
+        (Some(job_id), None) => job_id,
+        (None, Some(key)) => return job_of_key(key),
+        _ => return Err(PyTypeError::new_err("job() takes either a job's id or key=")),
+    };
     if let Ok(found) = job_id.cast_exact::<ObjectRef>() {
         return crate::recording::job_of(job_id.py(), found.get()).map(Job::new);
     }
@@ -414,34 +428,81 @@ pub fn job(job_id: &Bound<'_, PyAny>) -> PyResult<Job> {
     job_id.parse().map(Job::new).map_err(|error| PyValueError::new_err(format!("{error}")))
 }
 
+fn job_of_key(key: &Bound<'_, PyAny>) -> PyResult<Job> {
+    let (py, shared_id) = (key.py(), saved_id(Some(key_bytes(key)?))?);
+    Job::link(py)?;
+    match surveys::job_of_key(py, for_user(shared_id, &Caller::here(py)?))? {
+        Some((job, _)) => Ok(Job::new(job)),
+        None => Err(errors::ObjectLostError::new_err(format!(
+            "no saved job of this user has the key {key:?}: it was never submitted, or is past its retention time"
+        ))),
+    }
+}
+
+fn for_user(shared_id: JobId, caller: &Caller) -> JobId {
+    match (&caller.link.port, &caller.attempt) {
+        (Port::Client(client), _) => shared_id.for_user(&client.identity().user),
+        (_, attempt) => shared_id.for_user(attempt.as_ref().map_or("", |attempt| &attempt.tenant.user)),
+    }
+}
+
+/// The job that the key names, if it has failed, once its tasks have ended.
+fn failed_job(py: Python<'_>, first: JobId) -> PyResult<Option<JobId>> {
+    // A record has the id that came of this.
+    #[cfg(feature = "debugger")]
+    if crate::debug::tape::replay::get().is_some() {
+        return Ok(None);
+    }
+    if let Port::Client(client) = &Caller::here(py)?.link.port {
+        client.check_cluster_keeps_jobs("submit()")?;
+    }
+    let Some((old, JobState::Failed)) = surveys::job_of_key(py, first)? else { return Ok(None) };
+    surveys::await_tasks(py, old).map(|()| Some(old))
+}
+
 /// Runs `function(*args, **kwargs)` as a saved job, and returns once it is saved. A user's key gives the same job.
 #[pyfunction]
-#[pyo3(signature = (function, /, *args, key=None, **kwargs))]
+#[pyo3(signature = (function, /, *args, key=None, if_failed=None, **kwargs))]
 pub fn submit<'py>(
     function: &Bound<'py, PyAny>,
     args: &Bound<'py, PyTuple>,
     key: Option<&Bound<'py, PyAny>>,
+    if_failed: Option<&str>,
     kwargs: Option<&Bound<'py, PyDict>>,
 ) -> PyResult<Job> {
-    let py = function.py();
+    let (py, given) = (function.py(), function);
     let WithOptions { function, options } = WithOptions::of(function)?;
     if options.returns != 1 {
         return Err(PyValueError::new_err("a saved job has one result, so num_returns must be 1"));
     }
-    let shared_id = saved_id(key)?;
-    let caller = Caller::here(py)?;
-    let id = match (&caller.link.port, &caller.attempt) {
-        (Port::Client(client), _) => shared_id.for_user(&client.identity().user),
-        (_, attempt) => shared_id.for_user(attempt.as_ref().map_or("", |attempt| &attempt.tenant.user)),
+    let bytes = key.map(key_bytes).transpose()?;
+    let (shared_id, caller) = (saved_id(bytes)?, Caller::here(py)?);
+    let first = for_user(shared_id, &caller);
+    // Before anything is sent. A job that this very call has made must not be taken for one to retry.
+    let retry_of = match (if_failed, key) {
+        (None, _) => None,
+        (Some("retry"), Some(_)) => failed_job(py, first)?,
+        (Some("retry"), None) => return Err(PyValueError::new_err("if_failed needs a key")),
+        (Some(other), _) => {
+            return Err(PyValueError::new_err(format!("if_failed is \"retry\" or None, not {other:?}")));
+        }
     };
+    let id = retry_of.map_or(first, JobId::retried);
+    let naming = Naming { key: bytes.map(|it| clipped(&String::from_utf8_lossy(it))), retry_of };
     #[cfg(feature = "debugger")]
     let id = caller.tape().map_or(id, |tape| tape.job_id(id));
     let request = caller.new_request();
     let invocation = Invocation { function: function.bind(py), options: &options, args, kwargs };
-    let submit = |launch| caller.ask(py, request, FromWorker::Submit { request, launch }, Slot::Freed);
+    let submit =
+        |launch| caller.ask(py, request, FromWorker::Submit { request, launch, naming }, Slot::Freed);
     match invocation.with_launch(&caller, id.0, submit)? {
         Reply::Saved(Ok(())) => Ok(Job::new(id)),
         Reply::SavedAsShared => Ok(Job::new(shared_id)),
+        Reply::SavedAs(job) => Ok(Job::new(job)),
+        // The failed job has expired meanwhile.
+        Reply::Saved(Err(_)) if retry_of.is_some() && surveys::job_of_key(py, first)?.is_none() => {
+            self::submit(given, args, key, if_failed, kwargs)
+        }
         Reply::Saved(Err(why)) => Err(errors::RefusedError::new_err(why)),
         Reply::Got(argument) => {
             let error = match &argument[..] {
@@ -452,30 +513,31 @@ pub fn submit<'py>(
                 _ => return Err(errors::unexpected(&Reply::Got(argument))),
             };
             // A key's job stands whatever the arguments of a later call are.
-            for job in [id, shared_id].into_iter().filter(|_| key.is_some()) {
-                if surveys::is_saved(py, job)? {
-                    return Ok(Job::new(job));
-                }
+            match key.map(|_| surveys::job_of_key(py, first)).transpose()?.flatten() {
+                Some((job, _)) if Some(job) != retry_of => Ok(Job::new(job)),
+                _ => Err(error),
             }
-            Err(error)
         }
         other => Err(errors::unexpected(&other)),
     }
 }
 
-fn saved_id(key: Option<&Bound<'_, PyAny>>) -> PyResult<JobId> {
+fn key_bytes<'a>(key: &'a Bound<'_, PyAny>) -> PyResult<&'a [u8]> {
+    if let Ok(text) = key.cast::<PyString>() {
+        Ok(text.to_str()?.as_bytes())
+    } else if let Ok(bytes) = key.cast::<PyBytes>() {
+        Ok(bytes.as_bytes())
+    } else {
+        Err(PyTypeError::new_err(format!("key must be a string, not {key:?}")))
+    }
+}
+
+fn saved_id(key: Option<&[u8]>) -> PyResult<JobId> {
     let Some(key) = key else {
         // From the system, as a generator's state would be shared with forked processes.
         let mut random = [0; 32];
         getrandom::fill(&mut random).map_err(|error| PyOSError::new_err(error.to_string()))?;
         return Ok(JobId::saved(&random));
-    };
-    let key = if let Ok(text) = key.cast::<PyString>() {
-        text.to_str()?.as_bytes()
-    } else if let Ok(bytes) = key.cast::<PyBytes>() {
-        bytes.as_bytes()
-    } else {
-        return Err(PyTypeError::new_err(format!("key must be a string, not {key:?}")));
     };
     #[cfg(feature = "debugger")]
     if let Some(scope) = crate::client::debugged::key_scope() {

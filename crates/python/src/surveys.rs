@@ -1,11 +1,13 @@
 //! Questions to the whole cluster, from a client or a task, and the rights that a task has in them.
 
+use std::path::Path;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use hopstep_client::retrying::{self, Refusal};
 use hopstep_client::{Cancellation, Surveyor};
-use hopstep_protocol::saved::forbidden_result;
+use hopstep_protocol::saved::{JobState, forbidden_result};
 use hopstep_protocol::survey::{Answer, Question, Response, Survey};
 use hopstep_protocol::worker::{FromWorker, Reply, Waiting};
 use hopstep_protocol::{JobId, TASK_USER_VARIABLE};
@@ -15,8 +17,6 @@ use pyo3::prelude::*;
 use crate::link::{Caller, Slot};
 use crate::refs::ObjectRef;
 use crate::{errors, imported};
-
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 pub struct Asker<'py>(pub Python<'py>, pub Caller);
 
@@ -39,10 +39,14 @@ impl Surveyor for Asker<'_> {
         ask(self)
     }
 
+    fn sleep(&mut self, time: Duration) -> PyResult<()> {
+        self.0.detach(|| std::thread::sleep(time));
+        self.0.check_signals()
+    }
+
     fn poll_result(&mut self, job: JobId, after: Duration) -> PyResult<bool> {
+        self.sleep(after)?;
         let Self(py, caller) = self;
-        py.detach(|| std::thread::sleep(after));
-        py.check_signals()?;
         let request = caller.new_request();
         let waiting = Waiting::aside(caller.live_ticket(*py)?, request, job.result(), Some(Duration::ZERO));
         let reply = caller.ask(*py, request, FromWorker::Wait { waiting, count: 1 }, Slot::Kept)?;
@@ -60,15 +64,29 @@ pub fn cancel_job(py: Python<'_>, job: JobId) -> PyResult<bool> {
     }
 }
 
-/// It waits while the voters have no leader, as `submit` does.
-pub fn is_saved(py: Python<'_>, job: JobId) -> PyResult<bool> {
-    loop {
-        if let Some(answer) = Asker(py, Caller::here(py)?).ask_gateway(Question::IsSaved(job))? {
-            return Ok(matches!(answer, Answer::Count(1)));
-        }
-        py.detach(|| std::thread::sleep(ASK_AGAIN_AFTER));
-        py.check_signals()?;
+fn error_of(refusal: Refusal) -> PyErr {
+    match refusal {
+        Refusal::Forbidden(..) => PyPermissionError::new_err(refusal.to_string()),
+        Refusal::Other(why) => errors::RefusedError::new_err(why),
     }
+}
+
+/// It waits while the voters have no leader, as `submit` does.
+pub fn job_of_key(py: Python<'_>, first: JobId) -> PyResult<Option<(JobId, JobState)>> {
+    retrying::job_of_key(&mut Asker(py, Caller::here(py)?), first)?.map_err(error_of)
+}
+
+pub fn retry_job(py: Python<'_>, job: JobId, code: Option<&Path>, force: bool) -> PyResult<JobId> {
+    retrying::retry(&mut Asker(py, Caller::here(py)?), job, code, force, |it| tell(py, it))?.map_err(error_of)
+}
+
+pub fn await_tasks(py: Python<'_>, job: JobId) -> PyResult<()> {
+    retrying::await_tasks(&mut Asker(py, Caller::here(py)?), job, |it| tell(py, it))?.map_err(error_of)
+}
+
+fn tell(py: Python<'_>, notice: String) {
+    let stderr = py.import("sys").and_then(|sys| sys.getattr("stderr"));
+    let _ = stderr.and_then(|it| it.call_method1("write", (format!("hopstep: {notice}\n"),)));
 }
 
 /// Raises if this is an engineer's task, and the open job is another user's. Nodes check a client's role themselves.

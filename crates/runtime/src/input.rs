@@ -119,7 +119,9 @@ impl<H: Host> Runtime<H> {
             FromWorker::Launch(launch) => owner::launch(self, worker, launch),
             FromWorker::Actors(message) => crate::actors::on_worker(self, worker, *message),
             FromWorker::AskRoom(ask) => room::ask_room(self, worker, ask),
-            FromWorker::Submit { request, launch } => saved::submit_job(self, worker, request, launch),
+            FromWorker::Submit { request, launch, naming } => {
+                saved::submit_job(self, worker, request, launch, naming)
+            }
             FromWorker::DoubtAnswer(job) => saved::doubt_answer(self, job),
             FromWorker::OpenJob(job) => saved::open_job(self, worker, job),
             FromWorker::Put { by, object, value } => objects::put(self, worker, by, object, value),

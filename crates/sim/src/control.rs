@@ -235,6 +235,7 @@ impl World {
             | JobRequest::Finish(..)
             | JobRequest::Find(_)
             | JobRequest::Inherit(_)
+            | JobRequest::Describe(..)
             | JobRequest::Cancel(..) => {}
         }
         let status = match (self.control.running.get(&id), self.control.done.get(&id)) {

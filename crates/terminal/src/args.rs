@@ -38,6 +38,9 @@ pub struct JobsArgs {
     /// The recorded jobs that have ended instead, newest first
     #[arg(long)]
     pub finished: bool,
+    /// The saved jobs that are still kept instead, newest first: running, succeeded, failed or cancelled
+    #[arg(long, conflicts_with_all = ["finished", "group"])]
+    pub saved: bool,
     /// Only this user's
     #[arg(long, value_name = "NAME")]
     pub user: Option<String>,

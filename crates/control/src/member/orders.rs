@@ -228,7 +228,8 @@ impl Outbox {
                 why += ". The job may then run all the same";
                 self.claims.push(job);
             }
-            let is_question = matches!(request, JobRequest::Save(_) | JobRequest::Find(_));
+            let is_question =
+                matches!(request, JobRequest::Save(_) | JobRequest::Find(_) | JobRequest::Describe(..));
             if is_question || matches!(request, JobRequest::Finish(..)) {
                 life.tell(Event::JobStatus(job, JobStatus::Outdated(why)));
             }
@@ -263,10 +264,10 @@ mod tests {
     #[test]
     fn a_job_is_not_saved_in_the_batch_that_ends_its_namesake() {
         let (id, code) = (JobId::saved(b"daily"), BlobId([0; 16]));
-        let (args, deps, options, user, blobs, objects, marker) = Default::default();
+        let (args, deps, options, user, blobs, objects, marker, naming) = Default::default();
         let call =
             Call { task: id.0, code, function: Function { group: code, index: 0 }, args, deps, options };
-        let save = JobRequest::Save(SavedJob { call, user, blobs, objects, marker }.into());
+        let save = JobRequest::Save(SavedJob { call, user, blobs, objects, marker, naming }.into());
         let result = SavedResult { outcome: Outcome::Value(Default::default()), objects: Vec::new() };
         let mut outbox = Outbox { queue: [JobRequest::Finish(id, result), save].into(), ..Outbox::default() };
         assert_eq!(outbox.next_batch(PeerId::node(1)).requests.len(), 1);

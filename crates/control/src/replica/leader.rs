@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use hopstep_protocol::saved::JobStatus;
+use hopstep_protocol::saved::{JobStatus, Subject};
 use hopstep_protocol::{JobId, PeerId};
 use openraft::ReadPolicy;
 
@@ -25,8 +25,10 @@ enum Plan {
     /// The refusal counts only if the job does not exist already.
     Save {
         user: String,
+        retry_of: Option<JobId>,
         refusal: Option<String>,
     },
+    Describe(Subject),
     Answer(Answer),
 }
 
@@ -85,6 +87,7 @@ impl Replica {
                     Receipt { refusal: self.drain(peer, may_refuse).await?, ..Receipt::default() }
                 }
                 Order::Backup(from, bytes) => self.back_up(from, bytes).await?,
+                Order::List(search) => self.list(search).await?,
                 Order::Witness(folder) => {
                     let refusal = self.give_witness(folder).await?;
                     Receipt { refusal, wait: self.store.machine.roster().wait(), ..Receipt::default() }
@@ -158,7 +161,7 @@ impl Replica {
     ) -> io::Result<Receipt> {
         let (asker, retention, now_ms) = (work.asker, self.life.config.retention, self.now_ms().await?);
         let (mut plans, admitted) = self.screen(&mut work);
-        if work.requests.iter().all(|request| matches!(request, Request::Find(_))) {
+        if work.requests.iter().all(|request| matches!(request, Request::Find(_) | Request::Describe(..))) {
             self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(io::Error::other)?;
         } else {
             let command = Command::Work { now_ms, batch, work };
@@ -210,20 +213,21 @@ impl Replica {
         let free = self.free_disk_bytes();
         let (mut taken, mut code_bytes, mut plans) = (0, size_of(&work.blobs), Vec::new());
         for request in &mut work.requests {
-            let is_save = matches!(request, Request::Save(_));
+            let is_save = matches!(request, Request::Submit(..));
             let size = size_of(request) + if is_save { code_bytes } else { 0 };
             let total = waiting + taken + size;
             let left = free.saturating_sub(total * DISK_PER_BYTE);
             let plan = match request {
-                Request::Save(packed) => {
+                Request::Submit(packed, naming) => {
                     let over_limit = (used + total > limit).then(|| format!(
                         "the store of saved jobs is full: it holds {used} of {limit} bytes, and the job needs {size}"
                     ));
                     let refusal = over_limit.or_else(|| (left < JOB_RESERVE_BYTES).then(|| full_disk(free)));
-                    Plan::Save { user: packed.job.user.clone(), refusal }
+                    Plan::Save { user: packed.job.user.clone(), retry_of: naming.retry_of, refusal }
                 }
                 Request::Claim(_) => Plan::Claim,
-                Request::Finish(..) | Request::Mark(..) if left < RESULT_RESERVE_BYTES => {
+                Request::Describe(_, subject) => Plan::Describe(subject.clone()),
+                Request::End(..) | Request::Mark(..) if left < RESULT_RESERVE_BYTES => {
                     Plan::Answer(Answer::Later)
                 }
                 _ => Plan::Find,
@@ -233,7 +237,7 @@ impl Replica {
                     *request = Request::Find(request.job())
                 }
                 Plan::Save { .. } => (taken, code_bytes) = (taken + size, 0),
-                Plan::Find | Plan::Claim => taken += size,
+                Plan::Find | Plan::Claim | Plan::Describe(_) => taken += size,
             }
             plans.push((request.job(), plan));
         }
@@ -269,15 +273,24 @@ impl Clerk<'_> {
         let status = match plan {
             Plan::Answer(answer) => return Ok(answer),
             _ if self.bytes > RECEIPT_BYTES => return Ok(Answer::Later),
+            Plan::Describe(ref subject) => {
+                JobStatus::Described(self.jobs.describe(subject, self.now_ms)?.map(Box::new))
+            }
             _ => self.jobs.status(job, self.now_ms, self.receipt.retention)?,
         };
         self.bytes += size_of(&status);
         match (plan, &status) {
-            (Plan::Save { user, .. }, JobStatus::Unknown) if self.jobs.is_stored_as_shared(job, &user)? => {
-                return Ok(Answer::Status(JobStatus::Shared));
-            }
-            // With no refusal, the job that stood in its way has expired just now.
-            (Plan::Save { refusal, .. }, JobStatus::Unknown) => {
+            (Plan::Save { user, retry_of, refusal }, JobStatus::Unknown) => {
+                if let Some(other) = self.jobs.job_of_key(job, &user)? {
+                    let is_shared = other == job.for_user(&user);
+                    return Ok(Answer::Status(if is_shared {
+                        JobStatus::Shared
+                    } else {
+                        JobStatus::Retried(other)
+                    }));
+                }
+                // With no refusal, the job that stood in its way has expired just now.
+                let refusal = self.jobs.refusal_of_retry(job, &user, retry_of)?.or(refusal);
                 return Ok(refusal.map_or(Answer::Later, |why| Answer::Status(JobStatus::Refused(why))));
             }
             // The answer to an earlier try may have been lost, so the asker may not be running it yet.

@@ -17,6 +17,7 @@ mod interim;
 mod lateness;
 mod leader;
 mod leaving;
+mod listing;
 mod ports;
 mod predecessor;
 mod quarantine;

@@ -3,17 +3,22 @@
 //! Job ids are random, so only a small index is keyed by them. Bodies are keyed by serial number, which
 //! keeps writes on few pages and results in the order of their expiry.
 
+mod listing;
 mod lookup;
+mod retrying;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use hopstep_protocol::saved::{Retries, SavedResult};
+use hopstep_protocol::saved::{Naming, Retries, SavedResult};
 use hopstep_protocol::stored::{self, Stored};
 use hopstep_protocol::{Blob, BlobId, JobId, PeerId};
 use serde::{Deserialize, Serialize};
 
+use self::listing::{ENDED, LISTED};
+pub use self::listing::{error_of, list_unfinished};
 pub use self::lookup::Lookup;
+use self::retrying::{HELD, job_of_key};
 use super::Fallible;
 use super::rows::Rows;
 use super::subtable::Subtable;
@@ -23,6 +28,7 @@ const INDEX: Subtable<Stage> = Subtable::tagged(b'i');
 /// Unfinished jobs, by owner and then serial.
 const OWNED: Subtable<Owned> = Subtable::tagged(b'o');
 /// Under the key that each had in `OWNED` at first. They stay put, so a takeover needs no room on the disk.
+/// From format 9, a failed job's stays until its result expires.
 const BODIES: Subtable<Body> = Subtable::tagged(b'p');
 const RESULTS: Subtable<stored::SavedResult> = Subtable::tagged(b'r');
 /// Under the same serial as the result: its job, and when it was saved.
@@ -223,7 +229,9 @@ impl Jobs<'_> {
         let now_ms = self.advance_clock(now_ms)?;
         for blob in &work.blobs {
             if USES.get(self.rows, code_key(blob.id))?.is_none() {
-                self.tally.used_bytes += CODE.put(self.rows, code_key(blob.id), &blob.store())?;
+                if HELD.get(self.rows, code_key(blob.id))?.is_none() {
+                    self.tally.used_bytes += CODE.put(self.rows, code_key(blob.id), &blob.store())?;
+                }
                 USES.put(self.rows, code_key(blob.id), &Uses { jobs: 0, last_ms: now_ms })?;
             }
         }
@@ -234,14 +242,45 @@ impl Jobs<'_> {
             {
                 Ok(Effect::Nothing)
             }
-            Request::Save(packed) => self.save(work.asker, *packed, now_ms, &mut uses),
-            Request::Find(_) | Request::Claim(_) | Request::Cancel(..) => Ok(Effect::Nothing),
-            Request::Finish(job, _) | Request::Mark(job, _) | Request::Retry { job, .. }
+            Request::Save(packed) if INDEX.get(self.rows, job_key(packed.id()))?.is_some() => {
+                Ok(Effect::Nothing)
+            }
+            Request::Submit(packed, naming)
+                if job_of_key(self.rows, packed.id(), &packed.job.user)?.is_some()
+                    || retrying::refusal(self.rows, packed.id(), &packed.job.user, naming.retry_of)?
+                        .is_some() =>
+            {
+                Ok(Effect::Nothing)
+            }
+            Request::Save(packed) => self.save(work.asker, *packed, Naming::default(), now_ms, &mut uses),
+            Request::Submit(packed, naming) => self.save(work.asker, *packed, naming, now_ms, &mut uses),
+            Request::Find(_) | Request::Claim(_) | Request::Cancel(..) | Request::Describe(..) => {
+                Ok(Effect::Nothing)
+            }
+            Request::Finish(job, _)
+            | Request::End(job, ..)
+            | Request::Mark(job, _)
+            | Request::Retry { job, .. }
                 if checked && owner_of(self.rows, job)? != Some(work.asker) =>
             {
                 Ok(Effect::Nothing)
             }
-            Request::Finish(job, result) => self.finish(job, &result, now_ms, checked, &mut uses),
+            Request::Finish(job, result) => {
+                let Some((_, body, _)) = self.finish(job, &result, now_ms, checked, &mut uses)? else {
+                    return Ok(Effect::Nothing);
+                };
+                self.tally.used_bytes -= BODIES.remove(self.rows, body)?;
+                LISTED.remove(self.rows, listing::place_of(body)).map(|_| Effect::Stored)
+            }
+            Request::End(job, result, error) => {
+                let Some((serial, body, packed)) = self.finish(job, &result, now_ms, checked, &mut uses)?
+                else {
+                    return Ok(Effect::Nothing);
+                };
+                let kept = self.keep_if_failed(body, packed, &result.outcome)?;
+                self.list_end(serial, body, kept, (now_ms, listing::ending_of(&result.outcome, error)))?;
+                Ok(Effect::Stored)
+            }
             Request::Mark(job, marker) => self.mark(job, marker),
             Request::Retry { job, attempt, retries_used, .. } => self.count_retry(job, attempt, retries_used),
         });
@@ -261,12 +300,10 @@ impl Jobs<'_> {
         &mut self,
         owner: PeerId,
         packed: Packed,
+        naming: Naming,
         now_ms: u64,
         uses: &mut UseChanges,
     ) -> Fallible<Effect> {
-        if INDEX.get(self.rows, job_key(packed.id()))?.is_some() {
-            return Ok(Effect::Nothing);
-        }
         for blob in &packed.blobs {
             if !uses.contains_key(blob) && USES.get(self.rows, code_key(*blob))?.is_none() {
                 return Ok(Effect::NeedsCode);
@@ -281,11 +318,14 @@ impl Jobs<'_> {
         if options.deadline.is_some() && options.tenant.joins && packed.job.marker.is_none() {
             BEGAN.put(self.rows, job_key(job), &now_ms)?;
         }
+        let retry = naming.retry_of.map(|old| self.take_over_key(old, &packed)).transpose()?;
+        listing::list(self.rows, body, &packed, naming.key.as_deref(), retry)?;
         self.tally.used_bytes += BODIES.put(self.rows, body, &Body { packed, takeovers: 0 })?;
         self.put_owned(owner, serial, &Owned { job, body, takeovers: 0 })?;
         Ok(Effect::Stored)
     }
 
+    /// Gives the result's serial, and the body with its key, which is still there. `None` if the job is not running.
     fn finish(
         &mut self,
         job: JobId,
@@ -293,8 +333,8 @@ impl Jobs<'_> {
         now_ms: u64,
         records_user: bool,
         uses: &mut UseChanges,
-    ) -> Fallible<Effect> {
-        let Some((key, owned)) = find_owned(self.rows, job)? else { return Ok(Effect::Nothing) };
+    ) -> Fallible<Option<(u64, u128, Packed)>> {
+        let Some((key, owned)) = find_owned(self.rows, job)? else { return Ok(None) };
         let pending = body_of(self.rows, &owned)?;
         OWNED.remove(self.rows, key)?;
         if pending.packed.job.call.options.deadline.is_some() {
@@ -303,7 +343,6 @@ impl Jobs<'_> {
         if pending.retries != Retries::default() {
             RETRIES.remove(self.rows, job_key(job))?;
         }
-        self.tally.used_bytes -= BODIES.remove(self.rows, owned.body)?;
         pending.packed.blobs.iter().for_each(|blob| *uses.entry(*blob).or_default() -= 1);
         let serial = self.next_serial();
         self.tally.used_bytes += RESULTS.put(self.rows, serial.into(), &result.store())?;
@@ -312,7 +351,7 @@ impl Jobs<'_> {
             USERS.put(self.rows, serial.into(), &user.to_owned())?;
         }
         INDEX.put(self.rows, job_key(job), &Stage::Done { serial })?;
-        Ok(Effect::Stored)
+        Ok(Some((serial, owned.body, pending.packed)))
     }
 
     fn mark(&mut self, job: JobId, marker: Option<Bytes>) -> Fallible<Effect> {
@@ -382,10 +421,17 @@ impl Jobs<'_> {
             USERS.remove(self.rows, key)?;
             INDEX.remove(self.rows, job_key(job))?;
             self.tally.used_bytes -= RESULTS.remove(self.rows, key)? + ROW_BYTES;
+            if let Some(ended) = ENDED.get(self.rows, key)? {
+                self.let_go(job, &ended)?;
+                self.tally.used_bytes -= ENDED.remove(self.rows, key)?;
+                self.tally.used_bytes -= LISTED.remove(self.rows, ended.place.into())?;
+            }
         }
         for key in idle_code(self.rows, now_ms)? {
             USES.remove(self.rows, key)?;
-            self.tally.used_bytes -= CODE.remove(self.rows, key)?;
+            if HELD.get(self.rows, key)?.is_none() {
+                self.tally.used_bytes -= CODE.remove(self.rows, key)?;
+            }
         }
         Ok(())
     }

@@ -72,6 +72,7 @@ impl Machine {
     pub(super) fn open(file: Database) -> Fallible<Self> {
         let mut rows = Rows::open(&file)?;
         jobs::migrate(&mut rows)?;
+        jobs::list_unfinished(&mut rows)?;
         members::migrate(&mut rows)?;
         let (head, roster) = summary(&rows)?;
         Ok(Self {

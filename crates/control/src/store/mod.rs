@@ -24,7 +24,7 @@ use std::time::UNIX_EPOCH;
 pub use backup::{BackupReader, BackupWriter, Contents};
 use checked::{Alarm, Damaged};
 pub use image::{Chunk, Image};
-pub use jobs::{Lookup, Pending};
+pub use jobs::{Lookup, Pending, error_of};
 pub use log::Log;
 pub use machine::{Machine, Predecessor};
 pub use notes::Notes;

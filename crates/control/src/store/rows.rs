@@ -84,6 +84,14 @@ impl Rows {
         }
     }
 
+    /// As `read`, but of a long value only the first `PIECE_BYTES`.
+    pub fn read_start<T>(&self, key: &Key, read: impl FnOnce(&[u8]) -> T) -> Fallible<Option<T>> {
+        Ok(match self.buffer.get(key) {
+            Some(value) => value.as_ref().map(|value| read(&value[..value.len().min(PIECE_BYTES)])),
+            None => self.written()?.get(&key[..])?.map(|piece| read(piece.value())),
+        })
+    }
+
     /// Returns the size of the written value.
     fn read_pieces(&self, key: &Key, mut take: impl FnMut(&[u8])) -> Fallible<Option<usize>> {
         let mut size = None;
@@ -101,6 +109,20 @@ impl Rows {
         let buffered =
             self.buffer.range(*start..=*end).find(|(_, value)| value.is_some()).map(|(key, _)| key);
         for row in self.written()?.range(&start[..]..=&buffered.unwrap_or(end)[..])? {
+            if let Ok(key) = Key::try_from(row?.0.value())
+                && !self.buffer.contains_key(&key)
+            {
+                return Ok(Some(key));
+            }
+        }
+        Ok(buffered.copied())
+    }
+
+    /// The greatest key from `start` to `end` inclusive.
+    pub fn last_key(&self, start: &Key, end: &Key) -> Fallible<Option<Key>> {
+        let buffered =
+            self.buffer.range(*start..=*end).rfind(|(_, value)| value.is_some()).map(|(key, _)| key);
+        for row in self.written()?.range(&buffered.unwrap_or(start)[..]..=&end[..])?.rev() {
             if let Ok(key) = Key::try_from(row?.0.value())
                 && !self.buffer.contains_key(&key)
             {

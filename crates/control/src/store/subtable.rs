@@ -40,6 +40,11 @@ impl<V: Serialize + DeserializeOwned> Subtable<V> {
         Ok(self.get(rows, key)?.map(|value| (key, value)))
     }
 
+    /// The greatest key up to `end` inclusive.
+    pub fn last_key(&self, rows: &Rows, end: u128) -> Fallible<Option<u128>> {
+        Ok(rows.last_key(&self.key(0), &self.key(end))?.map(|[_, key @ ..]| u128::from_be_bytes(key)))
+    }
+
     pub fn has_key(&self, key: &[u8]) -> bool {
         key.first() == Some(&self.0)
     }

@@ -1,4 +1,5 @@
 mod flips;
+mod listed;
 mod pinned;
 
 use std::collections::BTreeMap;
@@ -189,7 +190,14 @@ fn a_late_batch_changes_nothing() {
     let (function, args) =
         (Function { group: code, index: 0 }, Payload { bytes: "args".into(), refs: Vec::new() });
     let call = Call { task: id.0, code, function, args, deps: Vec::new(), options: Default::default() };
-    let job = SavedJob { call, user: "ada".into(), blobs: Vec::new(), objects: Vec::new(), marker: None };
+    let job = SavedJob {
+        call,
+        user: "ada".into(),
+        blobs: Vec::new(),
+        objects: Vec::new(),
+        marker: None,
+        naming: Default::default(),
+    };
     let result = SavedResult { outcome: Outcome::Failed(Failure::Crashed, "".into()), objects: Vec::new() };
     let (save, finish) = (JobRequest::Save(job.into()), JobRequest::Finish(id, result));
 

@@ -1,10 +1,11 @@
 //! The figures in docs/saved-jobs.md. Each prints its own, and is run by hand.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use hopstep_protocol::saved::{JobRequest, JobStatus};
+use hopstep_control::Event;
+use hopstep_protocol::saved::{JobRequest, JobState, JobStatus, Search};
 
-use crate::rig::{Rig, finish, save};
+use crate::rig::{Rig, block_on, finish, save};
 
 #[test]
 #[ignore = "a measurement"]
@@ -46,4 +47,51 @@ fn saved_jobs_a_second() {
     }
     let jobs = ROUNDS * IN_FLIGHT_EACH * rig.nodes.len();
     println!("{:.0} jobs a second, each saved and finished", jobs as f64 / start.elapsed().as_secs_f64());
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn listing_a_million_jobs() {
+    const JOBS: usize = 1_000_000;
+    const IN_FLIGHT: usize = 5_000;
+    let mut rig = Rig::up(1);
+    for round in 0..JOBS / IN_FLIGHT {
+        let keys = (0..IN_FLIGHT).map(|n| format!("{round} {n}"));
+        rig.ask_all(0, keys.clone().map(|key| save(&key, [0; 20])));
+        rig.ask_all(0, keys.map(|key| finish(&key, [0; 20])));
+        rig.nodes.get_mut(&0).unwrap().assigned.clear();
+    }
+    let node = rig.nodes.get_mut(&0).unwrap();
+    let (control, events, mut serial) = (&node.control, &mut node.events, 0);
+    let list = |state| {
+        let (mut search, mut rows) = (Search { state, ..Search::default() }, 0);
+        loop {
+            let page = block_on(control.list(search.clone())).unwrap();
+            (search.from, rows) = (page.next, rows + page.rows.len());
+            if page.next.is_none() {
+                return rows;
+            }
+        }
+    };
+    let idle = || (std::thread::sleep(Duration::from_secs(3)), 0).1;
+    let beside: [(_, &(dyn Fn() -> usize + Sync)); 3] =
+        [("no listing", &idle), ("all", &|| list(None)), ("failed", &|| list(Some(JobState::Failed)))];
+    for (name, work) in [beside; 3].concat() {
+        std::thread::scope(|scope| {
+            let (start, listing, mut saves) = (Instant::now(), scope.spawn(work), Vec::new());
+            while !listing.is_finished() {
+                let (request, asked) = (save(&serial.to_string(), [0; 20]), Instant::now());
+                control.ask(request);
+                while !matches!(events.blocking_recv(), Some(Event::JobStatus(..))) {}
+                saves.push(asked.elapsed());
+                serial += 1;
+            }
+            saves.sort();
+            let [median, p99, worst] = [50, 99, 100].map(|it| saves[(saves.len() - 1) * it / 100]);
+            let (rows, took) = (listing.join().unwrap(), start.elapsed());
+            println!(
+                "{name}: {rows} rows in {took:.1?}; a save takes {median:.1?}, {p99:.1?} at p99, {worst:.1?} at worst"
+            );
+        });
+    }
 }

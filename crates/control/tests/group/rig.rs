@@ -22,7 +22,7 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub struct Node {
     pub control: Control,
     pub peer: PeerId,
-    events: Events,
+    pub events: Events,
     _listener: Listener,
     pub joined: bool,
     pub evicted: bool,
@@ -336,7 +336,14 @@ pub fn job(key: &str, args: impl AsRef<[u8]>) -> SavedJob {
         deps: Vec::new(),
         options: Options::default(),
     };
-    SavedJob { call, user: "ada".into(), blobs: vec![code], objects: Vec::new(), marker: None }
+    SavedJob {
+        call,
+        user: "ada".into(),
+        blobs: vec![code],
+        objects: Vec::new(),
+        marker: None,
+        naming: Default::default(),
+    }
 }
 
 pub fn save(key: &str, args: impl AsRef<[u8]>) -> JobRequest {

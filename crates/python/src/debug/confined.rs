@@ -271,7 +271,9 @@ pub fn before_request(py: Python<'_>, message: &FromWorker) -> PyResult<()> {
         Survey { survey, .. } => matches!(
             survey.question,
             Question::MayRead(_)
-                | Question::IsSaved(_)
+                | Question::JobOfKey(_)
+                | Question::TasksLeft(_)
+                | Question::MayRunOn(_)
                 | Question::WasCancelled(_)
                 | Question::Listeners(..)
                 | Question::Tapes(_)

@@ -5,10 +5,9 @@ use std::time::Duration;
 use hopstep_protocol::limits::MAX_SAVED_BYTES;
 use hopstep_protocol::peer::{Abort, Message};
 use hopstep_protocol::saved::{
-    Assigned, JobRequest, JobStatus, Keeping, SavedJob, SavedResult, Submitted, UNKNOWN_USER,
-    forbidden_result,
+    Assigned, JobRequest, JobStatus, Keeping, Naming, SavedJob, SavedResult, Submitted, UNKNOWN_USER,
+    forbidden_result, unknown_job,
 };
-use hopstep_protocol::survey::{Answer, SurveyMessage};
 use hopstep_protocol::worker::{Launch, Reply, RequestId};
 use hopstep_protocol::{
     Blob, BlobId, Call, Failure, JobId, ObjectId, Outcome, PeerId, Printed, Spec, Stream, TaskId, Ticket,
@@ -19,6 +18,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use super::gathering;
 use super::gathering::Purpose;
 use super::heirs::{OFFER_PATIENCE, Succession};
+use super::lookups::{self, Lookup};
 use super::reruns::{self, EndedTop};
 use crate::agent::{DebugTask, Records};
 use crate::blobs::Blobs;
@@ -56,6 +56,8 @@ pub struct Saved<A: Records> {
     postponed: Vec<(JobId, Duration)>,
     /// Who waits for the control group's next word on a job.
     askers: FxHashMap<JobId, Vec<Asker>>,
+    /// By the made-up id that each answer will come under.
+    pub(super) lookups: FxHashMap<JobId, Lookup>,
     running: FxHashMap<JobId, Running<A>>,
     /// A job leaves out its code bundle if the last one on its channel had the same. These are the two ends of that.
     code_sent: Option<(PeerId, BlobId)>,
@@ -91,8 +93,10 @@ struct Submitting {
 struct Asker {
     peer: PeerId,
     saving: bool,
-    /// It asks only whether this user has such a job, in this survey.
-    probe: Option<(String, u64)>,
+    /// It retries a job, in this survey.
+    survey: Option<u64>,
+    /// It submits with a key of this user's, and has not made the job. So the key may name a retry by now.
+    doubts_key_of: Option<String>,
     since: Duration,
 }
 
@@ -126,6 +130,7 @@ impl<A: Records> Saved<A> {
             && self.opened.is_empty()
             && self.unmissed.is_empty()
             && self.askers.is_empty()
+            && self.lookups.is_empty()
             && self.running.is_empty()
     }
 
@@ -149,12 +154,7 @@ impl<A: Records> Saved<A> {
 
     /// Those who wait to hear from the control group how the job stands.
     pub fn finders(&self, job: JobId) -> impl Iterator<Item = PeerId> + '_ {
-        self.askers
-            .get(&job)
-            .into_iter()
-            .flatten()
-            .filter(|asker| !asker.saving && asker.probe.is_none())
-            .map(|asker| asker.peer)
+        self.askers.get(&job).into_iter().flatten().filter(|asker| !asker.saving).map(|asker| asker.peer)
     }
 
     /// If the job's result is awaited here, the node that has been asked for it.
@@ -224,7 +224,13 @@ pub(super) fn code_of(blobs: &Blobs, call: &Call) -> Vec<Blob> {
 
 // The submitting and waiting side, in a client or for a task.
 
-pub fn submit_job(rt: &mut Runtime<impl Host>, worker: WorkerId, request: RequestId, mut launch: Launch) {
+pub fn submit_job(
+    rt: &mut Runtime<impl Host>,
+    worker: WorkerId,
+    request: RequestId,
+    mut launch: Launch,
+    naming: Naming,
+) {
     owner::inherit_options(rt, &mut launch);
     agent::set_origin(rt, &mut launch);
     let marker = agent::marker_to_save(rt, &launch);
@@ -233,7 +239,7 @@ pub fn submit_job(rt: &mut Runtime<impl Host>, worker: WorkerId, request: Reques
     let blobs = code_of(&rt.blobs, &call);
     let roots = call.refs().collect();
     let user = call.options.tenant.user.to_string();
-    let job = Box::new(SavedJob { call, user, blobs, objects: Vec::new(), marker });
+    let job = Box::new(SavedJob { call, user, blobs, objects: Vec::new(), marker, naming });
     // The tasks that make the job's arguments may need the submitter's slot.
     executor::begin_wait(rt, launch.by);
     gathering::begin_gathering(rt, roots, Purpose::Submit { job, by: launch.by, worker, request });
@@ -384,8 +390,11 @@ pub fn take_save_answer(rt: &mut Runtime<impl Host>, job: JobId, saved: Result<S
 }
 
 fn answer_submitters(rt: &mut Runtime<impl Host>, job: JobId, saved: Result<Submitted, String>) {
-    let reply =
-        if saved == Ok(Submitted::Shared) { Reply::SavedAsShared } else { Reply::Saved(saved.map(drop)) };
+    let reply = match saved {
+        Ok(Submitted::Shared) => Reply::SavedAsShared,
+        Ok(Submitted::As(other)) => Reply::SavedAs(other),
+        saved => Reply::Saved(saved.map(drop)),
+    };
     rt.timers.cancel(Alarm::SlowSave(job));
     let submitters = rt.saved.submitting.remove(&job).map(|it| it.submitters).unwrap_or_default();
     for Submitter { by, worker, request, has_freed_slot } in submitters {
@@ -423,7 +432,11 @@ pub fn take_job_status(rt: &mut Runtime<impl Host>, from: PeerId, job: JobId, st
         JobStatus::Running { owner } if owner != from && rt.peers.live.contains_key(&owner) => {
             return watch_through(rt, job, Some(owner));
         }
-        JobStatus::Running { .. } | JobStatus::Refused(_) | JobStatus::Shared => {
+        JobStatus::Running { .. }
+        | JobStatus::Refused(_)
+        | JobStatus::Shared
+        | JobStatus::Retried(_)
+        | JobStatus::Described(_) => {
             rt.saved.opened.insert(job, None);
             rt.timers.set(Alarm::Jobs, rt.now + ASK_AGAIN);
             return;
@@ -433,12 +446,7 @@ pub fn take_job_status(rt: &mut Runtime<impl Host>, from: PeerId, job: JobId, st
             note_answer(rt, job, if is_read { Freshness::Until(rt.now) } else { Freshness::Once }, None);
             match status {
                 JobStatus::Outdated(why) => Outcome::Failed(Failure::Refused, why),
-                _ => Outcome::Failed(
-                    Failure::Missing,
-                    format!(
-                        "no saved job has the id {job}: it was never submitted, or is past its retention time"
-                    ),
-                ),
+                _ => Outcome::Failed(Failure::Missing, unknown_job(job)),
             }
         }
         JobStatus::Done(SavedResult { outcome, objects }, Keeping { user, lasts }) => {
@@ -525,39 +533,47 @@ fn offer_result(rt: &mut Runtime<impl Host>, job: JobId) {
 // A node's side: speaking to the control group, and owning the jobs that it assigns.
 
 pub fn relay_job_request(rt: &mut Runtime<impl Host>, peer: PeerId, mut request: JobRequest) {
-    let saving = match &mut request {
+    let mut asker = Asker { peer, saving: false, survey: None, doubts_key_of: None, since: rt.now };
+    match &mut request {
         JobRequest::Save(job) => {
             if let Some(identity) = rt.host.identity(peer).filter(|_| peer.is_guest()) {
                 job.user = identity.user;
             }
-            (job.call.options.tenant.began_at, job.call.options.tenant.joins) =
-                (rt.peers.latest_number, true);
             let (code, known) = (job.call.code, &mut rt.saved.code_received);
             match job.blobs.iter().find(|blob| blob.id == code) {
                 Some(blob) => drop(known.insert(peer, blob.clone())),
                 None => job.blobs.extend(known.get(&peer).filter(|blob| blob.id == code).cloned()),
             }
-            // It is not stored as cancelled, which would spend its key.
-            if rt.cancelled_jobs.covers_tenant(&job.call.options.tenant, rt.now) {
-                return rt.send(peer, Message::JobSaved(JobId(job.call.task), Err(JUST_CANCELLED.into())));
+            if let Err(why) = begin_now(rt, job) {
+                return rt.send(peer, Message::JobSaved(JobId(job.call.task), Err(why)));
             }
-            true
+            match job.naming.retry_of {
+                Some(old) => lookups::audit_retry(&job.user, old, " with a call of their own"),
+                None => asker.doubts_key_of = job.naming.key.as_ref().map(|_| job.user.clone()),
+            }
+            asker.saving = true;
         }
-        JobRequest::Find(_) => false,
+        JobRequest::Find(_) => {}
         JobRequest::Finish(..)
         | JobRequest::Mark(..)
         | JobRequest::Inherit(_)
         | JobRequest::Cancel(..)
-        | JobRequest::Retry(..) => {
-            return;
-        }
-    };
-    ask_control_for(rt, Asker { peer, saving, probe: None, since: rt.now }, request);
+        | JobRequest::Retry(..)
+        | JobRequest::Describe(..) => return,
+    }
+    ask_control_for(rt, asker, request);
 }
 
-pub fn ask_if_saved(rt: &mut Runtime<impl Host>, job: JobId, user: &str, (peer, survey): (PeerId, u64)) {
-    let asker = Asker { peer, saving: false, probe: Some((user.into(), survey)), since: rt.now };
-    ask_control_for(rt, asker, JobRequest::Find(job));
+/// One that a cancel would end at once is refused. It is not stored as cancelled, which would spend its key.
+pub(super) fn begin_now(rt: &mut Runtime<impl Host>, job: &mut SavedJob) -> Result<(), String> {
+    let tenant = &mut job.call.options.tenant;
+    (tenant.began_at, tenant.joins) = (rt.peers.latest_number, true);
+    if rt.cancelled_jobs.covers_tenant(tenant, rt.now) { Err(JUST_CANCELLED.into()) } else { Ok(()) }
+}
+
+pub(super) fn save_retry(rt: &mut Runtime<impl Host>, job: SavedJob, (peer, survey): (PeerId, u64)) {
+    let asker = Asker { peer, saving: true, survey: Some(survey), doubts_key_of: None, since: rt.now };
+    ask_control_for(rt, asker, JobRequest::Save(job.into()));
 }
 
 fn ask_control_for(rt: &mut Runtime<impl Host>, asker: Asker, request: JobRequest) {
@@ -578,7 +594,7 @@ pub fn on_saving_waits(rt: &mut Runtime<impl Host>, notice: Option<String>) {
     }
 }
 
-fn explain_wait(rt: &mut Runtime<impl Host>, peer: PeerId, job: JobId) {
+pub(super) fn explain_wait(rt: &mut Runtime<impl Host>, peer: PeerId, job: JobId) {
     if let Some((notice, told)) = &mut rt.saved.wait
         && peer.is_guest()
         && told.insert(peer)
@@ -645,7 +661,11 @@ pub fn on_job_assigned(rt: &mut Runtime<impl Host>, assigned: Assigned) {
     }
     let is_cancelled = rt.cancelled_jobs.covers(job, &saved.user);
     let running = rt.saved.running.entry(job).or_default();
-    let submitter = rt.saved.askers.get(&job).and_then(|askers| askers.iter().find(|it| it.saving).cloned());
+    let submitter = rt.saved.askers.get_mut(&job).and_then(|askers| askers.iter_mut().find(|it| it.saving));
+    let submitter = submitter.map(|it| {
+        it.doubts_key_of.take_if(|_| takeovers == 0);
+        it.clone()
+    });
     running.submitter = submitter.as_ref().map(|it| it.peer);
     running.has_changed_owner = takeovers > 0;
     running.succession.is_open = takeovers > 0 && !is_cancelled;
@@ -726,35 +746,41 @@ fn end_job(rt: &mut Runtime<impl Host>, job: JobId, status: &JobStatus) {
     succession.end(rt);
 }
 
+/// False if this cannot be the answer to a `Save`.
+fn answer_saver(rt: &mut Runtime<impl Host>, job: JobId, asker: &Asker, status: &JobStatus) -> bool {
+    let saved = match status {
+        JobStatus::Unknown | JobStatus::Described(_) => return false,
+        JobStatus::Refused(why) | JobStatus::Outdated(why) => Err(why.clone()),
+        JobStatus::Running { .. } => Ok(Submitted::Running),
+        JobStatus::Done(..) => Ok(Submitted::Ended),
+        JobStatus::Shared => Ok(Submitted::Shared),
+        JobStatus::Retried(latest) => Ok(Submitted::As(*latest)),
+    };
+    match (saved, asker.survey, &asker.doubts_key_of) {
+        (saved, Some(survey), _) => lookups::answer_retry(rt, job, saved, (asker.peer, survey)),
+        (Ok(submitted), _, Some(user)) => lookups::confirm_key(rt, job, user, asker.peer, submitted),
+        (saved, ..) => rt.send(asker.peer, Message::JobSaved(job, saved)),
+    }
+    true
+}
+
 pub fn on_job_status(rt: &mut Runtime<impl Host>, job: JobId, status: JobStatus) {
     if owner::has_stored_retry(rt, job) {
         return;
+    }
+    if let Some(lookup) = rt.saved.lookups.remove(&job) {
+        return lookups::take_answer(rt, lookup, status);
     }
     agent::job_status(rt, job, &status);
     // Answers do not say which request they are for, so each asker takes the first that can be its own.
     let mut askers = rt.saved.askers.remove(&job).unwrap_or_default();
     // The job may have been saved through another node before a later asker came, so each waits for an `Unknown` of its own.
     let mut is_taken = false;
-    askers.retain(|&Asker { peer, saving, ref probe, .. }| {
+    askers.retain(|asker @ &Asker { peer, saving, .. }| {
         let answer = match &status {
-            JobStatus::Unknown if saving || std::mem::replace(&mut is_taken, true) => return true,
-            JobStatus::Refused(why) | JobStatus::Outdated(why) if saving => {
-                Message::JobSaved(job, Err(why.clone()))
-            }
-            JobStatus::Running { .. } if saving => Message::JobSaved(job, Ok(Submitted::Running)),
-            JobStatus::Done(..) if saving => Message::JobSaved(job, Ok(Submitted::Ended)),
-            JobStatus::Shared if saving => Message::JobSaved(job, Ok(Submitted::Shared)),
-            JobStatus::Refused(_) | JobStatus::Shared => return true,
-            _ if let Some((user, id)) = probe => {
-                let is_saved = match &status {
-                    JobStatus::Done(_, keeping) => keeping.user.as_ref().is_none_or(|theirs| theirs == user),
-                    JobStatus::Outdated(_) => false,
-                    status => *status != JobStatus::Unknown,
-                };
-                Message::Survey(
-                    SurveyMessage::Answer { id: *id, answer: Answer::Count(is_saved.into()) }.into(),
-                )
-            }
+            _ if saving => return !answer_saver(rt, job, asker, &status),
+            JobStatus::Unknown if std::mem::replace(&mut is_taken, true) => return true,
+            JobStatus::Refused(_) | JobStatus::Shared | JobStatus::Retried(_) => return true,
             JobStatus::Done(_, Keeping { user, .. }) => {
                 let user = user.as_deref().unwrap_or(UNKNOWN_USER);
                 refusal(rt, peer, job, user).unwrap_or_else(|| Message::JobStatus(job, status.clone()))

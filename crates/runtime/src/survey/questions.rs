@@ -52,9 +52,10 @@ pub fn begin_survey(
     let nodes = rt.peers.live.keys().filter(|_| survey.asks_nodes);
     let own = match survey.question {
         Question::WasCancelled(_) | Question::MayRead(_) => Some(rt.me),
-        Question::NoteCancel { .. } | Question::StoreCancel { .. } | Question::IsSaved(_) => {
-            Some(rt.host.gateway())
-        }
+        Question::NoteCancel { .. }
+        | Question::StoreCancel { .. }
+        | Question::JobOfKey(_)
+        | Question::Retry(..) => Some(rt.host.gateway()),
         Question::Listeners(_, ref mut task @ None) => rt.executor.get(&by).map(|attempt| {
             *task = Some(attempt.known_as.0);
             attempt.owner
@@ -165,7 +166,9 @@ fn answer_question(
         }
         Question::Tapes(wanted) => crate::tapes::answer(rt, asker, &wanted),
         Question::Inherit => Answer::Unknown,
-        Question::StoreCancel { .. } | Question::IsSaved(_) if rt.me.is_guest() => Answer::Unknown,
+        Question::StoreCancel { .. } | Question::JobOfKey(_) | Question::Retry(..) if rt.me.is_guest() => {
+            Answer::Unknown
+        }
         Question::StoreCancel { target: Target::AllOf(Whose::User(user)), .. }
             if user.len() > MAX_USER_BYTES || !permits(asker, &user) =>
         {
@@ -186,9 +189,18 @@ fn answer_question(
             answer_after(rt, reply_to, |name| JobRequest::Cancel(name, order.into()));
             return None;
         }
-        Question::IsSaved(job) => {
-            saved::ask_if_saved(rt, job, &asker.user, reply_to);
+        Question::JobOfKey(first) => {
+            saved::ask_for_key(rt, first, &asker.user, reply_to);
             return None;
+        }
+        Question::Retry(job, step) => {
+            saved::ask_to_retry(rt, asker, job, step, reply_to);
+            return None;
+        }
+        Question::TasksLeft(job) => {
+            let attempts = rt.executor.iter().filter(|(ticket, _)| **ticket != Ticket::CLIENT);
+            let specs = attempts.map(|(_, it)| &it.spec).chain(rt.owner.values().map(|it| &it.spec));
+            Answer::Count(specs.filter(|spec| spec.job == job).count() as u64)
         }
         Question::CancelTasksOf(whose, clients) => cancel::cancel_tasks_of(rt, asker, whose, clients),
         Question::MayRead(job) => match rt.saved.user_of(job).filter(|user| !permits(asker, user)) {

@@ -232,7 +232,7 @@ fn age_after_asking_the_voters(is_saved: bool, has_lease: bool) -> f64 {
     };
     begin_late(&mut scene, by, 0);
     let launch = Launch { by, call: call(job.0), debug: None };
-    scene.worker_says(worker, FromWorker::Submit { request: 1, launch });
+    scene.worker_says(worker, FromWorker::Submit { request: 1, launch, naming: Default::default() });
     if is_saved {
         scene.node.on_member(&Member { name: "other".into(), peer: OTHER, ..the_node() });
         scene.node.on_job_status(job, JobStatus::Running { owner: OTHER });
@@ -269,7 +269,7 @@ fn a_retry_is_not_charged_for_the_outage_that_delayed_the_job_that_it_submits_ag
     scene.node.on_member(&Member { name: "other".into(), peer: other, ..the_node() });
     begin_late(&mut scene, by, 30);
     let launch = Launch { by, call: call(job.0), debug: None };
-    scene.worker_says(worker, FromWorker::Submit { request: 1, launch });
+    scene.worker_says(worker, FromWorker::Submit { request: 1, launch, naming: Default::default() });
     scene.node.on_job_status(job, JobStatus::Running { owner: other });
     scene.worker_says(worker, FromWorker::OpenJob(job));
     let (objects, timeout) = (vec![job.result()], Some(20 * SECOND));

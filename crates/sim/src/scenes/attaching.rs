@@ -20,7 +20,7 @@ impl Scene {
         let mut node = Runtime::new(settings, SimHost::new(NODE, NODE));
         node.on_member(&Member { peer: PeerId::node(2), ..the_node() });
         let (user, blobs, objects, marker) = Default::default();
-        let job = SavedJob { call: call(JOB.0), user, blobs, objects, marker };
+        let job = SavedJob { call: call(JOB.0), user, blobs, objects, marker, naming: Default::default() };
         node.on_job_assigned(Assigned { job, takeovers: 0, retries: Default::default() });
         node.settle();
         Self(node)

@@ -209,7 +209,7 @@ fn a_task_that_returns_a_saved_jobs_pending_ref_gives_its_caller_no_right_to_aba
     let mut scene = Scene::new();
     let (top, child) = (TaskId { origin: 1 << 62 | 7, serial: 1 }, Mint::new(OTHER, WorkerId(1)).task(1));
     let (user, blobs, objects, marker) = Default::default();
-    let mut job = SavedJob { call: call(top), user, blobs, objects, marker };
+    let mut job = SavedJob { call: call(top), user, blobs, objects, marker, naming: Default::default() };
     job.call.options.node = Some("other".into());
     scene.node.on_job_assigned(Assigned { job, takeovers: 0, retries: Default::default() });
     scene.node.settle();
@@ -370,7 +370,7 @@ fn a_task_gives_up_its_slot_while_the_voters_are_slow_to_save_its_job() {
     let (worker, by) = scene.start();
     scene.node.on_worker(worker, FromWorker::Started(by));
     let launch = Launch { by, call: call(JobId::saved(b"key").0), debug: None };
-    scene.node.on_worker(worker, FromWorker::Submit { request: 1, launch });
+    scene.node.on_worker(worker, FromWorker::Submit { request: 1, launch, naming: Default::default() });
     scene.at(1).send(Vec::new(), None);
     assert_ne!(scene.start().0, worker);
 }
@@ -481,7 +481,7 @@ fn a_jobs_ref_that_nobody_timed_is_not_credited_with_the_hold_of_another() {
     call.options.node = Some("n0".into());
     scene.node.on_member(&Member { name: "n0".into(), ..the_node() });
     scene.node.on_job_assigned(Assigned {
-        job: SavedJob { call, user, blobs, objects, marker },
+        job: SavedJob { call, user, blobs, objects, marker, naming: Default::default() },
         takeovers: 0,
         retries: Default::default(),
     });
@@ -518,7 +518,7 @@ fn starts_twin_job(takeovers: u32, word: impl Fn(&mut Scene, Vec<Guard>)) -> boo
     let (mut call, (user, blobs, objects, marker)) = (call(new.0), Default::default());
     (call.options.node, call.options.origin) = (Some("other".into()), Some(submitted_by(task, 2)));
     scene.node.on_job_assigned(Assigned {
-        job: SavedJob { call, user, blobs, objects, marker },
+        job: SavedJob { call, user, blobs, objects, marker, naming: Default::default() },
         takeovers,
         retries: Default::default(),
     });
@@ -587,7 +587,7 @@ fn a_job_from_below_an_earlier_attempt_in_the_middle_waits_and_another_branchs_d
             let (mut call, (user, blobs, objects)) = (call(JobId::saved(key).0), Default::default());
             (call.options.node, call.options.origin) = (Some("other".into()), Some(origin));
             call.options.tenant.client = CLIENT.0;
-            let job = SavedJob { call, user, blobs, objects, marker };
+            let job = SavedJob { call, user, blobs, objects, marker, naming: Default::default() };
             scene.node.host.sent.clear();
             scene.node.on_job_assigned(Assigned { job, takeovers: 0, retries: Default::default() });
             scene.node.settle();
@@ -652,7 +652,7 @@ fn a_saved_job_that_waits_only_for_another_jobs_ref_can_be_attached_by_one_sessi
     let (mut call, (user, blobs, objects, marker)) = (call(job.0), Default::default());
     call.options.node = Some("other".into());
     scene.node.on_job_assigned(Assigned {
-        job: SavedJob { call, user, blobs, objects, marker },
+        job: SavedJob { call, user, blobs, objects, marker, naming: Default::default() },
         takeovers: 0,
         retries: Default::default(),
     });

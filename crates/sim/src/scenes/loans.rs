@@ -80,7 +80,14 @@ fn a_task_that_submits_a_lost_ref_is_retried_and_saves_nothing() {
     node.on_message(CLIENT, run(&mut mint, Loan { object, owner: MAKER, provenance: Provenance::Original }));
     let (worker, by) = start_next(&mut node);
     let call = Call { deps: vec![object], ..call(JobId::saved(b"key").0) };
-    node.on_worker(worker, FromWorker::Submit { request: 1, launch: Launch { by, call, debug: None } });
+    node.on_worker(
+        worker,
+        FromWorker::Submit {
+            request: 1,
+            launch: Launch { by, call, debug: None },
+            naming: Default::default(),
+        },
+    );
     node.on_member(&Member { peer: MAKER, up: false, ..the_node() });
     node.settle();
     assert!(node.host.asked.is_empty());
@@ -155,7 +162,14 @@ fn a_saved_job_owns_a_ref_that_its_node_had_borrowed_as_lost() {
     let mut call = Call { args: Value::plain(0).pickle(vec![object], false), ..call(mint.task(1)) };
     call.options.node = Some("other".into());
     let objects = vec![(object, Outcome::Value(Value::plain(1).pickle(Vec::new(), false)))];
-    let job = SavedJob { call, user: String::new(), blobs: Vec::new(), objects, marker: None };
+    let job = SavedJob {
+        call,
+        user: String::new(),
+        blobs: Vec::new(),
+        objects,
+        marker: None,
+        naming: Default::default(),
+    };
     node.on_job_assigned(Assigned { job, takeovers: 1, retries: Default::default() });
     // It first waits for an offer of the running job.
     node.set_time(std::time::Duration::from_secs(1));

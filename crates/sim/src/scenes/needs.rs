@@ -155,7 +155,7 @@ fn a_saved_jobs_argument_keeps_its_arbiter() {
 
     let call = Call { deps: vec![object], ..call(TaskId { origin: 1 << 62 | 7, serial: 1 }) };
     let launch = Launch { by: stop.ticket, call, debug: None };
-    scene.worker_says(worker, FromWorker::Submit { request: 1, launch });
+    scene.worker_says(worker, FromWorker::Submit { request: 1, launch, naming: Default::default() });
     let (value, transfer) = (Resolved { outcome: value(), arbiter: Some(OTHER) }, Transfer::default());
     scene.hear_from(OTHER, Message::Value { object, value, transfer });
     let Some(JobRequest::Save(mut job)) = scene.node.host.asked.pop() else { panic!("it is not saved") };
@@ -198,8 +198,14 @@ fn a_read_right_behind_the_stores_claim_gets_the_step() {
     scene.agent_says(OTHER, arm);
 
     // The job's result holds the ref, so the store waits for its value before the task does.
-    let saved =
-        SavedJob { call: top, user: String::new(), blobs: Vec::new(), objects: Vec::new(), marker: None };
+    let saved = SavedJob {
+        call: top,
+        user: String::new(),
+        blobs: Vec::new(),
+        objects: Vec::new(),
+        marker: None,
+        naming: Default::default(),
+    };
     scene.node.on_job_assigned(Assigned { job: saved, takeovers: 0, retries: Default::default() });
     scene.node.settle();
     let verdict = Verdict::Returned([Outcome::Value(Value::plain(0).pickle(vec![object], false))].into());

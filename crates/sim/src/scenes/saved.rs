@@ -23,7 +23,7 @@ fn assign(node: &mut Runtime<SimHost>, job: JobId) {
     let (mut call, (user, blobs, objects, marker)) = (call(job.0), Default::default());
     (call.options.node, call.options.deadline) = (Some("other".into()), Some(SECOND));
     node.on_job_assigned(Assigned {
-        job: SavedJob { call, user, blobs, objects, marker },
+        job: SavedJob { call, user, blobs, objects, marker, naming: Default::default() },
         takeovers: 0,
         retries: Default::default(),
     });
@@ -85,7 +85,7 @@ fn a_task_that_has_read_its_children_need_not_ask_to_join() {
         node.on_member(&Member { name: "n0".into(), ..the_node() });
         let blobs = vec![Blob { id: CODE, functions: Vec::new(), bytes: Default::default() }];
         node.on_job_assigned(Assigned {
-            job: SavedJob { call: top, user, blobs, objects, marker },
+            job: SavedJob { call: top, user, blobs, objects, marker, naming: Default::default() },
             takeovers: 0,
             retries: Default::default(),
         });
@@ -154,7 +154,7 @@ fn a_saved_jobs_task_is_not_refused_for_want_of_a_large_node_that_is_long_lost()
         let (mut call, (user, blobs, objects, marker)) = (call(job.0), Default::default());
         call.options.milli_cpus = 4000;
         node.on_job_assigned(Assigned {
-            job: SavedJob { call, user, blobs, objects, marker },
+            job: SavedJob { call, user, blobs, objects, marker, naming: Default::default() },
             takeovers,
             retries: Default::default(),
         });
@@ -187,7 +187,7 @@ fn a_new_job_waits_only_for_a_size_that_is_expected_back() {
         (call.options.milli_cpus, call.options.tenant.began_at) = (cpus * 1000, 4);
         call.options.change_process(|it| it.memory = memory);
         node.on_job_assigned(Assigned {
-            job: SavedJob { call, user, blobs, objects, marker },
+            job: SavedJob { call, user, blobs, objects, marker, naming: Default::default() },
             takeovers: 0,
             retries: Default::default(),
         });
@@ -229,7 +229,7 @@ fn a_saved_job_waits_for_a_resource_that_a_node_has_had_for_it() {
         (call.options.node, call.options.tenant.began_at) = (pin.map(Into::into), began_at);
         call.options.change_process(|it| it.resources = gpu());
         node.on_job_assigned(Assigned {
-            job: SavedJob { call, user, blobs, objects, marker },
+            job: SavedJob { call, user, blobs, objects, marker, naming: Default::default() },
             takeovers: 0,
             retries: Default::default(),
         });
@@ -254,7 +254,7 @@ fn an_inherited_job_waits_for_its_large_node_however_long_and_holds_up_no_drain(
     let (mut call, (user, blobs, objects, marker)) = (call(job.0), Default::default());
     call.options.milli_cpus = 4000;
     node.on_job_assigned(Assigned {
-        job: SavedJob { call, user, blobs, objects, marker },
+        job: SavedJob { call, user, blobs, objects, marker, naming: Default::default() },
         takeovers: 1,
         retries: Default::default(),
     });

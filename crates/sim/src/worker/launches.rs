@@ -95,7 +95,7 @@ impl Turn<'_> {
         let request = self.block();
         self.thread.has_slot = false;
         self.thread.launches.submitted = Some(JobId(launch.call.task));
-        self.process.output.push(FromWorker::Submit { request, launch });
+        self.process.output.push(FromWorker::Submit { request, launch, naming: Default::default() });
         true
     }
 

@@ -30,10 +30,6 @@ impl Lookup<'_> {
         })
     }
 
-    pub fn is_stored_as_shared(&self, job: JobId, user: &str) -> Fallible<bool> {
-        is_stored_as_shared(&self.0, job, user)
-    }
-
     pub fn pending(&self, job: JobId) -> Fallible<Option<Pending>> {
         Ok(find_pending(&self.0, job)?.map(|(_, pending)| pending))
     }

@@ -1,8 +1,9 @@
-//! The bytes of every kind of entry and row. A line of `pinned.txt` may be added, but never changed: users have them on disk.
+//! The bytes of every kind of entry and row. A line of `pinned*.txt` may be added, but never changed: users have them on disk.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use hopstep_protocol::saved::{Naming, Retry, Subject};
 use hopstep_protocol::stored::Stored;
 use hopstep_protocol::{
     Ancestor, Blob, Lapse, Options, Origin, ProcessOptions, Submission, TaskId, Tenant, Ticket,
@@ -15,6 +16,7 @@ use crate::command::RaftNode;
 use crate::interim::Handover;
 
 const PINNED: &str = include_str!("pinned.txt");
+const PINNED_9: &str = include_str!("pinned-9.txt");
 const NODE: PeerId = PeerId(0x0102_0304_0506_0708);
 const CODE: BlobId = BlobId(*b"sixteen bytes id");
 
@@ -73,11 +75,18 @@ fn options() -> Options {
 }
 
 fn save(serial: u64, options: Options) -> Request {
+    let Request::Submit(packed, _) = submit(JobId(id(serial)), options, Naming::default()) else {
+        unreachable!()
+    };
+    Request::Save(packed)
+}
+
+fn submit(job: JobId, options: Options, naming: Naming) -> Request {
     let (function, deps) = (Function { group: BlobId([19; 16]), index: 20 }, vec![id(21).result(0)]);
-    let call = Call { task: id(serial), code: CODE, function, args: payload(), deps, options };
+    let call = Call { task: job.0, code: CODE, function, args: payload(), deps, options };
     let objects = vec![(id(21).result(0), Outcome::Value(payload()))];
     Request::of(&JobRequest::Save(
-        SavedJob { call, user: "bob".into(), blobs: code(), objects, marker: None }.into(),
+        SavedJob { call, user: "bob".into(), blobs: code(), objects, marker: None, naming }.into(),
     ))
 }
 
@@ -135,8 +144,51 @@ fn hex(bytes: &[u8]) -> String {
     format!("{:x}", Bytes::copy_from_slice(bytes))
 }
 
+/// A labelled job fails, and its retry is cancelled. The next has had retries of its task. A fourth job succeeds.
+fn entries_of_format_9() -> Vec<Entry> {
+    let (first, other) = (JobId(id(1)), JobId(id(3)));
+    let (second, third) = (first.retried(), first.retried().retried());
+    let mut labelled = options();
+    labelled.set_labels(hopstep_protocol::Labels::new([("order", "O-17")]).unwrap());
+    let naming = |retry_of| Naming { key: Some("order-17".into()), retry_of };
+    let end =
+        |job, outcome| Request::of(&JobRequest::Finish(job, SavedResult { outcome, objects: Vec::new() }));
+    let requests = [
+        submit(first, labelled.clone(), naming(None)),
+        end(first, Outcome::Failed(Failure::Crashed, "why".into())),
+        submit(second, labelled.clone(), naming(Some(first))),
+        end(second, Outcome::Failed(Failure::Cancelled, "by ada".into())),
+        submit(third, labelled, naming(Some(second))),
+        Request::of(&JobRequest::Retry(JobId(id(40)), Retry { job: third, attempt: 5, retries_used: 2 })),
+        submit(other, Options::default(), Naming::default()),
+        end(other, Outcome::Value(payload())),
+        Request::Describe(JobId(id(41)), Subject::Job(first)),
+        Request::Describe(JobId(id(42)), Subject::Call(first)),
+        Request::Describe(JobId(id(43)), Subject::Key(first, "bob".into())),
+    ];
+    let group = Blob { id: BlobId([19; 16]), functions: vec!["quote".into(); 21], bytes: "group".into() };
+    let blobs = |batch| if batch == 1 { [code(), vec![group.clone()]].concat() } else { Vec::new() };
+    let work = (1..).zip(requests).map(|(batch, request)| {
+        let work = Work { asker: NODE, blobs: blobs(batch), requests: vec![request] };
+        Command::Work { now_ms: 100 + batch, batch, work }
+    });
+    let commands =
+        [Command::PlainJoin(member("n0", NODE).store().0), Command::StartClock].into_iter().chain(work);
+    let at = |index| LogId::new(Vote::new(34, 35).leader_id, index);
+    (0..).zip(commands).map(|(index, command)| Entry::new_normal(at(index), command)).collect()
+}
+
 #[tokio::test]
 async fn entries_and_rows_have_the_bytes_that_are_on_users_disks() {
+    check_bytes(entries, PINNED).await;
+}
+
+#[tokio::test]
+async fn listed_and_retried_jobs_have_the_bytes_that_are_on_users_disks() {
+    check_bytes(entries_of_format_9, PINNED_9).await;
+}
+
+async fn check_bytes(entries: fn() -> Vec<Entry>, pinned: &str) {
     let mut lines = Vec::new();
     for entry in entries() {
         let bytes = encode(&entry).unwrap();
@@ -150,7 +202,7 @@ async fn entries_and_rows_have_the_bytes_that_are_on_users_disks() {
     lines.extend(
         rows.iter().map(|(key, value)| format!("row {} {} {}", key[0] as char, hex(&key[1..]), hex(value))),
     );
-    assert!(lines.iter().eq(PINNED.lines()), "they are now:\n{}\n", lines.join("\n"));
+    assert!(lines.iter().eq(pinned.lines()), "they are now:\n{}\n", lines.join("\n"));
 }
 
 #[test]

@@ -201,6 +201,7 @@ impl Tape {
             (Reply::TimedOut, _) => Entry::TimedOut,
             (Reply::Saved(saved), _) => Entry::Saved(saved.clone()),
             (Reply::SavedAsShared, _) => Entry::SavedAsShared,
+            (Reply::SavedAs(job), _) => Entry::Id(job.0),
             (Reply::Nodes(names), _) => Entry::Nodes(names[..].into()),
             (Reply::Actors(answer), _) => match &**answer {
                 hopstep_protocol::actors::ActorReply::Nodes(nodes) => Entry::Resources(nodes.clone()),

@@ -186,6 +186,7 @@ impl Replay {
             Some(Entry::TimedOut) => Reply::TimedOut,
             Some(Entry::Saved(saved)) => Reply::Saved(saved),
             Some(Entry::SavedAsShared) => Reply::SavedAsShared,
+            Some(Entry::Id(job)) => Reply::SavedAs(hopstep_protocol::JobId(job)),
             Some(Entry::Nodes(names)) => Reply::Nodes(names.into_owned()),
             Some(Entry::Resources(nodes)) => Reply::Actors(ActorReply::Nodes(nodes).into()),
             _ => {
