@@ -971,6 +971,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 801 [One flipped bit undid the last commit](801-one-bit-of-the-header.md)
 - 802 [Dropping old entries stopped the leader's heartbeats](802-a-purge-stopped-the-heartbeats.md)
 - 812 [The store's types were the wire's](812-the-stores-own-types.md)
+- 2740 [Listing a million saved jobs](2740-listing-saved-jobs.md)
+- 2741 [A retry is a new job, whose id follows from the old one's](2741-retrying-a-saved-job.md)
 - 1051 [A saved job started again when the node that accepted it died](1051-a-job-outlives-its-owner.md)
 
 ### Restarts, backups and recovery
