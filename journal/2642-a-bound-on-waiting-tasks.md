@@ -21,7 +21,7 @@ Nothing may wait for ever, as a held job can be the one that the others need, th
 - A job that a live task awaits starts at once.
 - A task counts for the first 10 s after it blocks. One that sleeps for longer slows nobody.
 - A full slot still starts a job each second, and the clients take turns.
-- An arriving value holds a job for at most 60 s.
+- An arriving value holds a job for at most 60 s, and holds none that has a deadline.
 - Paused tasks, those that wait for them, actors and tasks that share a process are not counted.
 
 ## Measured

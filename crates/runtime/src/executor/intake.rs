@@ -90,7 +90,9 @@ fn is_under_way(rt: &Runtime<impl Host>, start: &Start) -> bool {
 pub(super) fn holds_back(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
     let attempt = &rt.executor.attempts[&ticket];
     let client = attempt.spec.call.options.tenant.client;
-    has_jobs_enough(rt, client) || has_waiting_enough(rt, client, attempt.arrived)
+    // A deadline sheds load by itself, and a wait for another job's value would use it up.
+    let may_await_copy = attempt.due.is_none() && rt.now < attempt.arrived + LONGEST_COPY;
+    has_jobs_enough(rt, client) || has_waiting_enough(rt, client, attempt.arrived, may_await_copy)
 }
 
 fn has_used(rt: &Runtime<impl Host>, share: f32) -> bool {
@@ -120,12 +122,12 @@ fn has_jobs_enough(rt: &Runtime<impl Host>, client: u64) -> bool {
         && sharers_if_over(most, client, under_way).is_some()
 }
 
-fn has_waiting_enough(rt: &Runtime<impl Host>, client: u64, arrived: Duration) -> bool {
+fn has_waiting_enough(rt: &Runtime<impl Host>, client: u64, arrived: Duration, may_await_copy: bool) -> bool {
     let (intake, most) = (&rt.executor.intake, WAITING_PER_SLOT * rt.slots as usize);
     if intake.waiting.len() < most {
         return false;
     }
-    let is_copying = rt.now < arrived + LONGEST_COPY && objects::is_copying_for(rt, client);
+    let is_copying = may_await_copy && objects::is_copying_for(rt, client);
     if !is_copying && !has_used(rt, FULL) {
         return false;
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopstep_protocol::copies::{CopyId, CopyMessage};
-use hopstep_protocol::peer::{Leeway, Loan, Message, Provenance, Resolved, Run};
+use hopstep_protocol::peer::{Haste, Leeway, Loan, Message, Provenance, Resolved, Run};
 use hopstep_protocol::worker::{FromWorker, Readiness, Waiting};
 use hopstep_protocol::{JobId, Mint, ObjectId, Outcome, Spec, WorkerId};
 
@@ -22,12 +22,14 @@ struct Node {
     /// What every task but the hog's waits for. The client has it.
     awaited: ObjectId,
     is_large: bool,
+    deadline: Option<Duration>,
 }
 
 impl Node {
     fn new(is_full: bool, pauses: usize) -> Self {
         let mut mint = Mint::new(CLIENT, WorkerId(5));
-        let mut node = Self { scene: Scene::new(), awaited: mint.object(), mint, is_large: false };
+        let mut node =
+            Self { scene: Scene::new(), awaited: mint.object(), mint, is_large: false, deadline: None };
         node.send(usize::from(is_full), HOG, 0);
         node.pass(5 * SECOND);
         node.scene.node.host.told.clear();
@@ -42,7 +44,8 @@ impl Node {
             call.function.index = 1 + depth;
             let spec = Spec { job: JobId(call.task), call, depth, callers: 0, lineage: Default::default() };
             let loans = vec![Loan { object: self.awaited, owner: CLIENT, provenance: Provenance::Original }];
-            let (sharing, haste, deps, marker) = Default::default();
+            let (sharing, deps, marker) = Default::default();
+            let haste = Haste { left: self.deadline, ..Haste::default() };
             let (spec, leeway) = (spec.into(), Leeway::None);
             let run = Run { spec, attempt: 1, sharing, leeway, haste, deps, loans, marker };
             self.scene.node.on_message(CLIENT, Message::Run(run));
@@ -115,4 +118,11 @@ fn while_a_table_arrives_only_its_clients_new_jobs_are_held_back() {
     node.scene.node.on_message(CLIENT, Message::Value { object, value, transfer });
     node.pass(2 * SECOND);
     assert_eq!(node.scene.node.stats().tasks_finished as usize, JOBS + 13);
+}
+
+#[test]
+fn a_table_holds_back_no_job_that_has_a_deadline_and_no_other_for_ever() {
+    let beside_a_table = |deadline| Node { is_large: true, deadline, ..Node::new(false, 0) };
+    assert_eq!(beside_a_table(Some(1000 * SECOND)).waiting_after(5 * SECOND), JOBS);
+    assert_eq!(beside_a_table(None).waiting_after(65 * SECOND), JOBS);
 }
