@@ -229,3 +229,14 @@ fn tasks_that_fill_no_slot_still_fill_a_cell() {
     assert!(load_of(|options| options.milli_cpus = 0).used > 900);
     assert!(load_of(|options| options.change_process(|process| process.memory = 1)).is_behind);
 }
+
+#[test]
+fn in_a_large_cell_a_node_turns_first_to_its_own_zone_and_a_client_to_all() {
+    let zones_near = |me| {
+        let mut owner = peer_among_nodes(me, 0);
+        give_cell(&mut owner, CLIENT.0, 1..=NODES);
+        let near = hopstep_runtime::view::cells::near(&owner, CLIENT.0);
+        (near.len(), near[0] == me, BTreeSet::from_iter(near.iter().map(|it| it.0 % 3)).len())
+    };
+    assert_eq!((zones_near(PeerId::node(5)), zones_near(CLIENT)), ((17, true, 1), (32, false, 3)));
+}
