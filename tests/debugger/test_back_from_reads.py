@@ -2,6 +2,7 @@
 
 import dataclasses
 import decimal
+import http
 import weakref
 
 import numpy
@@ -46,6 +47,13 @@ def forgets():
     return is_freed, reused  # @forgets
 
 
+@hopstep.remote
+def counts():
+    read = hopstep.get(echo.remote(3)), hopstep.get([echo.remote(http.HTTPStatus.OK)])
+    letters, status = len("EUR"), http.HTTPStatus.OK
+    return read, letters, status  # @counts
+
+
 def last_line(s, job):
     return s.open(job, timeout=PATIENCE).until(line_of(__file__, "invoice"), PATIENCE)
 
@@ -83,6 +91,17 @@ def test_a_read_keeps_nothing_alive_and_its_address_misleads_nobody(s):
         stop.back("reused", PATIENCE)
     stop.resume()
     assert result(ref)[0] is True
+
+
+def test_an_object_that_python_shares_only_names_a_candidate(s):
+    s.break_at(location_of(__file__, "counts"))
+    launch(s, counts)
+    stop = s.wait(PATIENCE)
+    for name, value in [("letters", "3"), ("status", "<HTTPStatus.OK: 200>")]:
+        with pytest.raises(AmbiguousTarget, match="only one object") as refusal:
+            stop.back(name, PATIENCE)
+        [candidate] = refusal.value.candidates
+        assert stop.back(candidate.task_id, PATIENCE).retval == value
 
 
 def test_a_live_stop_outlasts_the_loss_of_the_makers_machine(make_cluster):

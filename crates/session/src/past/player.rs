@@ -190,17 +190,22 @@ impl Shared {
                 "{expression} is not a ref, nor a parameter that a recorded task was given as one, \
                  nor a value as a get returned it while the task was debugged"
             ))),
-            [only] => Ok(only),
+            [only] if reads[0].name.is_empty() => Ok(only),
             ref several => Err(self.several_reads(expression, several)?),
         }
     }
 
     fn several_reads(self: &Arc<Self>, expression: &str, reads: &[ObjectId]) -> Result<Error> {
         let mut search = self.search()?;
-        let mut message = format!(
-            "{} reads gave {expression}; give `back` one of their tasks' ids, or its ref:",
-            reads.len()
-        );
+        let mut message = match reads.len() {
+            1 => format!(
+                "a read gave a value like {expression}, of which Python has only one object; \
+                 give `back` its task's id, or its ref:"
+            ),
+            count => {
+                format!("{count} reads gave {expression}; give `back` one of their tasks' ids, or its ref:")
+            }
+        };
         let mut candidates = Vec::new();
         for (index, id) in (0..).zip(reads) {
             let kept = self.player.in_file(*id).map(|(file, index)| file.tapes[index].row.clone());

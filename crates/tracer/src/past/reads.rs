@@ -31,6 +31,8 @@ struct Read {
     refs: Vec<ObjectId>,
     address: usize,
     print: Print,
+    /// The process had this object already, as it has `None`, a small integer or an enum's member.
+    is_shared: bool,
 }
 
 struct Print {
@@ -56,13 +58,15 @@ fn note(refs: Vec<ObjectId>, got: &Bound<'_, PyAny>, is_list: bool) {
     }) else {
         return;
     };
-    let read = |refs, value: &Bound<'_, PyAny>| {
-        Arc::new(Read { refs, address: address(value), print: print(value) })
+    let read = |refs, value: &Bound<'_, PyAny>, holders| {
+        // SAFETY: the object is alive.
+        let is_shared = unsafe { ffi::Py_REFCNT(value.as_ptr()) } > holders;
+        Arc::new(Read { refs, address: address(value), print: print(value), is_shared })
     };
     let items = got.cast_exact::<PyList>().ok().filter(|_| is_list).into_iter().flatten();
     let mut new: Vec<_> =
-        refs.iter().zip(items).take(room).map(|(id, item)| read(vec![*id], &item)).collect();
-    new.extend((room > 0).then(|| read(refs, got)));
+        refs.iter().zip(items).take(room).map(|(id, item)| read(vec![*id], &item, 2)).collect();
+    new.extend((room > 0).then(|| read(refs, got, 1)));
     state::with(|state| state.attempts.get_mut(&ticket).map(|it| it.reads.0.append(&mut new)));
 }
 
@@ -71,7 +75,8 @@ impl Reads {
         state::with(|state| state.attempts.get(&ticket).map(|it| it.reads.clone())).unwrap_or_default()
     }
 
-    /// The refs whose reads gave this very value, in order. Only their objects are set.
+    /// The refs whose reads gave this very value, in order. Only their objects are set, and `shared` for a name if the
+    /// task could have got that object in another way.
     pub fn matching(&self, value: &Bound<'_, PyAny>) -> Answer {
         if self.0.len() >= MAX_READS {
             return Answer::Error(format!("the task has read over {MAX_READS} values, so name the ref"));
@@ -81,8 +86,10 @@ impl Reads {
             (read.address, read.print.hash) == (address(value), hash)
                 && read.print.objects.iter().all(|it| it.bind(value.py()).upgrade().is_some())
         };
-        let refs = self.0.iter().filter(is_it).flat_map(|read| &read.refs).filter(|id| seen.insert(**id));
-        Answer::Variables(refs.map(|id| bare_ref(String::new(), *id)).collect())
+        let name = |read: &Read| if read.is_shared { "shared" } else { "" };
+        let refs = self.0.iter().filter(is_it).flat_map(|read| read.refs.iter().map(|id| (name(read), *id)));
+        let refs = refs.filter(|(_, id)| seen.insert(*id));
+        Answer::Variables(refs.map(|(name, id)| bare_ref(name.into(), id)).collect())
     }
 }
 
