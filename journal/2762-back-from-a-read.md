@@ -18,7 +18,8 @@ Only the last was built.
 A print hashes the addresses, types and plain contents of a value's first 64 parts. An instance is known by a weak reference instead, so it may change. An array gets none, as numpy will not resize one that has a weak reference, and its first 4 KiB are hashed.
 Only a traced thread notes its reads. Other work pays one test of a flag for each `get`.
 
-## What stays
+## Objects that Python shares
 
 Small integers and `None` are shared, so a 3 that the task has counted looks like the 3 that one `get` returned. Telling them apart takes the flow of data through the bytecode.
-To refuse them all would refuse most counts and flags, so they match by value, and the README lists that.
+The first version let them match by value, and so could land in a task that had not made the value. A list of such types would miss enums and classes.
+Now a read notes whether anything else held the object as `get` returned it. If so its task is only offered, as a candidate, which costs the engineer one more command.

@@ -1229,6 +1229,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1290 [The last outside check of 0.6.0](1290-the-last-outside-check-of-0.6.0.md)
 - 2476 [The debugger's old leads](2476-the-debuggers-old-leads.md)
 - 2700 [An outside trial of five rules](2700-an-outside-trial-of-five-rules.md)
+- 2702 [An outside trial of copies](2702-an-outside-trial-of-copies.md)
 
 ### Tests and their reviews
 
