@@ -82,7 +82,7 @@ pub fn get<'py>(object_refs: &Bound<'py, PyAny>, timeout: Option<f64>) -> PyResu
     if let Ok(one) = object_refs.cast_exact::<ObjectRef>() {
         let value = values(std::slice::from_ref(one), timeout)?.swap_remove(0);
         #[cfg(feature = "debugger")]
-        hopstep_tracer::after_get(std::iter::once_with(|| one.get().present_id()), &value, false);
+        crate::debug::gate::after_get(std::slice::from_ref(one), &value, false);
         return Ok(value);
     }
     match listed(object_refs, "get")? {
@@ -90,7 +90,7 @@ pub fn get<'py>(object_refs: &Bound<'py, PyAny>, timeout: Option<f64>) -> PyResu
         Some(refs) => {
             let list = PyList::new(py, values(&refs, timeout)?)?.into_any();
             #[cfg(feature = "debugger")]
-            hopstep_tracer::after_get(refs.iter().map(|one| one.get().present_id()), &list, true);
+            crate::debug::gate::after_get(&refs, &list, true);
             Ok(list)
         }
         None => Err(PyValueError::new_err(format!(

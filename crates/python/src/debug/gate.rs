@@ -14,6 +14,7 @@ use pyo3::prelude::*;
 use super::tape::Tape;
 use super::{MARKING, clock, confined};
 use crate::link::{Link, Port};
+use crate::refs::ObjectRef;
 use crate::worker::{Attempt, Loaded};
 
 /// The session that marks what this thread (or asyncio task) launches.
@@ -72,6 +73,14 @@ pub fn after_wait(py: Python<'_>, ticket: Ticket, landings: &[StepId]) -> PyResu
         tracer::after_wait(py, ticket, landings.first().copied())?;
         landings.iter().skip(1).try_for_each(|step| tracer::after_wait(py, ticket, Some(*step)))
     })
+}
+
+/// `got` is the value of the one ref, or else the list of the refs' values.
+#[inline]
+pub fn after_get(refs: &[Bound<'_, ObjectRef>], got: &Bound<'_, PyAny>, is_list: bool) {
+    if Flag::Tracing.is_set() {
+        out_of_line(|| tracer::after_get(refs.iter().map(|one| one.get().present_id()), got, is_list));
+    }
 }
 
 /// Whether this worker keeps the message from its node.

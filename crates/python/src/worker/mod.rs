@@ -509,7 +509,7 @@ impl Worker {
                 #[cfg(feature = "debugger")]
                 ToWorker::Import(modules) => self.schedule.lock().import_ahead(modules),
                 #[cfg(feature = "debugger")]
-                ToWorker::Debug(message) => match *message {
+                ToWorker::Debug(message) => hopstep_tracer::out_of_line(|| match *message {
                     hopstep_protocol::debug::ToTracer::Examine(order) => {
                         crate::debug::slow::examine(self, *order)
                     }
@@ -517,7 +517,7 @@ impl Worker {
                         _ = hopstep_discreet::attach(|py| crate::debug::handle(py, self, message));
                         awaits::wake_loop();
                     }
-                },
+                }),
                 ToWorker::Setup { .. } | ToWorker::Print(_) => {}
             }
         }
