@@ -110,7 +110,7 @@ def rows(
         cost(badness["burst"], both),
     ]
     without = f"{statistics.median(both) ** sign:,.1f}"
-    verdicts = f"{verdict(ends[2], ends[3])}; {verdict(ends[4], ends[3])}"
+    verdicts = "; ".join(verdict(ends[index], ends[3]) for index in (2, 4, 5))
     return [measure, without, f"{dose:.1f}, {of_starts:.1f}", *map(interval, ends), verdicts]
 
 
@@ -158,7 +158,13 @@ def compare(args: argparse.Namespace, cluster: str, size: str, engineers: list[P
     tally = engineers_tally(opened["with"])
     heads = ["without", "doses", "commands (95% interval)", "cold starts", "both", "control"]
     costs = table(
-        [f"{size} tasks", *heads, "standing pauses", "burst of stops", "within 3%: both; pauses"],
+        [
+            f"{size} tasks",
+            *heads,
+            "standing pauses",
+            "burst of stops",
+            "within 3%: both; pauses; burst",
+        ],
         rows("tasks/s at saturation", closed, lambda it: it.tasks_per_s, args),
         rows("p99 of a slice at 70%, ms", opened, lambda it: quantile([it], 0.99), args),
         rows("p50 at 70%, ms", opened, lambda it: quantile([it], 0.5), args),
