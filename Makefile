@@ -27,8 +27,9 @@ test-python: build
 matrix: ## Run all of CI, with the whole suite on every build (needs Node.js and micromamba)
 	.ci/run --matrix
 
-release-check: ## Check that the profile is up to date, and run the matrix
+release-check: ## Check the profile and the debugger's cost in counts, and run the matrix
 	$(PYTHON) benchmarks/train.py --check
+	$(MAKE) instructions
 	$(MAKE) matrix
 
 bench: release ## Run the Kestrel benchmark (options in ARGS)
@@ -40,7 +41,7 @@ overhead: tools ## Compare the builds with and without the debugger (options in 
 sessions: release ## Compare production beside 60 sessions with the same run undebugged (options in ARGS)
 	$(BIN)/python benchmarks/sessions.py $(ARGS)
 
-instructions: tools ## Count their instructions for each task, with Valgrind (options in ARGS)
+instructions: tools ## Hold the debugger's instructions, misses and inlining to their limits, with Valgrind (options in ARGS)
 	$(BIN)/python benchmarks/instructions.py $(ARGS)
 
 layout: tools ## List anew the functions that the linker puts together, with Valgrind

@@ -1166,6 +1166,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2643 [Fork servers outlive an eviction](2643-fork-servers-outlive-an-eviction.md)
 - 2644 [Libraries are imported ahead of a step](2644-libraries-ahead-of-a-step.md)
 - 2645 [Why light clients kept forking](2645-light-clients-forks.md)
+- 2720 [One gate before the debugger](2720-one-gate.md)
+- 2722 [A scheduling group for each debug worker: not kept](2722-a-session-for-each-debug-worker.md)
 
 ### The simulation and fuzzing
 
