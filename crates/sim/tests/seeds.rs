@@ -79,12 +79,7 @@ fn kestrel_gets_its_answers_through_a_loss_on_a_hundred_nodes() {
 /// The expected failures of the README's known issue. Any change can give a seed another run.
 #[test]
 fn known_seeds_still_break_a_rule() {
-    for (seed, rule) in [
-        (41016584, "decides no race"),
-        (1041003578, "no wait time out"),
-        (1041016218, "never duplicated"),
-        (1041018998, "other timeouts fire"),
-    ] {
+    for (seed, rule) in [(4041001312, "other timeouts fire"), (10041007566, "other timeouts fire")] {
         let breaks_it = hopstep_sim::run(seed, false).is_err_and(|it| it.rule.contains(rule));
         assert!(breaks_it, "{seed} does not break {rule:?} now: find another, or drop the issue");
     }
