@@ -1232,6 +1232,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2476 [The debugger's old leads](2476-the-debuggers-old-leads.md)
 - 2700 [An outside trial of five rules](2700-an-outside-trial-of-five-rules.md)
 - 2702 [An outside trial of copies](2702-an-outside-trial-of-copies.md)
+- 2780 [The fault run on two cores](2780-the-fault-run-on-two-cores.md)
 
 ### Tests and their reviews
 
