@@ -323,6 +323,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1923 [Copies and adoptions that stay open](1923-copies-and-adoptions-that-stay-open.md)
 - 1924 [A count of seeds, and a stricter oracle](1924-a-count-of-seeds.md)
 - 2531 [A count of seeds, beside 0.6.0](2531-a-count-of-seeds.md)
+- 2703 [A count of seeds, with cells](2703-a-count-of-seeds-with-cells.md)
 - 2474 [No stop beside a copy that cannot stand still](2474-no-stop-beside-a-restless-copy.md)
 - 2475 [Adoption forges nothing](2475-adoption-forges-nothing.md)
 - 2581 [Three seeds, and a copy's subprocess](2581-three-seeds-and-a-subprocess.md)
