@@ -1138,6 +1138,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1212 [Measuring 0.6.0, and why aims are missed](1212-measuring-0.6.0.md)
 - 1213 [Figures of 0.4.0 and 0.5.0](1213-figures-of-0.4.0-and-0.5.0.md)
 - 1265 [What recording costs in a release build](1265-recording-in-a-release-build.md)
+- 2704 [The Kestrel run after cells, labels, copies and the gate](2704-kestrel-after-cells.md)
 
 ### Scale
 
