@@ -46,3 +46,8 @@ One more gap has no row and no test: an asyncio future that a module keeps is ca
 | `benchmarks/sessions.py` took the stops and resumes out of its series of pauses, which had missed the 3%, and gave them no verdict | The burst has a verdict. Neither series compares with the old one |
 
 The review read these three repairs.
+
+## What was done after it
+
+The known seeds cover nine rules ([2703](2703-a-count-of-seeds-with-cells.md)). The built-in has its row and its expected failure again, and the open parts of the connections, of `py_modules` and of kept futures are in the README.
+The three rows on placement and the slow start stay looser. Nobody has reviewed these repairs.
