@@ -68,3 +68,15 @@ Those builds use no profile, so that the limits do not depend on its age. The wh
 ## Seen on the way
 
 The main futures of a node and a client have frames of 15 to 48 KB in both builds, and are entered at each wake-up. Rust probes each page of a frame as it enters. Moving their start-up into functions of its own may save those misses. It was not tried.
+
+## In time
+
+`benchmarks/overhead.py --sizes empty` ran 72 rounds at cbdc7ea0, on a 32-core virtual machine that ran nothing else, with no optimiser's profile in either build. Its host kept the first 24 rounds waiting for CPU.
+
+| measure | cost (95% interval) | after a session | control |
+|---|---|---|---|
+| tasks/s at saturation | +1.7% (+0.1 to +3.3) | +2.0% (+0.2 to +3.9) | +2.8% (+0.3 to +5.4) |
+| p99 at 70% | +8.3% (-4.9 to +23.4) | +16.0% (+0.7 to +33.5) | +1.6% (-13.2 to +19.1) |
+| p50 at 70% | +2.8% (-2.8 to +8.7) | **+10.0% (+4.5 to +15.8)** | +3.2% (-3.4 to +10.3) |
+
+**The 3% is not shown.** The control differs from its own twin by as much as the debugger does, and the median latency after a session misses. The build before the gate was not timed in turn, so this is not the gate's gain.
