@@ -16,6 +16,7 @@ import hopstep
 from hopstep.exceptions import ObjectLostError, RefusedError, TaskCancelledError
 from support import HOPSTEP, PATIENCE, environment, eventually, run_hopstep, run_script
 from support.machines import connected
+from traces import lines, note, until
 
 
 def book(folder, order, rates=()):
@@ -264,6 +265,51 @@ def test_a_retry_waits_for_the_old_jobs_tasks(cluster, tmp_path):
         finally:
             (tmp_path / "fixed").touch()
         assert hopstep.job(command.stdout.read().strip()).result(PATIENCE) is None
+
+
+def charge_slowly(folder):
+    note(folder / "charging")
+    until((folder / "answered").exists)
+    note(folder / "charges")
+
+
+def book_once(folder, through):
+    """Its first run gives up on a charge, which goes on."""
+    if lines(folder / "charges"):
+        return "already charged"
+    if through == "thread":
+        ThreadPoolExecutor().submit(charge_slowly, folder)
+    else:
+        hopstep.get_actor(through).run.remote(charge_slowly, folder)
+    until((folder / "charging").exists)
+    raise KeyError("NOK")
+
+
+@hopstep.remote
+class Till:
+    def run(self, function, *args):
+        function(*args)
+
+
+def test_a_retry_waits_for_the_threads_and_actors_calls_that_the_old_job_has_left(
+    cluster, tmp_path, tag
+):
+    till = Till.options(name=tag).remote()
+
+    def check(through):
+        (folder := tmp_path / through).mkdir()
+        job = failed(folder, through, call=book_once, key=tag + through)
+        with pytest.raises(RefusedError, match="an actor's call or a thread that has yet to end"):
+            job.retry()
+        (folder / "answered").touch()
+        new = hopstep.submit(book_once, folder, through, key=tag + through, if_failed="retry")
+        assert (new.result(PATIENCE), len(lines(folder / "charges"))) == ("already charged", 1)
+
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(check, ["thread", tag]))
+    job = failed(tmp_path, tag, call=book_once)
+    assert job.retry(force=True) != job
+    hopstep.kill(till)
 
 
 def test_a_retry_names_a_silent_node_on_which_the_old_job_may_run(make_cluster, tmp_path):

@@ -18,7 +18,7 @@ pub struct RetryArgs {
     /// Run the modules that this folder has, in place of the job's own
     #[arg(long, value_name = "DIR")]
     code: Option<PathBuf>,
-    /// Go on without a node that does not answer, though the old job's tasks may run on there
+    /// Go on though the old job may still work: on a node that does not answer, in a thread, or in an actor's call
     #[arg(long)]
     force: bool,
 }

@@ -13,6 +13,8 @@ use crate::Surveyor;
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 /// A shorter wait for the old job's tasks is not worth a word.
 const TELL_AFTER: Duration = Duration::from_secs(2);
+/// No cancel ends an actor's call or a thread that a task has left, so the wait for those has a limit.
+const LINGERS_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Debug, thiserror::Error)]
 pub enum Refusal {
@@ -58,7 +60,7 @@ pub fn job_of_key<S: Surveyor>(asker: &mut S, first: JobId) -> Asked<Option<(Job
 }
 
 /// Gives the new job, once that is saved. `tell` hears what the user should know meanwhile.
-/// With `force`, it goes on without the nodes that do not answer.
+/// With `force`, it goes on without the nodes that do not answer, and whatever lingers.
 pub fn retry<S: Surveyor>(
     asker: &mut S,
     job: JobId,
@@ -86,9 +88,7 @@ pub fn retry<S: Surveyor>(
         Ok(bundle) => bundle,
         Err(why) => return Ok(Err(Refusal::Other(format!("job {job} is not retried: {why}")))),
     };
-    if let Err(refusal) = await_tasks(asker, job, tell)?
-        && !force
-    {
+    if let Err(refusal) = await_tasks(asker, job, force, tell)? {
         return Ok(Err(refusal));
     }
     Ok(match ask_store(asker, Question::Retry(job, RetryStep::Run(bundle)))? {
@@ -108,37 +108,57 @@ fn mend(_: Option<Blob>, _: &Path) -> Result<Blob, String> {
     Err("this hopstep was built without the debugger, which --code needs".into())
 }
 
-/// Waits until no node has a task of a job that has ended. Such a job starts no more.
-pub fn await_tasks<S: Surveyor>(asker: &mut S, job: JobId, mut tell: impl FnMut(String)) -> Asked<(), S> {
+/// Waits until no node has a task of a job that has ended, nor a thread or an actor's call that those have left.
+/// Such a job starts no more.
+pub fn await_tasks<S: Surveyor>(
+    asker: &mut S,
+    job: JobId,
+    force: bool,
+    mut tell: impl FnMut(String),
+) -> Asked<(), S> {
+    let refuse = |why: String| {
+        let way = "give --force to `hopstep retry`, or force=True to `retry()`";
+        Ok(Err(Refusal::Other(format!("job {job} is not retried: {why}, {way}"))))
+    };
+    let mut gives_up_at = Instant::now() + LINGERS_FOR;
     let (mut tell_at, mut were_silent) = (Some(Instant::now() + TELL_AFTER), BTreeSet::new());
     let unheard = loop {
         let (mut busy, mut silent, mut answered) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        let mut lingering = BTreeSet::new();
         for response in asker.ask_nodes(Question::TasksLeft(job))? {
             match response.answer {
                 Some(Answer::Count(0)) => answered.insert(response.peer),
+                Some(Answer::Lingering) if force => answered.insert(response.peer),
+                Some(Answer::Lingering) => lingering.insert(response.name),
                 Some(_) => busy.insert(response.name),
                 None => silent.insert(response.name),
             };
         }
-        // After one round in silence a node is evicted, if the voters have a majority.
-        if busy.is_empty() && !silent.is_disjoint(&were_silent) {
+        if !busy.is_empty() {
+            gives_up_at = Instant::now() + LINGERS_FOR;
+            if tell_at.take_if(|at| *at <= Instant::now()).is_some() {
+                let nodes = Vec::from_iter(busy).join(", ");
+                tell(format!("waiting for the tasks of job {job} to end on {nodes}"));
+            }
+        } else if !lingering.is_empty() {
+            if gives_up_at <= Instant::now() {
+                return refuse(format!(
+                    "its tasks on {} have left an actor's call or a thread that has yet to end. To run beside that",
+                    Vec::from_iter(lingering).join(", ")
+                ));
+            }
+        } else if !silent.is_disjoint(&were_silent) {
+            // After one round in silence a node is evicted, if the voters have a majority.
             break silent;
-        }
-        if busy.is_empty() && silent.is_empty() && !answered.is_empty() {
+        } else if silent.is_empty() && !answered.is_empty() {
             break asker.lost_executors(vec![job], answered)?;
-        }
-        if !busy.is_empty() && tell_at.take_if(|at| *at <= Instant::now()).is_some() {
-            tell(format!("waiting for the tasks of job {job} to end on {}", Vec::from_iter(busy).join(", ")));
         }
         were_silent = silent;
         asker.sleep(ASK_AGAIN_AFTER)?;
     };
-    if unheard.is_empty() {
+    if force || unheard.is_empty() {
         return Ok(Ok(()));
     }
-    Ok(Err(Refusal::Other(format!(
-        "job {job} is not retried: there is no answer from {}, so its tasks may run on there. If they cannot, \
-         give --force to `hopstep retry`, or force=True to `retry()`",
-        Vec::from_iter(unheard).join(", ")
-    ))))
+    let nodes = Vec::from_iter(unheard).join(", ");
+    refuse(format!("there is no answer from {nodes}, so its tasks may run on there. If they cannot"))
 }

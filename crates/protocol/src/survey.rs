@@ -64,7 +64,7 @@ pub enum Question {
     JobOfKey(JobId),
     /// To the asker's gateway alone. If a retry of this saved job exists by the end, the answer is `Retried`.
     Retry(JobId, RetryStep),
-    /// How many tasks of this job are owned here, or have a thread that has yet to end.
+    /// How many tasks of this job are owned here, or have a thread that has yet to end. With none, it may be `Lingering`.
     TasksLeft(JobId),
     /// Which nodes were evicted in silence, lately or with tasks of these jobs on them. Answered by `Nodes`.
     MayRunOn(Vec<JobId>),
@@ -165,6 +165,8 @@ pub enum Answer {
     Retried(JobId),
     Code(Option<Blob>),
     Refused(String),
+    /// A saved job's tasks have ended, but not a thread that they started or a call that they made of an actor.
+    Lingering,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

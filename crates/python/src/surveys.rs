@@ -81,7 +81,7 @@ pub fn retry_job(py: Python<'_>, job: JobId, code: Option<&Path>, force: bool) -
 }
 
 pub fn await_tasks(py: Python<'_>, job: JobId) -> PyResult<()> {
-    retrying::await_tasks(&mut Asker(py, Caller::here(py)?), job, |it| tell(py, it))?.map_err(error_of)
+    retrying::await_tasks(&mut Asker(py, Caller::here(py)?), job, false, |it| tell(py, it))?.map_err(error_of)
 }
 
 fn tell(py: Python<'_>, notice: String) {

@@ -171,7 +171,7 @@ impl<H: Host> Runtime<H> {
             FromWorker::Taped(taped) => crate::tapes::on_taped(self, *taped),
             FromWorker::Kept(refs) => workers::park(self, worker, refs),
             FromWorker::Took(take) => executor::note_taken(self, take),
-            FromWorker::Leaving => workers::drain(self, worker),
+            FromWorker::Leaving => workers::note_leaving(self, worker),
             FromWorker::CleaningUp => self.workers.note_cleaning_up(worker),
             FromWorker::Interrupted(_) => self.workers.note_responsive(worker),
             FromWorker::Output { by, stream, text } => output::print(self, by, None, stream, text),

@@ -23,7 +23,7 @@ pub use self::listing::list;
 pub use self::lives::{is_heritable, note_given_up, note_sent};
 pub use self::mailboxes::{accept_call, calls_in_mailbox, instance_of, is_answering, look_again};
 pub use self::names::choose_registrar;
-pub use self::routes::{Birth, Route, birth_of, caller_of, lender, node_of, queues, route};
+pub use self::routes::{Birth, Route, birth_of, caller_of, has_calls_of, lender, node_of, queues, route};
 use self::wills::Then;
 use crate::{Host, Runtime, agent, owner, requests, resources};
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hopstep_protocol::actors::{ActorMessage, Place};
-use hopstep_protocol::{Call, Failure, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{Call, Failure, JobId, ObjectId, Outcome, PeerId, TaskId, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
 
 use super::{names, send};
@@ -28,8 +28,8 @@ pub struct Route {
     askers: Vec<(PeerId, u32, u64)>,
     /// The node and epoch that the sent calls went to.
     opened: Option<(PeerId, u32)>,
-    /// Each call's turn and size.
-    calls: FxHashMap<TaskId, (Turn, usize)>,
+    /// Each call's turn and size, and the job of the attempt that made it.
+    calls: FxHashMap<TaskId, (Turn, usize, Option<JobId>)>,
     unsent: BTreeMap<Turn, TaskId>,
     sent_bytes: usize,
     search: Search,
@@ -82,8 +82,9 @@ pub fn lender(rt: &Runtime<impl Host>, actor: TaskId) -> Option<PeerId> {
 pub(super) fn call(rt: &mut Runtime<impl Host>, worker: WorkerId, by: Ticket, actor: TaskId, call: Call) {
     let (turn, results) = ((by, rt.next_serial()), call.results());
     objects::retain(rt, actor.result(0));
+    let job = rt.executor.get(&by).map(|attempt| attempt.spec.job);
     let route = rt.actors.routes.entry(actor).or_default();
-    route.calls.insert(call.task, (turn, call.args.bytes.len()));
+    route.calls.insert(call.task, (turn, call.args.bytes.len(), job));
     route.unsent.insert(turn, call.task);
     owner::own_for_actor(rt, call);
     results.for_each(|id| objects::grant(rt, worker, id));
@@ -93,13 +94,18 @@ pub(super) fn call(rt: &mut Runtime<impl Host>, worker: WorkerId, by: Ticket, ac
 /// The attempt that made a method's call. The refs in its result are that one's to pass on.
 pub fn caller_of(rt: &Runtime<impl Host>, call: TaskId) -> Option<Ticket> {
     let route = route(rt, rt.owner.get(&call)?.spec.call.options.callee()?)?;
-    route.calls.get(&call).map(|((by, _), _)| *by)
+    route.calls.get(&call).map(|((by, _), ..)| *by)
+}
+
+/// Whether a task of this job has made a call here that has no answer yet.
+pub fn has_calls_of(rt: &Runtime<impl Host>, job: JobId) -> bool {
+    rt.actors.routes.values().flat_map(|route| route.calls.values()).any(|(.., by)| *by == Some(job))
 }
 
 /// A call that was sent before takes its old turn.
 pub(super) fn note_ready(rt: &mut Runtime<impl Host>, actor: TaskId, task: TaskId) {
     if let Some(route) = change(rt, actor)
-        && let Some(&(turn, bytes)) = route.calls.get(&task)
+        && let Some(&(turn, bytes, _)) = route.calls.get(&task)
         && route.unsent.insert(turn, task).is_none()
     {
         route.sent_bytes = route.sent_bytes.saturating_sub(bytes);
@@ -108,7 +114,7 @@ pub(super) fn note_ready(rt: &mut Runtime<impl Host>, actor: TaskId, task: TaskI
 
 pub(super) fn note_ended(rt: &mut Runtime<impl Host>, actor: TaskId, task: TaskId) {
     let Some(route) = change(rt, actor) else { return };
-    let Some((turn, bytes)) = route.calls.remove(&task) else { return };
+    let Some((turn, bytes, _)) = route.calls.remove(&task) else { return };
     if route.unsent.remove(&turn).is_none() {
         route.sent_bytes = route.sent_bytes.saturating_sub(bytes);
     }

@@ -200,7 +200,11 @@ fn answer_question(
         Question::TasksLeft(job) => {
             let attempts = rt.executor.iter().filter(|(ticket, _)| **ticket != Ticket::CLIENT);
             let specs = attempts.map(|(_, it)| &it.spec).chain(rt.owner.values().map(|it| &it.spec));
-            Answer::Count(specs.filter(|spec| spec.job == job).count() as u64)
+            let has_threads = || rt.workers.values().any(|worker| worker.last_jobs.contains(&job));
+            match specs.filter(|spec| spec.job == job).count() {
+                0 if has_threads() || crate::actors::has_calls_of(rt, job) => Answer::Lingering,
+                count => Answer::Count(count as u64),
+            }
         }
         Question::CancelTasksOf(whose, clients) => cancel::cancel_tasks_of(rt, asker, whose, clients),
         Question::MayRead(job) => match rt.saved.user_of(job).filter(|user| !permits(asker, user)) {

@@ -93,6 +93,13 @@ pub fn drain(rt: &mut Runtime<impl Host>, id: WorkerId) {
     close(rt, id);
 }
 
+/// The worker says so before its task's end.
+pub fn note_leaving(rt: &mut Runtime<impl Host>, id: WorkerId) {
+    drain(rt, id);
+    let jobs = Vec::from_iter(executor::attempts_on(rt, id).iter().map(|it| rt.executor[it].spec.job));
+    rt.workers.table.entry(id).and_modify(|worker| worker.last_jobs.extend(jobs));
+}
+
 /// As `drain`, for a worker that would have served on with no debugger. Its subprocesses would end with it, so if it
 /// has any it stays for as long as an unused one does.
 pub fn set_aside(rt: &mut Runtime<impl Host>, id: WorkerId) {

@@ -87,6 +87,8 @@ pub struct Worker {
     /// It is draining only for the debugger's sake.
     pub is_set_aside: bool,
     pub circle: Circle,
+    /// Those that it ran as it said that it is leaving. Their threads may run until it exits.
+    pub last_jobs: Vec<JobId>,
     /// While a ref that has outlived its task here may have no value.
     pub(super) parked: Option<Box<Parked>>,
 }
@@ -128,6 +130,7 @@ impl Worker {
             is_cleaning_up: false,
             is_set_aside: false,
             circle: Circle::Any,
+            last_jobs: Vec::new(),
             parked: None,
         }
     }
