@@ -5,9 +5,9 @@ from pathlib import Path
 
 import pytest
 from front_support import Editor, assert_in_order, debug
+from programs import billing
 
 import hopstep
-from hopstep.kestrel.freight import billing
 from support import PATIENCE, run_hopstep
 
 BILLING = Path(billing.__file__)

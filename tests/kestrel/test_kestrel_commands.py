@@ -206,14 +206,16 @@ def test_without_the_debugger_sessions_are_refused():
 
 
 @pytest.mark.debugger
-def test_the_demo_crosses_three_nodes_and_ends_right():
-    story = run_hopstep("demo", "--workers", 1).stdout
+def test_the_demo_crosses_three_nodes_and_ends_right(tmp_path):
+    story = run_hopstep("demo", "--workers", 1, cluster=tmp_path / "production.json").stdout
     stops = re.findall(r"Stopped in (\w+) on (\w+)", story)
     assert stops == [("price_leg", "n0"), ("quote", "n3"), ("pick_carrier", "n1")]
     assert "3 of 3 stops" in story
     past = re.findall(r"In (\w+) on (\w+), from its record", story)
-    assert past[1:] == [("invoice", "n0"), ("add_up", "n3"), ("fuel_surcharge", "n1")]
-    assert "('ferry', 15)" in story
+    assert past[1:] == [("quote_order", "n0"), ("add_up", "n3"), ("fuel_surcharge", "n1")]
+    assert "('ferry', 15, 'percent')" in story and "In fuel_surcharge on n1, in a copy" in story
+    assert re.search(r"copy of quote_order returned 40480; the original .* returned 563200", story)
+    assert story.count("ValueError: over the credit limit") == 3 and "All 12 bookings" in story
     assert re.search(r"Production priced [1-9][\d,]* orders meanwhile, every one right", story)
 
 

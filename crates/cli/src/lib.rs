@@ -61,7 +61,7 @@ pub fn main(args: Vec<OsString>, python: PathBuf) -> i32 {
 
 fn run(cli: Cli, args: &[OsString], python: &Path) -> Result<u8> {
     let from_variable = std::env::var_os(CLUSTER_VARIABLE).filter(|path| !path.is_empty());
-    let cluster = cli.cluster.or(from_variable.map(PathBuf::from));
+    let cluster = cli.cluster.clone().or(from_variable.map(PathBuf::from));
     let cluster = cluster.as_deref();
     match cli.command {
         Command::Up(up) => block_on(local::up(up, cluster, python))?,
@@ -82,7 +82,11 @@ fn run(cli: Cli, args: &[OsString], python: &Path) -> Result<u8> {
         Command::Restore(restore) => block_on(backup::restore(restore))?,
         Command::Recover(recover) => block_on(recover::recover(recover, cluster))?,
         Command::Credentials(action) => block_on(credentials::credentials(action, cluster))?,
-        Command::Demo(rest) => return kestrel("demo", &rest.args, cluster, python),
+        Command::Demo(mut rest) => {
+            // It takes no cluster from the variable, which may name production.
+            rest.args.extend(cli.cluster.into_iter().flat_map(|file| ["--cluster".into(), file.into()]));
+            return kestrel("demo", &rest.args, None, python);
+        }
         Command::Bench(rest) => return kestrel("bench", &rest.args, cluster, python),
         #[cfg(feature = "debugger")]
         Command::Debug(debug) => return hopstep_terminal::debug(debug, cluster, python),

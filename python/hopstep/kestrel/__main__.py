@@ -9,7 +9,7 @@ from .bench import command as bench
 from .errors import RunError, UsageError
 
 COMMANDS = {
-    "demo": (demo, "Play the Kestrel Freight story: breakpoint, into, follow, beside production."),
+    "demo": (demo, "Play the Kestrel Freight story: step across machines, and mend a wrong price."),
     "bench": (bench, "Run Kestrel Freight's day as a benchmark, checking every answer and step."),
 }
 

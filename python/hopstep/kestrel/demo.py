@@ -1,6 +1,7 @@
 """`hopstep demo`: production on a cluster, and an engineer's story played beside it."""
 
 import argparse
+import os
 import signal
 import subprocess
 import sys
@@ -53,7 +54,7 @@ class Production:
 
 
 def add_options(parser: argparse.ArgumentParser) -> None:
-    add_cluster_options(parser, nodes=4, least_nodes=3)
+    add_cluster_options(parser, nodes=4, least_nodes=3, default="start a local one")
     parser.add_argument("--no-prompt", action="store_true", help="end after the story")
 
 
@@ -71,6 +72,8 @@ def main(args: argparse.Namespace) -> int:
         raise UsageError("this build has no debugger")
     from . import story, wrong_price
 
+    # The variable may name production, where the story would leave its failed jobs.
+    os.environ.pop("HOPSTEP_CLUSTER", None)
     if given := given_cluster(args):
         print(f"Using the running cluster of {given}...", flush=True)
     else:
@@ -78,7 +81,7 @@ def main(args: argparse.Namespace) -> int:
     with connect(args) as (cluster, _), Production() as production:
         nodes = hopstep.nodes()
         print(f"{len(nodes)} nodes are up, pricing routes at {TASKS_PER_S:,} tasks a second.")
-        problems = story.play(nodes, production).problems + wrong_price.play(nodes)
+        problems = story.play(nodes, production).problems + wrong_price.play(cluster, nodes)
         if sys.stdin.isatty() and sys.stdout.isatty() and not args.no_prompt:
             _prompt(cluster)
     problems += production.problems

@@ -38,13 +38,18 @@ def has_debugger() -> bool:
     return True
 
 
-def add_cluster_options(parser: argparse.ArgumentParser, nodes: int, least_nodes: int) -> None:
+def add_cluster_options(
+    parser: argparse.ArgumentParser,
+    nodes: int,
+    least_nodes: int,
+    default: str = "$HOPSTEP_CLUSTER, or else start a local one",
+) -> None:
     group = parser.add_argument_group("cluster")
     which = group.add_mutually_exclusive_group()
     which.add_argument(
         "--cluster",
         metavar="FILE",
-        help="use a running cluster (default: $HOPSTEP_CLUSTER, or else start a local one)",
+        help=f"use a running cluster (default: {default})",
     )
     which.add_argument(
         "--nodes",

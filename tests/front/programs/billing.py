@@ -1,4 +1,4 @@
-"""Invoices, with a planted bug: about one order in 500 is charged far too much.
+"""Invoices, with a planted bug: a ferry is charged far too much.
 
 invoice ─┬─ haulage
          ├─ fuel_surcharge     takes haulage's ref
