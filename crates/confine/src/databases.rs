@@ -5,12 +5,10 @@
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, Read};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-
-use tempfile::NamedTempFile;
 
 use crate::layer::Layer;
 use crate::{check, fail};
@@ -27,6 +25,7 @@ const UNLOCKED_FOR: Duration = Duration::from_millis(500);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(15);
 /// Writers of a database that has no log wait meanwhile, by default for up to 5 s.
 const LONGEST_LOCK: Duration = Duration::from_millis(250);
+pub const TRY_AGAIN_AFTER: Duration = Duration::from_micros(200);
 const CHUNK_BYTES: usize = 1 << 18;
 
 pub fn is_database(path: &Path, found: &Metadata) -> bool {
@@ -36,7 +35,7 @@ pub fn is_database(path: &Path, found: &Metadata) -> bool {
         && start == *MAGIC
 }
 
-fn beside(path: &Path, suffix: &str) -> PathBuf {
+pub fn beside(path: &Path, suffix: &str) -> PathBuf {
     let mut name = path.as_os_str().to_owned();
     name.push(suffix);
     name.into()
@@ -83,12 +82,18 @@ fn is_same(real: &File, copy: &File) -> io::Result<bool> {
 }
 
 /// The database, and then the suffix of its log or journal with that file.
-type Version = (NamedTempFile, Option<(&'static str, NamedTempFile)>);
+type Version<F> = (F, Option<(&'static str, F)>);
 
-/// `None` if a writer may have spoilt it. The locks go as the files are closed.
-fn try_copy(layer: &Layer, path: &Path, locks: bool) -> io::Result<Option<Version>> {
+/// `None` if a writer may have spoilt it. The locks go as the files are closed. `new_file` is told about how large each will be.
+pub fn try_copy<F: AsFd>(
+    path: &Path,
+    locks: bool,
+    new_file: impl Fn(u64) -> io::Result<F>,
+) -> io::Result<Option<Version<F>>> {
+    let as_file = |it: &F| it.as_fd().try_clone_to_owned().map(File::from);
     let database = File::open(path)?;
-    let draft = layer.draft(database.metadata()?.len())?;
+    let draft = new_file(database.metadata()?.len())?;
+    let copy = as_file(&draft)?;
     let is_being_written = || lock(&database, libc::F_OFD_GETLK, SHARED_BYTES).map(|it| it != libc::F_UNLCK);
     let index = locks.then(|| File::open(beside(path, "-shm")).ok()).flatten();
     let is_locked = || {
@@ -103,8 +108,7 @@ fn try_copy(layer: &Layer, path: &Path, locks: bool) -> io::Result<Option<Versio
     let until = holds_writers_up.then(|| Instant::now() + LONGEST_LOCK);
     if before.is_none() && is_being_written()? {
         return Ok(None);
-    } else if !read_all(&database, until, |chunk, at| draft.as_file().write_all_at(chunk, at).map(|()| true))?
-    {
+    } else if !read_all(&database, until, |chunk, at| copy.write_all_at(chunk, at).map(|()| true))? {
         // Each further try would hold production up for as long, and fail too.
         return fail(libc::EBUSY);
     }
@@ -114,8 +118,8 @@ fn try_copy(layer: &Layer, path: &Path, locks: bool) -> io::Result<Option<Versio
     let side = match File::open(beside(path, suffix)) {
         Ok(file) => {
             let length = file.metadata()?.len();
-            let mut side = layer.draft(length)?;
-            io::copy(&mut file.take(length), side.as_file_mut())?;
+            let side = new_file(length)?;
+            io::copy(&mut file.take(length), &mut as_file(&side)?)?;
             Some((suffix, side))
         }
         Err(error) if error.kind() == io::ErrorKind::NotFound => None,
@@ -124,8 +128,7 @@ fn try_copy(layer: &Layer, path: &Path, locks: bool) -> io::Result<Option<Versio
     // Each page that has changed meanwhile came from the log, which was copied afterwards. With no log, the file must
     // be the same before and after a moment at which nobody was writing it.
     let is_whole = log_header(path) == before
-        && (before.is_some()
-            || !is_being_written()? && (holds_writers_up || is_same(&database, draft.as_file())?));
+        && (before.is_some() || !is_being_written()? && (holds_writers_up || is_same(&database, &copy)?));
     Ok(is_whole.then_some((draft, side)))
 }
 
@@ -133,10 +136,10 @@ fn try_copy(layer: &Layer, path: &Path, locks: bool) -> io::Result<Option<Versio
 pub fn copy_up(layer: &Layer, path: &Path, real: &Metadata) -> io::Result<()> {
     let began = Instant::now();
     let (draft, side) = loop {
-        match try_copy(layer, path, began.elapsed() > UNLOCKED_FOR)? {
+        match try_copy(path, began.elapsed() > UNLOCKED_FOR, |bytes| layer.draft(bytes))? {
             Some(version) => break version,
             None if began.elapsed() > GIVE_UP_AFTER => return fail(libc::EBUSY),
-            None => std::thread::sleep(Duration::from_micros(200)),
+            None => std::thread::sleep(TRY_AGAIN_AFTER),
         }
     };
     for suffix in ["-wal", "-shm", "-journal"] {

@@ -92,12 +92,21 @@ pub fn name_of(path: &Path) -> &OsStr {
     path.file_name().unwrap_or_default()
 }
 
+fn folder_of(layers: &Path, run: u64) -> PathBuf {
+    layers.join(format!("{run:016x}"))
+}
+
+/// `layers` is the owner's folder.
+pub fn files_of(layers: &Path, run: u64) -> PathBuf {
+    folder_of(layers, run).join("files")
+}
+
 impl Layer {
     pub fn open(owner: u64, run: u64) -> io::Result<Self> {
         let (owners, held) = store::hold(owner)?;
-        let folder = owners.join(format!("{run:016x}"));
+        let folder = folder_of(&owners, run);
         ["files", "hidden", "unfilled"].iter().try_for_each(|it| fs::create_dir_all(folder.join(it)))?;
-        Ok(Self { files: folder.join("files"), turn: File::open(&folder)?, folder, _held: held })
+        Ok(Self { files: files_of(&owners, run), turn: File::open(&folder)?, folder, _held: held })
     }
 
     /// Take it before finding what is to be changed.

@@ -16,6 +16,7 @@ mod files;
 mod filter;
 mod layer;
 mod listings;
+pub mod readers;
 mod store;
 mod supervisor;
 
@@ -25,11 +26,16 @@ use std::mem::ManuallyDrop;
 use std::os::fd::{AsRawFd, FromRawFd, RawFd};
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::sync::mpsc::Receiver;
 
 pub use effects::{Effect, to_run};
 use rustix::process::{Resource, Rlimit, setrlimit};
 pub use store::{STORE_VARIABLE, store, sweep};
+
+/// In a confined process, the folder of its own files.
+static OWN_FILES: OnceLock<PathBuf> = OnceLock::new();
 
 /// Confines this process and all that it starts, for good. It must have only one thread.
 ///
@@ -51,9 +57,16 @@ pub fn confine(owner: u64, run: u64) -> io::Result<Receiver<Effect>> {
         )));
     }
     cut_descriptors()?;
-    let _held = store::hold(owner)?;
+    let (layers, _held) = store::hold(owner)?;
+    OWN_FILES.get_or_init(|| layer::files_of(&layers, run));
     setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?;
     supervisor::start(owner, run)
+}
+
+/// The path by which this process knows a file that `/proc` names so.
+fn known_as(on_disk: &Path) -> PathBuf {
+    let own = OWN_FILES.get().and_then(|files| on_disk.strip_prefix(files).ok());
+    Path::new("/").join(own.unwrap_or(on_disk))
 }
 
 /// What the node has inherited, or Python's own start has opened, may lead outside.

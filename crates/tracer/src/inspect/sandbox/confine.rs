@@ -13,7 +13,6 @@ use super::{check, descriptors, opening, threads};
 
 /// Allocators reserve a gigabyte at a time and use little of it. What the copy really uses is watched from outside.
 const RESERVE_LIMIT_BYTES: u64 = 6 << 30;
-const MAX_PRINTED_BYTES: u64 = 64 << 20;
 const CHANGES_FILE: u64 = (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) as u64;
 
 /// The system calls that change nothing outside the copy, which has no descriptor of the job's.
@@ -28,10 +27,14 @@ const HARMLESS_CALLS: &[libc::c_long] = &[
     libc::SYS_pread64,
     libc::SYS_write,
     libc::SYS_writev,
+    libc::SYS_pwrite64,
+    libc::SYS_ftruncate,
+    libc::SYS_memfd_create,
     libc::SYS_lseek,
     libc::SYS_fadvise64,
     libc::SYS_close,
     libc::SYS_dup,
+    libc::SYS_dup3,
     libc::SYS_fstat,
     libc::SYS_newfstatat,
     libc::SYS_statx,
@@ -113,7 +116,8 @@ pub(super) fn confine(answer: RawFd, printed: RawFd) -> Result<(), Box<dyn std::
     let (_, reserved) = threads::memory("self").ok_or("/proc/self/statm cannot be read")?;
     let limits = [
         (libc::RLIMIT_DATA, reserved + RESERVE_LIMIT_BYTES),
-        (libc::RLIMIT_FSIZE, MAX_PRINTED_BYTES),
+        // That bounds what it prints too.
+        (libc::RLIMIT_FSIZE, hopstep_confine::readers::MAX_VERSION_BYTES),
         (libc::RLIMIT_CORE, 0),
     ];
     for (resource, limit) in limits {
@@ -147,6 +151,7 @@ fn allowed() -> Result<Rules, BackendError> {
     };
 
     let own_flags = [libc::F_GETFD, libc::F_SETFD, libc::F_GETFL, libc::F_SETFL, libc::F_DUPFD_CLOEXEC];
+    let asks_of_locks = [libc::F_OFD_GETLK];
     let only_reads = SeccompCondition::new(2, SeccompCmpArgLen::Qword, Eq, 0)?;
     let mut allowed: BTreeMap<_, _> = HARMLESS_CALLS.iter().map(|call| (*call, Vec::new())).collect();
     allowed.extend([
@@ -155,7 +160,7 @@ fn allowed() -> Result<Rules, BackendError> {
         // That one advice frees pages of shared memory.
         (libc::SYS_madvise, only_if(2, Ne, &[libc::MADV_REMOVE])?),
         (libc::SYS_prctl, only_if(0, Eq, &[libc::PR_SET_NAME, libc::PR_GET_NAME])?),
-        (libc::SYS_fcntl, only_if(1, Eq, &own_flags)?),
+        (libc::SYS_fcntl, only_if(1, Eq, &[&own_flags[..], &asks_of_locks].concat())?),
         (libc::SYS_ioctl, only_if(1, Eq, &[libc::FIONBIO as _, libc::FIOCLEX as _])?),
         (libc::SYS_prlimit64, vec![SeccompRule::new(vec![only_reads])?]),
     ]);
@@ -174,12 +179,16 @@ fn allow_only(allowed: Rules) -> Result<[BpfProgram; 2], BackendError> {
 }
 
 fn filters() -> Result<[BpfProgram; 3], BackendError> {
-    use SeccompCmpOp::{MaskedEq, Ne};
+    use SeccompCmpOp::{Eq, MaskedEq, Ne};
+    let is_command = |command: libc::c_int| {
+        SeccompRule::new(vec![SeccompCondition::new(1, SeccompCmpArgLen::Dword, Eq, command as u64)?])
+    };
+    let locks = vec![is_command(libc::F_SETLK)?, is_command(libc::F_GETLK)?];
     let unchecked = SeccompRule::new(vec![
         SeccompCondition::new(2, SeccompCmpArgLen::Dword, MaskedEq(CHANGES_FILE), 0)?,
         SeccompCondition::new(3, SeccompCmpArgLen::Dword, Ne, opening::CHECKED as u64)?,
     ])?;
-    let trapped = BTreeMap::from([(libc::SYS_openat, vec![unchecked])]);
+    let trapped = BTreeMap::from([(libc::SYS_openat, vec![unchecked]), (libc::SYS_fcntl, locks)]);
     let ([missing, allowed], arch) = (allow_only(allowed()?)?, std::env::consts::ARCH.try_into()?);
     Ok([
         SeccompFilter::new(trapped, SeccompAction::Allow, SeccompAction::Trap, arch)?.try_into()?,
