@@ -6,6 +6,8 @@ import json
 import os
 import re
 import signal
+import subprocess
+import sys
 import threading
 import time
 
@@ -13,7 +15,7 @@ import pytest
 
 import hopstep
 from hopstep.exceptions import OutOfMemoryError, TaskTimeoutError, WorkerCrashedError
-from support import eventually, run_hopstep
+from support import environment, eventually, run_hopstep
 
 
 def write_bad_memory():
@@ -248,3 +250,30 @@ def test_listings_have_the_pid(cluster, tmp_path):
     assert (
         row["pid"] == pid and str(pid) in run_hopstep("tasks", job, cluster=cluster).stdout.split()
     )
+
+
+def test_a_stack_shows_the_line_that_was_shipped_and_not_the_file_as_it_is(
+    cluster, write_script, tmp_path
+):
+    source = "import threading\ndef wait():\n    threading.Event().wait()  # \x1b[2J as shipped\n"
+    write_script(source, "carrier.py")
+    script = write_script(f"""
+        import hopstep, carrier, pathlib, time
+        ref = hopstep.remote(carrier.wait).remote()
+        pathlib.Path(carrier.__file__).write_text("edited\\n" * 3)
+        pathlib.Path({str(tmp_path / "job")!r}).symlink_to(hopstep.job(ref).id)
+        time.sleep(3600)
+    """)
+    with subprocess.Popen([sys.executable, script], env=environment(cluster)) as client:
+        try:
+            eventually((tmp_path / "job").is_symlink)
+            job = os.readlink(tmp_path / "job")
+
+            def shown():
+                text = run_hopstep("stack", job, cluster=cluster, check=False).stdout
+                return "waiter.acquire()" in text and text
+
+            line = "line 3, in wait\n    threading.Event().wait()  # \\x1b[2J as shipped\n"
+            assert line in eventually(shown)
+        finally:
+            client.kill()

@@ -13,7 +13,8 @@ from urllib.parse import urlsplit
 import pytest
 
 import hopstep
-from support import HOPSTEP, PATIENCE, eventually
+from hopstep.debug import Session
+from support import HOPSTEP, PATIENCE, eventually, run_hopstep
 
 pytestmark = pytest.mark.debugger
 
@@ -61,6 +62,10 @@ def see(page, text):
     page.get_by_text(text).first.wait_for()
 
 
+def words(element):
+    return " ".join(element.inner_text().split())
+
+
 @hopstep.remote
 def quote(lane):
     print("quoting", lane)
@@ -73,7 +78,7 @@ def price(lanes):
 
 
 def wait_for_the_carrier():
-    time.sleep(3600)
+    time.sleep(3600)  # <b>as text</b>
 
 
 @hopstep.remote
@@ -120,6 +125,7 @@ def test_a_hang_leads_from_the_first_page_to_its_line_and_its_log(site, page):
     page.get_by_role("link", name="hang").click()
     for text in ("in wait_for_the_carrier", "calling the carrier", f"debug --attach {job}"):
         see(page, text)
+    see(page, "time.sleep(3600)  # <b>as text</b>")
     page.get_by_role("link", name="its job").click()
     page.locator(".row.running").wait_for()
 
@@ -159,6 +165,8 @@ def test_any_task_of_a_recorded_job_has_a_link_of_its_own(site, page):
     for text in (f"→ '{MARKUP}'", f"quoting {MARKUP}", f"debug --job {page.url.split('/')[-1]}"):
         see(page, text)
     page.locator(".row.chosen .bar").wait_for()
+    assert re.match(r"Call Machine State Result 0 [\d.]+ m?s", words(page.locator(".headings")))
+    assert page.locator(".row.chosen .before").bounding_box()["width"] > 0
     assert page.locator("main img, main b").count() == 0
     page.get_by_role("searchbox").fill("QUOTE(317")
     assert [it[:10] for it in map(str.strip, page.locator(".row").all_inner_texts())] == [
@@ -194,3 +202,72 @@ def test_a_label_or_the_start_of_an_id_leads_to_the_job(site, page):
     see(page, "Search: note=")
     page.get_by_role("link", name="price(['A7'])").click()
     see(page, f"price: job {hopstep.job(ref).id}")
+
+
+@hopstep.remote(max_restarts=2)
+class Ledger:
+    def ping(self):
+        print("the ledger is open")
+
+
+@hopstep.remote
+def book(order):
+    return hopstep.get(hopstep.remote(check_credit).remote(order))
+
+
+def check_credit(order):
+    raise ValueError(order)
+
+
+def test_actors_and_sessions_have_pages_of_their_own(site, page):
+    ledger = Ledger.options(name=MARKUP).remote()
+    hopstep.get(ledger.ping.remote(), timeout=PATIENCE)
+    with Session() as session:
+        session.break_at("quote")
+        with session.marking():
+            _ref = quote.remote("A7")
+        stop = session.wait(PATIENCE)
+        page.goto(f"{site}#/jobs")
+        see(page, "quote('A7')")
+        assert "Ledger" not in page.inner_text("main")
+        page.get_by_role("link", name="Sessions").click()
+        see(page, f"sessions --release {session.id}")
+        assert words(page.locator("tr").last) == f"quote {stop.node} {stop.task_id}"
+    page.get_by_role("link", name="Actors").click()
+    see(page, "0 of 2")
+    assert re.match(f"Ledger {MARKUP} operator n. alive", words(page.locator("tr").last))
+    assert not page.locator("main img, main b").count()
+    page.get_by_role("link", name="Ledger").click()
+    see(page, "the ledger is open")
+
+
+def test_a_callers_failures_are_charted_and_lead_to_their_cause_and_to_a_retry(site, page):
+    def points(chart, colour):
+        svg = fetch(site, f"/chart/{chart}?TOKEN")[1]
+        lines = re.findall(f'<polyline [^>]*stroke="{colour}"[^>]*points="([^"]*)"', svg)
+        return {point.split(",")[1] for line in lines for point in line.split()}
+
+    job = hopstep.submit(book.options(labels={"order": "O-17"}), MARKUP, key=MARKUP)
+    with pytest.raises(ValueError, match="bold"):
+        job.result(PATIENCE)
+    eventually(lambda: len(points("errors", "#D6453D")) == 2 and points("latency", "#D9820B"))
+    page.goto(site)
+    page.locator("tr:has(td:first-child:text-is('book')) a").click()
+    for text in ("began in book", "× check_credit", f"hopstep retry {job.id}"):  # noqa: RUF001
+        see(page, text)
+    page.get_by_role("link", name="order=O-17").last.click()
+    see(page, "Search: order=O-17")
+    see(page, f"hopstep retry {job.id}")
+    assert not page.locator("main img, main b").count()
+
+
+def test_an_engineer_sees_no_actor_or_saved_job_of_anothers(make_cluster, tmp_path):
+    cluster = make_cluster(1, 2)
+    hopstep.get((_ledger := Ledger.options(name="secret").remote()).ping.remote(), timeout=PATIENCE)
+    hopstep.submit(quote, "A7", key="secret").result(PATIENCE)
+    run_hopstep("credentials", "issue", "bob", cluster=cluster, cwd=tmp_path)
+    for file, count in (cluster, 1), (tmp_path / "bob/cluster.json", 0):
+        with serving(file) as site:
+            for view in "actors/all", "saved/%5B%5D":
+                status, text = fetch(site, f"/api/{view}?TOKEN")
+                assert (status, text.count("secret")) == (200, count)

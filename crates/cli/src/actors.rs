@@ -22,7 +22,7 @@ pub struct ActorsArgs {
 
 /// What the nodes have said.
 #[derive(Default)]
-struct Listing {
+pub struct Listing {
     /// Each with its node, if it has one.
     rows: Vec<(Option<String>, ActorRow)>,
     hidden: u64,
@@ -30,29 +30,34 @@ struct Listing {
 }
 
 pub fn actors(ActorsArgs { json }: ActorsArgs, cluster: Option<&Path>) -> Result<()> {
-    let mut listing = Listing::default();
-    for Response { name, answer, .. } in Tool::connect(cluster_file(cluster)?)?.ask_nodes(Question::Actors)? {
-        match answer {
-            Some(Answer::Actors(its)) => {
-                listing
-                    .rows
-                    .extend(its.rows.into_iter().map(|row| (row.is_placed.then(|| name.clone()), row)));
-                listing.hidden += its.hidden;
-            }
-            Some(_) => {}
-            None => listing.silent.push(name),
-        }
-    }
-    // Nodes answer at different moments, so two can have an actor that has just moved.
-    listing.rows.sort_by_key(|(_, row)| (row.actor, std::cmp::Reverse((row.restarts, row.state))));
-    listing.rows.dedup_by_key(|(_, row)| row.actor);
-    listing.rows.sort_by(|(_, a), (_, b)| (&a.class, &a.name).cmp(&(&b.class, &b.name)));
+    let listing = Listing::gather(&mut Tool::connect(cluster_file(cluster)?)?)?;
     say(if json { format!("{:#}", listing.json()) } else { listing.text() });
     Ok(())
 }
 
 impl Listing {
-    fn json(&self) -> Value {
+    pub fn gather(tool: &mut Tool) -> Result<Self> {
+        let mut listing = Listing::default();
+        for Response { name, answer, .. } in tool.ask_nodes(Question::Actors)? {
+            match answer {
+                Some(Answer::Actors(its)) => {
+                    listing
+                        .rows
+                        .extend(its.rows.into_iter().map(|row| (row.is_placed.then(|| name.clone()), row)));
+                    listing.hidden += its.hidden;
+                }
+                Some(_) => {}
+                None => listing.silent.push(name),
+            }
+        }
+        // Nodes answer at different moments, so two can have an actor that has just moved.
+        listing.rows.sort_by_key(|(_, row)| (row.actor, std::cmp::Reverse((row.restarts, row.state))));
+        listing.rows.dedup_by_key(|(_, row)| row.actor);
+        listing.rows.sort_by(|(_, a), (_, b)| (&a.class, &a.name).cmp(&(&b.class, &b.name)));
+        Ok(listing)
+    }
+
+    pub fn json(&self) -> Value {
         let rows = self.rows.iter().map(|(node, row)| {
             json!({
                 "actor_id": row.actor.to_string(),

@@ -33,6 +33,7 @@ use std::process;
 
 use anyhow::{Context, Result};
 use clap::Parser;
+pub use hopstep_node::BUNDLE_READER;
 use hopstep_protocol::printable;
 
 use crate::args::{Cli, Command};

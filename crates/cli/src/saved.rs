@@ -8,7 +8,7 @@ use hopstep_net::{Cluster, Net};
 use hopstep_node::admin;
 use hopstep_protocol::saved::{JobRow, JobState, Search};
 use hopstep_protocol::{Filter, GuestKind, printable_json};
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::connect::{ANSWER_WITHIN, cluster_file};
@@ -45,9 +45,30 @@ pub async fn list(args: SavedArgs, cluster: Option<&Path>) -> Result<()> {
     let SavedArgs { user, function, state, label, json, saved: _ } = args;
     let state = state.as_deref().map(state_named).transpose()?;
     let search = Search { user, function, state, filter: Filter::try_from(label)?, from: None };
-    let cluster = Cluster::load(cluster_file(cluster)?)?;
+    let mut printer = Printer { json, ..Printer::default() };
+    if read(cluster_file(cluster)?, search, |rows| is_heard(printer.rows(rows))).await? {
+        is_heard(printer.end());
+    }
+    Ok(())
+}
+
+/// The newest that match, for the web view, and whether those are all.
+#[cfg(feature = "debugger")]
+pub async fn newest_as_json(cluster: &Path, search: Search, most: usize) -> Result<Value> {
+    let mut jobs = Vec::new();
+    read(cluster, search, |rows| {
+        jobs.extend(rows.iter().map(json_of));
+        jobs.len() <= most
+    })
+    .await?;
+    Ok(json!({"jobs": jobs[..jobs.len().min(most)], "has_more": jobs.len() > most}))
+}
+
+/// False if `take` has had enough before the end.
+async fn read(cluster: &Path, search: Search, take: impl FnMut(&[JobRow]) -> bool) -> Result<bool> {
+    let cluster = Cluster::load(cluster)?;
     let mut net = Net::guest(&cluster, &cluster.load_credential()?, GuestKind::Tool, None).await?;
-    let listed = print_pages(&mut net, search, Printer { json, ..Printer::default() }).await;
+    let listed = read_pages(&mut net, search, take).await;
     net.close().await;
     listed
 }
@@ -59,18 +80,21 @@ fn state_named(name: &str) -> Result<JobState> {
     })
 }
 
-async fn print_pages(net: &mut Net, mut search: Search, mut printer: Printer) -> Result<()> {
+async fn read_pages(
+    net: &mut Net,
+    mut search: Search,
+    mut take: impl FnMut(&[JobRow]) -> bool,
+) -> Result<bool> {
     loop {
         let page = timeout(ANSWER_WITHIN, admin::saved_jobs(net, search.clone())).await.ok();
         let page = page.with_context(|| format!("the cluster did not answer within {ANSWER_WITHIN:?}"))?;
         let page = page.context("cannot list the saved jobs")?;
-        if !is_heard(printer.rows(&page.rows)) {
-            return Ok(());
+        if !take(&page.rows) {
+            return Ok(false);
         }
         search.from = page.next;
         if search.from.is_none() {
-            is_heard(printer.end());
-            return Ok(());
+            return Ok(true);
         }
     }
 }
@@ -92,7 +116,10 @@ impl Printer {
         let is_first = !std::mem::replace(&mut self.has_begun, true);
         if self.json {
             let lead = if is_first { "{\"jobs\": [" } else { "," };
-            return format!("{lead}\n{}", Vec::from_iter(rows.iter().map(json_of)).join(",\n"));
+            return format!(
+                "{lead}\n{}",
+                Vec::from_iter(rows.iter().map(|it| printable_json(&json_of(it).to_string()))).join(",\n")
+            );
         }
         let headings = is_first.then(|| HEADINGS.map(String::from).to_vec());
         let lines = Vec::from_iter(headings.into_iter().chain(rows.iter().map(cells_of)));
@@ -115,8 +142,8 @@ impl Printer {
     }
 }
 
-fn json_of(row: &JobRow) -> String {
-    let row = json!({
+fn json_of(row: &JobRow) -> Value {
+    json!({
         "job_id": row.job.to_string(),
         "key": row.key,
         "function": row.function,
@@ -127,8 +154,7 @@ fn json_of(row: &JobRow) -> String {
         "ended_seconds_ago": row.age.map(|it| it.as_secs_f64()),
         "retry_of": row.retry_of.map(|it| it.to_string()),
         "retried_as": row.retried_as.map(|it| it.to_string()),
-    });
-    printable_json(&row.to_string())
+    })
 }
 
 fn cells_of(row: &JobRow) -> Vec<String> {

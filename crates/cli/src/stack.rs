@@ -137,6 +137,6 @@ fn group_text(rows: &[&(String, StackRow)]) -> String {
 }
 
 fn frames_json(frames: &[Frame]) -> Value {
-    let one = |it: &Frame| json!({"function": printable(&it.function), "file": printable(&it.file), "line": it.line});
+    let one = |it: &Frame| json!({"function": printable(&it.function), "file": printable(&it.file), "line": it.line, "source": printable(&it.source)});
     frames.iter().map(one).collect()
 }

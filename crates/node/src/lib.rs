@@ -23,3 +23,4 @@ pub use hopstep_control::{DEFAULT_RETENTION, DEFAULT_STORE_LIMIT_BYTES, NEEDS_OP
 pub use hopstep_ring::share_heaps;
 pub use life::{Config, Ending, Node, raise_file_limit};
 pub use revoked::RevokedList;
+pub use stacks::BUNDLE_READER;

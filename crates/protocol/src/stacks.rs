@@ -17,6 +17,8 @@ pub struct Frame {
     pub file: String,
     /// 0 if it is not known.
     pub line: u32,
+    /// That line's text, or empty. Only `hopstep stack` asks for it.
+    pub source: String,
 }
 
 /// Frames are innermost first.
@@ -79,10 +81,13 @@ pub struct StackRow {
 pub fn lines_of(frames: &[Frame]) -> String {
     let mut text = String::new();
     for run in frames.chunk_by(PartialEq::eq).rev() {
-        let Frame { function, file, line } = &run[0];
+        let Frame { function, file, line, source } = &run[0];
         let _ = write!(text, "\n  File \"{file}\", line {line}, in {function}");
         if run.len() > 1 {
             let _ = write!(text, " ({} times)", run.len());
+        }
+        if !source.is_empty() {
+            let _ = write!(text, "\n    {source}");
         }
     }
     text

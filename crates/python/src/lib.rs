@@ -88,6 +88,7 @@ pub(crate) fn preferred_node() -> Option<String> {
 /// Runs the `hopstep` command, and gives its exit code.
 #[pyfunction]
 fn main(py: Python<'_>, args: Vec<OsString>, python: PathBuf) -> i32 {
+    hopstep_cli::BUNDLE_READER.get_or_init(|| bundle::sources);
     py.detach(|| hopstep_cli::main(args, python))
 }
 

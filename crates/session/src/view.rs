@@ -196,6 +196,8 @@ pub struct Ended {
     /// Since 1970.
     pub started: Duration,
     pub ended: Duration,
+    /// How long it was on its node before it started.
+    pub queued: Duration,
 }
 
 impl TaskInfo {

@@ -22,7 +22,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 pub use args::{DebugArgs, JobsArgs, SessionsArgs, TasksArgs};
 use hopstep_frontend::{printable, printable_json};
 use hopstep_session::{Filter, JobId, Options, Session, Tree};
-pub use json::{jobs_as_json, tasks_as_json};
+pub use json::{jobs_as_json, sessions_as_json, tasks_as_json};
 use screen::{Screen, Text};
 use serde_json::{Value, json};
 

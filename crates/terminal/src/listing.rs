@@ -170,6 +170,7 @@ pub fn task_json(task: &TaskInfo) -> Value {
         "error": task.ended.as_ref().and_then(|it| it.outcome.as_ref().err()).map(|it| printable(it)),
         "started": task.ended.as_ref().map(|it| it.started.as_secs_f64()),
         "ended": task.ended.as_ref().map(|it| it.ended.as_secs_f64()),
+        "queued_seconds": task.ended.as_ref().map(|it| it.queued.as_secs_f64()),
     })
 }
 

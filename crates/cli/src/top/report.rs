@@ -24,6 +24,10 @@ pub struct Report {
     pub functions: Vec<FunctionRow>,
     /// Oldest first.
     pub old_tasks: Vec<OldTaskRow>,
+    /// The times of all functions together.
+    #[cfg(feature = "debugger")]
+    #[serde(skip)]
+    pub times: Histogram,
 }
 
 #[derive(Serialize)]
@@ -171,6 +175,8 @@ impl Report {
         let running = clients.values().map(|sum| sum.activity.running).sum();
         let mut clients: Vec<_> =
             clients.into_iter().map(|(id, sum)| ClientRow::new(id, sum, running)).collect();
+        let mut times = Histogram::default();
+        functions.values().for_each(|it| times.add(&it.latency.run));
         let mut functions: Vec<_> = functions.into_values().map(FunctionRow::new).collect();
         nodes.sort_by_cached_key(|row| {
             (row.answered, Reverse(row.counts.running + row.counts.queued), row.name.len(), row.name.clone())
@@ -178,7 +184,14 @@ impl Report {
         clients.sort_by_key(|row| row.counts.rank());
         functions.sort_by_key(|row| row.counts.rank());
         old_tasks.sort_by(|one, other| other.running_seconds.total_cmp(&one.running_seconds));
-        Ok(Self { nodes, clients, functions, old_tasks })
+        Ok(Self {
+            nodes,
+            clients,
+            functions,
+            old_tasks,
+            #[cfg(feature = "debugger")]
+            times,
+        })
     }
 }
 

@@ -15,7 +15,7 @@ pub struct Table {
 }
 
 /// The totals, and then whatever would make work slow.
-pub fn summary(Report { nodes, clients, functions, old_tasks }: &Report) -> Vec<String> {
+pub fn summary(Report { nodes, clients, functions, old_tasks, .. }: &Report) -> Vec<String> {
     let total = |count: fn(&NodeRow) -> u64| nodes.iter().map(count).sum::<u64>();
     let (slots, running) = (total(|node| node.slots.into()), total(|node| node.counts.running));
     let queued = total(|node| node.counts.queued).max(clients.iter().map(|it| it.counts.queued).sum());

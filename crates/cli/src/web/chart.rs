@@ -1,32 +1,76 @@
-//! Load over time, as SVG.
+//! Load, errors and latency over time, as SVG.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use plotters::prelude::*;
 
-use crate::top::Counts;
+use super::sampler::{HISTORY, Sample};
 
 /// The colours are those of the legends in style.css.
-type Line = (RGBColor, fn(&Counts) -> f64);
-const RATE: &[Line] = &[(RGBColor(0x2f, 0x6f, 0xde), |it| it.per_second)];
-const TASKS: &[Line] = &[
-    (RGBColor(0x8a, 0x94, 0xa6), |it| it.blocked as f64),
-    (RGBColor(0xd9, 0x82, 0x0b), |it| it.queued as f64),
-    (RGBColor(0x2f, 0x6f, 0xde), |it| it.running as f64),
-];
+const BLUE: RGBColor = RGBColor(0x2f, 0x6f, 0xde);
+const GREY: RGBColor = RGBColor(0x8a, 0x94, 0xa6);
+const AMBER: RGBColor = RGBColor(0xd9, 0x82, 0x0b);
+const RED: RGBColor = RGBColor(0xd6, 0x45, 0x3d);
 const FAINT: RGBColor = RGBColor(0x7a, 0x84, 0x94);
 
-pub fn draw(name: &str, history: &VecDeque<(Instant, Counts)>) -> Result<String> {
-    let lines = match name {
-        "rate" => RATE,
-        "tasks" => TASKS,
+/// A sample with no value leaves a gap.
+type Line = (RGBColor, fn(&Sample) -> Option<f64>);
+const RATE: &[Line] = &[(BLUE, |it| Some(it.counts.per_second))];
+const TASKS: &[Line] = &[
+    (GREY, |it| Some(it.counts.blocked as f64)),
+    (AMBER, |it| Some(it.counts.queued as f64)),
+    (BLUE, |it| Some(it.counts.running as f64)),
+];
+const ERRORS: &[Line] = &[(GREY, |it| Some(it.counts.failed as f64)), (RED, |it| Some(it.errors as f64))];
+const LATENCY: &[Line] = &[(AMBER, |it| it.p99_ms.map(decades)), (BLUE, |it| it.p50_ms.map(decades))];
+/// The foot of the axis of times, which is logarithmic, as a p99 is often a thousand times the median.
+const LEAST_MILLIS: f64 = 0.01;
+
+/// How far back the axis may go, with the seconds between its marks. It is the first that holds the history.
+const SPANS: [(Duration, i64); 4] = [
+    (Duration::from_mins(1), 15),
+    (Duration::from_mins(5), 60),
+    (Duration::from_mins(15), 300),
+    (HISTORY, 600),
+];
+
+fn ago(seconds: &i64) -> String {
+    match -seconds {
+        0 => "now".into(),
+        seconds if seconds % 60 == 0 => format!("{} min ago", seconds / 60),
+        seconds => format!("{seconds} s ago"),
+    }
+}
+
+fn count(number: &f64) -> String {
+    format!("{number:.0}")
+}
+
+fn decades(millis: f64) -> f64 {
+    (millis / LEAST_MILLIS).log10().max(0.0)
+}
+
+fn time(decades: &f64) -> String {
+    let millis = LEAST_MILLIS * 10f64.powf(*decades);
+    if millis < 1000.0 { format!("{} ms", millis as f32) } else { format!("{} s", (millis / 1000.0) as f32) }
+}
+
+pub fn draw(name: &str, history: &VecDeque<(Instant, Sample)>) -> Result<String> {
+    let (lines, label): (_, fn(&f64) -> String) = match name {
+        "rate" => (RATE, count),
+        "tasks" => (TASKS, count),
+        "errors" => (ERRORS, count),
+        "latency" => (LATENCY, time),
         _ => bail!("there is no such chart"),
     };
-    let minutes = |at: &Instant| -at.elapsed().as_secs_f64() / 60.0;
-    let oldest = history.front().map_or(0.0, |(at, _)| minutes(at)).min(-1.0);
-    let most = history.iter().flat_map(|(_, it)| lines.iter().map(|(_, read)| read(it))).fold(4.0, f64::max);
+    let age = history.front().map_or(Duration::ZERO, |(at, _)| at.elapsed());
+    let (span, step) = SPANS.into_iter().find(|it| it.0 >= age).unwrap_or(SPANS[SPANS.len() - 1]);
+    let oldest = -(span.as_secs() as i64);
+    let marks = Vec::from_iter((oldest..=0).step_by(step as usize));
+    let most =
+        history.iter().flat_map(|(_, it)| lines.iter().filter_map(|(_, read)| read(it))).fold(4.0, f64::max);
     let mut svg = String::new();
     {
         let area = SVGBackend::with_string(&mut svg, (640, 170)).into_drawing_area();
@@ -34,8 +78,8 @@ pub fn draw(name: &str, history: &VecDeque<(Instant, Counts)>) -> Result<String>
             .margin(8)
             .margin_right(18)
             .x_label_area_size(20)
-            .y_label_area_size(48)
-            .build_cartesian_2d(oldest..0.0, 0.0..most * 1.1)?;
+            .y_label_area_size(56)
+            .build_cartesian_2d((oldest..0).with_key_points(marks), 0.0..most * 1.1)?;
         chart
             .configure_mesh()
             .disable_x_mesh()
@@ -43,14 +87,17 @@ pub fn draw(name: &str, history: &VecDeque<(Instant, Counts)>) -> Result<String>
             .bold_line_style(FAINT.mix(0.2))
             .axis_style(FAINT.mix(0.4))
             .label_style(("sans-serif", 14).into_font().color(&FAINT))
-            .x_labels(5)
             .y_labels(5)
-            .x_label_formatter(&|it| if *it > -0.01 { "now".into() } else { format!("{} min", *it as f32) })
-            .y_label_formatter(&|it| format!("{it:.0}"))
+            .x_label_formatter(&ago)
+            .y_label_formatter(&label)
             .draw()?;
         for (colour, read) in lines {
-            let points = history.iter().map(|(at, it)| (minutes(at).max(oldest), read(it)));
-            chart.draw_series(LineSeries::new(points, colour.stroke_width(2)))?;
+            let point =
+                |(at, it): &(Instant, _)| Some(((-(at.elapsed().as_secs() as i64)).max(oldest), read(it)?));
+            for run in Vec::from_iter(history.iter().map(point)).split(Option::is_none) {
+                let line = LineSeries::new(run.iter().flatten().copied(), colour.filled().stroke_width(2));
+                chart.draw_series(line.point_size(if run.len() == 1 { 2 } else { 0 }))?;
+            }
         }
         area.present()?;
     }

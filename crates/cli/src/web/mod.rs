@@ -33,6 +33,8 @@ const SCRIPT: &str = concat!(
     include_str!("page/jobs.js"),
     include_str!("page/job.js"),
     include_str!("page/failures.js"),
+    include_str!("page/actors.js"),
+    include_str!("page/sessions.js"),
     include_str!("page/search.js"),
     include_str!("page/main.js"),
 );

@@ -19,13 +19,22 @@ const SAMPLE_EVERY: Duration = Duration::from_secs(5);
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 /// It takes a connection of its own. Trouble, or a change in who answers, brings it forward.
 const STATUS_EVERY: Duration = Duration::from_secs(30);
-const HISTORY: Duration = Duration::from_secs(1800);
+pub const HISTORY: Duration = Duration::from_secs(1800);
 
 #[derive(Default)]
 pub struct Overview {
     pub json: String,
-    /// The sums over all nodes, oldest first.
-    pub history: VecDeque<(Instant, Counts)>,
+    /// Oldest first.
+    pub history: VecDeque<(Instant, Sample)>,
+}
+
+/// The whole cluster at one time. Its errors and times are of the minute before.
+pub struct Sample {
+    pub counts: Counts,
+    /// The failures in which the error began.
+    pub errors: u64,
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
 }
 
 struct Sampler {
@@ -77,13 +86,17 @@ impl Sampler {
             sum.running += node.counts.running;
             sum.blocked += node.counts.blocked;
             sum.queued += node.counts.queued;
+            sum.failed += node.counts.failed;
             sum.per_second += node.counts.per_second;
         }
+        let millis = |share| report.times.quantile(share).map(|it| it.as_secs_f64() * 1000.0);
+        let errors = report.functions.iter().map(|it| it.errors).sum();
+        let sample = Sample { counts: sum, errors, p50_ms: millis(0.5), p99_ms: millis(0.99) };
         let json = json!({"top": report, "status": self.status.1}).to_string();
         overview.send_modify(|it| {
             it.json = json;
             it.history.retain(|(at, _)| at.elapsed() < HISTORY);
-            it.history.push_back((Instant::now(), sum));
+            it.history.push_back((Instant::now(), sample));
         });
         Ok(())
     }

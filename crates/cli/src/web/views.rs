@@ -6,11 +6,13 @@ use anyhow::{Result, bail};
 use hopstep_client::Tool;
 use hopstep_protocol::Filter;
 use hopstep_protocol::logs::Wanted;
+use hopstep_protocol::saved::{JobState, Search};
 use serde_json::Value;
 
-use crate::{failures, logs, stack};
+use crate::{actors, block_on, failures, logs, saved, stack};
 
 const MAX_LINES: usize = 5000;
+const MAX_SAVED_JOBS: usize = 200;
 
 pub fn ask(cluster: &Path, view: &str, subject: &str) -> Result<Value> {
     let tool = || Tool::connect(cluster);
@@ -26,6 +28,15 @@ pub fn ask(cluster: &Path, view: &str, subject: &str) -> Result<Value> {
         }
         ("failed", _) => failures::as_json(&mut tool()?, filter()?)?,
         ("logged", _) => last_lines(&mut tool()?, Wanted { id: None, filter: filter()? })?,
+        ("actors", "all") => actors::Listing::gather(&mut tool()?)?.json(),
+        ("sessions", "all") => hopstep_terminal::sessions_as_json(cluster)?,
+        ("saved", _) => {
+            let search = match subject {
+                "failed" => Search { state: Some(JobState::Failed), ..Search::default() },
+                _ => Search { filter: filter()?, ..Search::default() },
+            };
+            block_on(saved::newest_as_json(cluster, search, MAX_SAVED_JOBS))?
+        }
         ("tasks", job) => hopstep_terminal::tasks_as_json(cluster, job.parse()?)?,
         ("stack", id) => stack::Listing::gather(&mut tool()?, id.parse()?)?.json(),
         ("logs", id) => {

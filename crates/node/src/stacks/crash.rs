@@ -21,7 +21,12 @@ pub fn frames_at_crash(written: &str, how: &str) -> Option<Vec<Frame>> {
 fn frame_in(line: &str) -> Option<Frame> {
     let (file, rest) = line.strip_prefix("  File \"")?.rsplit_once("\", line ")?;
     let (line, function) = rest.split_once(" in ")?;
-    Some(Frame { function: unescaped(function), file: unescaped(file), line: line.parse().unwrap_or(0) })
+    Some(Frame {
+        function: unescaped(function),
+        file: unescaped(file),
+        line: line.parse().unwrap_or(0),
+        source: String::new(),
+    })
 }
 
 /// It writes only ASCII, and leaves a backslash as it is.

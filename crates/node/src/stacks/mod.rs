@@ -2,6 +2,7 @@
 
 mod crash;
 mod reader;
+mod sources;
 
 use std::io;
 use std::sync::mpsc::{SyncSender, sync_channel};
@@ -17,6 +18,8 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 pub use self::crash::frames_at_crash;
 pub use self::reader::Target;
 use self::reader::{Reader, Reading};
+pub use self::sources::BUNDLE_READER;
+use self::sources::Sources;
 use crate::workers::Workers;
 
 /// The longest that the node waits for a failing task's stack. A read can block, as on a page in swap.
@@ -112,6 +115,12 @@ impl StackReaders {
                     Ok(stacks) => stacks.remove(ticket).ok_or_else(|| "it has just ended".into()),
                     Err(why) => Err(why.clone()),
                 };
+            }
+            let mut sources = Sources::default();
+            for (row, code) in order.stacks.rows.iter_mut().zip(&order.code).filter(|_| !wants_parameters) {
+                if let (Ok(stack), Some(code)) = (&mut row.stack, code) {
+                    sources.fill(stack, code);
+                }
             }
             let _ = filled.send(order);
         }));

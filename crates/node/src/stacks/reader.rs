@@ -108,6 +108,7 @@ fn sample(spy: &mut PythonSpy) -> Result<Threads> {
         function: it.name.rsplit('.').next().unwrap_or_default().into(),
         file: it.filename,
         line: it.line.try_into().unwrap_or(0),
+        source: String::new(),
     };
     let with_parameters = |mut it: py_spy::Frame| {
         let parameters = it

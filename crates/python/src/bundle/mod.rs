@@ -132,6 +132,12 @@ pub fn split(code: &Bytes) -> (Bytes, Option<Bytes>) {
     find().unwrap_or_else(|| (code.clone(), None))
 }
 
+/// Each module's text, by the client's path.
+pub fn sources(code: &Bytes) -> Vec<(PathBuf, Bytes)> {
+    let modules = Bundle::decode(&split(code).0).map(|it| it.modules).unwrap_or_default();
+    modules.into_values().filter_map(|it| Some((it.path.into(), it.text?))).collect()
+}
+
 fn python_version(py: Python<'_>) -> (u8, u8) {
     let version = py.version_info();
     (version.major, version.minor)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hopstep_protocol::stacks::{StackRow, Stacks};
 use hopstep_protocol::survey::{Answer, SurveyMessage};
-use hopstep_protocol::{Identity, Labels, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{Blob, Identity, Labels, PeerId, TaskId, Ticket, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::permits;
@@ -19,6 +19,8 @@ pub struct StackOrder {
     pub stacks: Stacks,
     /// One for each row.
     pub attempts: Vec<(WorkerId, Ticket)>,
+    /// One for each row too: its code bundle.
+    pub code: Vec<Option<Blob>>,
     /// `None` for this node's own agent.
     asker: Option<PeerId>,
     /// Of the asker's question.
@@ -33,6 +35,7 @@ impl StackOrder {
     fn add<H: Host>(&mut self, rt: &Runtime<H>, worker: WorkerId, ticket: Ticket, running_for: Duration) {
         let attempt = &rt.executor[&ticket];
         self.attempts.push((worker, ticket));
+        self.code.push(rt.blobs.get(attempt.spec.call.code).cloned());
         self.stacks.rows.push(StackRow {
             task: attempt.spec.call.task,
             job: attempt.spec.job,
@@ -49,7 +52,8 @@ impl StackOrder {
 
 /// For the agent, whose `stacks_read` follows unless the host is too busy.
 pub fn read_stacks(rt: &mut Runtime<impl Host>, tickets: &[Ticket], id: u64) {
-    let mut order = StackOrder { stacks: Stacks::default(), attempts: Vec::new(), asker: None, id };
+    let mut order =
+        StackOrder { stacks: Stacks::default(), attempts: Vec::new(), code: Vec::new(), asker: None, id };
     for &ticket in tickets {
         if let Some(worker) = rt.executor.get(&ticket).and_then(|it| it.worker()) {
             order.add(rt, worker, ticket, Duration::ZERO);
@@ -94,6 +98,7 @@ pub(super) fn order_stacks(
     let mut order = StackOrder {
         stacks: Stacks::default(),
         attempts: Vec::new(),
+        code: Vec::new(),
         asker: Some(reply_to.0),
         id: reply_to.1,
     };

@@ -86,6 +86,7 @@ impl<'a> Parents<'a> {
 pub(super) fn task_info(row: &Row, parent: Option<TaskId>) -> TaskInfo {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let [started, ended] = row.times.unwrap_or(row.ages.map(|age| now.saturating_sub(age)));
+    let queued = row.ages[0].saturating_sub(row.ages[1]).saturating_sub(ended.saturating_sub(started));
     TaskInfo {
         task: row.task,
         job: row.job,
@@ -102,7 +103,7 @@ pub(super) fn task_info(row: &Row, parent: Option<TaskId>) -> TaskInfo {
         age: now.saturating_sub(started),
         waits_for: Vec::new(),
         session: None,
-        ended: Some(Box::new(Ended { outcome: row.outcome.clone(), started, ended })),
+        ended: Some(Box::new(Ended { outcome: row.outcome.clone(), started, ended, queued })),
     }
 }
 

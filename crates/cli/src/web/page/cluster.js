@@ -1,6 +1,8 @@
 // The cluster: load over time, nodes by zone, and who uses them.
 
-const charts = { rate: new Image(), tasks: new Image() };
+const charts = { rate: new Image(), tasks: new Image(), errors: new Image(), latency: new Image() };
+// Up to so many nodes are shown by name.
+const MAX_NAMED_NODES = 64;
 
 // The same element each time, which shows the old picture until the new one has come.
 function chart(name, alt) {
@@ -16,18 +18,18 @@ function trouble(node) {
   return node.draining ? "draining" : "";
 }
 
-function square(node) {
+function square(node, isNamed) {
   const why = trouble(node);
   const kind = { "": "running", left: "left", lost: "lost", silent: "lost" }[why] ?? "unwell";
   const title = `${node.name}: ${why || `${node.running} of ${node.slots} slots busy`}`;
   const element = Object.assign(link(["cluster", node.name]), { className: `node ${kind}`, title });
   if (!why) element.style.opacity = 0.25 + 0.75 * Math.min(1, node.running / (node.slots || 1));
-  return element;
+  return isNamed ? tag("span.named", element, link(["cluster", node.name], node.name)) : element;
 }
 
 function zones(nodes) {
   const groups = [...Map.groupBy(nodes, (node) => node.zone ?? "")].sort(([a], [b]) => a.localeCompare(b));
-  const zone = ([name, its]) => tag("div", name && tag("h3", `Zone ${name}`), tag("div.nodes", its.map(square)));
+  const zone = ([name, its]) => tag("div", name && tag("h3", `Zone ${name}`), tag("div.nodes", its.map((node) => square(node, nodes.length <= MAX_NAMED_NODES))));
   return tag("div.columns", groups.map(zone));
 }
 
@@ -72,16 +74,21 @@ async function clusterView(chosen) {
   const nodes = status.nodes.map((node) => ({ ...node, ...loads.get(node.name) }));
   const rank = (it) => (it.left ? -1 : trouble(it) ? 1e9 : it.running + it.queued);
   const sum = (field) => count(top.nodes.reduce((total, node) => total + node[field], 0));
-  const key = (kind, text = kind) => tag(`span.key.${kind}`, text);
   const up = nodes.filter((node) => node.answered).length;
   return [
     tag("h1", `${up} of ${nodes.length} nodes up, ${sum("slots")} slots, ${sum("per_second")} tasks a second`),
     !status.leader && tag("p.problem", "The voters have no leader: tasks run on, but saved jobs and joins wait."),
     status.saving_waits && tag("p.problem", `Tasks and debugging work, but ${status.saving_waits.notice}`),
     tag(
-      "div.columns",
+      "div.columns.charts",
       tag("div", tag("h2", "Tasks a second"), chart("rate", "Tasks a second, over time")),
       tag("div", tag("h2", "Tasks", key("running"), key("waiting"), key("queued")), chart("tasks", "Tasks, over time")),
+      tag(
+        "div",
+        tag("h2", "Failures in a minute", key("failed", "where they began"), key("waiting", "with callers")),
+        chart("errors", "Failures in a minute, over time"),
+      ),
+      tag("div", tag("h2", "Task time over a minute", key("running", "p50"), key("queued", "p99")), chart("latency", "Task time, over time")),
     ),
     tag("h2", "Machines", key("running", "darker when busy"), key("unwell"), key("lost")),
     zones(nodes),

@@ -25,12 +25,16 @@ function failureGroup(rows, index) {
 
 async function failuresView(name) {
   const answer = await ask("failures", "all");
-  const rows = answer.failures.filter((it) => !name || it.function === name);
+  const own = answer.failures.filter((it) => it.function === name);
+  const rows = own.length ? own : answer.failures;
   const groups = Map.groupBy(rows, (it) => JSON.stringify([it.function, it.error.split(":")[0], it.user]));
   return [
-    tag("h1", name ? `Failures of ${name}` : "Failures"),
+    tag("h1", own.length ? `Failures of ${name}` : "Failures"),
+    name && !own.length && tag("p", `No error that is kept began in ${name}. It may have passed on one of these.`),
     gaps(answer),
     !rows.length && tag("p.faint", "None are kept. An error is listed where it began."),
     [...groups.values()].sort((a, b) => b.length - a.length).map(failureGroup),
+    tag("h2", "Failed saved jobs"),
+    part(savedJobs("failed")),
   ];
 }

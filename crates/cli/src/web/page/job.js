@@ -4,21 +4,38 @@
 const ROW_HEIGHT = 24;
 const ROWS_DRAWN = 120;
 
+// Marks at round times, for a timeline of so many seconds.
+function axis(length) {
+  const power = 10 ** Math.floor(Math.log10(length / 5));
+  const step = [1, 2, 5, 10].map((it) => it * power).find((it) => length / it <= 5);
+  const [unit, size] = length < 2 ? ["ms", 0.001] : ["s", 1];
+  const mark = (_, index) => {
+    const element = tag("span", index ? `${Number(((index * step) / size).toPrecision(6))} ${unit}` : "0");
+    element.style.left = `${(99 * index * step) / length}%`;
+    return element;
+  };
+  return tag("span.axis", Array.from({ length: Math.floor((0.9 * length) / step) + 1 }, mark));
+}
+
 // Only the rows in sight exist, so a job of any size scrolls alike.
 function tree(all, chosen, choose) {
   let tasks = all;
-  const first = tasks.reduce((time, it) => Math.min(time, it.from), Infinity);
+  const first = tasks.reduce((time, it) => Math.min(time, it.came), Infinity);
   const length = tasks.reduce((time, it) => Math.max(time, it.to), first) - first || 1;
   const row = (task, index) => {
-    const bar = tag("span.bar");
-    bar.style.marginLeft = `${(99 * (task.from - first)) / length}%`;
-    bar.style.width = `${(99 * (task.to - task.from)) / length}%`;
+    const stretch = (kind, from, to) => {
+      const element = tag(kind);
+      element.style.left = `${(99 * (from - first)) / length}%`;
+      element.style.width = `${(99 * (to - from)) / length}%`;
+      return element;
+    };
     const element = link(
       ["job", task.job_id, task.task_id],
       tag("span", "  ".repeat(Math.min(task.depth, 20)), call(task)),
       tag("span.faint", task.node),
-      tag("span.outcome", task.error ?? task.result ?? task.state),
-      tag("span", bar),
+      tag("span.state", task.state),
+      tag("span.outcome", task.error ?? task.result),
+      tag("span.track", stretch("span.before", task.came, task.from), stretch("span.bar", task.from, task.to)),
       tag("span.faint", span(task.to - task.from)),
     );
     element.className = `row ${task.state} ${task === chosen ? "chosen" : ""}`;
@@ -33,7 +50,8 @@ function tree(all, chosen, choose) {
     return element;
   };
   const rows = tag("div");
-  const element = tag("div.tree", rows);
+  const headings = tag("div.headings", ["Call", "Machine", "State", "Result"].map((it) => tag("span", it)), axis(length), tag("span", "Took"));
+  const element = tag("div.tree", headings, rows);
   const draw = () => {
     rows.style.height = `${tasks.length * ROW_HEIGHT}px`;
     const top = Math.max(0, Math.floor(element.scrollTop / ROW_HEIGHT) - ROWS_DRAWN / 4);
@@ -51,12 +69,14 @@ function tree(all, chosen, choose) {
   element.onscroll = draw;
   requestAnimationFrame(() => (element.scrollTop = (tasks.indexOf(chosen) - 4) * ROW_HEIGHT));
   draw();
-  return [tag("p", search), element];
+  const legend = [key("queued", "queued, starting or paused"), key("running", "running or finished"), key("waiting", "waiting for others"), key("failed")];
+  return [tag("p", search, legend), element];
 }
 
 async function stackOf(id) {
   const answer = await ask("stack", id);
-  const text = (frames) => frames.toReversed().map((it) => `File "${it.file}", line ${it.line}, in ${it.function}\n`);
+  const frame = (it) => [tag("span.faint", `File "${it.file}", line ${it.line}, in ${it.function}\n`), it.source && `    ${it.source}\n`];
+  const text = (frames) => frames.toReversed().map(frame);
   const row = answer.tasks.find((it) => it.task_id === id);
   const stacks = row && [
     tag("p.faint", `On ${row.node}, pid ${row.pid}, for ${span(row.running_seconds)}, in `, link(["job", row.job_id, id], "its job")),
@@ -73,7 +93,7 @@ async function logsOf(subject, view = "logs") {
 }
 
 function details(task) {
-  const facts = [`Task ${task.task_id}`, `attempt ${task.attempt}`, task.state, task.node, task.session && `debugged by ${task.session}`];
+  const facts = [`Task ${task.task_id}`, `attempt ${task.attempt}`, task.state, task.node, task.ended && `started after ${span(task.queued_seconds)}`, task.session && `debugged by ${task.session}`];
   return [
     tag("h2", task.function),
     tag("p.faint", facts.filter(Boolean).join(" · ")),
@@ -94,7 +114,10 @@ async function jobView(id, taskId = id) {
   } catch (error) {
     return [tag("h1", `Job ${id}`), tag("p.problem", error.message), tag("h2", "Logs"), part(logsOf(id))];
   }
-  const tasks = answer.tasks.map((it) => ({ ...it, from: it.started ?? answer.time - it.age_seconds, to: it.ended ?? answer.time }));
+  const tasks = answer.tasks.map((it) => {
+    const from = it.started ?? answer.time - it.age_seconds;
+    return { ...it, came: from - (it.queued_seconds ?? 0), from, to: it.ended ?? answer.time };
+  });
   const chosen = tasks.findLast((it) => it.task_id === taskId) ?? tasks[0];
   const below = tag("div", details(chosen));
   const nodes = new Set(tasks.map((it) => it.node).filter(Boolean));

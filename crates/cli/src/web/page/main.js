@@ -1,6 +1,6 @@
 // Shows the view that the address names after its "#".
 
-const VIEWS = new Map(Object.entries({ cluster: clusterView, jobs: jobsView, job: jobView, task: taskView, failures: failuresView, search: searchView }));
+const VIEWS = new Map(Object.entries({ cluster: clusterView, jobs: jobsView, job: jobView, task: taskView, failures: failuresView, actors: actorsView, sessions: sessionsView, search: searchView }));
 const CLUSTER_EVERY_MS = 2000;
 const main = document.querySelector("main");
 let turn = 0;

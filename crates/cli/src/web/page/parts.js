@@ -42,7 +42,7 @@ function table(rows, columns) {
   const headings = tag("tr", Object.keys(columns).map((it) => tag("th", it)));
   if (!rows.length) return tag("p.faint", "None.");
   return [
-    tag("table", headings, rows.slice(0, MAX_ROWS).map(line)),
+    tag("div.wide", tag("table", headings, rows.slice(0, MAX_ROWS).map(line))),
     rows.length > MAX_ROWS && tag("p.faint", `And ${count(rows.length - MAX_ROWS)} more.`),
   ];
 }
@@ -82,6 +82,11 @@ function visible(text) {
 function labels(row) {
   const terms = Object.entries(row.labels).map(([key, value]) => `${key}=${value}`);
   return terms.map((term) => link(["search", term], tag("bdi.label", visible(term))));
+}
+
+// One entry of a legend.
+function key(kind, text = kind) {
+  return tag(`span.key.${kind}`, text);
 }
 
 function command(words) {

@@ -22,6 +22,8 @@ function searchView(...terms) {
     part(jobs("running", RUNNING_COLUMNS)),
     tag("h2", "Recorded"),
     part(jobs("finished", RECORDED_COLUMNS)),
+    tag("h2", "Saved"),
+    part(savedJobs(subject)),
     tag("h2", "Failures"),
     part(failures()),
     tag("h2", "Logs"),
