@@ -19,3 +19,4 @@ The look is an `fstat` of each descriptor, and a read of `/proc` for each that i
 An expression's forked copy may take no lock, so SQLite fails there unless the file is opened with `immutable=1`.
 A lock that only seems to succeed could show half of a commit. A real one can fail production's writer, and WAL mode needs to write to shared memory.
 The answer is [a copy's private version of the database](2661-a-whole-version-of-a-database.md), whose supervisor an expression does not have.
+[2901](2901-a-select-at-a-stop.md) takes such a version without one.

@@ -383,6 +383,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1507 [An unbound variable showed the global of its name](1507-an-unbound-variable.md)
 - 2004 [`locals()` in an expression](2004-locals-in-an-expression.md)
 - 1264 [The frames of a wrapped error](1264-frames-of-a-wrapped-error.md)
+- 2901 [A `SELECT` at a stop](2901-a-select-at-a-stop.md)
 
 ### Front ends and debugged scripts
 
@@ -1098,6 +1099,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1261 [Trace context travels in a call's rare options](1261-trace-context.md)
 - 1262 [Another Python for a client, and nodes as pods](1262-another-python-and-pods.md)
 - 1263 [Sixty pages are sixty commands](1263-sixty-web-views.md)
+- 2903 [The rest of the web view](2903-the-rest-of-the-web-view.md)
 - 2680 [Labels go with a call, and nodes search their own records](2680-labels.md)
 
 ### Speed and its measurement
