@@ -9,11 +9,11 @@ use hopstep_protocol::peer::Message;
 use hopstep_protocol::timing::{SOONEST_QUIET, SUSPECT_AFTER};
 use hopstep_protocol::worker::{FromWorker, Launch, Waiting};
 use hopstep_protocol::{Blob, BlobId, Member, Mint, ObjectId, Payload, PeerId, Ticket, WorkerId};
-use hopstep_runtime::{Runtime, Settings};
+use hopstep_runtime::{Host, Runtime, Settings};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use super::machine::{Machine, Note};
+use super::machine::{Costs, Machine, Note};
 use super::program::Program;
 use super::record::{Job, Record};
 use super::{Scenario, millis};
@@ -27,13 +27,15 @@ const BATCHES: u8 = u8::MAX;
 
 enum Event {
     Wake(PeerId),
-    Deliver { from: PeerId, to: PeerId, message: Box<Message> },
+    Deliver { from: PeerId, to: PeerId, message: Box<Message>, cost: Duration },
     Quiet { at: PeerId, node: PeerId },
     Job(PeerId),
     Cut,
     Evict(Vec<Member>),
     Back,
+    Spot,
     Deploy,
+    Restart(PeerId),
     Batch,
 }
 
@@ -50,6 +52,7 @@ struct Peer {
 }
 
 struct Client {
+    service: u8,
     mint: Mint,
     code: BlobId,
     table: Vec<ObjectId>,
@@ -80,6 +83,14 @@ pub fn size_of(message: &Message) -> usize {
     if let CopyMessage::Piece { bytes, .. } = &**message { bytes.bytes.len() } else { 0 }
 }
 
+fn spend(machine: &mut Machine, message: &Message, cost: Duration) {
+    match size_of(message) {
+        _ if cost.is_zero() || machine.gateway().is_guest() => {}
+        0 => machine.spend_on_packets(cost),
+        _ => machine.spend_on_pieces(cost),
+    }
+}
+
 impl Cluster {
     pub fn new(scenario: Scenario) -> Self {
         let (now, serial, events, peers, members, clients, doubts) = Default::default();
@@ -90,15 +101,19 @@ impl Cluster {
     }
 
     pub fn run(mut self) -> Record {
-        let Scenario { nodes, slots, clients, load, cut, back, deploy, batch, .. } = self.scenario;
+        let Scenario { nodes, slots, clients, load, cut, back, spot, deploy, batch, .. } = self.scenario;
         let work: Duration = (0..10_000).map(|_| self.draw_job().total_work(&mut self.rng)).sum();
         self.rate = load * f64::from(nodes as u32 * slots) / clients as f64 / (work / 10_000).as_secs_f64();
         self.start_nodes(0..nodes);
         self.start_clients();
         (0..self.scenario.rivals).for_each(|_| _ = self.start_batch());
-        for (at, event) in
-            [(cut, Event::Cut), (back, Event::Back), (deploy, Event::Deploy), (batch, Event::Batch)]
-        {
+        for (at, event) in [
+            (cut, Event::Cut),
+            (back, Event::Back),
+            (spot, Event::Spot),
+            (deploy, Event::Deploy),
+            (batch, Event::Batch),
+        ] {
             at.into_iter().zip([event]).for_each(|(at, event)| self.schedule(Duration::from_secs(at), event));
         }
         let end = Duration::from_secs(self.scenario.seconds);
@@ -126,12 +141,15 @@ impl Cluster {
                 self.peers.entry(id).and_modify(|peer| peer.wakes_at = None);
                 self.turn(id, |_| {});
             }
-            Event::Deliver { from, to, message } => {
+            Event::Deliver { from, to, message, cost } => {
                 let Some(sender) = self.peers.get_mut(&from) else { return };
                 *sender.runtime.host.unsent_bytes.entry(to).or_default() -= size_of(&message);
                 self.record.table_bytes += size_of(&message);
                 self.record.note_message(self.now, to, &message);
-                self.turn(to, |runtime| runtime.on_message(from, *message));
+                self.turn(to, |runtime| {
+                    spend(&mut runtime.host, &message, cost);
+                    runtime.on_message(from, *message)
+                });
             }
             Event::Quiet { at, node } => self.turn(at, |runtime| runtime.on_peer_quiet(node, true)),
             Event::Job(id) if self.clients.get(&id).is_none_or(|it| it.is_leaving) => {}
@@ -140,19 +158,30 @@ impl Cluster {
                 self.launch(id, &[job]);
                 self.schedule_job(id);
             }
-            Event::Cut => {
-                let lost =
-                    Vec::from_iter(self.members.extract_if(.., |_, it| it.zone == "z0").map(|it| it.1));
-                for member in &lost {
-                    let peer = self.peers.remove(&member.peer).expect("a member has a machine");
-                    peer.channels.into_keys().for_each(|at| self.doubt(at, member.peer));
-                }
-                self.schedule(self.now + SUSPECT_AFTER, Event::Evict(lost));
+            Event::Cut => self.lose(|index| index % ZONES == 0),
+            Event::Spot => {
+                let nodes = self.scenario.nodes;
+                self.lose(|index| index % 10 == 9);
+                self.start_nodes(nodes..nodes + nodes / 10);
             }
             Event::Evict(lost) => {
                 self.announce(&Vec::from_iter(lost.into_iter().map(|it| Member { up: false, ..it })))
             }
             Event::Back => self.start_nodes(in_first_zone),
+            Event::Restart(id) => {
+                let Some(client) = self.clients.get_mut(&id) else { return };
+                let service = client.service;
+                client.is_leaving = true;
+                self.leave_if_done(id);
+                let id = self.start_client(service);
+                self.schedule_job(id);
+            }
+            Event::Deploy if self.scenario.deploy_s > 0.0 => {
+                let gap = Duration::from_secs_f64(self.scenario.deploy_s) / self.clients.len() as u32;
+                for (turn, id) in (0..).zip(Vec::from_iter(self.clients.keys().copied())) {
+                    self.schedule(self.now + turn * gap, Event::Restart(id));
+                }
+            }
             Event::Deploy => {
                 self.clients.values_mut().for_each(|client| client.is_leaving = true);
                 Vec::from_iter(self.clients.keys().copied())
@@ -162,6 +191,16 @@ impl Cluster {
             }
             Event::Batch => self.record.batch = Some(self.start_batch().0),
         }
+    }
+
+    fn lose(&mut self, is_lost: impl Fn(usize) -> bool) {
+        let lost = self.members.extract_if(.., |id, _| is_lost(self.peers[id].index));
+        let lost = Vec::from_iter(lost.map(|it| it.1));
+        for member in &lost {
+            let peer = self.peers.remove(&member.peer).expect("a member has a machine");
+            peer.channels.into_keys().for_each(|at| self.doubt(at, member.peer));
+        }
+        self.schedule(self.now + SUSPECT_AFTER, Event::Evict(lost));
     }
 
     fn start_batch(&mut self) -> PeerId {
@@ -175,8 +214,11 @@ impl Cluster {
     }
 
     fn add_peer(&mut self, me: PeerId, name: String, slots: u32, index: usize) {
-        let (import, rng) = (millis(self.scenario.import_ms), SmallRng::from_rng(&mut self.rng));
-        let machine = Machine::new(me, slots, import, self.table.clone(), rng);
+        let Scenario { import_ms, fork_ms, load_ms, slowdown, .. } = self.scenario;
+        let [import, fork, load] = [import_ms, fork_ms, load_ms].map(|it| it / 1000.0);
+        let costs = Costs { import, fork, load, slowdown: if index % 4 == 3 { slowdown } else { 1.0 } };
+        let rng = SmallRng::from_rng(&mut self.rng);
+        let machine = Machine::new(me, slots, costs, self.table.clone(), rng);
         let settings = Settings { me, name, slots, user: "ada".into(), seed: self.rng.random() };
         let mut runtime = Box::new(Runtime::new(settings, machine));
         runtime.set_time(self.now);
@@ -241,19 +283,21 @@ impl Cluster {
                 runtime.on_worker(WorkerId::CLIENT, FromWorker::Put { by: Ticket::CLIENT, object, value });
             }
         });
-        self.clients.insert(id, Client { mint, code, table, pending: BTreeMap::new(), is_leaving: false });
+        self.clients
+            .insert(id, Client { service, mint, code, table, pending: BTreeMap::new(), is_leaving: false });
         id
     }
 
     fn draw_job(&mut self) -> Program {
         match self.scenario.kestrel {
-            true => Program::kestrel_job(&mut self.rng),
+            true => Program::kestrel_job(&mut self.rng, self.scenario.short),
             false => Program::even_job(self.scenario.leaf_ms),
         }
     }
 
     fn schedule_job(&mut self, id: PeerId) {
-        let at = self.now + Duration::from_secs_f64(-(1.0 - self.rng.random::<f64>()).ln() / self.rate);
+        let rate = self.rate * ((self.now.as_secs_f64() + 0.5) / self.scenario.ramp_s).min(1.0);
+        let at = self.now + Duration::from_secs_f64(-(1.0 - self.rng.random::<f64>()).ln() / rate);
         if at.as_secs() < self.scenario.seconds {
             self.schedule(at, Event::Job(id));
         }
@@ -311,14 +355,24 @@ impl Cluster {
                 break;
             }
         }
+        // One turn's messages to a peer share a packet.
+        let (mut sent, mut reached) = (Vec::new(), BTreeSet::new());
+        for (to, message) in std::mem::take(&mut runtime.host.sent) {
+            let cost = match size_of(&message) {
+                0 => millis(self.scenario.packet_us / 1000.0) * u32::from(reached.insert(to)),
+                bytes => self.scenario.on_link(bytes) * u32::from(self.scenario.tunnel),
+            };
+            spend(&mut runtime.host, &message, cost);
+            sent.push((to, message, cost));
+        }
         let next = runtime.next_wake().into_iter().chain(runtime.host.next_end()).min();
         let next = next.map(|at| at.max(self.now)).filter(|at| peer.wakes_at.is_none_or(|set| *at < set));
         peer.wakes_at = next.or(peer.wakes_at);
-        let (index, Machine { sent, notes, used, .. }) = (peer.index, &mut runtime.host);
-        let (sent, notes) = (std::mem::take(sent), std::mem::take(notes));
+        let (index, Machine { notes, used, .. }) = (peer.index, &mut runtime.host);
+        let notes = std::mem::take(notes);
         std::mem::take(used).into_iter().for_each(|(client, it)| self.record.note_use(self.now, client, it));
         next.into_iter().for_each(|at| self.schedule(at, Event::Wake(id)));
-        sent.into_iter().for_each(|(to, message)| self.send(id, to, message));
+        sent.into_iter().for_each(|(to, message, cost)| self.send(id, to, message, cost));
         notes.into_iter().for_each(|note| self.take_note(id, index, note));
     }
 
@@ -340,18 +394,19 @@ impl Cluster {
         }
     }
 
-    fn send(&mut self, from: PeerId, to: PeerId, message: Message) {
+    fn send(&mut self, from: PeerId, to: PeerId, message: Message, cost: Duration) {
         let Some(receiver) = self.peers.get(&to) else {
             if !to.is_guest() {
                 self.doubt(from, to);
             }
             return;
         };
-        let (zone, mut in_until) = (receiver.index % ZONES, receiver.in_until);
+        let (zone, is_tunnel) = (receiver.index % ZONES, self.scenario.tunnel);
+        let mut in_until = if is_tunnel { receiver.out_until } else { receiver.in_until };
         let Some(sender) = self.peers.get_mut(&from) else { return };
         let mut at = self.now;
         if let bytes @ 1.. = size_of(&message) {
-            let on_link = Duration::from_secs_f64(bytes as f64 * 8e-6 / self.scenario.mbit);
+            let on_link = self.scenario.on_link(bytes);
             (sender.out_until, in_until) = (sender.out_until.max(at) + on_link, in_until.max(at) + on_link);
             at = sender.out_until.max(in_until);
         }
@@ -359,7 +414,9 @@ impl Cluster {
         let last = sender.channels.entry(to).or_default();
         *last = at.max(*last);
         let at = *last;
-        self.peers.entry(to).and_modify(|receiver| receiver.in_until = in_until);
-        self.schedule(at, Event::Deliver { from, to, message: Box::new(message) });
+        self.peers
+            .entry(to)
+            .and_modify(|it| *(if is_tunnel { &mut it.out_until } else { &mut it.in_until }) = in_until);
+        self.schedule(at, Event::Deliver { from, to, message: Box::new(message), cost });
     }
 }

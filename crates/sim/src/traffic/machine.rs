@@ -13,7 +13,15 @@ use rand::rngs::SmallRng;
 
 use super::program::Program;
 
-const FORK: Duration = Duration::from_millis(15);
+/// What a cold start takes, in seconds of a core.
+#[derive(Clone, Copy)]
+pub struct Costs {
+    pub import: f64,
+    pub fork: f64,
+    pub load: f64,
+    /// Of all the machine's work.
+    pub slowdown: f64,
+}
 
 struct Task {
     offer: Offer,
@@ -25,6 +33,7 @@ struct Task {
 struct Process {
     service: u8,
     is_ready: bool,
+    has_loaded: bool,
     offers: VecDeque<Offer>,
     task: Option<Task>,
 }
@@ -33,7 +42,10 @@ struct Process {
 enum Work {
     Import(u8),
     Fork(WorkerId),
+    Load(WorkerId),
     Task(WorkerId),
+    /// The pieces of large values.
+    Copy,
 }
 
 /// What has happened in a turn, for the record.
@@ -48,7 +60,9 @@ pub struct Machine {
     now: Duration,
     rng: SmallRng,
     cores: f64,
-    import: Duration,
+    /// Packets have the cores until then.
+    busy_until: Duration,
+    costs: Costs,
     /// Stands for every copy of a table, to spare memory.
     table: Bytes,
     processes: BTreeMap<WorkerId, Process>,
@@ -66,7 +80,7 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn new(me: PeerId, cores: u32, import: Duration, table: Bytes, rng: SmallRng) -> Self {
+    pub fn new(me: PeerId, cores: u32, costs: Costs, table: Bytes, rng: SmallRng) -> Self {
         let (now, processes, imports, work, used, said, exited, sent, unsent_bytes, notes) =
             Default::default();
         let cores = cores.into();
@@ -75,7 +89,8 @@ impl Machine {
             now,
             rng,
             cores,
-            import,
+            busy_until: now,
+            costs,
             table,
             processes,
             imports,
@@ -90,17 +105,33 @@ impl Machine {
     }
 
     fn speed(&self) -> f64 {
-        (self.cores / self.work.len() as f64).min(1.0)
+        (self.cores / self.work.len() as f64).min(1.0) / self.costs.slowdown
+    }
+
+    pub fn spend_on_packets(&mut self, time: Duration) {
+        self.busy_until = self.busy_until.max(self.now) + time.mul_f64(self.costs.slowdown / self.cores);
+    }
+
+    pub fn spend_on_pieces(&mut self, time: Duration) {
+        match self.work.iter_mut().find(|it| it.0 == Work::Copy) {
+            Some((_, left, _)) => *left = left.min(0.1) + time.as_secs_f64(),
+            None => self.work.push((Work::Copy, time.as_secs_f64(), None)),
+        }
     }
 
     /// When the next piece of work will end.
     pub fn next_end(&self) -> Option<Duration> {
         let least = self.work.iter().map(|it| it.1).min_by(f64::total_cmp)?;
-        Some(self.now + Duration::from_secs_f64(least / self.speed()) + Duration::from_nanos(1))
+        Some(
+            self.now.max(self.busy_until)
+                + Duration::from_secs_f64(least / self.speed())
+                + Duration::from_nanos(1),
+        )
     }
 
     pub fn advance(&mut self, now: Duration) {
-        let done = (now - std::mem::replace(&mut self.now, now)).as_secs_f64() * self.speed();
+        let since = std::mem::replace(&mut self.now, now).max(self.busy_until);
+        let done = now.saturating_sub(since).as_secs_f64() * self.speed();
         for (_, left, client) in &mut self.work {
             client.iter().for_each(|client| *self.used.entry(*client).or_default() += done.min(*left));
             *left -= done;
@@ -110,7 +141,7 @@ impl Machine {
                 Work::Import(service) => {
                     self.imports.insert(service, true);
                     let waiting = self.processes.iter().filter(|(_, it)| it.service == service);
-                    self.work.extend(waiting.map(|(id, _)| (Work::Fork(*id), FORK.as_secs_f64(), None)));
+                    self.work.extend(waiting.map(|(id, _)| (Work::Fork(*id), self.costs.fork, None)));
                 }
                 Work::Fork(id) => {
                     self.processes.entry(id).and_modify(|it| it.is_ready = true);
@@ -118,6 +149,11 @@ impl Machine {
                     self.start_next(id);
                 }
                 Work::Task(id) => self.launch_children(id),
+                Work::Load(id) => {
+                    self.said.push((id, FromWorker::Readiness(Readiness::Ready)));
+                    self.begin(id);
+                }
+                Work::Copy => {}
             }
         }
     }
@@ -129,8 +165,18 @@ impl Machine {
         let Some(offer) = process.offers.pop_front() else { return };
         let (call, depth) = (&offer.spec.call, offer.spec.depth);
         self.notes.push(Note::Began { client: call.options.tenant.client, depth });
-        let table = matches!(Program::of(call), Program::Leaf { .. }).then(|| call.args.refs.clone());
         process.task = Some(Task { offer, children: Vec::new(), is_blocked: false });
+        if std::mem::replace(&mut process.has_loaded, true) || self.costs.load == 0.0 {
+            return self.begin(id);
+        }
+        self.said.push((id, FromWorker::Readiness(Readiness::Importing)));
+        self.work.push((Work::Load(id), self.costs.load, None));
+    }
+
+    fn begin(&mut self, id: WorkerId) {
+        let Some(Task { offer, .. }) = self.task(id) else { return };
+        let call = &offer.spec.call;
+        let table = matches!(Program::of(call), Program::Leaf { .. }).then(|| call.args.refs.clone());
         match table.filter(|refs| !refs.is_empty()) {
             Some(table) => self.get(id, table),
             None => self.compute(id),
@@ -179,6 +225,9 @@ impl Machine {
             return;
         };
         self.work.retain(|it| it.0 != Work::Task(id));
+        if self.work.extract_if(.., |it| it.0 == Work::Load(id)).count() > 0 {
+            self.said.push((id, FromWorker::Readiness(Readiness::Ready)));
+        }
         self.said
             .push((id, FromWorker::Finished { ticket: offer.ticket, ending, spent: Default::default() }));
         self.release(id, children.iter().chain(&offer.spec.call.args.refs));
@@ -251,17 +300,17 @@ impl Host for Machine {
         self.notes.push(Note::Forked);
         self.processes.insert(id, Process { service, ..Process::default() });
         match self.imports.get(&service) {
-            Some(true) => self.work.push((Work::Fork(id), FORK.as_secs_f64(), None)),
+            Some(true) => self.work.push((Work::Fork(id), self.costs.fork, None)),
             Some(false) => {}
             None => {
                 self.imports.insert(service, false);
-                self.work.push((Work::Import(service), self.import.as_secs_f64(), None));
+                self.work.push((Work::Import(service), self.costs.import, None));
             }
         }
     }
 
     fn kill_worker(&mut self, id: WorkerId) {
-        self.work.retain(|it| it.0 != Work::Task(id) && it.0 != Work::Fork(id));
+        self.work.retain(|it| ![Work::Task(id), Work::Load(id), Work::Fork(id)].contains(&it.0));
         self.exited.extend(self.processes.remove(&id).map(|_| id));
     }
 

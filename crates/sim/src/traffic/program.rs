@@ -9,6 +9,9 @@ use rand::rngs::SmallRng;
 use super::millis;
 
 const PARENT_MS: f64 = 0.3;
+/// The times that stand for Kestrel's typical and short tasks.
+const TYPICAL: f64 = -1.0;
+const SHORT: f64 = -0.1;
 const LEAVES: [u32; 2] = [3, 4];
 
 #[derive(Clone, Copy)]
@@ -34,13 +37,16 @@ impl Program {
         Self::Root { legs: LEAVES[0], leaves: LEAVES[1], leaf_ms }
     }
 
-    pub fn kestrel_job(rng: &mut SmallRng) -> Self {
-        Self::Root { legs: (rng.random::<f64>().powf(-1.05) as u32).min(64), leaves: 2, leaf_ms: -1.0 }
+    pub fn kestrel_job(rng: &mut SmallRng, is_short: bool) -> Self {
+        let leaf_ms = if is_short { SHORT } else { TYPICAL };
+        Self::Root { legs: (rng.random::<f64>().powf(-1.05) as u32).min(64), leaves: 2, leaf_ms }
     }
 
     pub fn work(self, rng: &mut SmallRng) -> Duration {
         millis(match self {
-            Self::Leaf { ms: ..0.0 } => (0.7 * (1.0 - rng.random::<f64>()).powf(-0.6)).min(20.0) + 1.0,
+            Self::Leaf { ms: ms @ ..0.0 } => {
+                -ms * ((0.7 * (1.0 - rng.random::<f64>()).powf(-0.6)).min(20.0) + 1.0)
+            }
             Self::Leaf { ms } => ms,
             Self::Root { .. } | Self::Parent { .. } => PARENT_MS,
         })

@@ -21,6 +21,7 @@ pub struct Record {
     slots: f64,
     table_mb: usize,
     seconds: u64,
+    row_s: usize,
     pub(super) jobs: Vec<Job>,
     pub unfinished: usize,
     pub(super) forks: Vec<Duration>,
@@ -47,7 +48,8 @@ fn is_in(seconds: &Range<u64>, time: Duration) -> bool {
 impl Record {
     pub(super) fn new(scenario: &Scenario) -> Self {
         let slots = scenario.nodes as f64 * f64::from(scenario.slots);
-        Self { slots, table_mb: scenario.table_mb, seconds: scenario.seconds, ..Self::default() }
+        let Scenario { table_mb, seconds, row_s, .. } = *scenario;
+        Self { slots, table_mb, seconds, row_s: row_s.get(), ..Self::default() }
     }
 
     pub(super) fn note_task(&mut self, now: Duration, client: u64, node: usize, depth: u32) {
@@ -77,6 +79,11 @@ impl Record {
         let mut times: Vec<_> = jobs.map(|it| it.took.as_secs_f64() * 1e3).collect();
         times.sort_by(f64::total_cmp);
         times.get(((times.len() as f64 - 1.0) * quantile).ceil() as usize).copied().unwrap_or(f64::NAN)
+    }
+
+    /// The job p99 of the worst of these seconds.
+    pub fn worst_ms(&self, seconds: Range<u64>) -> f64 {
+        seconds.map(|it| self.job_ms(it..it + 1, 0.99)).fold(0.0, f64::max)
     }
 
     pub fn forks(&self, seconds: Range<u64>) -> usize {
@@ -128,8 +135,9 @@ impl Record {
 impl fmt::Display for Record {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "seconds  job p50     p99  forks  median reach  most messages  batch's share by second")?;
-        for start in (0..self.seconds).step_by(5) {
-            let (span, reaches) = (start..start + 5, self.reaches(start + 5));
+        for start in (0..self.seconds).step_by(self.row_s) {
+            let end = start + self.row_s as u64;
+            let (span, reaches) = (start..end, self.reaches(end));
             let [median, tail] = [0.5, 0.99].map(|it| self.job_ms(span.clone(), it));
             let reach = reaches.get(reaches.len() / 2).map_or(0, |it| it.0);
             let most = self.messages.iter().filter(|it| span.contains(&it.0.0)).map(|it| *it.1).max();
