@@ -57,9 +57,19 @@ pub fn start_node(
     let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
     let (listener, incoming) = Listener::bind(&address, credential).unwrap();
     join.push(address.clone());
-    let config = Config {
+    (Control::start(config_of(index, address, folder, credential, join), incoming).unwrap().0, listener)
+}
+
+pub fn config_of(
+    index: usize,
+    address: String,
+    folder: &Path,
+    credential: &Credential,
+    join: &[String],
+) -> Config {
+    Config {
         me: member(index, address, folder.join(index.to_string()).display().to_string()),
-        join: join.clone(),
+        join: join.into(),
         data_dir: folder.join(index.to_string()),
         found: index == 0,
         is_first_start: true,
@@ -70,8 +80,7 @@ pub fn start_node(
         retention: DEFAULT_RETENTION,
         store_limit_bytes: DEFAULT_STORE_LIMIT_BYTES,
         credential: credential.clone(),
-    };
-    (Control::start(config, incoming).unwrap().0, listener)
+    }
 }
 
 async fn beat(me: Arc<StandIn>, mut connection: Connection) -> std::io::Result<()> {
@@ -133,7 +142,10 @@ impl Crowd {
                 )
                 .await;
             let mut welcome = connection.recv().await;
-            while let Ok(Welcome::Queued(_)) = welcome {
+            while let Ok(Welcome::Queued(_) | Welcome::Copy(_)) = welcome {
+                if matches!(welcome, Ok(Welcome::Copy(_))) {
+                    connection.send(0u64).await.unwrap();
+                }
                 welcome = connection.recv().await;
             }
             match welcome {
@@ -258,4 +270,52 @@ async fn a_voter_whose_listener_is_late_evicts_a_silent_node_and_not_one_that_ma
     assert!(is_member("n1"));
     drop(release);
     until(&|| !is_member("n1")).await;
+}
+
+#[tokio::test]
+async fn joiners_in_a_crowd_copy_the_roster_from_members_and_go_on_without_those_that_are_silent() {
+    const FIRST: usize = 70;
+    const SIZE: usize = FIRST + 50;
+    let (credential, folder, mut join) = (node_credential(), tempfile::tempdir().unwrap(), Vec::new());
+    let (voter, _listener) = start_node(0, folder.path(), &credential, &mut join);
+    // A third of the nodes give this address, where nothing answers.
+    let silent = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (silent_at, copies) = (silent.local_addr().unwrap(), Arc::new(AtomicU64::new(0)));
+    let asked = copies.clone();
+    tokio::spawn(async move {
+        while let Ok((mut call, _)) = silent.accept().await {
+            let asked = asked.clone();
+            tokio::spawn(async move {
+                let bytes = tokio::io::copy(&mut call, &mut tokio::io::sink()).await;
+                // A knock sends nothing.
+                asked.fetch_add(bytes.is_ok_and(|it| it > 0).into(), Relaxed);
+            });
+        }
+    });
+    let start = |index: usize| {
+        let (listener, incoming) = Listener::bind("127.0.0.1:0", &credential).unwrap();
+        let address = if index.is_multiple_of(3) { silent_at } else { listener.local_addr() };
+        let mut config = config_of(index, address.to_string(), folder.path(), &credential, &join);
+        config.me.never_votes = true;
+        (Control::start(config, incoming).unwrap().0, listener)
+    };
+    let names = |node: &Control| Vec::from_iter(node.life.roster.borrow().live().map(|it| it.member.clone()));
+    let until = async |holds: &dyn Fn() -> bool| {
+        let began = Instant::now();
+        while !holds() {
+            assert!(began.elapsed() < Duration::from_secs(60));
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let mut nodes = Vec::from_iter((1..FIRST).map(start));
+    until(&|| nodes.iter().all(|(node, _)| node.has_lease())).await;
+
+    // The rest pile up while the leader's listener is held.
+    let (release, released) = std::sync::mpsc::channel::<()>();
+    voter.life.listener.spawn(async move { released.recv() });
+    nodes.extend((FIRST..SIZE).map(start));
+    drop(release);
+    until(&|| names(&voter).len() == SIZE && nodes.iter().all(|(node, _)| names(node) == names(&voter)))
+        .await;
+    assert!(copies.load(Relaxed) > 0);
 }

@@ -16,6 +16,8 @@ mod replica;
 mod roster;
 mod serve;
 mod store;
+#[cfg(test)]
+mod storm;
 mod wire;
 mod witness;
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hopstep_net::{Cluster, Descent};
+use hopstep_net::{Cluster, Descent, Stage};
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::{Guest, PeerId, Silence};
 use parking_lot::Mutex;
@@ -343,7 +343,19 @@ impl Life {
 
     /// A refusal of the credential or the version has the kind `PermissionDenied`.
     pub async fn dial(self: &Arc<Self>, address: &str, purpose: Purpose) -> io::Result<Connection> {
-        let mut connection = if address == self.config.me.address {
+        let mut connection = self.connect(address, &purpose, |_| true).await?;
+        connection.send(Hello { cluster: self.cluster(), purpose }).await?;
+        Ok(connection)
+    }
+
+    /// As `dial`, but it sends no `Hello`. A call that can wait gives up unless it `stays`.
+    pub async fn connect(
+        self: &Arc<Self>,
+        address: &str,
+        purpose: &Purpose,
+        stays: impl FnMut(Stage) -> bool,
+    ) -> io::Result<Connection> {
+        Ok(if address == self.config.me.address {
             let (near, far) = Connection::pair();
             serve::spawn(self, far);
             near
@@ -352,7 +364,7 @@ impl Life {
             let can_wait =
                 matches!(purpose, Purpose::Join(_) | Purpose::News(..)) && self.supervisor.store().is_none();
             let stream = match can_wait {
-                true => hopstep_net::dial_patiently(address, &self.config.credential).await,
+                true => hopstep_net::dial_patiently(address, &self.config.credential, stays).await,
                 false => hopstep_net::dial(address, &self.config.credential).await,
             };
             let stream = stream.map_err(|why| match why {
@@ -361,9 +373,7 @@ impl Life {
                 _ => io::Error::other(why),
             })?;
             Connection::Remote(stream.into())
-        };
-        connection.send(Hello { cluster: self.cluster(), purpose }).await?;
-        Ok(connection)
+        })
     }
 
     pub async fn dial_replica(

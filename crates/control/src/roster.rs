@@ -77,10 +77,28 @@ pub struct Roster {
     recent: VecDeque<(u64, Arc<str>)>,
     /// Every beat and push asks for it.
     #[serde(skip)]
-    live_count: OnceLock<usize>,
+    size: OnceLock<Size>,
     /// Every batch of saved jobs asks for it.
     #[serde(skip)]
     live_peers: OnceLock<Arc<HashSet<PeerId>>>,
+}
+
+/// Of the nodes that are up.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Size {
+    nodes: usize,
+    slots: u64,
+}
+
+impl Size {
+    /// With a `sign` of -1, it takes the member out.
+    fn with(self, member: &Member, sign: i8) -> Self {
+        let sign = sign * i8::from(member.up);
+        Self {
+            nodes: self.nodes.wrapping_add_signed(sign.into()),
+            slots: self.slots.wrapping_add_signed(i64::from(sign) * i64::from(member.slots)),
+        }
+    }
 }
 
 impl Roster {
@@ -131,7 +149,11 @@ impl Roster {
     }
 
     pub fn live_count(&self) -> usize {
-        *self.live_count.get_or_init(|| self.live().count())
+        self.size().nodes
+    }
+
+    fn size(&self) -> Size {
+        *self.size.get_or_init(|| self.live().fold(Size::default(), |size, it| size.with(&it.member, 1)))
     }
 
     /// The nodes that are to get no work that another could do: in a large cluster, the voters and those about to be.
@@ -140,7 +162,7 @@ impl Roster {
             self.raft_membership.nodes().filter_map(|(_, raft_node)| self.living(&raft_node.name)).collect();
         let slots = |record: &Record| u64::from(record.member.slots);
         let cost = replicas.iter().copied().map(slots).sum::<u64>() * SLOTS_FOR_ONE_DEDICATED;
-        let can_afford = self.live_count() >= DEDICATED_FROM_NODES && cost <= self.live().map(slots).sum();
+        let can_afford = self.live_count() >= DEDICATED_FROM_NODES && cost <= self.size().slots;
         replicas.iter().filter(|_| can_afford).map(|record| record.member.peer).collect()
     }
 
@@ -273,7 +295,7 @@ impl Roster {
         }
         self.recent.push_back((index, name.into()));
         self.version = index;
-        self.live_count.take();
+        self.size.take();
         self.live_peers.take();
     }
 
@@ -310,10 +332,12 @@ impl Roster {
 
     /// Takes in a newer `since`, and returns the lives that began or ended, in order, and the names that it forgot.
     pub fn merge(&mut self, mut news: Self) -> (Vec<Member>, Vec<Arc<str>>) {
-        let (mut changes, mut forgotten) = (Vec::new(), Vec::new());
+        // Each node takes in news several times a second while many join, so it looks only at what has changed.
+        let (mut changes, mut forgotten, mut size) = (Vec::new(), Vec::new(), self.size());
         if self.version < news.forgotten_to {
             for (name, record) in self.records.extract_if(.., |name, _| !news.records.contains_key(name)) {
                 changes.extend(record.member.up.then(|| Member { up: false, ..record.member.clone() }));
+                size = size.with(&record.member, -1);
                 forgotten.push(name);
             }
         }
@@ -325,7 +349,6 @@ impl Roster {
         self.add_cancels(news.cancels_since(self.version));
         *self = Self {
             cancels: std::mem::take(&mut self.cancels),
-            live_count: OnceLock::new(),
             live_peers: OnceLock::new(),
             lapses: std::mem::take(&mut self.lapses),
             ..news
@@ -333,7 +356,9 @@ impl Roster {
 
         for record in records {
             let member = record.member.clone();
-            match self.insert(record).as_ref().map(|record| &record.member) {
+            let before = self.insert(record);
+            size = before.iter().fold(size.with(&member, 1), |size, it| size.with(&it.member, -1));
+            match before.as_ref().map(|record| &record.member) {
                 Some(before) if *before == member => continue,
                 Some(before) if before.up && before.peer != member.peer => {
                     changes.push(Member { up: false, ..before.clone() });
@@ -342,6 +367,7 @@ impl Roster {
             }
             changes.push(member);
         }
+        self.size = size.into();
         if has_forgotten {
             forgotten.extend(self.forget(self.forgotten_to));
         }
@@ -415,6 +441,7 @@ mod tests {
         roster.change(&(11..=800).map(PeerId).collect::<Vec<_>>(), 801, |it| it.member.up = false);
         copy.merge(roster.since(copy.version));
         assert_eq!((roster.live_count(), copy.live_count(), copy.dedicated()), (10, 10, vec![]));
+        assert_eq!(copy.size(), roster.size());
     }
 
     #[test]

@@ -23,6 +23,8 @@ use crate::{BackupPiece, BackupPlace, Wait};
 /// Larger messages are encoded and decoded off the control thread, which must keep answering heartbeats.
 const INLINE_BYTES: u64 = 1 << 20;
 const PROGRESS_EVERY: Duration = Duration::from_secs(1);
+/// A joiner spends this long at most on a `Welcome::Copy`.
+pub const COPY_WITHIN: Duration = Duration::from_secs(1);
 
 /// The first message of a connection.
 #[derive(Serialize, Deserialize)]
@@ -99,6 +101,7 @@ pub enum Service {
 pub enum Welcome {
     Joined {
         floor: Box<Floor>,
+        /// Since the version that answered any `Copy`.
         roster: Box<Roster>,
     },
     AskAt(String),
@@ -116,6 +119,16 @@ pub enum Welcome {
     Queued(Duration),
     /// It must answer each of these for this long. Another `Welcome` follows each answer.
     Quarantined(Duration),
+    /// It answers with the version of the roster that it got there, or 0. Another `Welcome` follows.
+    Copy(Original),
+}
+
+/// A member from which to copy the roster.
+#[derive(Serialize, Deserialize)]
+pub struct Original {
+    pub address: String,
+    pub cluster: ClusterId,
+    pub group: GroupId,
 }
 
 /// How far the group is known to have got. A node takes no part in Raft until it has one.
@@ -330,6 +343,24 @@ impl Connection {
         match self {
             Self::Remote(stream) => stream.writer.send(&frame).await,
             Self::Local(out, _) => out.send(frame.into()).await.map_err(|_| io::ErrorKind::BrokenPipe.into()),
+        }
+    }
+
+    /// The same for several, in one write.
+    pub async fn send_all<T: Serialize + Send + Sync + 'static>(
+        &mut self,
+        messages: Vec<T>,
+    ) -> io::Result<()> {
+        let mut frames = Vec::new();
+        for message in messages {
+            match self {
+                Self::Remote(_) => frames.push(encode(message).await?),
+                Self::Local(..) => self.send(message).await?,
+            }
+        }
+        match self {
+            Self::Remote(stream) => stream.writer.send_all(&frames).await,
+            Self::Local(..) => Ok(()),
         }
     }
 

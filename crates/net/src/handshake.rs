@@ -12,22 +12,18 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::sync::Mutex;
-use tokio_rustls::{LazyConfigAcceptor, TlsConnector, TlsStream};
+use tokio::time::timeout;
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsConnector, TlsStream};
 
 use crate::credential::{Credential, Holder, SERVER_NAME};
 use crate::error::Error;
 use crate::frame::{self, MAX_FRAME_BYTES, malformed};
-use crate::tcp;
+use crate::{line, tcp};
 
 pub(crate) const HANDSHAKE_WITHIN: Duration = Duration::from_secs(10);
 /// A stream's caller may have another address to try. Giving up at this stage wastes nothing of the far
 /// side's, while giving up on a handshake makes a crowd larger.
 const REACH_WITHIN: Duration = Duration::from_millis(2500);
-/// Offered as a TLS protocol by a caller that can wait, so the listener knows that before it has done any work.
-const CAN_WAIT: &[u8] = b"hopstep-can-wait";
-/// Such a caller is then turned away, as it would give up in the middle of its handshake.
-const LONGEST_WAIT: Duration = Duration::from_secs(5);
 const MAX_HELLO_BYTES: usize = 1024;
 /// By itself, rustls asks the kernel for only 4 KiB at a time.
 const READ_BYTES: usize = 32 << 10;
@@ -89,19 +85,54 @@ pub(crate) async fn connect<W: DeserializeOwned>(
     credential: Credential,
     hello: Hello,
 ) -> Result<(Socket, W), Error> {
+    let attempt = async { greet(reach(&address, &credential, hello).await?, hello).await };
+    let outcome = timeout(HANDSHAKE_WITHIN, attempt).await.unwrap_or_else(|late| Err(late.into()));
+    explain(outcome, address, &credential)
+}
+
+/// Opens a stream after all other callers. While it has to wait, it asks now and then whether it `stays`.
+pub(crate) async fn connect_patiently(
+    address: &str,
+    credential: &Credential,
+    stays: impl FnMut(line::Stage) -> bool,
+) -> Result<Socket, Error> {
     let attempt = async {
-        let name = ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?;
-        let reach_within = if hello.is_stream() { REACH_WITHIN } else { HANDSHAKE_WITHIN };
-        let reached = tokio::time::timeout(reach_within, tcp::connect(&address)).await;
-        let tcp = buffered(reached.map_err(|_| io::ErrorKind::HostUnreachable)??)?;
-        let offers = Vec::from_iter(matches!(hello, Hello::PatientStream).then(|| CAN_WAIT.to_vec()));
-        let connector = TlsConnector::from(credential.client.clone());
-        let mut socket = connector.with_alpn(offers).connect(name, tcp).await?.into();
-        write(&mut socket, &(wire::VERSION, hello)).await?;
-        let answer = postcard::from_bytes(&read(&mut socket, MAX_FRAME_BYTES).await?).map_err(malformed)?;
-        io::Result::Ok((socket, answer))
+        let mut tls = reach(address, credential, Hello::PatientStream).await?;
+        if let Some(tcp) = tls.get_mut() {
+            line::await_turn(tcp, stays).await?;
+        }
+        timeout(HANDSHAKE_WITHIN, greet(tls, Hello::PatientStream)).await?
     };
-    match tokio::time::timeout(HANDSHAKE_WITHIN, attempt).await.unwrap_or_else(|late| Err(late.into())) {
+    explain(attempt.await, address.into(), credential).map(|(socket, ())| socket)
+}
+
+type Opening = tokio_rustls::Connect<BufReader<TcpStream>>;
+type Greeted<W> = io::Result<(Socket, Result<W, Refusal>)>;
+
+/// Ends once TLS's first message is sent.
+async fn reach(address: &str, credential: &Credential, hello: Hello) -> io::Result<Opening> {
+    let name = ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?;
+    let reach_within = if hello.is_stream() { REACH_WITHIN } else { HANDSHAKE_WITHIN };
+    let reached = timeout(reach_within, tcp::connect(address)).await;
+    let tcp = buffered(reached.map_err(|_| io::ErrorKind::HostUnreachable)??)?;
+    let offers = Vec::from_iter(matches!(hello, Hello::PatientStream).then(|| line::CAN_WAIT.to_vec()));
+    let (connector, mut first) = (TlsConnector::from(credential.client.clone()), Vec::new());
+    let mut tls = connector.with_alpn(offers).connect_with(name, tcp, |tls| drop(tls.write_tls(&mut first)));
+    if let Some(tcp) = tls.get_mut() {
+        tcp.write_all(&first).await?;
+    }
+    Ok(tls)
+}
+
+async fn greet<W: DeserializeOwned>(tls: Opening, hello: Hello) -> Greeted<W> {
+    let mut socket = tls.await?.into();
+    write(&mut socket, &(wire::VERSION, hello)).await?;
+    let answer = postcard::from_bytes(&read(&mut socket, MAX_FRAME_BYTES).await?).map_err(malformed)?;
+    Ok((socket, answer))
+}
+
+fn explain<W>(outcome: Greeted<W>, address: String, credential: &Credential) -> Result<(Socket, W), Error> {
+    match outcome {
         Ok((socket, Ok(welcome))) => Ok((socket, welcome)),
         Ok((_, Err(Refusal::Because(why)))) => Err(Error::Refused { address, why }),
         Ok((_, Err(Refusal::Revoked))) => Err(Error::Revoked(credential.identity().user.clone())),
@@ -121,19 +152,19 @@ pub(crate) struct Accepted {
     pub hello: Hello,
 }
 
-/// Callers that can wait take turns in `line`, and between two of them all other tasks of the thread run.
-pub(crate) async fn accept(
-    tcp: TcpStream,
-    credential: &Credential,
-    line: &Mutex<()>,
-) -> io::Result<Accepted> {
-    let start = LazyConfigAcceptor::new(Acceptor::default(), buffered(tcp)?).await?;
-    if start.client_hello().alpn().is_some_and(|mut offers| offers.any(|it| it == CAN_WAIT)) {
-        let turn = tokio::time::timeout(LONGEST_WAIT, line.lock()).await;
-        let _turn = turn.map_err(|_| io::ErrorKind::ConnectionReset)?;
-        tokio::task::yield_now().await;
-    }
-    let mut socket: Socket = start.into_stream(credential.server.clone()).await?.into();
+/// A connection whose first message of TLS has been read, which costs little.
+pub(crate) type Caller = StartHandshake<BufReader<TcpStream>>;
+
+pub(crate) async fn hear(tcp: TcpStream) -> io::Result<Caller> {
+    LazyConfigAcceptor::new(Acceptor::default(), buffered(tcp)?).await
+}
+
+pub(crate) fn can_wait(caller: &Caller) -> bool {
+    caller.client_hello().alpn().is_some_and(|mut offers| offers.any(|it| it == line::CAN_WAIT))
+}
+
+pub(crate) async fn accept(caller: Caller, credential: &Credential) -> io::Result<Accepted> {
+    let mut socket: Socket = caller.into_stream(credential.server.clone()).await?.into();
     let certificate = socket.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let holder =
         certificate.and_then(|it| Holder::of(it)).ok_or_else(|| malformed("a certificate names no user"))?;
@@ -201,32 +232,6 @@ mod tests {
         let socket =
             TlsConnector::from(guest.client.clone()).connect(SERVER_NAME.try_into().unwrap(), tcp).await;
         (Net::node(NODE, listener), socket.unwrap().into(), guest)
-    }
-
-    #[tokio::test]
-    async fn a_caller_passes_a_crowd_that_can_wait() {
-        const CROWD: usize = 100;
-        let identity = Identity { user: "node".into(), role: Role::Node };
-        let credential = Authority::create().unwrap().issue(&identity).unwrap();
-        let door = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (line, mut served) = (std::sync::Arc::<Mutex<()>>::default(), tokio::task::JoinSet::new());
-        let mut sockets = Vec::new();
-        for hello in [Hello::PatientStream; CROWD].into_iter().chain([Hello::Stream]) {
-            let address = door.local_addr().unwrap().to_string();
-            tokio::spawn(connect::<()>(address, credential.clone(), hello));
-            let (tcp, _) = door.accept().await.unwrap();
-            tcp.readable().await.unwrap();
-            sockets.push(tcp);
-        }
-        for tcp in sockets {
-            let (line, credential) = (line.clone(), credential.clone());
-            served.spawn(async move { accept(tcp, &credential, &line).await.unwrap().hello });
-        }
-        let mut ahead = 0;
-        while let Hello::PatientStream = served.join_next().await.unwrap().unwrap() {
-            ahead += 1;
-        }
-        assert!(ahead < CROWD / 10, "{ahead}");
     }
 
     #[tokio::test]

@@ -10,23 +10,24 @@ use crate::credential::Credential;
 use crate::error::Error;
 use crate::frame;
 use crate::handshake::{self, Hello, Socket};
+use crate::line::Stage;
 
 const READ_BYTES: usize = 1024;
 
 /// Opens a raw stream to a node. It gives up after 2.5 s on a port that is silent, and with `TimedOut` after 10 s
 /// on a node that is slow.
 pub async fn dial(address: &str, credential: &Credential) -> Result<Stream, Error> {
-    open(address, credential, Hello::Stream).await
-}
-
-/// The same, but that node serves all other callers first.
-pub async fn dial_patiently(address: &str, credential: &Credential) -> Result<Stream, Error> {
-    open(address, credential, Hello::PatientStream).await
-}
-
-async fn open(address: &str, credential: &Credential, hello: Hello) -> Result<Stream, Error> {
-    let (socket, ()) = handshake::connect(address.to_owned(), credential.clone(), hello).await?;
+    let (socket, ()) = handshake::connect(address.to_owned(), credential.clone(), Hello::Stream).await?;
     Ok(Stream::new(socket))
+}
+
+/// The same, but that node serves all other callers first. At each stage, this gives up unless it `stays`.
+pub async fn dial_patiently(
+    address: &str,
+    credential: &Credential,
+    stays: impl FnMut(Stage) -> bool,
+) -> Result<Stream, Error> {
+    handshake::connect_patiently(address, credential, stays).await.map(Stream::new)
 }
 
 /// Frames of up to `limits::MAX_CONTROL_BYTES` each way, between two nodes.
@@ -88,6 +89,17 @@ impl StreamWriter {
     pub async fn send(&mut self, frame: &[u8]) -> io::Result<()> {
         let length = (frame::checked_length(frame.len(), MAX_CONTROL_BYTES)? as u32).to_le_bytes();
         self.0.write_all_buf(&mut Buf::chain(&length[..], frame)).await?;
+        self.0.flush().await
+    }
+
+    /// The same for several, which then share their packets.
+    pub async fn send_all(&mut self, frames: &[Vec<u8>]) -> io::Result<()> {
+        let mut bytes = Vec::with_capacity(frames.iter().map(|it| size_of::<u32>() + it.len()).sum());
+        for frame in frames {
+            bytes.extend((frame::checked_length(frame.len(), MAX_CONTROL_BYTES)? as u32).to_le_bytes());
+            bytes.extend(frame);
+        }
+        self.0.write_all(&bytes).await?;
         self.0.flush().await
     }
 }

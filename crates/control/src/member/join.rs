@@ -5,16 +5,21 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hopstep_net::Stage;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
+use tokio::sync::{MutexGuard, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, interval_at, sleep, timeout};
 
 use crate::life::Life;
 use crate::replica::{Source, Supervisor};
+use crate::roster::Roster;
 use crate::serve::HOLD_JOIN_FOR;
 use crate::store::Seal;
-use crate::wire::{Backoff, Connection, Joiner, Purpose, Welcome, within};
+use crate::wire::{
+    Backoff, COPY_WITHIN, Connection, Hello, Joiner, News, Original, Purpose, Welcome, within,
+};
 use crate::{Error, STORE};
 
 /// This many addresses of each list are asked again and again. The others take turns, as many at a time.
@@ -22,6 +27,8 @@ const FIRST_ADDRESSES: usize = 8;
 const OTHERS_EVERY: Duration = Duration::from_secs(1);
 /// Contact `n` is first tried after `n` squared times this. An earlier one has mostly answered by then.
 const STAGGER: Duration = Duration::from_millis(100);
+/// And up to `n` times this later, while another's handshake is under way. That node may have a crowd to take in.
+const STAGGER_IN_HANDSHAKE: Duration = Duration::from_secs(1);
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 /// A refusal is final once it has lasted this long. A killed rival has fallen silent by then.
 const REFUSED_FOR: Duration = Duration::from_millis(2500);
@@ -37,8 +44,21 @@ const SHED_PAUSES: [Duration; 3] = [Duration::from_secs(1), Duration::from_secs(
 struct Turns {
     /// When several contacts lead to one leader, it is asked once at a time.
     by_address: Mutex<HashMap<String, Arc<tokio::sync::Mutex<Sheds>>>>,
-    /// Held while a leader keeps this node waiting. No other contact is called meanwhile.
+    /// Held while a listener or a leader keeps this node waiting. No other contact is called meanwhile.
     waiting: tokio::sync::Mutex<()>,
+    /// Each handshake that is under way has a receiver.
+    handshakes: watch::Sender<()>,
+}
+
+/// One contact's hold on `Turns::waiting`.
+struct Wait<'t>(&'t Turns, Option<MutexGuard<'t, ()>>);
+
+impl Wait<'_> {
+    /// False if this node waits elsewhere.
+    fn begin(&mut self) -> bool {
+        self.1 = self.1.take().or_else(|| self.0.waiting.try_lock().ok());
+        self.1.is_some()
+    }
 }
 
 /// How many handshakes in a row an address has shed.
@@ -71,14 +91,15 @@ pub async fn join(life: &Arc<Life>, has_store: bool) -> Result<Connection, Error
     }
     let mut named = contacts.iter().filter(|address| is_named(life, address)).count();
     let (mut tries, turns) = (JoinSet::new(), Arc::new(Turns::default()));
-    let start = |tries: &mut JoinSet<_>, address: String, after, until_silent| {
+    let start = |tries: &mut JoinSet<_>, address: String, place: u32, until_silent| {
         let (life, turns) = (life.clone(), turns.clone());
         tries.spawn(async move {
-            sleep(after).await;
+            sleep(if until_silent { Duration::ZERO } else { STAGGER * place * place }).await;
+            let _ = timeout(STAGGER_IN_HANDSHAKE * place, turns.handshakes.closed()).await;
             (keep_asking(&life, &address, &turns, until_silent).await, address)
         });
     };
-    (0..).zip(contacts.clone()).for_each(|(place, at)| start(&mut tries, at, STAGGER * place * place, false));
+    (0..).zip(contacts.clone()).for_each(|(place, at)| start(&mut tries, at, place, false));
     let (mut others, mut asking) = (Vec::new(), HashSet::new());
     let mut rounds = interval_at(Instant::now() + OTHERS_EVERY, OTHERS_EVERY);
     loop {
@@ -92,7 +113,7 @@ pub async fn join(life: &Arc<Life>, has_store: bool) -> Result<Connection, Error
                 }
                 while asking.len() < FIRST_ADDRESSES && let Some(address) = others.pop() {
                     if asking.insert(address.clone()) {
-                        start(&mut tries, address, Duration::ZERO, true);
+                        start(&mut tries, address, asking.len() as u32, true);
                     }
                 }
                 continue;
@@ -195,7 +216,8 @@ async fn keep_asking(
 }
 
 async fn ask(life: &Arc<Life>, contact: &String, turns: &Turns) -> io::Result<(Welcome, Connection)> {
-    let ask_at = async |address: &str| {
+    let mut wait = Wait(turns, None);
+    let mut ask_at = async |address: &str| {
         let turn = turns.by_address.lock().entry(address.to_owned()).or_default().clone();
         let mut sheds = timeout(ANSWER_WITHIN, turn.lock()).await?;
         let disk = life.supervisor.disk()?;
@@ -206,13 +228,22 @@ async fn ask(life: &Arc<Life>, contact: &String, turns: &Turns) -> io::Result<(W
             may_follow: life.supervisor.floor().is_none(),
             is_directed: is_named(life, contact) || disk.is_some_and(|disk| disk.seal == Seal::Copied),
         };
-        let (began, connection) = (Instant::now(), life.dial(address, Purpose::Join(joiner.into())).await);
+        let (began, purpose) = (Instant::now(), Purpose::Join(joiner.into()));
+        let (mut handshake, wait) = (None, &mut wait);
+        let stays = |stage| {
+            handshake.get_or_insert_with(|| turns.handshakes.subscribe());
+            stage == Stage::Connected || wait.begin()
+        };
+        let connection = life.connect(address, &purpose, stays).await;
+        drop(handshake);
         let failure = connection.as_ref().err().map(io::Error::kind);
         // It keeps the turn meanwhile, or each of the other contacts would send it back here.
         if let Some(pause) = sheds.pause_after(began.elapsed(), failure) {
             sleep(pause.mul_f64(rand::random())).await;
         }
-        await_welcome(connection?, turns).await
+        let mut connection = connection?;
+        connection.send(Hello { cluster: life.cluster(), purpose }).await?;
+        io::Result::Ok((await_welcome(life, &mut connection, wait).await?, connection))
     };
     match ask_at(contact).await? {
         (Welcome::AskAt(leader), _) => ask_at(&leader).await,
@@ -220,13 +251,17 @@ async fn ask(life: &Arc<Life>, contact: &String, turns: &Turns) -> io::Result<(W
     }
 }
 
-async fn await_welcome(mut connection: Connection, turns: &Turns) -> io::Result<(Welcome, Connection)> {
-    let (mut next_within, mut waiting) = (HOLD_JOIN_FOR, None);
+async fn await_welcome(
+    life: &Arc<Life>,
+    connection: &mut Connection,
+    wait: &mut Wait<'_>,
+) -> io::Result<Welcome> {
+    let (mut next_within, mut has_explained, mut copy) = (HOLD_JOIN_FOR, false, None::<Box<Roster>>);
     loop {
         next_within = match within(next_within + ANSWER_WITHIN, connection.recv()).await? {
             Welcome::Queued(pause) => pause.max(HOLD_JOIN_FOR),
             Welcome::Quarantined(length) => {
-                if waiting.is_none() {
+                if !std::mem::replace(&mut has_explained, true) {
                     tracing::warn!(
                         "this node has kept falling silent, so it joins once its link has been steady for {length:?}"
                     );
@@ -234,9 +269,27 @@ async fn await_welcome(mut connection: Connection, turns: &Turns) -> io::Result<
                 connection.send(()).await?;
                 HOLD_JOIN_FOR
             }
-            welcome => return Ok((welcome, connection)),
+            Welcome::Copy(original) => {
+                copy = within(COPY_WITHIN, copy_roster(life, original)).await.ok();
+                connection.send(copy.as_ref().map_or(0, |it| it.version)).await?;
+                HOLD_JOIN_FOR
+            }
+            Welcome::Joined { floor, roster: news } if let Some(mut roster) = copy.take() => {
+                roster.merge(*news);
+                return Ok(Welcome::Joined { floor, roster });
+            }
+            welcome => return Ok(welcome),
         };
-        waiting = waiting.or_else(|| turns.waiting.try_lock().ok());
+        wait.begin();
+    }
+}
+
+async fn copy_roster(life: &Arc<Life>, original: Original) -> io::Result<Box<Roster>> {
+    let purpose = Purpose::News(original.group, 0);
+    let mut connection = life.connect(&original.address, &purpose, |_| true).await?;
+    match connection.call(Hello { cluster: Some(original.cluster), purpose }).await? {
+        News::Since(roster) => Ok(roster),
+        News::Moved(..) | News::OtherGroup(_) | News::OtherCluster => Err(io::ErrorKind::NotFound.into()),
     }
 }
 

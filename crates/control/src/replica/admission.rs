@@ -77,13 +77,16 @@ impl Replica {
         {
             return Ok(Welcome::NotYet(format!("this node cannot join yet: {why}")));
         }
+        let mut copied = 0;
         // A majority may depend on a replica.
         if self.raft_membership().get_node(&raft_id_of(&member.name)).is_none() {
             let latest = || self.store.machine.roster().record(&member.name).map(|it| it.member.peer);
             let before = latest();
             let waiting = async {
                 self.quarantine(&member, connection).await?;
-                self.joiners.wait(connection, || self.is_swamped()).await
+                let place = self.joiners.wait(connection, || self.is_swamped()).await?;
+                copied = self.offer_copy(connection).await?;
+                io::Result::Ok(place)
             };
             let mut leaders = self.leader.subscribe();
             *place = tokio::select! {
@@ -111,7 +114,7 @@ impl Replica {
         if roster.is_closed() {
             return Err(io::Error::other("the interim group has ended"));
         }
-        Ok(taken(&roster).unwrap_or_else(|| Welcome::Joined { floor, roster: roster.since(0).into() }))
+        Ok(taken(&roster).unwrap_or_else(|| Welcome::Joined { floor, roster: roster.since(copied).into() }))
     }
 
     /// It takes a new entry, as the asker may have acknowledged one that is not yet committed.

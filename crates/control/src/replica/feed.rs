@@ -16,7 +16,7 @@ const PUSH_SPACING: Duration = Duration::from_millis(1);
 
 impl Replica {
     /// The leader pushes changes. The others send them only to a node whose beat shows it to be behind, as does
-    /// a leader that is swamped.
+    /// a leader that is swamped or has a crowd of joiners.
     pub(super) async fn feed(&self, name: &str, peer: PeerId, mut connection: Connection) -> io::Result<()> {
         let listening = self.supervisor.detector.listen(peer);
         let (mut rosters, mut leaders) = (self.store.machine.watch_roster(), self.leader.subscribe());
@@ -24,6 +24,8 @@ impl Replica {
         let (mut sent, mut push_at, mut heard_at) = (None, Instant::now(), Instant::now());
         loop {
             let leads = leaders.borrow().is_some_and(|vote| vote.leader_id.node_id == self.life.raft_node);
+            let pushes =
+                leads && sent.is_some() && !self.joiners.is_full() && !self.supervisor.detector.is_swamped();
             let push_due = async {
                 if Instant::now() < push_at {
                     sleep_until(push_at).await;
@@ -47,7 +49,7 @@ impl Replica {
                     pulses.extend(leaders.borrow_and_update().map(Pulse::Leader));
                     None
                 }
-                () = push_due, if leads && sent.is_some() && !self.supervisor.detector.is_swamped() => None,
+                () = push_due, if pushes => None,
                 () = sleep_until(heard_at + GRACE) => return Err(io::ErrorKind::TimedOut.into()),
             };
             // News goes before the ack, so that a lease is never counted among voters who have been replaced.
@@ -57,9 +59,8 @@ impl Replica {
                 sent = Some(roster.version);
                 push_at = Instant::now() + PUSH_SPACING * roster.live_count() as u32;
             }
-            for pulse in pulses.into_iter().chain(ack) {
-                within(GRACE, connection.send(pulse)).await?;
-            }
+            pulses.extend(ack);
+            within(GRACE, connection.send_all(pulses)).await?;
         }
     }
 }

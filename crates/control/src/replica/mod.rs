@@ -5,6 +5,7 @@ mod backups;
 mod chunks;
 mod clock;
 mod compaction;
+mod copying;
 mod detector;
 mod election;
 mod eviction;

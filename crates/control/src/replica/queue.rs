@@ -32,6 +32,10 @@ impl Default for Queue {
 }
 
 impl Queue {
+    pub fn is_full(&self) -> bool {
+        self.places.available_permits() == 0
+    }
+
     /// First come, first served. It fails if the joiner hangs up.
     pub async fn wait(
         &self,
