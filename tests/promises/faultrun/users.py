@@ -44,6 +44,7 @@ class Users:
         self.names: dict[str, str] = {}
         """Of the nodes, by address."""
         self.bench: subprocess.Popen | None = None
+        self.bench_begun = 0.0
 
     def arrive(self, engineers: int, neighbours: int = 0) -> None:
         status = json.loads(run_hopstep("status", "--json", cluster=self.cluster).stdout)
@@ -75,6 +76,7 @@ class Users:
             self._end_bench()
             (self.folder / "bench.log").unlink(missing_ok=True)
             command = [*HOPSTEP, "bench", *load.split(), *BENCH.split()]
+            self.bench_begun = time.time()
             self.bench = self._run(OFFICE, command, "bench.log")
 
     def finish(self) -> None:
@@ -132,5 +134,5 @@ class Users:
             lines = [line for line in output.splitlines() if line.startswith("{")]
             report = json.loads(lines[-1]) if lines else {"problems": [output[-2000:]]}
             kept = {key: report.get(key) for key in ("checks", "problems")}
-            record.write(self.folder, "bench", **kept)
+            record.write(self.folder, "bench", begun=self.bench_begun, **kept)
             self.bench = None

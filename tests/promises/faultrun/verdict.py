@@ -381,7 +381,7 @@ def errors_are_explicit_and_have_a_cause(history):
         if not fine:
             yield call
     for call in history.calls:
-        if call.op == "submit" and call.error and not _met_no_cluster(history, call):
+        if call.op in ("init", "submit") and call.error and not _met_no_cluster(history, call):
             yield call
     for row in history.rows["event"]:
         loss = row.event in ("machine_lost", "breakpoints_dropped")
@@ -726,11 +726,25 @@ def a_drain_ends_and_runs_nothing_twice(history):
                 yield earlier, row
 
 
+def _could_not_connect(history: History, bench: Row) -> bool:
+    """Whether it began no job, as the cluster was down when it started."""
+    if (
+        bench.checks
+        or not bench.begun
+        or "no node of the cluster answers" not in str(bench.problems)
+    ):
+        return False
+    start = Row(at=bench.begun, ended=bench.begun + 2 * BOUND, error="ConnectionError")
+    return _met_no_cluster(history, start)
+
+
 @rule
 def the_benchmark_gets_no_wrong_answer(history):
     """Its jobs have the default three retries, which no episode should use up."""
     for row in history.rows["bench"]:
         checks = row.checks or {}
+        if _could_not_connect(history, row):
+            continue
         if not checks.get("right_answers") or checks["wrong_answers"] or checks["failed_jobs"]:
             yield row
 
