@@ -22,8 +22,9 @@ from debugging import event, result
 
 import hopstep
 from hopstep.debug import Session, StopRefused, TaskFinished
-from support import PATIENCE, eventually, line_of, run_script
+from support import PATIENCE, eventually, line_of, run_hopstep, run_script
 from support.untraceable import UnconfinableCluster
+from traces import until
 
 
 def line(marker):
@@ -423,3 +424,90 @@ def test_it_stays_confined_when_a_machine_is_lost_and_after_a_detach(make_cluste
     assert not psutil.wait_procs(workers, PATIENCE)[1]
     assert (log.read_text(), received(server)) == ("real ", [])
     eventually(lambda: not list(store.glob(f"*/*/files{log}")), what="the layer's removal")
+
+
+def keep_line_open(address):
+    """It never returns, and its server sees when its process ends."""
+    with socket.create_connection(address) as connection:
+        connection.sendall(b"x")
+        threading.Event().wait()
+
+
+@hopstep.remote(max_restarts=-1, max_task_retries=-1)
+class Feed:
+    def run(self, address):
+        keep_line_open(address)
+
+
+def leave_a_thread(address, sent):
+    threading.Thread(target=keep_line_open, args=[address]).start()
+    until(sent.exists)
+
+
+@pytest.mark.parametrize("end", ["resume", "detach"])
+@pytest.mark.parametrize("left", ["actor", "thread"])
+def test_its_actors_and_threads_end_with_it(s, copy_of, server, gate, cluster, left, end):
+    address = server.getsockname()
+
+    def work():
+        if left == "actor":
+            Feed.remote().run.remote(address)
+            until(gate.exists)
+        else:
+            hopstep.get(call.remote(leave_a_thread, address, gate))
+        subprocess.run(["true"], check=True)
+
+    with contextlib.suppress(TaskFinished):
+        go_on(s, copy_of(work)).allow(PATIENCE).resume()
+    with server.accept()[0] as connection:
+        connection.settimeout(PATIENCE)
+        assert connection.recv(1) == b"x"
+        gate.touch()
+        stop = s.wait(PATIENCE)
+        assert "true" in stop.detail
+        stop.resume() if end == "resume" else s.detach()
+        assert connection.recv(1) == b""
+    eventually(lambda: "Feed" not in run_hopstep("actors", cluster=cluster).stdout, PATIENCE)
+
+
+def test_it_holds_no_gpu_or_resource_that_production_needs(make_cluster):
+    cluster = make_cluster(1, connect=False)
+    run_hopstep("up", "--nodes=2", "--dir", cluster.dir, "--gpus=1", '--resources={"crane": 1}')
+    hopstep.init(cluster.file)
+    lift = call.options(num_gpus=1, resources={"crane": 1})
+    with Session() as s:
+        s.catch("call", returns=True, copy=True)
+        gpus = result(lift.remote(hopstep.get_gpu_ids))
+        stop = s.wait(PATIENCE)
+        ref = lift.remote(hopstep.get_gpu_ids)
+        eventually(lambda: hopstep.wait([ref], timeout=0)[0], PATIENCE)
+        assert (result(ref), stop.node) == (gpus, "n1")
+        stop.resume()
+        assert f"call returned {gpus};" in ending(s)
+
+
+def test_its_actor_stays_confined_when_it_restarts_on_another_machine(make_cluster, log):
+    cluster, database = make_cluster(2, node="n0"), log.with_name("db")
+
+    @hopstep.remote(node="n1", max_restarts=1, max_task_retries=1)
+    class Ledger:
+        def __init__(self):
+            log.write_text("copy")
+            sqlite3.connect(database).execute("create table if not exists t (a)")
+
+        def charge(self):
+            return hopstep.submit(note, log, "job")
+
+    def work():
+        return hopstep.get(Ledger.remote().charge.remote())
+
+    with Session(node="n0") as s:
+        s.catch("only_copy", returns=True, copy=True)
+        result(only_copy.options(node="n0").remote(log.with_name("mark"), work))
+        first = go_on(s, s.wait(PATIENCE))
+        cluster.kill("n1")
+        again = s.wait(PATIENCE)
+        assert (first.detail, again.detail, again.node) == (*["submit the job note"] * 2, "n0")
+    eventually(lambda: "Ledger" not in run_hopstep("actors", cluster=cluster).stdout, PATIENCE)
+    assert "note" not in run_hopstep("jobs", "--saved", cluster=cluster).stdout
+    assert (log.exists(), database.exists()) == (False, False)

@@ -85,6 +85,8 @@ pub enum Question {
     Actors,
     /// How many clients would get what this task of the job prints. With no task, it is the asker's, and goes to its owner.
     Listeners(JobId, Option<TaskId>),
+    /// Ends all that is left of this `Confinement::run` of the asker's.
+    EndRun(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -137,16 +137,25 @@ fn take(rt: &mut Runtime<impl Host>, ticket: Ticket, wanted: &Resources) -> bool
     }
     wanted.iter().for_each(|(name, amount)| *ledger.used.entry(name.clone()).or_default() += amount);
     devices.iter().for_each(|device| *ledger.devices.entry(*device).or_default() += share);
-    if count > 0 {
+    ledger.held.insert(ticket, (wanted.clone(), devices.clone()));
+    show_devices(rt, ticket, devices);
+    true
+}
+
+fn show_devices(rt: &mut Runtime<impl Host>, ticket: Ticket, devices: Vec<u64>) {
+    if !devices.is_empty() {
         let visible = Vec::from_iter(devices.iter().map(|device| rt.host.name_of_gpu(*device))).join(",");
         rt.executor.set_variable(ticket, VISIBLE_DEVICES, visible);
     }
-    ledger.held.insert(ticket, (wanted.clone(), devices));
-    true
 }
 
 pub fn must_wait(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
     let wanted = rt.executor[&ticket].spec.call.options.process().resources.clone();
+    if !wanted.is_empty() && rt.executor[&ticket].spec.call.options.confined_run().is_some() {
+        // A copy holds nothing that production needs, and can open no device.
+        show_devices(rt, ticket, (0..wanted.get(GPU).unwrap_or(&0).div_ceil(1000)).collect());
+        return false;
+    }
     if wanted.is_empty() || rt.ledger.held.contains_key(&ticket) || take(rt, ticket, &wanted) {
         return false;
     }

@@ -16,8 +16,9 @@ pub mod cells {
 pub mod executor {
     pub use crate::executor::{
         Attempt, AttemptMut, AttemptState, abort_attempt, add_refs, attempt_timed_out, begin_wait,
-        change_owner, end_wait, enqueue, give_up, is_late, is_over_pause_budget, leave_worker, outcomes_of,
-        prerequisite_ready, refs_in, remove_attempt, send_verdict, time_left, unlist, unschedule,
+        change_owner, end_confined, end_wait, enqueue, give_up, is_late, is_over_pause_budget, leave_worker,
+        outcomes_of, prerequisite_ready, refs_in, remove_attempt, send_verdict, time_left, unlist,
+        unschedule,
     };
 }
 

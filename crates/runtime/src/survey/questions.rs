@@ -213,6 +213,10 @@ fn answer_question(
         },
         Question::BarAbsent(whose, clients) => cancel::bar_absent(rt, asker, whose, clients),
         Question::LiftBar => cancel::lift_bar(rt, reply_to.0),
+        Question::EndRun(run) => {
+            crate::executor::end_run(rt, reply_to.0, run);
+            Answer::Unknown
+        }
         Question::MayRunOn(jobs) => unheard::may_run_on(rt, &jobs),
         Question::WasCancelled(job) => cancel::was_cancelled(rt, job),
     })

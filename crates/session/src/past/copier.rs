@@ -4,16 +4,20 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
+use std::time::Duration;
 
 use hopstep_client::replay::{Replay, changes, ending_of, mend};
 use hopstep_protocol::debug::{Ending, StepId};
-use hopstep_protocol::survey::FailedCall;
+use hopstep_protocol::survey::{FailedCall, Question, Survey};
 use hopstep_protocol::worker::{FromWorker, Reply, Waiting};
 use hopstep_protocol::{Call, Confinement, Failure, JobId, Options, Outcome, Role, TaskId, Tenant, Ticket};
 
 use super::player::Chosen;
 use crate::shared::Shared;
 use crate::{Error, Result};
+
+/// The event of a copy's end waits no longer for a silent node.
+const ENDS_WITHIN: Duration = Duration::from_secs(1);
 
 /// A call that runs again, confined.
 #[derive(Debug)]
@@ -79,6 +83,13 @@ fn run(shared: &Arc<Shared>, order: &mut Order, launched: &mut Option<JobId>) ->
     let Reply::Got(outcomes) = reply else { unreachable!("a get was answered with {reply:?}") };
     let Ending { words: ending, pickle } = match outcomes.first() {
         Some(Outcome::Failed(Failure::Cancelled, _)) | None => {
+            let question = Question::EndRun(Confinement::of(job).run);
+            _ = connection.survey(Survey {
+                question,
+                asks_nodes: true,
+                clients: Vec::new(),
+                within: ENDS_WITHIN,
+            });
             Ending { words: "was ended".into(), pickle: None }
         }
         Some(outcome) => ending_of(outcome),
