@@ -4,10 +4,12 @@ import subprocess
 import sys
 import time
 
+import pytest
 from open_bugs import expect, first_line, known, outcome, result
 
 import hopstep
-from hopstep.exceptions import TaskCancelledError
+from hopstep.exceptions import RefusedError, TaskCancelledError
+from support import PATIENCE, environment, run_hopstep, suspend
 from traces import lines, note, until
 
 
@@ -97,3 +99,59 @@ def test_an_unread_child_outlives_its_ended_parents_machine(make_cluster, tmp_pa
     cluster.kill("n1")
     cluster.wait_for_state("n1", "lost")
     expect(until((tmp_path / "booked").exists, 10), True)
+
+
+@known("a retry knows of no subprocess, and of no call whose ref has failed")
+@pytest.mark.parametrize("left", ["subprocess", "cancelled call"])
+def test_a_retry_does_not_run_beside_what_the_old_job_has_left(cluster, tmp_path, left):
+    began, gate = tmp_path / "began", tmp_path / "gate"
+
+    @hopstep.remote
+    class Till:
+        def charge(self):
+            note(began)
+            until(gate.exists)
+
+    def book():
+        if began.exists():
+            return "beside the old charge"
+        if left == "subprocess":
+            script = 'echo > "$0"; until [ -e "$1" ]; do sleep 0.1; done'
+            subprocess.Popen(["sh", "-c", script, began, gate])
+            until(began.exists)
+        else:
+            ref = hopstep.get_actor("till").charge.remote()
+            until(began.exists)
+            hopstep.cancel(ref)
+        raise KeyError("NOK")
+
+    till, job = Till.options(name="till").remote(), hopstep.submit(book)
+    with pytest.raises(KeyError):
+        job.result(PATIENCE)
+    got = outcome(lambda: job.retry().result(PATIENCE), RefusedError)
+    gate.touch()
+    hopstep.kill(till)
+    expect(got, "RefusedError")
+
+
+@known("a retry counts as a launch of the old job's client, which has yet to hear of the cancel")
+def test_a_job_can_be_retried_after_a_cancel_of_its_frozen_client(make_cluster, write_script):
+    cluster = make_cluster(1)
+    source = """
+        import time, hopstep
+        saved, plain = hopstep.submit(time.sleep, 99), hopstep.job(hopstep.remote(abs).remote(1))
+        print(saved.id, plain.id, flush=True)
+        input()
+    """
+    command, pipe = [sys.executable, write_script(source)], subprocess.PIPE
+    with subprocess.Popen(command, env=environment(cluster), stdin=pipe, stdout=pipe) as client:
+        try:
+            saved, plain = client.stdout.readline().decode().split()
+            suspend(client)
+            run_hopstep("cancel", "--client", plain.split("-")[0], cluster=cluster)
+            retry = hopstep.job(saved).retry
+            # A cancel of a client covers its next 5 s.
+            is_retried = until(lambda: outcome(retry, RefusedError) != "RefusedError", 7)
+        finally:
+            client.kill()
+    expect(is_retried, True)

@@ -1,9 +1,13 @@
 """On more than eight nodes, a client's tasks keep to a cell, which grows with its load."""
 
+import os
+import subprocess
+import sys
+
 from runtime_tasks import block_until
 
 import hopstep
-from support import PATIENCE, eventually
+from support import PATIENCE, environment, eventually
 from traces import lines, note
 
 NODES = 11
@@ -48,3 +52,50 @@ def test_tasks_keep_to_eight_nodes_until_more_are_needed(make_cluster, tmp_path)
     eventually(lambda: len(set(lines(tmp_path / "began"))) == NODES - 1, 2 * PATIENCE)
     (tmp_path / "gate").touch()
     hopstep.get(held, timeout=PATIENCE)
+
+
+RATES = """
+    import hopstep
+
+    CLIENTS = set()
+
+    @hopstep.remote(scheduling_strategy="SPREAD", max_retries=-1)
+    def price(client, depth):
+        CLIENTS.add(client)
+        below = hopstep.get(price.remote(client, depth - 1)) if depth else set()
+        return {{({rate}, *CLIENTS, hopstep.current().labels["order"]), *below}}
+"""
+
+SERVICE = """
+    import sys
+    import hopstep, rates
+
+    client, price = sys.argv[1], rates.price.options(labels={"order": "O-17"})
+    job = hopstep.submit(price, client, 3)
+    print(job.id, flush=True)
+    while True:
+        print(hopstep.get(price.remote(client, 3)), flush=True)
+"""
+
+
+def test_a_client_that_restarts_as_its_cells_keeper_is_lost_has_only_its_own_code_and_state(
+    make_cluster, write_script
+):
+    """The next client of a script gets the last one's nodes, and their fork servers."""
+    cluster, saved = make_cluster(NODES, 1, node="n5"), {}
+    for rate, keeper in enumerate(["n0", "n1", "n2"]):
+        os.utime(write_script(RATES.format(rate=rate), "rates.py"), (1e9, 1e9))
+        command = [sys.executable, "-B", write_script(SERVICE), f"c{rate}"]
+        right, env = {(rate, f"c{rate}", "O-17")}, environment(cluster)
+        with subprocess.Popen(command, env=env, stdout=subprocess.PIPE, text=True) as service:
+            try:
+                saved[service.stdout.readline().strip()] = right
+                answers = [service.stdout.readline() for _ in range(3)]
+                cluster.kill(keeper)
+                cluster.wait_for_state(keeper, "lost")
+                answers += [service.stdout.readline() for _ in range(100)]
+            finally:
+                service.kill()
+        assert set(answers) == {f"{right}\n"}
+        cluster.up()
+    assert {job: hopstep.job(job).result(PATIENCE) for job in saved} == saved
