@@ -975,6 +975,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 812 [The store's types were the wire's](812-the-stores-own-types.md)
 - 2740 [Listing a million saved jobs](2740-listing-saved-jobs.md)
 - 2741 [A retry is a new job, whose id follows from the old one's](2741-retrying-a-saved-job.md)
+- 2941 [What outlives a job](2941-what-outlives-a-job.md)
 - 1051 [A saved job started again when the node that accepted it died](1051-a-job-outlives-its-owner.md)
 
 ### Restarts, backups and recovery
@@ -1236,6 +1237,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2476 [The debugger's old leads](2476-the-debuggers-old-leads.md)
 - 2700 [An outside trial of five rules](2700-an-outside-trial-of-five-rules.md)
 - 2702 [An outside trial of copies](2702-an-outside-trial-of-copies.md)
+- 2940 [An outside trial of 0.7.0's features under faults](2940-an-outside-trial-under-faults.md)
 - 2780 [The fault run on two cores](2780-the-fault-run-on-two-cores.md)
 
 ### Tests and their reviews
