@@ -1,7 +1,7 @@
 //! Getting a node ready for a client's tasks before it is sent any. None of the client's code runs meanwhile.
 //!
-//! The node fetches the code and the shared large values, and starts one process. Only a node that has run the code
-//! knows which libraries it imports, so one such is asked for that *lesson*. See journal/2640-a-node-joins-warm.md.
+//! The node fetches the code and the shared large values, and starts processes. Only a node that has run the code knows
+//! which libraries it imports and how many processes it takes, so one such is asked for that *lesson*. See journal/2640-a-node-joins-warm.md.
 
 use std::time::Duration;
 
@@ -19,6 +19,8 @@ use crate::{Host, Runtime, blobs, objects, workers};
 const PATIENCE: Duration = Duration::from_secs(30);
 /// A teacher that is silent for this long is done without.
 const TEACHERS_PATIENCE: Duration = Duration::from_secs(1);
+/// A teacher may have many more, which a backlog has left.
+const WORKERS_PER_SLOT: u32 = 12;
 /// It is polled, so that no task's path pays for it.
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 
@@ -38,7 +40,9 @@ struct Underway {
     values: Vec<ObjectId>,
     /// Until its lesson has come.
     teacher: Option<PeerId>,
-    worker: Option<WorkerId>,
+    /// How many processes the client is to have, and those that this order has found or started.
+    wanted: u32,
+    workers: Vec<WorkerId>,
 }
 
 impl Warming {
@@ -86,7 +90,8 @@ pub fn teach(rt: &mut Runtime<impl Host>, node: PeerId, profile: Profile) {
     }
     let needs = rt.blobs.get(profile.code).map(|code| Needs::of(&code.bytes)).unwrap_or_default();
     let lesson = rt.host.lesson(profile.code);
-    tell(rt, node, WarmingMessage::Lesson { profile, needs, lesson });
+    let workers = rt.lanes.count_workers(LaneId::Client(profile.client)) as u32;
+    tell(rt, node, WarmingMessage::Lesson { profile, needs, lesson, workers });
 }
 
 pub(crate) fn on_message(rt: &mut Runtime<impl Host>, from: PeerId, message: WarmingMessage) {
@@ -95,9 +100,10 @@ pub(crate) fn on_message(rt: &mut Runtime<impl Host>, from: PeerId, message: War
         WarmingMessage::Done(client) => stop_awaiting(rt, from, client),
         WarmingMessage::AskLesson(_) | WarmingMessage::Lesson { .. } if from.is_guest() => {}
         WarmingMessage::AskLesson(profile) => teach(rt, from, profile),
-        WarmingMessage::Lesson { profile, needs, lesson } => {
+        WarmingMessage::Lesson { profile, needs, lesson, workers } => {
             let pupils = rt.warming.orders.iter_mut().filter(|it| it.profile == profile);
-            pupils.for_each(|it| it.teacher = None);
+            let wanted = workers.min(WORKERS_PER_SLOT * rt.slots);
+            pupils.for_each(|it| (it.teacher, it.wanted) = (None, wanted));
             if has_room(rt) && !lesson.imports.is_empty() {
                 rt.host.learn(&profile, needs, lesson);
             }
@@ -128,12 +134,14 @@ fn take_order(
     if has_room(rt) {
         [profile.code, functions].into_iter().for_each(|id| blobs::fetch_blob(rt, id, from, profile.client));
     }
-    rt.warming.orders.push(Underway { from, began: rt.now, profile, values: held, teacher, worker: None });
+    let (began, workers) = (rt.now, Vec::new());
+    rt.warming.orders.push(Underway { from, began, profile, values: held, teacher, wanted: 1, workers });
     rt.timers.set(Alarm::Warming, rt.now);
 }
 
 pub(crate) fn look_again(rt: &mut Runtime<impl Host>) {
-    for mut order in std::mem::take(&mut rt.warming.orders) {
+    for _ in 0..rt.warming.orders.len() {
+        let mut order = rt.warming.orders.remove(0);
         if !has_room(rt) || rt.now >= order.began + PATIENCE || advance(rt, &mut order) {
             tell(rt, order.from, WarmingMessage::Done(order.profile.client));
             objects::release_all(rt, order.values);
@@ -147,23 +155,37 @@ pub(crate) fn look_again(rt: &mut Runtime<impl Host>) {
 /// Says whether nothing is left to wait for.
 fn advance(rt: &mut Runtime<impl Host>, order: &mut Underway) -> bool {
     let (code, lane) = (order.profile.code, LaneId::Client(order.profile.client));
-    let worker = match order.worker {
-        Some(worker) => worker,
-        None if rt.blobs.get(code).is_none() => return !rt.blobs.is_awaited(code),
-        None if order.teacher.is_some() && rt.now < order.began + TEACHERS_PATIENCE => return false,
-        None => {
-            let idle = rt.lanes.idle(lane).find(|id| rt.workers[id].profile == order.profile);
-            let worker = idle.unwrap_or_else(|| {
-                let worker = workers::fork_worker(rt, lane, order.profile.clone());
-                rt.workers.note_prefork(worker);
-                worker
-            });
-            *order.worker.insert(worker)
+    if order.workers.is_empty() {
+        if rt.blobs.get(code).is_none() {
+            return !rt.blobs.is_awaited(code);
         }
-    };
-    rt.workers.keep_idle(worker, rt.now);
-    rt.workers.get(&worker).is_none_or(|it| it.readiness != Readiness::Starting)
-        && !order.values.iter().any(|id| rt.objects.is_pending(*id))
+        if order.teacher.is_some() && rt.now < order.began + TEACHERS_PATIENCE {
+            return false;
+        }
+        let idle = rt.lanes.idle(lane).find(|id| rt.workers[id].profile == order.profile);
+        order.workers.push(idle.unwrap_or_else(|| prefork(rt, &order.profile)));
+    }
+    // No more start at once than there are slots, as other clients' tasks share the cores.
+    let starting = rt.lanes.idle(lane).filter(|id| rt.workers[id].readiness == Readiness::Starting).count();
+    // Those that have ended count too, or one that cannot start would be tried for ever.
+    let lacking = (order.wanted as usize)
+        .saturating_sub(order.workers.len().max(rt.lanes.count_workers(lane) as usize));
+    for _ in 0..lacking.min((rt.slots as usize).saturating_sub(starting)) {
+        order.workers.push(prefork(rt, &order.profile));
+    }
+    order.workers.iter().for_each(|id| rt.workers.keep_idle(*id, rt.now));
+    let has_started = |id| rt.workers.get(id).is_none_or(|it| it.readiness != Readiness::Starting);
+    // Another owner's order may have named a table that this one's did not.
+    let orders =
+        rt.warming.orders.iter().chain([&*order]).filter(|it| it.profile.client == order.profile.client);
+    let lacks_value = orders.flat_map(|it| &it.values).any(|id| rt.objects.is_pending(*id));
+    lacking == 0 && order.workers.iter().all(has_started) && !lacks_value
+}
+
+fn prefork(rt: &mut Runtime<impl Host>, profile: &Profile) -> WorkerId {
+    let worker = workers::fork_worker(rt, LaneId::Client(profile.client), profile.clone());
+    rt.workers.note_prefork(worker);
+    worker
 }
 
 pub(crate) fn warming_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {

@@ -49,6 +49,8 @@ pub struct CellUse {
     pub load: CellLoad,
     /// The sender has a process for the client, and waits for none of its values.
     pub is_warm: bool,
+    /// From a client, how many jobs a second have come to wait for a table that no node has yet.
+    pub held_jobs: u32,
 }
 
 /// One client's load on one node.
@@ -60,4 +62,6 @@ pub struct CellLoad {
     pub queued: u32,
     /// It has had a queue for two seconds on end.
     pub is_behind: bool,
+    /// It waits for a value or an import, or has lately. The rest then says nothing of its load.
+    pub is_excused: bool,
 }

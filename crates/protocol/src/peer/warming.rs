@@ -14,8 +14,8 @@ pub enum WarmingMessage {
     Done(u64),
     /// Between nodes. Answered by `Lesson`.
     AskLesson(Profile),
-    /// Between nodes. It may come unasked.
-    Lesson { profile: Profile, needs: Needs, lesson: Lesson },
+    /// Between nodes. It may come unasked. The sender has so many processes for the client.
+    Lesson { profile: Profile, needs: Needs, lesson: Lesson, workers: u32 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

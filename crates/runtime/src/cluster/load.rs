@@ -19,6 +19,8 @@ const MOST_LONG_QUEUES: usize = 8;
 const OTHER_CLIENTS: u64 = u64::MAX;
 /// A turn of this length makes a jam of level 1.
 const JAM_TURN: Duration = Duration::from_millis(125);
+/// While tasks wait for a table, owners pass this node over for any that has it.
+const COPY_JAM: u8 = 4;
 
 pub(super) fn own_load(rt: &Runtime<impl Host>) -> Load {
     let (mut in_workers, mut has_long_turn) = (0, false);
@@ -32,6 +34,10 @@ pub(super) fn own_load(rt: &Runtime<impl Host>) -> Load {
     load.lag = rt.balance.lag();
     if has_long_turn {
         load.jams = jams(rt);
+    }
+    for client in rt.held_up_by_copies().take(MOST_LONG_QUEUES) {
+        load.jams.retain(|jam| jam.client != client);
+        load.jams.push(Jam { client, level: COPY_JAM });
     }
     let mut all = SmallVec::<[Backlog; 4]>::new();
     for (client, is_low, queue) in rt.lanes.client_queues() {

@@ -29,6 +29,13 @@ const CROWD: u32 = 512 * PROCESS;
 /// that wait for one thing would otherwise take the machine's CPU, and gain nothing by it.
 const WAITING_PER_SLOT: u32 = 16;
 pub(super) const FORK_GAP: Duration = Duration::from_millis(40);
+/// A start-up costs as much as tens of short tasks, so on a busy node it makes more parents wait, which then need more
+/// processes. While a client's keep coming free, its next parent waits for one, and each slot forks only this often.
+/// See journal/2822-a-busy-node-reuses-its-processes.md.
+const FORK_GAP_WHILE_BUSY: Duration = Duration::from_millis(250);
+const FREED_LATELY: Duration = Duration::from_secs(1);
+/// With fewer for each slot, a client's processes are forked at once.
+const FEW_PROCESSES: u32 = 4;
 /// So many of one kind are queued again at a time.
 const READMITTED: usize = 32;
 /// One job may have this many processes on a node.
@@ -93,6 +100,9 @@ pub struct Admission {
     has_changed: bool,
     pub(super) stalls: Stalls,
     next_paced_fork: Duration,
+    forked_at: Duration,
+    /// When a task that had waited last ended, for each client that has more such.
+    freed_at: FxHashMap<u64, Duration>,
     pub(super) reservations: Reservations,
     /// The clients whose exit handlers keep memory that the node lacks. They start no task meanwhile.
     pub(super) cleaning_up: Vec<u64>,
@@ -180,6 +190,9 @@ impl Admission {
         *its -= cost;
         if *its == 0 {
             self.by_client.remove(&class.client);
+            self.freed_at.remove(&class.client);
+        } else {
+            self.freed_at.insert(class.client, now);
         }
     }
 
@@ -205,7 +218,9 @@ pub(super) fn admit(
     let (attempt, admission) = (&rt.executor.attempts[&ticket], &rt.executor.admission);
     let spec = &attempt.spec;
     let is_paced = history.may_block()
-        && (is_paced(rt, lane, ticket) || intake::begins_job(rt, ticket) && intake::holds_back(rt, ticket));
+        && (is_paced(rt, lane, ticket)
+            || awaits_process(rt, lane, ticket)
+            || intake::begins_job(rt, ticket) && intake::holds_back(rt, ticket));
     let has_memory = has_memory(rt, ticket);
     if !admission.is_crowded() && has_memory && !is_paced {
         return true;
@@ -255,7 +270,29 @@ fn is_paced(rt: &Runtime<impl Host>, lane: LaneId, ticket: Ticket) -> bool {
         && rt.lanes.idle(lane).next().is_none()
 }
 
+/// Whether a task that is likely to wait had better have the next process that comes free than cause a fork.
+fn awaits_process(rt: &Runtime<impl Host>, lane: LaneId, ticket: Ticket) -> bool {
+    let (LaneId::Client(client), admission) = (lane, &rt.executor.admission) else { return false };
+    // If it took the only process that leaves have, the next of those would fork.
+    let has_spare = || {
+        let leaves = slots::busy_in_production(rt).filter(|(_, it)| it.lane == lane && !it.may_block);
+        let mut idle = rt.lanes.idle(lane);
+        idle.next().is_some() && (idle.next().is_some() || leaves.count() > 0)
+    };
+    let spec = &rt.executor.attempts[&ticket].spec;
+    rt.now < admission.forked_at + FORK_GAP_WHILE_BUSY / rt.slots.max(1)
+        && admission.freed_at.get(&client).is_some_and(|at| rt.now < *at + FREED_LATELY)
+        && rt.lanes.count_workers(lane) >= FEW_PROCESSES * rt.slots
+        && !has_spare()
+        && spec.call.options.actor().is_none()
+        && !running::is_shared(rt, &rt.executor.attempts[&ticket])
+        && intake::is_busy(rt)
+}
+
 pub(super) fn note_fork(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    if rt.executor.attempts[&ticket].lane().is_production() {
+        rt.executor.admission.forked_at = rt.now;
+    }
     if rt.executor.admission.by_class.contains_key(&TaskClass::of(&rt.executor.attempts[&ticket].spec)) {
         rt.executor.admission.next_paced_fork = rt.now + FORK_GAP;
     }

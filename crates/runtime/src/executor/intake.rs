@@ -95,6 +95,10 @@ pub(super) fn holds_back(rt: &Runtime<impl Host>, ticket: Ticket) -> bool {
     has_jobs_enough(rt, client) || has_waiting_enough(rt, client, attempt.arrived, may_await_copy)
 }
 
+pub(super) fn is_busy(rt: &Runtime<impl Host>) -> bool {
+    has_used(rt, BUSY)
+}
+
 fn has_used(rt: &Runtime<impl Host>, share: f32) -> bool {
     let in_use: f32 = rt.lanes.active().map(|(_, usage)| usage.recent).sum();
     // Tasks that ask for less than a CPU fill no slot, however many of them run.

@@ -1,8 +1,9 @@
 //! Large values and code: a node keeps its copy while the source does, and nodes pass it on to each other.
 //!
 //! A copy holds no loan, so it keeps nothing alive: its source says when to drop it. A value travels this way only if
-//! it has no refs inside and no arbiter. The source puts the nodes that ask in a binary tree, in which each passes
-//! every piece on as it comes. A node's parent always asked before it, so the tree has no cycle.
+//! it has no refs inside and no arbiter. The source puts the nodes that ask in a tree, in which each passes
+//! every piece on as it comes. A node's parent always asked before it, so the tree has no cycle. A second child halves
+//! its parent's link, so the tree is a chain until that is too long for the value (journal/2820-a-chain-for-tables.md).
 //! Streams to one peer take turns, a piece at a time.
 
 use std::collections::VecDeque;
@@ -21,6 +22,7 @@ use rustc_hash::FxHashMap;
 use super::pacing::{PIECE_BYTES, takes_piece};
 use super::values::{self, Waiter};
 use crate::cluster::cells;
+use crate::cluster::peers::Peers;
 use crate::timers::Alarm;
 use crate::{Host, Runtime, agent, blobs, executor};
 
@@ -30,6 +32,10 @@ pub const SEND_EVERY: Duration = Duration::from_millis(1);
 /// While no peer takes a piece, the looks become as rare as this.
 const SEND_AT_LEAST_EVERY: Duration = Duration::from_millis(16);
 const CHILDREN: usize = 2;
+/// Each node of a chain lags a piece behind the last. It has one for so many pieces, so all add an eighth to the time.
+const PIECES_PER_LINK: usize = 8;
+/// With more than this many waiting for a value, a node has tasks enough for when it comes.
+const WAITERS_PER_SLOT: usize = 2;
 /// A node that waits for pieces, or for room to send them, tells its children so this often.
 /// So only a lost node's own children stall.
 const CHECK_EVERY: Duration = Duration::from_millis(500);
@@ -47,6 +53,28 @@ struct Copy {
     holders: FxHashMap<PeerId, Option<PeerId>>,
     /// A peer for each further child that it can take.
     free: VecDeque<PeerId>,
+    /// The node that asked last, and the length of the chain that it ends.
+    last: Option<(PeerId, usize)>,
+    /// Its source has other nodes in its tree.
+    is_shared: bool,
+}
+
+impl Copy {
+    /// For a node that has not asked before. `None` if no holder can take another child.
+    fn parent_for(&mut self, node: PeerId, peers: &Peers) -> Option<PeerId> {
+        let longest = self.value.len() / (PIECES_PER_LINK * PIECE_BYTES);
+        let is_receiving = |it: &PeerId| matches!(self.holders.get(it), Some(Some(_))) && answers(peers, it);
+        // A holder that has it all sends at its full speed, and is the better parent.
+        let has_whole = self.free.front().is_some_and(|it| self.holders.get(it) == Some(&None));
+        let chain = self.last.filter(|(last, length)| !has_whole && *length < longest && is_receiving(last));
+        self.last = Some((node, chain.map_or(1, |(_, length)| length + 1)));
+        let in_chain = chain.and_then(|(last, _)| self.free.pop_back_if(|it| *it == last));
+        in_chain.or_else(|| self.free.pop_front())
+    }
+}
+
+fn answers(peers: &Peers, node: &PeerId) -> bool {
+    peers.live.get(node).is_some_and(|it| !it.quiet)
 }
 
 struct Incoming {
@@ -56,6 +84,7 @@ struct Incoming {
     last_piece: Bytes,
     /// `None` once the source itself sends it, whose channel loses nothing.
     heard_at: Option<Duration>,
+    is_shared: bool,
 }
 
 struct Outgoing {
@@ -92,10 +121,19 @@ impl<A: crate::Records> super::Objects<A> {
         self.table.replace_held(held);
     }
 
-    /// Only for a large value that several nodes have fetched from here, as the next is then likely to need it too.
+    /// Whether nodes are fetching the value from here, and none has it yet.
+    pub fn is_on_first_trip(&self, id: ObjectId) -> bool {
+        self.copies.whole.get(&CopyId::Value(id)).is_some_and(|it| it.holders.values().all(Option::is_some))
+    }
+
+    /// Only for a large value that several nodes have asked for, as the next is then likely to need it too.
     pub fn size_if_shared(&self, id: ObjectId) -> Option<u64> {
-        let copy = self.copies.whole.get(&CopyId::Value(id))?;
-        (copy.holders.len() > 1).then_some(copy.value.len() as u64)
+        let id = CopyId::Value(id);
+        let Some(copy) = self.copies.whole.get(&id) else {
+            let mut coming = self.copies.incoming.iter().filter(|(key, it)| key.0 == id && it.is_shared);
+            return coming.next().map(|(_, it)| it.total);
+        };
+        (copy.is_shared || copy.holders.len() > 1).then_some(copy.value.len() as u64)
     }
 }
 
@@ -107,6 +145,11 @@ impl Copies {
 
     pub fn has(&self, id: ObjectId) -> bool {
         self.whole.contains_key(&CopyId::Value(id))
+    }
+
+    fn note_shared(&mut self, id: CopyId, source: PeerId) {
+        self.incoming.entry((id, source)).and_modify(|it| it.is_shared = true);
+        self.whole.entry(id).and_modify(|it| it.is_shared = true);
     }
 
     /// `None` if the value has stopped coming here.
@@ -137,22 +180,34 @@ impl Copies {
     }
 }
 
+fn client_of(rt: &Runtime<impl Host>, waiter: &Waiter) -> Option<u64> {
+    let ticket = match waiter {
+        Waiter::Attempt(ticket) => *ticket,
+        Waiter::Request(key) => rt.requests.get(key)?.by,
+        _ => return None,
+    };
+    Some(rt.executor.get(&ticket)?.spec.call.options.tenant.client)
+}
+
 /// Whether a large value is on its way here that the client has made, or that one of its tasks waits for.
 pub fn is_copying_for(rt: &Runtime<impl Host>, client: u64) -> bool {
-    let is_its = |waiter: &Waiter| {
-        let ticket = match waiter {
-            Waiter::Attempt(ticket) => Some(*ticket),
-            Waiter::Request(key) => rt.requests.get(key).map(|request| request.by),
-            _ => None,
-        };
-        let attempt = ticket.and_then(|it| rt.executor.get(&it));
-        attempt.is_some_and(|it| it.spec.call.options.tenant.client == client)
-    };
+    let is_its = |waiter: &Waiter| client_of(rt, waiter) == Some(client);
     rt.objects.copies.incoming.keys().any(|(id, _)| match id {
         CopyId::Value(id) if id.0.origin == client => true,
         CopyId::Value(id) => rt.objects.table.get(id).is_some_and(|it| it.waiters.iter().take(4).any(is_its)),
         CopyId::Code(_) => false,
     })
+}
+
+impl<H: Host> Runtime<H> {
+    /// The clients of which many tasks wait here for a value that other nodes have, or will have.
+    pub(crate) fn held_up_by_copies(&self) -> impl Iterator<Item = u64> {
+        let shared = self.objects.copies.incoming.iter().filter(|(_, it)| it.is_shared);
+        shared.filter_map(|((id, _), _)| {
+            let CopyId::Value(id) = id else { return None };
+            client_of(self, self.objects.table.get(id)?.waiters.get(WAITERS_PER_SLOT * self.slots as usize)?)
+        })
+    }
 }
 
 /// Has the host count a value against its memory, and move a large one to where workers can map it.
@@ -183,7 +238,15 @@ fn keep_copy(
     rt.timers.set(Alarm::Copies, rt.now + CHECK_EVERY);
     let (used_at, holders, free) = (rt.now, FxHashMap::default(), [rt.me].into());
     let copy = rt.objects.copies.whole.entry(id);
-    let copy = copy.or_insert_with(|| Copy { value: value(), source, used_at, holders, free });
+    let copy = copy.or_insert_with(|| Copy {
+        value: value(),
+        source,
+        used_at,
+        holders,
+        free,
+        last: None,
+        is_shared: false,
+    });
     copy.used_at = used_at;
     copy
 }
@@ -259,10 +322,12 @@ pub fn serve_code(rt: &mut Runtime<impl Host>, to: PeerId, blob: &Blob) -> bool 
 
 fn add_to_tree(rt: &mut Runtime<impl Host>, to: PeerId, id: CopyId, value: impl FnOnce() -> Bytes) {
     let me = rt.me;
-    let copy = keep_copy(rt, id, None, value);
+    keep_copy(rt, id, None, value);
+    let Some(copy) = rt.objects.copies.whole.get_mut(&id) else { return };
     copy.free.retain(|holder| *holder != to);
     // One that asks again may have children already, so it goes under none of them.
-    let parent = if copy.holders.contains_key(&to) { me } else { copy.free.pop_front().unwrap_or(me) };
+    let parent =
+        if copy.holders.contains_key(&to) { me } else { copy.parent_for(to, &rt.peers).unwrap_or(me) };
     copy.holders.insert(to, Some(parent));
     copy.free.extend([to; CHILDREN]);
     if parent == me {
@@ -332,10 +397,10 @@ fn awaits(rt: &Runtime<impl Host>, id: CopyId, source: PeerId) -> bool {
 fn incoming_from(rt: &mut Runtime<impl Host>, id: CopyId, source: PeerId) -> Option<&mut Incoming> {
     if awaits(rt, id, source) && !rt.objects.copies.incoming.contains_key(&(id, source)) {
         let (bytes, last_piece) = Default::default();
-        rt.objects
-            .copies
-            .incoming
-            .insert((id, source), Incoming { bytes, total: 0, last_piece, heard_at: Some(rt.now) });
+        rt.objects.copies.incoming.insert(
+            (id, source),
+            Incoming { bytes, total: 0, last_piece, heard_at: Some(rt.now), is_shared: false },
+        );
         rt.timers.set(Alarm::Copies, rt.now + CHECK_EVERY);
         if let CopyId::Value(object) = id {
             refer_borrowers(rt, object);
@@ -349,8 +414,10 @@ pub fn on_copy_message(rt: &mut Runtime<impl Host>, from: PeerId, message: CopyM
         CopyMessage::Expect(id) => {
             let now = rt.now;
             incoming_from(rt, id, from).into_iter().for_each(|incoming| incoming.heard_at = Some(now));
+            rt.objects.copies.note_shared(id, from);
         }
         CopyMessage::Forward { id, to, offset } if !to.is_guest() && to != rt.me => {
+            rt.objects.copies.note_shared(id, from);
             if !pass_on(rt, id, from, to, offset) {
                 tell_holder(rt, from, CopyMessage::Stalled { id, node: to, offset });
             }
@@ -415,8 +482,8 @@ fn help_stalled(rt: &mut Runtime<impl Host>, id: CopyId, node: PeerId, from: Pee
     if is_served(&node) && rt.objects.copies.outgoing.iter().any(|it| it.to == node && it.id == id) {
         return true;
     }
-    let answers = |peer: &PeerId| rt.peers.live.get(peer).is_some_and(|it| !it.quiet);
-    let served = copy.holders.keys().copied().filter(|it| *it != node && is_served(it) && answers(it));
+    let served =
+        copy.holders.keys().copied().filter(|it| *it != node && is_served(it) && answers(&rt.peers, it));
     let parent = served.min().filter(|_| !is_served(&node)).unwrap_or(me);
     copy.holders.insert(node, Some(parent));
     if parent == me {
@@ -448,9 +515,12 @@ fn take_piece(rt: &mut Runtime<impl Host>, from: PeerId, label: Label, offset: u
     }
     let is_whole = incoming.bytes.len() as u64 == total;
     let whole = is_whole.then(|| rt.objects.copies.incoming.remove(&(id, source))).flatten();
-    match whole.map(|it| it.bytes.into_bytes()) {
-        Some(Ok(bytes)) => take_whole(rt, id, source, bytes),
-        Some(Err(error)) => refuse(rt, label, &error),
+    match whole.map(|it| (it.bytes.into_bytes(), it.is_shared)) {
+        Some((Ok(bytes), is_shared)) => {
+            take_whole(rt, id, source, bytes);
+            rt.objects.copies.whole.entry(id).and_modify(|it| it.is_shared |= is_shared);
+        }
+        Some((Err(error), _)) => refuse(rt, label, &error),
         None => {}
     }
     send_pieces(rt);

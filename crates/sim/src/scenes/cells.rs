@@ -129,7 +129,7 @@ fn a_cell_that_a_batch_has_grown_shrinks_over_minutes_to_the_nodes_that_it_had()
     let (mut cell, mut sizes) = (first.clone(), Vec::new());
     for second in 1..=240 {
         let load = if second < 5 {
-            CellLoad { used: 1000, queued: 9000, is_behind: true }
+            CellLoad { used: 1000, queued: 9000, is_behind: true, is_excused: false }
         } else {
             CellLoad::default()
         };
@@ -239,4 +239,92 @@ fn in_a_large_cell_a_node_turns_first_to_its_own_zone_and_a_client_to_all() {
         (near.len(), near[0] == me, BTreeSet::from_iter(near.iter().map(|it| it.0 % 3)).len())
     };
     assert_eq!((zones_near(PeerId::node(5)), zones_near(CLIENT)), ((17, true, 1), (32, false, 3)));
+}
+
+/// Each member of these cells reports its load for so many seconds. The cells are kept up to date.
+fn play(
+    keeper: &mut Runtime<SimHost>,
+    cells: &mut [Arc<Cell>],
+    load: impl Fn(&Cell) -> CellLoad,
+    seconds: u32,
+) {
+    for _ in 0..seconds {
+        for from in Vec::from_iter(keeper.peers.live.keys().copied()) {
+            let its = cells.iter().filter(|it| it.warm.contains(&from) || it.joining.contains(&from));
+            let use_of = |it: &Arc<Cell>| CellUse {
+                client: it.client,
+                version: it.version,
+                load: load(it),
+                is_warm: true,
+                ..CellUse::default()
+            };
+            keeper.on_message(from, Message::Cells(CellMessage::Report(its.map(use_of).collect()).into()));
+        }
+        keeper.set_time(keeper.now + SECOND);
+        keeper.settle();
+        for (_, message) in keeper.host.sent.drain(..) {
+            if let Message::Cells(it) = message
+                && let CellMessage::Cell(new) = *it
+            {
+                cells.iter_mut().filter(|it| it.client == new.client).for_each(|it| *it = new.clone());
+            }
+        }
+    }
+}
+
+/// The load of a client that fills so many slots.
+fn filling(slots: u32) -> impl Fn(&Cell) -> CellLoad {
+    move |cell| CellLoad { used: 1000 * slots / names(cell).len() as u32, ..CellLoad::default() }
+}
+
+#[test]
+fn lost_members_are_replaced_a_few_at_a_time_and_not_by_nodes_that_are_as_busy() {
+    let set_zone = |keeper: &mut Runtime<SimHost>, life: u64, up| {
+        for number in (3..=NODES).step_by(3) {
+            let (name, peer) = (format!("n{number}"), PeerId::node(number + 1000 * life));
+            keeper.on_member(&Member {
+                name,
+                peer,
+                number: number + 1000,
+                up,
+                zone: "0".into(),
+                ..the_node()
+            });
+        }
+    };
+    let mut keeper = peer_among_nodes(NODE, 0);
+    let mut cells = Vec::from_iter((1..=15).map(|client| ask(&mut keeper, client, 0)));
+    play(&mut keeper, &mut cells, filling(3), 9);
+    let before = Vec::from_iter(cells.iter().map(|it| names(it)));
+    set_zone(&mut keeper, 0, false);
+    play(&mut keeper, &mut cells, filling(3), 10);
+    let lost = before.iter().flatten().filter(|name| *name % 3 == 0).count();
+    let new: usize = cells.iter().zip(&before).map(|(cell, old)| names(cell).difference(old).count()).sum();
+    assert!(lost >= 50 && 5 * new <= lost, "{new} for {lost}: only the few that were idle");
+
+    let returned = |cells: &[Arc<Cell>]| {
+        Vec::from_iter(cells.iter().map(|it| names(it).iter().filter(|name| *name % 3 == 0).count()))
+    };
+    set_zone(&mut keeper, 1, true);
+    play(&mut keeper, &mut cells, filling(3), 1);
+    assert!(returned(&cells).iter().all(|count| *count <= 2), "{:?}", returned(&cells));
+    play(&mut keeper, &mut cells, filling(3), 20);
+    assert!(returned(&cells).iter().all(|count| *count >= 2), "{:?}", returned(&cells));
+}
+
+#[test]
+fn a_services_next_client_begins_at_its_size_and_a_batchs_does_not() {
+    let successor = |load: &dyn Fn(&Cell) -> CellLoad| {
+        let mut keeper = peer_among_nodes(NODE, 0);
+        let mut cells = [ask(&mut keeper, 1, 0)];
+        play(&mut keeper, &mut cells, load, 30);
+        keeper.on_peer_lost(PeerId::guest(1));
+        play(&mut keeper, &mut [], load, 20);
+        let new = names(&ask(&mut keeper, 2, 0));
+        assert!(new.is_subset(&names(&cells[0])));
+        new.len()
+    };
+    let size = successor(&filling(5));
+    assert!((16..=20).contains(&size), "{size}");
+    assert_eq!(successor(&|_| CellLoad { used: 1000, queued: 9000, ..CellLoad::default() }), 8);
 }

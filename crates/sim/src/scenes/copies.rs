@@ -1,7 +1,7 @@
 //! A client with a large value, which nodes fetch while its link is slow.
 
 use hopstep_protocol::copies::{CopyId, CopyMessage};
-use hopstep_protocol::peer::{Abort, Message};
+use hopstep_protocol::peer::{Abort, Message, MoveMessage};
 use hopstep_protocol::worker::{FromWorker, Launch};
 use hopstep_protocol::{Member, Mint, ObjectId, Payload, PeerId, TaskId, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings};
@@ -235,4 +235,25 @@ fn values_for_one_node_take_turns() {
     };
     let order = Vec::from_iter(pair.client.host.sent.iter().filter_map(value_of));
     assert_eq!(order, values.map(CopyId::Value).repeat(order.len().max(4) / 2));
+}
+
+#[test]
+fn a_node_at_which_tasks_pile_up_for_a_shared_value_asks_for_no_more_until_it_has_that() {
+    let is_jammed = |pair: &mut Pair| {
+        pair.scene.node.on_message(CLIENT, Message::Moves(MoveMessage::Watch));
+        pair.scene.pass(pair.scene.node.now + SECOND / 10);
+        let mut sent = pair.scene.node.host.sent.iter().rev();
+        sent.find_map(
+            |(_, it)| if let Message::Load(load, _) = it { Some(!load.jams.is_empty()) } else { None },
+        )
+    };
+    let mut pair = Pair::new();
+    (0..3).for_each(|_| _ = pair.launch());
+    pair.tell_node(1);
+    assert_eq!(is_jammed(&mut pair), Some(false), "no other node has it");
+    let forward = CopyMessage::Forward { id: CopyId::Value(pair.table), to: OTHER, offset: 0 };
+    pair.scene.node.on_message(CLIENT, Message::Copies(forward.into()));
+    assert_eq!(is_jammed(&mut pair), Some(true));
+    pair.assert_it_came_once();
+    assert_eq!(is_jammed(&mut pair), Some(false));
 }

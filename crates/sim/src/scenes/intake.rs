@@ -76,6 +76,13 @@ impl Node {
         }
     }
 
+    /// The value arrives, and every task that waits for it can end.
+    fn resolve(&mut self) {
+        let value = Resolved::new(Outcome::Value(Value::plain(0).pickle(Vec::new(), false)), None);
+        let (object, transfer) = (self.awaited, Default::default());
+        self.scene.node.on_message(CLIENT, Message::Value { object, value, transfer });
+    }
+
     fn waiting(&self, client: u64, depth: u32) -> usize {
         let all = self.scene.node.executor.values().filter(|it| it.waits > 0);
         all.filter(|it| (it.spec.call.options.tenant.client, it.spec.depth) == (client, depth)).count()
@@ -113,9 +120,7 @@ fn while_a_table_arrives_only_its_clients_new_jobs_are_held_back() {
     node.pass(SECOND / 10);
     assert_eq!([(CLIENT.0, 0), (CLIENT.0, 1), (OTHER, 0)].map(|it| node.waiting(it.0, it.1)), [12, 10, 3]);
 
-    let value = Resolved::new(Outcome::Value(Value::plain(0).pickle(Vec::new(), false)), None);
-    let (object, transfer) = (node.awaited, Default::default());
-    node.scene.node.on_message(CLIENT, Message::Value { object, value, transfer });
+    node.resolve();
     node.pass(2 * SECOND);
     assert_eq!(node.scene.node.stats().tasks_finished as usize, JOBS + 13);
 }
@@ -125,4 +130,60 @@ fn a_table_holds_back_no_job_that_has_a_deadline_and_no_other_for_ever() {
     let beside_a_table = |deadline| Node { is_large: true, deadline, ..Node::new(false, 0) };
     assert_eq!(beside_a_table(Some(1000 * SECOND)).waiting_after(5 * SECOND), JOBS);
     assert_eq!(beside_a_table(None).waiting_after(65 * SECOND), JOBS);
+}
+
+#[test]
+fn a_fast_client_keeps_as_many_jobs_under_way_as_it_had() {
+    let mut node = Node::new(false, 0);
+    node.send(50, CLIENT.0, 0);
+    node.pass(3 * SECOND);
+    node.is_large = true;
+    node.pass(SECOND / 100);
+    node.send(JOBS, CLIENT.0, 0);
+    node.pass(SECOND);
+    assert_eq!(node.waiting(CLIENT.0, 0), 50);
+    node.is_large = false;
+    node.resolve();
+    node.pass(SECOND / 2);
+    assert!(node.scene.node.stats().tasks_finished >= 50 + 50);
+}
+
+#[test]
+fn a_batch_that_follows_its_table_at_once_is_not_held_back() {
+    let finished_by_step = |is_large| {
+        let mut node = Node { is_large, ..Node::new(false, 0) };
+        node.send(1, CLIENT.0, 0);
+        node.pass(SECOND);
+        node.resolve();
+        node.send(JOBS, CLIENT.0, 0);
+        [(); 20].map(|()| {
+            node.pass(SECOND / 20);
+            node.scene.node.stats().tasks_finished as usize
+        })
+    };
+    let [plain, after_a_table] = [false, true].map(finished_by_step);
+    assert_eq!((after_a_table, plain[19]), (plain, JOBS + 1));
+}
+
+#[test]
+fn a_busy_node_forks_seldom_for_parents_while_their_processes_come_free_and_only_then() {
+    let forks = |is_full, has_freed| {
+        let mut node = Node::new(is_full, 0);
+        node.send(5, CLIENT.0, 1);
+        node.pass(SECOND / 10);
+        let waits = node.scene.node.executor.iter().find(|(_, it)| it.waits > 0);
+        let (ticket, worker) = waits.map(|(ticket, it)| (*ticket, it.worker().unwrap())).unwrap();
+        if has_freed {
+            node.scene.returns(worker, ticket);
+        }
+        let before = node.scene.node.stats().workers_started;
+        node.send(10, CLIENT.0, 1);
+        node.pass(SECOND / 2);
+        let forks = node.scene.node.stats().workers_started - before;
+        node.pass(SECOND);
+        assert_eq!(node.waiting(CLIENT.0, 1), 15 - usize::from(has_freed), "none waits for long");
+        forks
+    };
+    assert!(forks(true, true) <= 2);
+    assert_eq!((forks(true, false), forks(false, true)), (10, 9));
 }

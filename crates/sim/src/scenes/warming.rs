@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::peer::warming::{Lesson, WarmingMessage};
-use hopstep_protocol::worker::{FromWorker, Launch, Readiness, ToWorker};
+use hopstep_protocol::worker::{FromWorker, Launch, Profile, Readiness, ToWorker};
 use hopstep_protocol::{Blob, Import, JobId, Member, Mint, Payload, PeerId, Spec, Ticket, WorkerId};
 use hopstep_runtime::{Runtime, Settings, warming};
 
@@ -85,7 +85,8 @@ fn a_node_is_warm_once_it_has_the_shared_values_the_libraries_and_a_process() {
     let WarmingMessage::AskLesson(profile) = *asked else { panic!("{asked:?}") };
     let imports = vec![Import { module: "pandas".into(), is_chosen: true }];
     let lesson = Lesson { imports, ..Lesson::default() };
-    let answer = WarmingMessage::Lesson { profile, needs: Default::default(), lesson: lesson.clone() };
+    let answer =
+        WarmingMessage::Lesson { profile, needs: Default::default(), lesson: lesson.clone(), workers: 1 };
     scene.node.on_message(TEACHER, Message::Warming(answer.into()));
     scene.pass(SECOND / 10);
     assert_eq!(scene.node.host.lessons, [lesson]);
@@ -106,6 +107,28 @@ fn a_node_is_warm_once_it_has_the_shared_values_the_libraries_and_a_process() {
     assert!(scene.node.host.told.iter().any(|it| matches!(it, (to, ToWorker::Run(_)) if *to == worker)));
     let stats = scene.node.stats();
     assert_eq!((stats.workers_started, stats.copied_bytes), (1, TABLE_BYTES as u64));
+}
+
+#[test]
+fn a_node_starts_as_many_processes_as_its_teacher_has_one_at_a_time_and_twelve_at_most() {
+    for (workers, expected) in [(5, 5), (100, 12)] {
+        let mut scene = Scene::new();
+        scene.pass(SECOND / 10);
+        let profile = Profile::of(&scene.spec.call, false);
+        let (needs, lesson) = Default::default();
+        let answer = WarmingMessage::Lesson { profile, needs, lesson, workers };
+        scene.node.on_message(TEACHER, Message::Warming(answer.into()));
+        scene.pass(SECOND / 10);
+        for _ in 0..expected {
+            let [(worker, ToWorker::Setup { .. })] = std::mem::take(&mut scene.node.host.told)[..] else {
+                panic!("it starts one worker")
+            };
+            assert!(scene.is_awaited());
+            scene.node.on_worker(worker, FromWorker::Readiness(Readiness::Ready));
+            scene.pass(SECOND / 10);
+        }
+        assert_eq!((scene.is_awaited(), scene.node.stats().workers_started), (false, expected));
+    }
 }
 
 #[test]

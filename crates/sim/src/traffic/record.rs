@@ -104,6 +104,12 @@ impl Record {
         all
     }
 
+    /// How many nodes the batch's tasks had reached by then.
+    pub fn batch_reach(&self, until: u64) -> usize {
+        let nodes = self.batch.and_then(|client| self.visits.get(&client));
+        nodes.into_iter().flatten().filter(|(_, it)| it.start.as_secs() < until).count()
+    }
+
     /// The names on which some client's tasks began, and had not all stopped beginning, in these seconds.
     pub fn names(&self, seconds: Range<u64>) -> std::collections::BTreeSet<usize> {
         let visits = self.visits.values().flatten();

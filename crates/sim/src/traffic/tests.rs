@@ -86,3 +86,27 @@ fn a_batch_that_comes_late_gets_its_share() {
         play("--nodes 60 --clients 1 --load 0.001 --rivals 4 --batch 2 --batch-s 3 --batch-task-ms 100");
     assert!((6..10).map(|second| record.batch_share(second)).sum::<f64>() / 4.0 > 0.9 / 5.0);
 }
+
+/// One node alone takes two seconds to receive it.
+#[test]
+fn a_table_reaches_a_cell_as_soon_as_it_would_reach_one_node() {
+    let record = play("--kestrel --nodes 30 --clients 1 --load 0.03 --table-mb 100 --seconds 5");
+    assert!(record.job_ms(0..1, 1.0) < 2300.0 && record.worst_ms(3..5) < 150.0);
+    assert_eq!(record.copies(), 8.0);
+}
+
+/// A node that relays it takes two seconds.
+#[test]
+fn a_busy_clients_cell_grows_while_its_table_is_on_its_way_and_takes_tasks_only_with_it() {
+    let record = play("--kestrel --nodes 60 --clients 1 --load 0.09 --table-mb 50 --tunnel --seconds 6");
+    assert_eq!(record.reaches(2)[0].0, 8);
+    assert!((16..=32).contains(&record.reaches(4)[0].0) && record.copies() <= 32.0);
+    assert!(record.worst_ms(4..6) < 250.0);
+}
+
+#[test]
+fn a_burst_of_300_tasks_keeps_to_32_nodes() {
+    let record =
+        play("--nodes 200 --clients 1 --load 0.0001 --batch 1 --batch-task-ms 20 --batch-s 0.03 --seconds 4");
+    assert!((8..=32).contains(&record.batch_reach(u64::MAX)));
+}

@@ -17,6 +17,8 @@ const TABLE_BYTES: usize = 1 << 20;
 const FEW_REFS: usize = 4;
 /// Each task that carries a table sends it to so many more members, so one that is seldom used goes to few.
 const COPIES_PER_TASK: usize = 4;
+/// A client counts the jobs that come to wait for a new table for this long.
+const COUNT_FOR: Duration = Duration::from_millis(500);
 const MOST_TABLES: usize = 64;
 /// An owner looks through no more of its tasks for one of the client's.
 const MOST_VISITED: usize = 4096;
@@ -108,9 +110,16 @@ pub(super) fn warm_joiners(rt: &mut Runtime<impl Host>, client: u64, task: TaskI
     }
 }
 
-/// The large values that nodes have fetched from here, each with the members that have been asked to fetch it.
+/// The large values that nodes have fetched from here.
 #[derive(Default)]
-pub(super) struct Tables(FxHashMap<ObjectId, FxHashSet<PeerId>>);
+pub(super) struct Tables(FxHashMap<ObjectId, Table>);
+
+struct Table {
+    /// The members that have been asked to fetch it.
+    asked: FxHashSet<PeerId>,
+    /// While a client counts the jobs that carry it: since when, and how many.
+    jobs: Option<(Duration, u32)>,
+}
 
 impl Tables {
     pub fn retain(&mut self, exists: impl Fn(&ObjectId) -> bool) {
@@ -125,7 +134,8 @@ pub fn note_transfer(rt: &mut Runtime<impl Host>, value: ObjectId, bytes: usize)
         if tables.len() == MOST_TABLES && !tables.contains_key(&value) {
             tables.clear();
         }
-        tables.entry(value).or_default();
+        let jobs = rt.me.is_guest().then_some((rt.now, 0));
+        tables.entry(value).or_insert(Table { asked: FxHashSet::default(), jobs });
     }
 }
 
@@ -133,7 +143,25 @@ pub fn note_transfer(rt: &mut Runtime<impl Host>, value: ObjectId, bytes: usize)
 #[inline]
 pub fn share_tables(rt: &mut Runtime<impl Host>, task: TaskId) {
     if !rt.cells.tables.0.is_empty() {
+        count_job(rt, task);
         send_ahead(rt, task);
+    }
+}
+
+/// No load can be measured before the table has come, and a node that joined only then would wait as long again.
+fn count_job(rt: &mut Runtime<impl Host>, task: TaskId) {
+    let (call, tables) = (&rt.owner[&task].spec.call, &mut rt.cells.tables.0);
+    let Some(id) = call.refs().take(FEW_REFS).find(|id| tables.get(id).is_some_and(|it| it.jobs.is_some()))
+    else {
+        return;
+    };
+    let Some(jobs) = tables.get_mut(&id).map(|it| &mut it.jobs) else { return };
+    jobs.iter_mut().for_each(|(_, count)| *count += 1);
+    if let Some((since, count)) = jobs.take_if(|(since, _)| rt.now >= *since + COUNT_FOR)
+        && rt.objects.is_on_first_trip(id)
+    {
+        let rate = count as f32 / (rt.now - since).as_secs_f32();
+        super::reports::ask(rt, call.options.tenant.client, rate as u32);
     }
 }
 
@@ -141,16 +169,17 @@ fn send_ahead(rt: &mut Runtime<impl Host>, task: TaskId) {
     let spec = &rt.owner[&task].spec;
     let (call, client) = (&spec.call, spec.call.options.tenant.client);
     let members = if rt.me.is_guest() { super::members(rt, client) } else { super::near(rt, client) };
-    let lacks = |id: &ObjectId| rt.cells.tables.0.get(id).is_some_and(|asked| asked.len() < members.len());
+    let lacks = |id: &ObjectId| rt.cells.tables.0.get(id).is_some_and(|it| it.asked.len() < members.len());
     let table = call.refs().take(FEW_REFS).find(lacks);
     let Some(table) = table.filter(|_| call.refs().nth(FEW_REFS).is_none() && is_typical(spec)) else {
         return;
     };
-    let is_new = |it: &PeerId| !rt.cells.tables.0[&table].contains(it) && !rt.warming.is_awaited(*it, client);
+    let is_new =
+        |it: &PeerId| !rt.cells.tables.0[&table].asked.contains(it) && !rt.warming.is_awaited(*it, client);
     let next: Vec<_> = members.iter().copied().filter(is_new).take(COPIES_PER_TASK).collect();
     let (spec, teacher) = (spec.clone(), members.first().copied());
     for node in next {
-        rt.cells.tables.0.entry(table).and_modify(|asked| _ = asked.insert(node));
+        rt.cells.tables.0.entry(table).and_modify(|it| _ = it.asked.insert(node));
         if node != rt.me {
             warming::ask(rt, node, &spec, teacher);
         }

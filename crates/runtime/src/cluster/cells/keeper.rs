@@ -12,16 +12,19 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::ranking::{BUDGET, Chooser, Claims, Quotas, claim_on};
 use super::reports::{self, UNUSED_LIFE};
-use super::sizing::{Demand, Entitlement, FULL, History};
+use super::sizing::{self, Demand, Entitlement, FULL, History};
 use super::{LEAST, SOON, hasten, refresh, tell};
 use crate::cluster::peers::Peers;
 use crate::timers::Alarm;
 use crate::{Host, Runtime};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+const LOOK_PER_CELL: Duration = Duration::from_micros(500);
 /// A cell moves to better nodes this often, by one in `MOVED_ONE_IN` of its members.
 const MOVE_EVERY: Duration = Duration::from_secs(10);
 const MOVED_ONE_IN: usize = 8;
+/// A cell that copes without its lost members takes as many in their place this often.
+const REPLACE_EVERY: Duration = Duration::from_secs(1);
 /// A joiner that no owner has had get warm is then taken as it is.
 const JOIN_WITHIN: Duration = Duration::from_secs(30);
 /// News that only some joiners are warm waits this long for the rest.
@@ -58,6 +61,8 @@ struct Plan {
     /// The members of the cell that it has replaced.
     inherited: FxHashSet<PeerId>,
     replaced_at: Option<Duration>,
+    /// Some of the members that it lacks were lost.
+    has_lost: bool,
     /// It has lately been replaced.
     is_yielding: bool,
     /// Only saved jobs can be left.
@@ -101,7 +106,7 @@ impl Plan {
         let (size, users) = (seats.len().max(LEAST), BTreeMap::new());
         // Cells that begin together do not move together.
         let moved_at = now.saturating_sub(MOVE_EVERY.mul_f32((cell.client % 16) as f32 / 32.0));
-        let (code, inherited, replaced_at, is_yielding, has_departed) = Default::default();
+        let (code, inherited, replaced_at, has_lost, is_yielding, has_departed) = Default::default();
         let (sent_at, began_at) = (now, now);
         Self {
             cell,
@@ -115,6 +120,7 @@ impl Plan {
             began_at,
             inherited,
             replaced_at,
+            has_lost,
             is_yielding,
             has_departed,
         }
@@ -128,8 +134,18 @@ impl Plan {
                 used: sum.used + load.used as f32 / 1000.0,
                 queued: sum.queued + load.queued as f32 / 1000.0,
                 behind: sum.behind + if load.is_behind { slots } else { 0.0 },
+                excused: sum.excused + if load.is_excused { slots } else { 0.0 },
             }
         })
+    }
+
+    /// For a client whose load has yet to be measured.
+    fn expect(&mut self, held_jobs: u32, peers: &Peers) {
+        let per_node = (self.demand(peers).slots / self.seats.len().max(1) as f32).max(1.0);
+        let size = sizing::guess_size(held_jobs, self.size, per_node);
+        if size > self.size {
+            (self.size, self.history) = (size, History::new(size as f32 * per_node));
+        }
     }
 
     /// How much of each member it uses.
@@ -175,6 +191,9 @@ pub(super) fn take_report(rt: &mut Runtime<impl Host>, from: PeerId, uses: Vec<C
         };
         plan.users.insert(from, rt.now);
         plan.has_departed &= from.0 != client;
+        if its.held_jobs > 0 && rt.now < plan.began_at + HAND_OVER {
+            plan.expect(its.held_jobs, &rt.peers);
+        }
         if let Some(seat) = plan.seats.get_mut(&from) {
             (seat.load, seat.joined_at) = (load, seat.joined_at.filter(|_| !its.is_warm));
             rt.cells.plans.loaded.entry(from).or_default().push(client);
@@ -189,7 +208,8 @@ pub(super) fn take_report(rt: &mut Runtime<impl Host>, from: PeerId, uses: Vec<C
     if !is_keeper(rt) {
         reports::doubt_keeper(rt);
     }
-    hasten(rt, Alarm::Keeper, rt.now + SOON);
+    // A look takes time for each cell.
+    hasten(rt, Alarm::Keeper, rt.now + SOON.max(LOOK_PER_CELL * rt.cells.plans.by_client.len() as u32));
 }
 
 pub(super) fn adopt(rt: &mut Runtime<impl Host>, from: PeerId, cell: Arc<Cell>) {
@@ -209,18 +229,20 @@ fn found(rt: &mut Runtime<impl Host>, CellUse { client, service, code, .. }: Cel
     let others =
         plans.by_client.values_mut().filter(|it| it.cell.service == service && it.replaced_at.is_none());
     let older = others.filter(|it| it.has_departed || it.code != code && now >= it.began_at + HAND_OVER);
-    let mut inherited = FxHashSet::default();
+    let (mut inherited, mut size) = (FxHashSet::default(), LEAST);
     if let Some(replaced) = older.min_by_key(|it| (!it.has_departed, it.began_at)) {
         (replaced.replaced_at, replaced.is_yielding) = (Some(now), true);
         inherited.extend(replaced.seats.keys());
+        let share = (replaced.history.for_successor() / replaced.demand(&rt.peers).slots.max(1.0)).min(1.0);
+        size = size.max((share * inherited.len() as f32).round() as usize);
         plans.claims.clear();
     }
     if plans.claims.is_empty() {
         plans.count_claims(&rt.peers);
     }
     let cell = Arc::new(Cell { client, service, ..Cell::default() });
-    let mut plan = Plan { code, inherited, ..Plan::new(cell, &rt.peers, now) };
-    let first = choose(rt, &plan, LEAST);
+    let mut plan = Plan { code, inherited, size, ..Plan::new(cell, &rt.peers, now) };
+    let first = choose(rt, &plan, size);
     plan.seats.extend(first.into_iter().map(|it| (it, Seat { load: CellLoad::default(), joined_at: None })));
     plan.history = History::new(plan.demand(&rt.peers).slots);
     plan.claim(&rt.peers, &mut rt.cells.plans.claims, 1.0);
@@ -279,8 +301,9 @@ pub fn redraw(rt: &mut Runtime<impl Host>) {
     plans.by_client.retain(|_, plan| {
         plan.users.retain(|_, at| now < *at + 3 * UNUSED_LIFE / 2);
         let can_serve = |node: &PeerId| peers.live.get(node).is_some_and(|it| it.keeps_pinned_tasks());
-        plan.seats.retain(|node, _| can_serve(node) && !peers.dedicated.contains(node));
-        plan.history.note(plan.demand(peers).used, elapsed);
+        let lost = plan.seats.extract_if(.., |node, _| !can_serve(node) || peers.dedicated.contains(node));
+        plan.has_lost |= lost.count() > 0;
+        plan.history.note(plan.demand(peers), elapsed, plan.has_departed);
         plan.is_yielding = plan.replaced_at.is_some_and(|at| now < at + HAND_OVER);
         !plan.users.is_empty()
     });
@@ -324,6 +347,7 @@ fn redraw_one(rt: &mut Runtime<impl Host>, plan: &mut Plan, entitled: Entitlemen
     let (now, demand) = (rt.now, plan.demand(&rt.peers));
     // A cell of the whole cluster is not owed the nodes that come back.
     plan.size = plan.size.min(rt.cells.open.len().max(plan.seats.len())).max(LEAST);
+    let is_pressed = demand.is_full() || demand.is_behind() || plan.seats.len() < LEAST / 2;
     // Members that were lost still count, as they are about to be replaced.
     let per_node = demand.slots / plan.seats.len().max(1) as f32;
     let demand = Demand { slots: demand.slots.max(per_node * plan.size as f32), ..demand };
@@ -333,11 +357,16 @@ fn redraw_one(rt: &mut Runtime<impl Host>, plan: &mut Plan, entitled: Entitlemen
     }
     plan.seats.values_mut().for_each(|seat| _ = seat.joined_at.take_if(|at| now >= *at + JOIN_WITHIN));
     let lacking = plan.size.min(rt.cells.open.len()).saturating_sub(plan.seats.len());
+    plan.has_lost &= lacking > 0;
     let mut new = Vec::new();
     if plan.has_departed && demand.used == 0.0 {
         return;
-    } else if lacking > 0 {
+    } else if lacking > 0 && (is_pressed || !plan.has_lost) {
         new = choose(rt, plan, lacking);
+    } else if lacking > 0 {
+        if now >= plan.sent_at + REPLACE_EVERY && !plan.is_joining() {
+            new = replacements(rt, plan, lacking);
+        }
     } else if plan.seats.len() > plan.size && !plan.is_joining() {
         for node in worst(rt, plan, plan.seats.len() - plan.size, &mut quotas(rt, plan)) {
             plan.seats.remove(&node);
@@ -372,6 +401,17 @@ fn worst(rt: &Runtime<impl Host>, plan: &Plan, count: usize, quotas: &mut Quotas
         });
     }
     leaving
+}
+
+/// A few nodes in place of lost members. One that is half as busy as the survivors would gain the cell little, and its new
+/// processes would slow every client that it has (journal/2821-lost-members-are-not-replaced-at-once.md).
+fn replacements(rt: &Runtime<impl Host>, plan: &Plan, lacking: usize) -> Vec<PeerId> {
+    let claims = &rt.cells.plans.claims;
+    let others: f32 = plan.seats.keys().map(|it| claim_on(claims, *it)).sum();
+    let most = (others / plan.seats.len() as f32 + plan.share(&rt.peers)) / 2.0;
+    let mut new = choose(rt, plan, lacking.min(plan.size.div_ceil(MOVED_ONE_IN)));
+    new.retain(|it| claim_on(claims, *it) <= most.max(BUDGET));
+    new
 }
 
 /// A few nodes to join, so that as many can leave: from a zone that has come back, or in place of crowded ones.

@@ -31,7 +31,7 @@ pub(super) struct Meter {
 impl Meter {
     pub fn load(&self) -> CellLoad {
         let used = self.used.iter().sum::<u32>() / SAMPLES as u32;
-        CellLoad { used, queued: self.queued, is_behind: self.behind >= BEHIND }
+        CellLoad { used, queued: self.queued, is_behind: self.behind >= BEHIND, is_excused: self.excused > 0 }
     }
 
     pub fn is_idle(&self) -> bool {

@@ -63,9 +63,9 @@ pub(super) fn note_new_cell(rt: &mut Runtime<impl Host>) {
     look_soon(rt);
 }
 
-pub(super) fn ask(rt: &mut Runtime<impl Host>, client: u64) {
-    if let Some(keeper) = rt.cells.keeper {
-        let uses = vec![use_of(rt, client, &rt.cells.views[&client])];
+pub(super) fn ask(rt: &mut Runtime<impl Host>, client: u64, held_jobs: u32) {
+    if let Some((keeper, view)) = rt.cells.keeper.zip(rt.cells.views.get(&client)) {
+        let uses = vec![CellUse { held_jobs, ..use_of(rt, client, view) }];
         tell(rt, keeper, CellMessage::Report(uses));
     }
     look_soon(rt);
@@ -74,7 +74,8 @@ pub(super) fn ask(rt: &mut Runtime<impl Host>, client: u64) {
 fn use_of(rt: &Runtime<impl Host>, client: u64, view: &View) -> CellUse {
     let version = view.cell.as_ref().map_or(0, |cell| cell.version);
     let is_warm = rt.lanes.count_workers(LaneId::Client(client)) > 0 && !warming::is_under_way(rt, client);
-    CellUse { client, service: view.service, code: view.code, version, load: view.meter.load(), is_warm }
+    let View { service, code, .. } = *view;
+    CellUse { client, service, code, version, load: view.meter.load(), is_warm, held_jobs: 0 }
 }
 
 pub fn look(rt: &mut Runtime<impl Host>) {

@@ -9,6 +9,9 @@ const BURST_ROOM: f32 = 2.5;
 /// It also grows once all cells' average use of its members passes this share, to `ROOM` times its own.
 const BUSY: f32 = 0.37;
 const ROOM: f32 = 4.0;
+/// What a job is taken to cost while none can run, and the most nodes that are taken on that guess.
+const LIKELY_JOB: Duration = Duration::from_millis(60);
+const MOST_GUESSED: usize = 32;
 /// A smaller step is not worth new processes.
 const LEAST_STEP: f32 = 1.25;
 /// It shrinks once it has this many times its peak.
@@ -24,6 +27,14 @@ pub(super) struct Demand {
     pub queued: f32,
     /// The slots of those on which it is behind.
     pub behind: f32,
+    /// The slots of those that cannot yet tell its load.
+    pub excused: f32,
+}
+
+/// How many nodes of this size a new cell should have, if so many jobs a second wait for its table.
+pub(super) fn guess_size(held_jobs: u32, size: usize, slots_per_node: f32) -> usize {
+    let nodes = (ROOM * held_jobs as f32 * LIKELY_JOB.as_secs_f32() / slots_per_node) as usize;
+    if nodes >= 2 * size { nodes.min(MOST_GUESSED).max(size) } else { size }
 }
 
 impl Demand {
@@ -48,6 +59,8 @@ pub(super) struct Entitlement {
 
 pub(super) struct History {
     pub average: f32,
+    /// The same, but a full cell counts as unused. So it is a service's load, and next to nothing for a batch.
+    steady: f32,
     peak: f32,
     /// The time that the average covers.
     span: Duration,
@@ -56,13 +69,25 @@ pub(super) struct History {
 impl History {
     /// Until more is known, a client is taken to be as busy as its cell's size says.
     pub fn new(slots: f32) -> Self {
-        Self { average: slots / ROOM, peak: slots / ROOM, span: Duration::from_secs(2) }
+        Self { average: slots / ROOM, steady: 0.0, peak: slots / ROOM, span: Duration::from_secs(2) }
     }
 
-    pub fn note(&mut self, used: f32, elapsed: Duration) {
+    pub fn note(&mut self, demand: Demand, elapsed: Duration, has_departed: bool) {
+        if 2.0 * demand.excused > demand.slots {
+            return;
+        }
         self.span = (self.span + elapsed).min(AVERAGE_OVER);
-        self.average += (used - self.average) * elapsed.div_duration_f32(self.span).min(1.0);
+        let (used, weight) = (demand.used, elapsed.div_duration_f32(self.span).min(1.0));
+        self.average += (used - self.average) * weight;
+        if !has_departed {
+            self.steady += (if demand.is_full() { 0.0 } else { used } - self.steady) * weight;
+        }
         self.peak = used.max(self.peak * (-elapsed.div_duration_f32(PEAK_HALF_LIFE)).exp2());
+    }
+
+    /// The slots that a client which takes this one's place is likely to need.
+    pub fn for_successor(&self) -> f32 {
+        ROOM * self.steady
     }
 
     /// `None` while the present size will do. `others` is the slots that other cells claim of its members.

@@ -65,7 +65,7 @@ pub(super) fn note_use(rt: &mut Runtime<impl Host>, client: u64, task: Option<Ta
         let code = call.map_or(0, |it| u128::from_le_bytes(it.code.0) as u32);
         let view = View { service, code, began_at: rt.now, ..View::default() };
         rt.cells.views.insert(client, view);
-        reports::ask(rt, client);
+        reports::ask(rt, client, 0);
     }
     rt.cells.views.entry(client).and_modify(|view| (view.is_in_use, view.used_at) = (true, rt.now));
 }
