@@ -93,6 +93,7 @@ fn on_agent_message(rt: &mut Runtime<impl Host>, from: PeerId, message: AgentMes
         AgentMessage::Probe { task, origin, id } => showing::take_probe(rt, task, origin, id),
         AgentMessage::HeldUnheard { job, user } => unheard::take_held(rt, from, job, user),
         AgentMessage::Probed(id) => showing::take_probed(rt, id),
+        AgentMessage::HeldAbove(task) => showing::take_held_above(rt, from, task),
         AgentMessage::MayLand(task) => reports::expect_landing(rt, from, task),
         AgentMessage::Pace { object, pace, lag } => holds::hear_pace(rt, from, object, pace, lag),
         AgentMessage::AskPace(object) => holds::answer_pace(rt, from, object),

@@ -175,13 +175,14 @@ pub(crate) fn marked_task_sent(rt: &mut Runtime<impl Host>, task: TaskId, node: 
     halt::report_child(rt, task);
     follow::report_producer(rt, task);
     follow::warn_reader(rt, task, node);
+    holds::showing::hold_ahead_of_landing(rt, task, node);
 }
 
 #[cold]
 pub(crate) fn mark_arrival(rt: &mut Runtime<impl Host>, ticket: Ticket, mut marker: Marker) {
     // Its owner may take it to be held.
-    let is_retry = rt.executor[&ticket].number > 1 || marker.version > 0;
-    change_attempt(rt, ticket, |state| state.unreported = is_retry);
+    let is_owed = rt.executor[&ticket].number > 1 || marker.version > 0 || marker.step.is_some();
+    change_attempt(rt, ticket, |state| state.unreported = is_owed);
     let is_detached = rt.agent.limits.is_detached(marker.route.session, rt.executor[&ticket].spec.job);
     if !is_detached && subscriptions::subscribe(rt, marker.route) {
         strays::hold_if_dropped(rt, marker.route.session, ticket);

@@ -34,6 +34,8 @@ pub struct Report {
     pub is_probed: bool,
     /// When that probe was answered, or else when no stop would wait for it any longer.
     confirmed_at: Duration,
+    /// The owner has acted on the first report ahead of it.
+    is_first_confirmed: bool,
 }
 
 impl Report {
@@ -49,11 +51,20 @@ impl Report {
         rises == self.rises
     }
 
+    /// As `confirm`, for the first report, which may have yet to be made.
+    pub fn confirm_first(&mut self) -> bool {
+        self.is_first_confirmed = true;
+        self.confirm(1)
+    }
+
     fn note(&mut self, hold: Hold, to: Option<(PeerId, (TaskId, u32))>, now: Duration) {
         let stops = |old, new| stands_still(new) && !stands_still(old);
         if to != self.to || stops(self.hold.below, hold.below) || stops(self.hold.result, hold.result) {
             self.rises += 1;
             (self.is_probed, self.confirmed_at) = (false, now.saturating_add(PROBE_PATIENCE));
+            if self.is_first_confirmed && stands_still(hold.below) {
+                self.confirm(1);
+            }
         }
         (self.hold, self.to) = (hold, to);
     }

@@ -3,16 +3,18 @@
 //! Otherwise a machine that failed just after the engineer saw the stop could take the hold with it, and the
 //! timers above it would run. A probe follows the hold up the tree, and the last node on the way answers.
 //! That is the first whose own hold is known to have passed, which for most steps is the stop's own.
+//! A child that `into` has picked needs none either, as its owner says so behind the `Run`
+//! (journal/2801-five-crossings-for-into.md).
 
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, Notice, Paused, ProbeId, Stopped};
+use hopstep_protocol::debug::{AgentMessage, Hold, Notice, Pace, Paused, ProbeId, Stopped};
 use hopstep_protocol::{PeerId, TaskId, Ticket};
 use hopstep_runtime::Runtime;
 
 use crate::runtime::Host;
 use crate::send::{cancel_alarm, relay, set_alarm, tell_agent};
-use crate::state::{attempt_state, route_of};
+use crate::state::{attempt_state, change_task, route_of};
 use crate::steps::permits;
 use crate::subscriptions::leases;
 use crate::{Alarm, actors, marking};
@@ -25,6 +27,11 @@ pub enum Probe {
     Own(Ticket),
     /// One that a task is to send out itself, once it has got to this node.
     ByReader {
+        task: TaskId,
+        node: PeerId,
+    },
+    /// One that the owner makes for a child that it has just sent to this node, if it need go no further.
+    ForChild {
         task: TaskId,
         node: PeerId,
     },
@@ -46,6 +53,31 @@ pub(crate) fn probe_above(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     rt.agent.probes.push(Probe::Own(ticket));
 }
 
+/// For a task that is being sent. If a step is to land at its entry, its first report is known already.
+pub(crate) fn hold_ahead_of_landing(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
+    let owned = &rt.owner[&task];
+    let is_landing = owned.debug.marker().is_some_and(|it| it.step.is_some() && it.version == 0);
+    if is_landing && owned.attempt == 1 && node != rt.me && owned.spec.call.options.actor().is_none() {
+        change_task(rt, task, |state| state.reported = Hold::new(Pace::Stopped, Pace::Stopped));
+        rt.agent.probes.push(Probe::ForChild { task, node });
+    }
+}
+
+fn probe_for_child(rt: &mut Runtime<impl Host>, task: TaskId, node: PeerId) {
+    let Some(owned) = rt.owner.get(&task) else { return };
+    if owned.launcher.is_none_or(|parent| next_to_probe(rt, parent).is_none()) {
+        tell_agent(rt, node, AgentMessage::HeldAbove(task));
+    }
+}
+
+pub(crate) fn take_held_above(rt: &mut Runtime<impl Host>, owner: PeerId, task: TaskId) {
+    let Some(ticket) = rt.executor.ticket_of(owner, task) else { return };
+    let state = rt.executor.debug_mut(ticket).and_then(|attempt| attempt.debug.record.as_mut());
+    if state.is_some_and(|state| state.report.confirm_first()) {
+        show_stops_of(rt, ticket);
+    }
+}
+
 pub(crate) fn take_probe(rt: &mut Runtime<impl Host>, task: TaskId, origin: PeerId, id: ProbeId) {
     let through = rt.owner.get(&task).and_then(|owned| owned.launcher);
     rt.agent.probes.push(Probe::Passing { through, origin, id });
@@ -56,6 +88,7 @@ pub(crate) fn pass_probes_on(rt: &mut Runtime<impl Host>) {
         match probe {
             Probe::Own(ticket) => send_probe(rt, ticket),
             Probe::ByReader { task, node } => tell_agent(rt, node, AgentMessage::MayLand(task)),
+            Probe::ForChild { task, node } => probe_for_child(rt, task, node),
             Probe::Passing { through, origin, id } => pass_probe(rt, through, origin, id),
         }
     }

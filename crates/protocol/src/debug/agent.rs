@@ -173,6 +173,8 @@ pub enum AgentMessage {
     Probed(ProbeId),
     /// Owner to executor, behind `Run`: one of the task's arguments is followed, so it may be the reader that stops.
     MayLand(TaskId),
+    /// Owner to executor, behind `Run`: the task counts as held until its first `Hold`, and so do all its ancestors.
+    HeldAbove(TaskId),
     /// To those who have asked for the object.
     Pace {
         object: ObjectId,

@@ -8,10 +8,10 @@ use hopstep_protocol::debug::{
 };
 use hopstep_protocol::peer::Message;
 use hopstep_protocol::worker::{FromWorker, Launch};
-use hopstep_protocol::{Mint, PeerId, WorkerId};
+use hopstep_protocol::{Member, Mint, PeerId, WorkerId};
 
 use super::executor::Scene;
-use super::{CLIENT, NODE, SESSION, call};
+use super::{CLIENT, NODE, SESSION, call, the_node};
 
 const OWNER: PeerId = PeerId::node(2);
 const STEP: StepId = StepId(1);
@@ -116,6 +116,42 @@ fn the_probe_for_an_into_makes_its_round_before_the_child_starts() {
     scene.land(worker, StopId { ticket, serial: 1 });
     assert_eq!((scene.shown(), scene.probes().len()), (1, 1));
     assert!(scene.reported().iter().all(|pace| *pace >= Pace::Stopped), "{:?}", scene.reported());
+}
+
+#[test]
+fn an_into_needs_no_probe_if_the_owner_holds_the_child_already_and_it_lands_soon() {
+    for (wait, shown_and_probes) in [(5 * MS, (1, 0)), (50 * MS, (0, 1))] {
+        let mut scene = Scene::below_a_node();
+        let route = SessionRoute { session: SESSION, via: NODE };
+        scene.send_with(Marker { step: Some(STEP), ..Marker::new(route) });
+        scene.hear(AgentMessage::HeldAbove(Mint::new(CLIENT, WorkerId::CLIENT).task(1)));
+        scene.node.host.sent.retain(|(to, _)| *to != OWNER);
+        scene.command(Command::Configure(Config { version: 1, ..Config::default() }));
+        let (worker, ticket) = scene.offered();
+        scene.node.host.workers.values_mut().for_each(|worker| worker.cells.clear());
+        scene.worker_says(worker, FromWorker::Started(ticket));
+        scene.pass(wait);
+        scene.land(worker, StopId { ticket, serial: 1 });
+        assert_eq!((scene.shown(), scene.probes().len()), shown_and_probes);
+    }
+}
+
+#[test]
+fn an_owner_that_has_said_so_holds_the_child_though_the_step_ends_before_any_report() {
+    for (wait, is_said) in [(5 * MS, true), (50 * MS, false)] {
+        let mut scene = Scene::below_a_node();
+        scene.node.on_member(&Member { name: "n2".into(), peer: OWNER, ..the_node() });
+        let (worker, StopId { ticket, .. }) = scene.begin_a_step();
+        scene.pass(wait);
+        let (task, mut child) = (Mint::new(NODE, worker).task(1), call(Mint::new(NODE, worker).task(1)));
+        child.options.node = Some("n2".into());
+        scene.node.on_worker(worker, FromWorker::Launch(Launch { by: ticket, call: child, debug: None }));
+        scene.tracer_says(worker, FromTracer::Free { ticket, chosen: Some((task, STEP)) });
+        assert_eq!(scene.to_agents().any(|it| matches!(it, AgentMessage::HeldAbove(_))), is_said);
+        scene.command(Command::Disarm(STEP));
+        scene.pass(100 * MS);
+        assert_eq!(scene.reported().last(), Some(&Pace::Stopped));
+    }
 }
 
 #[test]
