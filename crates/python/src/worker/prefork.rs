@@ -10,6 +10,7 @@ use pyo3::prelude::*;
 
 use super::Worker;
 use super::ending::exit_now;
+use crate::debug::{clock, confined, tape};
 
 static IS_IMPORTING: AtomicBool = AtomicBool::new(false);
 
@@ -25,6 +26,16 @@ impl Worker {
         }
         IS_IMPORTING.store(false, Relaxed);
         self.post(&FromWorker::Debug(Box::new(FromTracer::Imported)));
+        self.get_ready(py);
+    }
+
+    /// Does what the first marked task would otherwise do while a step waits for it.
+    fn get_ready(&self, py: Python<'_>) {
+        self.check_preloads(py);
+        // A run from a tape has no clock.
+        if self.unfit.is_none() && !confined::is_confined() {
+            let _ = tape::get_ready(py).and_then(|()| clock::arm(py));
+        }
     }
 }
 

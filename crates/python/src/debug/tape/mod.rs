@@ -54,6 +54,12 @@ fn time_of_day() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
+/// Does ahead what a process's first tape would.
+pub fn get_ready(py: Python<'_>) -> PyResult<()> {
+    readings::install(py)?;
+    numpy::note_state(py, &Tape::default()).map(drop)
+}
+
 #[derive(Default)]
 pub struct Tape {
     written: Mutex<Written>,
