@@ -68,6 +68,47 @@ def test_an_unread_child_outlives_a_machine_above_it(make_cluster, tmp_path, los
     finish(job, tmp_path)
 
 
+@hopstep.remote(node="n1")
+def refuse(folder, **options):
+    archive.options(**options).remote(folder)
+    raise KeyError
+
+
+@pytest.mark.parametrize(
+    ("returns", "way"), [(0, "caught"), (1, "caught higher up"), (2, "retried"), (1, "unread")]
+)
+def test_an_unread_child_outlives_the_machine_of_a_parent_that_raised(
+    make_cluster, tmp_path, returns, way
+):
+    @hopstep.remote(node="n1")
+    def pass_on():
+        return hopstep.get(refuse.remote(tmp_path))
+
+    @hopstep.remote(node="n0")
+    def order():
+        parent = refuse.options(retry_exceptions=way == "retried", max_retries=1)
+        ref = (
+            pass_on.remote()
+            if way == "caught higher up"
+            else parent.remote(tmp_path, num_returns=returns)
+        )
+        if way == "unread":
+            hopstep.wait([ref])
+        else:
+            with pytest.raises(KeyError):
+                hopstep.get(ref)
+        note(tmp_path / "refused")
+        return "refused"
+
+    cluster = make_cluster(node="n0")
+    job = hopstep.submit(order)
+    await_line(tmp_path / "refused")
+    await_line(tmp_path / "began")
+    cluster.kill("n1")
+    cluster.wait_for_state("n1", "lost")
+    finish(job, tmp_path, "refused")
+
+
 @hopstep.remote(node="n0")
 def hand_back(folder):
     return [archive.remote(folder)]
@@ -179,12 +220,16 @@ class Clerk:
         until((folder / "go").exists, 600)
 
 
-@pytest.mark.parametrize("way", ["cancelled", "late", "submitted", "an actor's call", "it raises"])
+@pytest.mark.parametrize(
+    "way", ["cancelled", "late", "submitted", "an actor's call", "it raises", "a child raises"]
+)
 def test_a_job_does_not_wait_for_what_is_not_its_own_to_finish(make_cluster, tmp_path, way):
     @hopstep.remote
     def order():
         if way == "submitted":
             hopstep.submit(archive, tmp_path)
+        elif way == "a child raises":
+            hopstep.get(refuse.remote(tmp_path))
         elif way == "an actor's call":
             Clerk.remote().archive.remote(tmp_path)
         else:
@@ -198,7 +243,7 @@ def test_a_job_does_not_wait_for_what_is_not_its_own_to_finish(make_cluster, tmp
 
     make_cluster(node="n0")
     job = hopstep.submit(order)
-    if way == "it raises":
+    if way.endswith("raises"):
         with pytest.raises(KeyError):
             job.result(PATIENCE)
     else:

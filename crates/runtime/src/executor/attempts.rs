@@ -411,7 +411,10 @@ pub fn finish(rt: &mut Runtime<impl Host>, ticket: Ticket, ending: Ending, spent
         };
         rt.counters.tasks_finished += u64::from(!matches!(verdict, Verdict::Declined(_)));
         failures::record_ending(rt, ticket, &verdict, Some(spent));
-        let verdict = deadlines::unless_late(rt, ticket, verdict);
+        let mut verdict = deadlines::unless_late(rt, ticket, verdict);
+        if matches!(verdict, Verdict::Raised { .. }) {
+            joins::pass_children_up(rt, ticket, &mut verdict);
+        }
         conclude(rt, ticket, Some(verdict));
     }
     running::note_finished(rt, ticket);

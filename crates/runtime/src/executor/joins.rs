@@ -3,12 +3,14 @@
 //!
 //! That is an ordinary wait in the worker, so retries, cancels and the debugger's holds all apply to it. It counts against
 //! no timeout or deadline of the task or its ancestors. See journal/2491-a-saved-job-ends-when-its-tasks-have.md.
+//!
+//! An error must not wait. So a task that raises passes those children to its caller, which may yet return.
 
 use std::time::Duration;
 
-use hopstep_protocol::peer::Message;
+use hopstep_protocol::peer::{Message, Verdict};
 use hopstep_protocol::worker::{Reply, Waiting};
-use hopstep_protocol::{ObjectId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{ObjectId, Outcome, TaskId, Ticket, WorkerId};
 
 use super::{Attempt, deadlines, trails};
 use crate::agent::Records;
@@ -90,6 +92,24 @@ fn next_to_await(rt: &mut Runtime<impl Host>, by: Ticket, returned: Vec<ObjectId
     }
     let unread = trails::unread_children(rt, by, returned);
     owner::end_of_last(rt, &unread)
+}
+
+/// They go as refs in the error, which its pickle does not name. A retry would launch them again, and may adopt them.
+#[cold]
+pub(super) fn pass_children_up(rt: &Runtime<impl Host>, ticket: Ticket, verdict: &mut Verdict) {
+    let (Verdict::Raised { error, retry }, Attempt { spec, number, .. }) = (verdict, &*rt.executor[&ticket])
+    else {
+        return;
+    };
+    if !spec.joins() || spec.depth == 0 || *retry && *number <= spec.call.options.max_retries {
+        return;
+    }
+    let ends = owner::ends_of(rt, &trails::unread_children(rt, ticket, error.refs().to_vec()));
+    if objects::fit_in_transfer(rt, error, &ends)
+        && let Outcome::Raised(payload) = error
+    {
+        payload.refs.extend(ends);
+    }
 }
 
 /// Its result may have been dropped by the time that its parent returns.

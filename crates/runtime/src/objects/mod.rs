@@ -40,8 +40,8 @@ pub use self::titles::{
     unless_only_lent,
 };
 pub use self::transfer::{
-    MAX_CARGO_BYTES, accept_transfer, decline_transfer, leads_to_lost_ref, tasks_behind, too_large,
-    transfer_refs,
+    MAX_CARGO_BYTES, accept_transfer, decline_transfer, fit_in_transfer, leads_to_lost_ref, tasks_behind,
+    too_large, transfer_refs,
 };
 pub use self::unread::{expect_reader_of_task, note_read, report_what_is_left, tell_client};
 pub use self::values::{

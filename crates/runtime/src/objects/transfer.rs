@@ -153,6 +153,16 @@ pub fn tasks_behind(rt: &Runtime<impl Host>, refs: Vec<ObjectId>) -> FxHashSet<T
     tasks
 }
 
+/// Whether one transfer could carry this outcome and these refs, with all that they need.
+pub fn fit_in_transfer(rt: &Runtime<impl Host>, outcome: &Outcome, refs: &[ObjectId]) -> bool {
+    let mut bytes = outcome.size();
+    !leads_to(rt, outcome.refs().iter().chain(refs).copied(), |_, object| {
+        let arguments = || Some(rt.owner.get(&object.task?)?.spec.call.args.bytes.len());
+        bytes += object.outcome.as_ref().map(Outcome::size).or_else(arguments).unwrap_or_default();
+        bytes > MAX_CARGO_BYTES
+    })
+}
+
 pub(super) fn leads_to<H: Host>(
     rt: &Runtime<H>,
     refs: impl Iterator<Item = ObjectId>,

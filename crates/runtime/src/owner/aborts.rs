@@ -80,7 +80,7 @@ pub fn abort_task(rt: &mut Runtime<impl Host>, task: TaskId, why: Abort) {
             send_abort(rt, executor, task, (why == Abort::Cancelled).then_some(mode))
         }
         OwnedState::Inherited(maker) => {
-            if let Some(object) = owned.spec.call.results().find(|id| rt.objects.is_pending(*id)) {
+            if let Some(object) = owned.results_and_end().find(|id| rt.objects.is_pending(*id)) {
                 rt.send(maker, Message::Cancel { object, why, mode });
             }
         }

@@ -60,7 +60,7 @@ pub fn prune_inherited(rt: &mut Runtime<impl Host>, task: Option<TaskId>) {
     let call = &owned.spec.call;
     // A result that is only borrowed does not count, as nothing would look again when that is freed.
     let is_awaited = |id| rt.objects.get(&id).is_some_and(|it| it.outcome.is_none() && it.task.is_some());
-    if owned.is_inherited() && !call.results().any(is_awaited) {
+    if owned.is_inherited() && !owned.results_and_end().any(is_awaited) {
         tasks::disown(rt, call.task);
     }
 }
@@ -88,7 +88,7 @@ fn asks_earlier_owner(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
     };
     owned.state = OwnedState::Inherited(source);
     let (is_cancelled, results, early) =
-        (owned.cancelled, owned.spec.call.results(), std::mem::take(&mut owned.early));
+        (owned.cancelled, owned.results_and_end(), std::mem::take(&mut owned.early));
     release_results(rt, &early);
     results.for_each(|id| objects::ask_earlier_owner_for(rt, id, task, source));
     if is_cancelled {
@@ -154,7 +154,7 @@ pub fn takes_over_lost(rt: &mut Runtime<impl Host>, task: Option<TaskId>, maker:
     let Some(owned) = task.and_then(|task| rt.owner.tasks.get_mut(&task)).filter(is_asked) else {
         return false;
     };
-    let (task, results) = (owned.spec.call.task, owned.spec.call.results());
+    let (task, results) = (owned.spec.call.task, owned.results_and_end());
     owned.owners.retain(|owner| *owner != maker);
     if asks_earlier_owner(rt, task) {
         return true;

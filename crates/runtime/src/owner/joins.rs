@@ -11,9 +11,9 @@ use crate::agent::Records;
 use crate::{Host, Runtime, executor, objects};
 
 impl<A: Records> Owned<A> {
-    /// The end comes twice if it is a result too.
     pub fn results_and_end(&self) -> impl Iterator<Item = ObjectId> + use<A> {
-        self.spec.call.results().chain(self.end)
+        let call = &self.spec.call;
+        call.results().chain(self.end.filter(|end| !call.results().any(|id| id == *end)))
     }
 }
 
@@ -23,8 +23,9 @@ pub fn hold_end(rt: &mut Runtime<impl Host>, task: TaskId, id: ObjectId) {
     let wants_one = |it: &&mut Box<Owned<_>>| it.spec.joins() && it.spec.depth > 0 && it.end.is_none();
     let Some(owned) = rt.owner.tasks.get_mut(&task).filter(wants_one) else { return };
     owned.end = Some(id);
-    if owned.spec.call.options.returns == 0 {
-        objects::add_result(rt, id, task, None);
+    if owned.spec.call.options.returns == 0 && !owned.is_inherited() {
+        let launcher = owned.launcher;
+        objects::add_result(rt, id, task, launcher);
     }
     objects::retain(rt, id);
     note_if_parentless(rt, task);
@@ -57,6 +58,12 @@ pub fn end_of_last(rt: &mut Runtime<impl Host>, tasks: &[TaskId]) -> Option<Obje
     objects::release(rt, end);
     rt.owner.tasks.entry(task).and_modify(|owned| owned.end = Some(fresh));
     Some(fresh)
+}
+
+/// The ends of those tasks that a join would wait for, and that can pass to another owner.
+pub fn ends_of(rt: &Runtime<impl Host>, tasks: &[TaskId]) -> Vec<ObjectId> {
+    let wanted = tasks.iter().filter_map(|task| rt.owner.tasks.get(task)).filter(|owned| !owned.cancelled);
+    wanted.filter_map(|owned| owned.end).filter(|end| rt.objects.is_pending(*end)).collect()
 }
 
 /// For a task that is no longer owned. Its end lasts the turn.

@@ -37,7 +37,7 @@ pub use self::inherited::{
     unless_early,
 };
 pub use self::invariants::assert_invariants;
-pub use self::joins::{end_of_last, hold_end, take_joining};
+pub use self::joins::{end_of_last, ends_of, hold_end, take_joining};
 pub use self::large_arguments::{LARGE_BYTES, send_arguments};
 pub use self::large_results::{Cargo, drop_download_from, expect_pieces, take_piece};
 pub use self::placement::{dispatch, place_for_the_last_time, place_tasks};

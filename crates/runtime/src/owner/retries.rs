@@ -21,7 +21,7 @@ pub(super) type Unstored = BTreeMap<JobId, (TaskId, u32)>;
 pub(super) type Unheard = BTreeMap<TaskId, (u32, BTreeSet<PeerId>)>;
 
 pub(super) fn later_owners(rt: &Runtime<impl Host>, task: TaskId) -> BTreeSet<PeerId> {
-    let results = rt.owner.tasks.get(&task).into_iter().flat_map(|owned| owned.spec.call.results());
+    let results = rt.owner.tasks.get(&task).into_iter().flat_map(|owned| owned.results_and_end());
     let waiters = results.filter_map(|id| rt.objects.get(&id)).flat_map(|object| &object.waiters);
     waiters.filter(|it| matches!(it, Waiter::LaterOwner(_))).filter_map(|it| it.peer()).collect()
 }
