@@ -40,8 +40,8 @@ pub(crate) struct Step {
     pub task: TaskId,
     /// Every peer that may have armed something.
     involved: BTreeSet<PeerId>,
-    /// Channels that were lost while it was armed. Word that it depended on one may come later.
-    pub severed: Vec<[PeerId; 2]>,
+    /// Channels that were lost lately, and when. Word that it depended on one may come later.
+    pub severed: Vec<([PeerId; 2], Duration)>,
     followed: Vec<ObjectId>,
     /// The peers at which those have been armed.
     arbiters: BTreeSet<PeerId>,

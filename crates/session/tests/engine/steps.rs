@@ -340,6 +340,18 @@ fn a_step_that_fails_for_a_lost_channel_names_both_its_ends() {
 }
 
 #[test]
+fn a_follow_outlasts_a_connection_that_was_lost_long_before_it_was_needed() {
+    let mut bench = Bench::new();
+    let stop = bench.stop_at(&[who(1, N1)]);
+    let (_, step) = bench.step(&stop, Motion::Follow(None));
+    bench.tell(N2, Notice::LostTouch(N3));
+    (0..20).for_each(|_| bench.pass(SECOND));
+    bench.tell(N1, Notice::Progress(step, Progress::Waiting { on: vec![N2, N3], what: String::new() }));
+    (0..5).for_each(|_| bench.pass(SECOND));
+    assert_eq!(bench.engine.armed_steps().len(), 1);
+}
+
+#[test]
 fn a_step_lands_on_a_pause_that_is_first_reported_for_a_step_that_has_ended() {
     let mut bench = Bench::new();
     let from = bench.stop_at(&[who(1, N1)]);

@@ -2,6 +2,7 @@
 
 use hopstep_protocol::PeerId;
 use hopstep_protocol::debug::{AttemptAt, Command, StepId};
+use hopstep_protocol::timing::GRACE;
 
 use crate::engine::Engine;
 use crate::engine::steps::Step;
@@ -67,15 +68,17 @@ impl Engine {
 
     pub(crate) fn fail_steps_between(&mut self, one: PeerId, other: PeerId) {
         for id in self.steps.keys().copied().collect::<Vec<_>>() {
-            self.steps.entry(id).and_modify(|step| step.severed.push([one, other]));
+            self.steps.entry(id).and_modify(|step| step.severed.push(([one, other], self.now)));
             self.fail_if_severed(id);
         }
     }
 
     pub(crate) fn fail_if_severed(&mut self, id: StepId) {
-        let Some(Step { severed, depends, .. }) = self.steps.get(&id) else { return };
-        if let Some(&[one, other]) = severed.iter().find(|ends| ends.iter().all(|end| depends.contains(end)))
-        {
+        let Some(Step { severed, depends, .. }) = self.steps.get_mut(&id) else { return };
+        // By then each peer that it needed has named the next, or has failed it by its silence.
+        severed.retain(|(_, lost_at)| self.now < self.peers.woke.max(*lost_at) + GRACE);
+        let is_needed = |ends: &[PeerId; 2]| ends.iter().all(|end| depends.contains(end));
+        if let Some([one, other]) = severed.iter().map(|(ends, _)| *ends).find(is_needed) {
             let (one, other) = (self.peers.title(one), self.peers.title(other));
             let why = format!("{one} has lost its connection to {other}, which the step needed");
             self.fail_step(id, Error::MachineLost(why));
