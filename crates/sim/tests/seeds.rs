@@ -84,11 +84,7 @@ fn known_seeds_still_break_a_rule() {
         (10042032428, "decides no race"),
         (5042029113, "no wait time out"),
         (10042007069, "no deadline pass"),
-        (4042000022, "timeout stays stopped"),
-        (2042002801, "copy stands still"),
         (3042054368, "ends within 5 s"),
-        (4042056534, "only for a reason"),
-        (3042032835, "nothing leaks"),
     ] {
         let breaks_it = hopstep_sim::run(seed, false).is_err_and(|it| it.rule.contains(rule));
         assert!(breaks_it, "{seed} does not break {rule:?} now: find another, or drop the issue");

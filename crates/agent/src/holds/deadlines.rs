@@ -110,12 +110,16 @@ pub(super) fn put_off_by(rt: &Runtime<impl Host>, ticket: Ticket) -> Time {
 
 /// Has the owner told when that comes about, and says whether it has.
 pub(super) fn watch_if_put_off(rt: &mut Runtime<impl Host>, ticket: Ticket) -> bool {
-    let Some((left, _)) = excuse(rt, ticket) else { return false };
+    let Some((left, _)) = excuse(rt, ticket).filter(|_| rt.executor.is_working(ticket)) else { return false };
     if left > ZERO {
         cancel_alarm(rt, Alarm::PutOff(ticket));
         set_alarm(rt, Alarm::PutOff(ticket), duration(left.max(TOLERANCE)));
     }
     left <= ZERO
+}
+
+pub(crate) fn stop_watching(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    cancel_alarm(rt, Alarm::PutOff(ticket));
 }
 
 pub(crate) fn report_put_off(rt: &mut Runtime<impl Host>, ticket: Ticket) {

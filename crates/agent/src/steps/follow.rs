@@ -33,9 +33,15 @@ pub(crate) fn follow(rt: &mut Runtime<impl Host>, ticket: Ticket, step: StepId, 
         let why = "outside its methods, an actor has no result of its own: name a ref to follow";
         return halt::take_armed(rt, token, Some((StepError::Invalid, why.into())));
     }
-    if attempt_state(rt, ticket).is_some_and(|state| state.orphan) {
-        let why = orphaned(rt, attempt.owner);
-        fail_step(rt, token, StepError::MachineLost, why);
+    if let Some(state) = attempt_state(rt, ticket).filter(|state| state.orphan) {
+        let (error, why) = match state.cancelled {
+            // No retry is to come, however long ago its caller was lost.
+            true => {
+                (StepError::TaskFinished, "the task was cancelled, and nobody will read its result".into())
+            }
+            false => (StepError::MachineLost, orphaned(rt, attempt.owner)),
+        };
+        fail_step(rt, token, error, why);
         return halt::tell_armed(rt, token.route.session, step, false);
     }
     follow_results(rt, ticket, token);

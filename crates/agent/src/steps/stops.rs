@@ -247,6 +247,7 @@ pub(crate) fn on_concluding(
     showing::show_stops_of(rt, ticket);
     limits::end_pause(rt, ticket);
     reports::end_floors(rt, ticket);
+    holds::deadlines::stop_watching(rt, ticket);
     if matches!(verdict, Some(Verdict::Failed(hopstep_protocol::Failure::TimedOut, _))) {
         crate::holds::deadlines::date_timeout(rt, ticket);
     }

@@ -228,6 +228,9 @@ impl Engine {
             Notice::GaveUp { task, why } => self.on_gave_up(task, &why),
             Notice::Launch(notice) => self.on_launch_notice(from, *notice),
             Notice::CancelWaits(who) => {
+                // If its machine is lost first, no retry will hold its ancestors.
+                self.retries.cancelled.insert(who.task);
+                self.retries.note_change();
                 let detail = format!("{} was cancelled, which takes effect when it resumes", who.function);
                 self.event(EventKind::CancelWaits, Some(who.task), Some(who.node), detail);
             }

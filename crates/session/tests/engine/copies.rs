@@ -79,6 +79,19 @@ fn it_is_shown_only_after_a_round_that_follows_its_attachs_sweep() {
     assert!(bench.collect().is_some());
 }
 
+/// Its node asks as the step lands, and the landing may be given back.
+#[test]
+fn an_earlier_attempts_task_stands_still_at_the_end_of_its_step() {
+    let (mut bench, mut copy) = (Bench::new(), who(2, N2));
+    (copy.task.origin, copy.at.ticket) = (1, Ticket(7));
+    let stop = bench.stop_at(&[who(1, N3), copy.clone()]);
+    bench.step(&stop, Motion::Follow(None));
+    bench.tell(N2, Notice::Resumed(StopId { ticket: copy.at.ticket, serial: 1 }));
+    bench.pass(10 * SECOND);
+    pause(&mut bench, &retried());
+    assert!(stands_still(&mut bench, copy, &[]));
+}
+
 /// An expected failure. The retry has yet to make this call, so nothing tells it from the paused one with another time.
 #[test]
 fn an_earlier_attempts_later_call_of_the_function_still_has_its_timers_stopped() {

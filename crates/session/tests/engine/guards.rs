@@ -52,6 +52,23 @@ fn it_is_shown_once_every_node_knows_of_the_twins_that_had_started() {
 }
 
 #[test]
+fn a_twin_with_other_arguments_stands_still_only_if_its_submitters_job_is_debugged() {
+    for is_attached in [false, true] {
+        let (mut bench, mut stopped) = (Bench::new(), in_submitted_job());
+        if is_attached {
+            // An attach has left its ancestors unknown.
+            stopped.submitters = [vec![who(9, N2)]].into();
+        }
+        bench.tell(N1, Notice::Paused(stopped));
+        let (first, _) = order(&mut bench);
+        let twins = Twins { started: [JobId::saved(b"twin")].into(), ..Twins::default() };
+        bench.tell(N2, Notice::Guard(GuardNotice::Twins(JOB, twins.clone())));
+        [N1, N2, N3].into_iter().for_each(|node| bench.tell(node, Notice::Guarded(first)));
+        assert_eq!(order(&mut bench).1[0].standstill.equal == twins.started, is_attached);
+    }
+}
+
+#[test]
 fn a_silent_node_delays_it_until_it_answers_and_the_guard_ends_after_the_resume() {
     let mut bench = Bench::new();
     pause_in_submitted_job(&mut bench);

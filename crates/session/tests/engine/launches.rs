@@ -804,3 +804,12 @@ fn a_stop_holds_the_ancestors_above_a_cancelled_parent() {
     tell(&mut bench, &chain[0], LaunchNotice::Cancelled(chain[1].task));
     assert_eq!(last_above_stops(&mut bench), Some(vec![chain[0].at]));
 }
+
+/// The cancel is carried out, with no retry, if that parent's machine is lost.
+#[test]
+fn a_stop_holds_the_ancestors_above_a_parent_whose_cancel_waits() {
+    let (mut bench, chain) = (Bench::new(), family());
+    bench.stop_at(&chain);
+    bench.tell(chain[1].at.peer, Notice::CancelWaits(chain[1].clone()));
+    assert_eq!(last_above_stops(&mut bench), Some(vec![chain[0].at]));
+}

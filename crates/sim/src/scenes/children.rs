@@ -50,10 +50,13 @@ impl Scene {
     }
 
     fn send(&mut self, loans: Vec<Loan>, marker: Option<Marker>) {
-        let (task, marker) = (self.mint.task(1), marker.map(Box::new));
-        let spec =
-            Spec { call: call(task), job: JobId(task), depth: 2, callers: 0, lineage: Default::default() }
-                .into();
+        let task = self.mint.task(1);
+        self.send_call(call(task), loans, marker);
+    }
+
+    fn send_call(&mut self, call: Call, loans: Vec<Loan>, marker: Option<Marker>) {
+        let (job, marker) = (JobId(call.task), marker.map(Box::new));
+        let spec = Spec { call, job, depth: 2, callers: 0, lineage: Default::default() }.into();
         self.hear(Message::Run(Run {
             spec,
             attempt: 1,
@@ -672,4 +675,20 @@ fn a_saved_job_that_waits_only_for_another_jobs_ref_can_be_attached_by_one_sessi
     let is_refusal =
         |it: &Debug| matches!(it, Debug::Notice(Notice::AttachRefused(_, Refusal::Taken { .. })));
     assert!(scene.sent_to(second).any(is_refusal));
+}
+
+#[test]
+fn a_timed_task_that_ends_above_a_pause_leaves_no_alarm() {
+    let mut scene = Scene::new();
+    let mut timed = call(scene.mint.task(1));
+    timed.options.timeout = Some(1000 * SECOND);
+    scene.send_call(timed, Vec::new(), None);
+    let parent = scene.start();
+    scene.node.on_worker(parent.0, FromWorker::Started(parent.1));
+    let child = scene.launch(parent, Vec::new());
+    scene.child_goes(child, Pace::Paused, 0, 0);
+    let alarm = hopstep_runtime::view::timers::Alarm::Agent(hopstep_agent::Alarm::PutOff(parent.1));
+    assert!(scene.node.timers.is_set(alarm));
+    scene.returns(parent, Vec::new());
+    assert!(!scene.node.timers.is_set(alarm));
 }

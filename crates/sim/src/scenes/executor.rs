@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::{
     Adoption, AgentMessage, Command, Config, Debug, FromTracer, LaunchCommand, LaunchNotice, Marker, Motion,
-    Notice, Pace, Paused, Progress, Reason, SessionRoute, StepId, StopId, Stray, ToTracer, Token,
+    Notice, Pace, Paused, Progress, Reason, SessionRoute, StepError, StepId, StopId, Stray, ToTracer, Token,
 };
 use hopstep_protocol::peer::{Abort, Leeway, Loan, Message, Provenance, Run, Verdict};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, Reply, ToWorker, Waiting};
@@ -503,6 +503,22 @@ fn an_adopter_gets_the_result_of_a_task_that_its_old_owner_had_cancelled() {
         _ => None,
     });
     assert_eq!(verdicts.collect::<Vec<_>>(), [(CLIENT, false), (scene.owner, true)]);
+}
+
+#[test]
+fn a_follow_of_a_cancelled_orphan_blames_no_machine() {
+    let (mut scene, step) = (Scene::new(), StepId(1));
+    let (worker, stop) = scene.pause_a_task();
+    let task = Mint::new(CLIENT, WorkerId::CLIENT).task(1);
+    scene.node.on_message(CLIENT, Message::Abort { task, why: Abort::Cancelled });
+    scene.node.on_peer_lost(CLIENT);
+    scene.command(Command::Move { stop, motion: Motion::Follow(None), step, by: Some(SECOND) });
+    scene.tracer_says(worker, FromTracer::Follow { ticket: stop.ticket, step, object: None });
+    let errors = scene.notices().filter_map(|it| match it {
+        Notice::Progress(_, Progress::Failed(error, _)) => Some(error),
+        _ => None,
+    });
+    assert!(matches!(errors.collect::<Vec<_>>()[..], [StepError::TaskFinished]));
 }
 
 #[test]

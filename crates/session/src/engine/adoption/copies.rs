@@ -190,21 +190,32 @@ impl Engine {
 
     fn answer_copies(&mut self, stops: &[Arc<Stop>]) {
         let in_hand: BTreeSet<_> = self.stops_in_hand().map(|stop| stop.at()).collect();
+        let shown: BTreeSet<_> =
+            self.stops.held.values().filter(|it| it.shown).map(|it| it.stop.at()).collect();
         for (at, (question, descent, is_reported)) in std::mem::take(&mut self.retries.copies.waiting) {
-            let original =
-                stops.iter().find(|stop| !in_hand.contains(&at) && self.is_copy(stop, &question, &descent));
+            let is_original = |stop: &&Arc<Stop>| stop.at() != at && self.is_copy(stop, &question, &descent);
+            let original = stops.iter().find(is_original).filter(|_| !shown.contains(&at));
             let Some((stop, own)) = original.zip(question.chain.last()) else {
                 self.tell_launch(at.peer, LaunchCommand::RunOn(at.ticket));
                 continue;
             };
-            if !is_reported {
+            // A pause of its own may yet be shown. If that is given back instead, it must not run on.
+            let is_due = !is_reported && !in_hand.contains(&at);
+            if is_due {
                 let what = format!(
                     "keeps task {} waiting, which another attempt of its caller has launched",
                     own.task
                 );
                 self.report_orphan(stop, EventKind::Relaunched, &what);
             }
-            self.retries.copies.waiting.insert(at, (question, descent, true));
+            self.retries.copies.waiting.insert(at, (question, descent, is_reported || is_due));
+        }
+    }
+
+    /// The engineer has it from now on.
+    pub(crate) fn clear_shown_copy(&mut self, at: AttemptAt) {
+        if self.retries.copies.waiting.remove(&at).is_some() {
+            self.tell_launch(at.peer, LaunchCommand::RunOn(at.ticket));
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a stop in such a job is shown only once every node has its guard or has been evicted, and is given back
 //! if that takes too long. A twin that had started by then starts no task that repeats a paused one, and if it is the
-//! same call or is marked, such a task that is running stands still.
+//! same call or comes from a debugged job, such a task that is running stands still.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -122,7 +122,7 @@ impl Engine {
         for (stop, until) in self.stops_in_play() {
             let (job, Some(origin)) = (stop.job, self.origin_to_guard(stop)) else { continue };
             runs_out = runs_out.into_iter().chain(until).min();
-            let guard = guards.entry(job).or_insert_with(|| self.guard_of(job, origin));
+            let guard = guards.entry(job).or_insert_with(|| self.guard_of(stop, origin));
             let has_ended = until.is_some() && self.guards.ended.all().contains(&stop.at());
             if !guard.started.is_empty() && !has_ended {
                 guard.tasks.insert((stop.raw.who.depth, stop.raw.who.function.clone()));
@@ -141,10 +141,14 @@ impl Engine {
         (guards.into_values().collect(), runs_out)
     }
 
-    fn guard_of(&self, job: JobId, origin: Origin) -> Guard {
+    fn guard_of(&self, stop: &Stop, origin: Origin) -> Guard {
+        let job = stop.job;
         let leaves = self.guards.leaves.get(&job).map(|(_, leaves)| leaves.clone());
         let started = self.twins_of(job).flat_map(|twins| &twins.started).copied().collect();
-        let equal = self.twins_of(job).flat_map(|twins| &twins.equal).copied().collect();
+        // A twin comes from one of the submitters' jobs. If all are debugged, it is unmarked only as it came before an attach.
+        let is_debugged = origin.submitters().count() <= stop.raw.submitters.len();
+        let equal = self.twins_of(job).flat_map(|it| if is_debugged { &it.started } else { &it.equal });
+        let equal = equal.copied().collect();
         let standstill = Standstill { equal, paused: BTreeMap::new() };
         Guard { job, origin, leaves: leaves.unwrap_or_default(), started, tasks: BTreeSet::new(), standstill }
     }

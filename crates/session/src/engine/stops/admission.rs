@@ -288,6 +288,7 @@ impl Engine {
         let Some(held) = self.stops.held.get_mut(&key).filter(|held| !held.shown) else { return };
         held.shown = true;
         let stop = held.stop.clone();
+        self.clear_shown_copy(stop.at());
         if self.stops.lost.contains_key(&key) {
             return;
         }
