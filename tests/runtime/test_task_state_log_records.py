@@ -453,18 +453,33 @@ OF_QUEUE = """
 listener = logging.handlers.QueueListener(queue.Queue(), logging.FileHandler(PATH))
 logging.root.addHandler(logging.handlers.QueueHandler(listener.queue)), listener.start()
 logging.root.addFilter(lambda it: hide(it, it.msg[4:]))"""
+BEHIND_QUEUE = """
+(last := logging.{}).addFilter(lambda it: hide(it, CARD.get()))
+(listener := logging.handlers.QueueListener(queue.SimpleQueue(), last)).start()
+logging.root.addHandler(logging.handlers.QueueHandler(listener.queue))"""
 WAYS = {
     "context variable": (FILTERS.format("CARD.get()"), "0", "log"),
     "thread-local": (FILTERS.format("OWN.card"), "0", "log"),
     "own class": (*HIDING, "log"),
     "own class, in a child": (*HIDING, "parent"),
     "queue": (OF_QUEUE, "0", "log"),
+    "queue, a filter behind it": (
+        BEHIND_QUEUE.format("FileHandler(PATH, 'w', delay=True)"),
+        "0",
+        "log",
+    ),
+    "queue, a full log behind it": (
+        BEHIND_QUEUE.format("handlers.RotatingFileHandler(PATH, maxBytes=1, backupCount=1)"),
+        "0",
+        "log",
+    ),
+    "no pickle": (HIDING[0] + "; handler.rest = (it for it in ())", HIDING[1], "log"),
 }
-CLIENTS_THREAD = known("its listener is a thread of the client's")
+NO_COPY = known("only the client has such a handler")
 
 
 @pytest.mark.parametrize(
-    "name", [pytest.param(it, marks=[CLIENTS_THREAD] * (it == "queue")) for it in WAYS]
+    "name", [pytest.param(it, marks=[NO_COPY] * (it == "no pickle")) for it in WAYS]
 )
 def test_jobs_with_no_client_hide_what_their_own_launches_would(shared_cluster, write_script, name):
     script = write_script(UNHEARD.format(*WAYS[name]))

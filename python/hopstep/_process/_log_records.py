@@ -14,7 +14,7 @@ from collections.abc import Iterator, Mapping
 from typing import Any, NamedTuple
 
 from hopstep import _core
-from hopstep._process import _logging
+from hopstep._process import _log_spares, _logging
 from hopstep._process._logging import Place
 
 _PLAIN = {str, int, float, bool, type(None)}
@@ -249,7 +249,7 @@ def _try(handler: logging.Handler, record: logging.LogRecord, text: str | None) 
     changes: dict[str, object] = {}
     # Another thread's record must not meet these, so they need the handler's lock.
     if not is_last and _logging.is_separable(handler):
-        changes["handleError"] = _pass_on
+        changes["handleError"] = _log_spares.pass_on
     if text is not None:
         changes["formatter"] = _logging.Formatted(handler.formatter, record, text)
     # Its records keep their order.
@@ -267,11 +267,6 @@ def _try(handler: logging.Handler, record: logging.LogRecord, text: str | None) 
     _for_main_thread.append(_Waiting(contextvars.copy_context(), handler, record, text))
     _core.note_waiting_records()
     return ""
-
-
-def _pass_on(record: object) -> None:
-    """Most handlers catch what they raise, and print it."""
-    raise
 
 
 @contextlib.contextmanager

@@ -6,12 +6,14 @@ That serves for records which may not reach the client.
 
 import contextlib
 import contextvars
+import copy
 import io
 import logging
 import os
 import pickle
 import sys
 import threading
+import types
 from typing import Any
 
 import cloudpickle
@@ -41,10 +43,42 @@ def _spare(thing: object, more: dict[Any, Any]) -> bytes:
 def of_handler(handler: logging.Handler) -> bytes:
     """Its class and its own attributes. One that holds records has none: it would repeat them."""
     own = {k: it for k, it in vars(handler).copy().items() if k not in _OF_ANY}
+    if listener := _listener_of(own.get("queue")):
+        own |= {"queue": _without_thread(listener), "listener": None}
     socket = getattr(sys.modules.get("socket"), "socket", None)
     more = {io.TextIOWrapper: _same_stream, socket: lambda _: (type(None), ())}
     data = _spare((type(handler), own), more | {logging.LogRecord: None})
     return data if len(data) <= _LARGEST_HANDLER else b""
+
+
+def _listener_of(queue: object) -> Any:
+    kind = getattr(sys.modules.get("logging.handlers"), "QueueListener", ())
+    runners = [getattr(vars(it).get("_target"), "__self__", None) for it in threading.enumerate()]
+    return next((it for it in runners if isinstance(it, kind) and it.queue is queue), None)
+
+
+def _without_thread(listener: Any) -> object:
+    """In its queue's place: its handlers take each record at once."""
+    listener = copy.copy(listener)
+    vars(listener).update(queue=None, _thread=None, handlers=[*map(_appender, listener.handlers)])
+    return types.SimpleNamespace(put_nowait=listener.handle)
+
+
+def _appender(handler: logging.Handler) -> logging.Handler:
+    """A copy that neither empties nor rotates its file."""
+    with handler.lock or contextlib.nullcontext():
+        if isinstance(handler, logging.FileHandler) and not handler.stream:
+            handler.stream = handler._open()
+        it = copy.copy(handler)
+    if isinstance(it, logging.FileHandler) and type(it).__module__ == "logging.handlers":
+        it.__class__ = logging.FileHandler
+    vars(it).update(handleError=pass_on)
+    return it
+
+
+def pass_on(record: object) -> None:
+    """Most handlers catch what they raise, and print it."""
+    raise
 
 
 def whole(thing: object) -> bytes:
