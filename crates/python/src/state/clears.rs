@@ -4,7 +4,7 @@
 
 use std::cell::Cell;
 use std::ffi::c_int;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{LazyLock, OnceLock};
 
@@ -14,6 +14,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyTuple, PyType};
 use rustc_hash::FxHashSet;
 
+use super::churn::{self, Cause};
 use crate::{bundle, imported};
 
 const FAST_WITH_NAMES: c_int = ffi::METH_FASTCALL | ffi::METH_KEYWORDS;
@@ -41,7 +42,8 @@ static ORIGINALS: [OnceLock<Original>; METHODS.len()] = [const { OnceLock::new()
 /// That of the latest states. No Python runs under this lock.
 static WATCHED: LazyLock<Mutex<Watched>> = LazyLock::new(Mutex::default);
 static LOADED: LazyLock<Mutex<FxHashSet<usize>>> = LazyLock::new(Mutex::default);
-static IS_CLEARED: AtomicBool = AtomicBool::new(false);
+/// The address of one that has been cleared since the last launch, or 0.
+static CLEARED: AtomicUsize = AtomicUsize::new(0);
 
 struct Original(Pointer);
 
@@ -58,6 +60,8 @@ pub struct Watched {
     pub inner: FxHashSet<usize>,
     /// The code that tasks run. What that clears, they clear for themselves.
     pub code: FxHashSet<usize>,
+    /// The attributes of the decorators' wrappers round that code, each with its wrapper's code. Tasks run that too.
+    pub of_wrappers: FxHashSet<(usize, usize)>,
 }
 
 thread_local! {
@@ -114,7 +118,7 @@ unsafe extern "C" fn pop_by_name<const INDEX: usize>(
 
 fn note_removal(container: *mut PyObject) {
     if LOADED.lock().contains(&container.addr()) {
-        IS_CLEARED.store(true, Relaxed);
+        CLEARED.store(container.addr(), Relaxed);
     }
 }
 
@@ -125,23 +129,29 @@ fn note_clear(address: usize) {
     // SAFETY: a method is called with Python's lock held.
     let py = unsafe { Python::assume_attached() };
     if is_reached || is_inner {
-        let (caller, asked_for) = programs_call(py).unwrap_or_default();
+        let (caller, asked_for, between) = programs_call(py).unwrap_or_default();
+        let watched = WATCHED.lock();
+        let is_by_tasks_too = watched.code.contains(&caller)
+            || between.into_iter().any(|code| watched.of_wrappers.contains(&(address, code)));
         // A library also clears its own containers as it works.
-        if (is_reached || asked_for.contains("clear")) && !WATCHED.lock().code.contains(&caller) {
-            IS_CLEARED.store(true, Relaxed);
+        if (is_reached || asked_for.contains("clear")) && !is_by_tasks_too {
+            CLEARED.store(address, Relaxed);
         }
     }
 }
 
-/// The address of the program's innermost code, and the name of any library's function that this has called.
-fn programs_call(py: Python<'_>) -> PyResult<(usize, String)> {
+/// The address of the program's innermost code, the name of any library's function that this has called, and the
+/// addresses of all the libraries' code from there on.
+fn programs_call(py: Python<'_>) -> PyResult<(usize, String, Vec<usize>)> {
+    let mut between = Vec::new();
     let (mut frame, mut called) = (imported!(py, "sys", "_getframe")?.call0()?, String::new());
     loop {
         let (code, outer) = (frame.getattr("f_code")?, frame.getattr("f_back")?);
         let home: String = frame.getattr("f_globals")?.get_item("__name__")?.extract()?;
         if !bundle::is_library(&home) || outer.is_none() {
-            return Ok((code.as_ptr().addr(), called));
+            return Ok((code.as_ptr().addr(), called, between));
         }
+        between.push(code.as_ptr().addr());
         (frame, called) = (outer, code.getattr("co_name")?.extract()?);
     }
 }
@@ -192,12 +202,14 @@ impl Pop {
 
     #[pyo3(signature = (*args, **named))]
     fn __call__(&self, args: &Bound<'_, PyTuple>, named: Option<&Bound<'_, PyDict>>) -> PyResult<Py<PyAny>> {
-        let is_loaded = args.get_item(0).is_ok_and(|it| LOADED.lock().contains(&it.as_ptr().addr()));
+        let mapping = args.get_item(0).map_or(0, |it| it.as_ptr().addr());
+        let is_loaded = LOADED.lock().contains(&mapping);
         // The library also pops, to evict.
-        let is_clients =
-            |(caller, through): (usize, String)| through.is_empty() && !WATCHED.lock().code.contains(&caller);
+        let is_clients = |(caller, through, _): (usize, String, _)| {
+            through.is_empty() && !WATCHED.lock().code.contains(&caller)
+        };
         if is_loaded && programs_call(args.py()).is_ok_and(is_clients) {
-            IS_CLEARED.store(true, Relaxed);
+            CLEARED.store(mapping, Relaxed);
         }
         self.plain.call(args.py(), args, named)
     }
@@ -216,9 +228,13 @@ pub fn forget_loaded() {
 }
 
 /// At each launch: whether one has been cleared since the last.
-pub fn take() -> bool {
+pub fn take(py: Python<'_>) -> bool {
     HAS_LAUNCHED.set(true);
-    IS_CLEARED.swap(false, Relaxed)
+    let address = CLEARED.swap(0, Relaxed);
+    if address != 0 {
+        churn::blame(|| Some(Cause::in_object(py, address, None)));
+    }
+    address != 0
 }
 
 /// Beside those of the other states, unless it `is_alone`.
@@ -233,6 +249,7 @@ pub fn watch(py: Python<'_>, watched: Watched, is_alone: bool) -> PyResult<()> {
     all.objects.extend(watched.objects);
     all.inner.extend(watched.inner);
     all.code.extend(watched.code);
+    all.of_wrappers.extend(watched.of_wrappers);
     Ok(())
 }
 

@@ -9,6 +9,7 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use rustc_hash::FxHashMap;
 
+use super::churn::{self, Cause};
 use super::connections::Connections;
 use super::counters::Counters;
 use super::loaded::{self, Loaded};
@@ -95,6 +96,7 @@ impl State {
         if stamp != stamp_now(py)? {
             return Ok(None);
         }
+        churn::note_state(code.blob.id);
         COLLECTS.get_or_try_init(py, || {
             let callback = wrap_pyfunction!(release_outdated, py)?;
             imported!(py, "gc", "callbacks")?.call_method1("append", (callback,)).map(drop)
@@ -120,6 +122,9 @@ impl State {
         let users: Vec<_> = states.by_scope.extract_if(|_, it| Arc::ptr_eq(&it.state, self)).collect();
         let itself: Vec<_> = states.by_verdict.extract_if(|_, it| Arc::ptr_eq(it, self)).collect();
         drop(states);
+        if !itself.is_empty() {
+            churn::blame(|| self.watches.cause_of_change(py));
+        }
         if !itself.is_empty() && self.watches.show_assignment(py) {
             GENERATION.fetch_add(1, Relaxed);
         }
@@ -138,7 +143,7 @@ pub fn code(function: &Bound<'_, RemoteFunction>, scope: &Scope, has_refs: bool)
     if super::is_fresh() {
         return Ok((fresh(py)?, None));
     }
-    if clears::take() | resets::take(py) {
+    if clears::take(py) | resets::take(py) {
         reset();
         loaded::release();
     }
@@ -185,7 +190,11 @@ fn judge(
         Some(state) if settings.glance.bind(py).eq(&state.settings.glance)? => {
             state.for_launch(py, stamp_now(py)?, checked)?
         }
-        _ => None,
+        Some(_) => {
+            churn::blame(|| Some(Cause::Setting));
+            None
+        }
+        None => None,
     };
     let (state, found) = match (known, found) {
         (Some(state), Some(found)) => (state, found),

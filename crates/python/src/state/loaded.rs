@@ -9,6 +9,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyString, PyWeakrefMethods, PyWeakrefReference};
 use rustc_hash::FxHashMap;
 
+use super::churn::{self, Cause};
 use super::clears;
 use super::digest::digest_buffer;
 use super::part::{container_kind, dict_of, field, members, thread_dict};
@@ -238,7 +239,9 @@ pub fn watch(places: Vec<Place<'_>>) -> PyResult<Vec<Arc<Loaded>>> {
 
 /// Later launches get new workers if one of these has moved.
 pub fn check(py: Python<'_>, watches: &[Arc<Loaded>]) {
-    if watches.iter().any(|it| it.has_moved(py)) {
+    if let Some(Loaded { holder, name, .. }) = watches.iter().map(Arc::as_ref).find(|it| it.has_moved(py)) {
+        let name = name.as_ref().and_then(|it| it.extract(py).ok());
+        churn::blame(|| Some(Cause::in_object(py, holder.get(py)?.as_ptr().addr(), name)));
         super::reset();
         release();
     }

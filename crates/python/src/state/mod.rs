@@ -3,6 +3,7 @@
 //! It travels at the end of the code bundle. So a worker process serves one state, as it runs one code, and a task's
 //! children get the same. See journal/345-a-process-serves-one-state.md.
 
+mod churn;
 mod clears;
 mod code;
 mod connections;
@@ -175,6 +176,7 @@ pub fn invalidate() {
 #[pyfunction]
 fn note_reset(object: &Bound<'_, PyAny>) {
     if origins::origin_of(object).is_some() {
+        churn::blame(|| Some(churn::Cause::in_object(object.py(), object.as_ptr().addr(), None)));
         reset();
     }
 }

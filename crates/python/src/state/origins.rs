@@ -123,6 +123,12 @@ fn known(object: &Bound<'_, PyAny>) -> Option<Arc<Known>> {
     known.filter(|known| known.is(object))
 }
 
+/// The path of what an import made at this address. That may have gone, so it is only for messages.
+pub fn label_at(address: usize) -> Option<String> {
+    let known = ORIGINS.lock().by_address.get(&address).cloned()?;
+    bundle::is_shipped(&known.path.module).then(|| Origin(known).path().concat())
+}
+
 #[pyfunction]
 pub fn reloads() -> u64 {
     ORIGINS.lock().reloads

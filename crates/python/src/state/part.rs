@@ -483,6 +483,21 @@ impl Part {
         }
     }
 
+    pub fn address(&self) -> usize {
+        self.store.as_ptr().addr()
+    }
+
+    /// That of a global or an attribute which now has another value.
+    pub fn changed_name(&self, py: Python<'_>) -> Option<String> {
+        let store = self.store.bind(py);
+        let dict = store.cast::<PyDict>().ok().cloned().or_else(|| dict_of(store))?;
+        let mut entries = self.keys.iter().zip(&self.values).filter(|(name, _)| !self.ignores(name));
+        entries.find_map(|(name, old)| {
+            let text: String = name.extract(py).ok()?;
+            dict.get_item(&text).ok()?.is_none_or(|it| !it.is(old)).then_some(text)
+        })
+    }
+
     /// Lets the attribute or the global of this name change.
     pub fn ignore(&mut self, name: &Bound<'_, PyAny>) {
         let keys = self.keys.iter().filter(|_| self.kind != Kind::Items);

@@ -16,6 +16,7 @@ use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyList, PyModule, PyTuple, PyType};
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
+use super::churn::Cause;
 use super::clears::Watched;
 use super::code::{Mentions, home, importable_as, is_function};
 use super::graphs::Graphs;
@@ -35,6 +36,9 @@ use crate::worker::Worker;
 
 /// Code that logs mentions one of these.
 const LOGGING: [&str; 7] = ["logging", "getLogger", "debug", "info", "warning", "error", "exception"];
+
+/// A chain of `__wrapped__` may be a ring.
+const MOST_WRAPPERS: usize = 32;
 
 static PICKLED: LazyLock<Mutex<Reach>> = LazyLock::new(Mutex::default);
 /// The part of that which was pickled as data, and so may get to any task.
@@ -331,6 +335,14 @@ impl Watches {
             || self.objects.have_changed(py, scope)?)
     }
 
+    pub fn cause_of_change(&self, py: Python<'_>) -> Option<Cause> {
+        let is_changed = |part: &&Part| !part.is_current(py, false);
+        let of_global = self.globals.iter().find(is_changed).map(|it| Cause::in_part(py, it.address(), it));
+        of_global
+            .or_else(|| self.objects.cause_of_change(py))
+            .or_else(|| self.settings.iter().find(is_changed).map(|_| Cause::Setting))
+    }
+
     /// Whether a module's global has been given another object. It runs no Python.
     pub fn show_rebinding(&self, py: Python<'_>) -> bool {
         !self.globals.iter().all(|part| part.is_current(py, false))
@@ -389,7 +401,13 @@ impl<'py> Reached<'py> {
         let of_libraries = objects.clone().filter(|it| {
             shape_of(it).is_ok_and(|it| it == Shape::Opaque) && origins::origin_of(it).is_some()
         });
+        let wraps_code_of_tasks = |it: &&Bound<'py, PyAny>| {
+            let unwrapped = |it: &Bound<'py, PyAny>| dict_of(it)?.get_item("__wrapped__").ok()?;
+            let below = std::iter::successors(unwrapped(it), unwrapped).take(MOST_WRAPPERS);
+            is_function(it) && below.last().and_then(|it| code_of_tasks(&it)).is_some()
+        };
         Watched {
+            of_wrappers: objects.clone().filter(wraps_code_of_tasks).flat_map(attributes_by_code).collect(),
             inner: of_libraries.flat_map(inner_containers).map(|it| it.as_ptr().addr()).collect(),
             objects: objects.clone().map(|it| it.as_ptr().addr()).chain(self.left.iter().copied()).collect(),
             code: objects.filter(|it| is_function(it)).filter_map(code_of_tasks).collect(),
@@ -431,6 +449,13 @@ impl<'py> Reached<'py> {
             unreached: self.unreached.into_iter().map(|(_, unchanged)| unchanged).collect(),
         }
     }
+}
+
+/// The addresses of a function's attributes, each with that of its code.
+fn attributes_by_code(function: &Bound<'_, PyAny>) -> Vec<(usize, usize)> {
+    let Ok(code) = function.getattr(intern!(function.py(), "__code__")) else { return Vec::new() };
+    let attributes = dict_of(function).into_iter().flat_map(|it| it.values());
+    attributes.map(|it| (it.as_ptr().addr(), code.as_ptr().addr())).collect()
 }
 
 pub fn explore<'py>(py: Python<'py>, left: &Left<'py>) -> PyResult<Reached<'py>> {

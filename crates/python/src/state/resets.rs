@@ -3,7 +3,7 @@
 //! No value changes and nothing is called, so the interpreter itself is asked. See journal/1885-an-old-table.md.
 
 use std::sync::LazyLock;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
@@ -11,6 +11,7 @@ use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::churn::{self, Cause};
 use crate::imported;
 
 /// That of `sys.monitoring` which is meant for optimisers. Debuggers, coverage and profilers have the others.
@@ -18,7 +19,8 @@ const TOOL: u8 = 5;
 
 /// By the address of the code. No Python runs under this lock.
 static WATCHED: LazyLock<Mutex<FxHashMap<usize, Watched>>> = LazyLock::new(Mutex::default);
-static HAS_RUN: AtomicBool = AtomicBool::new(false);
+/// The address of code that has run such a line since the last launch, or 0.
+static HAS_RUN: AtomicUsize = AtomicUsize::new(0);
 
 pub struct Line {
     pub code: Py<PyAny>,
@@ -29,7 +31,7 @@ pub struct Line {
 }
 
 struct Watched {
-    _code: Py<PyAny>,
+    code: Py<PyAny>,
     offsets: FxHashSet<usize>,
     /// On 3.11: words in the code object that change as it runs, by their distance from its start.
     marks: FxHashMap<usize, u16>,
@@ -37,7 +39,7 @@ struct Watched {
 
 pub fn watch(py: Python<'_>, line: Line) -> PyResult<()> {
     let code = line.code.bind(py);
-    let new = || Watched { _code: code.clone().unbind(), offsets: <_>::default(), marks: <_>::default() };
+    let new = || Watched { code: code.clone().unbind(), offsets: <_>::default(), marks: <_>::default() };
     if !WATCHED.lock().entry(code.as_ptr().addr()).or_insert_with(new).offsets.insert(line.offsets[0]) {
         return Ok(());
     }
@@ -45,13 +47,21 @@ pub fn watch(py: Python<'_>, line: Line) -> PyResult<()> {
 }
 
 /// At each launch: whether one has run since the last.
-pub fn take(_: Python<'_>) -> bool {
-    let mut has_run = HAS_RUN.swap(false, Relaxed);
+pub fn take(py: Python<'_>) -> bool {
+    let mut has_run = HAS_RUN.swap(0, Relaxed);
     for (address, watched) in WATCHED.lock().iter() {
         // SAFETY: the entry keeps the code alive, and Python's lock is held.
-        has_run |= unsafe { put_marks(*address, &watched.marks) };
+        if unsafe { put_marks(*address, &watched.marks) } {
+            has_run = *address;
+        }
     }
-    has_run
+    if has_run != 0 {
+        churn::blame(|| {
+            let code = WATCHED.lock().get(&has_run)?.code.clone_ref(py);
+            Some(Cause::Reset(code.getattr(py, "co_qualname").ok()?.extract(py).ok()?))
+        });
+    }
+    has_run != 0
 }
 
 fn monitor(code: &Bound<'_, PyAny>) -> PyResult<()> {
@@ -72,7 +82,7 @@ fn monitor(code: &Bound<'_, PyAny>) -> PyResult<()> {
 #[pyfunction]
 fn on_instruction<'py>(code: &Bound<'py, PyAny>, offset: usize) -> PyResult<Option<Bound<'py, PyAny>>> {
     if WATCHED.lock().get(&code.as_ptr().addr()).is_some_and(|it| it.offsets.contains(&offset)) {
-        HAS_RUN.store(true, Relaxed);
+        HAS_RUN.store(code.as_ptr().addr(), Relaxed);
         return Ok(None);
     }
     imported!(code.py(), "sys", "monitoring")?.getattr("DISABLE").map(Some)

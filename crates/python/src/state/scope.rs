@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 use rustc_hash::FxHashMap;
 
+use super::churn::Cause;
 use super::part::Part;
 use super::reach::Scope;
 use super::verdict::Left;
@@ -29,6 +30,11 @@ impl Objects {
 
     pub fn have_been_assigned(&self, py: Python<'_>) -> bool {
         self.parts.iter().any(|(_, part)| part.shows_assignments(py) && !part.is_current(py, false))
+    }
+
+    pub fn cause_of_change(&self, py: Python<'_>) -> Option<Cause> {
+        let (address, part) = self.parts.iter().find(|(_, part)| !part.is_current(py, true))?;
+        Some(Cause::in_part(py, *address, part))
     }
 
     /// Whether one has changed that `scope` can reach, or with no scope, any.
