@@ -23,6 +23,7 @@ from typing import Any, NamedTuple
 
 import psutil
 import wide_fronts
+import wide_incidents
 import wide_measures
 import wide_seeing
 from wide_measures import now, numbers, pss_mib, report, scaled, timed, whole_pss_mib
@@ -328,6 +329,20 @@ def classes() -> None:
         fan_out([shares])
 
 
+def module_state() -> None:
+    import wide_rates as rates
+
+    values = numbers(scaled(200))
+    hopstep.get(rates.fare.remote(0))
+    with timed("tasks that use a module's state, one at a time", len(values)):
+        assert all(hopstep.get(rates.fare.remote(km)) == 120 * km for km in values)
+    with timed("the same, if the client calls their decorated function too", len(values)):
+        assert all(rates.per_km() * km == hopstep.get(rates.fare.remote(km)) for km in values)
+    with timed("the same, if it changes a global that they read", len(values)):
+        for rates.surcharge in values:
+            assert hopstep.get(rates.fare.remote(0)) == rates.surcharge
+
+
 def submit_from_threads(values: list[int], threads: int = 64) -> tuple[float, float]:
     """When the first job was submitted, and when the last result was read."""
     assert hopstep.submit(echo, 0).result() == 0
@@ -437,7 +452,8 @@ def main() -> None:
             *(start_up, small_tasks, waits, chains, sleepers, printing, classes, idioms),
             *(launches, parents, actors, deadlines, long_run, overload, large_values, debugging),
             *(wide_seeing.catches, wide_seeing.records, wide_seeing.operating, wide_seeing.web),
-            *(wide_fronts.terminal, wide_fronts.editor, saved_jobs),
+            *(wide_fronts.terminal, wide_fronts.editor, module_state, wide_incidents.labels),
+            *(wide_incidents.copies, wide_incidents.holds, wide_incidents.retries, saved_jobs),
         )
     }
     parser = argparse.ArgumentParser(description=__doc__)
