@@ -814,6 +814,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 500 [A library's options stayed at home](500-options-of-libraries.md)
 - 501 [The locale stayed at home](501-the-locale-stayed-at-home.md)
 - 502 [Clearing an empty container never arrived](502-clearing-an-empty-container.md)
+- 2882 [A process for each launch, and what else is slow](2882-a-process-for-each-launch.md)
 - 503 [A module in a folder with no `__init__.py` had no state](503-a-folder-with-no-init.md)
 - 504 [A cached function that went by its name brought no state](504-a-cached-function-that-went-by-name.md)
 - 505 [A cached set-up ran twice](505-a-cached-set-up-ran-twice.md)
