@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use postcard::ser_flavors::{Flavor, Slice, io::WriteFlavor};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -28,27 +29,37 @@ pub struct Malformed(#[from] postcard::Error);
 
 /// Appends `message` to a `Vec` or a `Batch`.
 pub fn encode<T: Serialize>(message: &T, batch: &mut impl io::Write) {
-    postcard::to_io(message, ShortWrites(batch)).expect("every message has an encoding");
+    let writes = ShortWrites(WriteFlavor::new(batch));
+    postcard::serialize_with_flavor(message, writes).expect("every message has an encoding");
+}
+
+/// Writes `message` at the start of `room`, which is never read. Gives its length, if it fits.
+#[inline]
+pub fn encode_in<T: Serialize>(message: &T, room: &mut [u8]) -> Option<usize> {
+    postcard::serialize_with_flavor(message, ShortWrites(Slice::new(room))).ok().map(|it| it.len())
 }
 
 /// Most numbers take one byte, which is cheaper to store than to hand to `memcpy`.
-struct ShortWrites<'a, W>(&'a mut W);
+struct ShortWrites<F>(F);
 
-impl<W: io::Write> io::Write for ShortWrites<'_, W> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0.write(bytes)
+impl<F: Flavor> Flavor for ShortWrites<F> {
+    type Output = F::Output;
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.try_push(byte)
     }
 
     #[inline(always)]
-    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         match *bytes {
-            [byte] => self.0.write_all(&[byte]),
-            _ => self.0.write_all(bytes),
+            [byte] => self.0.try_push(byte),
+            _ => self.0.try_extend(bytes),
         }
     }
 
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+    fn finalize(self) -> postcard::Result<F::Output> {
+        self.0.finalize()
     }
 }
 
@@ -61,27 +72,33 @@ pub struct Batch {
 }
 
 impl Batch {
+    #[inline(always)]
     pub fn extend_from_slice(&mut self, encoded: &[u8]) {
         self.tail.extend_from_slice(encoded);
+    }
+
+    #[cold]
+    fn add_large(&mut self, bytes: &[u8]) {
+        match ENCODING.take().filter(|value| std::ptr::eq(&value[..], bytes)) {
+            Some(value) => self.pieces.extend([std::mem::take(&mut self.tail).into(), value]),
+            None => self.extend_from_slice(bytes),
+        }
     }
 }
 
 impl io::Write for Batch {
-    #[inline]
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if bytes.len() >= SHARED_BYTES
-            && let Some(value) = ENCODING.take().filter(|value| std::ptr::eq(&value[..], bytes))
-        {
-            self.pieces.extend([std::mem::take(&mut self.tail).into(), value]);
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline(always)]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        if bytes.len() >= SHARED_BYTES {
+            self.add_large(bytes);
         } else {
             self.extend_from_slice(bytes);
         }
-        Ok(bytes.len())
-    }
-
-    #[inline]
-    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.write(bytes).map(drop)
+        Ok(())
     }
 
     fn flush(&mut self) -> io::Result<()> {

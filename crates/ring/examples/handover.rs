@@ -66,7 +66,7 @@ fn through_rings(window: usize, task: Duration) {
         doorbell.note_awake();
         doorbell.take_callers(1, u64::MAX, &mut Vec::new());
         node.fill().unwrap();
-        answered += std::iter::from_fn(|| node.next_message().unwrap()).count();
+        while node.next_message(|_| answered += 1).unwrap() {}
     }
     worker.join().unwrap();
 }

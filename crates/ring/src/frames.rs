@@ -1,5 +1,6 @@
 //! Messages in a stream of bytes: each is its length, then its encoding.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use bytes::{Buf, Bytes};
@@ -9,10 +10,16 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::segment::RING_BYTES;
+use crate::stream::Writer;
 
 const PREFIX_BYTES: usize = size_of::<u64>();
 /// A buffer that a large message has grown past this is given back.
 const KEPT_BYTES: usize = 2 * RING_BYTES;
+
+thread_local! {
+    /// A node's thread reads all its rings into one buffer, which so stays in the cache.
+    static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum RingError {
@@ -35,7 +42,20 @@ pub struct Outgoing {
 }
 
 impl Outgoing {
+    /// Encodes a message straight into the ring, unpublished. False if it does not fit, or would overtake another.
+    #[inline]
+    pub fn bypass(&self, message: &impl Serialize, writer: &mut Writer) -> bool {
+        self.is_empty()
+            && writer.write_in_place(|room| {
+                let (prefix, body) = room.split_first_chunk_mut()?;
+                let length = wire::encode_in(message, body)?;
+                *prefix = (length as u64).to_le_bytes();
+                Some(PREFIX_BYTES + length)
+            })
+    }
+
     /// Appends a message, unless its encoding is longer than `limit`.
+    #[cold]
     pub fn push(&mut self, message: &impl Serialize, limit: usize) -> Result<(), RingError> {
         let start = self.batch.tail.len();
         self.batch.extend_from_slice(&[0; PREFIX_BYTES]);
@@ -88,10 +108,28 @@ impl Outgoing {
 fn consume(bytes: &mut Vec<u8>, consumed: &mut usize, count: usize) {
     *consumed += count;
     // Moving the rest only once it is the smaller half keeps the cost for each byte constant.
-    if *consumed >= bytes.len() - *consumed {
+    if *consumed > 0 && *consumed >= bytes.len() - *consumed {
         bytes.drain(..std::mem::take(consumed));
         bytes.shrink_to(KEPT_BYTES);
     }
+}
+
+/// The body of the first frame, if all of it is there.
+#[inline]
+fn first_body(bytes: &[u8], limit: usize) -> Result<Option<&[u8]>, RingError> {
+    let Some((prefix, rest)) = bytes.split_first_chunk() else { return Ok(None) };
+    let length = u64::from_le_bytes(*prefix);
+    if length > limit as u64 { Err(RingError::TooLarge(length)) } else { Ok(rest.get(..length as usize)) }
+}
+
+/// Gives `take` the first message, and says how many bytes it had. That is 0 unless all of it is there.
+///
+/// A message takes some hundred bytes of memory, and each `Result` or `Option` on its way would copy it.
+#[inline]
+pub fn take_first<T: DeserializeOwned>(bytes: &[u8], take: impl FnOnce(T)) -> Result<usize, RingError> {
+    let Some(body) = first_body(bytes, usize::MAX)? else { return Ok(0) };
+    wire::decode_one(body).map(take)?;
+    Ok(PREFIX_BYTES + body.len())
 }
 
 /// Framed messages that have come out of a ring.
@@ -102,23 +140,42 @@ pub struct Frames {
 }
 
 impl Frames {
-    /// The next message, if all of it is here.
-    pub fn pop<T: DeserializeOwned>(&mut self, limit: usize) -> Result<Option<T>, RingError> {
-        let Some((prefix, rest)) = self.bytes[self.consumed..].split_first_chunk() else { return Ok(None) };
-        let length = u64::from_le_bytes(*prefix);
-        if length > limit as u64 {
-            return Err(RingError::TooLarge(length));
+    /// Gives `take` the next message. False unless all of it is here.
+    #[inline]
+    pub fn pop<T: DeserializeOwned>(
+        &mut self,
+        limit: usize,
+        take: impl FnOnce(T),
+    ) -> Result<bool, RingError> {
+        let unread = &self.bytes[self.consumed..];
+        match first_body(unread, limit)? {
+            Some(body) if body.len() > KEPT_BYTES => self.pop_large(body.len()).map(take)?,
+            Some(_) => self.consumed += take_first(unread, take)?,
+            None => return Ok(false),
         }
-        let Some(body) = rest.get(..length as usize) else { return Ok(None) };
-        if body.len() > KEPT_BYTES {
-            return self.pop_large(body.len()).map(Some);
+        Ok(true)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.consumed == self.bytes.len()
+    }
+
+    /// Takes this thread's buffer, unless it has one.
+    pub fn borrow_buffer(&mut self) {
+        if self.bytes.capacity() == 0 {
+            self.bytes = SPARE.take();
         }
-        let message = wire::decode(body).next().ok_or(RingError::Corrupt)??;
-        consume(&mut self.bytes, &mut self.consumed, PREFIX_BYTES + length as usize);
-        Ok(Some(message))
+    }
+
+    /// Only while it is empty.
+    pub fn return_buffer(&mut self) {
+        if self.tail().capacity() > 0 {
+            SPARE.set(std::mem::take(&mut self.bytes));
+        }
     }
 
     /// Gives the buffer itself to the message, so that its value is not copied.
+    #[cold]
     fn pop_large<T: DeserializeOwned>(&mut self, length: usize) -> Result<T, RingError> {
         let start = std::mem::take(&mut self.consumed) + PREFIX_BYTES;
         let rest = self.bytes.split_off(start + length);
@@ -128,6 +185,7 @@ impl Frames {
 
     /// Where arriving bytes are appended.
     pub fn tail(&mut self) -> &mut Vec<u8> {
+        consume(&mut self.bytes, &mut self.consumed, 0);
         &mut self.bytes
     }
 }
@@ -170,7 +228,7 @@ mod tests {
                     Ok(count)
                 };
                 outgoing.drain(write).unwrap();
-                received.extend(std::iter::from_fn(|| incoming.pop(usize::MAX).unwrap()));
+                while incoming.pop(usize::MAX, |message| received.push(message)).unwrap() {}
             }
             prop_assert!(outgoing.is_empty());
             prop_assert_eq!(received, sent);
@@ -180,7 +238,7 @@ mod tests {
         fn a_whole_frame_of_noise_is_a_message_or_an_error(noise in vec(any::<u8>(), 0..200)) {
             let mut frames = Frames::default();
             frames.tail().extend((noise.len() as u64).to_le_bytes().iter().chain(&noise));
-            prop_assert!(!matches!(frames.pop::<FromWorker>(MAX_MESSAGE_BYTES), Ok(None)));
+            prop_assert!(!matches!(frames.pop::<FromWorker>(MAX_MESSAGE_BYTES, drop), Ok(false)));
         }
     }
 
@@ -190,6 +248,6 @@ mod tests {
         assert!(matches!(outgoing.push(&[7u8; 20], 10), Err(RingError::TooLarge(20))));
         assert!(outgoing.is_empty());
         frames.tail().extend(11u64.to_le_bytes());
-        assert!(matches!(frames.pop::<u8>(10), Err(RingError::TooLarge(11))));
+        assert!(matches!(frames.pop::<u8>(10, drop), Err(RingError::TooLarge(11))));
     }
 }

@@ -52,17 +52,21 @@ impl NodeEnd {
     /// Queues a message until `flush`. An offer's cell must have been filled.
     pub fn tell(&mut self, message: ToWorker) {
         self.has_urgent |= message.is_urgent();
-        // One reply may carry many values of the largest size, so this direction has no limit.
-        self.outgoing.push(&message, usize::MAX).expect("there is no limit");
+        if !self.outgoing.bypass(&message, &mut self.writer) {
+            // One reply may carry many values of the largest size, so this direction has no limit.
+            self.outgoing.push(&message, usize::MAX).expect("there is no limit");
+        }
     }
 
     /// Writes what fits and rings the worker. If some is left, the worker calls when there is room.
     pub fn flush(&mut self) -> Result<(), RingError> {
-        if self.outgoing.is_empty() {
+        if !self.needs_flush() {
             return Ok(());
         }
-        let header = self.segment.header();
-        let mut written = self.outgoing.drain(|bytes| self.writer.write(bytes))?;
+        let (header, mut written) = (self.segment.header(), self.writer.publish());
+        if !self.outgoing.is_empty() {
+            written += self.outgoing.drain(|bytes| self.writer.write(bytes))?;
+        }
         if !self.outgoing.is_empty() {
             header.wants_room_down.store(1, SeqCst);
             // The worker may have made room just before it could see the flag.
@@ -83,11 +87,12 @@ impl NodeEnd {
 
     /// Whether a later `flush` has anything to do, even if nothing more is queued.
     pub fn needs_flush(&self) -> bool {
-        !self.outgoing.is_empty()
+        self.writer.has_unpublished() || !self.outgoing.is_empty()
     }
 
     /// Takes in all that the worker has written, for `next_message`, and says how many bytes that was.
     pub fn fill(&mut self) -> Result<usize, RingError> {
+        self.incoming.borrow_buffer();
         let before = self.incoming.tail().len();
         if self.reader.read(self.incoming.tail())? {
             self.segment.header().room_up.0.ring();
@@ -95,8 +100,14 @@ impl NodeEnd {
         Ok(self.incoming.tail().len() - before)
     }
 
-    pub fn next_message(&mut self) -> Result<Option<FromWorker>, RingError> {
-        self.incoming.pop(MAX_MESSAGE_BYTES)
+    /// Gives `take` the next whole message. False if there is none.
+    #[inline]
+    pub fn next_message(&mut self, take: impl FnOnce(FromWorker)) -> Result<bool, RingError> {
+        if self.incoming.is_empty() {
+            self.incoming.return_buffer();
+            return Ok(false);
+        }
+        self.incoming.pop(MAX_MESSAGE_BYTES, take)
     }
 }
 

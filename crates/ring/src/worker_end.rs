@@ -12,7 +12,7 @@ use hopstep_protocol::worker::{FromWorker, OfferCell, ToWorker};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
-use crate::frames::{Frames, Outgoing};
+use crate::frames::{Frames, Outgoing, take_first};
 use crate::segment::{CRASH_REPORT_AT, Direction, Segment};
 use crate::stream::{Reader, Writer};
 use crate::{Doorbell, HomeCore, RingError, Seat, Urgency};
@@ -60,6 +60,16 @@ impl Sender {
     /// It blocks only while the ring is full, and the node drains that whatever this process does.
     /// After `TooLarge`, nothing was written and the stream is still good.
     pub fn send(&mut self, message: &FromWorker) -> Result<(), RingError> {
+        if !self.outgoing.bypass(message, &mut self.writer) {
+            return self.stream(message);
+        }
+        self.writer.publish();
+        self.signals.node_bell.note_written(self.signals.place);
+        Ok(())
+    }
+
+    #[cold]
+    fn stream(&mut self, message: &FromWorker) -> Result<(), RingError> {
         self.outgoing.push(message, MAX_MESSAGE_BYTES)?;
         let room = &self.signals.segment.header().room_up.0;
         loop {
@@ -88,10 +98,19 @@ pub struct Receiver {
 
 impl Receiver {
     /// The next whole message. It never blocks. Call it until `None` before sleeping on either doorbell.
+    #[inline]
     pub fn try_recv(&mut self) -> Result<Option<ToWorker>, RingError> {
         loop {
-            if let Some(message) = self.incoming.pop(usize::MAX)? {
-                return Ok(Some(message));
+            let mut next = None;
+            if self.incoming.is_empty() {
+                // SAFETY: a worker runs whatever its node sends, so it trusts that.
+                let size = take_first(unsafe { self.reader.peek() }?, |message| next = Some(message))?;
+                self.reader.skip(size);
+            } else {
+                self.incoming.pop(usize::MAX, |message| next = Some(message))?;
+            }
+            if next.is_some() {
+                return Ok(next);
             }
             if !self.reader.read(self.incoming.tail())? {
                 return Ok(None);

@@ -33,6 +33,12 @@ fn rings_within(doorbell: &Doorbell, seconds: i64) -> bool {
     rustix::io::read(fd, &mut [0; 8]).is_ok()
 }
 
+fn next_message(node: &mut NodeEnd) -> Option<FromWorker> {
+    let mut next = None;
+    node.next_message(|message| next = Some(message)).unwrap();
+    next
+}
+
 /// Turns as a node does until a message comes. A lost wake-up fails the test.
 fn receive(doorbell: &Doorbell, node: &mut NodeEnd) -> FromWorker {
     loop {
@@ -40,7 +46,7 @@ fn receive(doorbell: &Doorbell, node: &mut NodeEnd) -> FromWorker {
             node.fill().unwrap();
         }
         node.flush().unwrap();
-        if let Some(message) = node.next_message().unwrap() {
+        if let Some(message) = next_message(node) {
             return message;
         }
         assert!(
@@ -117,7 +123,7 @@ fn what_a_worker_wrote_outlives_it() {
     worker.signals.set_running(Some(Ticket(9)));
     drop(worker);
     node.fill().unwrap();
-    assert!(matches!(node.next_message(), Ok(Some(FromWorker::Started(Ticket(9))))));
+    assert!(matches!(next_message(&mut node), Some(FromWorker::Started(Ticket(9)))));
     assert_eq!(node.view().running(), Some(Ticket(9)));
 }
 

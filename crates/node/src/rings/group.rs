@@ -37,9 +37,7 @@ impl Ring {
         let worker = self.worker;
         self.if_sound(heard, |end, heard| {
             heard.bytes += end.fill()?;
-            while let Some(message) = end.next_message()? {
-                heard.messages.push_back((worker, message));
-            }
+            while end.next_message(|message| heard.messages.push_back((worker, message)))? {}
             Ok(())
         });
     }

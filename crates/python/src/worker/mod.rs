@@ -370,10 +370,12 @@ impl Worker {
     /// Gives out the slot after a change, and says whether `me`, which is about to sleep, watches the ring.
     fn reschedule(&'static self, me: Option<&Sleeper>) -> bool {
         // Threads are woken only once the lock is free, as each may at once take this core.
-        let effects = self.schedule.lock().settle(me, &self.signals);
-        effects.unused_grants.into_iter().for_each(|id| self.post(&FromWorker::Release(id)));
+        let mut effects = self.schedule.lock().settle(me, &self.signals);
+        if let Some(rare) = &effects.rare {
+            rare.unused_grants.iter().for_each(|id| self.post(&FromWorker::Release(*id)));
+            rare.long_turns.iter().for_each(|function| self.post(&FromWorker::LongTurn(*function)));
+        }
         self.has_backlog.store(effects.has_backlog, Relaxed);
-        effects.long_turns.into_iter().for_each(|function| self.post(&FromWorker::LongTurn(function)));
         self.call_node(match (effects.runs_low, effects.has_backlog) {
             // Only a thread that sleeps on the ring is counted.
             _ if self.signals.home_core().awaits_sleepers() => {
@@ -387,11 +389,13 @@ impl Worker {
             (false, false) => Urgency::Prompt,
             (false, true) => Urgency::Soon,
         });
-        if !effects.callbacks.is_empty() || !effects.spawn.is_empty() {
+        if let Some(rare) =
+            effects.rare.as_mut().filter(|it| !it.callbacks.is_empty() || !it.spawn.is_empty())
+        {
             // A new thread would inherit the tie.
             core_pin::untie();
+            rare.callbacks.drain(..).for_each(|callback| self.callbacks.call(callback));
         }
-        effects.callbacks.into_iter().for_each(|callback| self.callbacks.call(callback));
         if let [next] = &effects.wake[..]
             && self.main.is_none()
             && me.is_some_and(|me| me.is_empty())
@@ -404,7 +408,9 @@ impl Worker {
             self.signals.ring();
         }
         effects.wake.iter().for_each(|sleeper| sleeper.wake());
-        effects.spawn.into_iter().for_each(|first| self.spawn(first));
+        if let Some(rare) = effects.rare {
+            rare.spawn.into_iter().for_each(|first| self.spawn(first));
+        }
         effects.is_watcher
     }
 

@@ -88,7 +88,7 @@ impl Turn {
         let length = self.began.elapsed();
         self.stats.note_block(blocks.then_some(length));
         if length > BRIEF_TURN && self.stats.is_warm() {
-            effects.long_turns.push(self.function);
+            effects.rare().long_turns.push(self.function);
         }
     }
 }
@@ -99,14 +99,27 @@ pub struct Effects {
     pub wake: SmallVec<[Sleeper; 2]>,
     /// Wake the thread that watches the ring.
     pub ring: bool,
-    /// New threads, each with its first task or else none.
-    pub spawn: SmallVec<[Option<Box<Started>>; 1]>,
-    pub callbacks: Vec<Py<PyAny>>,
-    pub unused_grants: Vec<ObjectId>,
-    pub long_turns: Vec<Function>,
     pub has_backlog: bool,
     pub runs_low: bool,
     pub is_watcher: bool,
+    pub rare: Option<Box<RareEffects>>,
+}
+
+/// What a short task's path need not make, move or drop.
+#[derive(Default)]
+pub struct RareEffects {
+    /// New threads, each with its first task or else none.
+    pub spawn: Vec<Option<Box<Started>>>,
+    pub callbacks: Vec<Py<PyAny>>,
+    pub unused_grants: Vec<ObjectId>,
+    pub long_turns: Vec<Function>,
+}
+
+impl Effects {
+    #[cold]
+    fn rare(&mut self) -> &mut RareEffects {
+        self.rare.get_or_insert_default()
+    }
 }
 
 #[derive(Default)]
@@ -194,7 +207,7 @@ impl Schedule {
 
     fn return_grants(&mut self, offer: &Offer) {
         let payloads = offer.deps.iter().chain([&offer.spec.call.args]);
-        self.effects.unused_grants.extend(payloads.flat_map(|payload| &payload.refs));
+        payloads.flat_map(|payload| &payload.refs).for_each(|id| self.effects.rare().unused_grants.push(*id));
     }
 
     fn block(&mut self, ticket: Ticket) {
@@ -304,7 +317,7 @@ impl Schedule {
     fn resume(&mut self, request: RequestId, reply: Reply) {
         match self.withdraw(request) {
             Some(asker) => self.tell(asker, Wake::Reply(reply)),
-            None => self.effects.unused_grants.extend(granted(&reply)),
+            None => self.effects.rare().unused_grants.extend(granted(&reply)),
         }
     }
 
@@ -351,7 +364,7 @@ impl Schedule {
                 sleeper.put(wake);
                 self.effects.wake.push(sleeper);
             }
-            Asker::Callback(callback) => self.effects.callbacks.push(callback),
+            Asker::Callback(callback) => self.effects.rare().callbacks.push(callback),
             // The node has rung for the message that led here, so the loop wakes.
             Asker::Future(future) => {
                 self.answers.push((future, if let Wake::Reply(reply) = wake { Some(reply) } else { None }))
@@ -456,7 +469,7 @@ impl Schedule {
             self.watcher = Some(idle.clone());
             self.effects.wake.push(idle.clone());
         } else if !std::mem::replace(&mut self.watcher_starts, true) {
-            self.effects.spawn.push(None);
+            self.effects.rare().spawn.push(None);
         }
     }
 
@@ -476,7 +489,7 @@ impl Schedule {
         let started = Box::new(Started { offer, functions, attempt });
         match self.idle.pop() {
             Some(sleeper) => self.tell(Asker::Thread(sleeper), Wake::Run(started)),
-            None => self.effects.spawn.push(Some(started)),
+            None => self.effects.rare().spawn.push(Some(started)),
         }
     }
 }
