@@ -25,6 +25,8 @@ const LONGEST_GAP: Duration = Duration::from_secs(1);
 const IDLE_TO_BUSY: u32 = 5;
 /// One part in this many of the machine is left to everything else.
 const KEPT_FREE: u64 = 20;
+/// With less than one part in this many of the limit left, every size must be fresh.
+const SHORT_BELOW: u64 = 8;
 
 const COPY_ENDS_WITHIN: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
@@ -126,7 +128,8 @@ impl Gauge {
         if most.used < most.left {
             return with(&|_, resident| resident.private);
         }
-        sizes.refine(trees.iter().map(|(_, tree)| tree).collect());
+        let is_short = with(&|pid, resident| sizes.estimate(pid, resident)).memory.left < limit / SHORT_BELOW;
+        sizes.refine(trees.iter().map(|(_, tree)| tree).collect(), is_short);
         with(&|pid, resident| sizes.estimate(pid, resident))
     }
 }
