@@ -57,10 +57,14 @@ impl Census {
         self.counts.all.load(Relaxed) == 0
     }
 
+    pub fn has_only_one(&self) -> bool {
+        self.counts.all.load(Relaxed) == 1
+    }
+
     /// False only if it has no record.
     #[inline]
     pub fn may_have(&self, key: impl Key) -> bool {
-        !self.is_empty() && self.counts.buckets[key.bucket()].load(Relaxed) > 0
+        self.counts.buckets[key.bucket()].load(Relaxed) > 0
     }
 
     pub fn count(&self, key: impl Key) -> Counted {

@@ -87,6 +87,8 @@ pub struct Agent {
     naming_stops: Vec<PeerId>,
     reservations: attach::reservations::Reservations,
     census: census::Census,
+    /// An object that has lately kept a client from forgetting its sessions.
+    watched: Option<ObjectId>,
     last_name: adoption::siblings::LastName,
     /// The jobs that were swept for lately, and each one's last sweep.
     sweeps: FxHashMap<JobId, (SessionRoute, SweepTarget, u64)>,

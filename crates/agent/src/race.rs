@@ -98,6 +98,9 @@ pub(crate) fn on_new_request(rt: &mut Runtime<impl Host>, key: u64, timeout: Opt
     if let Some(lag) = take_turn(rt, key) {
         return order_request(rt, key, (lag, Some(lag)), timeout);
     }
+    if rt.requests[&key].by == Ticket::CLIENT {
+        turns::forget_client_if_done(rt);
+    }
     let request = &rt.requests[&key];
     if !request.blocks {
         return;

@@ -121,19 +121,21 @@ impl ObjectRef {
         self
     }
 
+    #[inline]
     fn new(link: &Arc<Link>, id: ObjectId, granted: bool) -> Self {
+        let (entry, _holder) = granted.then(|| enter_in_ledger(id)).flatten().unzip();
         Self {
             id,
             link: link.clone(),
             granted: granted.into(),
-            entry: granted.then(|| enter_in_ledger(id)).flatten().into(),
+            entry: entry.into(),
             is_ready: AtomicBool::new(false),
             is_handle: AtomicBool::new(false),
             is_of_method: AtomicBool::new(false),
             definitions: Definitions::RECEIVED,
             result_index: None,
             #[cfg(feature = "debugger")]
-            holder: ticket_of_this_thread(),
+            holder: if granted { _holder } else { ticket_of_this_thread() },
             #[cfg(feature = "debugger")]
             has_told_of_hash: AtomicBool::new(false),
         }
@@ -178,7 +180,7 @@ impl ObjectRef {
     /// Gets a captured ref a grant of its own. A call must still hold it.
     pub fn keep(&self) {
         if !self.granted.swap(true, Relaxed) {
-            *self.entry.lock() = enter_in_ledger(self.id);
+            *self.entry.lock() = enter_in_ledger(self.id).map(|(entry, _)| entry);
             self.link.note(FromWorker::Keep(self.id));
         }
     }

@@ -58,7 +58,11 @@ fn act(py: Python<'_>, message: ToTracer) -> PyResult<()> {
         ToTracer::Still { ticket, is_still: true } => standstill::begin(py, ticket),
         ToTracer::Still { ticket, is_still: false } => standstill::end(ticket),
         ToTracer::PauseCall { call, step, reason } => crate::methods::halt(call, step, reason),
-        ToTracer::Clock { .. } | ToTracer::Held { .. } | ToTracer::Renamed { .. } | ToTracer::Examine(_) => {}
+        ToTracer::Clock { .. }
+        | ToTracer::Held { .. }
+        | ToTracer::MayEndLate
+        | ToTracer::Renamed { .. }
+        | ToTracer::Examine(_) => {}
         ToTracer::Watch { ticket, catches } => failures::watch(ticket, &catches),
         ToTracer::Uncatch(serial) => watches::end_catch(py, serial)?,
         ToTracer::Take { ticket, take } => failures::answer(ticket, take),

@@ -75,7 +75,7 @@ unsafe extern "C" {
 
 /// Names a Python thread, for as long as its thread state lives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct ThreadHandle(usize);
+pub struct ThreadHandle(pub usize);
 
 impl ThreadHandle {
     #[inline]

@@ -3,15 +3,16 @@
 //! A client has no clock, as its threads may serve unrelated callers. But while one thread makes one wait after
 //! another, and the client does nothing else, each begins when the last would have ended.
 
-use hopstep_protocol::debug::{Pace, ToTracer};
+use hopstep_protocol::debug::{Hold, Pace, ToTracer};
 use hopstep_protocol::worker::RequestId;
 use hopstep_protocol::{ObjectId, Ticket};
-use hopstep_runtime::Runtime;
+use hopstep_runtime::{DebugObject, Runtime};
 
 use super::{arrival_for, clock_of, reader};
 use crate::holds::pace::{TOLERANCE, Time, ZERO, duration, time};
 use crate::runtime::Host;
 use crate::send::{cancel_alarm, set_alarm, tell_tracer};
+use crate::state::attempt_state;
 use crate::{Alarm, credit, holds};
 
 #[derive(Default)]
@@ -49,7 +50,28 @@ pub(super) fn take_turn(rt: &mut Runtime<impl Host>, key: u64) -> Option<Time> {
 /// For a request that has just been ordered.
 pub(super) fn begin_turn(rt: &mut Runtime<impl Host>, key: u64) {
     let sole = (rt.requests.len() == 1).then_some(key);
-    turns(rt, rt.requests[&key].by).into_iter().for_each(|it| *it = Turns { sole, ..Turns::default() });
+    let (by, worker) = (rt.requests[&key].by, rt.requests[&key].worker);
+    let Some(turns) = turns(rt, by) else { return };
+    *turns = Turns { sole, ..Turns::default() };
+    if sole.is_some() {
+        tell_tracer(rt, worker, ToTracer::MayEndLate);
+    }
+}
+
+/// For a request that has no turn. A client's record goes once nothing is left that a pause has touched, so the
+/// client then works as if it had never had a session.
+pub(super) fn forget_client_if_done(rt: &mut Runtime<impl Host>) {
+    let is_plain = attempt_state(rt, Ticket::CLIENT)
+        .is_some_and(|it| !it.ordered && it.hold == Hold::default() && it.parentless.is_empty());
+    let is_alone = rt.agent.census.has_only_one() && rt.agent.sessions.is_empty();
+    let is_watched = |id| rt.objects.get(&id).is_some_and(|it| it.debug.is_watched());
+    if !is_plain || !is_alone || !rt.agent.unsettled.is_empty() || rt.agent.watched.is_some_and(is_watched) {
+        return;
+    }
+    rt.agent.watched = rt.objects.all_debug_mut().find(|(_, it)| it.debug.is_watched()).map(|(id, _)| id);
+    if rt.agent.watched.is_none() && rt.requests.values().all(|it| it.debug.record.is_none()) {
+        rt.executor.debug_mut(Ticket::CLIENT).into_iter().for_each(|it| it.debug.record = None);
+    }
 }
 
 pub(super) fn finish_turn(rt: &mut Runtime<impl Host>, by: Ticket, key: u64, lag: Time) {

@@ -89,6 +89,8 @@ pub enum ToTracer {
         request: crate::worker::RequestId,
         is_held: bool,
     },
+    /// To such a client: a pause may make its only wait late, so it is to say if the next one is `WaitsAgain`.
+    MayEndLate,
     /// The attempt has been adopted, and its refs have these ids. It comes before any value that is read under one.
     Renamed {
         ticket: Ticket,

@@ -1,7 +1,9 @@
 //! A client has no clock, as its threads may serve unrelated callers. It is told which of its waits are held.
 
+use std::cell::Cell;
 use std::fs;
-use std::sync::atomic::{AtomicI32, Ordering};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use hopstep_protocol::debug::FromTracer;
 use hopstep_protocol::worker::{FromWorker, RequestId};
@@ -15,6 +17,12 @@ use crate::link::Link;
 /// What there was beside a held wait. Whatever has moved since may have taken any part of the pause.
 static SUBPROCESSES: Mutex<Vec<String>> = Mutex::new(Vec::new());
 static THREADS: Mutex<Vec<(i32, Option<String>)>> = Mutex::new(Vec::new());
+/// Since the last wait began, one has been held or may have ended late.
+static IS_TURN_WANTED: AtomicBool = AtomicBool::new(false);
+
+pub fn expect_turn() {
+    IS_TURN_WANTED.store(true, Relaxed);
+}
 
 fn this_thread() -> i32 {
     rustix::thread::gettid().as_raw_pid()
@@ -37,6 +45,7 @@ pub fn note_held(py: Python<'_>, request: RequestId, is_held: bool) -> PyResult<
             }
         }
         (*THREADS.lock(), *SUBPROCESSES.lock()) = (threads, outside::subprocesses());
+        expect_turn();
     }
     module(py, "hopstep._debugged._held_awaits")?.call_method1("note_held", (request, is_held)).map(drop)
 }
@@ -47,13 +56,25 @@ pub fn note_engineer() {
 }
 
 /// Only a wait that follows on the same thread, with nothing done beside it, is as late as a pause has made the last.
-#[cold]
+#[inline]
 pub fn note_turn(link: &Link, request: RequestId) {
-    static LAST: AtomicI32 = AtomicI32::new(0);
+    // Each thread remembers its last wait's number, which takes no system call. Both change under Python's lock.
+    static WAITS: AtomicU64 = AtomicU64::new(1);
+    thread_local!(static LAST_HERE: Cell<u64> = const { Cell::new(0) });
+    let last = WAITS.fetch_add(1, Relaxed);
+    let is_same_thread = LAST_HERE.replace(last + 1) == last;
+    if IS_TURN_WANTED.load(Relaxed) {
+        take_turn(link, request, is_same_thread);
+    }
+}
+
+#[cold]
+fn take_turn(link: &Link, request: RequestId, is_same_thread: bool) {
+    IS_TURN_WANTED.store(false, Relaxed);
     let own = this_thread();
     let has_run = THREADS.lock().drain(..).any(|(other, then)| other != own && progress_of(other) != then);
     let has_ended = SUBPROCESSES.lock().drain(..).any(|it| outside::has_been_waited_for(&it));
-    if LAST.swap(own, Ordering::Relaxed) == own && !has_run && !has_ended {
+    if is_same_thread && !has_run && !has_ended {
         // It goes with the wait. Waking the client's thread for it would slow every wait (journal 1210).
         link.note(FromWorker::Debug(Box::new(FromTracer::WaitsAgain(request))));
     }

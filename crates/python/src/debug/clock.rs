@@ -82,7 +82,7 @@ fn ticket() -> Option<Ticket> {
     if !is_armed() || hopstep_tracer::is_unseen() {
         return None;
     }
-    let is_running = |it: &Arc<Attempt>| !it.is_interrupted() && it.threads.lock().own.is_some();
+    let is_running = |it: &Arc<Attempt>| !it.is_interrupted() && it.threads.own().is_some();
     let script = super::script::is_enlisted().then_some(Ticket::CLIENT);
     attempts::of_this_thread().filter(is_running).map(|it| it.ticket).or(script)
 }
@@ -139,8 +139,7 @@ pub fn arm(py: Python<'_>) -> PyResult<()> {
 }
 
 pub fn set(py: Python<'_>, ticket: Ticket, pace: Pace, lag_nanos: i64, is_near_pause: bool) {
-    let is_running =
-        |worker: &Worker| worker.attempt(ticket).is_some_and(|it| it.threads.lock().own.is_some());
+    let is_running = |worker: &Worker| worker.attempt(ticket).is_some_and(|it| it.threads.own().is_some());
     if !Worker::get().is_none_or(is_running) || super::tape::replay::get().is_some() {
         return;
     }

@@ -119,13 +119,11 @@ pub fn test_catches(offer: &Offer, loaded: &PyResult<Loaded<'_>>) -> Option<From
 /// An attach can halt the attempt from here on.
 #[inline]
 pub fn begin(py: Python<'_>, attempt: &Attempt) {
-    let mut threads = attempt.threads.lock();
-    (threads.own, threads.has_begun) = (Some(ThreadHandle::current(py)), true);
-    if threads.rare.is_some() {
+    attempt.threads.begin(ThreadHandle::current(py));
+    if let Some(rare) = attempt.threads.rare.get() {
         out_of_line(|| {
-            let early = threads.rare.as_mut().map(|rare| std::mem::take(&mut rare.early));
-            drop(threads);
-            early.into_iter().flatten().for_each(|message| super::deliver_early(py, attempt, message));
+            let early = std::mem::take(&mut rare.lock().early);
+            early.into_iter().for_each(|message| super::deliver_early(py, attempt, message));
         });
     }
 }
@@ -140,7 +138,7 @@ pub fn enter(offer: &Offer, loaded: &Loaded<'_>) -> PyResult<()> {
 #[inline]
 pub fn leave<T>(py: Python<'_>, attempt: &Attempt, value: &mut PyResult<T>) {
     if !is_engaged() && value.is_ok() {
-        return attempt.threads.lock().own = None;
+        return attempt.threads.end();
     }
     out_of_line(|| {
         if let Err(error) = super::leave(py, attempt, value.as_ref().err()) {

@@ -11,7 +11,9 @@ pub mod slow;
 mod subprocesses;
 pub mod tape;
 
-use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hopstep_protocol::debug::{FromTracer, OfferDebug, SessionRoute, StepId, ToTracer};
@@ -19,6 +21,7 @@ use hopstep_protocol::worker::{FromWorker, Offer, Reply, Waiting};
 use hopstep_protocol::{ObjectId, Origin, PeerId, Ticket};
 pub use hopstep_tracer::MarkingSession;
 use hopstep_tracer::{self as tracer, ThreadHandle};
+use parking_lot::{Mutex, MutexGuard};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
@@ -134,7 +137,7 @@ impl tracer::Host for Host {
 
     fn threads(&self, _py: Python<'_>, ticket: Ticket) -> Vec<ThreadHandle> {
         let Port::Worker(worker) = &self.0.port else { return Vec::new() };
-        worker.attempt(ticket).map(|attempt| attempt.threads.lock().running()).unwrap_or_default()
+        worker.attempt(ticket).map(|attempt| attempt.threads.running()).unwrap_or_default()
     }
 
     fn given(&self, ticket: Ticket) -> Vec<tracer::Given> {
@@ -150,8 +153,7 @@ impl tracer::Host for Host {
         let Port::Worker(worker) = &self.0.port else { return Default::default() };
         let is_own = thread.is_none_or(|it| it == ThreadHandle::current(py));
         let attempt = crate::worker::attempts::of_this_thread().filter(|_| is_own).or_else(|| {
-            let has_it =
-                |it: &Arc<Attempt>| thread.is_some_and(|own| it.threads.lock().running().contains(&own));
+            let has_it = |it: &Arc<Attempt>| thread.is_some_and(|own| it.threads.running().contains(&own));
             worker
                 .live_attempts()
                 .into_iter()
@@ -169,19 +171,38 @@ impl tracer::Host for Host {
     }
 }
 
-/// An attempt's threads, as the tracer sees them.
+/// An attempt's threads, as the tracer sees them. It changes only under Python's lock, so a task takes no other.
 #[derive(Default)]
 pub struct Threads {
-    /// While the task's function runs.
-    own: Option<ThreadHandle>,
-    has_begun: bool,
-    rare: Option<Box<Rare>>,
+    /// While the task's function runs, and otherwise 0.
+    own: AtomicUsize,
+    has_begun: AtomicBool,
+    rare: OnceLock<Box<Mutex<Rare>>>,
 }
 
 impl Threads {
+    #[inline]
+    fn begin(&self, own: ThreadHandle) {
+        self.own.store(own.0, Relaxed);
+        self.has_begun.store(true, Relaxed);
+    }
+
+    #[inline]
+    fn end(&self) {
+        self.own.store(0, Relaxed);
+    }
+
+    fn own(&self) -> Option<ThreadHandle> {
+        Some(self.own.load(Relaxed)).filter(|own| *own != 0).map(ThreadHandle)
+    }
+
+    fn rare(&self) -> MutexGuard<'_, Rare> {
+        self.rare.get_or_init(Box::default).lock()
+    }
+
     fn running(&self) -> Vec<ThreadHandle> {
-        let others = self.rare.iter().flat_map(|rare| &rare.side_threads).filter(|_| self.own.is_some());
-        self.own.iter().chain(others).copied().collect()
+        let Some(own) = self.own() else { return Vec::new() };
+        [own].iter().chain(&self.rare().side_threads).copied().collect()
     }
 }
 
@@ -206,22 +227,22 @@ pub fn handle(py: Python<'_>, worker: &Worker, message: ToTracer) {
     if let ToTracer::Still { ticket, is_still } = message
         && let Some(attempt) = worker.attempt(ticket)
     {
-        attempt.threads.lock().rare.get_or_insert_default().is_let_go = !is_still;
+        attempt.threads.rare().is_let_go = !is_still;
     }
     if let ToTracer::Clock { ticket, .. } = message
         && let Some(attempt) = worker.attempt(ticket)
-        && let Threads { has_begun: true, rare: Some(rare), .. } = &mut *attempt.threads.lock()
+        && attempt.threads.has_begun.load(Relaxed)
     {
-        rare.has_later_clock = true;
+        attempt.threads.rare().has_later_clock = true;
     }
     if let ToTracer::Trace { ticket, .. }
     | ToTracer::Pause { ticket, .. }
     | ToTracer::Still { ticket, .. }
     | ToTracer::Clock { ticket, .. } = message
         && let Some(attempt) = worker.attempt(ticket)
-        && let threads @ Threads { has_begun: false, .. } = &mut *attempt.threads.lock()
+        && !attempt.threads.has_begun.load(Relaxed)
     {
-        return threads.rare.get_or_insert_default().early.push(message);
+        return attempt.threads.rare().early.push(message);
     }
     deliver(py, message);
 }
@@ -234,6 +255,7 @@ pub fn deliver(py: Python<'_>, message: ToTracer) {
             clock::set(py, ticket, pace, lag_nanos, is_near_pause)
         }
         ToTracer::Held { request, is_held } => _ = clients::note_held(py, request, is_held),
+        ToTracer::MayEndLate => clients::expect_turn(),
         ToTracer::Renamed { ticket, renames } => names::rename(ticket, &renames),
         other => tracer::handle(py, other),
     }
@@ -242,7 +264,7 @@ pub fn deliver(py: Python<'_>, message: ToTracer) {
 /// Delivery can give up Python's lock, and later messages then come first.
 #[cold]
 fn deliver_early(py: Python<'_>, attempt: &Attempt, message: ToTracer) {
-    let holds = |test: fn(&Rare) -> bool| attempt.threads.lock().rare.as_deref().is_some_and(test);
+    let holds = |test: fn(&Rare) -> bool| test(&attempt.threads.rare());
     match message {
         ToTracer::Clock { .. } if holds(|it| it.has_later_clock) => {}
         ToTracer::Still { is_still, .. } if is_still == holds(|it| it.is_let_go) => {}
@@ -319,7 +341,7 @@ fn leave(py: Python<'_>, attempt: &Attempt, error: Option<&PyErr>) -> PyResult<(
     }
     let error = error.filter(|_| !attempt.is_interrupted());
     let caught = error.map_or(Ok(false), |error| tracer::raised(py, attempt.ticket, error));
-    attempt.threads.lock().own = None;
+    attempt.threads.end();
     if confined::is_confined() {
         tracer::give_up_loading(py, attempt.ticket);
     }
@@ -338,14 +360,11 @@ pub struct SideThread<'a, 'py>(Python<'py>, &'a Attempt);
 
 impl<'a, 'py> SideThread<'a, 'py> {
     pub fn start(py: Python<'py>, attempt: &'a Attempt, serves: Option<StepId>) -> Option<Self> {
-        let mut threads = attempt.threads.lock();
-        let thread = ThreadHandle::current(py);
-        if threads.own.is_none() || threads.running().contains(&thread) {
+        let (threads, thread) = (&attempt.threads, ThreadHandle::current(py));
+        if threads.own().is_none() || threads.running().contains(&thread) {
             return None;
         }
-        let rare = threads.rare.get_or_insert_default();
-        rare.side_threads.push(thread);
-        drop(threads);
+        threads.rare().side_threads.push(thread);
         clock::note_side_work(false);
         tracer::thread_started(py, attempt.ticket, serves);
         Some(Self(py, attempt))
@@ -354,9 +373,7 @@ impl<'a, 'py> SideThread<'a, 'py> {
 
 impl Drop for SideThread<'_, '_> {
     fn drop(&mut self) {
-        if let Some(rare) = &mut self.1.threads.lock().rare {
-            rare.side_threads.retain(|thread| *thread != ThreadHandle::current(self.0));
-        }
+        self.1.threads.rare().side_threads.retain(|thread| *thread != ThreadHandle::current(self.0));
         clock::note_side_work(true);
         tracer::thread_ended(self.0);
     }

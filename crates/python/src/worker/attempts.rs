@@ -61,7 +61,7 @@ pub struct Attempt {
     mint: Mutex<Option<Mint>>,
     pub unsent: Mutex<Unsent>,
     #[cfg(feature = "debugger")]
-    pub threads: Mutex<crate::debug::Threads>,
+    pub threads: crate::debug::Threads,
     /// If it is recorded, or is run from a record.
     #[cfg(feature = "debugger")]
     pub tape: Option<Box<Tape>>,
@@ -110,7 +110,7 @@ impl Attempt {
             mint: Mutex::default(),
             unsent: Mutex::default(),
             #[cfg(feature = "debugger")]
-            threads: Mutex::default(),
+            threads: Default::default(),
             #[cfg(feature = "debugger")]
             tape: crate::debug::gate::tape_of(offer),
         }
@@ -239,6 +239,7 @@ impl Drop for Working {
 }
 
 /// A native thread can call Python as it exits, when its `OWNER` is already gone.
+#[inline]
 fn with_owner<T>(look: impl FnOnce(&Owner) -> T) -> Option<T> {
     OWNER.try_with(|owner| owner.borrow().as_ref().map(look)).ok().flatten()
 }
@@ -263,9 +264,10 @@ pub fn with_tape<T>(look: impl FnOnce(&Tape) -> T) -> Option<T> {
     with_owner(|owner| owner.attempt.tape.as_deref().map(look))?
 }
 
-/// `None` in a client.
-pub fn enter_in_ledger(id: ObjectId) -> Option<Entry> {
-    with_owner(|owner| owner.attempt.ledger.enter(id))
+/// With the attempt whose ledger that is. `None` in a client.
+#[inline]
+pub fn enter_in_ledger(id: ObjectId) -> Option<(Entry, Ticket)> {
+    with_owner(|owner| (owner.attempt.ledger.enter(id), owner.attempt.ticket))
 }
 
 pub fn required() -> PyResult<Arc<Attempt>> {

@@ -1,8 +1,10 @@
 //! What unmarked work pays for the debugger.
 
+use std::num::Saturating;
+
 use hopstep_agent::Agent;
-use hopstep_protocol::debug::Command;
-use hopstep_protocol::peer::{Message, Resolved};
+use hopstep_protocol::debug::{AgentMessage, Command, Debug, Elapsed, Hold, Pace, ToTracer};
+use hopstep_protocol::peer::{Message, Resolved, Verdict};
 use hopstep_protocol::wire::encode_one;
 use hopstep_protocol::worker::{FromWorker, Launch, Offer, Reply, ToWorker, Waiting};
 use hopstep_protocol::{Mint, Outcome, Ticket, WorkerId};
@@ -109,4 +111,45 @@ fn no_hook_is_called_for_a_job_before_a_session_or_after_it() {
     scene.node.host.told.clear();
     assert!(!scene.node.agent.is_awake());
     assert_eq!(hooks_called_by_a_job(&mut scene, &mut tasks), 0);
+}
+
+#[test]
+fn a_client_forgets_a_pause_once_it_has_dropped_the_late_result() {
+    let settings = Settings { me: CLIENT, name: "client".into(), slots: 0, user: String::new(), seed: 0 };
+    let mut client = Runtime::new(settings, SimHost::new(CLIENT, NODE));
+    client.on_member(&the_node());
+    let mut tasks = Mint::new(CLIENT, WorkerId::CLIENT);
+    // Runs a job, and says whether the client was told that its wait may end late.
+    let mut run = |client: &mut Runtime<SimHost>, is_paused: bool| {
+        let (task, by) = (tasks.task(1), Ticket::CLIENT);
+        client.on_worker(WorkerId::CLIENT, FromWorker::Launch(Launch { by, call: call(task), debug: None }));
+        let waiting = Waiting::aside(by, task.serial, task.result(0), None);
+        client
+            .on_worker(WorkerId::CLIENT, FromWorker::Get(Waiting { aside: false, marking: true, ..waiting }));
+        client.settle();
+        for (pace, lag) in
+            [(Pace::Paused, 0), (Pace::Normal, 1_000_000_000)].into_iter().filter(|_| is_paused)
+        {
+            client.set_time(client.now + SECOND);
+            let (hold, lag) = (Hold::new(pace, pace), Elapsed { lag: Saturating(lag), ..Elapsed::default() });
+            let hold = AgentMessage::Hold { task, attempt: 1, hold, lag };
+            client.on_message(NODE, Message::Debug(Box::new(Debug::Agent(hold))));
+            client.settle();
+        }
+        let verdict = Verdict::Returned([Outcome::Value(Default::default())].into_iter().collect());
+        client.on_message(NODE, Message::Done { task, attempt: 1, verdict, transfer: Default::default() });
+        client.settle();
+        assert!(matches!(client.host.told.last(), Some((_, ToWorker::Reply { reply: Reply::Got(_), .. }))));
+        let is_warning =
+            |it: &ToWorker| matches!(it, ToWorker::Debug(it) if matches!(**it, ToTracer::MayEndLate));
+        (task.result(0), client.host.told.drain(..).any(|(_, it)| is_warning(&it)))
+    };
+    let (late, is_warned) = run(&mut client, true);
+    assert!(is_warned);
+    assert!(!run(&mut client, false).1);
+    assert!(client.agent.is_awake(), "the late result may yet be waited for again");
+    client.on_worker(WorkerId::CLIENT, FromWorker::Release(late));
+    client.settle();
+    assert!(!run(&mut client, false).1);
+    assert!(!client.agent.is_awake());
 }

@@ -145,6 +145,7 @@ impl Worker {
             }
             ToTracer::Clock { .. }
             | ToTracer::Held { .. }
+            | ToTracer::MayEndLate
             | ToTracer::Uncatch(_)
             | ToTracer::Examine(_)
             | ToTracer::Watch { .. }
