@@ -14,6 +14,7 @@ use hopstep_protocol::worker::{CLEAN_UP_TIME, FromWorker, Profile, ToWorker};
 use hopstep_protocol::{Needs, PeerId, WorkerId};
 use hopstep_ring::{Doorbell, MAX_WORKERS, NodeEnd, Urgency, WorkerView};
 use rustc_hash::FxHashMap;
+use rustix::process::{Pid, getpriority_process, setpriority_process};
 use tokio::io::unix::AsyncFd;
 use tracing::{debug, warn};
 
@@ -21,6 +22,9 @@ use crate::fork_servers::{ForkServers, News, watch};
 use crate::memory::Pids;
 use crate::rings::{Order, Place, Ring, Rings};
 use crate::stacks::Target;
+
+/// Of a dedicated voter's workers. Ten of them then get no more of a core than one thread that answers heartbeats.
+const YIELDING_NICENESS: i32 = 10;
 
 struct Worker {
     link: WorkerView,
@@ -39,6 +43,7 @@ pub struct Workers {
     /// Of workers that never had a ring.
     exits: Vec<(WorkerId, String)>,
     pids: Pids,
+    are_yielding: bool,
 }
 
 impl Workers {
@@ -59,6 +64,7 @@ impl Workers {
             places,
             exits,
             pids,
+            are_yielding: false,
         })
     }
 
@@ -90,6 +96,12 @@ impl Workers {
 
     pub fn kill(&mut self, worker: WorkerId) {
         self.servers.kill(worker);
+    }
+
+    /// A dedicated voter still runs pinned tasks, and those that it had. Every lease may depend on it (journal/2841).
+    pub fn set_yielding(&mut self, are_yielding: bool) {
+        self.are_yielding = are_yielding;
+        self.pids.lock().values().filter(|_| are_yielding).copied().for_each(make_yield);
     }
 
     pub fn link(&self, worker: WorkerId) -> Option<&WorkerView> {
@@ -213,6 +225,7 @@ impl Workers {
                 News::Started(worker, pid) => {
                     debug!("worker {} has pid {pid}", worker.0);
                     self.pids.lock().insert(worker, pid);
+                    self.are_yielding.then(|| make_yield(pid));
                 }
                 News::Cold(worker) => messages.push_back((worker, FromWorker::Leaving)),
                 News::Exited(worker, how) => {
@@ -223,4 +236,10 @@ impl Workers {
             }
         }
     }
+}
+
+/// It lasts for the process's life, as only root could undo it.
+fn make_yield(pid: i32) {
+    let own = getpriority_process(None).unwrap_or_default();
+    let _ = Pid::from_raw(pid).map(|pid| setpriority_process(Some(pid), own + YIELDING_NICENESS));
 }

@@ -92,9 +92,13 @@ impl Lease {
         is_majority(raft_membership, |voter| self.swamped.lock().contains(&voter))
     }
 
-    /// Whether a majority is in touch, though its answers may be too late for a lease.
+    /// Whether this voter is in touch, though its answers may be too late for a lease.
+    pub fn reaches(&self, voter: RaftNodeId) -> bool {
+        self.hears(voter) || self.swamped.lock().contains(&voter)
+    }
+
     pub fn is_in_touch(&self, raft_membership: &RaftMembership) -> bool {
-        is_majority(raft_membership, |voter| self.hears(voter) || self.swamped.lock().contains(&voter))
+        is_majority(raft_membership, |voter| self.reaches(voter))
     }
 
     pub async fn granted(&self) {

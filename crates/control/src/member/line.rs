@@ -16,12 +16,14 @@ const CHECK_ROUTE_EVERY: Duration = Duration::from_millis(100);
 const REUSE_WITHIN: Duration = Duration::from_secs(5);
 
 /// The leader, or else the other voters, which can relay if only the link to the leader is cut.
+///
+/// A leader that is only swamped stays the route, as each change costs it a handshake and gives up an order.
 pub(super) fn routes(life: &Life) -> Vec<RaftNodeId> {
-    if let Some(leader) = life.leader_id().filter(|leader| life.lease.hears(*leader)) {
+    if let Some(leader) = life.leader_id().filter(|leader| life.lease.reaches(*leader)) {
         return vec![leader];
     }
     let voters = life.roster.borrow().raft_membership.voter_ids().collect::<Vec<_>>();
-    voters.into_iter().filter(|voter| *voter != life.raft_node && life.lease.hears(*voter)).collect()
+    voters.into_iter().filter(|voter| *voter != life.raft_node && life.lease.reaches(*voter)).collect()
 }
 
 /// A connection for orders, and when it was last answered. It is kept for as long as its route is as good as any.
@@ -65,5 +67,23 @@ pub async fn order(life: &Arc<Life>, order: impl Fn() -> Order) -> Receipt {
             Ok(receipt) => return receipt,
             Err(_) => backoff.pause().await,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::crowd::{config_of, node_credential};
+
+    #[tokio::test]
+    async fn a_leader_that_is_swamped_stays_the_route_though_its_answers_are_late() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = config_of(1, String::new(), folder.path(), &node_credential(), &[]);
+        let events = tokio::sync::mpsc::unbounded_channel().0;
+        let life = Life::new(config, events, tokio::runtime::Handle::current()).unwrap();
+        life.note_leader(crate::command::Vote::new_committed(1, 7));
+        assert!(routes(&life).is_empty());
+        life.lease.note_swamped(7, true);
+        assert_eq!(routes(&life), [7]);
     }
 }

@@ -24,7 +24,7 @@ impl Replica {
 
     fn choose_original(&self) -> Option<Original> {
         let roster = self.store.machine.roster();
-        if roster.records.len() < FEWEST_RECORDS || !self.joiners.is_full() {
+        if roster.records.len() < FEWEST_RECORDS || !self.joiners.has_crowd() {
             return None;
         }
         let members = (0..CANDIDATES).filter_map(|_| roster.records.values().choose(&mut rand::rng()));

@@ -24,8 +24,10 @@ impl Replica {
         let (mut sent, mut push_at, mut heard_at) = (None, Instant::now(), Instant::now());
         loop {
             let leads = leaders.borrow().is_some_and(|vote| vote.leader_id.node_id == self.life.raft_node);
-            let pushes =
-                leads && sent.is_some() && !self.joiners.is_full() && !self.supervisor.detector.is_swamped();
+            let pushes = leads
+                && sent.is_some()
+                && !self.joiners.has_crowd()
+                && !self.supervisor.detector.is_swamped();
             let push_due = async {
                 if Instant::now() < push_at {
                     sleep_until(push_at).await;

@@ -169,7 +169,8 @@ impl Replica {
                 let _ = self.raft.trigger().transfer_leader(successor).await;
                 witnessed_at = Instant::now();
             }
-            match self.relief(&all) {
+            // A crowd of joiners would slow the next leader too, and would have to call it and queue again.
+            match self.relief(&all).filter(|_| !self.joiners.has_crowd()) {
                 Some(successor) if quick_at.elapsed() > RELIEVE_AFTER => {
                     tracing::warn!(
                         "{} hands on its leadership, as its machine is slow",

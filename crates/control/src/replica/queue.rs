@@ -17,10 +17,13 @@ const AT_ONCE_WHILE_SWAMPED: u32 = 2;
 const NOTICE_SPACING: Duration = Duration::from_millis(40);
 const NOTICES_EVERY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(20));
 
-pub(super) type Place = OwnedSemaphorePermit;
+/// More joiners than this, waiting or in their places, are a crowd.
+const FEW: usize = 4;
+
+pub(super) type Place = (OwnedSemaphorePermit, Arc<Mutex<()>>);
 
 pub(super) struct Queue {
-    /// Each joiner that waits has a count on it.
+    /// Each joiner that waits or has a place has a count on it.
     front: Arc<Mutex<()>>,
     places: Arc<Semaphore>,
 }
@@ -32,8 +35,12 @@ impl Default for Queue {
 }
 
 impl Queue {
-    pub fn is_full(&self) -> bool {
-        self.places.available_permits() == 0
+    pub fn has_crowd(&self) -> bool {
+        self.count() > FEW
+    }
+
+    fn count(&self) -> usize {
+        Arc::strong_count(&self.front) - 1
     }
 
     /// First come, first served. It fails if the joiner hangs up.
@@ -43,9 +50,12 @@ impl Queue {
         is_swamped: impl Fn() -> bool,
     ) -> io::Result<Place> {
         let mut entering = pin!(async {
-            let _front = self.front.clone().lock_owned().await;
+            let count = self.front.clone();
+            let front = self.front.lock().await;
             let share = if is_swamped() { AT_ONCE / AT_ONCE_WHILE_SWAMPED } else { 1 };
-            self.places.clone().acquire_many_owned(share).await.map_err(io::Error::other)
+            let permit = self.places.clone().acquire_many_owned(share).await.map_err(io::Error::other)?;
+            drop(front);
+            Ok((permit, count))
         });
         let mut pause = Duration::ZERO;
         loop {
@@ -55,8 +65,7 @@ impl Queue {
                 place = &mut entering => return place,
                 () = sleep(pause) => {}
             }
-            let waiting = Arc::strong_count(&self.front) as u32;
-            pause = (NOTICE_SPACING * waiting).clamp(NOTICES_EVERY.0, NOTICES_EVERY.1);
+            pause = (NOTICE_SPACING * self.count() as u32).clamp(NOTICES_EVERY.0, NOTICES_EVERY.1);
             connection.send(Welcome::Queued(pause)).await?;
         }
     }
@@ -89,8 +98,10 @@ mod tests {
             }
             admitted.extend(places.iter().map(|(number, _)| *number));
             rounds.push(places.len());
+            assert!(queue.has_crowd());
             is_swamped.set((1..4).contains(&rounds.len()));
         }
+        assert!(!queue.has_crowd());
         assert!(admitted.into_iter().eq(0..60));
         // The joiner at the front has asked for its share before each change.
         assert_eq!(rounds, [16, 2, 2, 2, 9, 16, 13]);
