@@ -156,9 +156,9 @@ fn replace(real: &Path, own: &File) -> io::Result<()> {
         let [start, end, offset, ..] = fields[..] else { return fail(libc::EIO) };
         let (access, how) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_SHARED | libc::MAP_FIXED);
         // SAFETY: the range is one whole mapping of the real file, whose users find the same part of the version.
-        check(
-            unsafe { libc::mmap(start as _, end - start, access, how, own.as_raw_fd(), offset as _) } as i64
-        )?;
+        let mapped =
+            unsafe { libc::mmap(start as _, end - start, access, how, own.as_raw_fd(), offset as _) };
+        check(mapped as i64)?;
     }
     Ok(())
 }
