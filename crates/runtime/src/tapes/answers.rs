@@ -24,6 +24,8 @@ pub(crate) fn answer(rt: &Runtime<impl Host>, asker: &Identity, wanted: &Wanted)
     let sieve = if let Wanted::Matching(filter) = wanted { Some(filter.sieve()) } else { None };
     let may_pass = |kept: &Kept| sieve.as_ref().is_some_and(|sieve| sieve(kept.job, kept.task, kept.labels));
     let is_wanted = |kept: &&Kept| match *wanted {
+        // A copy has its original's call and labels, and would be taken for it.
+        _ if is_of_jobs && kept.spec.call.options.confined_run().is_some() => false,
         Wanted::Finished => kept.task == kept.job.0,
         Wanted::Matching(ref filter) => may_pass(kept) && filter.keeps_spec(&kept.spec),
         Wanted::Rows(job) | Wanted::Job(job) => kept.job == job,
