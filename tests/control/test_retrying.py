@@ -5,6 +5,7 @@ import fcntl
 import json
 import signal
 import subprocess
+import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -312,9 +313,37 @@ def test_a_retry_waits_for_the_threads_and_actors_calls_that_the_old_job_has_lef
     hopstep.kill(till)
 
 
+@hopstep.remote
+class Drawer:
+    def charge(self):
+        time.sleep(3600)
+
+
+def finish_a_task():
+    return hopstep.get(hopstep.remote(lambda: 1).options(node="n1").remote())
+
+
+def start_a_thread():
+    start = hopstep.remote(lambda: threading.Thread(target=time.sleep, args=[3600]).start())
+    return hopstep.get(start.options(node="n1").remote())
+
+
+def call_an_actor():
+    hopstep.get_actor("drawer").charge.remote()
+
+
+def book_after(folder, order, leave):
+    hopstep.get(hopstep.remote(leave).options(node="n0").remote())
+    book(folder, order)
+
+
 def test_a_retry_names_a_silent_node_on_which_the_old_job_may_run(make_cluster, tmp_path):
     cluster = make_cluster(2, node="n0")
-    other = failed(tmp_path, "A", call=hopstep.remote(book).options(node="n0"))
+    _drawer = Drawer.options(name="drawer", node="n1").remote()
+    top = hopstep.remote(book_after).options(node="n0")
+    other = failed(tmp_path, "B", finish_a_task, call=top)
+    with_thread = failed(tmp_path, "C", start_a_thread, call=top)
+    with_call = failed(tmp_path, "D", call_an_actor, call=top)
     job = hopstep.submit(hopstep.remote(leave_a_child).options(node="n0"), tmp_path, "n1")
     eventually((tmp_path / "charging").exists, PATIENCE)
     cluster.freeze("n1")
@@ -323,7 +352,12 @@ def test_a_retry_names_a_silent_node_on_which_the_old_job_may_run(make_cluster, 
         job.result(PATIENCE)
     with pytest.raises(RefusedError, match="no answer from n1"):
         job.retry()
-    assert other.retry(force=True) != other
+    assert other.retry() != other
+    with pytest.raises(RefusedError, match="no answer from n1"):
+        with_thread.retry()
+    with pytest.raises(RefusedError, match="no answer from n1"):
+        with_call.retry()
+    assert with_call.retry(force=True) != with_call
     cluster.kill("n1")
     (tmp_path / "fixed").touch()
     cluster.up()

@@ -124,10 +124,14 @@ pub fn await_tasks<S: Surveyor>(
     let (mut tell_at, mut were_silent) = (Some(Instant::now() + TELL_AFTER), BTreeSet::new());
     let unheard = loop {
         let (mut busy, mut silent, mut answered) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
-        let mut lingering = BTreeSet::new();
+        let (mut lingering, mut ran_on, mut unbroken) = (BTreeSet::new(), None, BTreeSet::new());
         for response in asker.ask_nodes(Question::TasksLeft(job))? {
             match response.answer {
-                Some(Answer::Count(0)) => answered.insert(response.peer),
+                Some(Answer::NoneLeft { only_attempt_on, is_unbroken }) => {
+                    ran_on = ran_on.or(only_attempt_on);
+                    unbroken.extend(is_unbroken.then_some(response.peer));
+                    answered.insert(response.peer)
+                }
                 Some(Answer::Lingering) if force => answered.insert(response.peer),
                 Some(Answer::Lingering) => lingering.insert(response.name),
                 Some(_) => busy.insert(response.name),
@@ -147,6 +151,8 @@ pub fn await_tasks<S: Surveyor>(
                     Vec::from_iter(lingering).join(", ")
                 ));
             }
+        } else if ran_on.is_some_and(|node| unbroken.contains(&node)) {
+            return Ok(Ok(()));
         } else if !silent.is_disjoint(&were_silent) {
             // After one round in silence a node is evicted, if the voters have a majority.
             break silent;

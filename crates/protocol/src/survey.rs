@@ -64,7 +64,7 @@ pub enum Question {
     JobOfKey(JobId),
     /// To the asker's gateway alone. If a retry of this saved job exists by the end, the answer is `Retried`.
     Retry(JobId, RetryStep),
-    /// How many tasks of this job are owned here, or have a thread that has yet to end. With none, it may be `Lingering`.
+    /// How many tasks of this job are owned here, or have a thread that has yet to end. With none, it is `Lingering` or `NoneLeft`.
     TasksLeft(JobId),
     /// Which nodes were evicted in silence, lately or with tasks of these jobs on them. Answered by `Nodes`.
     MayRunOn(Vec<JobId>),
@@ -169,6 +169,13 @@ pub enum Answer {
     Refused(String),
     /// A saved job's tasks have ended, but not a thread that they started or a call that they made of an actor.
     Lingering,
+    /// Nothing of the saved job is here.
+    NoneLeft {
+        /// From its owner: its top-level task had one attempt, on this node.
+        only_attempt_on: Option<PeerId>,
+        /// Such an attempt here has raised, and all that it launched has been seen to end.
+        is_unbroken: bool,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

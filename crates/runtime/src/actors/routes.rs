@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::{names, send};
 use crate::owner::OwnedState;
-use crate::{Host, Runtime, agent, objects, owner};
+use crate::{Host, Runtime, agent, executor, objects, owner};
 
 /// One peer has at most so many calls or bytes in a mailbox, beyond those that the actor can run at once.
 const MOST_SENT: usize = 1024;
@@ -82,6 +82,7 @@ pub fn lender(rt: &Runtime<impl Host>, actor: TaskId) -> Option<PeerId> {
 pub(super) fn call(rt: &mut Runtime<impl Host>, worker: WorkerId, by: Ticket, actor: TaskId, call: Call) {
     let (turn, results) = ((by, rt.next_serial()), call.results());
     objects::retain(rt, actor.result(0));
+    executor::note_out_of_sight(rt, by);
     let job = rt.executor.get(&by).map(|attempt| attempt.spec.job);
     let route = rt.actors.routes.entry(actor).or_default();
     route.calls.insert(call.task, (turn, call.args.bytes.len(), job));

@@ -65,7 +65,8 @@ pub use self::survivors::{
 };
 pub use self::taken::{note_taken, runs_again_for_taken};
 pub use self::trails::{
-    as_descendant, clear_trails, note_broken, on_trail_message, parent_of, trails_lost_peer,
+    as_descendant, clear_trails, note_broken, note_out_of_sight, on_trail_message, parent_of,
+    trails_lost_peer,
 };
 pub use self::unread::{
     forget_unread_on, note_unread_ended, on_unread_message, report_lost_input, unread_lost_peer,

@@ -14,7 +14,7 @@ use super::attempts::{self, refs_in};
 use super::{deadlines, slots};
 use crate::agent::DebugAttempt;
 use crate::timers::Alarm;
-use crate::{Host, Runtime, objects, owner};
+use crate::{Host, Runtime, objects, owner, survey};
 
 const ASK_EVERY: Duration = Duration::from_millis(25);
 /// The result of a shorter attempt is not worth two more messages.
@@ -94,6 +94,13 @@ pub(super) fn keep_verdict(
     ticket: Ticket,
     verdict: Option<Verdict>,
 ) -> Option<Verdict> {
+    let attempt = &rt.executor[&ticket];
+    match (&verdict, attempt.spec.job) {
+        (Some(Verdict::Raised { .. }), job) if !attempt.has_broken_trail => {
+            survey::note_unbroken(rt, job, ticket)
+        }
+        (_, job) => survey::note_unaccounted(rt, job),
+    }
     let search = rt.executor.survivors.remove(&ticket).map(|it| it.search);
     let result = match &verdict {
         _ if !may_survive(rt, ticket) => return verdict,

@@ -15,7 +15,7 @@ use hopstep_protocol::{JobId, ObjectId, PeerId, Spec, TaskDigest, TaskId, Ticket
 use super::{Executor, cancel_everywhere, departures};
 use crate::agent::Records;
 use crate::timers::Alarm;
-use crate::{Host, Runtime, objects, owner};
+use crate::{Host, Runtime, objects, owner, survey};
 
 /// Trails are polled, so that a task's end costs nothing for their sake.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -80,6 +80,10 @@ impl<A: Records> Executor<A> {
     /// The attempt's children that have ended before their descendants.
     pub fn trails_below(&self, ticket: Ticket) -> Vec<Place> {
         self.trails.all.get(&ticket).into_iter().flat_map(|trail| &trail.below).copied().collect()
+    }
+
+    pub fn has_trail(&self, ticket: Ticket) -> bool {
+        self.trails.all.contains_key(&ticket)
     }
 
     /// The peer from which a cancel would come to an attempt that has ended.
@@ -155,10 +159,21 @@ pub fn note_broken(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     if std::mem::replace(&mut trail.is_broken, true) {
         return;
     }
+    let top_of = trail.task.as_ref().filter(|it| it.depth == 0).map(|it| it.job);
     match (trail.cancelled.zip(trail.task.as_ref().map(|it| it.id)), trail.owner) {
         (Some((mode, task)), _) => cancel_everywhere(rt, task, mode),
         (None, Some(owner)) => rt.send(owner, Message::Trail(TrailMessage::Broken(ticket))),
         (None, None) => {}
+    }
+    top_of.into_iter().for_each(|job| survey::note_unaccounted(rt, job));
+}
+
+/// The attempt, live or ended, has begun work whose end no trail will show. Only a saved job's retry waits for that.
+pub fn note_out_of_sight(rt: &mut Runtime<impl Host>, ticket: Ticket) {
+    let ended = || Some(rt.executor.trails.all.get(&ticket)?.task.as_ref()?.job);
+    let job = rt.executor.get(&ticket).map(|it| it.spec.job).or_else(ended);
+    if ticket != Ticket::CLIENT && job.is_some_and(|it| it.client().is_none()) {
+        note_broken(rt, ticket);
     }
 }
 

@@ -345,7 +345,8 @@ pub(super) fn disown<H: Host>(rt: &mut Runtime<H>, task: TaskId) -> Option<Box<O
         rt.timers.cancel(Alarm::Deadline(task));
     }
     if owned.spec.depth == 0 {
-        rt.saved.note_top_ended(owned.spec.job, owned.attempt);
+        let only_attempt_on = owned.peer().filter(|_| owned.attempt == 1 && !owned.has_strays);
+        rt.saved.note_top_ended(owned.spec.job, owned.attempt, only_attempt_on);
     }
     if owned.spec.call.options.actor().is_some() {
         crate::actors::note_disowned(rt, &owned.spec.call);
@@ -573,6 +574,12 @@ pub fn fail(rt: &mut Runtime<impl Host>, task: TaskId, error: Outcome) {
     }
     if let Some(mode) = rt.owner.tasks.get(&task).filter(|it| it.has_strays).and_then(|it| it.cancel) {
         executor::cancel_everywhere(rt, task, mode);
+    }
+    // It may be running still.
+    if matches!(error, Outcome::Failed(Failure::Late | Failure::Lost, _))
+        && let Some(launcher) = rt.owner.tasks.get(&task).and_then(|it| it.peer().and(it.launcher))
+    {
+        executor::note_out_of_sight(rt, launcher);
     }
     // An actor's end is told to its callers.
     if rt.owner.tasks.get(&task).is_none_or(|owned| owned.spec.call.options.life().is_none()) {

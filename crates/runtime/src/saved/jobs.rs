@@ -109,6 +109,8 @@ pub struct Running<A: Records> {
     pub watchers: Vec<PeerId>,
     /// The number of its top-level task's last attempt, once that task has ended.
     pub last_attempt: u32,
+    /// Where that ran, if there has been no other.
+    pub only_attempt_on: Option<PeerId>,
     submitter: Option<PeerId>,
     succession: Succession,
     ended_top: Option<EndedTop<A>>,
@@ -193,8 +195,10 @@ impl<A: Records> Saved<A> {
         running.returned.clone()
     }
 
-    pub fn note_top_ended(&mut self, job: JobId, attempt: u32) {
-        self.running.entry(job).and_modify(|running| running.last_attempt = attempt);
+    pub fn note_top_ended(&mut self, job: JobId, attempt: u32, only_attempt_on: Option<PeerId>) {
+        self.running
+            .entry(job)
+            .and_modify(|it| (it.last_attempt, it.only_attempt_on) = (attempt, only_attempt_on));
     }
 
     pub fn debug_mut(&mut self, job: JobId) -> Option<&mut A::Job> {
@@ -739,7 +743,14 @@ impl<H: Host> Runtime<H> {
 }
 
 fn end_job(rt: &mut Runtime<impl Host>, job: JobId, status: &JobStatus) {
-    let Some(Running { watchers, succession, .. }) = rt.saved.running.remove(&job) else { return };
+    let Some(Running { watchers, succession, only_attempt_on, .. }) = rt.saved.running.remove(&job) else {
+        return;
+    };
+    if let (JobStatus::Done(SavedResult { outcome: Outcome::Raised(_), .. }, keeping), Some(node)) =
+        (status, only_attempt_on)
+    {
+        survey::note_only_attempt(rt, job, node, keeping.lasts);
+    }
     for watcher in watchers {
         rt.send(watcher, Message::JobStatus(job, status.clone()));
     }

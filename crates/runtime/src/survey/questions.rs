@@ -11,7 +11,7 @@ use hopstep_protocol::worker::{Reply, RequestId};
 use hopstep_protocol::{Identity, JobId, PeerId, Role, TaskId, Ticket, WorkerId};
 use rustc_hash::FxHashMap;
 
-use super::{cancel, stacks, unheard, usage};
+use super::{accounts, cancel, stacks, unheard, usage};
 use crate::timers::Alarm;
 use crate::{Host, Runtime, requests, saved};
 
@@ -24,6 +24,7 @@ pub struct Surveys {
     /// The asker and the survey of each question that waits for the control group.
     inheriting: FxHashMap<JobId, (PeerId, u64)>,
     pub(super) unheard: unheard::Unheard,
+    pub(super) accounts: accounts::Accounts,
 }
 
 struct Open {
@@ -203,6 +204,7 @@ fn answer_question(
             let has_threads = || rt.workers.values().any(|worker| worker.last_jobs.contains(&job));
             match specs.filter(|spec| spec.job == job).count() {
                 0 if has_threads() || crate::actors::has_calls_of(rt, job) => Answer::Lingering,
+                0 => accounts::account_for(rt, job),
                 count => Answer::Count(count as u64),
             }
         }

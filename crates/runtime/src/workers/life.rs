@@ -96,7 +96,9 @@ pub fn drain(rt: &mut Runtime<impl Host>, id: WorkerId) {
 /// The worker says so before its task's end.
 pub fn note_leaving(rt: &mut Runtime<impl Host>, id: WorkerId) {
     drain(rt, id);
-    let jobs = Vec::from_iter(executor::attempts_on(rt, id).iter().map(|it| rt.executor[it].spec.job));
+    let attempts = executor::attempts_on(rt, id);
+    attempts.iter().for_each(|ticket| executor::note_out_of_sight(rt, *ticket));
+    let jobs = Vec::from_iter(attempts.iter().map(|it| rt.executor[it].spec.job));
     rt.workers.table.entry(id).and_modify(|worker| worker.last_jobs.extend(jobs));
 }
 
