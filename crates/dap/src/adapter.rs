@@ -56,6 +56,8 @@ pub struct Adapter {
     pub stop_on_entry: bool,
     /// Helix 25.07 starts to heed an adapter only after its first stop, and so does not move to that one.
     pub repeat_first_stop: bool,
+    /// What the console's paths are relative to.
+    pub folder: PathBuf,
     debuggee: Option<Debuggee>,
     program: Program,
     configured: bool,
@@ -81,6 +83,7 @@ impl Adapter {
             debuggee: None,
             program: Program::None,
             configured: false,
+            folder: ".".into(),
             cluster: cluster.map(Path::to_owned),
             python: python.to_owned(),
             inputs,
@@ -201,6 +204,7 @@ impl Adapter {
         let Launch { cluster, stop_on_entry, no_debug, .. } = launch;
         let cluster = cluster.or_else(|| script.env.get("HOPSTEP_CLUSTER").cloned()?.map(PathBuf::from));
         self.debuggee = Some(self.connect(cluster, script.cwd.as_deref(), &python, Some(&script), None)?);
+        self.folder.extend(&script.cwd);
         let file = if script.is_module { Path::new("__main__.py") } else { &script.program };
         self.sources.set_script(script.cwd.clone().unwrap_or_default().join(file));
         self.program = Program::Ready { script, debugged: no_debug != Some(true) };
@@ -230,6 +234,7 @@ impl Adapter {
         }
         catch.map(|catch| debuggee.session.catch(catch).wait()).transpose()?;
         let code = code.map(|folder| cwd.clone().unwrap_or_default().join(folder));
+        self.folder.extend(&cwd);
         self.sources.set_attached(cwd);
         self.debuggee = Some(debuggee);
         self.program = replay

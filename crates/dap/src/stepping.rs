@@ -12,7 +12,7 @@ use crate::arguments::{Evaluate, OnFrame, OnThread};
 use crate::inspect::Inspector;
 use crate::wire::Request;
 
-pub const CONSOLE_COMMANDS: &str = ":into [TARGET], :follow [EXPR], :back EXPR, :up, :allow, :rerun [DIR], :open ID, :keep FILE, :until [LINE], :catch [COUNT] PLACE [HOW...] [if COND], :snapshots [N], :exceptions [N], :failures [TASK], :jobs [finished], :tasks JOB and :cancel";
+pub const CONSOLE_COMMANDS: &str = ":into [TARGET], :follow [EXPR], :back EXPR, :up, :allow, :rerun [DIR], :open ID, :keep FILE, :until [LINE], :catch [COUNT] PLACE [HOW...] [if COND], :snapshots [N], :exceptions [N], :failures [TASK], :jobs [finished], :tasks JOB, :retry JOB... and :cancel";
 
 impl Inspector {
     /// The ways to step in at this stop, each with its label. Step Into takes the first.
@@ -128,6 +128,9 @@ impl Adapter {
         match name {
             ":into" => step(Motion::Into(into_target(rest)))?,
             ":follow" => step(Motion::Follow((!rest.is_empty()).then(|| rest.to_owned())))?,
+            ":open" if self.folder.join(rest).is_file() => {
+                self.debuggee()?.revisit(Goal::Open(self.folder.join(rest).display().to_string()));
+            }
             ":open" => self.debuggee()?.revisit(Goal::Open(rest.into())),
             ":back" => {
                 let at = inspector.frame_or_newest(frame_id)?;
@@ -140,13 +143,13 @@ impl Adapter {
             ":up" => self.debuggee()?.revisit(Goal::Up(inspector.frame_or_newest(frame_id)?.stop.key)),
             ":allow" => step(Motion::Allow)?,
             ":rerun" => {
-                let code = (!rest.is_empty()).then(|| rest.into());
+                let code = (!rest.is_empty()).then(|| self.folder.join(rest));
                 self.debuggee()?
                     .revisit(Goal::Rerun { from: inspector.frame_or_newest(frame_id)?.stop.key, code });
             }
             ":keep" => {
                 let job = inspector.frame_or_newest(frame_id)?.stop.job;
-                let gaps = inspector.session.keep(job, rest.as_ref())?;
+                let gaps = inspector.session.keep(job, &self.folder.join(rest))?;
                 return Ok(json!({"result": gaps.unwrap_or("OK".into()), "variablesReference": 0}));
             }
             ":until" => {
@@ -160,13 +163,13 @@ impl Adapter {
                 let text = snapshots(&inspector.session, number)?;
                 return Ok(json!({"result": printable(&text), "variablesReference": 0}));
             }
-            ":failures" | ":jobs" | ":tasks" => {
+            ":failures" | ":jobs" | ":tasks" | ":retry" => {
                 let rest = match (name, rest) {
                     (":jobs", "finished") => "--finished".into(),
                     (":tasks", job) if !job.contains("--all") => format!("{job} --all"),
                     _ => rest.into(),
                 };
-                let text = self.debuggee()?.listing(&name[1..], &rest)?;
+                let text = self.debuggee()?.command(&name[1..], &rest, &self.folder)?;
                 return Ok(json!({"result": text, "variablesReference": 0}));
             }
             ":exceptions" => {

@@ -132,15 +132,18 @@ impl Debuggee {
         Ok(())
     }
 
-    /// What another `hopstep` command, such as `failures`, prints of this cluster.
-    pub fn listing(&self, command: &str, arguments: &str) -> Result<String> {
+    /// What another `hopstep` command, such as `failures`, prints of this cluster. It runs in `folder`.
+    pub fn command(&self, command: &str, arguments: &str, folder: &Path) -> Result<String> {
         let mut process = std::process::Command::new(&self.python);
         process.args(["-P", "-m", "hopstep", command]).args(arguments.split_whitespace());
-        let done = process.env("HOPSTEP_CLUSTER", &self.cluster).output()?;
+        process.env("HOPSTEP_CLUSTER", std::path::absolute(&self.cluster)?).current_dir(folder);
+        let done = process.output()?;
+        let [output, notices] = [&done.stdout, &done.stderr].map(|it| String::from_utf8_lossy(it));
+        let text = format!("{output}{}", notices.trim_start_matches("hopstep: ")).trim_end().to_owned();
         if !done.status.success() {
-            bail!("{}", String::from_utf8_lossy(&done.stderr).trim_start_matches("hopstep: ").trim_end());
+            bail!("{text}");
         }
-        Ok(String::from_utf8_lossy(&done.stdout).trim_end().into())
+        Ok(text)
     }
 
     /// Runs a failed task's call again as marked work, with the modules in the folder `code` if one is given.

@@ -55,6 +55,7 @@ pub enum Command {
     /// The options of `hopstep jobs`.
     JobsWith(String),
     Failures(String),
+    Retry(String),
     Tasks(Option<String>),
     Attach(String),
     Replay(Option<String>),

@@ -163,6 +163,8 @@ pub const GROUPS: &[(&str, &[Entry])] = &[
             "List the failures that the nodes keep, or show one with its traceback. It takes the options of `hopstep failures`."),
         entry(&["replay"], "[TASK]", Nothing, |rest| Ok(Command::Replay(parse::optional(rest))),
             "Run a failed task's call again, outside effects too, and stop at a breakpoint or where it raises. The default is the last one replayed."),
+        entry(&["retry"], "JOB... [OPTIONS]", Nothing, |rest| Ok(Command::Retry(parse::required(rest)?)),
+            "Run failed saved jobs again as new jobs, with their outside effects. It takes the options of `hopstep retry`, such as `--code DIR`."),
     ]),
     ("The debugger", &[
         entry(&["help", "h", "?"], "[COMMAND]", Commands, |rest| Ok(Command::Help(parse::optional(rest))),

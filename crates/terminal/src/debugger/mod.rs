@@ -274,10 +274,9 @@ impl Debugger {
             Command::Switch(which) => self.switch(&which),
             Command::Resume(which) => self.resume(which.as_deref()),
             Command::Jobs => self.list_jobs(),
-            Command::JobsWith(rest) => self.debuggee.listing("jobs", &rest).map(|it| self.screen.show(it)),
-            Command::Failures(rest) => {
-                self.debuggee.listing("failures", &rest).map(|it| self.screen.show(it))
-            }
+            Command::JobsWith(rest) => self.run_hopstep("jobs", &rest),
+            Command::Failures(rest) => self.run_hopstep("failures", &rest),
+            Command::Retry(rest) => self.run_hopstep("retry", &rest),
             Command::Tasks(job) => self.list_tasks(job),
             Command::Help(name) => self.help(name),
             Command::Quit | Command::Kill => {
@@ -288,6 +287,10 @@ impl Debugger {
                 Ok(())
             }
         }
+    }
+
+    fn run_hopstep(&mut self, command: &str, arguments: &str) -> Result<()> {
+        self.debuggee.command(command, arguments, Path::new(".")).map(|it| self.screen.show(it))
     }
 
     fn help(&self, name: Option<String>) -> Result<()> {
