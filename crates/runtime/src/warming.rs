@@ -90,7 +90,7 @@ pub fn teach(rt: &mut Runtime<impl Host>, node: PeerId, profile: Profile) {
     }
     let needs = rt.blobs.get(profile.code).map(|code| Needs::of(&code.bytes)).unwrap_or_default();
     let lesson = rt.host.lesson(profile.code);
-    let workers = rt.lanes.count_workers(LaneId::Client(profile.client)) as u32;
+    let workers = rt.lanes.count_workers(LaneId::Client(profile.client));
     tell(rt, node, WarmingMessage::Lesson { profile, needs, lesson, workers });
 }
 
