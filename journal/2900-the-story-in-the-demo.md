@@ -18,6 +18,7 @@ The story itself ran at the first try, in 27 s with its pauses for reading (a de
 
 - `retry` could not be typed at the prompt or in an editor.
 - An editor's `:rerun`, `:keep` and `:open` took paths from the adapter's folder, and not from the configuration's `cwd`.
+- A `rerun` was listed as the order's newest finished job, with the trial's price. Copies are now left out of that list.
 - The natural next question at the stop, a `SELECT` on the rates, [failed](2901-a-select-at-a-stop.md).
 
 **Left.** Python lists saved jobs only through the command's JSON, as it does failures and logs.

@@ -976,6 +976,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 812 [The store's types were the wire's](812-the-stores-own-types.md)
 - 2740 [Listing a million saved jobs](2740-listing-saved-jobs.md)
 - 2741 [A retry is a new job, whose id follows from the old one's](2741-retrying-a-saved-job.md)
+- 2902 [A retry beside an evicted node](2902-a-retry-beside-an-evicted-node.md)
 - 2941 [What outlives a job](2941-what-outlives-a-job.md)
 - 1051 [A saved job started again when the node that accepted it died](1051-a-job-outlives-its-owner.md)
 
@@ -1102,6 +1103,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1262 [Another Python for a client, and nodes as pods](1262-another-python-and-pods.md)
 - 1263 [Sixty pages are sixty commands](1263-sixty-web-views.md)
 - 2903 [The rest of the web view](2903-the-rest-of-the-web-view.md)
+- 2900 [The story in the demo, and in a guide that runs](2900-the-story-in-the-demo.md)
 - 2680 [Labels go with a call, and nodes search their own records](2680-labels.md)
 
 ### Speed and its measurement
