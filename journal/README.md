@@ -1176,6 +1176,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2645 [Why light clients kept forking](2645-light-clients-forks.md)
 - 2720 [One gate before the debugger](2720-one-gate.md)
 - 2722 [A scheduling group for each debug worker: not kept](2722-a-session-for-each-debug-worker.md)
+- 2861 [A doze only under load](2861-a-doze-only-under-load.md)
 
 ### The simulation and fuzzing
 

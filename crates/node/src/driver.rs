@@ -1,5 +1,7 @@
 //! The hot loop. Each turn drains every input into the runtime, settles it, and flushes once.
 
+pub mod seldom;
+
 use std::collections::VecDeque;
 use std::pin::Pin;
 use std::task::Poll::{self, Pending, Ready};
@@ -19,6 +21,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, Sleep, sleep};
 use tracing::{Level, debug, enabled, warn};
 
+use self::seldom::Seldom;
 use crate::drain::{self, Cause, Drain};
 use crate::host::NodeHost;
 use crate::idle_watch::IdleWatch;
@@ -32,6 +35,9 @@ use crate::{Ending, RevokedList, admin};
 const DOZE: Duration = Duration::from_micros(500);
 /// On a home core each of the node's turns also costs its worker a switch, and the caches.
 const DOZE_AT_HOME: Duration = Duration::from_micros(1500);
+/// A doze that runs out is a wake-up of its own. It saves more than that only while this many tasks come in a second
+/// for each slot, or batches come closer together than it lasts (journal/2861).
+const LEAST_RATE_TO_DOZE: u32 = 200;
 /// A step is some thirty wake-ups in a row. So for this long after a debugging message, a busy node neither dozes nor
 /// waits behind its worker (journal/1202-an-alert-node-after-all.md).
 #[cfg(feature = "debugger")]
@@ -63,6 +69,7 @@ pub struct Driver {
     name: String,
     pub on_member: Box<dyn Fn(&Member)>,
     pub revoked: Option<RevokedList>,
+    seldom: Seldom,
     control_events: control::Events,
     scrapes: mpsc::Receiver<Scrape>,
     memory: Measurements,
@@ -71,8 +78,10 @@ pub struct Driver {
     exits: Vec<(WorkerId, String)>,
     has_lease: bool,
     core_claim: CoreClaim,
+    /// When the last two batches came, the latest last.
+    last_batches: [Duration; 2],
     #[cfg(feature = "debugger")]
-    alert_until: Duration,
+    alert_until: Option<Duration>,
     born: Instant,
     idle_watch: IdleWatch,
     pulse: Pulse,
@@ -98,6 +107,7 @@ impl Driver {
             name,
             on_member: Box::new(|_| {}),
             revoked: None,
+            seldom: Seldom::default(),
             control_events,
             scrapes,
             memory,
@@ -109,8 +119,9 @@ impl Driver {
             idle_watch: IdleWatch::new(Instant::now()),
             pulse: Pulse::default(),
             core_claim: CoreClaim::default(),
+            last_batches: Default::default(),
             #[cfg(feature = "debugger")]
-            alert_until: Duration::ZERO,
+            alert_until: None,
             drain: None,
             next_turn_by: Instant::now() + LONGEST_SLEEP,
             alarm: Box::pin(sleep(LONGEST_SLEEP)),
@@ -126,16 +137,20 @@ impl Driver {
         if now >= self.next_turn_by + STALL {
             self.runtime.on_stall(now - self.next_turn_by);
         }
+        self.note_lease();
+        let news = self.seldom.news(context);
+        let mut seldom = news.as_ref().map(Context::from_waker);
         // The control group comes first: an evicted node must do nothing more.
-        if let Ready(ending) = self.drain_control(context) {
+        if let Some(Ready(ending)) = seldom.as_mut().map(|context| self.drain_control(context)) {
             return Ready(ending);
         }
         if self.strain.is_due(self.runtime.now) {
             self.judge_strain();
         }
         self.drain_net(context);
+        seldom.iter_mut().for_each(|context| self.drain_memory(context));
         self.drain_workers(context);
-        self.serve_tools(context);
+        seldom.iter_mut().for_each(|context| self.serve_tools(context));
         if self.drain.as_mut().is_some_and(|drain| drain.is_over(&mut self.runtime, now)) {
             return Ready(Ok(Ending::Left));
         }
@@ -148,9 +163,11 @@ impl Driver {
         }
 
         let home = self.runtime.host.workers.doorbell().home_core();
-        self.core_claim.update(home, now - self.born, self.runtime.keeps_one_core_busy());
+        self.core_claim.update(home, self.runtime.now, self.runtime.keeps_one_core_busy());
         let is_alert = self.update_alert();
-        let dozes = !is_alert && !self.has_ring_threads() && self.runtime.is_saturated();
+        let is_busy = self.runtime.arrival_rate() >= LEAST_RATE_TO_DOZE
+            || self.runtime.now < self.last_batches[0] + 2 * DOZE;
+        let dozes = is_busy && !is_alert && !self.has_ring_threads() && self.runtime.is_saturated();
         if dozes {
             self.runtime.host.workers.doorbell().clear();
         }
@@ -174,12 +191,12 @@ impl Driver {
 
     fn update_alert(&mut self) -> bool {
         #[cfg(feature = "debugger")]
-        {
-            let is_alert = self.runtime.now < self.alert_until;
+        if let Some(until) = self.alert_until {
+            let is_alert = self.runtime.now < until;
             self.core_claim.set_alert(is_alert);
-            is_alert
+            self.alert_until = is_alert.then_some(until);
+            return is_alert;
         }
-        #[cfg(not(feature = "debugger"))]
         false
     }
 
@@ -211,11 +228,15 @@ impl Driver {
         }
     }
 
-    fn drain_control(&mut self, context: &mut Context) -> Poll<Result<Ending>> {
+    fn note_lease(&mut self) {
         let has_lease = self.runtime.host.control.has_lease();
         if std::mem::replace(&mut self.has_lease, has_lease) != has_lease {
             self.runtime.host.net.set_has_majority(has_lease);
         }
+    }
+
+    #[cold]
+    fn drain_control(&mut self, context: &mut Context) -> Poll<Result<Ending>> {
         loop {
             let event = ready!(self.control_events.poll_recv(context));
             if let Some(ending) = ending_in(event.as_ref()).transpose() {
@@ -301,10 +322,12 @@ impl Driver {
             net::Event::NeedDirectory => {
                 let guests = control.guests();
                 self.answers.spawn(async move { Answer::Directory(guests.await) });
+                self.seldom.wake();
             }
             net::Event::Request { asker, identity, body } => {
                 let reply = admin::answer(control, &identity, &body);
                 self.answers.spawn(async move { Answer::Reply(asker, reply.await) });
+                self.seldom.wake();
             }
             // The rest are for guests, or for those who watch a peer.
             _ => {}
@@ -312,12 +335,13 @@ impl Driver {
     }
 
     fn on_batch(&mut self, from: PeerId, batch: &Bytes) {
+        self.last_batches = [self.last_batches[1], self.runtime.now];
         for message in wire::decode_shared(batch) {
             match message {
                 Ok(message) => {
                     #[cfg(feature = "debugger")]
                     if matches!(message, hopstep_protocol::peer::Message::Debug(_)) {
-                        self.alert_until = self.runtime.now + ALERT_FOR;
+                        self.alert_until = Some(self.runtime.now + ALERT_FOR);
                     }
                     self.runtime.on_message(from, message)
                 }
@@ -326,7 +350,8 @@ impl Driver {
         }
     }
 
-    fn drain_workers(&mut self, context: &mut Context) {
+    #[cold]
+    fn drain_memory(&mut self, context: &mut Context) {
         while let Ready(Some(Look { memory, is_machine_full })) = self.memory.poll_recv(context) {
             self.runtime.host.is_machine_full = is_machine_full;
             // Values get up to half of the memory, and never the last of it.
@@ -339,6 +364,9 @@ impl Driver {
         for moved in self.runtime.host.files.written(context.waker()) {
             self.runtime.on_value_moved(moved.id, &moved.from, moved.to);
         }
+    }
+
+    fn drain_workers(&mut self, context: &mut Context) {
         if let Some(spilled) = self.runtime.host.files.spilled() {
             let has_freed_heap = !spilled.moved.is_empty();
             self.runtime.on_spilled(spilled.moved, spilled.bytes);
@@ -370,6 +398,7 @@ impl Driver {
         }
     }
 
+    #[cold]
     fn serve_tools(&mut self, context: &mut Context) {
         while let Ready(Some(Ok(answer))) = self.answers.poll_join_next(context) {
             match answer {

@@ -23,6 +23,7 @@ use tokio::time::{Instant, interval_at};
 use tracing::{info, warn};
 
 use crate::drain::Cause;
+use crate::driver::seldom::when_woken;
 use crate::driver::{Driver, ending_in};
 use crate::host::NodeHost;
 use crate::workers::Workers;
@@ -222,8 +223,8 @@ impl Node {
         let mut stop = pin!(async { (stop.await, was_stopped.set(true)).0 });
         let ending = tokio::select! {
             biased;
-            ending = &mut stop => Some(ending),
-            _ = drain => None,
+            ending = when_woken(&mut stop) => Some(ending),
+            _ = when_woken(drain) => None,
             ending = poll_fn(|context| {
                 let turn = driver.turn(context);
                 is_ready.store(!driver.is_draining(), Ordering::Relaxed);

@@ -69,6 +69,11 @@ impl<H: Host> Runtime<H> {
         balance::is_saturated(self)
     }
 
+    /// Tasks that have lately come here, in a second and for each slot.
+    pub fn arrival_rate(&self) -> u32 {
+        self.arrival_rate.rate()
+    }
+
     /// Whether this node's end would make any task run again.
     pub fn has_work(&self) -> bool {
         executor::has_work(self)
