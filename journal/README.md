@@ -110,6 +110,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1270 [The debugger in actors](1270-the-debugger-in-actors.md)
 - 1271 [Heirs of detached actors](1271-heirs-of-detached-actors.md)
 - 2510 [Wills of detached actors, and kills that are confirmed](2510-wills-and-confirmed-kills.md)
+- 2923 [A detached actor's will as a saved job (open)](2923-a-will-as-a-saved-job.md)
 - 2511 [Names at a thaw](2511-names-at-a-thaw.md)
 - 2512 [Actors' refs, paused resources, and what Ray does](2512-actors-refs-paused-resources-and-ray.md)
 
@@ -324,6 +325,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1924 [A count of seeds, and a stricter oracle](1924-a-count-of-seeds.md)
 - 2531 [A count of seeds, beside 0.6.0](2531-a-count-of-seeds.md)
 - 2703 [A count of seeds, with cells](2703-a-count-of-seeds-with-cells.md)
+- 2921 [Nineteen seeds, traced](2921-nineteen-seeds.md)
 - 2474 [No stop beside a copy that cannot stand still](2474-no-stop-beside-a-restless-copy.md)
 - 2475 [Adoption forges nothing](2475-adoption-forges-nothing.md)
 - 2581 [Three seeds, and a copy's subprocess](2581-three-seeds-and-a-subprocess.md)
@@ -519,6 +521,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1946 [A ref inside a kept one spoilt later jobs](1946-a-ref-inside-a-kept-one.md)
 - 1947 [`cancel --user` missed a saved job](1947-a-users-cancel-missed-a-job.md)
 - 1949 [A killed client's returned refs, tried again (open)](1949-a-killed-clients-refs-again.md)
+- 2924 [A killed client's returned refs, a third time (open)](2924-a-killed-clients-refs-a-third-time.md)
 - 1951 [The fault run's times and excuses](1951-the-fault-runs-excuses.md)
 - 2020 [A ref deep inside a kept value spoilt later jobs](2020-a-kept-ref-at-any-depth.md)
 - 2025 [A saved job got the deadline of a job beside it](2025-a-deadline-reached-the-job-beside-it.md)
@@ -536,6 +539,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2541 [An actor's pending refs, and a retry that waited for a lost node](2541-an-actors-pending-refs.md)
 - 2542 [A saved job keeps its retries, and waits for its resources](2542-what-a-saved-job-has-had.md)
 - 2491 [A saved job ends when its tasks have](2491-a-saved-job-ends-when-its-tasks-have.md)
+- 2920 [A task that raises passes its children up](2920-a-raising-tasks-children.md)
 - 2492 [A saved job's loan comes first](2492-a-saved-jobs-loan-comes-first.md)
 - 2493 [A task's budget goes with it](2493-a-tasks-budget-goes-with-it.md)
 - 2494 [A cancel names each node that was lately evicted](2494-a-cancel-names-each-lately-evicted-node.md)
@@ -776,6 +780,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2421 [Set-ups behind the fence](2421-set-ups-behind-the-fence.md)
 - 2422 [A task's removal waits for its client](2422-a-tasks-removal-waits-for-its-client.md)
 - 2560 [A saved job handles its own records when no client would](2560-a-saved-jobs-records.md)
+- 2922 [A queue's copy has its listener](2922-a-queues-listener.md)
 - 2561 [Native writes to the node's copy raise](2561-native-writes-to-the-nodes-copy.md)
 - 2562 [An import appends once, and a set-up within a task is fenced](2562-an-import-appends-once.md)
 - 2563 [Exit handlers behind the fence](2563-exit-handlers-behind-the-fence.md)
@@ -1239,6 +1244,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1273 [Modin, Hamilton and other Ray idioms](1273-modin-and-hamilton.md)
 - 1290 [The last outside check of 0.6.0](1290-the-last-outside-check-of-0.6.0.md)
 - 2476 [The debugger's old leads](2476-the-debuggers-old-leads.md)
+- 2925 [Old leads, tried again](2925-old-leads-tried-again.md)
 - 2700 [An outside trial of five rules](2700-an-outside-trial-of-five-rules.md)
 - 2702 [An outside trial of copies](2702-an-outside-trial-of-copies.md)
 - 2940 [An outside trial of 0.7.0's features under faults](2940-an-outside-trial-under-faults.md)
