@@ -4,7 +4,8 @@ The machines in --hosts run a node each, and harm it when the timetable says so.
 the load. They share nothing but the clock, and each leaves its part of the record in --out.
 `full_size_report.py` adds the parts up.
 
-With --zones it plays the loss of a zone instead. Whoever runs it cuts z2 off during that phase.
+With --zones it plays the day, a deploy and the loss of a zone instead. Whoever runs it cuts z2 off
+during the last of those.
 """
 
 import argparse
@@ -19,14 +20,17 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from fnmatch import fnmatch
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import machine_time
 from metrics import scrape
 
+from hopstep.kestrel.bench import cpu
 from hopstep.kestrel.local import signal_machine
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -36,7 +40,7 @@ PORT, METRICS_PORT = 7000, 9000
 """Of node 0. Each node adds its index, so that several can share a machine."""
 VOTERS = range(5, 10)
 """They start first. The benchmark takes its gateways from the first names."""
-LEAD_S, SETTLE_S, OUTAGE_S, DRAIN_EVERY_S = 9, 2, 8, 4
+SETTLE_S, OUTAGE_S, DRAIN_EVERY_S = 2, 8, 4
 PAUSE_S = 630
 """Ten minutes, and enough more to outlast the outages."""
 ZONES, CUT_ZONE = 3, 2
@@ -67,9 +71,15 @@ def phases(args: argparse.Namespace) -> Iterator[Phase]:
     """
     story, debugged, alone = args.rate, f"--sessions {args.sessions}", "--sessions 0"
     yield Phase("first", 6, alone, story)
+    neighbours = f"{debugged} --beside batch --beside checkouts"
+    day = f"{neighbours} --beside table --generators {args.tables}"
     if args.zones:
+        yield Phase("sessions", 20, debugged, story)
+        yield Phase("day", 25, day, story, warm_up_s=5)
+        yield Phase("deploy", 35, f"{day} --deploy 5", story, warm_up_s=10)
         options = f"{debugged} --outside-faults --size short"
         yield Phase("zone", 100, options, args.short[0], warm_up_s=15)
+        yield Phase("closed", 8, alone, warm_up_s=10)
         return
     # Each side leads in turn, as a phase leaves warm links to the next.
     for turn, order in zip("ab", (1, -1), strict=True):
@@ -86,14 +96,12 @@ def phases(args: argparse.Namespace) -> Iterator[Phase]:
     yield Phase("outages", 76, f"{debugged} --outside-faults", story)
     yield Phase("table", 50, "", warm_up_s=0)
     yield Phase("cold-checkouts", 20, f"{debugged} --cold-steps --beside checkouts", story)
-    neighbours = f"{debugged} --beside batch --beside checkouts"
     yield Phase("two-neighbours", 30, neighbours, story, warm_up_s=10)
     drain_s = DRAIN_EVERY_S * (args.drains + 1)
     yield Phase("drain", drain_s, f"{alone} --outside-faults", 0.7, warm_up_s=10)
     for rate in args.short:
         yield Phase(f"short-{rate}", 8, f"{alone} --size short", rate, warm_up_s=12)
-    tables = f"--beside table --generators {args.tables}"
-    yield Phase("three-neighbours", 20, f"{neighbours} {tables}", story, warm_up_s=50)
+    yield Phase("three-neighbours", 20, day, story, warm_up_s=50)
 
 
 def faults(phase: str, args: argparse.Namespace) -> list[Fault]:
@@ -123,8 +131,8 @@ def timetable(args: argparse.Namespace) -> Iterator[tuple[Phase, float]]:
     clock = args.at
     for phase in phases(args):
         if any(fnmatch(phase.name, pattern) for pattern in args.phases):
-            yield phase, clock + LEAD_S + phase.warm_up_s
-            clock += LEAD_S + phase.warm_up_s + phase.seconds + SETTLE_S
+            yield phase, clock + args.lead_s + phase.warm_up_s
+            clock += args.lead_s + phase.warm_up_s + phase.seconds + SETTLE_S
 
 
 def sleep_until(moment: float) -> None:
@@ -144,6 +152,10 @@ class Machine:
                 stderr=err,
                 start_new_session=True,
             )
+
+    def sample(self, read_metrics: Callable[[], dict[str, float]]) -> None:
+        file = self.args.out / "samples"
+        threading.Thread(target=machine_time.record, args=(file, read_metrics), daemon=True).start()
 
     def note(self, log: str, record: object) -> None:
         with (self.args.out / log).open("a") as file:
@@ -175,6 +187,7 @@ class Server(Machine):
         with contextlib.suppress(OSError):
             own = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
             found["node_cpu_s"] = sum(map(int, own)) / os.sysconf("SC_CLK_TCK")
+        found["with_workers_cpu_s"] = cpu.sample(self.name, pid).cpu_s
         return found | self.metrics()
 
     def is_victim(self, fault: Fault, opens: float) -> bool:
@@ -218,6 +231,7 @@ class Server(Machine):
     def play(self) -> None:
         sleep_until(self.args.at - self.args.join_s + 4 * (self.args.index not in VOTERS))
         pid = self.start()
+        self.sample(self.metrics)
         try:
             for phase, opens in timetable(self.args):
                 sleep_until(opens)
@@ -285,6 +299,7 @@ class Loader(Machine):
         args, shard, running = self.args, self.args.index - self.args.nodes, []
         status = ["-m", "hopstep", "status", "--json"]
         sleep_until(args.at)
+        self.sample(dict)
         if shard == 0:
             self.python("start.status", *status).wait()
         if shard == 0 and args.pause_s:
@@ -294,7 +309,7 @@ class Loader(Machine):
         for phase, opens in timetable(args):
             if shard > 0 and not phase.options:
                 continue
-            sleep_until(opens - phase.warm_up_s - LEAD_S - SETTLE_S)
+            sleep_until(opens - phase.warm_up_s - args.lead_s - SETTLE_S)
             measuring = self.measure(shard, phase, opens)
             running += [measuring, *self.drills(shard, phase, opens)]
             try:
@@ -323,6 +338,7 @@ def parse() -> argparse.Namespace:
     add("--out", type=Path, required=True)
     add("--history", type=Path, required=True, help="the same new folder on every machine")
     add("--at", type=float, required=True, help="the Unix time at which the first phase begins")
+    add("--lead-s", type=float, default=9, help="how long a phase's clients have to get ready")
     add("--join-s", type=float, default=20, help="how long before that the nodes start")
     add("--linger-s", type=float, default=30, help="how long they stay after the last phase")
     add("--rate", type=float, default=50, help="the story's tasks a second for each node")
@@ -331,7 +347,7 @@ def parse() -> argparse.Namespace:
     add("--pause-s", type=float, default=PAUSE_S, help="0 leaves the long pause out")
     add("--drains", type=int, default=5, help="how many nodes are restarted in turn")
     add("--short", type=int, nargs="+", default=[500, 750, 1000, 1250], help="rates a node")
-    add("--zones", action="store_true", help="play a zone's loss, at the first rate of --short")
+    add("--zones", action="store_true", help="a zone is lost at the first rate of --short")
     add("--phases", nargs="+", default=["*"], help="only those that match these patterns")
     add("--steps-per-ms", type=int, default=6030)
     args = parser.parse_args()
@@ -342,6 +358,8 @@ def parse() -> argparse.Namespace:
 def main() -> None:
     args = parse()
     args.out.mkdir(parents=True, exist_ok=True)
+    plan = [[phase.name, opens, phase.seconds, phase.warm_up_s] for phase, opens in timetable(args)]
+    (args.out / "timetable").write_text(json.dumps(plan))
     (Server if args.index < args.nodes else Loader)(args).play()
 
 

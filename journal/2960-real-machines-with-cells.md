@@ -1,0 +1,12 @@
+# Real machines, with cells
+
+## The questions, each written before its machines were started
+
+Cells, the bound on waiting jobs and the joiners' queue have met only one host and a model. There a fork, a packet and a table's bytes do not share one slow core with the tasks.
+
+**32 machines,** which also rehearse the timetable:
+
+1. Do real tables still hurt, and does a deploy?
+2. Do the history checker's rules hold through a lost zone when no core is shared?
+
+**800 machines,** if the timetable plays. Where does the day's time go at full size, beside the least that this hardware could need? The keeper of cells, the joiners' queue and a batch that takes the whole cluster show only there.
