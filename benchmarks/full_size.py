@@ -4,8 +4,8 @@ The machines in --hosts run a node each, and harm it when the timetable says so.
 the load. They share nothing but the clock, and each leaves its part of the record in --out.
 `full_size_report.py` adds the parts up.
 
-With --zones it plays the day, a deploy and the loss of a zone instead. Whoever runs it cuts z2 off
-during the last of those.
+With --zones it plays the loss of a zone, the day and a deploy instead. Whoever runs it cuts z2 off
+during the first of those.
 """
 
 import argparse
@@ -72,14 +72,17 @@ def phases(args: argparse.Namespace) -> Iterator[Phase]:
     story, debugged, alone = args.rate, f"--sessions {args.sessions}", "--sessions 0"
     yield Phase("first", 6, alone, story)
     neighbours = f"{debugged} --beside batch --beside checkouts"
-    day = f"{neighbours} --beside table --generators {args.tables}"
+    tables = f"--beside table --generators {args.tables}"
+    day = f"{neighbours} {tables}"
     if args.zones:
         yield Phase("sessions", 20, debugged, story)
-        yield Phase("day", 25, day, story, warm_up_s=5)
-        yield Phase("deploy", 35, f"{day} --deploy 5", story, warm_up_s=10)
+        yield Phase("neighbours", 20, neighbours, story, warm_up_s=10)
         options = f"{debugged} --outside-faults --size short"
         yield Phase("zone", 100, options, args.short[0], warm_up_s=15)
         yield Phase("closed", 8, alone, warm_up_s=10)
+        yield Phase("tables", 25, f"{debugged} {tables}", story, warm_up_s=5)
+        yield Phase("day", 25, day, story, warm_up_s=5)
+        yield Phase("deploy", 35, f"{day} --deploy 5", story, warm_up_s=10)
         return
     # Each side leads in turn, as a phase leaves warm links to the next.
     for turn, order in zip("ab", (1, -1), strict=True):

@@ -8,5 +8,10 @@ Cells, the bound on waiting jobs and the joiners' queue have met only one host a
 
 1. Do real tables still hurt, and does a deploy?
 2. Do the history checker's rules hold through a lost zone when no core is shared?
+3. Is a confirmed result safe when every machine loses its power, and so its unsynced writes?
 
 **800 machines,** if the timetable plays. Where does the day's time go at full size, beside the least that this hardware could need? The keeper of cells, the joiners' queue and a batch that takes the whole cluster show only there.
+
+A cluster of more than 500 machines was refused. So that run has 476 and 24 for the load, with the whole day's 40,000 tasks a second.
+
+The day collapsed, and its deploy's backlog spoiled the zone's phase, which was stopped. On the same machines, started afresh: which neighbour does it, the batch or the tables? And what does a lost zone cost?
