@@ -276,7 +276,14 @@ class Loader(Machine):
         sleep_until(opens - 2)
         record = ["--cluster", self.args.cluster, "--engineers", self.args.engineers]
         record += ["--dir", self.args.history, "--seconds", phase.seconds - 4]
-        return self.python("errors", FAULT_RUN, *record, "--on", *(f"n{i}" for i in on))
+        recorder = self.python("errors", FAULT_RUN, *record, "--on", *(f"n{i}" for i in on))
+        threading.Thread(target=self.pack_history, args=(recorder,)).start()
+        return recorder
+
+    def pack_history(self, recorder: "subprocess.Popen[bytes]") -> None:
+        """At once, as a later phase may never end."""
+        recorder.wait()
+        shutil.make_archive(str(self.args.out / "history"), "xztar", self.args.history)
 
     @functools.cached_property
     def saturation(self) -> float:
@@ -323,8 +330,6 @@ class Loader(Machine):
                 running.append(self.python(f"{phase.name}.status", *status))
         for process in running:
             process.wait()
-        if (args.history / "record.jsonl").exists():
-            shutil.make_archive(str(args.out / "history"), "xztar", args.history)
 
 
 def parse() -> argparse.Namespace:

@@ -208,6 +208,7 @@ impl Cluster {
         let (id, count) = (self.start_client(BATCHES), f64::from(nodes as u32 * slots) * batch_s * 1e3 / ms);
         match nested {
             true => self.launch(id, &[Program::Parent { leaves: count as u32, leaf_ms: ms }]),
+            _ if self.scenario.batch_sleeps => self.launch(id, &vec![Program::Sleep { ms }; count as usize]),
             false => self.launch(id, &vec![Program::Leaf { ms }; count as usize]),
         }
         id

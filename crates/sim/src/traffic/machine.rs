@@ -70,6 +70,8 @@ pub struct Machine {
     imports: BTreeMap<u8, bool>,
     /// Each with the seconds of a core that it still needs, and its client if it is a task.
     work: Vec<(Work, f64, Option<u64>)>,
+    /// When each sleeping task wakes.
+    sleeps: BTreeMap<WorkerId, Duration>,
     /// The seconds of a core that each client's tasks have had, since this was last emptied.
     pub used: BTreeMap<u64, f64>,
     pub said: Vec<(WorkerId, FromWorker)>,
@@ -95,6 +97,7 @@ impl Machine {
             processes,
             imports,
             work,
+            sleeps: BTreeMap::new(),
             used,
             said,
             exited,
@@ -119,8 +122,12 @@ impl Machine {
         }
     }
 
-    /// When the next piece of work will end.
+    /// When the next piece of work or sleep will end.
     pub fn next_end(&self) -> Option<Duration> {
+        self.sleeps.values().copied().chain(self.end_of_work()).min()
+    }
+
+    fn end_of_work(&self) -> Option<Duration> {
         let least = self.work.iter().map(|it| it.1).min_by(f64::total_cmp)?;
         Some(
             self.now.max(self.busy_until)
@@ -135,6 +142,9 @@ impl Machine {
         for (_, left, client) in &mut self.work {
             client.iter().for_each(|client| *self.used.entry(*client).or_default() += done.min(*left));
             *left -= done;
+        }
+        for (id, _) in Vec::from_iter(self.sleeps.extract_if(.., |_, at| *at <= now)) {
+            self.launch_children(id);
         }
         for (work, ..) in Vec::from_iter(self.work.extract_if(.., |it| it.1 <= 0.0)) {
             match work {
@@ -190,7 +200,13 @@ impl Machine {
     fn compute(&mut self, id: WorkerId) {
         let Some(spec) = self.task(id).map(|task| task.offer.spec.clone()) else { return };
         let work = Program::of(&spec.call).work(&mut self.rng).as_secs_f64();
-        self.work.push((Work::Task(id), work, Some(spec.call.options.tenant.client)));
+        let client = spec.call.options.tenant.client;
+        if let Program::Sleep { .. } = Program::of(&spec.call) {
+            self.sleeps.insert(id, self.now + Duration::from_secs_f64(work));
+            *self.used.entry(client).or_default() += work;
+        } else {
+            self.work.push((Work::Task(id), work, Some(client)));
+        }
     }
 
     fn get(&mut self, id: WorkerId, objects: Vec<ObjectId>) {
@@ -225,6 +241,7 @@ impl Machine {
             return;
         };
         self.work.retain(|it| it.0 != Work::Task(id));
+        self.sleeps.remove(&id);
         if self.work.extract_if(.., |it| it.0 == Work::Load(id)).count() > 0 {
             self.said.push((id, FromWorker::Readiness(Readiness::Ready)));
         }
@@ -311,6 +328,7 @@ impl Host for Machine {
 
     fn kill_worker(&mut self, id: WorkerId) {
         self.work.retain(|it| ![Work::Task(id), Work::Load(id), Work::Fork(id)].contains(&it.0));
+        self.sleeps.remove(&id);
         self.exited.extend(self.processes.remove(&id).map(|_| id));
     }
 

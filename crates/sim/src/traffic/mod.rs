@@ -90,6 +90,9 @@ pub struct Scenario {
     pub batch_s: f64,
     #[arg(long, default_value_t = 500.0)]
     pub batch_task_ms: f64,
+    /// Its tasks sleep, as those of Kestrel's batch do
+    #[arg(long, conflicts_with = "nested")]
+    pub batch_sleeps: bool,
     /// A task launches it
     #[arg(long)]
     pub nested: bool,

@@ -26,6 +26,10 @@ pub enum Program {
         leaves: u32,
         leaf_ms: f64,
     },
+    /// A leaf that holds its slot, and no core.
+    Sleep {
+        ms: f64,
+    },
     /// A negative time stands for Kestrel's, which is drawn.
     Leaf {
         ms: f64,
@@ -47,7 +51,7 @@ impl Program {
             Self::Leaf { ms: ms @ ..0.0 } => {
                 -ms * ((0.7 * (1.0 - rng.random::<f64>()).powf(-0.6)).min(20.0) + 1.0)
             }
-            Self::Leaf { ms } => ms,
+            Self::Leaf { ms } | Self::Sleep { ms } => ms,
             Self::Root { .. } | Self::Parent { .. } => PARENT_MS,
         })
     }
@@ -56,7 +60,7 @@ impl Program {
         match self {
             Self::Root { legs, leaves, leaf_ms } => vec![Self::Parent { leaves, leaf_ms }; legs as usize],
             Self::Parent { leaves, leaf_ms } => vec![Self::Leaf { ms: leaf_ms }; leaves as usize],
-            Self::Leaf { .. } => Vec::new(),
+            Self::Leaf { .. } | Self::Sleep { .. } => Vec::new(),
         }
     }
 
@@ -70,6 +74,7 @@ impl Program {
             Self::Root { legs, leaves, leaf_ms } => (0, [legs.into(), leaves.into(), leaf_ms]),
             Self::Parent { leaves, leaf_ms } => (1, [0.0, leaves.into(), leaf_ms]),
             Self::Leaf { ms } => (2, [0.0, 0.0, ms]),
+            Self::Sleep { ms } => (3, [0.0, 0.0, ms]),
         };
         let args = Payload { bytes: numbers.map(f64::to_le_bytes).concat().into(), refs: table.into() };
         let options = Options { spread: index > 0, ..Options::default() };
@@ -82,7 +87,8 @@ impl Program {
         match call.function.index {
             0 => Self::Root { legs, leaves, leaf_ms },
             1 => Self::Parent { leaves, leaf_ms },
-            _ => Self::Leaf { ms: leaf_ms },
+            2 => Self::Leaf { ms: leaf_ms },
+            _ => Self::Sleep { ms: leaf_ms },
         }
     }
 }
