@@ -12,7 +12,8 @@ const MEMORY: Duration = Duration::from_millis(400);
 /// A lane is dwarfed by one that keeps this many slots busy, and this many times as many as it does.
 const HEAVY: f32 = 0.5;
 const DWARFED_BY: f32 = 8.0;
-const SHORT_TASK: Duration = Duration::from_millis(5);
+/// The time includes start-ups and a shared core, so tasks of 2 ms often average over 5. See journal/2961-beside-a-batch.md.
+const SHORT_TASK: Duration = Duration::from_millis(25);
 
 /// No worker ever serves two lanes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -11,7 +11,7 @@ use hopstep_protocol::{PeerId, Ticket};
 use rand::seq::SliceRandom;
 use rustc_hash::FxHashMap;
 
-use super::load::{abridged, own_load};
+use super::load::{LONG_QUEUE_PER_SLOT, abridged, own_load};
 use super::round_trip::{RoundTrip, UsualRoundTrip};
 use super::{cells, waiting};
 use crate::timers::Alarm;
@@ -203,7 +203,8 @@ pub fn pressure(rt: &Runtime<impl Host>, peer: PeerId, client: u64) -> u64 {
     // Children go ahead of the deferred, which are only a sign that the node is busy.
     let passed =
         if rt.me.is_guest() { 0 } else { link.heard.deferred_before(client).saturating_sub(2 * slots) };
-    let ahead = link.heard.before(client, slots).0.saturating_sub(passed);
+    let (ahead, borrowed) = ahead_of(&link.heard, client, slots);
+    let ahead = ahead.saturating_sub(passed);
     // A node says when a jam is over, so that report does not age.
     let reported = match link.heard.jam(client) {
         0 => (u64::from(ahead) * FULL) >> halvings.min(63),
@@ -211,10 +212,26 @@ pub fn pressure(rt: &Runtime<impl Host>, peer: PeerId, client: u64) -> u64 {
     };
     let silent = (rt.now - link.heard_at.max(link.owes_since)).as_micros() / HALF_LIFE.as_micros();
     let weight = (silent as u64).clamp(1, MOST_WEIGHT);
-    let queued = reported + u64::from(link.unreported()) * weight * FULL;
+    let queued = reported + u64::from(borrowed) * FULL / 2 + u64::from(link.unreported()) * weight * FULL;
     let round_trip = link.round_trip.in_tasks(rt.now, &rt.balance.usual_round_trip) * FULL as f32;
     let queued = queued / u64::from(slots.max(1));
     round_trip as u64 + if rt.balance.lags(link) { IDLE_BUT_SLOW + SLOWDOWN * queued } else { queued }
+}
+
+/// How many tasks a client's next one would wait for, and how many slots it would share with another's long queue.
+/// It starts beside that queue's tasks, so those count only against an idle node.
+fn ahead_of(load: &Load, client: u64, slots: u32) -> (u32, u32) {
+    let borrowed = slots * u32::from(load.backlogs.iter().any(|it| it.client != client && !it.is_low));
+    // The report counts those slots once for the tasks that run, and once for the queue.
+    (load.before(client, slots).0.saturating_sub(2 * borrowed), borrowed)
+}
+
+/// How many of the client's tasks could start at once.
+fn free_for(load: &Load, client: u64, slots: u32) -> u32 {
+    match ahead_of(load, client, slots) {
+        (ahead, 1..) if load.jam(client) == 0 => slots.saturating_sub(ahead),
+        _ => load.free(slots),
+    }
 }
 
 /// Whether a task would lose more on the way to this peer, or on it, than it gains by finding it idle.
@@ -342,8 +359,12 @@ fn shed_load(rt: &mut Runtime<impl Host>) {
     let mut look_again = !fresh.is_empty();
     cells::refresh(rt);
     let client_of = |rt: &Runtime<_>, ticket: &Ticket| rt.executor[ticket].spec.call.options.tenant.client;
+    let long = rt.lanes.client_queues().filter(|it| it.2.len() as u32 >= LONG_QUEUE_PER_SLOT * rt.slots);
+    let long = Vec::from_iter(long.map(|it| it.0));
     while let Some(client) = waited.last().map(|ticket| client_of(rt, ticket)) {
-        let is_alike = |it: &mut Ticket| rt.cells.group_of(client_of(rt, it)) == rt.cells.group_of(client);
+        // The slots that a long queue fills are free only to the others.
+        let group_of = |client| if long.contains(&client) { client } else { rt.cells.group_of(client) };
+        let is_alike = |it: &mut Ticket| group_of(client_of(rt, it)) == group_of(client);
         let alike = waited.extract_if(.., is_alike).collect();
         look_again |= bounce(rt, client, alike);
     }
@@ -361,7 +382,7 @@ fn bounce(rt: &mut Runtime<impl Host>, client: u64, mut waited: Vec<Ticket>) -> 
     for &peer in &others {
         let slots = slots_of(rt, peer);
         let link = rt.balance.links.entry(peer).or_default();
-        let free = link.heard.free(slots).saturating_sub(link.unreported());
+        let free = free_for(&link.heard, client, slots).saturating_sub(link.unreported());
         let moved = waited.split_off(waited.len().saturating_sub(free as usize));
         link.heard.runnable += moved.len() as u32;
         moved

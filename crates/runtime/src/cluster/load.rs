@@ -13,7 +13,7 @@ use crate::workers::Worker;
 use crate::{Host, Runtime, executor};
 
 /// A client's queue is listed from this length for each slot.
-const LONG_QUEUE_PER_SLOT: u32 = 8;
+pub(super) const LONG_QUEUE_PER_SLOT: u32 = 8;
 /// A report lists so many, and those that its receiver adds to. The rest are summed under a client that nobody is.
 const MOST_LONG_QUEUES: usize = 8;
 const OTHER_CLIENTS: u64 = u64::MAX;

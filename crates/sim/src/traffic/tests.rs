@@ -33,6 +33,17 @@ fn kestrels_jobs_keep_to_eight_nodes_and_end_within_100_ms() {
 }
 
 #[test]
+fn a_batch_that_fills_every_slot_leaves_jobs_about_as_quick_as_before() {
+    let day =
+        "--kestrel --nodes 20 --clients 4 --load 0.18 --ramp-s 2 --seconds 9 --packet-us 240 --load-ms 30";
+    let alone = play(day);
+    let beside = play(&format!("{day} --batch 3 --batch-s 7 --batch-task-ms 50 --batch-sleeps"));
+    assert!(beside.batch_share(7) > 0.9);
+    assert!(beside.job_ms(4..9, 0.5) < 1.25 * alone.job_ms(4..9, 0.5));
+    assert!(beside.job_ms(4..9, 0.99) < 2.5 * alone.job_ms(4..9, 0.99));
+}
+
+#[test]
 fn overlapping_cells_keep_up_at_high_load() {
     for (load, limit) in [(0.6, 1200.0), (0.9, 3500.0)] {
         let record =
