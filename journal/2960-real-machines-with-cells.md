@@ -15,3 +15,5 @@ Cells, the bound on waiting jobs and the joiners' queue have met only one host a
 A cluster of more than 500 machines was refused. So that run has 476 and 24 for the load, with the whole day's 40,000 tasks a second.
 
 The day collapsed, and its deploy's backlog spoiled the zone's phase, which was stopped. On the same machines, started afresh: which neighbour does it, the batch or the tables? And what does a lost zone cost?
+
+**476 machines again,** after the mends that the first run led to. Does the day hold now, and does a deploy end? Does saving resume in 5 s, and what is the checker's verdict at this size?
