@@ -69,7 +69,9 @@ def spread(values: Iterable[float | None], scale: float = 1) -> str:
 
 
 def phase(machines: list[Machine], name: str, start: float, end: float) -> None:
-    shares = sorted(((it.shares(name, start, end), it) for it in machines), key=lambda it: it[0]["busy"])
+    shares = sorted(
+        ((it.shares(name, start, end), it) for it in machines), key=lambda it: it[0]["busy"]
+    )
     nine_tenths = int(0.9 * len(shares))
     print(f"{name}: busy, % {spread((it['busy'] for it, _ in shares), 100)}")
     for label, part in (("up to 90%", shares[:nine_tenths]), ("the rest", shares[nine_tenths:])):
