@@ -280,6 +280,15 @@ pub(crate) fn sessions_and_pauses(rt: &Runtime<impl Host>) -> (u64, u64) {
     (rt.agent.sessions.len() as u64, paused.count() as u64)
 }
 
+impl Agent {
+    /// For how long the attempt that stopped first has been paused here, or zero.
+    pub fn oldest_pause(rt: &Runtime<impl Host>) -> std::time::Duration {
+        let records = rt.executor.values().filter_map(|attempt| attempt.debug.record.as_ref());
+        let since = records.filter(|it| !it.pauses.is_empty()).map(|it| it.paused_since).min();
+        rt.now.saturating_sub(since.unwrap_or(rt.now))
+    }
+}
+
 pub(crate) fn agent_is_idle(rt: &Runtime<impl Host>) -> bool {
     let Agent { followed, arming, claims, adoptions, catches, .. } = &rt.agent;
     followed.is_empty()

@@ -241,6 +241,8 @@ pub struct AttemptRecord {
     /// The earlier steps that are to land on that pause too.
     pub also_at_entry: Vec<(StepId, Reason)>,
     pub pauses: Vec<StopId>,
+    /// When `pauses` last stopped being empty.
+    pub paused_since: Duration,
     /// Counts it in the allowance of held work, while it has any.
     pub pause_share: Option<Arc<()>>,
     /// The step that it is taking, or that is to land in it.

@@ -127,6 +127,16 @@ pub struct Group {
     pub witness: Option<PathBuf>,
 }
 
+/// How full this node's copy of the store is, in bytes.
+#[derive(Clone, Copy, Debug)]
+pub struct StoreSize {
+    /// What counts against the limit.
+    pub used: u64,
+    pub limit: u64,
+    pub on_disk: u64,
+    pub disk_free: u64,
+}
+
 /// How far one backup has got.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct BackupPlace {

@@ -242,6 +242,17 @@ impl Control {
         }
     }
 
+    /// `None` if this node keeps no store.
+    pub fn store_size(&self) -> Option<StoreSize> {
+        let store = &self.life.supervisor.replica()?.store;
+        Some(StoreSize {
+            used: store.machine.used_bytes(),
+            limit: self.life.config.store_limit_bytes,
+            on_disk: store.file_bytes().iter().sum(),
+            disk_free: store.free_bytes(),
+        })
+    }
+
     /// Ends this life as one that has drained. If the majority rests on nodes that are leaving, it keeps its vote until
     /// the others are done.
     pub async fn leave_drained(&self, is_retired: bool) {

@@ -8,6 +8,7 @@ use std::{fmt, io};
 use axum::Router;
 use axum::http::{StatusCode, header};
 use axum::routing::get;
+use hopstep_control::StoreSize;
 use hopstep_protocol::printable;
 use hopstep_protocol::usage::{Activity, Histogram, Latency};
 use hopstep_runtime::{Runtime, Totals};
@@ -22,9 +23,8 @@ use tokio::sync::{mpsc, oneshot};
 use crate::host::NodeHost;
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-/// The last is written as `+Inf`.
 const BOUNDS_SECONDS: [f64; 14] =
-    [0.0001, 0.0003, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1.0, 3.0, 10.0, 60.0, 600.0, f64::MAX];
+    [0.0001, 0.0003, 0.001, 0.003, 0.01, 0.03, 0.1, 0.3, 1.0, 3.0, 10.0, 60.0, 600.0, f64::INFINITY];
 
 /// A request for the page of metrics.
 pub type Scrape = oneshot::Sender<String>;
@@ -107,6 +107,18 @@ fn register_functions(registry: &mut Registry, totals: &Totals) {
     registry.register("function_run_seconds", "From an attempt's start to its end", Series(histogram, runs));
 }
 
+fn register_store(registry: &mut Registry, size: StoreSize) {
+    let gauges = [
+        ("store_used_bytes", "Saved jobs and their results, as the limit counts them", size.used),
+        ("store_limit_bytes", "Past this, new saved jobs are refused", size.limit),
+        ("store_disk_bytes", "The disk that the store's files take", size.on_disk),
+        ("store_disk_free_bytes", "What is free on the store's disk", size.disk_free),
+    ];
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+}
+
 pub fn page(name: &str, runtime: &Runtime<NodeHost>) -> String {
     let NodeHost { net, control, .. } = &runtime.host;
     let (stats, traffic, group) = (runtime.stats(), net.counters(), control.group());
@@ -144,12 +156,16 @@ pub fn page(name: &str, runtime: &Runtime<NodeHost>) -> String {
         ("control_voter", "1 if this node votes in the control group", is_voter.into()),
         ("control_complete", "1 if the control group has all the voters it needs", group.complete.into()),
         ("control_lease", "1 if this node has lately heard from a majority", control.has_lease().into()),
+        ("saved_jobs_running", "Unfinished saved jobs that this node owns", runtime.saved_jobs_running()),
+        ("saving_waits", "1 if saved jobs wait for voters or for the witness", group.wait.is_some().into()),
     ];
     let counters = [
         ("tasks_finished", "Tasks that have finished", stats.tasks_finished),
         ("tasks_failed", "Attempts that raised, timed out or lost their worker", activity.failed),
         ("tasks_retried", "Attempts after a task's first", stats.tasks_retried),
         ("tasks_backed_up", "Backups of tasks whose nodes were silent", stats.tasks_backed_up),
+        ("saved_jobs_finished", "Saved jobs that have ended here in any way", stats.saved_jobs_finished),
+        ("saved_jobs_failed", "Saved jobs that have failed here for good", stats.saved_jobs_failed),
         ("workers_started", "Worker processes that have been started", stats.workers_started),
         ("copied_bytes", "Bytes of large values and code that have come here", stats.copied_bytes),
         ("messages_sent", "Messages sent to other peers", traffic.messages_sent),
@@ -167,6 +183,13 @@ pub fn page(name: &str, runtime: &Runtime<NodeHost>) -> String {
     for (name, help, value) in counters {
         registry.register(name, help, ConstCounter::new(value));
     }
+    #[cfg(feature = "debugger")]
+    let oldest_pause = hopstep_agent::Agent::oldest_pause(runtime).as_secs_f64();
+    #[cfg(not(feature = "debugger"))]
+    let oldest_pause = 0.0;
+    let help = "How long the task that stopped first has been paused here";
+    registry.register("oldest_pause_seconds", help, ConstGauge::new(oldest_pause));
+    control.store_size().into_iter().for_each(|size| register_store(&mut registry, size));
     let times = [
         ("task_run_seconds", "From an attempt's start to its end", latency.run),
         ("task_queue_seconds", "From an attempt's arrival here to its start", latency.queue),

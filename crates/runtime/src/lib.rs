@@ -92,6 +92,10 @@ pub struct Stats {
     /// Of the large values and code that nodes pass on, repeats too.
     pub copied_bytes: u64,
     pub sessions: u64,
+    /// The saved jobs of this node whose results have been stored.
+    pub saved_jobs_finished: u64,
+    /// Those of them that have failed. A cancelled one has not.
+    pub saved_jobs_failed: u64,
 }
 
 /// The state of every part. Only a part's own functions change its state: its `mod.rs` lists those that others call.

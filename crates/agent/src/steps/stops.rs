@@ -30,7 +30,11 @@ pub(crate) fn note_paused(rt: &mut Runtime<impl Host>, worker: WorkerId, paused:
     if attempt_state(rt, ticket).is_none_or(|state| !state.pauses.contains(&stop)) {
         executor::begin_wait(rt, ticket);
         let is_over_budget = is_new_paused_work(rt, &paused) && executor::is_over_pause_budget(rt, ticket);
+        let now = rt.now;
         change_attempt(rt, ticket, |state| {
+            if state.pauses.is_empty() {
+                state.paused_since = now;
+            }
             state.pauses.push(stop);
             state.is_over_budget = is_over_budget;
         });

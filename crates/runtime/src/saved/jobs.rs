@@ -736,6 +736,11 @@ pub fn save_result(
 }
 
 impl<H: Host> Runtime<H> {
+    /// How many saved jobs this node owns whose results have yet to be stored.
+    pub fn saved_jobs_running(&self) -> u64 {
+        self.saved.running.len() as u64
+    }
+
     /// Its result is dropped, and whoever waits for it must ask the store again.
     pub fn on_job_given_up(&mut self, job: JobId) {
         end_job(self, job, &JobStatus::Running { owner: self.me });
@@ -805,7 +810,13 @@ pub fn on_job_status(rt: &mut Runtime<impl Host>, job: JobId, status: JobStatus)
         rt.saved.askers.insert(job, askers);
     }
     match (&status, rt.saved.running.get_mut(&job)) {
-        (JobStatus::Done(..), Some(_)) => end_job(rt, job, &status),
+        (JobStatus::Done(result, _), Some(_)) => {
+            let is_fine =
+                matches!(result.outcome, Outcome::Value(_) | Outcome::Failed(Failure::Cancelled, _));
+            rt.counters.saved_jobs_finished += 1;
+            rt.counters.saved_jobs_failed += u64::from(!is_fine);
+            end_job(rt, job, &status);
+        }
         // Its result waits, in case an operator goes on with this store.
         (JobStatus::Outdated(_), Some(running)) => {
             for watcher in std::mem::take(&mut running.watchers) {
