@@ -10,6 +10,7 @@ mod drain;
 mod equipment;
 mod failures;
 mod folder;
+mod listen;
 mod local;
 mod logging;
 mod logs;

@@ -1,7 +1,6 @@
 //! `hopstep node`: in the foreground, detached by `hopstep up`, or embedded in a script.
 
 use std::ffi::OsString;
-use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -12,6 +11,7 @@ use hopstep_net::{Cluster, Credential, NodeAddress};
 use hopstep_node::{Config, Ending, Node, RevokedList};
 use hopstep_protocol::Member;
 use rustix::fs::{Access, AtFlags, CWD, accessat};
+use rustix::process::{DumpableBehavior, geteuid, getuid, set_dumpable_behavior};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
@@ -19,14 +19,17 @@ use crate::args::{NodeArgs, node_name};
 use crate::backup::restore_drafts;
 use crate::folder::{self, CLUSTER_FILE, FIRST_START_FILE, NODE_CREDENTIAL};
 use crate::local::{cores, has_store, outsiders, reserve_port};
-use crate::{logging, python_module, say};
+use crate::{listen, logging, python_module, say};
 
-const DEFAULT_LISTEN: &str = "127.0.0.1:7411";
 /// The last line that a detached node writes to `hopstep up`.
 pub const LISTENING: &str = "listening";
 
 pub async fn node(args: NodeArgs, cluster: Option<&Path>, python: &Path, words: &[OsString]) -> Result<()> {
     hopstep_node::share_heaps();
+    // Workers open large values through the node's /proc, which a file capability on Python would close to them.
+    if getuid() == geteuid() {
+        set_dumpable_behavior(DumpableBehavior::Dumpable)?;
+    }
     let ending =
         if args.embedded { embedded(args, python).await? } else { member(args, cluster, python).await? };
     if ending != Ending::Evicted {
@@ -57,7 +60,8 @@ async fn member(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result
     let (drain, stop) = on_signals(drain_for)?;
     let home = config.data_dir.with_file_name("");
     config.lists_all &= !outsiders::mark(&home).exists();
-    let mut node = Node::open(config)?;
+    listen::warn_if_out_of_reach(&config);
+    let mut node = Node::open(config).map_err(listen::advise)?;
     node.keep_revoked(revoked);
     if detached {
         node.watch_members(move |member| outsiders::note(&home, member));
@@ -127,15 +131,14 @@ fn configure(args: NodeArgs, cluster: Option<&Path>, python: &Path) -> Result<Co
     let listed = cluster.map(Cluster::load).transpose()?.map_or_else(Vec::new, |cluster| cluster.nodes);
     let (own, others): (Vec<_>, Vec<_>) = listed.into_iter().partition(|node| node.name == name);
     let own = own.into_iter().next().map(|node| node.address);
-    let is_everywhere = |listen: &String| listen.parse().is_ok_and(|at: SocketAddr| at.ip().is_unspecified());
-    let advertise = args.advertise.or(own.clone().filter(|_| args.listen.as_ref().is_none_or(is_everywhere)));
+    let (listen, advertise) = listen::addresses(args.listen, args.advertise, own);
     let join =
         if args.join.is_empty() { others.into_iter().map(|node| node.address).collect() } else { args.join };
     Ok(Config {
         name,
         resources: args.equipment.resources(),
         zone: args.zone.unwrap_or_default().into(),
-        listen: args.listen.or(own).unwrap_or_else(|| DEFAULT_LISTEN.into()),
+        listen,
         advertise,
         found: args.found,
         max_hold: args.equipment.max_hold,
