@@ -346,9 +346,13 @@ impl Driver {
             }
             Event::Unreachable(why) => {
                 let why = format!("no node has answered for {} s ({why})", GIVE_UP_AFTER.as_secs());
-                self.outage.get_or_insert((now + GIVE_UP_AFTER, why));
-                self.runtime.on_outage(true);
+                let from = self.outage.as_ref().map_or(now + GIVE_UP_AFTER, |(from, _)| *from);
+                if self.outage.replace((from, why)).is_none() {
+                    self.runtime.on_outage(true);
+                }
             }
+            // Waiting would only hide the reason behind missed deadlines.
+            Event::TurnedAway(why) => self.outage = Some((now, why)),
             Event::Refused(why) => self.refusal = Some(why),
             _ => {}
         }

@@ -27,7 +27,10 @@ pub enum Event {
     /// For a guest: it has moved to this node. Its channels carry on.
     Gateway(PeerId),
     /// For a guest: it reaches no node, and why. It keeps trying, and `Gateway` follows if it succeeds.
+    /// It comes again if a node then refuses it, as that says more.
     Unreachable(String),
+    /// For a guest: after `Unreachable`, enough listed nodes have refused it to fail a first connection. It keeps trying.
+    TurnedAway(String),
     /// For a guest: its credential has been revoked. It has stopped trying.
     Refused(String),
     /// For a guest: answers `ask_guests`.

@@ -49,6 +49,16 @@ struct Search {
     /// It is only for the gateway's sake, and gives way to any other search.
     is_leaving_dedicated: bool,
     refusals: usize,
+    /// The addresses of the cluster file that have refused.
+    refusers: FxHashSet<String>,
+}
+
+/// What the driver has been told of a search that goes on, the least first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Outage {
+    Silence,
+    SomeRefuse,
+    TurnedAway,
 }
 
 pub(crate) struct Guest {
@@ -71,7 +81,7 @@ pub(crate) struct Guest {
     search: Option<Search>,
     /// The most telling reason why a dial failed.
     trouble: Option<Error>,
-    unreachable: bool,
+    outage: Option<Outage>,
     stopped: bool,
     requests: BTreeMap<u64, Bytes>,
     last_request: u64,
@@ -100,7 +110,7 @@ impl Guest {
             doubted: Duration::ZERO,
             search: None,
             trouble: None,
-            unreachable: false,
+            outage: None,
             stopped: false,
             requests: BTreeMap::new(),
             last_request: 0,
@@ -153,6 +163,11 @@ impl Guest {
 
     pub fn has_gateway(&self) -> bool {
         self.link.is_some()
+    }
+
+    /// Why, if the gateway has failed and no other node has answered since.
+    pub fn isolation(&self) -> Option<String> {
+        self.search.as_ref().filter(|search| !search.optional).map(|_| describe(self.trouble.as_ref()))
     }
 
     /// Whether `connect` found a gateway.
@@ -234,7 +249,9 @@ impl Guest {
     fn on_failed(&mut self, link: LinkId, error: Error, shared: &mut Shared) {
         shared.links.close(link);
         let Some(search) = &mut self.search else { return };
-        search.dials.remove(&link);
+        let address = search.dials.remove(&link);
+        let is_listed = |address: &String| self.cluster.nodes.iter().any(|node| node.address == *address);
+        search.refusers.extend(address.filter(|it| matches!(error, Error::Refused { .. }) && is_listed(it)));
         if !search.candidates.is_empty() {
             search.next_dial = shared.links.now;
         }
@@ -261,7 +278,7 @@ impl Guest {
         if let Some(old) = self.link.replace(link) {
             shared.links.close(old);
         }
-        (self.address, self.steady_since, self.unreachable) = (address, shared.links.now, false);
+        (self.address, self.steady_since, self.outage) = (address, shared.links.now, None);
         self.trouble = None;
         self.cluster.learn_restores(&welcome.descent);
         if shared.peers.moves == 0 {
@@ -358,14 +375,26 @@ impl Guest {
             }
             search.next_dial = now + STAGGER;
         }
-        if !search.optional
-            && now - search.began >= UNREACHABLE_AFTER
-            && !std::mem::replace(&mut self.unreachable, true)
-        {
-            shared.peers.emit(Event::Unreachable(describe(self.trouble.as_ref())));
+        if !search.optional && now - search.began >= UNREACHABLE_AFTER {
+            self.report_outage(search.refusers.len(), shared);
         }
         if !search.optional || !search.candidates.is_empty() || !search.dials.is_empty() {
             self.search = Some(search);
+        }
+    }
+
+    fn report_outage(&mut self, refusers: usize, shared: &mut Shared) {
+        let outage = match self.trouble {
+            _ if refusers >= ENOUGH_REFUSALS.min(self.cluster.nodes.len()).max(1) => Outage::TurnedAway,
+            Some(Error::Refused { .. }) => Outage::SomeRefuse,
+            _ => Outage::Silence,
+        };
+        if self.outage < Some(outage) {
+            self.outage = Some(outage);
+            shared.peers.emit(Event::Unreachable(describe(self.trouble.as_ref())));
+            if outage == Outage::TurnedAway {
+                shared.peers.emit(Event::TurnedAway(describe(self.trouble.as_ref())));
+            }
         }
     }
 
@@ -419,7 +448,8 @@ impl Guest {
             Some(waited) if waited >= leave_after => self.begin_search(false, shared),
             Some(_) if self.search.as_ref().is_some_and(|search| !search.optional) => {
                 self.end_search(shared);
-                if std::mem::take(&mut self.unreachable) {
+                self.trouble = None;
+                if self.outage.take().is_some() {
                     shared.peers.emit(Event::Gateway(shared.peers.here.node));
                 }
             }

@@ -125,6 +125,12 @@ impl Net {
         !matches!(&self.side, Side::Guest(guest) if !guest.has_gateway())
     }
 
+    /// For a guest that reaches no node just now, why. Another node's silence then says nothing of that node.
+    pub fn isolation(&self) -> Option<String> {
+        let Side::Guest(guest) = &self.side else { return None };
+        guest.isolation()
+    }
+
     /// The latest life of every name, up or not.
     pub fn members(&self) -> impl Iterator<Item = &Member> {
         self.shared.members.iter()

@@ -59,6 +59,7 @@ async fn run(mut net: Net, shared: &Arc<Shared>) {
     let mut woken_by = None;
     loop {
         shared.turn(|state| {
+            state.engine.set_isolation(net.isolation());
             while let Some(event) = woken_by.take().or_else(|| net.try_next()) {
                 on_event(state, &mut net, event);
             }

@@ -37,7 +37,9 @@ UNTIDY = ("roam", "stranger", "contest", "overdue")
 """The stories whose jobs import real libraries."""
 CAUGHT = ("caught", "rate1")
 """The mode and role of the tasks that a catch matches."""
-NAMED = re.compile(r"machine (\S+) (?:is lost|has stopped answering(?: machine ([\w.-]*\w))?)")
+NAMED = re.compile(
+    r"machine (\S+) (?:is lost|is out of reach|has stopped answering(?: machine ([\w.-]*\w))?)"
+)
 """The machine that a report blames, and the one that it fell silent to, if that is named."""
 
 RULES: dict[str, Callable[[History], Iterator[object]]] = {}

@@ -317,7 +317,10 @@ impl Engine {
         self.send(to, Message::Debug(Box::new(Debug::Command(command))));
     }
 
-    fn reply(&mut self, call: CallId, reply: Result<Reply>) {
+    fn reply(&mut self, call: CallId, mut reply: Result<Reply>) {
+        if let Err(Error::MachineLost(why)) = &mut reply {
+            self.peers.add_isolation(why);
+        }
         self.outputs.push_back(Output::Reply(call, reply));
     }
 

@@ -9,6 +9,8 @@ use hopstep_protocol::{CLIENT_NAME, Member, PeerId};
 use crate::engine::Engine;
 use crate::{EventKind, Output, Stop};
 
+const ISOLATED: &str = "this debugger can reach no node";
+
 pub(crate) struct Peers {
     pub gateway: PeerId,
     /// The agents that run the session's work, and get its edits.
@@ -28,6 +30,8 @@ pub(crate) struct Peers {
     thawed: Option<Duration>,
     /// When it last woke from a freeze of any length.
     pub woke: Duration,
+    /// In words, while this process reaches no node.
+    isolation: Option<String>,
 }
 
 impl Peers {
@@ -45,6 +49,7 @@ impl Peers {
             near: BTreeSet::new(),
             thawed: None,
             woke: Duration::ZERO,
+            isolation: None,
         }
     }
 
@@ -77,9 +82,29 @@ impl Peers {
     pub fn title(&self, peer: PeerId) -> String {
         if peer.is_guest() { "the client".into() } else { format!("machine {}", self.name(peer)) }
     }
+
+    /// Says that it is silent, and blames it only if other nodes answer.
+    pub fn silence_of(&self, peer: PeerId) -> String {
+        match &self.isolation {
+            Some(isolation) => format!("{isolation}, so {} is out of reach", self.title(peer)),
+            None => format!("{} has stopped answering", self.title(peer)),
+        }
+    }
+
+    /// Makes an error that blames another say so, if no node at all answers.
+    pub fn add_isolation(&self, why: &mut String) {
+        if let Some(isolation) = self.isolation.as_ref().filter(|_| !why.contains(ISOLATED)) {
+            *why = format!("{why}; {isolation}");
+        }
+    }
 }
 
 impl Engine {
+    /// Why this process reaches no node, or `None` if it does.
+    pub fn set_isolation(&mut self, why: Option<String>) {
+        self.peers.isolation = why.map(|why| format!("{ISOLATED} ({why})"));
+    }
+
     /// The session now connects through this node.
     pub fn on_gateway(&mut self, gateway: PeerId) {
         self.peers.gateway = gateway;
@@ -136,7 +161,7 @@ impl Engine {
                 }
             });
         } else if quiet && !self.peers.is_evicted(peer) && self.peers.quiet.insert(peer) {
-            let why = format!("{} has stopped answering", self.peers.title(peer));
+            let why = self.peers.silence_of(peer);
             self.report_loss(peer, &why);
         }
     }

@@ -171,7 +171,7 @@ impl Engine {
         self.note_held(&stop);
         // Word of it was long on the way, and its machine has been reported silent since.
         if self.peers.is_lost(stop.at().peer) {
-            self.mark_lost(&stop, &format!("{} has stopped answering", self.peers.title(stop.at().peer)));
+            self.mark_lost(&stop, &self.peers.silence_of(stop.at().peer));
         }
         if !unattached {
             self.attach_again_if_left(&stop);
