@@ -7,8 +7,10 @@ import gc
 import importlib
 import io
 import linecache
+import operator
 import pkgutil
 import sys
+import types
 from collections.abc import Callable
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
@@ -119,6 +121,9 @@ _REDUCERS = {
     type(dataclasses.MISSING): _by_name("dataclasses:MISSING"),
     type(dataclasses.KW_ONLY): _by_name("dataclasses:KW_ONLY"),
 }
+if sys.version_info >= (3, 15):
+    # A global that `lazy import` has bound, and that nothing has read yet, goes as what it names.
+    _REDUCERS[types.LazyImportType] = lambda it: (operator.getitem, ((it.resolve(),), 0))
 
 
 def _has_a_class_of_its_own(module: object) -> bool:

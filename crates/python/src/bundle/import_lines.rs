@@ -37,7 +37,9 @@ impl ImportLines {
             }
             let is_in_string = quotes % 2 == 1;
             quotes += line.matches("\"\"\"").count() + line.matches("'''").count();
-            let mut statement = code(line).to_owned();
+            let lazy = code(line).strip_prefix("lazy ");
+            let (mut statement, is_at_top) =
+                (lazy.unwrap_or(code(line)).to_owned(), is_at_top && lazy.is_none());
             while statement.starts_with("from ") && statement.contains('(') && !statement.contains(')') {
                 let Some(line) = lines.next() else { break };
                 statement.push_str(code(line));

@@ -240,6 +240,7 @@ fn listing(folder: &Path, most: usize) -> BTreeSet<String> {
 fn imported_names(text: &str) -> impl Iterator<Item = &str> {
     let code = text.lines().filter_map(|line| line.split('#').next());
     let statements = code.clone().flat_map(|line| line.split([';', ':'])).map(str::trim_start);
+    let statements = statements.map(|statement| statement.strip_prefix("lazy ").unwrap_or(statement));
     let lists = statements.filter_map(|statement| match statement.strip_prefix("from ") {
         Some(rest) => rest.split_once(" import").map(|(module, _)| module),
         None => statement.strip_prefix("import "),

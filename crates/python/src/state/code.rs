@@ -93,11 +93,12 @@ impl Mentions {
             |name: &Bound<'_, PyString>| imported!(py, "opcode", "opmap")?.get_item(name)?.extract::<u8>();
         let (import, extension) = (opcode(intern!(py, "IMPORT_NAME"))?, opcode(intern!(py, "EXTENDED_ARG"))?);
         let names: Vec<String> = code.getattr(intern!(py, "co_names"))?.extract()?;
-        let mut argument = 0;
+        // From 3.15, an import's two lowest bits say whether it is lazy.
+        let (mut argument, flags) = (0, if py.version_info() >= (3, 15) { 2 } else { 0 });
         for pair in code.getattr(intern!(py, "co_code"))?.cast::<PyBytes>()?.as_bytes().chunks_exact(2) {
             argument = argument << 8 | usize::from(pair[1]);
             if pair[0] == import {
-                self.imports.extend(names.get(argument).cloned());
+                self.imports.extend(names.get(argument >> flags).cloned());
             }
             if pair[0] != extension {
                 argument = 0;
