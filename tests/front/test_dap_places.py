@@ -110,9 +110,9 @@ def test_a_hover_is_never_a_command(editor, write_script):
     script = write_script("km = 1\nkm = 2\n")
     editor.launch(script, stopOnEntry=True)
     frame = editor.stopped("entry", script)["frameId"]
-    assert not editor.response("evaluate", expression=":until", frameId=frame, context="hover")[
-        "success"
-    ]
+    for context in "hover", "watch", "clipboard", "variables":
+        asked = editor.response("evaluate", expression=":until", frameId=frame, context=context)
+        assert not asked["success"]
 
 
 @pytest.mark.parametrize(

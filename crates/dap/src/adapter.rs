@@ -375,8 +375,8 @@ impl Adapter {
     }
 }
 
-/// An editor evaluates hovers and watches by itself, so those must never move a task.
+/// In every other context the editor evaluates by itself, which must never move a task.
 fn is_console_command(request: &Request) -> bool {
     request.arguments["expression"].as_str().is_some_and(|it| it.starts_with(':'))
-        && !matches!(request.arguments["context"].as_str(), Some("hover" | "watch"))
+        && matches!(request.arguments["context"].as_str(), None | Some("repl"))
 }

@@ -78,7 +78,7 @@ impl HomeCore {
 pub struct CoreClaim {
     /// Set while the node counts as busy.
     until: Option<Duration>,
-    /// No two nodes of a host can bind one core's name, and the kernel frees it when the node ends.
+    /// No two nodes of a network namespace can bind one core's name, and the kernel frees it when the node ends.
     name: Option<UnixDatagram>,
 }
 
@@ -178,7 +178,9 @@ fn unpin() {
 
 fn claim_a_core() -> Option<(usize, UnixDatagram)> {
     let allowed = sched_getaffinity(None).ok().filter(|cores| cores.count() > 1)?;
-    (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).find_map(|core| {
+    // Containers cannot see each other's names, and would all take the first core. The kernel has spread them.
+    let here = sched_getcpu().min(CpuSet::MAX_CPU);
+    (here..CpuSet::MAX_CPU).chain(0..here).filter(|core| allowed.is_set(*core)).find_map(|core| {
         let name = SocketAddr::from_abstract_name(format!("hopstep-core-{core}")).ok()?;
         Some((core, UnixDatagram::bind_addr(&name).ok()?))
     })
