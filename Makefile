@@ -1,13 +1,14 @@
 # Each target sets up all that it needs, given Rust and Python 3.11 or later.
 
 PYTHON ?= python3
+DIST ?= dist
 VENV := .venv
 BIN := $(VENV)/bin
 TOOLS := $(VENV)/.tools
 
 export VIRTUAL_ENV := $(abspath $(VENV))
 
-.PHONY: help demo test test-rust test-python matrix release-check bench overhead sessions instructions layout train lint format build release tools clean
+.PHONY: help demo test test-rust test-python matrix release-check bench overhead sessions instructions layout train lint format build release wheel tools clean
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-14s%s\n", $$1, $$2 }' Makefile
@@ -70,6 +71,9 @@ release: tools ## Install an optimised build in .venv
 	$(BIN)/maturin develop --locked --release
 	$(BIN)/python -m compileall -q python
 
+wheel: tools ## Build a manylinux wheel in dist/, which installs with no Rust (options of maturin in ARGS)
+	$(BIN)/maturin build --locked --release --target-dir target/wheel --out $(DIST) $(ARGS)
+
 tools: $(TOOLS)
 
 $(TOOLS): pyproject.toml
@@ -79,4 +83,4 @@ $(TOOLS): pyproject.toml
 	touch $@
 
 clean: ## Remove all that the other targets made
-	rm -rf $(VENV) target python/hopstep/*.so
+	rm -rf $(VENV) target dist python/hopstep/*.so
