@@ -10,7 +10,10 @@ from support import PATIENCE, eventually, is_running, run_script
 
 LIBRARY = """
 import os, time
-time.sleep(0.02)
+time.sleep(float(os.environ.get("ATLAS_SLEEP", 0.02)))
+began = time.thread_time()
+while time.thread_time() < began + float(os.environ.get("ATLAS_CPU", 0)):
+    pass
 with open({log!r}, "a") as log:
     log.write(f"{{os.getpid()}}\\n")
 """
@@ -75,6 +78,16 @@ def test_a_library_is_not_imported_again_after_a_deploy_or_an_eviction(
     eventually(lambda: "wrote version 1000" in (cluster.data_dir("n2") / "node.log").read_text())
 
 
+def test_the_first_worker_has_a_library_of_a_few_milliseconds_preloaded(
+    importers, make_cluster, write_script, monkeypatch
+):
+    monkeypatch.setenv("ATLAS_SLEEP", "0")
+    monkeypatch.setenv("ATLAS_CPU", "0.002")
+    write_script("VERSION = 1", "prices.py")
+    said = run_script(write_script(SERVICE), cluster=make_cluster(3, 1, connect=False)).stdout
+    eventually(lambda: set(importers()) - {int(said.split()[1])}, what="a fork server's import")
+
+
 STEPS = """
 import sys, time, hopstep
 from hopstep.debug import Session
@@ -100,9 +113,9 @@ with Session() as session:
     with session.marking():
         ref = parent.remote()
     stop = session.wait(60)
-    # The parent's own, and a fork server's on each node.
+    # The parent's own, and a fork server's on each node that imports it ahead.
     deadline = time.monotonic() + 30
-    while imports() < 4 and time.monotonic() < deadline:
+    while imports() < int(sys.argv[2]) and time.monotonic() < deadline:
         time.sleep(0.01)
     stop.resume()
     print(hopstep.get(ref), imports())
@@ -111,8 +124,19 @@ with Session() as session:
 
 @pytest.mark.debugger
 def test_the_nodes_that_a_step_may_reach_import_a_stopped_tasks_libraries(
+    importers, make_cluster, write_script, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("ATLAS_CPU", "0.06")
+    cluster = make_cluster(3, 1, connect=False)
+    said = run_script(write_script(STEPS), tmp_path / "imports", 4, cluster=cluster).stdout
+    assert said == "[True, True] 4\n"
+
+
+@pytest.mark.debugger
+def test_a_session_starts_no_fork_server_for_a_quick_import(
     importers, make_cluster, write_script, tmp_path
 ):
     cluster = make_cluster(3, 1, connect=False)
-    said = run_script(write_script(STEPS), tmp_path / "imports", cluster=cluster).stdout
-    assert said == "[True, True] 4\n"
+    said = run_script(write_script(STEPS), tmp_path / "imports", 1, cluster=cluster).stdout
+    # One import in each task's worker, and none in a fork server.
+    assert said == "[False, False] 3\n"

@@ -167,6 +167,10 @@ impl Host for NodeHost {
         self.workers.servers.lesson(code)
     }
 
+    fn has_dear_imports(&self, code: hopstep_protocol::BlobId) -> bool {
+        self.workers.servers.has_dear_imports(code)
+    }
+
     fn learn(&mut self, profile: &Profile, needs: hopstep_protocol::Needs, lesson: Lesson) {
         self.workers.servers.learn(profile, needs, lesson);
     }

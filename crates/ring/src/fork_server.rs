@@ -49,8 +49,8 @@ pub enum Report {
         worker: WorkerId,
         how: String,
     },
-    /// One for each `import`. An error says why the server is no longer safe to fork.
-    Imported(Result<(), String>),
+    /// One for each `import`, with its CPU time. An error says why the server is no longer safe to fork.
+    Imported(Result<Duration, String>),
     /// Nothing is left below it.
     Cleared,
 }

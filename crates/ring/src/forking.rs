@@ -19,7 +19,7 @@ use rustix::process::{
 
 use crate::fork_server::{ANCILLARY_BYTES, PACKET_BYTES, Request, describe, send_request, socket_pair};
 use crate::lifeline::Lifeline;
-use crate::{Descriptors, Report, WorkerEnd};
+use crate::{Descriptors, Report, WorkerEnd, cpu_time_of};
 
 /// A worker that has not been reaped, so its pid is still its own.
 struct Child {
@@ -128,7 +128,9 @@ pub fn serve(mut interpreter: impl Interpreter) -> io::Result<WorkerEnd> {
             }
             (Request::Import(module), _) => {
                 standby.take().into_iter().for_each(|standby| end(standby.pid));
-                let imported = interpreter.import(&module);
+                let cpu_time = || cpu_time_of(server.as_raw_pid()).unwrap_or_default();
+                let before = cpu_time();
+                let imported = interpreter.import(&module).map(|()| cpu_time().saturating_sub(before));
                 (wants_standby, has_imports) = (imported.is_ok(), true);
                 report(&socket, &Report::Imported(imported));
             }

@@ -110,6 +110,11 @@ pub trait Host: Sized {
         Lesson::default()
     }
 
+    /// Whether they take so long that a step should not have to make them.
+    fn has_dear_imports(&self, _code: hopstep_protocol::BlobId) -> bool {
+        false
+    }
+
     /// Makes those imports once, for all the workers that will be started with this profile.
     fn learn(&mut self, _: &Profile, _: hopstep_protocol::Needs, _: Lesson) {}
 

@@ -1,6 +1,7 @@
 //! The nodes on which a step may land import the task's libraries, before the engineer has chosen one.
 //!
 //! That is once for each node, as fork servers outlive a session. See journal/2644-libraries-ahead-of-a-step.md.
+//! A quick import is left to the step.
 
 use hopstep_protocol::{BlobId, WorkerId};
 use hopstep_runtime::Runtime;
@@ -27,6 +28,9 @@ pub(crate) fn teach_if_it_may_stop(rt: &mut Runtime<impl Host>, worker: WorkerId
 pub(crate) fn teach_targets(rt: &mut Runtime<impl Host>, worker: WorkerId) {
     let its = rt.workers.get(&worker).and_then(|it| Some((it.lane.session()?, it.profile.clone())));
     let Some((session, profile)) = its else { return };
+    if !rt.host.has_dear_imports(profile.code) {
+        return;
+    }
     let libraries = rt.host.lesson(profile.code).imports.iter().filter(|it| it.is_chosen).count();
     let Some(subscription) = rt.agent.sessions.get_mut(&session).filter(|_| libraries > 0) else { return };
     let taught = Some((profile.code, libraries));

@@ -50,6 +50,9 @@ const KEPT_SERVERS: usize = 8;
 /// With this many, no more libraries are preloaded.
 const MAX_SERVERS: usize = 24;
 const MAX_IMPORTING_SERVERS: usize = 2;
+/// A session's few workers make a quicker import themselves. A server's start takes several times as long, and
+/// production's new workers would wait for it too (journal/2800-sessions-started-fork-servers.md).
+const WORTH_A_SERVER: Duration = Duration::from_millis(50);
 /// How often a busy node asks whether a worker has waited long enough.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
@@ -350,6 +353,10 @@ impl ForkServers {
             .iter()
             .filter(|it| forked.needs.permits(it))
             .for_each(|import| _ = forked.imports.add(import));
+        forked.imports.cpu = forked.imports.cpu.saturating_add(cpu);
+        if forked.session.is_some() && forked.imports.cpu < WORTH_A_SERVER {
+            return None;
+        }
         let mut wanted = parent.preload.clone();
         forked.imports.imports.iter().for_each(|import| _ = wanted.add(import));
         // A new server repeats all of this one's imports. For a few more modules, that must first have paid.
@@ -460,8 +467,9 @@ impl ForkServers {
             let server = &mut self.all[index];
             match report.map_err(|_| format!("its fork server ended: {}", server.process.get_mut().stop()))? {
                 Report::Imported(Err(why)) => return Err(why),
-                Report::Imported(Ok(())) => {
+                Report::Imported(Ok(cpu)) => {
                     server.imported += 1;
+                    server.preload.cpu += cpu;
                     if !server.is_importing() {
                         server.cpu = server.cpu_time();
                         self.outdate_by(index);

@@ -3,6 +3,7 @@
 //! A worker only ever starts with libraries that its own code imports. See journal/125-warm-starts.md.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use hopstep_protocol::{BlobId, Import, Needs, Variables};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -23,6 +24,8 @@ pub struct Preload {
     pub libraries: BTreeSet<String>,
     /// In the order of their import, with those that the libraries asked for later, and the standard library's.
     pub imports: Vec<Import>,
+    /// What the process that has them has spent on them so far.
+    pub cpu: Duration,
 }
 
 impl Preload {

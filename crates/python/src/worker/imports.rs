@@ -18,8 +18,11 @@ use rustix::time::{ClockId, clock_gettime};
 use super::{Worker, loading, midway, preloaded};
 use crate::{bundle, imported};
 
-/// Imports that take less than this together are worth no message.
+/// Imports that take less than this together are worth no message while they go on.
 const SLOW: Duration = Duration::from_millis(5);
+/// A plain server's worker tells of its libraries from this much, once its import has ended. So a client's first
+/// workers bring the server about, and not some later one (journal/2800-sessions-started-fork-servers.md).
+const NOTICEABLE: Duration = Duration::from_millis(2);
 /// Giving way costs about a server's start. So it is for imports that have taken this much CPU, beyond half of what
 /// a new server would have to repeat.
 const LONG: Duration = Duration::from_millis(100);
@@ -47,7 +50,34 @@ struct Imports {
     /// Spent in libraries' imports since the last report, up to `counted_until`.
     library_time: Duration,
     library_cpu: Duration,
-    counted_until: Option<(Instant, Duration)>,
+    /// The same since the thread began.
+    all_library_time: Duration,
+    counted_until: Option<Reading>,
+}
+
+/// Of one thread.
+#[derive(Clone, Copy)]
+struct Reading {
+    at: Instant,
+    cpu: Duration,
+    sleeps: libc::c_long,
+}
+
+impl Reading {
+    fn now() -> Self {
+        // SAFETY: zeroes are a valid `rusage`, and the call only writes to it.
+        let usage = unsafe {
+            let mut usage: libc::rusage = std::mem::zeroed();
+            libc::getrusage(libc::RUSAGE_THREAD, &raw mut usage);
+            usage
+        };
+        Self { at: Instant::now(), cpu: cpu_time(), sleeps: usage.ru_nvcsw }
+    }
+
+    /// A wait for a core is left out, or a busy moment would start a fork server for any import.
+    fn time_since(self, earlier: Self) -> Duration {
+        if self.sleeps == earlier.sleeps { self.cpu - earlier.cpu } else { self.at - earlier.at }
+    }
 }
 
 impl Imports {
@@ -55,20 +85,23 @@ impl Imports {
         self.under_way.contains(&None)
     }
 
+    fn tell(&mut self, worker: &Worker) {
+        let (imports, cpu) = (std::mem::take(&mut self.unreported), std::mem::take(&mut self.library_cpu));
+        worker.post(&FromWorker::Imports(imports, cpu));
+        worker.announce();
+        self.library_time = Duration::ZERO;
+    }
+
     /// Call this just before `under_way` changes.
     fn report(&mut self, worker: &Worker) {
-        let (now, cpu) = (Instant::now(), cpu_time());
-        if let Some(since) = self.counted_until.replace((now, cpu)).filter(|_| self.is_in_library()) {
-            self.library_time += now - since.0;
-            self.library_cpu += cpu - since.1;
+        let reading @ Reading { at: now, cpu, .. } = Reading::now();
+        if let Some(since) = self.counted_until.replace(reading).filter(|_| self.is_in_library()) {
+            self.library_time += reading.time_since(since);
+            self.all_library_time += reading.time_since(since);
+            self.library_cpu += cpu - since.cpu;
         }
         if self.library_time >= SLOW && !self.unreported.is_empty() {
-            worker.post(&FromWorker::Imports(
-                std::mem::take(&mut self.unreported),
-                std::mem::take(&mut self.library_cpu),
-            ));
-            worker.announce();
-            self.library_time = Duration::ZERO;
+            self.tell(worker);
         }
         if !self.is_slow && now - *self.outermost_began.get_or_insert(now) >= SLOW {
             self.is_slow = true;
@@ -206,7 +239,12 @@ impl Worker {
                 loading::note_importing(self, false);
             }
             if imports.under_way.is_empty() {
-                if imports.library_cpu >= SLOW {
+                if SERVERS_MICROS.load(Relaxed) == 0
+                    && imports.all_library_time >= NOTICEABLE
+                    && imports.unreported.iter().any(|it| it.is_chosen)
+                {
+                    imports.tell(self);
+                } else if imports.library_cpu >= SLOW {
                     self.post(&FromWorker::Imports(Vec::new(), std::mem::take(&mut imports.library_cpu)));
                 }
                 (imports.outermost_began, imports.is_long_at) = (None, None);
