@@ -18,4 +18,4 @@ The medians give 1.19 times the rate, and the pairs 1.05 to 1.29. The aim of 25 
 ## What is not known
 
 - **Why 1.19 became 1.07 or less.** The profile was not trained again, and functions that have changed get no counts from it. With no profile the earlier build gave 1.08 to 1.15, so that could be most of it. The hosts and seeds differ too. No change was timed alone.
-- **Why the first second is slow,** with a job p99 of 149 to 377 ms against 69 to 98, and the slowest breakpoints three to five times as late. The 60 sessions begin then. Suspects: a cell that still grows after the warm-up, the bound on waiting tasks holding back marked jobs on full nodes, and nodes that get warm for sessions. None was tested.
+- **Why the first second is slow,** with a job p99 of 149 to 377 ms against 69 to 98, and the slowest breakpoints three to five times as late. The 60 sessions begin then. Suspects: a cell that still grows after the warm-up, the bound on waiting tasks holding back marked jobs on full nodes, and nodes that get warm for sessions. None was tested then. [The cause was fork servers](2800-sessions-started-fork-servers.md).

@@ -16,7 +16,7 @@ Nine milliseconds do not pay for a different result.
 |---|---|
 | `setsid` in the worker | The table above. A low priority would also count for nothing in a group of one |
 | Replace `os.setpgrp` in a debug worker | It mends the first row, and only for Python |
-| `setsid`, and then fork again, so that the worker leads only a group | Both rows would be as now. But a fork with pandas takes 7 ms, which a cold step would wait for, and a session's first round starts 7 workers in 0.22 core-seconds. Not built; it is the next thing to try |
+| `setsid`, and then fork again, so that the worker leads only a group | Both rows would be as now. But a fork with pandas takes 7 ms, which a cold step would wait for, and a session's first round starts 7 workers in 0.22 core-seconds. Not built, as [the gain has a low ceiling](2802-no-priority-for-debug-workers.md) |
 | The fork server calls `setsid` before it forks | A process can do so only once, and cannot go back |
 | A cgroup for each debug worker | It changes nothing that a task can see. Under a CPU controller it is the only way, as sessions then count for nothing. But the node's cgroup must be delegated to it, and a container's is read-only by default. Not built |
 
