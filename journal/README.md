@@ -956,6 +956,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1040 [Votes follow zones](1040-votes-follow-zones.md)
 - 1041 [Forgetting names](1041-forgetting-names.md)
 - 2600 [Nodes with no vote](2600-nodes-with-no-vote.md)
+- 2840 [A joiner waits in one line](2840-a-joiner-waits-in-one-line.md)
+- 2841 [Saving stood still behind a leader's pinned tasks](2841-a-leader-with-pinned-tasks.md)
 - 2601 [Joiners wait behind members](2601-joiners-wait-behind-members.md)
 - 2602 [Quarantine](2602-quarantine.md)
 
@@ -1179,6 +1181,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2643 [Fork servers outlive an eviction](2643-fork-servers-outlive-an-eviction.md)
 - 2644 [Libraries are imported ahead of a step](2644-libraries-ahead-of-a-step.md)
 - 2645 [Why light clients kept forking](2645-light-clients-forks.md)
+- 2842 [600 light clients, a soak, and a hang that was none](2842-six-hundred-clients-and-a-soak.md)
 - 2720 [One gate before the debugger](2720-one-gate.md)
 - 2722 [A scheduling group for each debug worker: not kept](2722-a-session-for-each-debug-worker.md)
 - 2861 [A doze only under load](2861-a-doze-only-under-load.md)
