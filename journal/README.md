@@ -1184,6 +1184,9 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2842 [600 light clients, a soak, and a hang that was none](2842-six-hundred-clients-and-a-soak.md)
 - 2720 [One gate before the debugger](2720-one-gate.md)
 - 2722 [A scheduling group for each debug worker: not kept](2722-a-session-for-each-debug-worker.md)
+- 2800 [Sessions started a fork server on every node](2800-sessions-started-fork-servers.md)
+- 2801 [Where a step's time goes, and five crossings for `into`](2801-five-crossings-for-into.md)
+- 2802 [No priority for debug workers](2802-no-priority-for-debug-workers.md)
 - 2861 [A doze only under load](2861-a-doze-only-under-load.md)
 
 ### The simulation and fuzzing
