@@ -1,6 +1,6 @@
 //! A measurement: five real voters, and a crowd of stand-ins that join and send heartbeats as nodes do.
 //!
-//! `CROWD=10000 cargo test --release -p hopstep-control --lib -- --ignored --nocapture`
+//! `CROWD=10000 cargo test --release -p hopstep-control --lib -- --ignored --nocapture a_crowd_joins`
 
 use std::net::TcpListener;
 use std::path::Path;

@@ -118,7 +118,8 @@ async fn a_storm_of_joiners() {
     fs::write(folder.join("join"), ports.map(|it| it.local_addr().unwrap().to_string()).join("\n")).unwrap();
     let (mut others, mut first) = (sched_getaffinity(None).unwrap(), CpuSet::new());
     let core = (0..CpuSet::MAX_CPU).find(|core| others.is_set(*core)).unwrap();
-    (first.set(core), others.unset(core));
+    first.set(core);
+    others.unset(core);
 
     let mut voters = Vec::from_iter((0..VOTERS).map(|it| Part::open(folder, it..it + 1, &first, &teller)));
     let mut doomed = Part::open(folder, VOTERS..VOTERS + 1, &others, &teller);
