@@ -1,13 +1,16 @@
 //! Bytes that arrive in parts. What may outgrow a node's memory is put together in a file.
+//!
+//! A large value that does fit is put together in the memory file that workers will map. Fresh pages cost more than any
+//! copy, and it would otherwise need twice as many.
 
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
 
@@ -15,6 +18,8 @@ use bytes::Bytes;
 const MEMORY_BYTES: usize = 256 << 20;
 /// A whole that is known to be no larger always stays in memory.
 const SMALL_BYTES: usize = 4 << 20;
+/// Values of this size are few, so each can have a descriptor.
+const MEMORY_FILE_BYTES: usize = 32 << 20;
 
 /// What all the larger spools in memory will come to. Many that each fit must not fill it together.
 static RESERVED: AtomicUsize = AtomicUsize::new(0);
@@ -44,8 +49,52 @@ pub fn set_room(folder: &Path, memory_bytes: u64) {
     *ROOM.lock().expect("nothing panics under this lock") = Some((folder.into(), memory_bytes));
 }
 
+/// How a node makes a memory file, and its count of the bytes in those.
+static MEMORY_FILES: OnceLock<(MakeFile, Arc<AtomicU64>)> = OnceLock::new();
+type MakeFile = fn() -> io::Result<File>;
+/// The memory files of whole values, each with the address of its bytes, until the node takes it or the value is dropped.
+static WHOLE: Mutex<Vec<(usize, File)>> = Mutex::new(Vec::new());
+
+pub fn use_memory_files(make: MakeFile, bytes_in_files: Arc<AtomicU64>) {
+    _ = MEMORY_FILES.set((make, bytes_in_files));
+}
+
+/// The memory file that has exactly these bytes, if they were put together in one. It is given once.
+pub fn take_memory_file(value: &[u8]) -> Option<File> {
+    let is_it = |(at, file): &mut (usize, File)| {
+        *at == value.as_ptr().addr() && file.metadata().is_ok_and(|it| it.len() == value.len() as u64)
+    };
+    WHOLE.lock().expect("nothing panics under this lock").extract_if(.., is_it).next().map(|(_, file)| file)
+}
+
+/// Bytes in a memory file, which no process's size shows.
+struct Counted(u64, &'static AtomicU64);
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.1.fetch_sub(self.0, Relaxed);
+    }
+}
+
+struct InMemoryFile(memmap2::Mmap, #[expect(dead_code)] (Counted, Reservation));
+
+impl AsRef<[u8]> for InMemoryFile {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for InMemoryFile {
+    fn drop(&mut self) {
+        take_memory_file(&self.0);
+    }
+}
+
 #[derive(Default)]
 pub struct Spool {
+    is_value: bool,
+    /// Once `file` is in memory.
+    counted: Option<Counted>,
     /// Empty once there is a file.
     memory: Vec<u8>,
     file: Option<File>,
@@ -54,6 +103,11 @@ pub struct Spool {
 }
 
 impl Spool {
+    /// For bytes that are a whole value, and nothing else.
+    pub fn for_value() -> Self {
+        Self { is_value: true, ..Self::default() }
+    }
+
     pub fn len(&self) -> usize {
         self.length
     }
@@ -77,6 +131,10 @@ impl Spool {
             } else {
                 RESERVED.fetch_add(least, Relaxed);
                 self.reservation = Reservation(least);
+                let wants_file = self.is_value && self.length == 0 && least >= MEMORY_FILE_BYTES;
+                let files = MEMORY_FILES.get().filter(|_| wants_file);
+                let made = files.and_then(|(make, count)| Some((make().ok()?, Counted(0, count))));
+                (self.file, self.counted) = made.unzip();
             }
         }
         match &mut self.file {
@@ -87,6 +145,10 @@ impl Spool {
             }
         }
         self.length += part.len();
+        if let Some(Counted(own, all)) = &mut self.counted {
+            *own += part.len() as u64;
+            all.fetch_add(part.len() as u64, Relaxed);
+        }
         Ok(())
     }
 
@@ -99,6 +161,12 @@ impl Spool {
 
     pub fn into_bytes(self) -> io::Result<Bytes> {
         match self.file {
+            Some(file) if let Some(counted) = self.counted => {
+                // SAFETY: as below. A shared mapping would keep the node from sealing the file.
+                let pages = unsafe { memmap2::MmapOptions::new().map_copy_read_only(&file) }?;
+                WHOLE.lock().expect("nothing panics under this lock").push((pages.as_ptr().addr(), file));
+                Ok(Bytes::from_owner(InMemoryFile(pages, (counted, self.reservation))))
+            }
             // SAFETY: the file has no name, and nothing writes to it any more.
             Some(file) => Ok(Bytes::from_owner(unsafe { memmap2::Mmap::map(&file) }?)),
             None if self.reservation.0 == 0 => Ok(self.memory.into()),

@@ -17,7 +17,7 @@ use std::thread;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hopstep_protocol::{ObjectId, wire};
+use hopstep_protocol::{ObjectId, spool, wire};
 use memmap2::{MmapMut, MmapOptions};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -256,7 +256,10 @@ type Unwritten = (ObjectId, Bytes, Arc<File>, Arc<Stored>);
 impl Files {
     /// Without workers, a value within the budget stays where it is.
     pub fn new(folder: PathBuf, budget: u64, has_workers: bool) -> Self {
-        let (serial, shared, writer, packs) = Default::default();
+        let (serial, shared, writer, packs): (_, Arc<Shared>, _, _) = Default::default();
+        if has_workers {
+            spool::use_memory_files(memory_file, shared.in_files.clone());
+        }
         Self { budget, folder, has_workers, serial, shared, writer, packs }
     }
 
@@ -314,7 +317,7 @@ impl Files {
         let fits = self.in_memory() + length <= self.budget;
         // With no file, the value is only copied to each reader.
         let wants_file = (self.has_workers || !fits) && self.has_file_for(value.len());
-        let (file, name) = wants_file.then(|| self.create(fits, length).ok()).flatten().unzip();
+        let (file, name) = wants_file.then(|| self.create(fits, &value).ok()).flatten().unzip();
         let memory = if fits || file.is_none() { length } else { 0 };
         self.shared.in_memory.fetch_add(memory, Relaxed);
         self.shared.files.fetch_add(file.is_some().into(), Relaxed);
@@ -362,9 +365,10 @@ impl Files {
         Bytes::from_owner(Counted(value, self.shared.clone()))
     }
 
-    fn create(&mut self, is_in_memory: bool, length: u64) -> io::Result<(Arc<File>, FileName)> {
+    fn create(&mut self, is_in_memory: bool, value: &[u8]) -> io::Result<(Arc<File>, FileName)> {
+        let length = value.len() as u64;
         let file = if is_in_memory {
-            File::from(memfd_create("hopstep-value", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?)
+            spool::take_memory_file(value).map_or_else(memory_file, Ok)?
         } else {
             let file = tempfile::tempfile_in(&self.folder)?;
             // A full disk shows here, before any reader has the name.
@@ -391,6 +395,10 @@ impl Files {
     }
 }
 
+fn memory_file() -> io::Result<File> {
+    Ok(memfd_create("hopstep-value", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?.into())
+}
+
 /// With room to spare, as a node's store is on the same disk.
 pub(crate) fn has_disk_for(folder: &Path, length: u64) -> bool {
     let is_roomy = |disk: StatVfs| {
@@ -401,7 +409,9 @@ pub(crate) fn has_disk_for(folder: &Path, length: u64) -> bool {
 
 fn write((id, value, file, stored): Unwritten) {
     let (file, Some(name)) = (&*file, stored.name) else { return };
-    let mapped = (&*file).write_all(&value).and_then(|()| {
+    // It may have been put together there.
+    let is_written = file.metadata().is_ok_and(|found| found.len() == name.length);
+    let mapped = (&*file).write_all(if is_written { &[] } else { &value }).and_then(|()| {
         // A file on disk takes no seals.
         let _ = fcntl_add_seals(file, SealFlags::WRITE | SealFlags::SHRINK | SealFlags::GROW);
         // SAFETY: nothing writes to the file any more.

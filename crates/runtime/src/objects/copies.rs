@@ -396,7 +396,8 @@ fn awaits(rt: &Runtime<impl Host>, id: CopyId, source: PeerId) -> bool {
 /// `None` unless the value is on its way from this source, or is wanted from it.
 fn incoming_from(rt: &mut Runtime<impl Host>, id: CopyId, source: PeerId) -> Option<&mut Incoming> {
     if awaits(rt, id, source) && !rt.objects.copies.incoming.contains_key(&(id, source)) {
-        let (bytes, last_piece) = Default::default();
+        let bytes = if matches!(id, CopyId::Value(_)) { Spool::for_value() } else { Spool::default() };
+        let last_piece = Bytes::new();
         rt.objects.copies.incoming.insert(
             (id, source),
             Incoming { bytes, total: 0, last_piece, heard_at: Some(rt.now), is_shared: false },
