@@ -14,6 +14,7 @@ use super::bounces::{launch, nodes_of, placements};
 use super::executor::Scene;
 use super::{CLIENT, NODE, SECOND, call, the_node};
 use crate::host::SimHost;
+use crate::traffic::Scenario;
 
 const NODES: u64 = 90;
 
@@ -327,4 +328,17 @@ fn a_services_next_client_begins_at_its_size_and_a_batchs_does_not() {
     let size = successor(&filling(5));
     assert!((16..=20).contains(&size), "{size}");
     assert_eq!(successor(&|_| CellLoad { used: 1000, queued: 9000, ..CellLoad::default() }), 8);
+}
+
+#[test]
+fn a_batch_takes_its_share_of_every_node_unless_many_clients_crowd_them() {
+    let reach = |nodes: usize, rivals: usize| {
+        let words = "traffic --clients 1 --load 0.0001 --batch 2 --batch-task-ms 1000 --seconds 3";
+        let batch_s = 10.0 / (rivals + 1) as f64;
+        Scenario { nodes, rivals, batch_s, ..clap::Parser::parse_from(words.split(' ')) }
+            .play()
+            .batch_reach(7)
+    };
+    let reaches = [reach(64, 3), reach(64, 8), reach(200, 8)];
+    assert!(matches!(reaches, [64, ..=32, ..=88]), "{reaches:?}");
 }

@@ -93,13 +93,16 @@ impl History {
     /// `None` while the present size will do. `others` is the slots that other cells claim of its members.
     pub fn wanted(&mut self, demand: Demand, others: f32, entitled: Entitlement) -> Option<f32> {
         let Demand { slots, used, queued, .. } = demand;
-        let for_burst = (BURST_ROOM * (used + queued)).min(ROOM * entitled.fair.max(used + entitled.idle));
+        // In a full cluster, one that has more than its share for a moment would gain nothing by more nodes.
+        let most =
+            ROOM * entitled.fair.max(if ROOM * entitled.idle > used { used + entitled.idle } else { 0.0 });
+        let for_burst = (BURST_ROOM * (used + queued)).min(most);
         let reasons = [
             (demand.is_full(), for_burst),
             (demand.is_behind(), (2.0 * slots).min(ROOM * entitled.fair)),
             (
                 self.average + others > BUSY * slots && ROOM * self.average > LEAST_STEP * slots,
-                ROOM * self.average,
+                (ROOM * self.average).min(most),
             ),
         ];
         let larger = reasons.into_iter().filter(|it| it.0 && it.1 > slots).map(|it| it.1).reduce(f32::max);
