@@ -26,7 +26,7 @@ enum Command {
         nodes: u16,
     },
     /// Count the nodes, processes and copies that placement takes, and time the jobs
-    Traffic(hopstep_sim::traffic::Scenario),
+    Traffic(Box<hopstep_sim::traffic::Scenario>),
 }
 
 fn main() -> ExitCode {
