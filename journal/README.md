@@ -1181,6 +1181,9 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2643 [Fork servers outlive an eviction](2643-fork-servers-outlive-an-eviction.md)
 - 2644 [Libraries are imported ahead of a step](2644-libraries-ahead-of-a-step.md)
 - 2645 [Why light clients kept forking](2645-light-clients-forks.md)
+- 2820 [A table goes down a chain, and to a cell of the right size](2820-a-chain-for-tables.md)
+- 2821 [Lost members are not replaced at once](2821-lost-members-are-not-replaced-at-once.md)
+- 2822 [A busy node reuses its processes](2822-a-busy-node-reuses-its-processes.md)
 - 2842 [600 light clients, a soak, and a hang that was none](2842-six-hundred-clients-and-a-soak.md)
 - 2720 [One gate before the debugger](2720-one-gate.md)
 - 2722 [A scheduling group for each debug worker: not kept](2722-a-session-for-each-debug-worker.md)
