@@ -4,7 +4,7 @@
 On 476 the second peak was 977 ms.
 
 **A wrong guess.** [2620](2620-cells.md) put this down to replacements that were warmed too late, and I set out to warm them when a node falls silent. But the survivors were coping, and backups already go to warm members.
-The machines' samples show about 300 forks after the eviction, and a quarter fewer tasks done meanwhile. Every survivor was already busy for other cells, so a replacement added no slot to the cluster, and only cost it processes.
+The machines' samples show about 300 forks after the eviction, and a fifth fewer tasks done in its first second. Every survivor was already busy for other cells, so a replacement added no slot to the cluster, and only cost it processes.
 
 ## The rule
 
