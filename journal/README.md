@@ -1288,6 +1288,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2401 [Two failures by chance, both the product's](2401-two-failures-by-chance.md)
 - 2530 [A review of the checks since 0.6.0](2530-a-review-of-the-checks-since-0.6.0.md)
 - 2701 [A review of the checks since c660cc3e](2701-a-review-of-the-checks-since-c660cc3e.md)
+- 2970 [A review of the checks since 3f245687](2970-a-review-of-the-checks-since-3f245687.md)
 - 2410 [One process and two cores for each test file](2410-one-process-and-two-cores-for-each-test-file.md)
 - 1242 [A review of the checks since 0.5.0](1242-a-review-of-the-checks-since-0-5-0.md)
 - 1251 [The last rows with no test, and a twin's clock](1251-the-last-silent-rows.md)
