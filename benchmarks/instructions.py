@@ -26,7 +26,7 @@ CASES = {
 }
 TASKS_PER_JOB = 13
 MEASURES = ("instructions", "data misses")
-LIMITS = {"debugger": (2.6, 5), "after-session": (3.8, 8), "beside-pause": (5.5, 12)}
+LIMITS = {"debugger": (2.6, 5), "after-session": (2.6, 6), "beside-pause": (4.8, 12)}
 """The most that each measure may cost, in percent. Only ever lower them: the aims are 0.7 and 3."""
 
 Counts = dict[str, float]

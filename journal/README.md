@@ -1190,7 +1190,10 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2800 [Sessions started a fork server on every node](2800-sessions-started-fork-servers.md)
 - 2801 [Where a step's time goes, and five crossings for `into`](2801-five-crossings-for-into.md)
 - 2802 [No priority for debug workers](2802-no-priority-for-debug-workers.md)
+- 2860 [Where a task's CPU goes, and messages that are coded in place](2860-where-a-tasks-cpu-goes.md)
 - 2861 [A doze only under load](2861-a-doze-only-under-load.md)
+- 2862 [The memory gauge measured what had not changed](2862-the-memory-gauge.md)
+- 2863 [A client forgets its sessions](2863-a-client-forgets-its-sessions.md)
 
 ### The simulation and fuzzing
 

@@ -16,6 +16,8 @@ static IS_IMPORTING: AtomicBool = AtomicBool::new(false);
 
 impl Worker {
     /// On the thread that goes on to run the first task, which is where its imports would have run.
+    #[cold]
+    #[inline(never)]
     pub(super) fn import_ahead(&self, py: Python<'_>, modules: &[String]) {
         IS_IMPORTING.store(true, Relaxed);
         let import = || modules.iter().try_for_each(|module| py.import(module).map(drop));
