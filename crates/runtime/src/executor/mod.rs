@@ -18,6 +18,7 @@ mod paused_memory;
 mod relief;
 mod reservations;
 mod running;
+mod rushes;
 mod shares;
 mod slots;
 mod stalls;
@@ -83,6 +84,7 @@ pub struct Executor<A: Records> {
     admission: admission::Admission,
     relief: relief::Relief,
     intake: intake::Intake,
+    rushes: rushes::Rushes,
     fence: fence::Fence,
     start_ups: start_ups::StartUps,
     trails: trails::Trails,

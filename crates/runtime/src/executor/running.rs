@@ -6,7 +6,7 @@ use hopstep_protocol::stacks::with_stack;
 use hopstep_protocol::worker::{CLEAN_UP_TIME, Profile, Readiness, ToWorker};
 use hopstep_protocol::{Failure, Ticket, WorkerId};
 
-use super::{Attempt, AttemptState, admission, attempts, slots};
+use super::{Attempt, AttemptState, admission, attempts, rushes, slots};
 use crate::agent::DebugAttempt;
 use crate::lanes::LaneId;
 use crate::saved::Submits;
@@ -106,10 +106,14 @@ pub fn leave_worker(rt: &mut Runtime<impl Host>, ticket: Ticket) {
         was_interrupted: attempt.given_up,
     };
     attempt.state = AttemptState::Preparing(0);
-    if attempt.footprint.is_some() {
+    let (has_blocked, is_rushed) = (attempt.footprint.is_some(), attempt.is_rushed);
+    if has_blocked {
         rt.executor.intake.note_left(ticket);
     }
     rt.executor.admission.release(ticket, &attempt.spec, attempt.footprint.take(), rt.now);
+    if is_rushed {
+        rushes::note_left(rt, ticket, has_blocked);
+    }
     if rt.workers.note_left(id, leaving, &mut rt.lanes).alive == 0 {
         workers::note_empty(rt, id);
     }

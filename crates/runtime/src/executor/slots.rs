@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 use super::blocking_history::BlockingHistory;
 use super::shares::Share;
 use super::{
-    Attempt, AttemptState, admission, deadlines, fence, intake, running, shares, start_ups, starting,
+    Attempt, AttemptState, admission, deadlines, fence, intake, running, rushes, shares, start_ups, starting,
 };
 use crate::agent::{DebugAttempt, Records};
 use crate::lanes::{LaneId, Place};
@@ -198,6 +198,11 @@ fn fill_one(rt: &mut Runtime<impl Host>, share: &mut Share, last_census: &mut Op
         spot = find_spot(rt, &rt.executor.attempts[&ticket], history, share, &census, true);
     }
     let Some(spot) = spot else { return false };
+    let is_job = history.may_block() && intake::begins_job(rt, ticket);
+    let is_rushed_job = is_job && rt.executor[&ticket].is_rushed;
+    if is_rushed_job && rushes::holds_back(rt, ticket, share, has_slot(rt, &census.usage, 1000)) {
+        return false;
+    }
     if matches!(spot, Spot::NewWorker) && workers::thrift::puts_off_fork(rt, lane, ticket) {
         return false;
     }
@@ -205,8 +210,11 @@ fn fill_one(rt: &mut Runtime<impl Host>, share: &mut Share, last_census: &mut Op
     if must_claim && agent::claims_arguments(rt, ticket) {
         return true;
     }
-    if history.may_block() && intake::begins_job(rt, ticket) {
+    if is_job {
         intake::note_job(rt, ticket, lane);
+    }
+    if is_rushed_job {
+        rushes::note_start(rt, ticket, lane);
     }
     share.running += u32::from(!matches!(spot, Spot::Behind(_)));
     let worker = match spot {

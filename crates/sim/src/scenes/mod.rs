@@ -28,6 +28,7 @@ mod owner;
 mod pins;
 mod races;
 mod rivals;
+mod rushes;
 mod saved;
 mod slow_programs;
 mod standing_catches;
