@@ -52,6 +52,6 @@ Nothing hung. Five clients' `init` raised `ConnectionError`, as it does at once 
 |---|---|
 | `init` waits for a cluster that is down | A wrong address would take as long to report. Not built |
 | The first fault waits until all have connected | It changes the run's timing, and hides this case |
-| **A client tries again, and the verdict asks for each failure's cause** | Chosen. An `init` may fail only as a `submit` may: with `ConnectionError`, while half of the nodes are down |
+| **A client tries again, and the verdict asks for each failure's cause** | Chosen. An `init` may fail only with `ConnectionError`, while every node is down. My first rule asked for only half, which a model's review found too loose |
 
 A benchmark with no result is excused on the same terms, if it could not connect. The same command then broke no rule, with 70 failed tries.

@@ -249,6 +249,9 @@ def open_earlier(d):
     d.back("open").at -= 20
 
 
+SIX = [f"n{index}" for index in range(6)]
+
+
 def fail_to_connect(d, who, *killed, text="no node of the cluster answers"):
     d.find(kind="names").names |= {f"address {index}": f"n{index}" for index in range(6)}
     d.fault("kill", *killed, after=100)
@@ -493,7 +496,7 @@ DOCTORINGS = {
         lambda d: (d.fault("crash", "n0"), d.report_loss("n0")),
         lambda d: (d.fault("freeze", d.pause.actor, whom="engineer"), d.report_loss("n0")),
         lambda d: fail_to_submit(d, "n0", "n1"),
-        lambda d: fail_to_connect(d, "client", "n0", "n1"),
+        lambda d: fail_to_connect(d, "client", *SIX[1:]),
         drop_breakpoints,
         lambda d: lose_a_link(d, cut="n0"),
         lambda d: (d.fault("reset", d.pause.node), d.report_loss(d.pause.node)),
@@ -617,8 +620,8 @@ DOCTORINGS = {
     ],
     "the_benchmark_gets_no_wrong_answer": [
         lambda d: d.find(kind="bench").checks.update(wrong_answers=1),
-        lambda d: fail_to_connect(d, "bench", "n0", "n1"),
-        lambda d: fail_to_connect(d, "bench", "n0", "n1", "n2", text="a generator ended early"),
+        lambda d: fail_to_connect(d, "bench", *SIX[1:]),
+        lambda d: fail_to_connect(d, "bench", *SIX, text="a generator ended early"),
     ],
     "retries_do_not_run_away": [lambda d: d.task_row(d.pause.ended + 1, attempt=3000)],
 }
@@ -670,8 +673,8 @@ ALLOWED = [
     lambda d: restart_a_saved_job(d, "kill"),
     lambda d: wait_after(d, after=-2, lasts=2),
     lambda d: fail_to_submit(d, "n0", "n1", "n2"),
-    lambda d: fail_to_connect(d, "client", "n0", "n1", "n2"),
-    lambda d: fail_to_connect(d, "bench", "n0", "n1", "n2"),
+    lambda d: fail_to_connect(d, "client", *SIX),
+    lambda d: fail_to_connect(d, "bench", *SIX),
     lambda d: copy_after_a_short_outage(d, evicted=True),
     lambda d: cancel(d, told=True, ends_get=False),
 ]

@@ -362,7 +362,9 @@ def _met_no_cluster(history: History, call: Row) -> bool:
     harms = [fault for fault in history.harms(call.at, call.ended) if fault.how != "crash"]
     down = {name for fault in harms for name in fault.names}
     nodes = set(history.rows["names"][0].names.values())
-    return call.error == "ConnectionError" and 2 * len(down) >= len(nodes)
+    # One live node lets a client in, while a save needs a majority.
+    enough = len(nodes) if call.op == "init" else len(nodes) / 2
+    return call.error == "ConnectionError" and len(down) >= enough
 
 
 @rule
@@ -736,7 +738,7 @@ def _could_not_connect(history: History, bench: Row) -> bool:
         or "no node of the cluster answers" not in str(bench.problems)
     ):
         return False
-    start = Row(at=bench.begun, ended=bench.begun + 2 * BOUND, error="ConnectionError")
+    start = Row(op="init", at=bench.begun, ended=bench.begun + 2 * BOUND, error="ConnectionError")
     return _met_no_cluster(history, start)
 
 
