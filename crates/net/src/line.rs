@@ -69,3 +69,31 @@ pub(crate) async fn await_turn(
     }
     Err(io::ErrorKind::WouldBlock.into())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tokio::net::TcpListener;
+    use tokio::task::JoinSet;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn other_work_passes_a_line_that_moves() {
+        const CROWD: usize = 100;
+        let (door, line) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::<Line>::default());
+        let (mut callers, mut sockets, mut served) = (Vec::new(), Vec::new(), JoinSet::new());
+        for _ in 0..CROWD {
+            callers.push(TcpStream::connect(door.local_addr().unwrap()).await.unwrap());
+            sockets.push(BufReader::new(door.accept().await.unwrap().0));
+        }
+        for mut socket in sockets {
+            let line = line.clone();
+            served.spawn(async move { line.take_turn(&mut socket).await.map(|()| "joiner").unwrap() });
+        }
+        served.spawn(async { "member" });
+        let order = served.join_all().await;
+        assert!(order.iter().position(|it| *it == "member").unwrap() < CROWD / 10, "{order:?}");
+    }
+}
