@@ -11,6 +11,8 @@ from typing import Any
 from machine_time import COLUMNS
 
 Sample = dict[str, Any]
+BULK = 8_000_000
+"""More bytes in a second than a node's tasks bring."""
 TIMES = ("user_s", "kernel_s", "stolen_s", "idle_s", "disk_s")
 
 
@@ -20,6 +22,10 @@ class Machine:
         lines = (folder / "samples").read_text().splitlines()
         self.samples = [dict(zip(COLUMNS, json.loads(it), strict=True)) for it in lines]
         readings = map(json.loads, (folder / "readings").read_text().splitlines())
+        faults = [
+            json.loads(it) for f in folder.glob("faults") for it in f.read_text().splitlines()
+        ]
+        self.cut = next((it for it in faults if it["how"] == "cut"), None)
         self.readings = {name: (old, new) for name, old, new in readings}
 
     def between(self, start: float, end: float) -> list[Sample]:
@@ -52,6 +58,15 @@ class Machine:
             )
             found |= {"node": node, "workers": both - node, "outside": found["busy"] - both}
         return found
+
+    def has_tables(self, start: float, end: float) -> float | None:
+        """Seconds until the last second in which a table's bytes came, if any did."""
+        known = [it for it in self.between(start, end) if it["received_bytes"] is not None]
+        pairs = itertools.pairwise(known)
+        ends = [
+            new["at"] for old, new in pairs if new["received_bytes"] - old["received_bytes"] > BULK
+        ]
+        return ends[-1] - start if ends else None
 
     def grown(self, name: str, start: float, end: float) -> float:
         counts = [it[name] for it in self.between(start, end) if it[name] is not None]
@@ -89,8 +104,15 @@ def main() -> None:
     machines = [Machine(it) for it in folders]
     began = min(it.samples[0]["at"] for it in machines)
     print("joined, s:", spread(it.first(began, lambda s: s["control_lease"]) for it in machines))
-    for name, opens, seconds, _ in json.loads((folders[0] / "timetable").read_text()):
+    for name, opens, seconds, warm_up_s in json.loads((folders[0] / "timetable").read_text()):
         phase(machines, name, opens, opens + seconds)
+        arrivals = [it.has_tables(opens - warm_up_s, opens + seconds) for it in machines]
+        if any(arrivals):
+            print("  had their tables, s from the first job:", spread(filter(None, arrivals)))
+    cuts = [(it, it.cut["undone"]) for it in machines if it.cut]
+    if cuts:
+        back = (it.first(healed, lambda s: s["control_lease"]) for it, healed in cuts)
+        print("back after the cut, s:", spread(back))
 
 
 if __name__ == "__main__":
