@@ -27,7 +27,7 @@ The *nested benchmark* is a job of a root, 4 children and 12 leaves, and the *fl
 | [50](50-simulation.md) | The simulation, and what a million seeds at a time found |
 | [55](55-independent-check.md) | The fault run on real processes, and what it found |
 | [87](87-where-the-time-goes.md), [1212](1212-measuring-0.6.0.md) | Where a task's time goes, and the aims that are missed |
-| [104](104-eight-hundred-machines.md), [1220](1220-five-hundred-machines.md) | What happened on 800 real machines, and on 500 on their bad days |
+| [104](104-eight-hundred-machines.md), [1220](1220-five-hundred-machines.md), [2960](2960-real-machines-with-cells.md) | What happened on 800 real machines and on 500, and where the time goes |
 | [147](147-what-the-untidy-seeds-found.md), [880](880-tracing-every-seed.md) | What untidy programs found, and the rare faults that are still open |
 | [686](686-where-the-promises-end.md) | Where the promises end |
 
@@ -1184,6 +1184,9 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2820 [A table goes down a chain, and to a cell of the right size](2820-a-chain-for-tables.md)
 - 2821 [Lost members are not replaced at once](2821-lost-members-are-not-replaced-at-once.md)
 - 2822 [A busy node reuses its processes](2822-a-busy-node-reuses-its-processes.md)
+- 2960 [Real machines, with cells](2960-real-machines-with-cells.md)
+- 2961 [Beside a batch](2961-beside-a-batch.md)
+- 2962 [The manual's figures of 0.4.0 on 800 machines](2962-the-manuals-figures-of-0.4.0.md)
 - 2842 [600 light clients, a soak, and a hang that was none](2842-six-hundred-clients-and-a-soak.md)
 - 2720 [One gate before the debugger](2720-one-gate.md)
 - 2722 [A scheduling group for each debug worker: not kept](2722-a-session-for-each-debug-worker.md)
