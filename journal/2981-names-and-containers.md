@@ -26,8 +26,9 @@ Three nodes ran, each as process 1 in network, mount, process and host-name name
 | A read-only `/dev/shm` | Held |
 | A host name that the file does not list | It listened on loopback, and its last advice was `--found`. It now says what to give |
 | An address that leads here only from outside | "Cannot assign requested address". It now says what to give |
+| Process 1, in a group from outside | Held in an optimised build. A development build stopped at an assertion: `getpgrp` gives 0 there, which rustix takes for a non-zero id. It is no longer asked |
 
-The last two could have listened everywhere by themselves. But a wrong `--name` looks the same, and a founder would then
+The unlisted name and the outside address could have listened everywhere by themselves. But a wrong `--name` looks the same, and a founder would then
 start a cluster that nobody can reach.
 
 ## The review's other mismatches
@@ -35,7 +36,7 @@ start a cluster that nobody can reach.
 | assumed | now |
 |---|---|
 | A worker may open its node's `/proc/PID/fd` | Not if Python has a file capability, which makes the node undumpable. The node makes itself dumpable, unless it is set-uid. The kernel still asks a reader for the same capabilities. Passing descriptors would need a socket beside each ring |
-| A core's abstract name is unique on a host | Only in one network namespace, so containers all claimed the first core. The search now starts at the core that the node is on. Two can still meet. The gain in speed was not measured |
+| A core's abstract name is unique on a host | Only in one network namespace, so containers all claimed the first core. The search now starts at the core that the node is on. Two such nodes claimed one core before, and two after, in one run each. They can still meet. The gain in speed was not measured |
 | A global is its value | Not after 3.15's `lazy import`. Such a statement now ships its module, and the pickler resolves a proxy. A change to that module's state is not followed through a proxy: the task gets `StateError`, which advises `share` |
 | `IMPORT_NAME`'s argument is an index | Found beside the last. In 3.15 it has two flag bits, which one of our two readers missed. So an import inside a function gave a needless `StateError` |
 | Only hovers and watches are automatic | Only the console may run a `:` command |

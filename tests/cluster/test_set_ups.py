@@ -12,13 +12,14 @@ import pytest
 from support import HOPSTEP, PATIENCE, environment, eventually, run_hopstep, run_script
 from support.machines import Machines
 
-APART = ["unshare", "-rnm", "sh", "-ec", 'ip link set lo up; exec "$@"', "sh"]
+APART = ["unshare", "-rnmpf", "--mount-proc", "--kill-child"]
+APART += ["sh", "-ec", 'ip link set lo up; exec "$@"', "sh"]
 WITH_HOSTS = ["unshare", "-m", "sh", "-ec", 'mount --bind "$0" /etc/hosts; exec "$@"']
 
 
 @pytest.fixture
 def start(tmp_path):
-    """Starts a node in a network of its own, and gives it with a way to read what it has said."""
+    """Starts a node as a container's process 1, and gives it with a way to read what it said."""
     if not shutil.which("unshare") or subprocess.call([*APART, "true"]):
         pytest.skip("this machine allows no network namespace, or lacks `ip`")
     with contextlib.ExitStack() as stack:

@@ -16,7 +16,7 @@ use hopstep_net::{Credential, Incoming, Listener, Net};
 use hopstep_protocol::actors::{GPU, VISIBLE_DEVICES};
 use hopstep_protocol::{Member, PeerId, Zone};
 use hopstep_runtime::{Runtime, Settings};
-use rustix::process::{Resource, Rlimit, getpgrp, getpid, getrlimit, setpgid, setrlimit};
+use rustix::process::{Resource, Rlimit, getpgrp, getrlimit, setpgid, setrlimit};
 use rustix::termios::tcgetpgrp;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, interval_at};
@@ -326,11 +326,15 @@ fn waiting_notice(join: &[String]) -> String {
 /// A node in a terminal's foreground stays in the group that it was started in, as only that hears Ctrl-C.
 fn lead_group() -> Result<()> {
     // A script gives its background jobs /dev/null to read.
-    let is_foreground = tcgetpgrp(std::io::stdin()) == Ok(getpgrp());
-    if getpgrp() != getpid() && !is_foreground {
-        setpgid(None, None).context("cannot make a process group")?;
+    // With no terminal `getpgrp` is not asked: a group from outside a container has the id 0, which is no `Pid`.
+    if tcgetpgrp(std::io::stdin()).is_ok_and(|foreground| foreground == getpgrp()) {
+        return Ok(());
     }
-    Ok(())
+    match setpgid(None, None) {
+        // It leads a session, and so a group.
+        Err(rustix::io::Errno::PERM) => Ok(()),
+        made => made.context("cannot make a process group"),
+    }
 }
 
 fn lock(data_dir: &Path) -> Result<File> {
