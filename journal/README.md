@@ -934,6 +934,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 671 [An uploading client was taken for dead](671-an-uploading-client-was-taken-for-dead.md)
 - 700 [A name outage evicted sound nodes](700-a-name-outage-evicted-sound-nodes.md)
 - 702 [A slow upload that loses its gateway is sent again and again](702-a-slow-upload-that-loses-its-gateway.md)
+- 2982 [Whose fault a silence is](2982-whose-fault-a-silence-is.md)
 - 810 [A client that slept for 20 s lost its running tasks](810-a-client-that-sleeps.md)
 
 ### Membership and draining
@@ -1109,6 +1110,8 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1261 [Trace context travels in a call's rare options](1261-trace-context.md)
 - 1262 [Another Python for a client, and nodes as pods](1262-another-python-and-pods.md)
 - 1263 [Sixty pages are sixty commands](1263-sixty-web-views.md)
+- 2980 [Metrics that Prometheus can read, and rules that use them](2980-metrics-that-prometheus-can-read.md)
+- 2981 [A host name says how others reach a node, not where it listens](2981-names-and-containers.md)
 - 2903 [The rest of the web view](2903-the-rest-of-the-web-view.md)
 - 2900 [The story in the demo, and in a guide that runs](2900-the-story-in-the-demo.md)
 - 2680 [Labels go with a call, and nodes search their own records](2680-labels.md)
