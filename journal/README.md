@@ -450,6 +450,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 669 [A cancel was lost with its task's node](669-a-cancel-was-lost-with-a-node.md)
 - 672 [A future that frees a slot](672-a-future-that-frees-a-slot.md)
 - 1050 [Deadlines, and serving the newest first](1050-deadlines-and-rushes.md)
+- 2880 [In a rush, only jobs that can end in time](2880-jobs-that-can-end-in-time.md)
 - 1052 [A cancel finds descendants by their lineage](1052-a-cancel-by-lineage.md)
 - 1060 [Tasks that wait while slots are free](1060-tasks-that-wait-while-slots-are-free.md)
 - 1061 [A machine that is alive but slow](1061-a-machine-that-is-alive-but-slow.md)
@@ -1137,6 +1138,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 1074 [Measuring 3%](1074-measuring-three-percent.md)
 - 2006 [The two promises of 3%](2006-the-two-promises-of-3-percent.md)
 - 1100 [One node on many cores](1100-one-node-on-many-cores.md)
+- 2881 [What limits a large node](2881-what-limits-a-large-node.md)
 - 1111 [What a session starts](1111-what-a-session-starts.md)
 - 1112 [Steps on a saturated node: no gain shown](1112-an-alert-node.md)
 - 1121 [One paused task slowed all the others](1121-gating-hooks-on-each-record.md)
