@@ -14,6 +14,10 @@ I had expected [the watch on loaded tables](1400-a-refreshed-table-stayed-old.md
 
 A wrapper that clears a container of its closure still costs a process. That is now said.
 
+**That mends the processes, and only part of the time.** Forty launches now take one process in place of 40. But each still judges the state again, which I saw only after the change had landed, as its test counts processes.
+A launch takes 13.7 ms in a development build, against 1.0 with no such call, and 25 before in an optimised one. In `wide.py`, whose client has far more code to follow, it takes 69 ms in a development build.
+The likely cause is that the decorator's own object is watched as a whole, and holds that dict too. It was not traced. Nothing is printed for it, as no process is new.
+
 ## Saying which state it is
 
 Once 15 different states have been packed within a minute, each further one has its cause looked up. A cause that has made five is printed, once. The lookup compares the watches a second time, so it is not done before that.
@@ -26,7 +30,7 @@ These are the gaps, against the nearest plain case.
 
 | case | µs each | the plain case | times | verdict |
 |---|---|---|---|---|
-| The client calls its tasks' decorated function | 34,800 | 850 | 41 | Mended |
+| The client calls its tasks' decorated function | 34,800 | 850 | 41 | Half mended, as above |
 | The client changes a global that tasks read | 39,900 | 850 | 47 | The rule's price. It is now named |
 | An instance of the script's class, echoed | 680 to 1,120 | 10 | 70 to 110 | Left. [A cache was ten times faster, and wrong](69-script-classes.md) |
 | A copy writes and reads a file | 1,890 | 280 | 7 | Left. Each call goes to the supervisor |
