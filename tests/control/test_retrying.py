@@ -280,9 +280,15 @@ def book_once(folder, through):
         return "already charged"
     if through == "thread":
         ThreadPoolExecutor().submit(charge_slowly, folder)
+    elif through == "subprocess":
+        script = "echo > charging; until [ -e answered ]; do sleep 0.1; done; echo 1 > charges"
+        subprocess.Popen(["sh", "-c", script], cwd=folder)
     else:
-        hopstep.get_actor(through).run.remote(charge_slowly, folder)
+        ref = hopstep.get_actor(through).run.remote(charge_slowly, folder)
     until((folder / "charging").exists)
+    if through.endswith("cancelled"):
+        hopstep.cancel(ref)
+        hopstep.wait([ref])
     raise KeyError("NOK")
 
 
@@ -292,10 +298,8 @@ class Till:
         function(*args)
 
 
-def test_a_retry_waits_for_the_threads_and_actors_calls_that_the_old_job_has_left(
-    cluster, tmp_path, tag
-):
-    till = Till.options(name=tag).remote()
+def test_a_retry_waits_for_what_the_old_job_has_left(cluster, tmp_path, tag):
+    till, other = (Till.options(name=name).remote() for name in (tag, tag + "cancelled"))
 
     def check(through):
         (folder := tmp_path / through).mkdir()
@@ -307,10 +311,11 @@ def test_a_retry_waits_for_the_threads_and_actors_calls_that_the_old_job_has_lef
         assert (new.result(PATIENCE), len(lines(folder / "charges"))) == ("already charged", 1)
 
     with ThreadPoolExecutor() as pool:
-        list(pool.map(check, ["thread", tag]))
+        list(pool.map(check, ["thread", "subprocess", tag, tag + "cancelled"]))
     job = failed(tmp_path, tag, call=book_once)
     assert job.retry(force=True) != job
     hopstep.kill(till)
+    hopstep.kill(other)
 
 
 @hopstep.remote
@@ -422,3 +427,27 @@ def test_retries_outlast_leaders_snapshots_restarts_and_a_restore(make_machines,
         cluster.kill("n0")
         check(cluster, 11)
     assert "again" not in runs(tmp_path)
+
+
+@hopstep.remote(max_concurrency=2)
+class TwoTills:
+    def run(self, function, *args):
+        function(*args)
+
+
+def test_a_call_that_was_cancelled_before_it_began_holds_no_retry_back(cluster, tmp_path, tag):
+    tills = TwoTills.options(name=tag).remote()
+    busy = [tills.run.remote(charge_slowly, tmp_path) for _ in range(2)]
+    until(lambda: len(lines(tmp_path / "charging")) == 2)
+
+    def give_up(folder, name):
+        ref = hopstep.get_actor(name).run.remote(note, folder / "ran")
+        hopstep.wait([ref], timeout=0.5)
+        hopstep.cancel(ref)
+        raise KeyError("NOK")
+
+    job = failed(tmp_path, tag, call=give_up)
+    assert job.retry() != job
+    (tmp_path / "answered").touch()
+    hopstep.get(busy, timeout=PATIENCE)
+    hopstep.kill(tills)

@@ -15,7 +15,7 @@ from debugging import assert_no_stop, at, event, kinds, result, running_task
 
 import hopstep
 from hopstep.debug import NotPaused, Session, StopRefused
-from support import PATIENCE, environment, eventually, launch, location_of, run_hopstep
+from support import PATIENCE, environment, eventually, launch, location_of, run_hopstep, suspend
 
 HOLD = 1.5
 
@@ -216,3 +216,44 @@ def test_a_stop_says_which_locks_and_connections_it_has(s, tmp_path):
         assert f"a write lock on {tmp_path}/lock, a connection to 127.0.0.1:{port}." in told()[-1]
         s.resume_all()
         assert result(ref) == "booked"
+
+
+FROZEN_DEBUGGER = """
+from hopstep.debug import Session
+with Session(node="n0") as s:
+    s.catch("quote", hold={})
+    print("set", flush=True)
+    s.wait(60)
+    print("stopped", flush=True)
+    input()
+"""
+
+
+@pytest.mark.parametrize(("hold", "is_saved"), [(4, False), (None, False), (None, True)])
+def test_a_limit_bounds_a_retrys_wait_for_a_frozen_debugger(
+    make_cluster, write_script, hold, is_saved
+):
+    @hopstep.remote(node="n1")
+    def quote():
+        return 7
+
+    @hopstep.remote(node="n0")
+    def order():
+        return hopstep.get(quote.remote())
+
+    cluster = make_cluster(3, node="n0")
+    if not hold:
+        hopstep.shutdown()
+        up_with_cap(cluster, 4)
+    command, pipe = [sys.executable, write_script(FROZEN_DEBUGGER.format(hold))], subprocess.PIPE
+    with subprocess.Popen(command, env=environment(cluster), stdin=pipe, stdout=pipe) as debugger:
+        try:
+            assert debugger.stdout.readline() == b"set\n"
+            job = hopstep.submit(order) if is_saved else quote.remote()
+            assert debugger.stdout.readline() == b"stopped\n"
+            suspend(debugger)
+            cluster.kill("n1")
+            # The session expires after 15 s at the soonest.
+            assert (job.result(9) if is_saved else hopstep.get(job, timeout=9)) == 7
+        finally:
+            debugger.kill()

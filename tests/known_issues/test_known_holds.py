@@ -1,8 +1,6 @@
 """Open bugs: work that goes on through a pause is not always timed."""
 
 import select
-import subprocess
-import sys
 import time
 
 import pytest
@@ -10,7 +8,7 @@ from open_bugs import expect, known, new_session, outcome, result
 
 import hopstep
 from hopstep.exceptions import GetTimeoutError
-from support import PATIENCE, environment, launch, pausing, stop_in, suspend
+from support import PATIENCE, launch, pausing, stop_in
 from traces import note, until
 
 pytestmark = pytest.mark.debugger
@@ -84,36 +82,3 @@ def test_a_loop_that_looks_like_a_poll_counts_in_a_race(cluster):
     with pausing("child", 3.5) as s:
         got = result(launch(s, winner))
     expect(got, "quick")
-
-
-DEBUGGER = """
-from hopstep.debug import Session
-with Session(node="n0") as s:
-    s.catch("quote", hold=6)
-    print("set", flush=True)
-    s.wait(60)
-    print("stopped", flush=True)
-    input()
-"""
-
-
-@known("a retry's wait for a silent session is not counted as a pause")
-def test_a_hold_bounds_a_retrys_wait_for_a_frozen_debugger(make_cluster, write_script):
-    @hopstep.remote(node="n1")
-    def quote():
-        return 7
-
-    cluster = make_cluster(2, node="n0")
-    command, pipe = [sys.executable, write_script(DEBUGGER)], subprocess.PIPE
-    with subprocess.Popen(command, env=environment(cluster), stdin=pipe, stdout=pipe) as debugger:
-        try:
-            assert debugger.stdout.readline() == b"set\n"
-            ref = quote.remote()
-            assert debugger.stdout.readline() == b"stopped\n"
-            suspend(debugger)
-            cluster.kill("n1")
-            # The session expires after 15 s at the soonest.
-            is_in_time = until(lambda: hopstep.wait([ref], timeout=0)[0], 9)
-        finally:
-            debugger.kill()
-    expect(is_in_time, True)

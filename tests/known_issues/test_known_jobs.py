@@ -4,12 +4,11 @@ import subprocess
 import sys
 import time
 
-import pytest
 from open_bugs import expect, first_line, known, outcome, result
 
 import hopstep
 from hopstep.exceptions import RefusedError, TaskCancelledError
-from support import PATIENCE, environment, run_hopstep, suspend
+from support import environment, run_hopstep, suspend
 from traces import lines, note, until
 
 
@@ -99,39 +98,6 @@ def test_an_unread_child_outlives_its_ended_parents_machine(make_cluster, tmp_pa
     cluster.kill("n1")
     cluster.wait_for_state("n1", "lost")
     expect(until((tmp_path / "booked").exists, 10), True)
-
-
-@known("a retry knows of no subprocess, and of no call whose ref has failed")
-@pytest.mark.parametrize("left", ["subprocess", "cancelled call"])
-def test_a_retry_does_not_run_beside_what_the_old_job_has_left(cluster, tmp_path, left):
-    began, gate = tmp_path / "began", tmp_path / "gate"
-
-    @hopstep.remote
-    class Till:
-        def charge(self):
-            note(began)
-            until(gate.exists)
-
-    def book():
-        if began.exists():
-            return "beside the old charge"
-        if left == "subprocess":
-            script = 'echo > "$0"; until [ -e "$1" ]; do sleep 0.1; done'
-            subprocess.Popen(["sh", "-c", script, began, gate])
-            until(began.exists)
-        else:
-            ref = hopstep.get_actor("till").charge.remote()
-            until(began.exists)
-            hopstep.cancel(ref)
-        raise KeyError("NOK")
-
-    till, job = Till.options(name="till").remote(), hopstep.submit(book)
-    with pytest.raises(KeyError):
-        job.result(PATIENCE)
-    got = outcome(lambda: job.retry().result(PATIENCE), RefusedError)
-    gate.touch()
-    hopstep.kill(till)
-    expect(got, "RefusedError")
 
 
 @known("a retry counts as a launch of the old job's client, which has yet to hear of the cancel")

@@ -1,12 +1,7 @@
 """Logs that tasks share with their client."""
 
-import pytest
-
-import hopstep
-from hopstep.exceptions import GetTimeoutError
-from known_issues.open_bugs import expect, known, outcome
-from support import PATIENCE, run_script
-from traces import lines, until
+from known_issues.open_bugs import expect, known
+from support import run_script
 
 ROTATING = """
 import fcntl, hopstep, logging.handlers, os
@@ -47,32 +42,3 @@ def test_a_task_rolls_the_scripts_full_log_over(shared_cluster, write_script):
     """)
     run_script(script, cluster=shared_cluster)
     expect(script.with_suffix(".py.log").read_text(), "second\n")
-
-
-SUBMITTER = """
-    import logging, os, sys, time
-    import hopstep
-
-    def book(gate):
-        while not os.path.exists(gate):
-            time.sleep(0.02)
-        logging.warning("booked")
-
-    logging.basicConfig(stream=open(sys.argv[1], "a"), format="%(message)s")
-    print(hopstep.submit(book, sys.argv[2]).id, flush=True)
-    {end}
-"""
-
-
-@known("a killed submitter counts as a listener, and so does a reader that lacks the handler")
-@pytest.mark.parametrize("end", ["os._exit(0)", "pass"], ids=["killed", "awaited"])
-def test_a_saved_jobs_record_reaches_its_gone_submitters_file(cluster, tmp_path, write_script, end):
-    log, gate = tmp_path / "log", tmp_path / "gate"
-    script = write_script(SUBMITTER.format(end=end))
-    job = hopstep.job(run_script(script, log, gate, cluster=cluster).stdout.strip())
-    if end == "pass":
-        assert outcome(lambda: job.result(1), GetTimeoutError) == "GetTimeoutError"
-    gate.touch()
-    until(lambda: lines(log), 2)
-    job.result(PATIENCE)
-    expect(lines(log), ["booked"])

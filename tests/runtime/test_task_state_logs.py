@@ -4,7 +4,10 @@ import pytest
 from state_scripts import checker
 from test_task_state_effects import CLEAN, HEAD
 
-from support import eventually, run_script
+import hopstep
+from hopstep.exceptions import GetTimeoutError
+from support import PATIENCE, eventually, run_script
+from traces import lines, until
 
 check = pytest.fixture(checker)
 
@@ -505,3 +508,32 @@ def test_the_file_of_a_logger_with_no_level_and_another_kind_of_handler_has_a_re
     script = "import logging, m\nm.log.addHandler(logging.FileHandler(m.PATH))\n"
     script += "m.log.addHandler(logging.handlers.BufferingHandler(9))"
     check(script + SHOW, CLEAN, {"m": HEAD + KEPT + WARNS}, None)
+
+
+SUBMITTER = """
+    import logging, os, sys, time
+    import hopstep
+
+    def book(gate):
+        while not os.path.exists(gate):
+            time.sleep(0.02)
+        logging.warning("booked")
+
+    logging.basicConfig(stream=open(sys.argv[1], "a"), format="%(message)s")
+    print(hopstep.submit(book, sys.argv[2]).id, flush=True)
+    {end}
+"""
+
+
+@pytest.mark.parametrize("end", ["os._exit(0)", "pass"], ids=["killed", "awaited"])
+def test_a_saved_jobs_record_reaches_its_gone_submitters_file(cluster, tmp_path, write_script, end):
+    log, gate = tmp_path / "log", tmp_path / "gate"
+    script = write_script(SUBMITTER.format(end=end))
+    job = hopstep.job(run_script(script, log, gate, cluster=cluster).stdout.strip())
+    if end == "pass":
+        with pytest.raises(GetTimeoutError):
+            job.result(1)
+    gate.touch()
+    until(lambda: lines(log), 2)
+    job.result(PATIENCE)
+    assert lines(log) == ["booked"]

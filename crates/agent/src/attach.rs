@@ -8,6 +8,7 @@ pub(crate) mod limits;
 pub(crate) mod recall;
 pub(crate) mod reservations;
 pub(crate) mod slow;
+pub(crate) mod waits;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -7,7 +7,7 @@ use hopstep_runtime::view::requests;
 
 use crate::actors::{self, release, sharing};
 use crate::adoption::{copies, launches, lent, newcomers, orphans, renaming, retries, twin_jobs};
-use crate::attach::{catch, copying, examinations, leave, limits, recall, reservations, slow};
+use crate::attach::{catch, copying, examinations, leave, limits, recall, reservations, slow, waits};
 use crate::credit::jobs::Submission;
 use crate::holds::{parentless, reports, showing, unheard};
 use crate::marking::{preforks, warm_nodes};
@@ -97,8 +97,10 @@ fn on_agent_message(rt: &mut Runtime<impl Host>, from: PeerId, message: AgentMes
         AgentMessage::MayLand(task) => reports::expect_landing(rt, from, task),
         AgentMessage::Pace { object, pace, lag } => holds::hear_pace(rt, from, object, pace, lag),
         AgentMessage::AskPace(object) => holds::answer_pace(rt, from, object),
-        AgentMessage::Ended(_) | AgentMessage::Released(_) | AgentMessage::Detach { .. }
+        AgentMessage::Ended(_) | AgentMessage::Released(_) | AgentMessage::HoldCount(_)
             if from.is_guest() => {}
+        AgentMessage::Detach { job, .. } if from.is_guest() && job.client() != Some(from) => {}
+        AgentMessage::HoldCount(count) => waits::take_count(rt, from, count),
         AgentMessage::Detach { session, job } => limits::take_detach(rt, session, job),
         AgentMessage::Ended(session) => leases::take_end(rt, session),
         AgentMessage::Released(session) => leases::take_release(rt, session),
@@ -246,6 +248,7 @@ pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
         Alarm::Copying(id) => copying::gather_values(rt, id),
         Alarm::Untaken(ticket) => catch::give_up_on_taker(rt, ticket),
         Alarm::Hold(session, job) => limits::expire(rt, session, job),
+        Alarm::Wait(session, job) => waits::look_at_wait(rt, session, job),
         Alarm::Slow => slow::scan(rt),
         Alarm::Examination(id) => examinations::ring(rt, id),
         Alarm::Prefork(session) => preforks::top_up_prefork(rt, session),
@@ -261,6 +264,7 @@ pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
 
 pub(crate) fn on_lost_peer(rt: &mut Runtime<impl Host>, peer: PeerId) {
     fence::note_eviction(rt, peer);
+    waits::waits_lost_peer(rt, peer);
     rt.agent.lent_guards.remove(&peer);
     claims::claims_lost_peer(rt, peer);
     recall::recalls_lost_peer(rt, peer);

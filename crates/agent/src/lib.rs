@@ -141,4 +141,6 @@ pub enum Alarm {
     Release,
     /// The session has paused the job for as long as it may.
     Hold(PeerId, JobId),
+    /// The job may have waited that long for the session's answer.
+    Wait(PeerId, JobId),
 }

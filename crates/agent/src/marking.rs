@@ -52,6 +52,22 @@ pub(crate) fn who(rt: &Runtime<impl Host>, ticket: Ticket) -> Option<Who> {
     })
 }
 
+/// The attempt that a task which is owned here has yet to send.
+pub(crate) fn who_is_next(rt: &Runtime<impl Host>, task: TaskId) -> Option<Who> {
+    let owned = rt.owner.get(&task)?;
+    Some(Who {
+        at: AttemptAt { peer: rt.me, ticket: Ticket::NONE },
+        task,
+        attempt: owned.attempt,
+        depth: owned.spec.depth,
+        callers: owned.spec.callers,
+        retry_above: retry_above(&owned.spec),
+        fingerprint: owned.debug.marker()?.fingerprint.clone(),
+        node: rt.name.clone(),
+        function: rt.blobs.function_name(&owned.spec.call).into(),
+    })
+}
+
 /// The marker that an attempt gives a child.
 pub(crate) fn child_marker(
     rt: &Runtime<impl Host>,

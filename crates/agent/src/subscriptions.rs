@@ -52,6 +52,7 @@ pub struct Subscription {
     pub submitted: FxHashSet<JobId>,
     pub fence: Fence,
     pub accounts: attach::limits::Accounts,
+    pub waits: attach::waits::Waits,
     pub unmarking: Option<crate::marking::unmarking::Unmarking>,
 }
 

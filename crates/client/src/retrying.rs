@@ -108,7 +108,7 @@ fn mend(_: Option<Blob>, _: &Path) -> Result<Blob, String> {
     Err("this hopstep was built without the debugger, which --code needs".into())
 }
 
-/// Waits until no node has a task of a job that has ended, nor a thread or an actor's call that those have left.
+/// Waits until no node has a task of a job that has ended, nor a thread, a subprocess or an actor's call that those have left.
 /// Such a job starts no more.
 pub fn await_tasks<S: Surveyor>(
     asker: &mut S,
@@ -147,7 +147,7 @@ pub fn await_tasks<S: Surveyor>(
         } else if !lingering.is_empty() {
             if gives_up_at <= Instant::now() {
                 return refuse(format!(
-                    "its tasks on {} have left an actor's call or a thread that has yet to end. To run beside that",
+                    "its tasks on {} have left a subprocess, an actor's call or a thread that has yet to end. To run beside that",
                     Vec::from_iter(lingering).join(", ")
                 ));
             }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::peer::Loan;
 use crate::usage::Spent;
 use crate::worker::{Ending, RequestId};
-use crate::{Blob, Call, ObjectId, Outcome, Payload, PeerId, Spec, TaskId, Ticket};
+use crate::{Blob, Call, JobId, ObjectId, Outcome, Payload, PeerId, Spec, TaskId, Ticket};
 
 /// Thousandths of each resource.
 pub type Resources = BTreeMap<String, u64>;
@@ -152,6 +152,12 @@ pub enum ActorMessage {
         epoch: u32,
     },
     Close(TaskId),
+    /// Caller to executor, ahead of a call that a saved job's task has made. That job's retry waits for it.
+    CalledBy {
+        actor: TaskId,
+        call: TaskId,
+        job: JobId,
+    },
     /// Executor to caller, ahead of the verdicts of the calls that were left.
     Over {
         actor: TaskId,
@@ -234,6 +240,11 @@ pub enum ActorRequest {
         ending: Ending,
         spent: Spent,
     },
+    /// A call that was withdrawn will not begin.
+    Skipped {
+        by: Ticket,
+        call: Ticket,
+    },
     /// The instance ends, and is not restarted.
     Exit {
         by: Ticket,
@@ -292,6 +303,7 @@ impl ActorRequest {
             | Self::HoldQueue(_)
             | Self::Exit { .. }
             | Self::Kill { .. }
+            | Self::Skipped { .. }
             | Self::Output { .. } => None,
         }
     }

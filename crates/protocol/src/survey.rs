@@ -83,10 +83,12 @@ pub enum Question {
     /// What has been printed, after these serials.
     Logs(crate::logs::Wanted, BTreeMap<PeerId, u64>),
     Actors,
-    /// How many clients would get what this task of the job prints. With no task, it is the asker's, and goes to its owner.
+    /// Whether the job's submitter would get what this task of it prints. With no task, it is the asker's, and goes to its owner.
     Listeners(JobId, Option<TaskId>),
     /// Ends all that is left of this `Confinement::run` of the asker's.
     EndRun(u64),
+    /// To a client's gateway. The answer is a count of 0 or 1.
+    IsConnected(PeerId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -167,7 +169,7 @@ pub enum Answer {
     Retried(JobId),
     Code(Option<Blob>),
     Refused(String),
-    /// A saved job's tasks have ended, but not a thread that they started or a call that they made of an actor.
+    /// A saved job's tasks have ended, but not a thread or a subprocess that they started, or a call that they made of an actor.
     Lingering,
     /// Nothing of the saved job is here.
     NoneLeft {
@@ -176,6 +178,8 @@ pub enum Answer {
         /// Such an attempt here has raised, and all that it launched has been seen to end.
         is_unbroken: bool,
     },
+    /// Ask this node whether this client is connected.
+    Through(PeerId, PeerId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -287,6 +287,10 @@ pub enum FromWorker {
     Took(Take),
     /// It starts no more tasks, as one has left a thread running.
     Leaving,
+    /// A saved job's task is ending, and a new subprocess runs on. `is_only` says that all earlier ones have ended.
+    LeftSubprocess {
+        is_only: bool,
+    },
     /// It is exiting, and its threads have ended. What is left is to run exit handlers and to flush files.
     CleaningUp,
     /// Answers `Interrupt`, and so shows that nothing is stuck holding Python's lock.

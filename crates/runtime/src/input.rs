@@ -172,6 +172,7 @@ impl<H: Host> Runtime<H> {
             FromWorker::Kept(refs) => workers::park(self, worker, refs),
             FromWorker::Took(take) => executor::note_taken(self, take),
             FromWorker::Leaving => workers::note_leaving(self, worker),
+            FromWorker::LeftSubprocess { is_only } => workers::note_subprocess(self, worker, is_only),
             FromWorker::CleaningUp => self.workers.note_cleaning_up(worker),
             FromWorker::Interrupted(_) => self.workers.note_responsive(worker),
             FromWorker::Output { by, stream, text } => output::print(self, by, None, stream, text),

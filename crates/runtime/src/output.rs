@@ -62,11 +62,17 @@ fn above(rt: &Runtime<impl Host>, task: TaskId) -> Option<(PeerId, TaskId)> {
     Some((parent.owner, parent.known_as.0))
 }
 
-/// Of a saved job.
+/// Of a saved job. Only its submitter is known to have the handlers that a record is for, and only its gateway knows at
+/// once that it has been killed.
 pub(crate) fn count_listeners(rt: &Runtime<impl Host>, job: JobId, task: TaskId) -> Answer {
-    match above(rt, task) {
-        Some((owner, parent)) => Answer::Above(owner, parent),
-        None => Answer::Count(rt.saved.listeners(job).len() as u64),
+    if let Some((owner, parent)) = above(rt, task) {
+        return Answer::Above(owner, parent);
+    }
+    let submitter = rt.owner.get(&task).map(|it| PeerId(it.spec.call.options.tenant.client));
+    let listener = rt.saved.listeners(job).into_iter().find(|it| submitter.is_none_or(|its| its == *it));
+    match listener.map(|client| (rt.host.route_to(client).filter(|it| !it.is_guest()), client)) {
+        Some((Some(gateway), client)) => Answer::Through(gateway, client),
+        other => Answer::Count(other.is_some().into()),
     }
 }
 

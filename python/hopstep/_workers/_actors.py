@@ -93,10 +93,15 @@ def _serve_threaded(instance: object, threads: int) -> None:
 def _start(
     calls: dict[int, Any], start: Any, letters: list[_core.Letter], cancelled: list[int]
 ) -> None:
+    def end(future: Any, number: int, letter: _core.Letter) -> None:
+        del calls[number]
+        if future.cancelled():
+            letter.skip()
+
     for letter in letters:
         number = letter.number
         calls[number] = future = start(letter)
-        future.add_done_callback(lambda _, number=number: calls.pop(number))
+        future.add_done_callback(lambda it, number=number, letter=letter: end(it, number, letter))
     for number in cancelled:
         if future := calls.get(number):
             future.cancel()

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hopstep_protocol::debug::{
     Adoption, AgentMessage, AttemptAt, Clearance, Hold, LaunchCommand, LaunchNotice, Marker, Notice, Pace,
-    Question, Start, Who,
+    Question, Start,
 };
 use hopstep_protocol::peer::Abort;
 use hopstep_protocol::{Failure, Outcome, PeerId, TaskId, Ticket};
@@ -119,23 +119,14 @@ pub(crate) fn asks_first(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
     };
     let is_task = owned.spec.call.options.actor().is_none();
     let Some(marker) = state.marker.as_ref().filter(|it| is_task && must_ask(it)) else { return false };
-    let own = Who {
-        at: AttemptAt { peer: rt.me, ticket: Ticket::NONE },
-        task,
-        attempt: owned.attempt,
-        depth: owned.spec.depth,
-        callers: owned.spec.callers,
-        retry_above,
-        fingerprint: marker.fingerprint.clone(),
-        node: rt.name.clone(),
-        function: rt.blobs.function_name(&owned.spec.call).into(),
-    };
+    let Some(own) = marking::who_is_next(rt, task) else { return false };
     let chain = marker.lineage.iter().map(|hop| hop.who.clone()).chain([own]).collect();
     let question = Question { job: owned.spec.job, chain, submitters: Arc::clone(&marker.submitters) };
     tell_launch(rt, marker.route.session, LaunchNotice::Asks(question));
     change_task(rt, task, |state| {
         (state.asking, state.awaits_pause, state.inquiry) = (true, false, Inquiry::Asked)
     });
+    crate::attach::waits::begin_wait(rt, task);
     true
 }
 

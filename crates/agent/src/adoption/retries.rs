@@ -121,12 +121,13 @@ pub(crate) fn ask_to_retry(
     fence::tell_evictions(rt, session);
     notify(rt, session, Notice::Retrying { task, failed, on, fate, why, passive });
     change_task(rt, task, |state| {
-        (state.asking, state.inquiry) = (true, Inquiry::Unasked);
+        (state.asking, state.awaits_pause, state.inquiry) = (true, false, Inquiry::Unasked);
         // A saved job's next owner has had no word, so the job may have been waiting for a pause.
         if on.is_none() && fate == Fate::Ownerless {
             state.reported = Hold::new(Pace::Stopped, Pace::Stopped);
         }
     });
+    crate::attach::waits::begin_wait(rt, task);
 }
 
 pub(crate) fn allow_retry(rt: &mut Runtime<impl Host>, session: PeerId, task: TaskId, last: u32) {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use hopstep_protocol::debug::{AgentMessage, Notice, StepError, ToTracer, Token};
+use hopstep_protocol::debug::{AgentMessage, HoldCount, Notice, StepError, ToTracer, Token, Who};
 use hopstep_protocol::{JobId, PeerId, Ticket};
 use hopstep_runtime::Runtime;
 
@@ -46,6 +46,8 @@ pub struct Account {
     spent: Duration,
     /// When `spent` was last brought up to date.
     counted_at: Duration,
+    /// The peers that would retry a task that has paused here, or an ancestor of one.
+    above: BTreeSet<PeerId>,
 }
 
 impl Account {
@@ -77,6 +79,9 @@ pub(crate) fn begin_pause(rt: &mut Runtime<impl Host>, ticket: Ticket) {
     let Some(subscription) = rt.agent.sessions.get_mut(&session) else { return };
     let account = subscription.accounts.entry(job).or_default();
     account.count(rt.now);
+    let attempt = &rt.executor[&ticket];
+    let lineage = attempt.debug.marker().into_iter().flat_map(|it| it.lineage.iter());
+    account.above.extend(lineage.map(|hop| hop.who.at.peer).chain([attempt.owner]).chain(job.client()));
     if account.paused.insert(ticket) && account.paused.len() == 1 {
         review(rt, session, job);
         report(rt, session, job);
@@ -93,9 +98,30 @@ pub(crate) fn end_pause(rt: &mut Runtime<impl Host>, ticket: Ticket) {
 }
 
 fn report(rt: &mut Runtime<impl Host>, session: PeerId, job: JobId) {
-    if let Some(spent) = account(rt, session, job).filter(|it| it.limit.is_some()).map(|it| it.spent) {
-        notify(rt, session, Notice::HoldSpent(job, spent));
+    let Some(it) = account(rt, session, job) else { return };
+    let Some(limit) = it.limit else { return };
+    let count = HoldCount { session, job, limit, spent: it.spent, is_counting: !it.paused.is_empty() };
+    for peer in it.above.clone() {
+        if !rt.peers.is_gone(peer) {
+            tell_agent(rt, peer, AgentMessage::HoldCount(count));
+        }
     }
+    notify(rt, session, Notice::HoldSpent(job, count.spent));
+}
+
+pub(super) fn hold_of(rt: &Runtime<impl Host>, session: PeerId, job: JobId) -> Option<Duration> {
+    rt.agent.sessions.get(&session)?.config.as_ref()?.holds.get(&job).copied()
+}
+
+/// Whether a job that is paused here may have run out of time since this node had its lease. Its retry then waits for
+/// no session, so a session's word is not enough to move a thread.
+pub(crate) fn may_be_detached(rt: &Runtime<impl Host>, session: PeerId) -> bool {
+    let lapsed = rt.host.clock().saturating_sub(rt.agent.leases.held_at);
+    let mut accounts = rt.agent.sessions.get(&session).into_iter().flat_map(|it| it.accounts.values());
+    accounts.any(|it| {
+        let paused_for = rt.now.saturating_sub(it.counted_at);
+        !it.paused.is_empty() && it.limit.is_some_and(|limit| it.spent + paused_for + lapsed >= limit)
+    })
 }
 
 /// What other nodes have counted.
@@ -115,8 +141,8 @@ pub(crate) fn review_paused(rt: &mut Runtime<impl Host>, session: PeerId) {
 
 fn review(rt: &mut Runtime<impl Host>, session: PeerId, job: JobId) {
     cancel_alarm(rt, Alarm::Hold(session, job));
+    let hold = hold_of(rt, session, job);
     let Some(subscription) = rt.agent.sessions.get_mut(&session) else { return };
-    let hold = subscription.config.as_ref().and_then(|config| config.holds.get(&job).copied());
     let Some(account) = subscription.accounts.get_mut(&job) else { return };
     account.count(rt.now);
     account.limit = [account.limit, hold, rt.agent.limits.max_hold].into_iter().flatten().min();
@@ -136,6 +162,17 @@ pub(crate) fn expire(rt: &mut Runtime<impl Host>, session: PeerId, job: JobId) {
     paused.iter().for_each(|ticket| showing::show_stops_of(rt, *ticket));
     let who = paused.iter().find_map(|ticket| marking::who(rt, *ticket));
     let is_nodes = rt.agent.limits.max_hold == Some(limit);
+    detach_everywhere(rt, session, job, who, limit, is_nodes);
+}
+
+pub(super) fn detach_everywhere(
+    rt: &mut Runtime<impl Host>,
+    session: PeerId,
+    job: JobId,
+    who: Option<Who>,
+    limit: Duration,
+    is_nodes: bool,
+) {
     if let Some(who) = who {
         notify(rt, session, Notice::HoldExpired { job, who, limit, is_nodes });
     }
@@ -160,7 +197,7 @@ pub(crate) fn take_detach(rt: &mut Runtime<impl Host>, session: PeerId, job: Job
 /// Once the fence has let it through.
 pub(crate) fn detach(rt: &mut Runtime<impl Host>, session: PeerId, job: JobId) {
     cancel_alarm(rt, Alarm::Hold(session, job));
-    rt.agent.sessions.entry(session).and_modify(|it| _ = it.accounts.remove(&job));
+    rt.agent.sessions.entry(session).and_modify(|it| _ = (it.accounts.remove(&job), it.waits.remove(&job)));
     rt.agent.sweeps.retain(|swept, (route, ..)| (route.session, *swept) != (session, job));
     reservations::give_up_job(rt, session, job);
     for ticket in attempts_where(rt, |state| state.is_marked_by(session)) {

@@ -7,6 +7,7 @@
 //! Starting a marked attempt takes the same certainty, as its retry may be paused elsewhere by now.
 //!
 //! A session holds back a retry for as long as its word lasts. Once it has ended, the task's owner does.
+//! A job's limit on pauses cuts that wait short, and so the word too.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -103,9 +104,9 @@ impl Fence {
     }
 
     /// What the session's word is enough for. It is no use for an attempt that has been replaced, which the
-    /// session's end would wake too. And a session that has gone holds back no retry.
+    /// session's end would wake too. And a session that has gone holds back no retry, nor does one whose job is detached.
     fn can_be_vouched_for(&self) -> impl Fn(&Release) -> bool + use<> {
-        let has_gone = self.waiting.iter().any(|release| matches!(release, Release::Expired));
+        let has_gone = self.waiting.iter().any(|it| matches!(it, Release::Expired | Release::Detach(_)));
         let has_replaced = self.waiting.iter().any(|release| matches!(release, Release::Discard(_)));
         move |release| match release {
             Release::Move { .. } | Release::Armed(_) | Release::Cancel(_) => !has_gone,
@@ -226,9 +227,12 @@ pub(crate) fn open_fence(rt: &mut Runtime<impl Host>, session: PeerId) {
     let nothing_traced =
         || attempts_where(rt, |state| state.is_marked_by(session) && state.traced).is_empty();
     let is_sure = rt.host.has_lease() || nothing_traced();
+    let is_limited = !is_sure && crate::attach::limits::may_be_detached(rt, session);
     let (nonce, clock) = (rt.next_serial(), rt.host.clock());
     let Some(fence) = rt.agent.sessions.get_mut(&session).map(|it| &mut it.fence) else { return };
-    let (is_assured, can_be_vouched_for) = (clock < fence.sure_until, fence.can_be_vouched_for());
+    let word_does_for = fence.can_be_vouched_for();
+    let can_be_vouched_for = |release: &Release| !is_limited && word_does_for(release);
+    let is_assured = clock < fence.sure_until;
     let is_fenced = |release: &Release| !(is_sure || is_assured && can_be_vouched_for(release));
     let steps = fence.waiting.iter().filter_map(Release::step);
     let mut overdue: Vec<_> = steps.filter(|step| fence.permits.is_overdue(*step, clock)).collect();

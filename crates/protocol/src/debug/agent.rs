@@ -236,6 +236,8 @@ pub enum AgentMessage {
         session: PeerId,
         job: JobId,
     },
+    /// To a paused task's ancestors and its job's client.
+    HoldCount(HoldCount),
     /// To a client that has sent `Silent`: a `Lapse::Released`.
     Released(PeerId),
     /// Towards the owner of the task behind a ref.
@@ -388,4 +390,14 @@ pub enum ActorNews {
         is_private: bool,
         path: Vec<PeerId>,
     },
+}
+
+/// A node has begun or ceased to count a job's pauses against a limit.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct HoldCount {
+    pub session: PeerId,
+    pub job: JobId,
+    pub limit: Duration,
+    pub spent: Duration,
+    pub is_counting: bool,
 }

@@ -276,6 +276,7 @@ pub fn before_request(py: Python<'_>, message: &FromWorker) -> PyResult<()> {
                 | Question::MayRunOn(_)
                 | Question::WasCancelled(_)
                 | Question::Listeners(..)
+                | Question::IsConnected(_)
                 | Question::Tapes(_)
         ),
         _ => false,

@@ -121,7 +121,7 @@ fn saved_job() -> Option<JobId> {
     output::live_attempt().map(|(_, it)| it.job).filter(|it| it.client().is_none())
 }
 
-/// In a worker: the pickle of the client's handler at this place, if a record would find no client.
+/// In a worker: the pickle of the client's handler at this place, if a record would not reach the submitter.
 #[pyfunction]
 pub fn handler_for_unheard<'py>(place: &Bound<'py, PyAny>) -> PyResult<Option<Bound<'py, PyAny>>> {
     let py = place.py();
@@ -173,16 +173,16 @@ fn is_unheard(py: Python<'_>) -> PyResult<bool> {
     if UNHEARD.lock().is_some_and(|it| it.0 == job && it.1.elapsed() < UNHEARD_FOR) {
         return Ok(true);
     }
-    let (mut asker, mut next) = (Asker(py, Caller::here(py)?), None::<(_, _)>);
+    let mut asker = Asker(py, Caller::here(py)?);
+    let (mut clients, mut question) = (Vec::new(), Question::Listeners(job, None));
     loop {
-        let question = Question::Listeners(job, next.map(|it| it.1));
-        let clients = Vec::from_iter(next.map(|it| it.0));
         let survey = Survey { question, asks_nodes: false, clients, within: ANSWER_WITHIN };
-        match asker.survey(survey)?.pop().and_then(|it| it.answer) {
-            Some(Answer::Above(peer, task)) => next = Some((peer, task)),
+        (clients, question) = match asker.survey(survey)?.pop().and_then(|it| it.answer) {
+            Some(Answer::Above(peer, task)) => (vec![peer], Question::Listeners(job, Some(task))),
+            Some(Answer::Through(gateway, client)) => (vec![gateway], Question::IsConnected(client)),
             Some(Answer::Count(0)) => break,
             _ => return Ok(false),
-        }
+        };
     }
     *UNHEARD.lock() = Some((job, Instant::now()));
     Ok(true)

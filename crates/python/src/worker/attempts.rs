@@ -162,6 +162,9 @@ impl Attempt {
         if let Some((work, worker)) = self.side_work.get().zip(Worker::get()) {
             worker.leave_unless(|| Arc::strong_count(work) == 1);
         }
+        if self.job.client().is_none() {
+            Worker::get().into_iter().for_each(Worker::report_new_subprocesses);
+        }
         Worker::get().into_iter().for_each(Worker::leave_if_many_zombies);
         self.ended.store(true, SeqCst);
     }

@@ -70,20 +70,22 @@ pub fn end_subprocesses() {
     found.into_iter().for_each(|pid| _ = unsafe { libc::kill(pid, libc::SIGTERM) });
 }
 
-/// How many of this process's children have ended unreaped.
-fn count_zombies() -> usize {
+/// Whether one has ended unreaped. It fails if there is no child at all.
+fn has_zombie() -> rustix::io::Result<bool> {
     let only_look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-    if !matches!(waitid(WaitId::All, only_look), Ok(Some(_))) {
-        return 0;
-    }
+    waitid(WaitId::All, only_look).map(|it| it.is_some())
+}
+
+/// This process's children that have ended unreaped, and the rest.
+fn children() -> (Vec<u32>, Vec<u32>) {
     let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
     let lists: String =
         threads.filter_map(|it| fs::read_to_string(it.path().join("children")).ok()).collect();
-    let is_zombie = |pid: &&str| {
+    let is_zombie = |pid: &u32| {
         let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
         stat.rsplit_once(") ").is_some_and(|(_, rest)| rest.starts_with('Z'))
     };
-    lists.split_whitespace().filter(is_zombie).count()
+    lists.split_whitespace().filter_map(|pid| pid.parse::<u32>().ok()).partition(is_zombie)
 }
 
 impl Worker {
@@ -93,11 +95,23 @@ impl Worker {
         let mut looked_at = LOOKED_AT.lock();
         if looked_at.get_or_insert_with(Instant::now).elapsed() >= COUNT_ZOMBIES_EVERY {
             *looked_at = None;
-            if count_zombies() > MOST_ZOMBIES {
+            if has_zombie() == Ok(true) && children().0.len() > MOST_ZOMBIES {
                 self.schedule.lock().close();
                 self.post(&FromWorker::Leaving);
             }
         }
+    }
+
+    /// A saved job's retry must not run beside what its task has left.
+    pub(super) fn report_new_subprocesses(&self) {
+        static REPORTED: Mutex<Vec<u32>> = Mutex::new(Vec::new());
+        let mut reported = REPORTED.lock();
+        let running = has_zombie().map(|_| children().1).unwrap_or_default();
+        let known = running.iter().filter(|pid| reported.contains(pid)).count();
+        if known < running.len() {
+            self.post(&FromWorker::LeftSubprocess { is_only: known == 0 });
+        }
+        *reported = running;
     }
 
     /// A thread that a task leaves running could change the next task's state, so there is no next task.

@@ -210,6 +210,12 @@ impl Letter {
         Ok(())
     }
 
+    /// For a call that was withdrawn before it began.
+    fn skip(&self) {
+        let skipped = ActorRequest::Skipped { by: self.instance.ticket, call: self.ticket };
+        self.worker.send(&FromWorker::Actors(Box::new(skipped)));
+    }
+
     /// Raises if the instance itself is to end.
     fn fail(&mut self, error: Bound<'_, PyAny>) -> PyResult<()> {
         let (py, error) = (error.py(), PyErr::from_value(error));

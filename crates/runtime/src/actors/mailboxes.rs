@@ -3,14 +3,14 @@
 //! A call's attempt is never offered to a worker. The instance asks for its mail, and all that a method does is done
 //! by the instance's own attempt. An actor that can restart takes and answers calls only under its node's lease.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use hopstep_protocol::actors::{ActorMessage, ActorReply, Letter};
 use hopstep_protocol::peer::{CancelMode, Verdict};
 use hopstep_protocol::usage::Spent;
 use hopstep_protocol::worker::{Ending, Reply, RequestId, ToWorker};
-use hopstep_protocol::{Failure, ObjectId, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{Failure, JobId, ObjectId, PeerId, TaskId, Ticket, WorkerId};
 
 use super::{heirs, kills, lives, names, send};
 use crate::agent::DebugAttempt;
@@ -42,6 +42,10 @@ pub(super) struct Mailbox {
     /// The instance has these, so each may have run.
     delivered: BTreeSet<Ticket>,
     withdrawn: Vec<Ticket>,
+    /// The saved jobs that have made calls which have no verdict yet, by caller and call.
+    jobs: BTreeMap<(PeerId, TaskId), JobId>,
+    /// Such calls that have one, though the instance has yet to finish with them.
+    unfinished: BTreeMap<Ticket, JobId>,
     request: Option<(RequestId, bool)>,
     answers: Vec<(Ticket, Ending, Spent)>,
     /// When its calls are next to fail, while the node has no lease.
@@ -103,6 +107,8 @@ pub(super) fn ask_for_mail(
             waiting,
             delivered,
             withdrawn,
+            jobs: BTreeMap::new(),
+            unfinished: BTreeMap::new(),
             request,
             answers,
             fails_at: None,
@@ -125,7 +131,25 @@ pub(super) fn remove_caller(rt: &mut Runtime<impl Host>, caller: PeerId, actor: 
 }
 
 pub(super) fn lose_caller(rt: &mut Runtime<impl Host>, caller: PeerId) {
-    rt.actors.mailboxes.values_mut().for_each(|mailbox| _ = mailbox.callers.remove(&caller));
+    for mailbox in rt.actors.mailboxes.values_mut() {
+        mailbox.callers.remove(&caller);
+        mailbox.jobs.retain(|&(by, call), _| by != caller || rt.executor.ticket_of(by, call).is_some());
+    }
+}
+
+pub(super) fn note_job(rt: &mut Runtime<impl Host>, from: PeerId, actor: TaskId, call: TaskId, job: JobId) {
+    rt.actors.mailboxes.entry(actor).and_modify(|mailbox| _ = mailbox.jobs.insert((from, call), job));
+}
+
+pub(super) fn has_calls_of(rt: &Runtime<impl Host>, job: JobId) -> bool {
+    let mut jobs = rt.actors.mailboxes.values().flat_map(|it| it.jobs.values().chain(it.unfinished.values()));
+    jobs.any(|it| *it == job)
+}
+
+/// The instance has finished with the call.
+pub(super) fn note_over(rt: &mut Runtime<impl Host>, by: Ticket, call: Ticket) {
+    let Some(actor) = rt.executor.get(&by).map(|attempt| attempt.spec.call.task) else { return };
+    rt.actors.mailboxes.entry(actor).and_modify(|mailbox| _ = mailbox.unfinished.remove(&call));
 }
 
 pub fn accept_call(rt: &mut Runtime<impl Host>, caller: PeerId, actor: TaskId, ticket: Ticket) {
@@ -145,7 +169,11 @@ pub fn accept_call(rt: &mut Runtime<impl Host>, caller: PeerId, actor: TaskId, t
 /// The call has its verdict. If that is not the instance's own answer, the instance is told.
 pub(super) fn withdraw(rt: &mut Runtime<impl Host>, actor: TaskId, ticket: Ticket) {
     if let Some(mailbox) = rt.actors.mailboxes.get_mut(&actor) {
-        mailbox.withdrawn.extend(mailbox.delivered.take(&ticket));
+        let (attempt, delivered) = (&rt.executor[&ticket], mailbox.delivered.take(&ticket));
+        let job = mailbox.jobs.remove(&(attempt.owner, attempt.spec.call.task));
+        let running = delivered.filter(|call| !mailbox.answers.iter().any(|(it, ..)| it == call));
+        mailbox.unfinished.extend(running.zip(job));
+        mailbox.withdrawn.extend(delivered);
         rt.actors.changed.insert(actor);
     }
 }
@@ -160,6 +188,7 @@ pub(super) fn take_answer(
     let Some(actor) = rt.executor.get(&by).map(|attempt| attempt.spec.call.task) else { return };
     if let Some(mailbox) = rt.actors.mailboxes.get_mut(&actor).filter(|mailbox| mailbox.instance == by) {
         let refs = refs_in(&ending);
+        mailbox.unfinished.remove(&call);
         mailbox.answers.push((call, ending, spent));
         // The instance lets go of them now, and the answer may have to wait for a lease.
         refs.into_iter().for_each(|id| objects::retain(rt, id));

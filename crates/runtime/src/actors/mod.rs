@@ -16,14 +16,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopstep_protocol::actors::{ActorMessage, ActorReply, ActorRequest, Part};
 use hopstep_protocol::peer::{Message, Verdict};
 use hopstep_protocol::worker::{Launch, Reply, RequestId};
-use hopstep_protocol::{Call, ObjectId, Outcome, Payload, PeerId, TaskId, Ticket, WorkerId};
+use hopstep_protocol::{Call, JobId, ObjectId, Outcome, Payload, PeerId, TaskId, Ticket, WorkerId};
 
 pub use self::heirs::awaits_heir;
 pub use self::listing::list;
 pub use self::lives::{is_heritable, note_given_up, note_sent};
 pub use self::mailboxes::{accept_call, calls_in_mailbox, instance_of, is_answering, look_again};
 pub use self::names::choose_registrar;
-pub use self::routes::{Birth, Route, birth_of, caller_of, has_calls_of, lender, node_of, queues, route};
+pub use self::routes::{Birth, Route, birth_of, caller_of, lender, node_of, queues, route};
 use self::wills::Then;
 use crate::{Host, Runtime, agent, owner, requests, resources};
 
@@ -96,6 +96,11 @@ pub fn takes_placement(rt: &mut Runtime<impl Host>, task: TaskId) -> bool {
     }
 }
 
+/// Whether a call that a task of this saved job has made, from here or of an actor here, may yet run.
+pub fn has_calls_of(rt: &Runtime<impl Host>, job: JobId) -> bool {
+    routes::has_calls_of(rt, job) || mailboxes::has_calls_of(rt, job)
+}
+
 pub fn note_disowned(rt: &mut Runtime<impl Host>, call: &Call) {
     match call.options.actor() {
         Some(&Part::Method(actor)) => routes::note_ended(rt, actor, call.task),
@@ -157,6 +162,7 @@ pub fn on_message(rt: &mut Runtime<impl Host>, from: PeerId, message: ActorMessa
         ActorMessage::Stop { actor, restarts } => mailboxes::stop(rt, from, actor, restarts),
         ActorMessage::Stopped(actor) => lives::note_stopped(rt, from, actor),
         ActorMessage::Open { actor, epoch } => mailboxes::add_caller(rt, from, actor, epoch),
+        ActorMessage::CalledBy { actor, call, job } => mailboxes::note_job(rt, from, actor, call, job),
         ActorMessage::Close(actor) => mailboxes::remove_caller(rt, from, actor),
         ActorMessage::Over { actor, epoch } => routes::note_over(rt, actor, epoch),
         ActorMessage::Keep { call, blobs, loans } => lives::keep(rt, from, *call, blobs, loans),
@@ -198,6 +204,7 @@ pub fn on_worker(rt: &mut Runtime<impl Host>, worker: WorkerId, message: ActorRe
         }
         ActorRequest::Hold(actor) => routes::hold(rt, actor),
         ActorRequest::HoldQueue(actor) => routes::hold_queue(rt, actor),
+        ActorRequest::Skipped { by, call } => mailboxes::note_over(rt, by, call),
         ActorRequest::Exit { by, why } => mailboxes::exit(rt, by, why),
         ActorRequest::Kill { actor, restarts } => kills::kill(rt, actor, restarts),
         ActorRequest::AwaitKill { actor, request } => kills::await_kill(rt, worker, request, actor),

@@ -99,7 +99,7 @@ pub fn caller_of(rt: &Runtime<impl Host>, call: TaskId) -> Option<Ticket> {
 }
 
 /// Whether a task of this job has made a call here that has no answer yet.
-pub fn has_calls_of(rt: &Runtime<impl Host>, job: JobId) -> bool {
+pub(super) fn has_calls_of(rt: &Runtime<impl Host>, job: JobId) -> bool {
     rt.actors.routes.values().flat_map(|route| route.calls.values()).any(|(.., by)| *by == Some(job))
 }
 
@@ -252,9 +252,14 @@ fn send_calls(rt: &mut Runtime<impl Host>, actor: TaskId, node: PeerId, epoch: u
         let Some(route) = rt.actors.routes.get_mut(&actor) else { return };
         route.unsent.remove(&turn);
         route.sent_bytes += bytes;
+        // A client's own code is no job's.
+        let job = route.calls.get(&task).filter(|_| turn.0 != Ticket::CLIENT).and_then(|(.., job)| *job);
         if !is_open {
             route.opened = Some((node, epoch));
             send(rt, node, ActorMessage::Open { actor, epoch });
+        }
+        if let Some(job) = job.filter(|it| it.client().is_none()) {
+            send(rt, node, ActorMessage::CalledBy { actor, call: task, job });
         }
         owner::dispatch(rt, task, node);
     }

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::{accounts, cancel, stacks, unheard, usage};
 use crate::timers::Alarm;
-use crate::{Host, Runtime, requests, saved};
+use crate::{Host, Runtime, actors, requests, saved, workers};
 
 /// No credential has a longer name.
 const MAX_USER_BYTES: usize = 64;
@@ -146,8 +146,9 @@ fn answer_question(
 ) -> Option<Answer> {
     Some(match question {
         Question::Stacks(id) => stacks::order_stacks(rt, asker, id, reply_to)?,
-        Question::Actors => Answer::Actors(crate::actors::list(rt, asker)),
+        Question::Actors => Answer::Actors(actors::list(rt, asker)),
         Question::Listeners(job, task) => crate::output::count_listeners(rt, job, task.unwrap_or(job.0)),
+        Question::IsConnected(client) => Answer::Count(rt.host.is_gateway_of(client).into()),
         Question::Usage => Answer::Usage(Box::new(usage::report_usage(rt))),
         Question::Failures { bytes, filter } => {
             let share = bytes / rt.peers.live.len().max(1) as u64;
@@ -201,9 +202,8 @@ fn answer_question(
         Question::TasksLeft(job) => {
             let attempts = rt.executor.iter().filter(|(ticket, _)| **ticket != Ticket::CLIENT);
             let specs = attempts.map(|(_, it)| &it.spec).chain(rt.owner.values().map(|it| &it.spec));
-            let has_threads = || rt.workers.values().any(|worker| worker.last_jobs.contains(&job));
             match specs.filter(|spec| spec.job == job).count() {
-                0 if has_threads() || crate::actors::has_calls_of(rt, job) => Answer::Lingering,
+                0 if workers::has_leftovers_of(rt, job) || actors::has_calls_of(rt, job) => Answer::Lingering,
                 0 => accounts::account_for(rt, job),
                 count => Answer::Count(count as u64),
             }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hopstep_protocol::limits::MAX_OFFERS;
 use hopstep_protocol::worker::{CLEAN_UP_TIME, Profile, ToWorker};
-use hopstep_protocol::{BlobId, Mint, Needs, Ticket, WorkerId};
+use hopstep_protocol::{BlobId, JobId, Mint, Needs, Ticket, WorkerId};
 
 use super::{Life, Worker, parking};
 use crate::agent::DebugAttempt;
@@ -96,10 +96,30 @@ pub fn drain(rt: &mut Runtime<impl Host>, id: WorkerId) {
 /// The worker says so before its task's end.
 pub fn note_leaving(rt: &mut Runtime<impl Host>, id: WorkerId) {
     drain(rt, id);
+    let jobs = lose_sight_of_jobs(rt, id);
+    rt.workers.table.entry(id).and_modify(|worker| worker.last_jobs.extend(jobs));
+}
+
+/// The same.
+pub fn note_subprocess(rt: &mut Runtime<impl Host>, id: WorkerId, is_only: bool) {
+    let jobs = lose_sight_of_jobs(rt, id);
+    if let Some(worker) = rt.workers.table.get_mut(&id) {
+        worker.spawning_jobs.retain(|_| !is_only);
+        worker.spawning_jobs.extend(jobs);
+    }
+}
+
+fn lose_sight_of_jobs(rt: &mut Runtime<impl Host>, id: WorkerId) -> Vec<JobId> {
     let attempts = executor::attempts_on(rt, id);
     attempts.iter().for_each(|ticket| executor::note_out_of_sight(rt, *ticket));
-    let jobs = Vec::from_iter(attempts.iter().map(|it| rt.executor[it].spec.job));
-    rt.workers.table.entry(id).and_modify(|worker| worker.last_jobs.extend(jobs));
+    attempts.iter().map(|it| rt.executor[it].spec.job).collect()
+}
+
+/// Whether a thread or a subprocess that the job's tasks have left may still run.
+pub fn has_leftovers_of(rt: &Runtime<impl Host>, job: JobId) -> bool {
+    rt.workers.table.iter().any(|(id, it)| {
+        it.last_jobs.contains(&job) || it.spawning_jobs.contains(&job) && rt.host.has_subprocesses(*id)
+    })
 }
 
 /// As `drain`, for a worker that would have served on with no debugger. Its subprocesses would end with it, so if it

@@ -14,8 +14,8 @@ use hopstep_protocol::{BlobId, ObjectId, PeerId, WorkerId};
 use rustc_hash::FxHashMap;
 
 pub use self::life::{
-    check_stuck, drain, drain_lane, fork_worker, kill, note_empty, note_exit, note_leaving, reap_workers,
-    remove_worker, set_aside, ship_functions, workers_where,
+    check_stuck, drain, drain_lane, fork_worker, has_leftovers_of, kill, note_empty, note_exit, note_leaving,
+    note_subprocess, reap_workers, remove_worker, set_aside, ship_functions, workers_where,
 };
 pub use self::parking::{contents_of, look_at_parked, look_soon, park};
 pub use self::turns::{Leaving, Turn, Waking};

@@ -88,7 +88,9 @@ pub struct Worker {
     pub is_set_aside: bool,
     pub circle: Circle,
     /// Those that it ran as it said that it is leaving. Their threads may run until it exits.
-    pub last_jobs: Vec<JobId>,
+    pub(super) last_jobs: Vec<JobId>,
+    /// Those that may have started one of its subprocesses.
+    pub(super) spawning_jobs: Vec<JobId>,
     /// While a ref that has outlived its task here may have no value.
     pub(super) parked: Option<Box<Parked>>,
 }
@@ -131,6 +133,7 @@ impl Worker {
             is_set_aside: false,
             circle: Circle::Any,
             last_jobs: Vec::new(),
+            spawning_jobs: Vec::new(),
             parked: None,
         }
     }
