@@ -22,3 +22,6 @@ and puts it in place of each descriptor and mapping of the database, its log and
 The fork's limit on a file's size rose from 64 to 256 MiB, and that also bounds what it prints.
 
 **Tests.** `tests/debugger/test_queries.py`, in both journal modes, with the task's connection and a new one. A writer with no busy timeout moves money between the file's two ends every 2 ms. It must never fail, and every sum must be 0.
+
+**A model-made trial** killed a writer six times in each of three journal modes, three of them in the middle of a transaction that had spilled to disk. No query saw a mixed version, and none after a crash changed a file.
+In WAL mode each gave the last commit. With a rollback journal each failed until another connection had rolled back, and wrongly said that the file was being written.

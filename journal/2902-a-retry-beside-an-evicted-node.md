@@ -23,3 +23,5 @@ The first design missed the last two. A break costs up to three messages for eac
 **Still refused for five minutes:** those jobs, and one that was cancelled, timed out, had a second attempt of its top-level task, or whose owner or top-level node has gone.
 
 **Test.** `test_a_retry_names_a_silent_node_on_which_the_old_job_may_run` freezes a node on which four jobs had a finished task, a thread, an actor's call and a running child. Only the first is retried.
+
+A model-made trial froze the node of eight raising jobs' grandchildren. Their parents, on two nodes, waited, returned the ref, dropped it or raised. Each retry was refused, and again 4 s later.

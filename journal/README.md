@@ -103,6 +103,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2660 [Confining a copy](2660-confining-a-copy.md)
 - 2661 [A whole version of a database](2661-a-whole-version-of-a-database.md)
 - 2760 [A limit on pausing production](2760-a-limit-on-pausing-production.md)
+- 2904 [A wait for the session is a pause](2904-a-wait-for-the-session-is-a-pause.md)
 - 2761 [What a stop has locked](2761-what-a-stop-has-locked.md)
 - 2762 [`back` from a value that a `get` returned](2762-back-from-a-read.md)
 - 1170 [Actors and resources](1170-actors.md)
@@ -781,6 +782,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2421 [Set-ups behind the fence](2421-set-ups-behind-the-fence.md)
 - 2422 [A task's removal waits for its client](2422-a-tasks-removal-waits-for-its-client.md)
 - 2560 [A saved job handles its own records when no client would](2560-a-saved-jobs-records.md)
+- 2905 [Only the submitter listens](2905-only-the-submitter-listens.md)
 - 2922 [A queue's copy has its listener](2922-a-queues-listener.md)
 - 2561 [Native writes to the node's copy raise](2561-native-writes-to-the-nodes-copy.md)
 - 2562 [An import appends once, and a set-up within a task is fenced](2562-an-import-appends-once.md)
@@ -987,6 +989,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2741 [A retry is a new job, whose id follows from the old one's](2741-retrying-a-saved-job.md)
 - 2902 [A retry beside an evicted node](2902-a-retry-beside-an-evicted-node.md)
 - 2941 [What outlives a job](2941-what-outlives-a-job.md)
+- 2906 [A retry beside a subprocess or a cancelled call](2906-a-retry-beside-a-subprocess-or-a-cancelled-call.md)
 - 1051 [A saved job started again when the node that accepted it died](1051-a-job-outlives-its-owner.md)
 
 ### Restarts, backups and recovery
