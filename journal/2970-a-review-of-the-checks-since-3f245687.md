@@ -1,6 +1,6 @@
 # A review of the checks since 3f245687
 
-This is model-made, by a model that wrote none of the changes from 3f245687 to a9005c8f. It only read them, and built and ran nothing.
+This is model-made, by a model that wrote none of the changes from 3f245687 to 561d4459. It only read them, and built and ran nothing. The verdicts are of a9005c8f, but for the last section.
 
 ## Bugs
 
@@ -67,3 +67,16 @@ No row or expected failure was dropped for a bug that is still open. These lack 
 | An unread child is lost below a saved job's attempt that raised and is the top-level task's or is retried | An expected failure. Its row's test is of a plain job |
 | The same, if the children's arguments do not fit in a message | Both |
 | [Saving stood still for 8.6 s](2841-a-leader-with-pinned-tasks.md), and the mend is not yet shown to work | Both |
+
+## Later changes, up to 561d4459
+
+| change | verdict |
+|---|---|
+| A failed `init` is excused only while every node is down; a test of a line that moves | Both are as strict as their causes allow, with the old bound of 10 in 100 |
+| The stall of 8.6 s | It is a known issue now |
+| The limits of `benchmarks/instructions.py` | Stricter |
+| The expected failures of a retry beside a subprocess or a cancelled call, and of a gone submitter's file | They pass with their old values |
+| That of a retry's wait for a frozen debugger | **Looser.** It passes with a `hold` of 4 s in place of 6, and the same limit of 9 s. It has two more cases |
+| Their rows | They have gone, and what [2905](2905-only-the-submitter-listens.md) and [2906](2906-a-retry-beside-a-subprocess-or-a-cancelled-call.md) leave open has no row |
+
+The three bugs above were still open. Of the product's code in a5034c94, only a part was read.
