@@ -488,3 +488,32 @@ def test_jobs_with_no_client_hide_what_their_own_launches_would(shared_cluster, 
     for card in "41", "55":
         eventually(script.with_suffix(f".py{card}").exists, what="the job's end")
     expect(script.with_suffix(".py.log").read_text(), "key ****\n" * 2)
+
+
+SUBMITS_BESIDE_A_LISTENER = """
+import logging.handlers, pathlib, queue
+import hopstep
+
+PATH = pathlib.Path(__file__).with_name("kept.log")
+PATH.write_text("")
+
+class Bare:
+    def handle(self, record): pass
+
+@hopstep.remote
+def seven():
+    return 7
+
+last = {}
+(listener := logging.handlers.QueueListener(queue.SimpleQueue(), last)).start()
+logging.root.addHandler(logging.handlers.QueueHandler(listener.queue))
+PATH.write_text("earlier")
+getattr(last, "close", int)()
+print(hopstep.submit(seven).result(), PATH.read_text())
+"""
+
+
+@pytest.mark.parametrize("last", ["logging.FileHandler(PATH, 'w')", "Bare()"])
+def test_a_submit_leaves_a_listeners_handlers_as_they_were(shared_cluster, write_script, last):
+    script = write_script(SUBMITS_BESIDE_A_LISTENER.format(last))
+    assert run_script(script, cluster=shared_cluster).stdout.split() == ["7", "earlier"]

@@ -44,7 +44,10 @@ def of_handler(handler: logging.Handler) -> bytes:
     """Its class and its own attributes. One that holds records has none: it would repeat them."""
     own = {k: it for k, it in vars(handler).copy().items() if k not in _OF_ANY}
     if listener := _listener_of(own.get("queue")):
-        own |= {"queue": _without_thread(listener), "listener": None}
+        try:
+            own |= {"queue": _without_thread(listener), "listener": None}
+        except (AttributeError, OSError):  # A listener may have any object with `handle`.
+            return b""
     socket = getattr(sys.modules.get("socket"), "socket", None)
     more = {io.TextIOWrapper: _same_stream, socket: lambda _: (type(None), ())}
     data = _spare((type(handler), own), more | {logging.LogRecord: None})
@@ -67,7 +70,8 @@ def _without_thread(listener: Any) -> object:
 def _appender(handler: logging.Handler) -> logging.Handler:
     """A copy that neither empties nor rotates its file."""
     with handler.lock or contextlib.nullcontext():
-        if isinstance(handler, logging.FileHandler) and not handler.stream:
+        is_closed = vars(handler).get("_closed")
+        if isinstance(handler, logging.FileHandler) and not (handler.stream or is_closed):
             handler.stream = handler._open()
         it = copy.copy(handler)
     if isinstance(it, logging.FileHandler) and type(it).__module__ == "logging.handlers":
