@@ -229,7 +229,7 @@ with Session(node="n0") as s:
 """
 
 
-@pytest.mark.parametrize(("hold", "is_saved"), [(4, False), (None, False), (None, True)])
+@pytest.mark.parametrize(("hold", "is_saved"), [(6, False), (None, False), (None, True)])
 def test_a_limit_bounds_a_retrys_wait_for_a_frozen_debugger(
     make_cluster, write_script, hold, is_saved
 ):
@@ -244,7 +244,7 @@ def test_a_limit_bounds_a_retrys_wait_for_a_frozen_debugger(
     cluster = make_cluster(3, node="n0")
     if not hold:
         hopstep.shutdown()
-        up_with_cap(cluster, 4)
+        up_with_cap(cluster, 6)
     command, pipe = [sys.executable, write_script(FROZEN_DEBUGGER.format(hold))], subprocess.PIPE
     with subprocess.Popen(command, env=environment(cluster), stdin=pipe, stdout=pipe) as debugger:
         try:
