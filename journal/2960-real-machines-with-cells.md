@@ -20,7 +20,7 @@ The day collapsed, and its deploy's backlog spoiled the zone's phase, which was 
 
 **12 machines of eight cores.** Placement was tuned on nodes of one slot. Do large nodes keep up, and how far does a core's rate fall?
 
-**5 voters, and 32 machines of eight cores with 64 nodes each.** Do the voters admit 2,000 nodes that start at once, and evict none?
+**5 voters, and 32 machines of eight cores with 63 nodes each.** Do the voters admit 2,000 nodes that start at once, and evict none?
 
 ## Where the time goes
 
@@ -67,6 +67,22 @@ In the day the batch's sleeps always fill the queue, so that last row is mostly 
 - **Messages rose from 1.5 to 8.5 packets a task,** and links from 80 to 400 a node. I set out to mend that, but it followed from the wide cells. It is now 2.1 packets in the day, and 4.4 in the deploy.
 - **A lost zone** was nearly mended by cells: 977 ms in the worst second, where [an earlier build](1221-far-neighbours-in-a-full-cluster.md) had a p99 of 11 s.
 - **32 machines** received each table once, but six side by side, so every job waited about 28 s. Their checker passed, with 82 pauses and 8,748 values. After the power cut all 2,342 confirmed jobs were there, and the 2,323 confirmed results were the same.
+
+## Large nodes, and 2,000 joiners
+
+Both had the build of *after*, and ran once.
+
+| 12 nodes of eight cores, and 12 clients | tasks/s | job p50; p99, ms | `into` p99; `follow` p99 |
+|---|---|---|---|
+| typical tasks, closed loop of about 85 jobs | 38,200 | 36; 83 | |
+| short tasks, closed loop of 384 jobs | 170,200, or 3,627 for each core that was used | 38; 80 | |
+| typical tasks and 60 sessions | 16,000 | 22; 64 | 40; 77 |
+| that, with the batch, checkouts and 12 tables | 16,000 | 36; 4,181, and under 100 from 12 s after the first job | 63; 98 |
+
+Large nodes behave, but neither closed loop was saturation. Two shards of the first began while nodes still joined, and so took too small a depth. The second used only 47 of 96 cores, and I did not trace why.
+
+**2,016 nodes joined in 13 s,** with half in after 7 s and nine tenths after 12. None was evicted in two minutes, where [an earlier build](1222-two-thousand-joiners.md) took 176 s and evicted 226.
+The voters had two cores here and one then, and there was no load. The leader was 80% busy for 10 s. Afterwards voters were mostly 20 to 45% busy, and up to 77% in single spans of 5 s.
 
 ## The checker's verdict on 476
 
