@@ -327,6 +327,7 @@ Each entry is listed once. The numbers have gaps, and are not in order of time. 
 - 2531 [A count of seeds, beside 0.6.0](2531-a-count-of-seeds.md)
 - 2703 [A count of seeds, with cells](2703-a-count-of-seeds-with-cells.md)
 - 2921 [Nineteen seeds, traced](2921-nineteen-seeds.md)
+- 2963 [A count of seeds, after the nineteen](2963-a-count-of-seeds.md)
 - 2474 [No stop beside a copy that cannot stand still](2474-no-stop-beside-a-restless-copy.md)
 - 2475 [Adoption forges nothing](2475-adoption-forges-nothing.md)
 - 2581 [Three seeds, and a copy's subprocess](2581-three-seeds-and-a-subprocess.md)

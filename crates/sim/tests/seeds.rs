@@ -80,10 +80,12 @@ fn kestrel_gets_its_answers_through_a_loss_on_a_hundred_nodes() {
 #[test]
 fn known_seeds_still_break_a_rule() {
     for (seed, rule) in [
-        (4041001312, "other timeouts fire"),
-        (10042032428, "decides no race"),
+        (2043014988, "other timeouts fire"),
+        (2043007648, "a wait's timeout stays stopped"),
+        (3043022566, "an ancestor's timeout stays stopped"),
+        (3043044127, "copy stands still"),
+        (4043031000, "fails only for a reason"),
         (5042029113, "no wait time out"),
-        (10042007069, "no deadline pass"),
         (3042054368, "ends within 5 s"),
     ] {
         let breaks_it = hopstep_sim::run(seed, false).is_err_and(|it| it.rule.contains(rule));

@@ -1,0 +1,14 @@
+# A count of seeds, after the nineteen
+
+**8 of 150,000 fresh seeds break a rule,** in 50,000 from each of 2,043, 3,043 and 4,043 million. The count before [five bugs were mended](2921-nineteen-seeds.md) was 19 of 440,000, so no gain is shown. None of these is traced.
+
+| rule | seeds |
+|---|---|
+| Other timeouts fire as usual | 2043014988 and one more of that range, 3043029425, 4043029008 |
+| A wait's timeout stays stopped for the whole pause | 2043007648 |
+| An ancestor's timeout stays stopped | 3043022566 |
+| A paused task's copy stands still | 3043044127, in an attached job |
+| A step fails only for a reason | 4043031000 |
+
+`known_seeds_still_break_a_rule` has one of each, and two older ones. The seeds for "decides no race" and "no deadline pass" have drifted, and nothing mended their causes.
+The first has a scene. The second, a paused task's late `cancel`, now has no expected failure.
