@@ -80,3 +80,13 @@ The main futures of a node and a client have frames of 15 to 48 KB in both build
 | p50 at 70% | +2.8% (-2.8 to +8.7) | **+10.0% (+4.5 to +15.8)** | +3.2% (-3.4 to +10.3) |
 
 **The 3% is not shown.** The control differs from its own twin by as much as the debugger does, and the median latency after a session misses. The build before the gate was not timed in turn, so this is not the gate's gain.
+
+The same ran at 9c5e75af, with a new profile in both builds, and after a client had come to forget its sessions.
+
+| measure | cost (95% interval) | after a session | control |
+|---|---|---|---|
+| tasks/s at saturation | +2.9% (+1.1 to +4.8) | +1.8% (+0.1 to +3.5) | +2.1% (0.0 to +4.2) |
+| p99 at 70% | +4.7% (-8.0 to +19.1) | +15.2% (+2.8 to +29.0) | +7.1% (-6.7 to +22.9) |
+| p50 at 70% | +5.5% (-0.6 to +11.9) | +9.9% (+3.8 to +16.4) | +7.7% (+0.9 to +14.9) |
+
+**It is still not shown.** The control has now been 2 to 3% behind its twin twice, so the method has a bias of about the size that it is meant to measure. That has to be found first.
