@@ -82,6 +82,8 @@ struct Debugger {
     focus: Option<Focus>,
     /// Whether a step that was begun here has yet to land or fail.
     stepping: bool,
+    /// That step is a `pause`, whose task may be paused already. The end of any other can be told after the next has begun.
+    pausing: bool,
     /// The last step ran off the end of the script, so the wait goes on until it exits.
     ran_out: bool,
     /// Whether a catch may still bring a stop. The session's list empties before that stop comes.
@@ -128,6 +130,7 @@ pub fn run(args: DebugArgs, cluster: Option<&Path>, python: &Path) -> Result<u8>
         script: ScriptState::None,
         focus: None,
         stepping: false,
+        pausing: false,
         ran_out: false,
         catching: false,
         others: stops::Others::default(),

@@ -62,13 +62,14 @@ impl Debugger {
     pub(super) fn pause(&mut self, task: &str) -> Result<()> {
         let task = task.parse()?;
         self.begin_step()?;
+        self.pausing = true;
         self.debuggee.pause(task);
         self.wait()
     }
 
     pub(super) fn begin_step(&mut self) -> Result<()> {
         ensure!(!self.stepping, "another step is under way: `wait` for it or `cancel` it");
-        self.stepping = true;
+        (self.stepping, self.pausing) = (true, false);
         Ok(())
     }
 
@@ -203,9 +204,7 @@ impl Debugger {
                 self.screen.error(why);
                 (self.leaving, self.stepping) = (true, false);
             }
-            Happening::StepEnded { from: None, outcome: Ok(stop) }
-                if self.stepping && stop.past.is_none() =>
-            {
+            Happening::StepEnded { from: None, outcome: Ok(stop) } if self.stepping && self.pausing => {
                 self.stepping = false;
                 self.go_to(stop);
             }
