@@ -1,5 +1,7 @@
 # How debug context travels
 
+Subject: The marker, steps and `follow`
+
 ## The problem
 
 A step has to cross machines in two directions: down a call (`into`) and up a result (`follow`). Production runs

@@ -1,5 +1,7 @@
 # Who owns a ref, and how it survives
 
+Subject: Refs and large values
+
 ## The problem
 
 "A plain ref stays readable while its client lives and holds it", with no central directory. The hard case is a task

@@ -1,5 +1,7 @@
 # Stopping the right timers
 
+Subject: Holds, timeouts and races
+
 ## The problem
 
 A paused task must not make any timer fire that waits on it, on any machine, and every other timer must fire as usual.

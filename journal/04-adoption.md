@@ -1,5 +1,7 @@
 # Never running a paused task twice
 
+Subject: Adoption and second copies
+
 ## The problem
 
 A paused child is alive and well, and its parent's machine dies. The parent is retried, and launches the child again.

@@ -1,5 +1,7 @@
 # Where a small task's time goes
 
+Subject: Scheduling, retries and cancelling
+
 ## The baseline
 
 The first whole version is **2f2ddee**. All figures here are from one host, a 32-core AMD EPYC virtual machine, with

@@ -1,5 +1,7 @@
 # Tasks that outlive their parents
 
+Subject: The marker, steps and `follow`
+
 ## The problem
 
 An attach went down the tree of running tasks. A parent that launches a child and ends breaks that tree, so the child, a

@@ -1,5 +1,7 @@
 # A step goes first
 
+Subject: The marker, steps and `follow`
+
 ## The problem
 
 A marked `wait` keeps the order that it would have had with no debugger, so it does not return while a quicker task is paused.

@@ -1,5 +1,7 @@
 # A `wait` before an attach is not a read
 
+Subject: The marker, steps and `follow`
+
 ## The problem
 
 `wait` on a borrowed ref fetches the value, since a `get` nearly always follows. Before an attach that copy names no arbiter, and

@@ -1,5 +1,7 @@
 # Pushing or stealing, and how many packets a task costs
 
+Subject: Scheduling, retries and cancelling
+
 **Problem.** Task lengths are heavy-tailed, so a task that is pushed to a node can land behind a long one. Stealing avoids
 that, and [05](05-scheduling-and-wake-ups.md) had dismissed it on an estimate. Separately, on 50 one-core machines a short task
 cost about 900 µs, mostly in packets: siblings went to as many nodes, so none shared a packet.

@@ -1,5 +1,7 @@
 # Channels: once and in order, over routes that change
 
+Subject: Links and clients
+
 ## The problem
 
 The runtime counts loans and owns tasks. A message that is lost or repeated breaks those counts, and repairing

@@ -1,5 +1,7 @@
 # Where a task's code lies
 
+Subject: Speed and its measurement
+
 **Problem.** On empty tasks the build with the debugger was 2.4% slower than the one without, with only 1.3% more instructions
 ([86](86-timing-three-percent.md)). And an idle node held 27 MiB, half of it pages of the extension's file.
 

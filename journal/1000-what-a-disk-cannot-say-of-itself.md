@@ -1,5 +1,7 @@
 # A disk cannot say that it was rolled back, but its machine can
 
+Subject: Restarts, backups and recovery
+
 **Problem.** [901](901-the-limits-of-the-restart-rule-lose-results.md) left six ways for a key to get a second value. Four are mended here, and [1001](1001-nodes-that-are-given-up-cannot-be-told.md) has the other two.
 In three of the four, a node believed something about its own past that only its disk told it. The design, the finds and this entry are model-made.
 

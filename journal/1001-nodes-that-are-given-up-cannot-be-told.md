@@ -1,5 +1,7 @@
 # Nodes that are given up cannot be told
 
+Subject: Restarts, backups and recovery
+
 Two of the losses in [901](901-the-limits-of-the-restart-rule-lose-results.md) have no fix. In each there are two runs that the nodes which are up cannot tell apart, and a promise says that they must save in the first. These arguments are model-made.
 
 ## Old nodes after a restore

@@ -1,5 +1,7 @@
 # Millions of refs, and a node's own memory
 
+Subject: Memory
+
 **Problem.** On 0.5.0 a parent with three million children stalled its node for 3 s and started three to five times. Saved jobs that waited made a node's heap twice its `--memory`.
 Those figures are from an earlier model-made study, and were not measured again. This entry is model-made too.
 

@@ -1,5 +1,7 @@
 # Memory on a task's path
 
+Subject: Speed and its measurement
+
 **Problem.** With short Kestrel tasks, 67 to 70% of CPU is in task code, and the aim is 75%. [87](87-where-the-time-goes.md) put a fifth of the rest in
 `malloc` and copies. Allocators had failed three times, but always before [workers kept their core](77-a-worker-keeps-to-one-core.md).
 **No allocator was kept.**

@@ -1,5 +1,7 @@
 # A repeated set-up is checked where it takes effect
 
+Subject: Module state
+
 ## The problem
 
 [An outside check](911-module-state-checked-again.md) left programs that lost rows, doubled them, or used a newer variable than the client's cache had. The checks that missed them read the program's code. Each now has a check at the call that does the harm, where the real path, statement or value is at hand. They only raise. All programs here are model-written.

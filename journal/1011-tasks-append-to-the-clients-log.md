@@ -1,5 +1,7 @@
 # Tasks append to the client's log files
 
+Subject: Module state
+
 **The problem.** A worker got a printing handler in place of the client's. So `logging.basicConfig(filename=...)` and `if not logger.handlers` took the logger for configured, and the file lacked the tasks' records. A model's [outside check](911-module-state-checked-again.md) found it.
 
 | option | verdict |

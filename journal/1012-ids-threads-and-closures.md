@@ -1,5 +1,7 @@
 # Addresses, late imports, closures and finalisers
 
+Subject: Module state
+
 Five known issues of module state were left after [the rule](830-one-rule-for-module-state.md). The programs are model-written.
 
 | issue | outcome |

@@ -1,5 +1,7 @@
 # What a launch costs
 
+Subject: Speed and its measurement
+
 ## The problem
 
 One client launched about 167,000 empty tasks a second, where 0.3.0 did 880,000. [The rule](830-one-rule-for-module-state.md) had taken hopstep's own Python out of a launch, and gained little. Nobody had profiled it.

@@ -1,5 +1,7 @@
 # A crowd at a slow voter
 
+Subject: Membership and draining
+
 ## The problem
 
 Before asking for 800 machines I put 800 nodes on 62, with a one-core machine for each voter and real tunnels between them. Two clusters started at

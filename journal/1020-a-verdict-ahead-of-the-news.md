@@ -1,5 +1,7 @@
 # A child's verdict came ahead of the news
 
+Subject: Adoption and second copies
+
 **Problem.** `test_a_paused_task_that_passed_on_a_pending_ref_runs_once` [failed about one time in ten](896-what-the-tests-wait-for.md) under load. The child's node heard of the parent's death first, and sent `LostRef`.
 Its owner knew of no lost ref, so it failed a child with no retries for good. The ref then counted as read, and the paused task could not be adopted.
 By reading, a child with retries could lose the same race twice.

@@ -1,5 +1,7 @@
 # Plain readings, and other threads in real time
 
+Subject: Holds, timeouts and races
+
 **This design lost,** and [855](855-a-clock-below-python.md) stands. [The last section](#why-it-was-taken-out) says why, and [the patch](1021-plain-readings.patch) has it.
 
 **Problem.** [855](855-a-clock-below-python.md) gave `time.monotonic` a subclass of `float`, and told heartbeats from timeouts by their bytecode. Each had made bugs that 0.5.0 did not have.
@@ -64,6 +66,6 @@ where it errs it gives [what another machine could](1022-what-no-design-takes-ou
 The claim above, that only a thread which ran on sees the order break, was wrong. Every process that the pause has not touched is such a thread.
 A program that stamps its events with `time.monotonic()` in several tasks, and sorts them, got a wrong order after any pause. That was right on 0.5.0 and with 855, whose readings keep their real value.
 
-An outside check ([1090](README.md#checks-from-outside-and-users-trials)) has such a record. It counted 124 broken promises in 120 s with this design, and none on the same seed once its stamps came from `clock_gettime`.
+An outside check ([1090](INDEX.md#checks-from-outside-and-users-trials)) has such a record. It counted 124 broken promises in 120 s with this design, and none on the same seed once its stamps came from `clock_gettime`.
 Stamps in logs are commoner than copied deadlines, so the rows that this design mended are open again. Its rules for other threads and for alarms do not need plain readings, and could be taken alone.
 With 855, a marked twin job's `time.monotonic()` counts its wait beside the paused one, which this design left out. An assertion on that became an expected failure, so that twin is held only to a timeout of 8 s in a pause of 9.

@@ -1,5 +1,7 @@
 # What no design takes out of a pause
 
+Subject: Holds, timeouts and races
+
 This was written for the clock of [1021](1021-plain-readings.md), which was then taken out. Its arguments hold, but the cases that it calls mended by 1021 are open.
 
 Promise 3 names the timeouts that a pause stops, and says that every other fires as usual. Promise 4 lets a pause decide some other race, if an undebugged run on a slower or faster machine could give that result.

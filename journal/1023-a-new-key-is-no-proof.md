@@ -1,5 +1,7 @@
 # A new key is no proof of another job
 
+Subject: Adoption and second copies
+
 **Problem.** [872](872-no-closest-launch.md) let a retry's saved job run if its key and its arguments were both new. So a job with a UUID for a key and a time among its arguments started beside the paused one that it repeats.
 0.5.0 held it, and promise 3 says that it must not start.
 

@@ -1,5 +1,7 @@
 # Links that feed on load
 
+Subject: Links and clients
+
 A link costs a handshake of a few milliseconds, keep-alives, and the packets that its traffic no longer shares with others. Three rules opened
 links *because* a node was busy. None showed on one host, where packets are cheap, or in the simulation, which has no links.
 

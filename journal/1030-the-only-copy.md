@@ -1,5 +1,7 @@
 # Showing a stop only when it is the only copy
 
+Subject: Adoption and second copies
+
 [The full count](886-a-full-count.md) had 11 second copies in 1,320,000 seeds, and one was traced. A model traced all of them at d67ae994. They have five causes, and fresh seeds found a sixth.
 The oracle and the generator are unchanged.
 

@@ -1,5 +1,7 @@
 # The seeds that were not second copies
 
+Subject: The simulation and fuzzing
+
 Of the 36 in [the full count](886-a-full-count.md), [1030](1030-the-only-copy.md) has 15. A model traced the other 21 at d67ae994. Ten are mended, each cause with a test that fails without its fix. Eleven are left, and the oracle still counts them, though some no longer fail under their numbers.
 
 ## Mended

@@ -1,5 +1,7 @@
 # A count after moves, deadlines and surviving jobs
 
+Subject: The simulation and fuzzing
+
 At cb4e8b18, **14 of 540,000 fresh seeds broke a rule**: two second copies, one wrong result that a caller used, three false timeouts, and eight lesser ones. A model traced each from its replay and the source.
 Nothing is mended here, and no proposed fix was tried. The seeds name runs only at that commit.
 

@@ -1,5 +1,7 @@
 # Eight hundred machines
 
+Subject: Scale
+
 The timetable ran on 16 machines, then on 62, then as 800 nodes on those 62, three times, until that passed. The last step was the
 cheap one that mattered: it found [a join that never ended](102-a-crowd-at-a-slow-voter.md) and [a storm of dials](103-links-that-feed-on-load.md), either of which would have wasted
 the 800. It could not show what needs 800 cores' worth of load.

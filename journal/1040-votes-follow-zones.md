@@ -1,5 +1,7 @@
 # Votes follow zones
 
+Subject: Membership and draining
+
 ## The problem
 
 The voters were the five longest-lived nodes. Zones boot one after the other, so the first had every vote, and its loss ended all saving, joining and evicting.

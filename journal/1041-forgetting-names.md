@@ -1,5 +1,7 @@
 # Forgetting names
 
+Subject: Membership and draining
+
 ## The problem
 
 The roster kept every name for ever, in one row that each change copied and wrote whole. Every joiner and every client was sent all of it. An autoscaled cluster got slower with each machine that it had ever had.

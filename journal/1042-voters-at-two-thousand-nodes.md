@@ -1,5 +1,7 @@
 # The voters at 2,000 nodes, and a slow leader
 
+Subject: Scale
+
 On 800 real machines the voters were 33% busy, and 64% in outages. Heartbeats stop getting rarer at 800 nodes, as the lease bounds their round. So a voter hears 480 a second there, 1,200 at 2,000 nodes, and 3,000 at 5,000.
 
 ## Three changes

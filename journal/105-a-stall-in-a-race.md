@@ -1,5 +1,7 @@
 # A stall in a race
 
+Subject: Holds, timeouts and races
+
 ## The problem
 
 On [800 machines](104-eight-hundred-machines.md), a quick task was detached, its machine stalled for 2.6 s, and the slow task won. With no pause it would have

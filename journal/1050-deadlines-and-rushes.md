@@ -1,5 +1,7 @@
 # Deadlines, and serving the newest first
 
+Subject: Scheduling, retries and cancelling
+
 **Problem.** An open loop on three nodes of one slot, where a job is a parent and eight children of 1 ms, and is good if it ends within 1 s of when it was due.
 At five times saturation, 0.5.0 ended 97% of saturation's jobs and none was good: the queue only grew. A client that cancelled each job at 1 s got 55% at twice saturation.
 

@@ -1,5 +1,7 @@
 # A saved job started again when the node that accepted it died
 
+Subject: Saved jobs and their store
+
 **Problem.** A saved job with 1,000 children of 50 ms ran on other nodes than its owner. An executor gives up all that a lost owner had sent it, so killing the owner near the end ran the whole job again.
 
 | option | verdict |

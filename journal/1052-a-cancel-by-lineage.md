@@ -1,5 +1,7 @@
 # A cancel finds descendants by their lineage
 
+Subject: Scheduling, retries and cancelling
+
 **Problem.** A cancel follows trails to the tasks whose parents have ended. It missed them if the cancelled task's node was lost just then ([669](669-a-cancel-was-lost-with-a-node.md)), or two nodes on the way ([664](664-a-cancel-below-a-node-that-had-left.md)).
 Both come of one thing: a node could not tell whether a task of its own was below the cancelled one.
 

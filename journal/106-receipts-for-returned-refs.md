@@ -1,5 +1,7 @@
 # Receipts for returned refs
 
+Subject: Refs and large values
+
 ## The problem
 
 [Asking again](88-one-value-for-a-returned-ref.md) left two ways for an answer to rest on two values of a returned ref. The maker could die after a reader had the value and

@@ -1,5 +1,7 @@
 # Tasks that wait while slots are free
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model, testing 0.5.0 from outside. Two faults had one cause: a task that had been sent to a node could leave it only for an idle neighbour of that node.
 
 - Two hung tasks on one node of three left half of 500 jobs unfinished after 120 s. The other nodes never looked idle, as deferred jobs count as load. And the stuck node kept

@@ -1,5 +1,7 @@
 # A machine that is alive but slow
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model, testing 0.5.0 from outside. One node of eight had its workers stopped for 90 ms of every 100. Under light load, 10 to 15% of jobs then took five times the healthy p99.
 Its queue was empty, and [the round trip](172-the-slowest-machine.md) goes only through its own loop, which was sound.
 

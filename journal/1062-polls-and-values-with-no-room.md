@@ -1,5 +1,7 @@
 # A parent that polls, and values with no room
 
+Subject: Memory
+
 Five known issues about memory and slots were looked at again. Two are mended, one is narrowed, and two stay open.
 
 **A task that waits for `memory=` beside idle nodes** now moves, by [1060](1060-tasks-that-wait-while-slots-are-free.md). A drain hands it on, unless another node has declined it.

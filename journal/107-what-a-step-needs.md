@@ -1,5 +1,7 @@
 # What a step needs
 
+Subject: The marker, steps and `follow`
+
 ## The problem
 
 A step fails when a peer that it depends on is lost, or when two of them are cut off from each other. The session learned of those peers

@@ -1,5 +1,7 @@
 # Preloading for code that sets variables
 
+Subject: Workers and their processes
+
 **Problem.** One `load_dotenv()` or `os.environ.setdefault` in a shipped module turned preloading off, as a library may read the variable while it is imported. Each worker then imported pandas itself, and a session's start cost 3.6 core-seconds in place of 0.18.
 
 Reading the rule also showed a wrong answer. A variable that the *script* set did not count, though it travels. So a cold worker's library saw it, and a preloaded one did not.

@@ -1,5 +1,7 @@
 # A service that imports scikit-learn never warmed up
 
+Subject: Workers and their processes
+
 **Problem.** Fifteen nested jobs a second, on three nodes of two slots and two cores. With `from sklearn.linear_model import Ridge` in their module, the median went from 5 ms to over 40 s and stayed there. The fork server refused the library, so each waiting parent's process imported it, at 3 s each.
 
 ## Why it was refused

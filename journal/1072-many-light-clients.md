@@ -1,5 +1,7 @@
 # 600 light clients kept forking
 
+Subject: Scale
+
 **Problem.** Sixty small jobs a second, on three nodes of two slots, had a p50 of 8 ms from six clients and of seconds from 600. Each client sent one job in ten seconds: a parent and four children of 2 ms.
 
 The guess was that idle workers ended after 2 s. That holds only with little memory. With 4 GiB a slot no worker ended, and p99 was still 2 s. A node had 1,290 processes and was gaining 50 a second. A client's jobs went round the nodes, and its children spread to any free slot. A process serves one client, so nearly every task met a fork, which costs several times what the task does.

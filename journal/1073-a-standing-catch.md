@@ -1,5 +1,7 @@
 # Sixty catches kept every node busy
 
+Subject: Scale
+
 **Problem.** On 300 nodes, 60 catches doubled the nodes' CPU, and one took 7 s to set.
 
 A catch goes to every node, and each treated it as marked work. It subscribed, fetched the breakpoints, and then pinged the session every 3 s through two relays. That is sessions times nodes. And while a session waited for the nodes' answers, it probed each four times a second. On a busy cluster the probes delayed the answers.

@@ -1,5 +1,7 @@
 # Measuring 3%
 
+Subject: Speed and its measurement
+
 **Problem.** Neither benchmark could show a promise of 3%.
 
 - `overhead.py` played slices of 0.1 s, which is as long as a node takes to begin batching. Its four clusters also competed for the names of the home cores, as a claim lingers for 0.2 s. A model-made study found that all four nodes had their cores at the end of only 4% of slices, and that one binary differed from itself by 15% with the order of turns.

@@ -1,5 +1,7 @@
 # A review of changed checks, and of issues that were dropped
 
+Subject: Tests and their reviews
+
 A model that wrote none of the changes read every test, model and benchmark that was changed, moved or deleted between d67ae994 and cb4e8b18. It asked whether the old one was wrong, and whether the new one is as strict.
 The verdicts are from reading, unless a run is named. No fault was planted to see a check catch it.
 

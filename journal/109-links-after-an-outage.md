@@ -1,5 +1,7 @@
 # Links after an outage, and on a busy node
 
+Subject: Links and clients
+
 Three seconds of silence make a machine lost. Twice a machine was silent for longer than anything was wrong with it. All figures are from
 development builds on one shared 32-core host, with load averages of 20 to 140.
 

@@ -1,5 +1,7 @@
 # An outside check of zones, deadlines and the new clocks
 
+Subject: Checks from outside, and users' trials
+
 A model that wrote none of the code ran this on cb4e8b18, a development build on Python 3.11. Up to four runs shared eight cores, at a load average of up to 148 on 32. The findings are model-made.
 
 **Verdict.** No wrong answer, no changed or lost result, and no second run of a task with no retries. One break of promise 3 is confirmed, and 0.5.0 has it too. An evicted node ran pinned tasks that were not its own. One stall and three late stops are not traced.

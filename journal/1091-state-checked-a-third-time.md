@@ -1,5 +1,7 @@
 # State, preloading and cancels, checked from outside
 
+Subject: Checks from outside, and users' trials
+
 A model that wrote none of this code made the check. It ran about 50 model-written programs as a plain call, on this build and on 0.5.0, each on one node of two slots on a busy host. They used numpy, pandas, scikit-learn, scipy, matplotlib, Faker, python-dotenv, SQLAlchemy and a few small libraries made for the purpose.
 
 ## The promises, and what was found

@@ -1,5 +1,7 @@
 # Links: no task of their own, and a receipt in every frame
 
+Subject: Links and clients
+
 ## Who polls a socket
 
 A node's thread must move about 100,000 small messages a second, and most of a message's cost is the system call and

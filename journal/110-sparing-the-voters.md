@@ -1,5 +1,7 @@
 # Sparing the voters
 
+Subject: Membership and draining
+
 ## The problem
 
 On [800 one-core machines](104-eight-hundred-machines.md) the voters were 50 to 70% busy when the others were 23%. Live voters were reported lost to

@@ -1,5 +1,7 @@
 # One node on many cores
 
+Subject: Speed and its measurement
+
 **Problem.** One node of 32 slots did 45,000 of Kestrel's short tasks a second, with 14 cores busy and its loop's core full. On the same machine 32 nodes of one slot did up to 88,000.
 
 ## Where the loop's time went

@@ -1,5 +1,7 @@
 # A worker gave way in mid-work, and a library saw a later variable
 
+Subject: Workers and their processes
+
 [An outside check](1091-state-checked-a-third-time.md) found both.
 
 ## Giving way

@@ -1,5 +1,7 @@
 # What a session starts
 
+Subject: Speed and its measurement
+
 **Problem.** Production's p99 doubled beside 60 sessions that began together. A model-made study traced that to worker starts, six for each session. Priorities and budgets only moved the wait to the engineer.
 
 ## Which workers

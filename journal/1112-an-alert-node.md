@@ -1,5 +1,7 @@
 # Steps on a saturated node: no gain shown
 
+Subject: Speed and its measurement
+
 **Problem.** At saturation a warm `into` takes several times what it does on an idle cluster, so fewer starts cannot alone bring its p99 to 25 ms.
 
 **Guess.** A step is some thirty wake-ups in a row. A busy node runs under `SCHED_BATCH`, and ignores its network for up to 1.5 ms at a time. [The patch](1112-an-alert-node.patch) ends both for 4 ms after any debugging message, and can give the node a slice of 0.3 ms.

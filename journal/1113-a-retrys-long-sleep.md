@@ -1,5 +1,7 @@
 # A retry's sleep was as long as its way back to a pause
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, which put delays into tests that had failed on a busy host (load average 90 to 220 on 32 cores, dev build).
 
 **Symptom.** A retry spent 4 s on its way back to a paused descendant. After the resume its `time.sleep(0.5)` took 4.45 s, so its caller could time out.

@@ -1,5 +1,7 @@
 # When sessions leave
 
+Subject: Attach, catch and a session's life
+
 ## The problem
 
 Beside sixty sessions, production's p99 was 19% higher, and I blamed their cold start. But split by second, the last second of a run was as bad as the

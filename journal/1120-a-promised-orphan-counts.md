@@ -1,5 +1,7 @@
 # A promised orphan counts
 
+Subject: Adoption and second copies
+
 [1032](1032-a-count-after-the-new-features.md) found a wrong result (seed 1830055395) and a second copy (10030041912). Both are mended in the session's engine, and each has a test there that fails without its fix.
 With the fixes, both seeds get the same answers from the session up to the one that was wrong, and then pass. The oracle and the generator are unchanged.
 

@@ -1,5 +1,7 @@
 # One paused task slowed all the others
 
+Subject: Speed and its measurement
+
 **Problem.** With no session, an empty task took 2.6% more instructions than in the build with no debugger. Beside one paused task it took 6.1% more, as the hooks asked only whether anything on the node was debugged.
 
 They are now 1.2% and 2.8%. **The aim of 0.7% is missed for both**, and no gain in throughput or latency has been shown.

@@ -1,5 +1,7 @@
 # A set-up that overwrites rows, and records that the script kept from a log
 
+Subject: Code, files and packages
+
 [1091](1091-state-checked-a-third-time.md) left both open. The first lost rows. The second was a leak that came with tasks' appending to the client's log files.
 
 ## Rows

@@ -1,5 +1,7 @@
 # An `await` with no other thread
 
+Subject: Speed and its measurement
+
 ## The problem
 
 A tree of empty tasks ran at 0.17 of its rate when its parents were `async`. A plain `get` is one message and one wake-up. An `await` was all of these:

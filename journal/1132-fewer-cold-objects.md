@@ -1,5 +1,7 @@
 # Fewer cold objects for each task
 
+Subject: Speed and its measurement
+
 ## The problem
 
 [1013](1013-what-a-launch-costs.md) had moved a task's hooks from Python to Rust, but Rust still did the same to the same objects. It made a `Turn`, set four attributes and two globals, and read six more.

@@ -1,5 +1,7 @@
 # One job, hop by hop
 
+Subject: Speed and its measurement
+
 **Problem.** A lone job of 17 tasks takes about 2.3 ms, and the aim is 2.0. Short Kestrel tasks have under 70% of CPU in task code, and the aim is 75%.
 [87](87-where-the-time-goes.md) and [101](101-memory-on-a-tasks-path.md) left ideas for both. **None was kept, and both aims are still missed.**
 

@@ -1,5 +1,7 @@
 # Pins on a node that is cut off, and a second job that was still loading
 
+Subject: Adoption and second copies
+
 Both were found by a model in [1090](1090-an-outside-check-of-zones-deadlines-and-clocks.md).
 
 ## Pins

@@ -1,5 +1,7 @@
 # Fewer wake-ups, and an exact share at home
 
+Subject: Speed and its measurement
+
 **Problem.** A short task costs over one process switch, and most of its overhead is code that runs cold afterwards. Of a job's 17 tasks only about three are parents, but they take nine turns.
 And on two nodes only 45% of short children changed node, and 41% of typical ones, so those runs did not count.
 

@@ -1,5 +1,7 @@
 # A slow start for jobs whose table is on its way
 
+Subject: Scale
+
 **Problem.** [800 machines collapsed](241-eight-hundred-machines-again.md) when 24 clients each began to share 100 MB. After [271](271-values-that-arrive-together.md) and [295](295-the-collapse-under-many-tables.md),
 a client with no table [still waited 22 to 37 s](1002-millions-of-refs-and-a-nodes-own-memory.md) on one host. Earlier rehearsals had scaled the tables down with the machines. With all 24, 32 machines collapse too.
 

@@ -1,5 +1,7 @@
 # Rehearsing for a thousand machines
 
+Subject: Scale
+
 ## The questions, written before any machine was started
 
 One host cannot answer these. On it all nodes share a few cores, so a node that is busy slows every other, and the load is a hundredth of the real one.

@@ -1,5 +1,7 @@
 # Pins in a zone that is cut off
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** the history checker, as 10 of 32 real machines were cut off for 45 s. After 33 s, nodes of that zone ran tasks that were pinned to live nodes outside it. No answer was wrong.
 It showed twice with da515c39. I took that for the fault that [1140](1140-pins-on-a-cut-off-node-and-a-loading-twin.md) had just mended, but with that fix it showed three times.
 

@@ -1,5 +1,7 @@
 # News that comes late
 
+Subject: The marker, steps and `follow`
+
 ## The problem
 
 With the [stricter checks](97-the-last-seeds.md#what-is-left), a few storms in 100,000 broke a rule. In most that were the system's fault, the session acted on

@@ -1,5 +1,7 @@
 # Tapes: what a recorded task leaves, and what that costs
 
+Subject: Records and copies
+
 A model-run trial on a pricing service found a hang and a rare exception within a minute, but had no way to find a wrong price in one order of 500. A job that succeeds left nothing.
 The aims were one branch when off, 5% of the Kestrel number with every job recorded, and 1% with one in a hundred.
 

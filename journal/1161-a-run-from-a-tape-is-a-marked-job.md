@@ -1,5 +1,7 @@
 # A run from a tape is a marked job
 
+Subject: Records and copies
+
 [1160](1160-tapes.md) gives each recorded task a tape. This entry is about stepping through one. The aim was to get from a wrong price to its line with no production task paused, from Python, the terminal and editors alike.
 
 ## Where the run lives

@@ -1,5 +1,7 @@
 # A fifth check from outside
 
+Subject: Checks from outside, and users' trials
+
 This is a model-made check. Its author read the promises, the interface, the manual, the changelog, entry [96](96-slow-links-and-a-fourth-check.md) and
 the earlier checks' tests, and none of the product's source. It looked at what had changed since 0a84c82: returned refs, stalls in races,
 adoption after an attach, and spared voters. Unless another is named, the build is a release build of d0dc2bf, with that commit's rules, on Python 3.11.

@@ -1,5 +1,7 @@
 # Actors and resources
 
+Subject: Actors and resources
+
 ## The problem
 
 Of 43 public programs that use Ray Core (model-labelled, from reading them), 12 could run on hopstep. 22 use actors, and 16 ask for GPUs or other resources.

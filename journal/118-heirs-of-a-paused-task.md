@@ -1,5 +1,7 @@
 # Heirs of a paused task
 
+Subject: Adoption and second copies
+
 ## The problem
 
 A task returns its child's ref, the child is paused, and the machine that the parent ran on is lost. The ref's heir then retries the child itself. The

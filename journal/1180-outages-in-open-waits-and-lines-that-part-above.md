@@ -1,5 +1,7 @@
 # An outage is counted as it passes, and jobs are compared where their lines part
 
+Subject: Holds, timeouts and races
+
 These mend four seeds of [1032](1032-a-count-after-the-new-features.md), and a test of recovery that failed once in four runs. All four seeds pass with the changes, and each cause has a test of its own.
 
 ## False timeouts after a spell with no leader

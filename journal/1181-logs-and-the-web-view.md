@@ -1,5 +1,7 @@
 # The web view is the commands' JSON in a browser
 
+Subject: Operating and security
+
 **Problem.** Whoever is on call needed four commands and several ids to get from "it is slow" to a line. What a task printed reached only its client, or a node's log if that had gone.
 
 ## Logs

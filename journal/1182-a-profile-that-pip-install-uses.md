@@ -1,5 +1,7 @@
 # A profile-guided build, from a plain `pip install .`
 
+Subject: Speed and its measurement
+
 **Problem.** Most of a short task's overhead is code that runs cold after a switch of process. A build that knows the hot branches packs them together. But a gain counts only if users get it.
 
 | option | verdict |

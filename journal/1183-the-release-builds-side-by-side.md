@@ -1,5 +1,7 @@
 # The faster task path against 0.5.0, as release builds
 
+Subject: Speed and its measurement
+
 Most changes to the task path were timed alone, without LTO or on a busy host. This is what they give together after `pip install .`.
 208998b0 (0.5.0) and ce6c43d1 ran alternately, the older first, on an otherwise idle virtual machine with 32 EPYC cores and Python 3.11.7.
 There were three rounds and no warm-up round. Every run is below, in order. No check failed, and no command missed.

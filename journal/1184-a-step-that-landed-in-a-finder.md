@@ -1,5 +1,7 @@
 # A step that landed in a finder
 
+Subject: The marker, steps and `follow`
+
 `test_a_variable_is_tried_before_a_functions_name` failed twice on a starved host: `into` stopped in `find_spec`, with none of the child's frames.
 
 **The first fix was a guess, and did nothing.** It kept a halt out of imports that have no frame of the user's. But everything in `site-packages` counts as the user's, and setuptools puts a finder there.

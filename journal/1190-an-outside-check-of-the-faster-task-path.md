@@ -1,5 +1,7 @@
 # An outside check of the faster task path
 
+Subject: Checks from outside, and users' trials
+
 This check is model-made, by a model that wrote none of the code under check. It did write the three mends below, and nobody else has reviewed them.
 It covers da515c39 to b4ed1168, in development builds, on one host with a load average of 60 to 143 on 32 cores.
 

@@ -1,5 +1,7 @@
 # A check of actors, records and logs
 
+Subject: Checks from outside, and users' trials
+
 This check is model-made, by a model that wrote none of the code. It listed the manual's promises, read the code behind the gravest, and tried each suspicion with a short script.
 It then recorded clients under faults. All of it ran on three cores of a busy host, with a debug build. Every find came from reading and scripts, and none from the faults.
 

@@ -1,5 +1,7 @@
 # Telling a dead node from a dead gateway
 
+Subject: Links and clients
+
 ## The problem
 
 A session has one connection, and must report a lost machine within 5 s without the control group. But a frozen

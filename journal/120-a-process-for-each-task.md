@@ -1,5 +1,7 @@
 # A process for each live task
 
+Subject: Workers and their processes
+
 **Problem.** A worker ran other tasks while one waited. `random.seed(s); get(child); random.random()` was wrong for 86 to 99
 tasks of 100, and so were the working folder, the environment and module globals. A seeded differential test, which sets
 such state, waits and reads it, found 310 wrong readings of 1,305 on one slot of 0.3.0. The same sharing let a paused task's lock stall

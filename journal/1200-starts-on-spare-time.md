@@ -1,5 +1,7 @@
 # Starts on spare CPU time: built, and no gain
 
+Subject: Speed and its measurement
+
 **Problem.** Beside 60 sessions production's p99 was 3.5% higher (2.2 to 4.9), and 15 to 129% higher when all began together. A cold session [takes 0.2 core-seconds](1201-where-a-sessions-cpu-goes.md), with no one large part. So I tried to hide it.
 
 ## The design

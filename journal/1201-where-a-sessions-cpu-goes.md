@@ -1,5 +1,7 @@
 # Where a session's CPU goes
 
+Subject: Speed and its measurement
+
 **Problem.** [Priorities do not hide a session's cost](1200-starts-on-spare-time.md), so only less CPU helps.
 
 ## The account

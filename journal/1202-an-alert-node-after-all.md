@@ -1,5 +1,7 @@
 # An alert node, after all
 
+Subject: Speed and its measurement
+
 **Problem.** At saturation a step's p99 was 25 to 30 ms, against an aim of 25. [1112](1112-an-alert-node.md) had a patch for that, but only a busy host to time it on.
 
 For 4 ms after a debugging message, an *alert* node does not doze, and leaves `SCHED_BATCH`. It can also ask for a slice of 0.3 ms, with which Linux 6.12 and later let it preempt its worker. None of this needs a privilege.

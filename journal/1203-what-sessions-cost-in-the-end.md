@@ -1,5 +1,7 @@
 # What sessions cost in the end
 
+Subject: Speed and its measurement
+
 **The aim is not met.** At ede75b85, `benchmarks/sessions.py` put production's p99 3.8% higher (2.4 to 5.1), and its throughput 2.8% lower (1.9 to 3.6). It ran once, on the kind of machine of [1200](1200-starts-on-spare-time.md). Commands were 1.7 points of the p99, and cold starts 2.0.
 
 Three earlier runs, of 0d5eeb63, gave 3.5% for p99, and 0.8 to 1.9% for throughput. So [the 12% cheaper start](1201-where-a-sessions-cpu-goes.md) does not show, and throughput may be worse. The builds did not run alternately. [The alert node](1202-an-alert-node-after-all.md) is one suspect, though commands as a whole cost only 0.9% of throughput. The negative cost of commands in 1201 did not repeat with the full warm-up.

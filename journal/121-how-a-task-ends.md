@@ -1,5 +1,7 @@
 # How a task and its process end
 
+Subject: Workers and their processes
+
 **Problem.** An interrupt was an asynchronous exception on a pool thread. It woke no sleep, lock or await, so those tasks were killed after half a second with no `finally`.
 One that landed inside `logging` left its lock held for the next task. Workers were always killed, so buffered writes were lost, and their subprocesses lived on.
 

@@ -1,10 +1,12 @@
 # The cost with no session, and what a session left behind
 
+Subject: Speed and its measurement
+
 **Problem.** [The new method](1074-measuring-three-percent.md) had never run on a quiet host, so the promise of 3% had no verdict. [A short trial](1121-gating-hooks-on-each-record.md) hinted that a cluster stayed slower after a session.
 
 ## The run
 
-`overhead.py` played 96 rounds of each size with release builds of ee90e72a, on an idle 32-core virtual machine. That took 19 minutes. [The manual](../docs/benchmarks.md#with-no-session) has the table. This is how it came to be, as costs in percent:
+`overhead.py` played 96 rounds of each size with release builds of ee90e72a, on an idle 32-core virtual machine. That took 19 minutes. [The manual](3100-the-manuals-figures-of-earlier-builds.md#with-no-session) has the table. This is how it came to be, as costs in percent:
 
 | rounds so far | 32 | 64 | 96 |
 |---|---|---|---|

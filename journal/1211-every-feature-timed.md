@@ -1,8 +1,10 @@
 # Every feature timed, and a cheaper launch
 
+Subject: Speed and its measurement
+
 **Problem.** `wide.py` had not run since 0.3.0. It had no case for actors, deadlines, catches, snapshots, records, logs, stacks, backups, the web view, the terminal or an editor.
 
-Its old cases ran unchanged. The new ones check their answers, and most have a small and a large size. [The manual](../docs/benchmarks.md#each-feature) has the figures. No new feature stood out as slow: the worst gaps are in launching and starting tasks.
+Its old cases ran unchanged. The new ones check their answers, and most have a small and a large size. [The manual](3100-the-manuals-figures-of-earlier-builds.md#each-feature) has the figures. No new feature stood out as slow: the worst gaps are in launching and starting tasks.
 
 | gap, the worst first | cause | outcome |
 |---|---|---|

@@ -1,6 +1,8 @@
 # Measuring 0.6.0, and why aims are missed
 
-2f2ddee, 208998b0 (0.5.0) and 5ab6374b were each installed by `pip install .`, on an idle virtual machine with 32 EPYC cores. They ran in turn, the oldest first, for three rounds. [The manual](../docs/benchmarks.md#figures) has the commands. No check failed, and no run is left out.
+Subject: Speed and its measurement
+
+2f2ddee, 208998b0 (0.5.0) and 5ab6374b were each installed by `pip install .`, on an idle virtual machine with 32 EPYC cores. They ran in turn, the oldest first, for three rounds. [The manual](3100-the-manuals-figures-of-earlier-builds.md#figures) has the commands. No check failed, and no run is left out.
 
 The machine's host was not idle. Its cores waited for 51, 67 and 100 s in all in the three rounds, of about five minutes each. The same task code took from 129 to 204 µs. [An earlier run](1183-the-release-builds-side-by-side.md) on a faster host gave 73,000 tasks a second, and the same gain.
 
@@ -31,7 +33,7 @@ The optimiser's profile was that of 8c97a8d8, so functions that had changed sinc
 |---|---|---|---|
 | Every Kestrel run counts | Met: 6 of 6 | | |
 | A step's p99 of 25 ms | **Missed**: 28 to 35 for the slowest kind (22 to 28 in [later runs](1203-what-sessions-cost-in-the-end.md)) | [Fewer starts](1111-what-a-session-starts.md), and after these runs [an alert node](1202-an-alert-node-after-all.md), which mends `follow` | The slowest `into` is mostly a session's first, which waits for a fork on a full core |
-| Production's p99 within 3% beside sessions | [Measured apart](../docs/benchmarks.md#what-sessions-cost) | [Priorities](1200-starts-on-spare-time.md), and [less CPU for a start](1201-where-a-sessions-cpu-goes.md) | A cold session takes 0.2 core-seconds, with no one large part |
+| Production's p99 within 3% beside sessions | [Measured apart](3100-the-manuals-figures-of-earlier-builds.md#what-sessions-cost) | [Priorities](1200-starts-on-spare-time.md), and [less CPU for a start](1201-where-a-sessions-cpu-goes.md) | A cold session takes 0.2 core-seconds, with no one large part |
 | With no session: 3%, and 0.7% of instructions | **Missed** on empty tasks, and not shown on short ones | [A gate for each hook](1121-gating-hooks-on-each-record.md) | [Many small inlined costs](1210-the-cost-with-no-session.md#what-stands-in-the-way-on-empty-tasks), and the digests that a later attach needs |
 | 1.35 times the tasks per core | **Missed**: 1.22 | [Fewer cold objects](1132-fewer-cold-objects.md), [fewer wake-ups](1141-fewer-wake-ups.md), [a profile](1182-a-profile-that-pip-install-uses.md) | It takes 69% in task code. A task still costs about one switch of process, after which all code runs cold, and the profile is flat |
 | One node: 2.5 times, and level with small ones | **Missed**: 1.67, and 0.76 | [Ring threads](1100-one-node-on-many-cores.md) | One thread decides for all slots. And 2.5 times is 113,000 a second, which 32 nodes do not reach with every core |

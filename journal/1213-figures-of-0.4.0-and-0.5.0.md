@@ -1,5 +1,7 @@
 # Figures of 0.4.0 and 0.5.0
 
+Subject: Speed and its measurement
+
 What the manual's page of benchmarks said before [0.6.0 was measured](1212-measuring-0.6.0.md), kept as it was. A few sections are of early builds of 0.6.0.
 
 ## Figures

@@ -1,5 +1,7 @@
 # Bounding processes and memory
 
+Subject: Memory
+
 **Problem.** A waiting task now keeps a process of about 4 MB. 9,000 jobs that wait on one ref would take 36 GB. But a plain limit deadlocks: the
 task that all of them wait for may be the next in the queue.
 

@@ -1,5 +1,7 @@
 # Five hundred machines
 
+Subject: Scale
+
 ## The questions, each written before its machines were started
 
 [The three questions](1151-rehearsing-for-a-thousand-machines.md) are still open: tables at 800 machines, a lost zone at full load on 1,000, and the voters at 2,000 nodes.

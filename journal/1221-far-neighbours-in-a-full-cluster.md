@@ -1,5 +1,7 @@
 # Far neighbours in a full cluster
 
+Subject: Scale
+
 **Problem.** 476 machines (in c4ba149a) did 600 short tasks a second each for 96 clients, with a job p99 of 90 ms. With one zone cut off, the others were offered 900 and did about 600.
 The same machines did 1,100 in another run. When the zone came back, all of them together still did less than was offered.
 

@@ -1,5 +1,7 @@
 # Two thousand joiners
 
+Subject: Scale
+
 **Problem.** 2,000 nodes were started in the same second on 500 machines, with five voters of one core. 161 were members after 5 s. Then 95 of those were evicted, and the cluster stood at 66 for over two minutes.
 Every voter's machine was full until the run ended, and clients' connections were reset.
 

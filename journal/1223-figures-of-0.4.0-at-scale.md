@@ -1,5 +1,7 @@
 # Figures of 0.4.0 at scale
 
+Subject: Scale
+
 What the manual's page on scale said before [476 machines](1220-five-hundred-machines.md), kept as it was. The build on 800 machines is b1cd771.
 
 ## Targets
@@ -11,7 +13,7 @@ What the manual's page on scale said before [476 machines](1220-five-hundred-mac
 | The same with the 100 MB tables too | **missed**: [a collapse](#the-collapse) |
 | Step p99 at most 50 ms | met: 29 to 37 ms |
 | The same at high load; onto cold machines; with checkouts | **missed**: 73 ms; 64 to 68 ms; 1.3 to 3.9 s |
-| Job p99 within 3% with 60 sessions | met in three pairs: 0.4, -4.7 and 2.5%. [One full host](../docs/benchmarks.md#what-sessions-cost) did worse |
+| Job p99 within 3% with 60 sessions | met in three pairs: 0.4, -4.7 and 2.5%. [One full host](3100-the-manuals-figures-of-earlier-builds.md#what-sessions-cost) did worse |
 | 1,000 short tasks/s a machine, job p99 under 100 ms | met: 76 ms. The aim of 2,000 is **missed** |
 | A task paused for ten minutes through all outages runs once | met: 630 s, under 2 s timeouts |
 | No job over 1 s through a kill and a freeze at high load | met: 907 ms |

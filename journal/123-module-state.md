@@ -1,5 +1,7 @@
 # A task sees its client's module state
 
+Subject: Module state
+
 **Problem.** 0.3.0 found a module's function by importing the module, and pickled a script's function once. So `billing.DRY_RUN = True`,
 a reload, or a script's variable changed between two launches all gave a wrong answer with no error. A fix must keep modules with locks and connections working,
 keep objects' identity, and cost a launch about a microsecond.

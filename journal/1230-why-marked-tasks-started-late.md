@@ -1,5 +1,7 @@
 # Why marked tasks started late
 
+Subject: The marker, steps and `follow`
+
 **Problem.** Three checks had seen marked tasks start 5 to 9 s late, and none traced it: after a restart of every node ([1090](1090-an-outside-check-of-zones-deadlines-and-clocks.md)),
 on a node that had just come back (1190 in c4ba149a), and on one full machine (1151 in c4ba149a).
 This entry is model-made. It reproduces two causes. The old records were not read again, so which cause explains which sighting is an inference.

@@ -1,5 +1,7 @@
 # The bad days, on one host
 
+Subject: Scale
+
 Sixteen load scripts from outside this repository had mostly been run on development builds. This model-made entry runs each on an optimised one, and mends the two worst misses.
 *Old* is a release build of ee90e72a, and *new* one of e7187718, which has these mends and other changes. The host was busy. Nodes and clients shared three or four cores unless a row says otherwise.
 

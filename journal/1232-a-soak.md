@@ -1,5 +1,7 @@
 # Thirty minutes under faults
 
+Subject: Scale
+
 **Question.** Do memory and latency stay flat? Nothing had run for that long with faults. This entry is model-made, and [the script](../benchmarks/soak.py) is new.
 
 Six nodes and all clients shared one core of a busy host. Every job was recorded, and printed 4 kB for each child. Each second brought 20 jobs, 50 calls of an actor, a saved job, a failing task, and a round of breakpoint, `into` and `follow`.

@@ -1,5 +1,7 @@
 # Which files travel, and where a worker finds them
 
+Subject: Code, files and packages
+
 **Problem.** 0.3.0 shipped every module beside the script, within 2 MiB. A `prod_keys.py` that nothing imported was found in the voters' store,
 and `excludes` was ignored. Meanwhile too little worked with what was shipped. On a node without the client's folder, `pkgutil` listed no
 plug-ins, so a sum of fees came out as 0 with no error, and a `spawn` pool could not import the task's module. Tests on one host hid all

@@ -1,5 +1,7 @@
 # A check of actors, resources and logs under faults
 
+Subject: Checks from outside, and users' trials
+
 This check is model-made, by a model that wrote none of the code. It listed the manual's promises for the features that no outsider had tried under faults, read the code behind each, and tried each suspicion with a script.
 It then recorded clients under faults, on three cores of a busy host. **Reading and scripts found twelve bugs. The faults found a wider form of one of those, and a stall of the store.**
 

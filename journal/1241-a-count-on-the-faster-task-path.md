@@ -1,5 +1,7 @@
 # A count on the faster task path
 
+Subject: The simulation and fuzzing
+
 At 2598b106, **2 of 225,500 fresh seeds broke a rule.** None had a wrong result, a second copy, a false timeout or a wrong landing. A model traced both from their replays. The oracle is unchanged, and still counts them.
 
 | kind | seeds | first | broke a rule |

@@ -1,5 +1,7 @@
 # A review of the checks since 0.5.0
 
+Subject: Tests and their reviews
+
 A model that wrote none of them read the net changes from 208998b0 to 2598b106 in the checks below. The verdicts are model-made and from reading. No fault was planted. **None of these is looser than in 0.5.0.**
 
 | check | change | verdict |

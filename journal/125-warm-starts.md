@@ -1,5 +1,7 @@
 # Warm starts for any code
 
+Subject: Workers and their processes
+
 **Problem.** Only numpy was preloaded. Beside 60 versions that import pandas, production's p99 was 3.4 s, and the versions got 21 of their 120 tasks a second.
 With a process for each waiting task, every fork also compiled the client's modules again.
 

@@ -1,5 +1,7 @@
 # A vote belongs to one store
 
+Subject: Restarts, backups and recovery
+
 **Problem.** [1000](1000-what-a-disk-cannot-say-of-itself.md) left a loss that had been read and never run. Voters were known by name.
 
 1. Of the voters A, B and L, B's process is killed or frozen, and its name is started on another machine, as B′.

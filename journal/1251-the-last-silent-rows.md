@@ -1,5 +1,7 @@
 # The last rows with no test, and a twin's clock
 
+Subject: Tests and their reviews
+
 These were known issues that gave a wrong answer with no word. The work is model-made.
 
 ## A list that lacks tasks

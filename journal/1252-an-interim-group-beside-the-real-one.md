@@ -1,5 +1,7 @@
 # An interim group beside the real one
 
+Subject: Restarts, backups and recovery
+
 **Problem.** In seed 1245 of `store_run.py`, n3 was cut off through a power cut, and had not joined 90 s after the links were healed. No result was lost. The trace is model-made, from that run's logs and disks.
 
 | sign | meaning |

@@ -1,5 +1,7 @@
 # Dropped closures
 
+Subject: Pickles, errors and a script's values
+
 **Problem.** A worker kept every function that it had loaded, as a blob and unpickled, and its node kept the blob for it. 200 closures over 5 MB each left 2,971 MiB on one slot.
 
 | option | verdict |

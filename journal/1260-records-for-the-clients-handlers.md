@@ -1,5 +1,7 @@
 # A log record lists the handlers that it has met
 
+Subject: Operating and security
+
 **Problem.** A worker printed its records through a stand-in for one of the client's handlers. So a JSON formatter, a queue, an error tracker or a log file on another machine got nothing, and no record had its task's id.
 
 The hard word is *once*. A module that adds a handler as it is imported adds it in the worker too.

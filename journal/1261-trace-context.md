@@ -1,5 +1,7 @@
 # Trace context travels in a call's rare options
 
+Subject: Operating and security
+
 **Problem.** A task's OpenTelemetry spans began new traces.
 
 | where it could travel | verdict |

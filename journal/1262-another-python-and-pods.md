@@ -1,5 +1,7 @@
 # Another Python for a client, and nodes as pods
 
+Subject: Operating and security
+
 ## `py_executable`
 
 **Problem.** All engineers had to share the nodes' packages.

@@ -1,5 +1,7 @@
 # Sixty pages are sixty commands
 
+Subject: Operating and security
+
 **Problem.** Sixty open pages may cost a node 1% of a core. [The design](1181-logs-and-the-web-view.md) shares one sampler among a command's pages, but each engineer runs a command of their own.
 
 Five idle nodes on two cores of a busy host. Each page fetched the cluster's view and its charts every two seconds. The figures are the nodes' CPU time over 24 or 30 s, less that of the run before with no command, as a range over nodes and rounds.

@@ -1,5 +1,7 @@
 # The frames of a wrapped error
 
+Subject: Looking at values
+
 **Problem.** After `raise RuntimeError(...) from error`, the stop had only the handler's frame. The variables that explain the failure are in the first error's.
 
 | option | verdict |

@@ -1,5 +1,7 @@
 # What recording costs in a release build
 
+Subject: Speed and its measurement
+
 **Problem.** Recording every job may cost 5% of the tasks a second per core, and one job in 100 under 1%. The only figures were from a build without LTO or a profile.
 
 Fifteen rounds of the release wheel of e7187718, on two cores of a very busy host. Each round had a new seed and another order. Every answer was right.

@@ -1,5 +1,7 @@
 # No launch gets a stale value
 
+Subject: Module state
+
 **Problem.** [Module state](123-module-state.md) compared large values within a budget of time. A rare change in place, in a hot loop, was then late for some
 launches: a wrong answer with no error, which depended on the machine's speed.
 

@@ -1,5 +1,7 @@
 # The debugger in actors
 
+Subject: Actors and resources
+
 ## The problem
 
 22 of 43 public Ray programs use actors (model-labelled), and [the first design](1170-actors.md) stopped in none. `hopstep debug program.py` ran past every breakpoint in a method.

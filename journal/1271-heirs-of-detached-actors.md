@@ -1,5 +1,7 @@
 # Heirs of detached actors
 
+Subject: Actors and resources
+
 ## The problem
 
 The cluster's oldest node owned every detached actor, so its loss ended them all, whatever their `max_restarts`. Its drain waited for them for ever.

@@ -1,5 +1,7 @@
 # Actors in the simulation
 
+Subject: The simulation and fuzzing
+
 ## The problem
 
 Actors' faults had been tried only on real processes, which reach few orders of messages. Pauses and heirs added many more.

@@ -1,5 +1,7 @@
 # Modin, Hamilton and other Ray idioms
 
+Subject: Checks from outside, and users' trials
+
 `alias_ray()` had never met a real library. Modin 0.37.1 and Hamilton 1.90.0 were run under it, on an embedded cluster. Neither is in the test suite, which has only their imports.
 
 | what they needed | answer |

@@ -1,5 +1,7 @@
 # Fair shares
 
+Subject: Scheduling, retries and cancelling
+
 **Problem.** One deepest-first queue, with 64 tasks a slot pushed ahead, put every client 64 task lengths behind any batch: job p99 went from 5 ms to 3,300 beside 3,000 tasks of 50 ms.
 
 **A fair queue is not enough.** With perfect turns, a job of three hops still waits for three 50 ms tasks to end. The goal was a few milliseconds, so a light client has to start above the slot count.

@@ -1,5 +1,7 @@
 # Tests that failed now and then
 
+Subject: Tests and their reviews
+
 CI failed on one test of about 8,000, on a commit that had just passed all of them. That had happened before, with another test.
 A test that fails one time in a hundred is not found by repeating a suite of 40 minutes. So I looked for ways to make such failures common. The finds are model-made.
 

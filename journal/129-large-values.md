@@ -1,5 +1,7 @@
 # Large values: one copy, mapped privately
 
+Subject: Refs and large values
+
 **Problem.** Each task unpickled its own copy of a 100 MB table: 68 look-ups a second, 4.7 GB for 30 tasks, and production's p99 at 650 ms. A node dropped its copy after a second, and the owner sent every copy itself.
 
 **On a node.** A result or a `put` keeps its large buffers beside the pickle, at aligned offsets. The node writes the value to a sealed memory file, and a message names the file. Each load maps it privately, so

@@ -1,5 +1,7 @@
 # The last outside check of 0.6.0
 
+Subject: Checks from outside, and users' trials
+
 This check is model-made, by a model that wrote none of the code and changed none. It used release wheels that pip had installed, on six cores of a busy host, whose load average was 36 to 322 on 32 cores.
 One load ran at a time, with small scripts beside it. **No saved result was lost, and no task gave a wrong value. One load failed, and scripts found three more bugs. After the mends, two of four loads failed, by one row each.**
 

@@ -1,5 +1,7 @@
 # Comparing pickles
 
+Subject: Adoption and second copies
+
 ## The problem
 
 A retried parent adopts a paused child only if it launches the same call with equal arguments. The node must judge

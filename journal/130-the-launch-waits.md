@@ -1,5 +1,7 @@
 # The launch waits
 
+Subject: Adoption and second copies
+
 ## The problem
 
 In 0.3.0 one comparison, the *place*, answered two questions about a retry's launch: may it run now, and may it have

@@ -1,5 +1,7 @@
 # Work that is set aside
 
+Subject: The code's structure, and its reviews
+
 **c4ba149a** holds all the work that followed da515c39, as one commit. The commit after it, 8aa01f36, put da515c39's tree back. This entry is model-made.
 
 That work mixed fixes with features, its last outside check failed, and it failed CI twice, for one test each time. Correctness comes first, so the fixes were taken out of it one by one, and the rest waits.

@@ -1,5 +1,7 @@
 # The collector met a half-made remote function
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model that reviewed a test which had failed once in CI. That test's script died of `SIGSEGV` in 10 of 519 runs on Python 3.14. 0.5.0 has it too.
 
 **Cause.** PyO3 0.30.1 allocates an object, tracked and all zeros, and then asks whether this Python makes dicts eagerly. In an abi3 build the first such question fills a `PyOnceLock`, which gives up Python's lock.

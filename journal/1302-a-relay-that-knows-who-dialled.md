@@ -1,5 +1,7 @@
 # A relay that knows who dialled
 
+Subject: Tests and their reviews
+
 **Problem.** The tests' relay cuts or slows the connections of one machine. It looked for a connection's caller only once a fault needed that, by its two addresses, and remembered the answer.
 By then the socket could have closed, and its port could serve another caller. [896](896-what-the-tests-wait-for.md) had left two such races. This entry is model-made.
 

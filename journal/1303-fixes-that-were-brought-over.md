@@ -1,5 +1,7 @@
 # Fixes that were brought over
 
+Subject: The code's structure, and its reviews
+
 These come from [the work that is set aside](1300-work-that-is-set-aside.md). Each was parted from its features, hunk by hunk. Their entries are as they were written, so their figures are of those builds. This entry is model-made.
 
 The tests were applied first, and run without the fixes.

@@ -1,5 +1,7 @@
 # An error lost its assigned fields
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model that tested how errors travel. An `OSError` whose constructor assigned `errno` and `filename` arrived with `None` for both. So did a `lineno` and a `name`. 0.5.0 has it, and so has plain pickle.
 
 **Cause.** An error was made again from its built-in base's arguments, its dict and its slots. Those fields are in none of them.

@@ -1,5 +1,7 @@
 # `working_dir` obeyed a search tool's rules
 
+Subject: Code, files and packages
+
 **Found by** a model that read how folders are shipped. Files that a `.ignore` named were left out in silence, so a task's listing lacked them. 0.5.0 has it.
 
 **Cause.** The walker's defaults are ripgrep's. The manual names only `.gitignore`.

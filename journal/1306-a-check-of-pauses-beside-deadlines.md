@@ -1,5 +1,7 @@
 # A check of pauses beside deadlines and drains
 
+Subject: Checks from outside, and users' trials
+
 A model that wrote none of the code tested da515c39. Each find showed in three runs of three, and passed with its trigger left out. **All are open.** The causes were read, and no patch has confirmed them.
 The tests are in `test_known_paused_deadlines.py` and `test_known_steps.py`.
 

@@ -1,5 +1,7 @@
 # A check of which code reaches a task, and of disks
 
+Subject: Checks from outside, and users' trials
+
 A model that wrote none of the code tested da515c39. Each find is silent, takes plain use, showed in three runs of three, and is in 0.5.0 too. The causes were read. Most libraries were small stand-ins.
 [Two](1304-an-errors-assigned-fields.md) are [mended](1305-working-dir-obeyed-other-rules.md). **These are open.** Their tests are in `test_known_shipping.py` and `test_known_preloads.py`, but for the two marked.
 

@@ -1,5 +1,7 @@
 # Recorded runs, and reports from the work that is set aside
 
+Subject: Checks from outside, and users' trials
+
 A model that wrote none of the code recorded da515c39 under load and faults, on four cores. Three runs on 6 to 33 nodes had 2,839 jobs, 2,886 keyed submits and 37 faults, slow and lossy links among them.
 None lost a result or gave a second value. They showed three known bugs: keys bound to a deadline's error, cancels that miss a first attempt's children, and a raised attempt's child beside a pause.
 

@@ -1,5 +1,7 @@
 # New testers try the fixes
 
+Subject: Checks from outside, and users' trials
+
 Four models that wrote none of the fixes in 1301 to 1459 each read some, and tried to break them on the real system, for up to 40 minutes. The finds and verdicts are model-made.
 **The fixes had made many new bugs,** most of all the guards on files, SQL and logs. Most were mended within the hour, and their entries say how. No tester has tried those repairs.
 

@@ -1,5 +1,7 @@
 # Telling a twin from a sibling
 
+Subject: Adoption and second copies
+
 ## The problem
 
 A retry launches `fare("rome", t2)` while `fare("rome", t1)` is paused. That launch must wait. But the retry also launches

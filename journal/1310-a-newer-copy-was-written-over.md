@@ -1,5 +1,7 @@
 # A copy with the newest log was written over
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested the store from outside. 0.5.0 has it too.
 
 **How it showed.** n0 and n1 confirmed a result while n2 was down, and all stopped. n0's disk was rolled back, and n1's folder had a `chown -R`. Saving went on with no word, and the key gave a second value.

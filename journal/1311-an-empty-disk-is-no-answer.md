@@ -1,5 +1,7 @@
 # After a full stop, an empty disk is no answer
 
+Subject: Restarts, backups and recovery
+
 **Found by** models: the first case by a test from outside, and the second by reading.
 
 **How it showed.**

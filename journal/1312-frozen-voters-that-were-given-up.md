@@ -1,5 +1,7 @@
 # Frozen voters that were given up saved again
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model's review of the tests: one that passed asserted the second value.
 
 **How it showed.** Two voters of three were frozen, the third took the token and confirmed a result, and then it went down. The two woke, elected a leader, and gave the key another value.

@@ -1,5 +1,7 @@
 # A store was given up with no word
 
+Subject: Restarts, backups and recovery
+
 **Found by** `test_a_majority_that_was_given_up_stops_when_its_successor_is_back`, which failed now and then. The trace is model-made, from one such run's log and the code.
 
 **How it showed.** One of two given-up voters never logged that it was given up, though it was refused and kept its store.

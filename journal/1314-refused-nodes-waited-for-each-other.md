@@ -1,5 +1,7 @@
 # Two refused nodes waited for each other
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model, with seed 100001 of `store_run.py` ([1000](1000-what-a-disk-cannot-say-of-itself.md)).
 
 **How it showed.** A token left out two voters with later entries. Both logged their refusal, and neither exited.

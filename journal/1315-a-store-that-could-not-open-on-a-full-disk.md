@@ -1,5 +1,7 @@
 # A store could not open again on a full disk
 
+Subject: Restarts, backups and recovery
+
 **Found by** `test_a_full_disk_can_be_backed_up_and_takes_no_half_of_anything`, which had no leader once in 32 runs. The trace is model-made.
 
 **Cause.** As a disk fills, a checkpoint falls due, and it begins if there is room just then. If another program takes that room first, the write fails and the replica stops.

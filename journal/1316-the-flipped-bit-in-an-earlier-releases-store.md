@@ -1,5 +1,7 @@
 # The flipped bit in a store of 0.5.0
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model, and left open in [801](801-one-bit-of-the-header.md).
 
 **How it showed.** With bit 0 of byte 9 flipped in a file that 0.5.0 wrote last, the store opened as whole, without its last commit.

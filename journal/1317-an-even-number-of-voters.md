@@ -1,5 +1,7 @@
 # Replacing a node left an even number of voters
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested the store from outside. 0.5.0 has it too.
 
 **How it showed.** In a cluster of two, a new node joined while the one with no vote drained. Two voters were left for good, so the loss of either stopped saving.

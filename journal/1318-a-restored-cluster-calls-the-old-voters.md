@@ -1,5 +1,7 @@
 # A restored cluster calls the old voters
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model's test from outside, and called unfixable in [1001](1001-nodes-that-are-given-up-cannot-be-told.md).
 
 **How it showed.** A backup was restored on another machine, which confirmed a result. The old nodes booted, and gave the key another value.

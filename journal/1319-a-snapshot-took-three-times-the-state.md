@@ -1,5 +1,7 @@
 # A snapshot took three times the state's room
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested the store from outside. 0.5.0 has it too.
 
 **How it showed.** A voter whose disk was 39% full missed 80 MB of results, and never caught up. Its disk filled at each try, so the next lost node stopped saving.

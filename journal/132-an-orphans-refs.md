@@ -1,5 +1,7 @@
 # An orphan's refs
 
+Subject: Adoption and second copies
+
 ## The problem
 
 A paused task has a ref in its arguments, and the machine that owned it dies. 0.3.0 gave the old id the retry's value,

@@ -1,5 +1,7 @@
 # A drain left with the only store
 
+Subject: Operating and security
+
 **How it showed.** A model-made tester of the operator's tools found it. The only voter was drained while its successor stalled for 5 s. The command succeeded, though no other node had a store. Three drains at once on six nodes did the same.
 
 **Cause.** A draining voter looked for a successor among live nodes only. Once that was evicted, the drain looked like the last node's. It also gave up after 10 s with no lease.

@@ -1,5 +1,7 @@
 # A drain called a crash a success
 
+Subject: Operating and security
+
 **How it showed.** A model-made tester of the operator's tools found it. A node was killed during its drain, and the command said that it had left.
 
 **Cause.** Any end of the life counted. For a last node, so did losing touch with it.

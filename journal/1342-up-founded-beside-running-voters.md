@@ -1,5 +1,7 @@
 # `up` founded a cluster beside running voters
 
+Subject: Operating and security
+
 **How it showed.** A model-made tester of the operator's tools found it. Four nodes had joined a cluster of `up` by hand. Its own node lost its disk, `up` founded a second cluster, and a key got a second value.
 
 **Cause.** `up` looked only at its own folders.

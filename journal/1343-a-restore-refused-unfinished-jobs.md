@@ -1,5 +1,7 @@
 # A restore refused unfinished jobs
 
+Subject: Operating and security
+
 **How it showed.** A model-made tester of the operator's tools found it. The large node started 8 s after the others, and the jobs that needed it had `RefusedError` as their result.
 
 **Cause.** A restore dropped every member, and jobs start with the first node.

@@ -1,5 +1,7 @@
 # A new client was refused during a drain
 
+Subject: Operating and security
+
 **How it showed.** A model-made tester of the operator's tools found it. While the only large node restarted after a drain, a new script's large tasks were refused. An older script's waited.
 
 **Cause.** A drain is stored as 0 slots, so only those who knew the node before knew its size.

@@ -1,5 +1,7 @@
 # A drain failed a suspended client's tasks
 
+Subject: Operating and security
+
 **How it showed.** A model-made tester of the operator's tools found it. The idle gateway of a suspended script was drained, and the script's tasks on other nodes failed or ran twice.
 
 **Cause.** Only its gateway answers for a suspended client, and that left.

@@ -1,5 +1,7 @@
 # A task's pool acted as the operator
 
+Subject: Operating and security
+
 **How it showed.** A model-made tester of the operator's tools found it. Two engineers' tasks submitted one key from a process pool, and one got the other's result.
 
 **Cause.** The pool's process connected by itself with the node's `$HOPSTEP_CLUSTER`, and so with `operator.pem`. Spawned processes, scripts and the `hopstep` command did too.

@@ -1,5 +1,7 @@
 # Cancels left no audit line
 
+Subject: Operating and security
+
 **How it showed.** A model-made tester of the operator's tools found it. Ten cancels of another's plain jobs were in no `audit.log`, and a refused one was logged as done.
 
 **Cause.** Nodes logged what they found, and the job's client had ended the tasks already.

@@ -1,5 +1,7 @@
 # A restore undid a revocation
 
+Subject: Operating and security
+
 **How it showed.** A model-made review of the manual listed it: a credential that was revoked after a backup worked again after the restore.
 
 **Cause.** Revocations were only in the store, which can go back while the credentials stay.

@@ -1,5 +1,7 @@
 # A clock for each result
 
+Subject: Holds, timeouts and races
+
 ## The problem
 
 0.3.0 stopped timers during a pause, and ordered a marked `wait`. Small programs with no fault still gave other answers under the debugger:

@@ -1,5 +1,7 @@
 # A cancelled job ran again
 
+Subject: Operating and security
+
 **How it showed.** A model-made tester of the operator's tools found it. A job was cancelled while its client was cut off. The client came back, and ran it again.
 
 **Cause.** The client's silence was ignored, and nodes forgot a cancel after 5 s.

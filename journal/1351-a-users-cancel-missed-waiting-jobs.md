@@ -1,5 +1,7 @@
 # `cancel --user` missed waiting jobs
 
+Subject: Operating and security
+
 **How it showed.** A model-made tester of the operator's tools found it. Three jobs that waited in their client for a large node ran after the cancel.
 
 **Cause.** Only clients with a live task on some node were asked.

@@ -1,5 +1,7 @@
 # A cancel took a node's silence for an answer
 
+Subject: Operating and security
+
 **How it showed.** A model-made tester of recorded histories found it. With two of three nodes frozen, a job that ran on one of them was said not to be running.
 
 **Cause.** Responses with no answer were dropped.

@@ -1,5 +1,7 @@
 # A stopped restore left its draft
 
+Subject: Operating and security
+
 **How it showed.** A model-made tester of the operator's tools found it. After Ctrl-C, the same restore was refused, as the folder was not empty.
 
 **Cause.** The command handled no signal.

@@ -1,5 +1,7 @@
 # `up` ignored a misplaced restore
 
+Subject: Operating and security
+
 **How it showed.** A model-made tester read it in the code, and the test confirmed it. After a restore into the cluster's folder in place of its `n0`, `up` founded an empty cluster.
 
 **Cause.** It looked for stores only in its nodes' folders.

@@ -1,5 +1,7 @@
 # An older backup replaced a newer
 
+Subject: Operating and security
+
 **How it showed.** A model-made tester read it in the code, and the test confirmed it. Of two backups to one file, the one that began first could end last.
 
 **Cause.** Each renamed its draft over whatever was there.

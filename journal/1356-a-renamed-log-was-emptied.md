@@ -1,5 +1,7 @@
 # A renamed log was emptied
 
+Subject: Operating and security
+
 **How it showed.** A model-made tester read it in the code, and the test confirmed it. If `node.log` was renamed and none was created, the node emptied the renamed file at 16 MiB.
 
 **Cause.** It copied by name, and truncated by descriptor.

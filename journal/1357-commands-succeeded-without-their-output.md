@@ -1,5 +1,7 @@
 # Commands succeeded without their output
 
+Subject: Operating and security
+
 **How it showed.** A model-made reading of each command's exit code found it. `hopstep status --json` to a full disk wrote nothing, and exited with 0.
 
 **Cause.** Every failed write was ignored, for the sake of `head`.

@@ -1,5 +1,7 @@
 # Following a result through the store
 
+Subject: The marker, steps and `follow`
+
 ## The problem
 
 Saving a value counted as a read by a client. So `follow` failed on `submit(consumer, ref)`, and on a task's `submit(f).result()`, though a task read both.

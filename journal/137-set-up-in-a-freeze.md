@@ -1,5 +1,7 @@
 # Set-up in a freeze
 
+Subject: The marker, steps and `follow`
+
 ## The problem
 
 Once [stalls got no credit](135-a-clock-for-each-result.md), the fault run lost a race. All machines froze for 5.5 s just after a parent had launched a 2 s task

@@ -1,5 +1,7 @@
 # A worker's exit overwrote the client's file
 
+Subject: Code, files and packages
+
 **Found by** a model that ran programs with plain calls and with tasks. 0.5.0 has it.
 
 **How it showed.** A module loaded a JSON file at its import and saved it by `atexit`, or kept a `shelve` open. Only the client added rows. Afterwards the file had none, and nothing had raised.

@@ -1,5 +1,7 @@
 # Each worker rolled the log over
 
+Subject: Code, files and packages
+
 **Found by** a model that ran programs with plain calls and with tasks. 0.5.0 has it.
 
 **How it showed.** A module called `doRollover()`, to have a log for each run. With `backupCount=2` and five workers, three of six records were in no file.

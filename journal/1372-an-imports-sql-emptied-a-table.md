@@ -1,5 +1,7 @@
 # An import's SQL emptied a table in each worker
 
+Subject: Code, files and packages
+
 **Found by** a model's review of [1010](1010-a-repeated-set-up-at-its-effect.md), which checked only set-ups, against a list of harmful statements.
 
 **How it showed.** A module ran `DROP TABLE IF EXISTS` and `CREATE TABLE` at its top level. Each new worker deleted the client's rows, with no error.

@@ -1,5 +1,7 @@
 # Records that missed their log file
 
+Subject: Code, files and packages
+
 **Found by** models that ran programs with plain calls and with tasks. In each, the worker's logging differed from the client's, on the client's own machine.
 
 | program | how it showed | cause | fix |

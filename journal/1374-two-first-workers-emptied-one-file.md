@@ -1,5 +1,7 @@
 # Two first workers emptied one file
 
+Subject: Code, files and packages
+
 **Found by** a model, as what the mark on a set-up's file left open.
 
 **How it showed.** Only tasks ran a set-up that kept a file open with `"w"`. A second worker ran it while the first one's task was still running, and emptied the file of that task's rows. The error came afterwards.

@@ -1,5 +1,7 @@
 # An import's native code emptied the client's file in silence
 
+Subject: Code, files and packages
+
 **Found by** a model. Python hears nothing of C's `fopen(path, "w")`, or of a command that finds the file by itself. **The rows are still lost.** In the commonest case the task now raises.
 
 | option | verdict |

@@ -1,5 +1,7 @@
 # What is left open in set-ups and exits
 
+Subject: Code, files and packages
+
 Each has a test in `tests/known_issues/test_known_set_ups.py`. No fix was built for these.
 
 | bug | the fix that was considered |

@@ -1,5 +1,7 @@
 # A retry's clock
 
+Subject: Holds, timeouts and races
+
 ## The problem
 
 Most of the seeds in which a pause made a timeout fire had one shape. A fault struck while a task's clock stood still, so its retry began 40 s behind. A result that it then

@@ -1,5 +1,7 @@
 # Who may give up on a session
 
+Subject: Attach, catch and a session's life
+
 ## The problem
 
 Marked work waits on a node for its session's breakpoints. If the session has died, the node must unmark the work, which

@@ -1,5 +1,7 @@
 # A session's end is one fact
 
+Subject: Attach, catch and a session's life
+
 ## The problem
 
 In 0.3.0 each runtime decided alone that a session was over, when its channel had been silent for 15 s. It then removed the

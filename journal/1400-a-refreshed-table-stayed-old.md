@@ -1,5 +1,7 @@
 # A table that the client loaded again stayed old in tasks
 
+Subject: Module state
+
 **Found by** a model that tested the client from outside. The rates changed, and the client called `table(refresh=True)`, dropped a `cached_property`, or popped a memo's key. Plain calls and 0.5.0 gave 100, 200, 300. Tasks gave 100, 100, 100, with no error.
 
 **Cause.** A worker has its own table, and only new workers load it again. They began only if the client's code had an assignment that looked neither lazy nor like a memo, or if the place was still empty at a launch.

@@ -1,5 +1,7 @@
 # Clearing a library's cache reached no worker
 
+Subject: Module state
+
 **Found by** a model that tested the client from outside. The client called `cache_clear()` on a function under `cachetools.cached` or `ttl_cache`, and tasks went on with the old rates.
 
 **Cause.** The client [hears `clear`](502-clearing-an-empty-container.md) only on containers in a task's reach. A library's object is watched whole, so the dict inside it was not among them.

@@ -1,5 +1,7 @@
 # A change inside native data reached no task
 
+Subject: Module state
+
 **Found by** a model that tested the client from outside. After a first launch the client set a cell of a polars frame, or extended it. Tasks summed 300 where the plain call gave 350. A long string in a numpy array was missed too.
 
 **Cause.** A digest saw native state only through a buffer or a listed reader. polars has neither, and numpy keeps long strings outside the buffer.

@@ -1,5 +1,7 @@
 # Tasks wrote to production after the client had switched to staging
 
+Subject: Module state
+
 **Found by** a model that tested the client from outside. The client called `Session.configure(bind=staging)` on a `scoped_session`, and all three rows went to production. In another program it set an `httpx.Client`'s `base_url` through a parameter, an alias or a dict's item, and tasks kept the old one.
 
 **Cause.** An object that cannot be pickled is the worker's own. It was given only five tables such as `headers`, and the attributes that the text assigns under the global's own name.

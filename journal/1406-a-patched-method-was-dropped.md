@@ -1,5 +1,7 @@
 # A patch of a library's method or constant reached no task
 
+Subject: Module state
+
 **Found by** a model that tested the client from outside. Under `mock.patch("pathlib.Path.unlink")` the task deleted the file. Patches of `requests.Session.get` and `smtplib.SMTP_PORT` were dropped too.
 
 **Cause.** A launch looked for mocks and the program's code only among the globals of the libraries that the task names.

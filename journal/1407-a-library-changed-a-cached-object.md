@@ -1,5 +1,7 @@
 # A library's change to a cached object was dropped
 
+Subject: Module state
+
 **Found by** [a model's outside check](910-an-outside-check-of-module-state.md). After `if config().read(path)`, or a parser that fills `settings()`, tasks had their own untouched object, with no error. 0.5.0 was right. A passing test asserted the wrong answer.
 
 **Cause.** The conflict check reads the program's code, and [no reading tells that call from `model().predict(x)`](835-what-the-rule-left-silent.md).

@@ -1,5 +1,7 @@
 # A worker's own ids and folders differed in silence
 
+Subject: Module state
+
 **Found by** models' outside checks. The client took id 1 from a counter, and its task gave out 1 again. So with `IDS[word] = len(IDS)`. The client put a file in a cached `mkdtemp()`, and its task listed an empty folder. The client called `carrier("dhl", rate=7)` on a get-or-create table, and its task had the default rate. 0.5.0 was right in each.
 
 **Cause.** The client had changed those places only by running the task's own code, which counted as a lazy set-up.

@@ -1,5 +1,7 @@
 # A hash that the client had fed was the worker's own
 
+Subject: Module state
+
 **Found by** a model's review of what the tests accept. After `SEEN.update(order)` on a module's `hashlib` object, or with a random key in it, a task's digest differed with no error.
 
 **Cause.** It cannot be pickled, so it counted as a connection, and no reader showed its contents.

@@ -1,5 +1,7 @@
 # Two faults of loans
 
+Subject: Refs and large values
+
 Both came from the [last million seeds](116-late-news.md#the-last-million), and need no debugger. Each has a scene in
 `crates/sim/src/scenes/loans`. They came about once in a million seeds, so a run of that size shows little either way.
 

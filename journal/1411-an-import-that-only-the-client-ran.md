@@ -1,5 +1,7 @@
 # What only the client's import assigned in a library was dropped
 
+Subject: Module state
+
 **Found by** a model that tested the client from outside. `config.py` set a library's global at its top level. A task whose module did not import `config` had the default, with no error.
 
 **Cause.** No module's top level counted, on the ground that a worker runs those itself.

@@ -1,5 +1,7 @@
 # An attach still walks down the tree
 
+Subject: Attach, catch and a session's life
+
 An attach sends the marker down the job's tree, and then asks every node for tasks whose parents have ended. As it ends in a
 broadcast anyway, the plan was to put the parent's id in `Run` and drop the walk. That was weighed by reading, and **not built**.
 

@@ -1,5 +1,7 @@
 # Draining a node
 
+Subject: Membership and draining
+
 Stopping a node killed its tasks. So an upgrade failed those with no retries, and ran the rest twice.
 
 | option | verdict |

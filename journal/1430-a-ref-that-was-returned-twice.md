@@ -1,5 +1,7 @@
 # A ref that was returned twice was lost with its node
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model that tested the release from outside. A module cached a pending ref, and two tasks returned it in turn. The client dropped the first result and held the second. After one kill, `get` raised `ObjectLostError`.
 
 **Cause.** A kept ref passes to its caller with its call only if it has no later owner yet, as two of those could each run the call. The flag for that stayed set after the later owner had dropped the ref. So the second return was a mere loan.

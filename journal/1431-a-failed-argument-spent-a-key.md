@@ -1,5 +1,7 @@
 # A missed deadline bound a key to its error
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model that tested the release from outside. A request with `deadline=1` called `submit(book, price.remote(), key=...)` and was late. For a day, that key gave `DeadlineExceededError` to every caller.
 
 **Cause.** `submit` stored its arguments' outcomes, errors too. It had one guard each for a lost ref, a cancel and a shutdown. A crash, a timeout and an end for memory had none either.

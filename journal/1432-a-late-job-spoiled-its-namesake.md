@@ -1,5 +1,7 @@
 # A late job spoiled the next job with its key
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model that tested the release from outside. A job missed its deadline, and its task ran on past the retention. The next job with that key had `ObjectLostError` saved as its result.
 
 **Cause.** The two have one task id. The old task was abandoned only after the new result had been made, and so failed that one.

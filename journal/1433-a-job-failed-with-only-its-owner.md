@@ -1,5 +1,7 @@
 # A job failed when only its owner was lost
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model that tested the release from outside. The node that had accepted a job was killed. A task with no retries then read a stored argument, and `WorkerCrashedError` was saved. 0.5.0 started the job again, and was right.
 
 **Cause.** The next owner [took the attempt over](1051-a-job-outlives-its-owner.md), but lent again only the refs at the top of its arguments, and only to the top task's node.

@@ -1,5 +1,7 @@
 # A late job ran again and gave a value
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model that tested the release from outside. A job's deadline passed while its owner was silent. The next owner started it afresh, with a new deadline, and saved a value.
 
 **Cause.** An executor offered no attempt that had run out of time, so nobody told the next owner.

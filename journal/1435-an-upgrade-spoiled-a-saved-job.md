@@ -1,5 +1,7 @@
 # An upgrade of the nodes became a saved job's result
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model's review of the documents, which admitted it. An unfinished job got an error for its result if the nodes came back with another minor Python, or another version of a package.
 
 **Cause.** Another Python was the task's own exception. Another package was one once every node had been tried.

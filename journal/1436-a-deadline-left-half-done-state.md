@@ -1,5 +1,7 @@
 # A missed deadline left half-done state for later tasks
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model's review of [1091](1091-state-checked-a-third-time.md), which mended this for cancels and only noted it for deadlines. A task was filling a lazy table when its `get` raised. Later tasks in that process summed half the table.
 A module that had cached the ref of a late child likewise gave its error to tasks with no deadline.
 

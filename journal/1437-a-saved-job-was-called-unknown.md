@@ -1,5 +1,7 @@
 # A saved job could be called unknown
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model that read the code. No real run has shown it.
 
 **Cause.** A node gave the control group's first answer about a job to all who were asking. One who asked after the job had been saved through another node could so get an earlier question's "unknown".

@@ -1,5 +1,7 @@
 # A job that shared a batch with its namesake's result never started
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model that read the code. No real run has shown it.
 
 **Cause.** A result is sent again if its receipt is lost. If it had expired by then, a new job with its key could be stored by the same batch. The node took that job to be running already, and then struck it off with the old one.

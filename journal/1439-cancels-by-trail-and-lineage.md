@@ -1,5 +1,7 @@
 # A cancel goes by trails where they are whole, and by lineage elsewhere
 
+Subject: Scheduling, retries and cancelling
+
 **Problem.** A cancel followed launchers, and five bugs came of that: [1440](1440-a-cancel-missed-a-returned-ref.md), [1441](1441-a-cancel-missed-an-earlier-attempt.md), [1442](1442-a-cancel-ended-another-jobs-task.md), [1443](1443-a-cancel-missed-late-work.md) and [1444](1444-a-cancel-missed-deep-tasks.md).
 A launcher is whoever holds a task's ref now. It need not be who caused the task.
 

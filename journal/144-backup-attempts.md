@@ -1,5 +1,7 @@
 # Backup attempts
 
+Subject: Scheduling, retries and cancelling
+
 An eviction takes over 3 s, since a wrong one costs a node all of its work. Every job with a task on that node waited for it. A wrong
 backup costs only one attempt, so it can start far sooner.
 

@@ -1,5 +1,7 @@
 # A cancel missed a task whose ref was returned to an ended parent
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model that tested the release from outside. On one node, with no fault, a task three below a cancelled one went on writing rows.
 
 **Cause.** Returning a ref within a node changes its task's launcher. The task then left its old trail, and an ended launcher takes no children.

@@ -1,5 +1,7 @@
 # A cancel missed what an earlier attempt had launched
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model that tested the release from outside. A first attempt launched a child and raised. A cancel during the second ended only the second's child. A lost node did the same.
 
 **Cause.** The owner sent the cancel to the current attempt alone.

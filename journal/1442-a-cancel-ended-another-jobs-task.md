@@ -1,5 +1,7 @@
 # A cancel ended another job's task
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model that tested the release from outside. One job cached the ref of a load. A second job's child returned that ref, and the second job was cancelled. The load ended, and every later job got `TaskCancelledError`.
 
 **Cause.** The second job's task had become the load's launcher.

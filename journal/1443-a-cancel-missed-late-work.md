@@ -1,5 +1,7 @@
 # A cancel after a deadline ended nothing
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model that tested the release from outside. After `DeadlineExceededError`, `cancel` left the late task's child running, and likewise a late task whose ref had been returned.
 
 **Cause.** By then nobody had a record of the task that the ref named.

@@ -1,5 +1,7 @@
 # A cancel of a deep task was lost with a node
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** the model that wrote [1052](1052-a-cancel-by-lineage.md), which left it open. A task over 16 deep was cancelled as its node was lost, and a descendant whose parent had ended ran on.
 
 **Cause.** A task named only its outermost 16 ancestors.

@@ -1,5 +1,7 @@
 # A stall let children start after their parent's deadline
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model that tested the release from outside. A node stalled for 1.9 s as a task reached it. A child of that task started 1.4 s after the client had `DeadlineExceededError`.
 
 **Cause.** A node counts the time that is left from when it reads the task. The owner's word that it was late corrected the attempt, but not what that had launched.

@@ -1,5 +1,7 @@
 # A function began after its deadline
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model that tested the release from outside. With an import of 4 s and `deadline=1.5`, the function's first line ran 2.5 s after the client had the error.
 
 **Cause.** A task counted as started once its worker had claimed it, and the worker knew of no deadline.

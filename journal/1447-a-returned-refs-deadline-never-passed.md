@@ -1,5 +1,7 @@
 # A returned ref's deadline never passed
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model that tested the release from outside. Two of three nodes were killed, so neither was evicted. A returned ref below `deadline=2` had no error after 30 s.
 
 **Cause.** Only the node that made a ref kept its time, so that the ref could not have both a value and an error.

@@ -1,5 +1,7 @@
 # Programs that never do the same thing twice
 
+Subject: The simulation and fuzzing
+
 ## The problem
 
 At 0.3.0 the simulation broke a rule in 12 of a million seeds, and gave no client a wrong value. Yet programs of twenty lines got wrong answers and

@@ -1,5 +1,7 @@
 # A first step ran past its line
 
+Subject: The tracer and breakpoints
+
 **Found by** CI on a busy host. In `test_a_job_with_thousands_of_waiting_tasks_runs_on`, on Python 3.14, a `next` from `breakpoint()` ran off the end of its task. A model traced it by reading.
 
 **Cause.** The thread that takes a step resumes the task, and then switches events on. That is safe only while it keeps Python's lock.

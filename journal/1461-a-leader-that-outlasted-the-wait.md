@@ -1,5 +1,7 @@
 # A leader outlasted the wait, and saving never resumed
 
+Subject: Restarts, backups and recovery
+
 **Found by** CI. `test_a_voter_that_saw_the_others_stop_vouches_only_for_a_disk_that_kept_all[old disk]` hung, with every voter up. A model traced it from the logs that the failure printed.
 
 **Cause.** The real group takes over an interim group's lives only at an election, a join or a request for a floor. A leader that ran through the whole wait has no election.

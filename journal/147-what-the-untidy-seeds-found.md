@@ -1,5 +1,7 @@
 # What the untidy seeds found in the new design
 
+Subject: The simulation and fuzzing
+
 [The programs](146-untidy-programs.md) were ready before [the launch waited](130-the-launch-waits.md), so they ran on it from its first commit.
 No sample on it had a wrong answer or a second value. Each row is one sample, and later rows have more fixes.
 

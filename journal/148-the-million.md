@@ -1,5 +1,7 @@
 # The million, and what is left
 
+Subject: The simulation and fuzzing
+
 The goal was a million fresh seeds and 300,000 storms with no wrong or second value, no second copy, no hang and no silent breakpoint.
 It is met for answers, hangs and breakpoints. **It is not met for second copies**, and some timeouts and races still see a pause.
 

@@ -1,5 +1,7 @@
 # Old and empty disks: one Raft id for each name, and a floor
 
+Subject: Restarts, backups and recovery
+
 **Problem.** Raft assumes that a disk never forgets. The promises allow two of five to come back empty or old, and an old
 disk passes every check. If a result is on three disks and two of them are rolled back, four voters without it can
 outvote the one that has it.

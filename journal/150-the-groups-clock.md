@@ -1,5 +1,7 @@
 # The group's clock
 
+Subject: Saved jobs and their store
+
 ## The problem
 
 Results were stamped and swept by the leader's wall clock. A clock that read a year ahead for two seconds deleted every result and

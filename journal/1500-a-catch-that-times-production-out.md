@@ -1,5 +1,7 @@
 # A catch that never matched timed production out
 
+Subject: Attach, catch and a session's life
+
 **Found** by a model that tested da515c39. A task of 0.1 s with `timeout=2` failed in every call while a catch by line stood on its loop, and the session heard nothing.
 
 **Cause.** Each pass of the line was tested at the task's expense. Only traced threads had a meter, and a watched task is not traced.

@@ -1,5 +1,7 @@
 # A catch gave a call's values to the wrong parameters
 
+Subject: Attach, catch and a session's life
+
 **Found** by a model that tested da515c39. Beneath a decorator that adds an argument, `km > 500` took the call with `km=10`. And `**extras` held the keywords that had gone to named parameters.
 
 **Cause.** A catch is tested before the task is called, so it binds the arguments itself. It bound the outermost call to the innermost function, and did not part the keywords.

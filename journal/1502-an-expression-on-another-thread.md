@@ -1,5 +1,7 @@
 # An expression had another thread's context
 
+Subject: Looking at values
+
 **Found** by a model that tested da515c39. A stop showed 10.34 where the task rounded to 10.35. A live frame showed a context variable's default, and empty thread-locals.
 
 **Cause.** Simple expressions run on the thread that takes the message. Others run in a fork, which a thread of the tracer's makes unless the frame's own is parked.

@@ -1,5 +1,7 @@
 # A fork took what it lacks for ended
 
+Subject: Looking at values
+
 **Found** by a model that tested da515c39. A running thread was shown as stopped, a subprocess that had ended as running, and a written file as empty.
 
 **Cause.** `threading` marks the others as ended after a fork. `poll` swallows a wait that is refused. A descriptor that the copy may not use stood for /dev/null.

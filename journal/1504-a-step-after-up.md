@@ -1,5 +1,7 @@
 # A step ignored the selected frame
 
+Subject: Front ends and debugged scripts
+
 **Found** by a model that tested da515c39. After `up`, `p ref` showed one ref and `follow ref` followed the innermost frame's, into the wrong task. `next` stayed in the callee.
 
 **Cause.** A motion carried no frame.

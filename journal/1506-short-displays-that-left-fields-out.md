@@ -1,5 +1,7 @@
 # Displays that run no code left fields out
 
+Subject: Looking at values
+
 **Found** by a model that tested da515c39. A snapshot lacked a pydantic model's extra and computed fields. `describe` showed a time with no fraction and no zone.
 
 **Cause.** Both imitate a `repr`, and each imitated only its commonest form.

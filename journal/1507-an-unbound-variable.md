@@ -1,5 +1,7 @@
 # An unbound variable showed the global of its name
 
+Subject: Looking at values
+
 **Found** by a model that tested da515c39, as a lead.
 
 **Cause.** An expression looked in the bound variables, and then in the globals.

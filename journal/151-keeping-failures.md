@@ -1,5 +1,7 @@
 # Keeping failures, and running one again
 
+Subject: Operating and security
+
 ## The problem
 
 Twenty production orders could fail and leave no trace. The error went to one reader, and the call was freed with its last ref. Seeing it

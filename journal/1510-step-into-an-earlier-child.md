@@ -1,5 +1,7 @@
 # An editor's Step Into entered an earlier child
 
+Subject: Front ends and debugged scripts
+
 **Found** by a model that tested dbaa961f, on `leg, fee = tasks.leg.remote(km), tasks.fee.remote(km)` in a loop's second turn.
 
 **Cause.** The adapter named the launch `leg`, and a name is first tried as a variable that holds a ref.

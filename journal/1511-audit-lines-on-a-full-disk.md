@@ -1,5 +1,7 @@
 # A full disk dropped audit lines
 
+Subject: Operating and security
+
 **Found** by a model that tested dbaa961f. `backup` and `revoke` through a node with a full disk succeeded, and `audit.log` never had them.
 
 **Cause.** It shared the rule of `node.log`, that a failed write is dropped.

@@ -1,5 +1,7 @@
 # Six more testers
 
+Subject: Checks from outside, and users' trials
+
 Three models tested dbaa961f, and three more tried the fixes in 1500 to 1717. None wrote the code. The finds and verdicts are model-made.
 
 | part | finds | what held |

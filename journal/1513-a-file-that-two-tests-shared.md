@@ -1,5 +1,7 @@
 # Two tests met in a file named `rows`
 
+Subject: Checks from outside, and users' trials
+
 **Found** by the whole run: two programs of `state_connections.txt` gave "file is not a database" on Python 3.14.
 
 **Cause.** Their tasks open `rows` in the node's folder, which is the checkout, and leave it empty. That stray file was wrongly put down to `test_known_conflicts.py`, which was then started in its own folder.

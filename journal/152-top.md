@@ -1,5 +1,7 @@
 # top
 
+Subject: Operating and security
+
 ## The problem
 
 When one team's batch slowed everybody, nothing said whose it was. The metrics are off by default, have no users or functions, and need a

@@ -1,5 +1,7 @@
 # A former voter's token left the voters saving
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested [1311](1311-an-empty-disk-is-no-answer.md) from outside.
 
 **How it showed.** n0 crashed, and a spare took its vote. After a power cut n0 alone booted, took the token and confirmed a result. The three voters then booted without it, and gave the key another value.

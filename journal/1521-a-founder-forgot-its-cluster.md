@@ -1,5 +1,7 @@
 # A founder that lists nobody forgot its cluster
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model's reading, in [1000](1000-what-a-disk-cannot-say-of-itself.md).
 
 **How it showed.** The founder's data folder was rolled back to when it was alone. It rebooted while the others were off, and gave a key a second value.

@@ -1,5 +1,7 @@
 # A restored cluster missed old nodes, and its clients could not tell them
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested [1318](1318-a-restored-cluster-calls-the-old-voters.md) from outside. After the backup the only vote moved, or the folders did. The old nodes booted beside the restored cluster, and gave a key a second value.
 
 **Cause.** The backup named only the voters of its moment, and only that cluster's id, which a move changes.

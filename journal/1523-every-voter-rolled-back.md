@@ -1,5 +1,7 @@
 # Every voter was rolled back, and a key ran again
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model's review of the manual, which admitted it and had no test.
 
 **Cause.** The voters compared only their stores. Their [notes](1000-what-a-disk-cannot-say-of-itself.md) showed that all had gone back, but those only spared a wait, and never caused one.

@@ -1,5 +1,7 @@
 # A job that a token gave up ended its node's other tasks
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model's reading, in [901](901-the-limits-of-the-restart-rule-lose-results.md).
 
 **Cause.** A node ran on through a token, with a job that the new store lacked. When it offered the result, it ended its own life, as the shortest way to make the job's readers ask the store again. Its plain tasks died with it.

@@ -1,5 +1,7 @@
 # A ref's second caller
 
+Subject: Restarts, backups and recovery
+
 **Found by** models, and left in [1430](1430-a-ref-that-was-returned-twice.md). Two tasks returned one pending ref, to a task on another node and then to the client. The client had only a loan, and lost the ref with its maker's node.
 
 **The named fix failed on paper.** It appends the client to the first caller's line. But that caller may yet return the ref to a client of its own, and clients pass nothing on. One of the two would borrow after all, or both could run the call.

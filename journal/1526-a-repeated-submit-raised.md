@@ -1,5 +1,7 @@
 # A repeated submit raised, though its key had a job
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested [1431](1431-a-failed-argument-spent-a-key.md), which had caused it.
 
 **Cause.** `submit` raised a crashed argument's error without asking the store.

@@ -1,5 +1,7 @@
 # A crash below an argument spent a key
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested [1431](1431-a-failed-argument-spent-a-key.md). An argument's task let its child's `WorkerCrashedError` pass, and `submit` stored that as the task's own exception.
 
 **Fix.** A packed exception names the cluster's own error that it is or was raised from, within eight links. `submit` treats such an argument as one that the cluster failed.

@@ -1,5 +1,7 @@
 # A saved job that had begun failed for the state of its cluster
 
+Subject: Restarts, backups and recovery
+
 **Found by** models, and left in [1435](1435-an-upgrade-spoiled-a-saved-job.md) and [1343](1343-a-restore-refused-unfinished-jobs.md). A job saved `VersionMismatchError` for a package that only a helper or a child imports. Another saved `RefusedError`, as its child's large node was five minutes late.
 
 **Cause.** Only a top-level task that had not begun could wait. Offering one that had begun every 10 s would repeat its first lines without end.

@@ -1,5 +1,7 @@
 # A cancel is kept for the client that missed it
 
+Subject: Restarts, backups and recovery
+
 **Found by** models that tested [1350](1350-a-cancelled-job-ran-again.md). A cancelled job ran again on a node that had started since, or after `--user`. After a minute's absence no node knew of the client, so the command did not even warn.
 
 **Cause.** Only the nodes' memories had the cancel, and only for work that they knew of.

@@ -1,5 +1,7 @@
 # Cancelling a job
 
+Subject: Scheduling, retries and cancelling
+
 ## The problem
 
 A hung saved job could not be stopped, and came back after every restart. `cancel(ref)` needs the ref, and goes from parent to child, so it

@@ -1,5 +1,7 @@
 # A cancel took an eviction for the end of a task
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested [1352](1352-a-cancel-took-silence-for-an-answer.md). A node's own process was frozen. The command waited for its eviction and said "Cancelled", while the task wrote on.
 
 **Fix.** Each owner says where the cancelled tasks were. If one of those nodes does not answer, the command fails and names it, evicted or not.

@@ -1,5 +1,7 @@
 # A child with chosen variables acted as the operator
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested [1346](1346-a-tasks-pool-acted-as-the-operator.md). A task gave its subprocess `$HOPSTEP_CLUSTER` and little else, and two users shared a key.
 
 **Cause.** Only a variable said whose the process was.

@@ -1,5 +1,7 @@
 # A second restore did not stop the first
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested the operator's commands from outside. One backup was restored in place, and then on other machines. The first machines booted beside the newest cluster, and gave a key a second value.
 
 **Cause.** The calls named only the cluster that was backed up. The first restore had another id, and no origin in common with it.

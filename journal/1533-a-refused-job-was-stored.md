@@ -1,5 +1,7 @@
 # A job that was refused for room was stored
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested from outside. The link to the leader was reset while a large job was saved. `submit` raised `RefusedError`, the key hung, and the job ran after a restart.
 
 **Cause.** The second try was charged for the room of the first, and was refused with a read that came before the first had committed.

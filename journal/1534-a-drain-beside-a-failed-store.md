@@ -1,5 +1,7 @@
 # A drain took the majority beside a failed store
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested from outside. One of three voters had a full disk. Another was drained and left, and nothing could be read.
 
 **Cause.** A drain counted the voters that were up, whatever their stores.

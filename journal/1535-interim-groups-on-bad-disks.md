@@ -1,5 +1,7 @@
 # An interim group on a slow or a full disk
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested from outside, with one of three voters missing after a full stop.
 
 | disk | how it showed | cause | fix |

@@ -1,5 +1,7 @@
 # An empty voter needed room for twice the store
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model's test from outside, and left in [1319](1319-a-snapshot-took-three-times-the-state.md). The voter never caught up, while `status` showed it as up.
 
 **Cause.** A snapshot was spooled whole in a database of its own, and then copied.

@@ -1,5 +1,7 @@
 # Errors that nobody reads, and errors that climb far
 
+Subject: Pickles, errors and a script's values
+
 ## Unread errors
 
 A task that was launched and forgotten could fail without a word. Ray prints such an error when its ref is dropped.

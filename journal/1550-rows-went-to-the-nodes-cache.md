@@ -1,5 +1,7 @@
 # Rows that a task wrote beside `__file__` went to the node's cache
 
+Subject: Code, files and packages
+
 **Found by** a model, in [a check of which code reaches a task](1307-a-check-of-which-code-reaches-a-task.md).
 
 **How it showed.** With `py_modules`, or on a machine without the client's folder, `BASE_DIR / "db.sqlite3"` was a new file. Tasks committed to it with no error, and the node's next start deleted it.

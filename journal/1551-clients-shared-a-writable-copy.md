@@ -1,5 +1,7 @@
 # Clients with equal `py_modules` shared one writable copy
 
+Subject: Code, files and packages
+
 **Found by** a model ([1307](1307-a-check-of-which-code-reaches-a-task.md)). A second client's task read a data file as the first one's task had rewritten it.
 
 **Cause.** A copy is named by its bundle's digest, and only `working_dir` made that differ between clients.

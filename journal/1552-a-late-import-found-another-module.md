@@ -1,5 +1,7 @@
 # An import inside a function found another module
 
+Subject: Code, files and packages
+
 **Found by** a model ([1307](1307-a-check-of-which-code-reaches-a-task.md)). After `sys.path.insert`, or once the script had generated a module again, tasks ran the one that `init` had read. And a project's bare folder `kafka/` replaced a part of the installed `kafka`.
 
 **Cause.** Nothing was read twice. In the worker, the bundle's finder ignored which package was asking.

@@ -1,5 +1,7 @@
 # `os.chdir` was ignored beside `working_dir`
 
+Subject: Code, files and packages
+
 **Found by** a model ([1307](1307-a-check-of-which-code-reaches-a-task.md)). After `os.chdir("eu")` a task read `rates.txt` for `eu/rates.txt`.
 
 **Cause.** A worker passed over the client's folder whenever there was a `working_dir`.

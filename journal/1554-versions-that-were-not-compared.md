@@ -1,5 +1,7 @@
 # A package passed the check of versions under another name, or with no metadata
 
+Subject: Code, files and packages
+
 **Found by** a model ([1307](1307-a-check-of-which-code-reaches-a-task.md)). The client had one package at 4.10, and the node the same module at 3.4 from another. The task ran 3.4.
 
 **Cause.** The worker looked up the client's name, found none, and let the module be imported as one that the program might do without.

@@ -1,5 +1,7 @@
 # A preloaded library must be what the task's own import would give
 
+Subject: Code, files and packages
+
 **Found by** a model ([1307](1307-a-check-of-which-code-reaches-a-task.md)). A program was right on its first run and wrong on later ones. Its library used the node's module in place of the client's, or missed a file in `working_dir`, or a setting that came before its import.
 
 **Cause.** A fork server imports with nothing of any client's. Only variables were checked.

@@ -1,5 +1,7 @@
 # An upgraded package stayed old in tasks
 
+Subject: Code, files and packages
+
 **Found by** a model ([1307](1307-a-check-of-which-code-reaches-a-task.md)). After an upgrade on a running node, tasks ran the old version and passed the check of versions, which reads the disk.
 
 **Cause.** The fork server looked for changes only after it had forked, and only in its environment's own `site-packages`.

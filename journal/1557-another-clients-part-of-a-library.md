@@ -1,5 +1,7 @@
 # A task started with a part of a library that only another client imports
 
+Subject: Code, files and packages
+
 **Found by** a model ([1307](1307-a-check-of-which-code-reaches-a-task.md)). One client imported `pay.testing`, and another's tasks then had the fake backend.
 
 **Cause.** Servers were matched to code by top-level names.

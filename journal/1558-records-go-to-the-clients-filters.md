@@ -1,5 +1,7 @@
 # A record passed a filter that had no pickle, and missed its file
 
+Subject: Code, files and packages
+
 **Found by** a model ([1309](1309-new-testers-try-the-fixes.md)). The loss came from the earlier fix of a leak into the file.
 
 **How it showed.** A script's filter held a lock, a `threading.local` or a context variable. Tasks' records were printed with their secrets, and the log file had none of them.

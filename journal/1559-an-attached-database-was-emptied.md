@@ -1,5 +1,7 @@
 # An import emptied a database that it had attached
 
+Subject: Code, files and packages
+
 **Found by** a model that tried [the check of an import's SQL](1372-an-imports-sql-emptied-a-table.md).
 
 **Cause.** Only the file that a connection opened first decided whether it was checked. For the same reason, a harmless statement on an attached table was refused if the first file was the client's.

@@ -1,5 +1,7 @@
 # Conditions on real values, without a fork
 
+Subject: The tracer and breakpoints
+
 **Problem.** The in-place evaluator ([32](32-looking-without-touching.md)) knew only the exact built-in types. A pydantic
 field, a `Decimal`, a date, `isinstance` or `max` sent each hit to a forked copy, and a catch, which never forks production,
 did not match and said nothing.

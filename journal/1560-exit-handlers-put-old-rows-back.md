@@ -1,5 +1,7 @@
 # A worker's exit handler put old rows back in a database
 
+Subject: Code, files and packages
+
 **Found by** a model, as what [1370](1370-a-workers-exit-overwrote-the-clients-file.md) left. The client saved a position of 50, and a worker's handler then saved the 0 that it had loaded.
 
 **Cause.** Once tasks had changed any of their modules' data, even a memo, the handler's statements ran unchecked.

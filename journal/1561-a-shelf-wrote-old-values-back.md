@@ -1,5 +1,7 @@
 # A worker's shelf wrote old values back
 
+Subject: Code, files and packages
+
 **Found by** a model ([1309](1309-new-testers-try-the-fixes.md)). With `writeback=True`, a worker's end undid the client's change to an entry.
 
 **Cause.** `shelve` stores every entry that it has read, changed or not.

@@ -1,5 +1,7 @@
 # A task overwrote the client's rows after `seek(tell())`
 
+Subject: Code, files and packages
+
 **Found by** a model ([1376](1376-left-open-in-set-ups-and-exits.md)).
 
 **Cause.** In a file that an import opens with `"r+"`, any seek counted as a choice of place, and lifted the guard. But a worker's position is not the client's.

@@ -1,5 +1,7 @@
 # Rows that an import's native code empties are put back
 
+Subject: Code, files and packages
+
 **Found by** a model. [1375](1375-native-code-empties-a-file-in-silence.md) made the task raise, but the rows were gone.
 
 **Cause.** Python hears nothing of C's `fopen(path, "w")`.

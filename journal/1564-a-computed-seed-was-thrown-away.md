@@ -1,5 +1,7 @@
 # A computed seed was thrown away
 
+Subject: Code, files and packages
+
 **Found by** a model ([1307](1307-a-check-of-which-code-reaches-a-task.md)). With `default_rng(int(md5(...).hexdigest(), 16))` in a global, tasks drew other numbers in each run.
 
 **Cause.** A seed of 65 to 128 bits that nothing else held was taken for the system's.

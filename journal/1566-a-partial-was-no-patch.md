@@ -1,5 +1,7 @@
 # A `partial` was not sent as a patch
 
+Subject: Code, files and packages
+
 **Found by** two models. `json.dumps = partial(json.dumps, sort_keys=True)` reached no task.
 
 **Cause.** Only mocks and the program's own code [counted](1406-a-patched-method-was-dropped.md).

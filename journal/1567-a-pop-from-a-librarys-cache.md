@@ -1,5 +1,7 @@
 # A `pop` from a library's cache reached no worker
 
+Subject: Code, files and packages
+
 **Found by** a model, as what [1400](1400-a-refreshed-table-stayed-old.md) left. Only tasks had filled a cache of cachetools, and they kept the old rate after the client's `pop(key, None)`.
 
 **Cause.** Its `pop` is Python, and touches no container if the key is absent.

@@ -1,5 +1,7 @@
 # A task did not know the class of an earlier run's result
 
+Subject: Code, files and packages
+
 **Found by** a model. A task read a saved result that an earlier run of its script had made, and `isinstance` was false.
 
 **Cause.** Only a client took its own class for one with the same name and definition.

@@ -1,5 +1,7 @@
 # A fork server chose its workers' temporary folder
 
+Subject: Code, files and packages
+
 **Found by** a model. A `TMPDIR` that was set below the imports was ignored once a library was preloaded.
 
 **Cause.** The server calls `tempfile.gettempdir()` before an import, and `tempfile` keeps the answer.

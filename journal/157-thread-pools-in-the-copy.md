@@ -1,5 +1,7 @@
 # Thread pools in the forked copy
 
+Subject: Looking at values
+
 **Problem.** With a three-row DataFrame, `df.describe()` raised `ArrowMemoryError`, and polars panicked or timed out. There were
 three causes. Arrow's allocator reserves a gigabyte of addresses, which was the copy's whole limit. The copy could start no
 thread. And a fork copies one thread, so a pool that the task had already used waited for ever for its workers.

@@ -1,5 +1,7 @@
 # Workers drew alike from a seed that `random` gave
 
+Subject: Code, files and packages
+
 **Found by** a model that compared programs before and after [1564](1564-a-computed-seed-was-thrown-away.md). With `default_rng(random.getrandbits(128))` in a global, every worker drew the same numbers.
 
 **Cause.** That fix took a seed for the system's only if `os.urandom` had given those 16 bytes.

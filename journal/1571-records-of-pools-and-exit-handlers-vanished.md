@@ -1,5 +1,7 @@
 # Records of pools and exit handlers vanished
 
+Subject: Code, files and packages
+
 **Found by** a model that tried [1558](1558-records-go-to-the-clients-filters.md) with a lock or a context variable in a formatter.
 
 **Cause.** Such a formatter has no pickle, so its records go to the client. Only a thread of a live task can send one.

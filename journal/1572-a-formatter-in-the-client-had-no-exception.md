@@ -1,5 +1,7 @@
 # A formatter in the client had no exception
 
+Subject: Code, files and packages
+
 **Found by** a model, with [1571](1571-records-of-pools-and-exit-handlers-vanished.md). A JSON formatter wrote `null` for a task's traceback.
 
 **Cause.** A sent record had `exc_text` alone, and the formatter read `exc_info`.

@@ -1,5 +1,7 @@
 # Catching the next task that raises
 
+Subject: Attach, catch and a session's life
+
 **Problem.** A catch took a task before its first statement, by its arguments. For one bad order in 10,000, nobody knows the
 arguments. Only the last option was built.
 

@@ -1,5 +1,7 @@
 # A new user's trial
 
+Subject: Checks from outside, and users' trials
+
 A model tried the product from the README and the manual, and opened the source only to mend what it met. It knew of a few gaps beforehand, and it
 planted the bugs itself, so this shows that the ways exist and work, not that a person would find them.
 

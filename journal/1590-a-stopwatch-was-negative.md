@@ -1,5 +1,7 @@
 # A stopwatch was negative after a pause
 
+Subject: Holds, timeouts and races
+
 **Found** by a model that tested da515c39. `t = -perf_counter(); sleep(0.2); t += perf_counter()` gave -0.8 after a pause of 1 s. A copy, a mean and a child's reading were in the future, and `xmlrpc` refused a reading. 0.5.0 had none of this.
 
 **Cause.** [855](855-a-clock-below-python.md) tags every reading after a pause. Only `+` and `-` kept the tag, and a plain number counted as taken before the pause.

@@ -1,5 +1,7 @@
 # A heartbeat stopped in a pause
 
+Subject: Holds, timeouts and races
+
 **Found** by a model's review of [855](855-a-clock-below-python.md). On a thread that is no daemon, a heartbeat stopped if it was a `for`, used `sched` or an event loop, or timed itself in a `while` with two ways out. A lease could lapse.
 
 **Cause.** Such a thread went by the task's clock unless its loop had the one shape that was known for a heartbeat. One future put it on that clock for good.

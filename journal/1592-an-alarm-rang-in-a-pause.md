@@ -1,5 +1,7 @@
 # An alarm that was set in a pause rang
 
+Subject: Holds, timeouts and races
+
 **Found** by a model's review of [855](855-a-clock-below-python.md). A parent that called `signal.alarm` while it waited for a paused child got the signal during the pause.
 
 **Cause.** The alarm was moved off only as the pause began.

@@ -1,5 +1,7 @@
 # A deadline was not charged for other waits
 
+Subject: Holds, timeouts and races
+
 **Found** by a model's [check](1306-a-check-of-pauses-beside-deadlines.md). A task with `deadline=1.5` waited for a paused task and for one of 4 s, and succeeded.
 
 **Cause.** A hold gave the deadline back all of its length. A timeout is charged afterwards for the waits that ended meanwhile, and a deadline was not.

@@ -1,5 +1,7 @@
 # An adoption began a deadline again
 
+Subject: Holds, timeouts and races
+
 **Found** by a model's [check](1306-a-check-of-pauses-beside-deadlines.md). After a parent's crash, work of 4 s met `deadline=3`.
 
 **Cause.** Only the owner judged a debugged task, and the adopting launch counted from its own start.

@@ -1,5 +1,7 @@
 # A retry adopted a late task
 
+Subject: Holds, timeouts and races
+
 **Found** by a model's [check](1306-a-check-of-pauses-beside-deadlines.md). A task missed its deadline, ran on and stopped. Its caller's retry adopted it. Its launches still failed as late, so the job returned a fallback.
 
 **Cause.** Its key was the same as the new launch's.

@@ -1,5 +1,7 @@
 # A poll after a resume was charged for the pause
 
+Subject: Holds, timeouts and races
+
 **Found** by a model's [check](1306-a-check-of-pauses-beside-deadlines.md). A loop of `wait(timeout=0)` that began after the resume used up its task's `timeout`.
 
 **Cause.** A task was asked for its loops' turns only if it polled a result that was paused just then.

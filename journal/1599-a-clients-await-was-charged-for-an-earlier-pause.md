@@ -1,5 +1,7 @@
 # A client's await was charged for an earlier pause
 
+Subject: Holds, timeouts and races
+
 **Found** by a model's [check](1306-a-check-of-pauses-beside-deadlines.md). `asyncio.wait_for(ref, 1)` in a client raised if it began after the resume.
 
 **Cause.** Its timers were held only for the part of a pause that the `await` saw.

@@ -1,5 +1,7 @@
 # Eviction: heartbeats to every voter, and two rounds
 
+Subject: Membership and draining
+
 **Problem.** A frozen node must be reported within 5 s even if the leader freezes with it, and an evicted node must never
 believe that it holds a lease.
 

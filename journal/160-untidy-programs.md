@@ -1,5 +1,7 @@
 # Teaching the checks about real programs
 
+Subject: Checks from outside, and users' trials
+
 This entry is model-made, by a model that read the promises, the interface, the manual and the tests, and none of the product's source.
 
 ## The problem

@@ -1,5 +1,7 @@
 # A catch left an ancestor's deadline running
 
+Subject: Holds, timeouts and races
+
 **Found** by a model's [check](1306-a-check-of-pauses-beside-deadlines.md). A caught task's parent had ended, and a further ancestor got `DeadlineExceededError` in the pause.
 
 **Cause.** Unmarked work records its ancestors that have a `timeout`, but did not record those with a `deadline`.

@@ -1,5 +1,7 @@
 # A child polled for its paused parent
 
+Subject: Holds, timeouts and races
+
 **Found** by a model's [check](1306-a-check-of-pauses-beside-deadlines.md). A child waited for a file that its paused parent was to write. Its inherited deadline passed. With `timeout=`, the parent was charged for the child's time.
 
 **Cause.** Holds go only up, so the child counted the pause as its own work.

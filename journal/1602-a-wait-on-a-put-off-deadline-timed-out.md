@@ -1,5 +1,7 @@
 # A wait on a deadline that was put off timed out
 
+Subject: Holds, timeouts and races
+
 **Found** by the simulation, in [seed 10000226268](1309-new-testers-try-the-fixes.md#seeds). A task hung in its own code above a paused child. The pause stopped its deadline, but not its caller's longer timeout, so the caller got the wrong error.
 
 **Fix.** Once the deadline would have passed by the task's own clock, its result is held for as long as the pause below it.

@@ -1,5 +1,7 @@
 # A sleep beside a paused child was free
 
+Subject: Holds, timeouts and races
+
 **Found** by a model that tested 0.4.0. A parent with `timeout=2` launched a child and slept for 4 s. If the child was paused, the parent succeeded.
 
 **Cause.** A parent's own code beside a paused child is not charged, as it may be a poll.

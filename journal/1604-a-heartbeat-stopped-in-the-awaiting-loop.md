@@ -1,5 +1,7 @@
 # A heartbeat stopped in the awaiting loop
 
+Subject: Holds, timeouts and races
+
 **Found** by a model's review of [855](855-a-clock-below-python.md). A coroutine that renewed a lease stopped while another in its event loop awaited a paused task.
 
 **Cause.** All of that loop's timers go by the task's clock.

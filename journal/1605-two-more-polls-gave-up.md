@@ -1,5 +1,7 @@
 # Two more polls gave up in a pause
 
+Subject: Holds, timeouts and races
+
 **Found** by a model's review of [855](855-a-clock-below-python.md). A parent polled for its paused child's file in a `while` that counted its turns, or in a `for` that rested on an `Event`. It gave up during the pause.
 
 **Cause.** Only a `for` was known to count turns, and only `time.sleep` to be its rest.

@@ -1,5 +1,7 @@
 # The new clock rules broke deadlines
 
+Subject: Holds, timeouts and races
+
 **Found** by a model that tried [1590](1590-a-stopwatch-was-negative.md) and [1591](1591-a-heartbeat-stopped-in-a-pause.md). Nine programs had outlasted a pause before them, and no longer did.
 
 | what broke | cause | fix |

@@ -1,5 +1,7 @@
 # The last check of 0.4.0
 
+Subject: Checks from outside, and users' trials
+
 This check is model-made, by the author of [entry 160](160-untidy-programs.md), who read none of the product's source. **It is not clean.**
 
 ## The last runs

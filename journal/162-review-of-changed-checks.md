@@ -1,5 +1,7 @@
 # A review of the checks that 0.4.0 changed
 
+Subject: Tests and their reviews
+
 This review is model-made. Its author wrote none of these changes and none of the product, and read only the diffs of tests and of the simulation.
 The question for each was whether it is as strict as before, or differs only where a promise has changed.
 

@@ -1,5 +1,7 @@
 # A copy that had started
 
+Subject: Adoption and second copies
+
 **Found by** models that recorded a cluster under faults. In four of nine runs a copy ran beside a paused task, mostly the child of an attempt that had raised, and once with no fault.
 The manual excused that, and a second saved job that had started ([220](220-the-second-to-come-gives-way.md)). Promise 3 has no such exception.
 

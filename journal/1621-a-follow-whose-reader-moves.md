@@ -1,5 +1,7 @@
 # A follow whose reader moves
 
+Subject: Adoption and second copies
+
 **Found by** a model's [check of pauses](1306-a-check-of-pauses-beside-deadlines.md). A `follow` never ended if a node declined its reader for a package's version.
 
 **Cause.** The reader claims its arguments before it loads, so the step had been given to that attempt. Only a step in the task's marker went along to the next node. An `into` of an earlier child and a `pause` are given in the same way.

@@ -1,5 +1,7 @@
 # A drain fails a follow
 
+Subject: Adoption and second copies
+
 **Found by** a model's [check of pauses](1306-a-check-of-pauses-beside-deadlines.md). A clean drain of a node that had once borrowed the ref gave a waiting `follow` `MachineLost`.
 
 **Cause.** A step's set of machines only grows, and the session took any leaving for a loss.

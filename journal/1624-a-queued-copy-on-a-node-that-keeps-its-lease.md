@@ -1,5 +1,7 @@
 # A queued copy on a node that keeps its lease
 
+Subject: Adoption and second copies
+
 **Found by** a model, reading the rule for [strays](1030-the-only-copy.md). No run has shown it. A node that hears the voters, but neither a task's owner nor the session, could start a queued attempt beside its paused retry.
 
 **Cause.** Only the lack of a lease made a marked start wait for the session's word.

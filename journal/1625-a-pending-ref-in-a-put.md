@@ -1,5 +1,7 @@
 # A pending ref in a put
 
+Subject: Adoption and second copies
+
 **Found by** a model's tests of adoption. A paused task that had put a pending ref in a value was not adopted, and so ran again after the resume.
 
 **Cause.** A `put` counted as passing its refs on, and a ref that others may have read is equal only to itself.

@@ -1,5 +1,7 @@
 # A cancel that an adoption forgot
 
+Subject: Adoption and second copies
+
 **Found by** a model, reading the code, and shown on a real cluster. A parent cancelled its paused child and returned its ref. When the parent's node was killed, the child ran on after the resume and gave its value.
 
 **Cause.** The cancel waits at the paused task's node. The later owner took the task over, and every change of hands cleared a waiting cancel, as the old owner's wish.

@@ -1,5 +1,7 @@
 # A step waits a minute for an adoption
 
+Subject: Adoption and second copies
+
 **Found by** a model, tracing a recorded run. After `relaunched`, a `next` over a `get` of the lost parent's ref raised `MachineLost` only after 60 s.
 
 **Cause.** The read waits for an adoption to replace the ref, and the retry's other call waits for the step. The node did not know that the retry had come by.

@@ -1,5 +1,7 @@
 # A follow into a kept result
 
+Subject: Adoption and second copies
+
 **Found by** a model, tracing a recorded run. A replaced parent returned the followed ref. The job ended in a second, and the step waited 59 s for a reader.
 
 **Cause.** That parent's result is kept for a minute, for a retry to adopt, and it held the ref's last count.

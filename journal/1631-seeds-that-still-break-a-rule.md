@@ -1,5 +1,7 @@
 # Seeds that still break a rule
 
+Subject: Adoption and second copies
+
 A model traced these from their replays. A seed names a run only at one commit, so none of them is a test.
 
 ## Those of the last count, at dbaa961f

@@ -1,5 +1,7 @@
 # A node spills before it ends a task
 
+Subject: Memory
+
 **Found by** a model that tested da515c39 from outside, in three forms. Each time a task within its `memory=` was ended in all four attempts, and 0.5.0 had run it.
 
 | what the node held | of its limit |

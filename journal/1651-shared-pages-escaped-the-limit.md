@@ -1,5 +1,7 @@
 # Shared pages escaped the limit
 
+Subject: Memory
+
 **Found by** a model that tested da515c39 from outside. A task kept 1,200 MiB in `mmap.mmap(-1, n)` on a node of 512 MiB.
 
 **Cause.** Only anonymous private pages were counted, so that the node's values would not count again for each reader.

@@ -1,5 +1,7 @@
 # Many small tasks escaped the limit
 
+Subject: Memory
+
 **Found by** a model that tested da515c39 from outside. Twenty tasks of 50 MiB kept 950 MiB on a node of 512.
 
 **Cause.** No task was ended unless one had 64 MiB.

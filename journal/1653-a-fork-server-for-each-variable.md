@@ -1,5 +1,7 @@
 # A sweep over `env_vars` left a fork server for each value
 
+Subject: Memory
+
 **Found by** a model's script for [294](294-memory-that-the-limit-missed.md), which passed on 0.5.0 and failed again. 250 tasks in a row took 1,387 MiB on a node of 1,024.
 
 **Cause.** A server ends only once it has no worker, and each task left an idle one. I did not trace why 0.5.0 passed.

@@ -1,5 +1,7 @@
 # A returned ref's reader waited for room for ever
 
+Subject: Memory
+
 **Found by** the model that wrote [1062](1062-polls-and-values-with-no-room.md), which left it open. A node with no room for a returned ref's value asked for it every 5 s, with no end.
 
 **Cause.** The earlier owner has the value, so an error would have been the ref's second outcome.

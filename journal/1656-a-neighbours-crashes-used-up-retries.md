@@ -1,5 +1,7 @@
 # A neighbour's crashes used up retries
 
+Subject: Memory
+
 **Found by** a model that tested da515c39 from outside. On a node with three quarters of its memory in use, tasks with `shares_process` that only waited ended with `WorkerCrashedError`.
 
 **Cause.** One flag said that a task had lost a process, whether it was the culprit or not. A crowded node ignored that flag, and only the first such retry was free.

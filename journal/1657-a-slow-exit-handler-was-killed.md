@@ -1,5 +1,7 @@
 # A slow exit handler was killed for memory
 
+Subject: Memory
+
 **Found by** the model that wrote [467](467-an-idle-process-is-killed-before-it-flushes.md), which left it open. While a node had no memory left, a handler that needed over a second to write its rows lost them.
 
 **Cause.** The node could not tell a process that waits for leftover threads from one that is flushing.

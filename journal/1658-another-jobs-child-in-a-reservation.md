@@ -1,5 +1,7 @@
 # Another job's child started in a waiting task's memory
 
+Subject: Memory
+
 **Found by** a model, in [739](739-a-short-wait-lost-a-reservation.md), which left it open. This narrows it.
 
 **Cause.** A node cannot see what its waiting tasks wait for. So it took any stalled child for the one that they need.

@@ -1,5 +1,7 @@
 # More than eight batches shut a light client out
 
+Subject: Memory
+
 **Found by** a model that tested da515c39 from outside. Beside 16 batches, another client's empty call had not ended after 40 s.
 
 **Cause.** A node's report listed eight long queues. The others counted against every client, so the light one saw no room and sent nothing.

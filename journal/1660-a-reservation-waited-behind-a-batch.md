@@ -1,5 +1,7 @@
 # A reservation waited behind another client's batch
 
+Subject: Memory
+
 **Found by** a model that tested da515c39 from outside. A batch's tasks each reserved 60% of a node. Another client's one such call had not ended after 80 s.
 
 **Cause.** Slots were shared by user and client, but reservations went by arrival.

@@ -1,5 +1,7 @@
 # Voters grew under saved jobs
 
+Subject: Memory
+
 **Found by** a model, in [1308](1308-recorded-runs-and-old-reports.md), which did not learn where it ends.
 
 **Cause.** The first 72 MiB are the store's caches. I expected a table that kept something for each job, and found none. The rest is `malloc`: the store works on a pool of threads, each gets a heap of its own, and the cache's pages move among those.

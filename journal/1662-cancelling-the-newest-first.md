@@ -1,5 +1,7 @@
 # Cancelling many tasks, newest first, stalled a node
 
+Subject: Memory
+
 **Found by** a model that tested da515c39 from outside. Cancelling 190,000 pinned tasks so delayed another client by 3.3 s.
 
 **Cause.** Each was searched for from the front of its queue. That is by reading: the run was not repeated.

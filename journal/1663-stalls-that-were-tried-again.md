@@ -1,5 +1,7 @@
 # Old stalls, tried again on one host
 
+Subject: Memory
+
 These are a model's runs of a development build, once each, on a host with a load of 30 to 80. Nothing was changed for them.
 
 ## Tables

@@ -1,5 +1,7 @@
 # A large argument never reached its worker
 
+Subject: Memory
+
 **Found by** a model that tried [1650](1650-a-node-spills-before-it-ends-a-task.md). Four threads passed arrays of up to 25 MB. In 7 runs of 52 a node then ran nothing more of that client's, and its workers seemed to spin.
 I suspected the spilling and a full disk, and failed to repeat it in 39 runs. It is older: the test below fails on dbaa961f too.
 

@@ -1,5 +1,7 @@
 # A guess never drops a version
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs.
 
 **How it showed.** Tasks left rows in a part file, a `StringIO` or a log handler. The exit handler merged them into the shared file and removed its part. The merge was thrown away, with no copy. An `INSERT OR REPLACE` of such rows was refused.

@@ -1,5 +1,7 @@
 # An old copy passed as a merge
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs.
 
 **How it showed.** A handler that first copied the file to `.bak`, compared it, or saved by `"r+"` put its old rows over the client's.

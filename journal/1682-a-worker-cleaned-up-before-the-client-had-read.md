@@ -1,5 +1,7 @@
 # A worker cleaned up before the client had read
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs.
 
 **How it showed.** With `atexit.register(shutil.rmtree, WORK)` in a module, a worker that ended removed its tasks' files.

@@ -1,5 +1,7 @@
 # A statement was judged before it had the lock
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs.
 
 **How it showed.** An import's `DELETE FROM t` passed on an empty table, waited for the lock, and deleted the rows that were being committed. Tasks' rows went in 3 of 40 plain runs.

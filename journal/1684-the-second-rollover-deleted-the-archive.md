@@ -1,5 +1,7 @@
 # The second rollover deleted the archive
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs.
 
 **How it showed.** A module had a `TimedRotatingFileHandler`. After midnight the client rolled over, then a worker did, and yesterday's log was gone.

@@ -1,5 +1,7 @@
 # An import removed a file that was still empty
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs.
 
 **How it showed.** An import removed old output. The client had opened the new file, with its rows still buffered, and the whole run's output went to an unlinked file.

@@ -1,5 +1,7 @@
 # A backup is no statement
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs.
 
 **How it showed.** An import's `template.backup(db)` emptied the client's database.

@@ -1,5 +1,7 @@
 # An escape in a URI hid the database
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs.
 
 **How it showed.** An import's `DELETE` ran unchecked through a URI with `%20`.

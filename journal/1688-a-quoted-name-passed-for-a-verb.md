@@ -1,5 +1,7 @@
 # A quoted name passed for a verb
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs.
 
 **How it showed.** An import's `select name, "delete" from rights` gave every task `StateError`.

@@ -1,5 +1,7 @@
 # Only one printing handler travelled
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs.
 
 **How it showed.** With INFO to stdout by a filter, and warnings to stderr, tasks' errors were printed nowhere.

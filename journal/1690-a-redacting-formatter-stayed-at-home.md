@@ -1,5 +1,7 @@
 # A redacting formatter stayed at home
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs.
 
 **How it showed.** Tasks printed a secret that the script's `Formatter` subclass would have hidden.

@@ -1,5 +1,7 @@
 # A logger with no level sent no handlers
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs.
 
 **How it showed.** The script gave a named logger a file and no level, and tasks' records missed it.

@@ -1,5 +1,7 @@
 # A new rule refused a stored job
 
+Subject: Code, files and packages
+
 **Found by** a model that tested upgrades.
 
 **How it showed.** A job was unfinished at an upgrade, and its import had an `INSERT`. Its key's result became `StateError`, and nobody could edit the stored code.

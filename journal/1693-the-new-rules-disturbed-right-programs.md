@@ -1,5 +1,7 @@
 # The new rules disturbed right programs
 
+Subject: Code, files and packages
+
 **Found by** a model that compared plain calls with tasks, before and after entries 1680 to 1685. Where they differ, this entry holds.
 
 | how it showed | cause | fix |

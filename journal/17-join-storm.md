@@ -1,5 +1,7 @@
 # The join storm
 
+Subject: Membership and draining
+
 **Problem.** On dd38193, `hopstep up --nodes 800` admitted 157 nodes in 4 s and then none for 220 s, with all 32 cores busy.
 A restart of 100 nodes in one process took 7 to 20 s, where their first start took 2 to 3 s.
 

@@ -1,5 +1,7 @@
 # Batches that form
 
+Subject: Scheduling, retries and cancelling
+
 **Problem.** On real machines a short Kestrel task cost about 1,000 µs of a core, of which 160 were its own code.
 [Runs](09-pushing-or-stealing.md) join only the tasks that are placed in one turn, and every result went back alone.
 

@@ -1,5 +1,7 @@
 # A storm of forks
 
+Subject: Workers and their processes
+
 **Problem.** The first run of [a process for each task](120-a-process-for-each-task.md) on real machines collapsed. Offered 1,000 short tasks a second for each of 32 machines,
 from a cold start, it did 260 to 300, where 0.3.0 did all of them. Even 700 was too much. Each node forked 50 workers a second, at about 14 ms of CPU each, and came to have 240 to 440.
 

@@ -1,5 +1,7 @@
 # A result was saved with a lost ref
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model that read the code and then staged it. A module kept `hopstep.put(table)`, and a later job returned that ref just after its node had frozen. The key's result held `ObjectLostError` for good, despite `max_retries=-1`. So did a plain job's.
 
 **Causes.** There were two.

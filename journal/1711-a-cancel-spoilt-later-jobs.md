@@ -1,5 +1,7 @@
 # A job's cancel spoilt later jobs
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model that read the code and then staged it. A module kept a pending ref as a lazy cache, and its job was cancelled. The next three saved jobs had `TaskCancelledError` in their results.
 
 **Cause.** A process that keeps a ref is retired when that ref's task is cancelled for an ancestor's sake. A job's cancel left that step out. So did a `cancel` of the returned ref in the client, which the new test showed.

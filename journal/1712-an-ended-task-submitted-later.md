@@ -1,5 +1,7 @@
 # An ended task submitted a job later
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model that read the code and then staged it. A task was cancelled while its `submit` waited for an argument. When that came, 7 s after the task's process had gone, the job was saved, ran and took the key.
 
 **Cause.** Only a client's waiting `submit`s were ever withdrawn. A task's was refused only if an argument had been cancelled with it.

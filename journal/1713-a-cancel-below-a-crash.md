@@ -1,5 +1,7 @@
 # A cancel missed a task below a crash
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model that read the code and then staged it. A middle task's worker crashed, and its retry finished. A cancel of the top then missed a task whose parent had ended, below a child that the crash had abandoned.
 
 **Cause.** An abandoned attempt sends no verdict, so it tells nobody of the trail that it leaves.

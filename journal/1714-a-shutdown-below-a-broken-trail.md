@@ -1,5 +1,7 @@
 # A shutdown missed work below a node that had left
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model that read the code and then staged it. A task whose parent and grandparent had ended still ran 26 s after `shutdown()`. The grandparent's node had been drained.
 
 **Cause.** A client's departure went only along trails. A cancel has a way round a broken one, and a departure had none.

@@ -1,5 +1,7 @@
 # A cancel's keywords did not reach a backup's original
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model that read the code.
 
 **Cause.** A cancel goes to the current attempt, which is the backup. Once that had answered, the original on the silent node was merely abandoned. If its node came back, it ran its `finally` blocks despite `force`, and ended its children despite `recursive=False`.

@@ -1,5 +1,7 @@
 # A killed client's returned refs (open)
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model that traced a recorded run. After a client was killed, a task whose parent had returned waited 75 s for a finished sibling, and was then ended. The manual said that such tasks run to their end.
 
 **Cause.** The sibling's ref had passed to the client while it was pending. Nobody may read such a value before its last owner has it ([106](106-receipts-for-returned-refs.md)), and it is dropped if no receipt comes.

@@ -1,5 +1,7 @@
 # A job that already waits for a cancelled job's ref (open)
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model, while it mended [1711](1711-a-cancel-spoilt-later-jobs.md). A module keeps a pending ref, and a second job waits for it. The job that launched its task is cancelled, and the second job's saved result is `TaskCancelledError` too.
 
 **Cause.** A task belongs to the job that launched it, whoever reads its ref. Retiring the process protects only the jobs that come later.

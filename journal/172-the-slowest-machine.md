@@ -1,5 +1,7 @@
 # The slowest machine
 
+Subject: Scheduling, retries and cancelling
+
 With 17 tasks in a job, one slow machine in twenty touches many jobs. Queue lengths do not show it: a far machine's queue is empty.
 
 ## Why p99 doubled in every other second

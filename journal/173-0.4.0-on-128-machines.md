@@ -1,5 +1,7 @@
 # 0.4.0 on 128 machines
 
+Subject: Scale
+
 The build is e98e6f7, as it was before a last rebase. Later commits did not run here, and nor did sessions, outages or 800 machines.
 There were 128 one-core machines, and four of four cores with four clients each. The releases took turns on the same machines, each on new nodes.
 Runs measured 6 s after 16 s of warm-up, or 10 s at 500 a second. Two runs followed another on the same nodes, and had 14 s. CPU is all of a machine's busy time.

@@ -1,5 +1,7 @@
 # The store: what reaches redb, and when
 
+Subject: Saved jobs and their store
+
 **Problem.** 20,000 saved jobs a second, each a save and a result, on voters that also run tasks; and values of 100 MB.
 
 **Layout.** The log and the state are separate redb files, as redb has one writer a file. Only the log is synced for each

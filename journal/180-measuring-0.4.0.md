@@ -1,5 +1,7 @@
 # Measuring 0.4.0
 
+Subject: Speed and its measurement
+
 ## The problem
 
 0.4.0 was built on an overloaded host, where timings say little. So it was measured on a quiet one, in turn with 0.3.0 (857a366).

@@ -1,5 +1,7 @@
 # A stop showed other source than the code that ran
 
+Subject: Front ends and debugged scripts
+
 **Found by** a model as a tester: after a `reload`, a stop showed the old line. Writing its test showed two more cases.
 A module that was edited after its import, as during a pause, showed the new text for the old code. And after a reload, steps and breakpoints went by the old statements.
 

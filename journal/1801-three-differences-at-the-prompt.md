@@ -1,5 +1,7 @@
 # Three differences at the prompt (open)
 
+Subject: Front ends and debugged scripts
+
 Models found these as [leads](1512-six-more-testers.md). Each now has an expected failure in `tests/known_issues/test_known_front.py`. No fix was built.
 
 **Typed commands become the script's input.** After Ctrl-C, the prompt and a script that waits in `input()` read one terminal, and the kernel serves the earlier reader first.

@@ -1,5 +1,7 @@
 # A late task returned its fallback after a pause
 
+Subject: Holds, timeouts and races
+
 **Found by** a model as a tester. A paused task's child missed the deadline that it had inherited. After the resume the task caught that error and returned a value. With no debugger it is late.
 
 **Cause.** The wait was charged rightly, which left the task just at its deadline. But the executor [allows debugged work 0.1 s](1593-a-deadline-was-not-charged-for-other-waits.md), so it was in time.

@@ -1,5 +1,7 @@
 # A child's long timeout failed its paused parent
 
+Subject: Holds, timeouts and races
+
 **Found by** a model as a tester. A child with `timeout=600` polled for its paused parent, whose deadline of 2.5 s then passed.
 
 **Cause.** [The rule for such polls](1601-a-child-polled-for-its-paused-parent.md) left out every child with a limit of its own, so that a pause would not keep that from firing.

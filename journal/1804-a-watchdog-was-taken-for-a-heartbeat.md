@@ -1,5 +1,7 @@
 # A watchdog was taken for a heartbeat
 
+Subject: Holds, timeouts and races
+
 **Found by** a model as a tester. A coroutine counted its sleeps, and after twenty cancelled its wait for a paused child.
 
 **Cause.** Our [fix for heartbeats](1604-a-heartbeat-stopped-in-the-awaiting-loop.md) made it. The loop has one way out, as a heartbeat's has: it gives up by causing that way to be taken.

@@ -1,5 +1,7 @@
 # An editor's chosen target landed in another task
 
+Subject: Front ends and debugged scripts
+
 **Found by** a model as a tester. On `price.remote(rate())`, the target "price (remote)" landed in a task that `rate` launched.
 
 **Cause.** With one launch in the statement's text, the label had its name, but the step was an `into` with no target.

@@ -1,5 +1,7 @@
 # A third six testers
 
+Subject: Checks from outside, and users' trials
+
 Three models tested 7fa9dcc3, and three more tried the fixes in 1800 to 1976. None wrote the code. The finds and verdicts are model-made.
 
 | part | finds | what held |

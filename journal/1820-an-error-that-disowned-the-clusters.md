@@ -1,5 +1,7 @@
 # `submit` took an argument's own error for the cluster's
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested [1527](1527-a-crash-below-an-argument.md). An argument's task caught a timeout and raised `ValueError() from None`. `submit` raised that and saved nothing, where 0.5.0 saved it.
 
 **Cause.** The search for the cluster's error followed `__context__` even when it was suppressed.

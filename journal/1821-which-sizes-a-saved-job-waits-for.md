@@ -1,5 +1,7 @@
 # Which sizes of node a saved job waits for
 
+Subject: Restarts, backups and recovery
+
 **Found by** models, in and after [1528](1528-a-begun-job-failed-for-its-cluster.md). It showed in two opposite ways.
 
 - A job saved `RefusedError` if its child's `memory=` fitted only a node that was five minutes late, or if a name came back smaller, as after a restore with fewer `--workers`.

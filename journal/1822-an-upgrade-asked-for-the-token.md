@@ -1,5 +1,7 @@
 # An upgrade asked for the token
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested [1520](1520-a-former-voters-token.md). A cluster of the last release had once replaced a dead voter. It was stopped and upgraded, and saving then waited for that voter.
 
 **Cause.** Replaying the old log under the new rule listed it as a former voter.

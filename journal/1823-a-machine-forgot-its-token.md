@@ -1,5 +1,7 @@
 # A machine forgot its token
 
+Subject: Restarts, backups and recovery
+
 **Found by** models, and left in [1311](1311-an-empty-disk-is-no-answer.md) and [1520](1520-a-former-voters-token.md). n0 took the token and confirmed a result. Its data folder was then rolled back, or exchanged for a later one of the old cluster. The old voters booted beside it, and gave the key a second value.
 
 **Cause.** Only the store that took the token knew of it.

@@ -1,5 +1,7 @@
 # A drained or stopped voter's store took a token
 
+Subject: Restarts, backups and recovery
+
 **Found by** models that tested [1520](1520-a-former-voters-token.md). n0 was drained or got `SIGTERM`, and another node took its vote. After a power cut n0 booted first, and was given the token that it printed. The voters then booted, and gave a key a second value.
 
 **Cause.** A token is safe only if the old voters would wait for the node that takes it. They wait for no node that has drained, and its store did not know that.

@@ -1,5 +1,7 @@
 # A token's cluster called nobody
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model's reading. The manual said that given-up voters save only while the new cluster is down or out of reach.
 
 **How it showed.** An old disk of n0 took the token on another machine, and that cluster ran on. The three voters booted within its reach, and saved as a second cluster for good.

@@ -1,5 +1,7 @@
 # What needs a fence outside the cluster
 
+Subject: Restarts, backups and recovery
+
 Six losses of a confirmed result stay open. This entry has the proof for each, and replaces the shorter ones in 1001, 1250 and 1521 to 1523. It is model-made.
 
 Four things are required of the store.

@@ -1,5 +1,7 @@
 # A client saved at an earlier restore
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model, and left in [1532](1532-a-second-restore.md). One backup was restored twice. While the second cluster was down, a client with its file saved at the first.
 
 **Cause.** `"replaces"` named only the cluster that was backed up. I had taken it that the first restore's id was needed, which the second never learns.

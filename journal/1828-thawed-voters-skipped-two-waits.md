@@ -1,5 +1,7 @@
 # Thawed voters skipped two of a restart's waits
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested from outside. All voters were frozen, and woke together.
 
 - A former voter had taken a token meanwhile. They gave its key a second value.

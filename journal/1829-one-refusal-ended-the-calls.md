@@ -1,5 +1,7 @@
 # One refusal ended a restored cluster's calls
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested from outside. The old machines were behind a `prohibit` route for a while, or ran a trial with other credentials. The old nodes then booted within reach of the new cluster, and saved.
 
 **Cause.** The calls ended for good at `PermissionDenied`, which both give. That was to spare production's log a line for each call from a trial.

@@ -1,5 +1,7 @@
 # "Cancelled", while an attempt ran on under an evicted node
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model, and left in [1530](1530-a-cancel-under-a-frozen-node.md). A node's process was frozen and evicted. A later `cancel` ended the retry and succeeded, while the first attempt wrote on.
 
 **Cause.** An eviction was taken for a death.

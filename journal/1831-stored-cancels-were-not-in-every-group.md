@@ -1,5 +1,7 @@
 # Stored cancels were missing from an interim group
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested [1529](1529-cancels-are-stored.md). A suspended client woke while saving waited for a voter, and its cancelled job ran again.
 
 **Cause.** The interim group began its roster without the orders.

@@ -1,5 +1,7 @@
 # What an absent client had sent outlived its cancel
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested [1529](1529-cancels-are-stored.md). A client's link was down as it launched 50 tasks and a saved job. `cancel --user` succeeded. The link came back 7 s later, and they ran.
 
 **Cause.** They were already in the connection, and so arrived before the client could hear the order. The nodes' bar had ended after 5 s.

@@ -1,5 +1,7 @@
 # A waiting job never tried the node that fitted
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested [1528](1528-a-begun-job-failed-for-its-cluster.md). A job with `max_retries=0` met the wrong version of a package on n0, and waited for a new node while n1 had the right one.
 
 **Cause.** Every live node counted as tried, which holds only for a job with retries.

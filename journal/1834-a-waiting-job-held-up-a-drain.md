@@ -1,5 +1,7 @@
 # A job that waited for a lost node held up a drain
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested [1528](1528-a-begun-job-failed-for-its-cluster.md). The drain of that job's owner never ended.
 
 **Cause.** A drain left a waiting job to the next owner only if the job had changed owner before.

@@ -1,5 +1,7 @@
 # No task ran beside a full disk while saving waited
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model, and left in [1535](1535-interim-groups-on-bad-disks.md).
 
 **Cause.** The interim group needed a new store on its founder's disk.

@@ -1,5 +1,7 @@
 # An expired result kept its room
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested from outside. On a disk of 105 MiB, a second job of 20 MiB was refused for good, though the store was empty.
 
 **Cause.** Admission counts the disk's free bytes. The log kept the first job until two more checkpoints, and neither file gave back its free pages while 32 MiB were free.

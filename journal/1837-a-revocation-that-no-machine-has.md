@@ -1,5 +1,7 @@
 # A revocation that no machine has
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model, and left in [1349](1349-a-restore-undid-a-revocation.md). A credential is revoked after a backup, which is then restored on machines with no `revoked.txt`. It works again.
 
 **The attempt.** I built a restored node that refuses to start with no such file, and ran three restores.

@@ -1,5 +1,7 @@
 # `jobs` was silent about the jobs that wait with saving
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model that tested from outside. With a voter missing and a saved job unfinished, the command said only "No job is running."
 
 **Cause.** It lists what nodes own, and no node owns such a job until the store can be trusted.

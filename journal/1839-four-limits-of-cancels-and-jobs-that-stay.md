@@ -1,5 +1,7 @@
 # Four limits of cancels and jobs that stay
 
+Subject: Restarts, backups and recovery
+
 Models found each of these earlier. The verdicts are model-made.
 
 **[A deep task's cancel](1444-a-cancel-missed-deep-tasks.md).** I built a lineage that names every ancestor, and `test_a_deep_tasks_cancel_is_not_lost_with_its_node` then passed.

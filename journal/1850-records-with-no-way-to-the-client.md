@@ -1,5 +1,7 @@
 # Records with no way to the client were lost
 
+Subject: Code, files and packages
+
 **Found by** a model that tried [1571](1571-records-of-pools-and-exit-handlers-vanished.md).
 
 **How it showed.** A filter held a lock or a context variable. The records of a task's pool, timers and exit handlers, and those of a saved job whose client had gone, were nowhere.

@@ -1,5 +1,7 @@
 # A formatter kept its globals' first values
 
+Subject: Code, files and packages
+
 **Found by** a model ([1512](1512-six-more-testers.md)). After `STAGE = "save"`, tasks' records still said `load`.
 
 **Cause.** The formatter's pickle was made again only when a logger or a handler changed.

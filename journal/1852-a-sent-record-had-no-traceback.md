@@ -1,5 +1,7 @@
 # A record that went to the client had no traceback
 
+Subject: Code, files and packages
+
 **Found by** a model, as what [1572](1572-a-formatter-in-the-client-had-no-exception.md) left. The frames came as a note after the exception, and its cause was missing.
 
 **Cause.** Neither has a pickle. The record also came with `exc_text`, so a `formatException` that hides secrets was never called.

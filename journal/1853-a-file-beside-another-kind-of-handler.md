@@ -1,5 +1,7 @@
 # A log file lacked tasks' records beside another kind of handler
 
+Subject: Code, files and packages
+
 **Found by** a model, as what [1691](1691-a-logger-with-no-level-sent-no-handlers.md) left.
 
 **Cause.** A logger with no level sent all its handlers or none. Stand-ins for only some would stop a set-up that says `if not log.handlers` from adding the rest.

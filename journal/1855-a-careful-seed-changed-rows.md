@@ -1,5 +1,7 @@
 # An import's `INSERT OR IGNORE` doubled a row, or brought one back
 
+Subject: Code, files and packages
+
 **Found by** a model's review of [1372](1372-an-imports-sql-emptied-a-table.md). An import's `PRAGMA user_version = 1` likewise undid the client's migration.
 
 **Cause.** Those statements were taken to be harmless by their text.

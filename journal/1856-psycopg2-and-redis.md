@@ -1,5 +1,7 @@
 # An import emptied a table behind psycopg2
 
+Subject: Code, files and packages
+
 **Found by** a model's review of [1372](1372-an-imports-sql-emptied-a-table.md), and now shown on PostgreSQL 15.
 
 **Cause.** Its cursor is a native class, which takes no wrapper by `setattr`.

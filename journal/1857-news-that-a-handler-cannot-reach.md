@@ -1,5 +1,7 @@
 # A memo let an exit handler put old rows back
 
+Subject: Code, files and packages
+
 **Found by** models, in [1560](1560-exit-handlers-put-old-rows-back.md) and [1693](1693-the-new-rules-disturbed-right-programs.md).
 
 **How it showed.** Tasks had filled a memo. A handler that never used it then emptied the client's table, or compared its old copy with the client's file and moved that aside.

@@ -1,5 +1,7 @@
 # A clean-up removed tasks' files while the client ran
 
+Subject: Code, files and packages
+
 **Found by** a model, as what [1682](1682-a-worker-cleaned-up-before-the-client-had-read.md) left: a handler that a task registers, and one that goes by a name or a pattern.
 
 **Cause.** The plain program's handlers run at its end. A worker's run at the worker's.

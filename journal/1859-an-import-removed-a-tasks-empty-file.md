@@ -1,5 +1,7 @@
 # An import removed a task's empty file
 
+Subject: Code, files and packages
+
 **Found by** a model, as what [1693](1693-the-new-rules-disturbed-right-programs.md) left. Each new worker's import cleared the `.done` files of earlier tasks.
 
 **Cause.** An empty file of an unknown maker passed for the import's own flag.

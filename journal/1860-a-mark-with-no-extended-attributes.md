@@ -1,5 +1,7 @@
 # With no extended attributes, a second set-up emptied the first one's file
 
+Subject: Code, files and packages
+
 **Found by** a model, in [1374](1374-two-first-workers-emptied-one-file.md).
 
 **Cause.** The mark on such a file was only an extended attribute.

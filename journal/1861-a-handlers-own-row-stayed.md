@@ -1,5 +1,7 @@
 # An exit handler could not delete its import's own row
 
+Subject: Code, files and packages
+
 **Found by** a model's review of [1680](1680-a-guess-never-drops-a-version.md). Each worker left its pid in a table of live processes.
 
 **Cause.** With nothing from tasks to save, every `DELETE` was refused.

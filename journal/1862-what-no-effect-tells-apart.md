@@ -1,5 +1,7 @@
 # What no effect tells apart
 
+Subject: Code, files and packages
+
 Each of these stays open. For each there are two programs whose workers make the same calls on the same data, and whose right results differ. So no guard on effects can serve both. All are model-written.
 
 | open bug | the program that it harms | the program that a guard would harm |

@@ -1,5 +1,7 @@
 # A connection that its class had made was not checked
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs. An import's `DELETE` through `sqlite3.Connection(path)` emptied the client's table.
 
 **Cause.** Only `connect` was wrapped.

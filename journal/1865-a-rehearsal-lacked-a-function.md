@@ -1,5 +1,7 @@
 # A harmless statement was refused for the program's own SQL function
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs.
 
 **Cause.** The rehearsal's copy lacked what `create_function` had given the connection.

@@ -1,5 +1,7 @@
 # A worker moved the client's folder
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs. An exit handler removed `final` and renamed `draft` to it. A worker did so first, and the client's handler then removed all the output. An import that set the last run aside did that again in each worker.
 
 **Cause.** Only plain files were judged.

@@ -1,5 +1,7 @@
 # An import removed files that had kept their old dates
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs. The client moved a folder into `work`, and a worker's `rmtree(work)` removed the only copy.
 
 **Cause.** A file that the client had not listed counted as this run's only by its time of writing.

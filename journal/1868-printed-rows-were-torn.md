@@ -1,5 +1,7 @@
 # Rows that tasks printed to one file were torn
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs. 42 of 320,000 were cut into each other.
 
 **Cause.** `print` writes a row in pieces. A buffer filled between two, and another worker appended before the rest came.

@@ -1,5 +1,7 @@
 # Each worker saved the client's buffered rows again
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs. Tasks read a module's list, and each worker's exit handler added the client's rows to the table once more.
 
 **Cause.** As it ends, a worker takes the client's items out of a buffer. It knew one only if the code emptied it, or opened a file with `"a"` by position.

@@ -1,5 +1,7 @@
 # A command's rows went to the node's copy in silence
 
+Subject: Code, files and packages
+
 **Found by** a model, as what [1550](1550-rows-went-to-the-nodes-cache.md) left.
 
 **Fix.** Each word of a command is taken for a path. Those in the copy are judged as the task ends, as Python's own writes are.

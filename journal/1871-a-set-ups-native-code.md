@@ -1,5 +1,7 @@
 # A set-up's native code emptied the client's file
 
+Subject: Code, files and packages
+
 **Found by** a model, as what [1563](1563-rows-that-native-code-empties-are-put-back.md) left.
 
 **Cause.** Only imports were watched, as nothing tells of a set-up's start or end.

@@ -1,5 +1,7 @@
 # Checks that passed a loss
 
+Subject: Code, files and packages
+
 A model read the passing tests of module state and exit handlers for those that assert a wrong result.
 
 | test | what was wrong | now |

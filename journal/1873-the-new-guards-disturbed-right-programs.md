@@ -1,5 +1,7 @@
 # The new guards disturbed right programs
 
+Subject: Code, files and packages
+
 **Found by** a model that compared programs before and after entries 1855 to 1871. Where they differ, this entry holds.
 
 | how it showed | cause | fix |

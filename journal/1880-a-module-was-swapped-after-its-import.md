@@ -1,5 +1,7 @@
 # A module was swapped after tasks had imported it
 
+Subject: Module state
+
 **Found by** a model that tried [1552](1552-a-late-import-found-another-module.md). A task imported `rates`, the client put another folder first on `sys.path`, and later tasks had that folder's `rates`. Python keeps the first.
 
 **Cause.** The client looked again for each module that it had not imported itself. A passing test asserted that.

@@ -1,5 +1,7 @@
 # Shipped data went with the client's folder
 
+Subject: Module state
+
 **Found by** a model that tried [1550](1550-rows-went-to-the-nodes-cache.md). The client removed a folder of `py_modules`, and a running worker lost its data.
 
 **Cause.** A worker chose the client's folder once, as it started.

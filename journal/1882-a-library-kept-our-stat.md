@@ -1,5 +1,7 @@
 # A preloaded library kept our `os.stat`
 
+Subject: Module state
+
 **Found by** a model that tried [1555](1555-a-preloaded-library-is-checked.md). An object that held a library's `from os import stat` had no pickle.
 
 **Cause.** The fork server put a wrapper in `os` during its imports.

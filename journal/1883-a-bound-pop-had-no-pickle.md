@@ -1,5 +1,7 @@
 # A cache's bound `pop` had no pickle
 
+Subject: Module state
+
 **Found by** a model that tried [1567](1567-a-pop-from-a-librarys-cache.md).
 
 **Cause.** The client had put a `partialmethod` of a native closure in the cache's class.

@@ -1,5 +1,7 @@
 # An `os.chdir` to the first folder does not travel (open)
 
+Subject: Module state
+
 **Found by** the suite ([1513](1513-a-file-that-two-tests-shared.md)). With `os.chdir(os.path.dirname(__file__))`, tasks had the script's folder only if it was started elsewhere.
 
 **Cause.** The folder travelled if it differed from the first.

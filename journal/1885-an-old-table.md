@@ -1,5 +1,7 @@
 # A reset that left no trace reached no worker
 
+Subject: Module state
+
 **Found by** a model, as what [1400](1400-a-refreshed-table-stayed-old.md) left. Only tasks had loaded a table. The client ran `_table = None`, or `if key in memo: del memo[key]`, and tasks kept the old rates.
 
 **Cause.** No value changes, so no comparison can show it. Only the fact that the line ran does.

@@ -1,5 +1,7 @@
 # An indirect dependency had another version
 
+Subject: Module state
+
 **Found by** a model, as what [1554](1554-versions-that-were-not-compared.md) left.
 
 **Cause.** Only the packages that the program names were compared.

@@ -1,5 +1,7 @@
 # Tasks made real requests under `responses`
 
+Subject: Module state
+
 **Found by** a model, as what [1406](1406-a-patched-method-was-dropped.md) left. Under `freezegun` they read the real clock.
 
 **Cause.** What one library patches in another is neither a mock nor the program's code.

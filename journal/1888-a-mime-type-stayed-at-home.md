@@ -1,5 +1,7 @@
 # `mimetypes.add_type` stayed at home
 
+Subject: Module state
+
 **Found by** a model that compared tasks with plain calls.
 
 **Cause.** The table is inside the library.

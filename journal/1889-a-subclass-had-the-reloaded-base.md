@@ -1,5 +1,7 @@
 # A subclass had the reloaded base only in tasks
 
+Subject: Module state
+
 **Found by** a model ([1307](1307-a-check-of-which-code-reaches-a-task.md)). Its methods differed, and an `except` for the old base caught nothing.
 
 **Cause.** A worker makes each class from the newest text. The old base did travel, by value, and was not used.

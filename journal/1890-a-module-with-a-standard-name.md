@@ -1,5 +1,7 @@
 # A late import passed over a module with a standard name
 
+Subject: Module state
+
 **Found by** a model, as what [1552](1552-a-late-import-found-another-module.md) left. A function's `import secrets` got Python's, and not the program's.
 
 **Cause.** Every standard name was barred from the search.

@@ -1,5 +1,7 @@
 # A folder that a task put first on the path came second
 
+Subject: Module state
+
 **Found by** a model, as what [1552](1552-a-late-import-found-another-module.md) left.
 
 **Cause.** The bundle's finder comes before Python's.

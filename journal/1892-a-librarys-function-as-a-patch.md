@@ -1,5 +1,7 @@
 # A library's function was no patch
 
+Subject: Module state
+
 **Found by** a model, as what [1566](1566-a-partial-was-no-patch.md) left. `json.loads = orjson.loads` is of this kind, and so is the usual way to switch off `ssl`'s checks.
 
 **Cause.** No value tells it from a library's own alias.

@@ -1,5 +1,7 @@
 # A cached getter put its level over the client's
 
+Subject: Module state
+
 **Found by** [a model's outside check](910-an-outside-check-of-module-state.md). After `log().setLevel(DEBUG)`, tasks had the getter's `INFO`. 0.5.0 was right.
 
 **Cause.** The level travelled, and then the worker ran the getter.

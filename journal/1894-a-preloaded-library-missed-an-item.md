@@ -1,5 +1,7 @@
 # A preloaded library missed an item that was stored before its import
 
+Subject: Module state
+
 **Found by** a model, as what [1555](1555-a-preloaded-library-is-checked.md) left.
 
 **Cause.** Only the addresses of globals were compared.

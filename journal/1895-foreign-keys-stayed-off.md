@@ -1,5 +1,7 @@
 # Foreign keys stayed off in tasks
 
+Subject: Module state
+
 **Found by** a model that compared tasks with plain calls. Only the client had run `PRAGMA foreign_keys = ON` on a module's connection, so a task's `DELETE` did not cascade.
 
 **Cause.** SQLite keeps that inside the connection.

@@ -1,5 +1,7 @@
 # Differences from the plain call that were tried again, and stay
 
+Subject: Module state
+
 The programs and the verdicts are model-made.
 
 | difference | what was built | what it showed |

@@ -1,5 +1,7 @@
 # Back-pressure in a task, and a record of what a release stored
 
+Subject: Scheduling, retries and cancelling
+
 ## A task that launches without end
 
 **Problem.** A client blocks at 200,000 unfinished tasks. A task did not, so `while True: f.remote()` grew its node until

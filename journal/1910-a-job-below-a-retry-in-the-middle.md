@@ -1,5 +1,7 @@
 # A second job from below a retry in the middle
 
+Subject: Adoption and second copies
+
 **Found by** the simulation, and traced by a model: six of the 13 seeds that broke a rule at 7fa9dcc3, such as 1018704. It needs no fault.
 A task in the middle of a job raises, and its child has submitted a job with no key. The retry's job is paused, and the first one runs beside it.
 

@@ -1,5 +1,7 @@
 # The same call, in a second job with other arguments
 
+Subject: Adoption and second copies
+
 **Found by** the simulation (1001006595 and 1002001825 at 7fa9dcc3), and traced by a model. A task of production's second job ran beside the equal call that was paused in the first.
 
 **Cause.** Running tasks stood still only if the two jobs' top-level calls were equal. Here one of those had ended, so nothing could be compared. A time among the job's arguments has the same effect.

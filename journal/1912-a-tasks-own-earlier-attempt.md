@@ -1,5 +1,7 @@
 # A paused task's own earlier attempt moved
 
+Subject: Adoption and second copies
+
 **Found by** the simulation (1017846, 1001005271 and 1002016604 at 7fa9dcc3), and traced by a model.
 
 **Cause.** An owner lost its channel and sent a second attempt. The first was waiting for a pause, so its node kept it as an orphan. It answered the session's order to drop it, and kept it all the same.

@@ -1,5 +1,7 @@
 # A stop was shown before the attach had found its copy
 
+Subject: Adoption and second copies
+
 **Found by** the simulation (1001007928 and 1002003664 at 7fa9dcc3), and traced by a model.
 
 **Cause.** The round that keeps copies still began at the pause, and went to the nodes that had the session's work then. A leftover is found only by the attach's sweep, which came later.

@@ -1,5 +1,7 @@
 # Which branch a retry has replaced
 
+Subject: Adoption and second copies
+
 **Found by** the simulation (1011796 and 1002031048 at 7fa9dcc3), and by a model's earlier test. All three came after an attach.
 
 | how it showed | the guess behind it |

@@ -1,5 +1,7 @@
 # A copy that the session has not marked
 
+Subject: Adoption and second copies
+
 **Found by** the simulation, and traced by a model. In two storms, two sessions each had a part of a job. In a third, a slow link held back the order that ends a crashed attempt's work, so the sweep passed that work over.
 
 **Cause.** A node compared an attempt only with the stops of the session that had marked it.

@@ -1,5 +1,7 @@
 # A step and a launch waited for each other
 
+Subject: Adoption and second copies
+
 **Found by** the simulation (1002026244 at 7fa9dcc3), and traced by a model. A job never ended.
 
 **Cause.** A step in an orphan was waiting for a ref. The retry of that ref's task launched the orphan's function at the orphan's depth, and so waited as a possible twin for as long as the step lasted.

@@ -1,5 +1,7 @@
 # A job's slow ref was credited with another's hold
 
+Subject: Adoption and second copies
+
 **Found by** the simulation, in [885](885-the-last-nine-seeds.md). A catch held one of the refs that an unmarked job had returned, and the job met a deadline that its slower ref would have missed.
 
 **Cause.** A result that nobody timed may have been held up by all of its reader's lag.

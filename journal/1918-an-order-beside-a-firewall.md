@@ -1,5 +1,7 @@
 # An order outlived its node's eviction
 
+Subject: Adoption and second copies
+
 **Found by** reading, in an earlier review. A firewall that resets connections gets a node evicted at once, with up to 2.5 s of its lease left. An order that was on its way could then move a paused attempt beside its retry.
 
 | option | verdict |

@@ -1,5 +1,7 @@
 # Attaching to a job that waits for another job's ref
 
+Subject: Adoption and second copies
+
 **Found by** a model, testing 7fa9dcc3. A saved job had returned a pending ref that a module kept, and one of its own tasks still ran. `attach` raised `MachineLost`, and a catch dropped its match.
 
 **Cause.** The job's owner had none of its tasks, and said that it had ended. The session then waited for a result to be stored.

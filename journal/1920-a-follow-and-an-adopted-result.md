@@ -1,5 +1,7 @@
 # A follow said that an adopted result had no reader
 
+Subject: Adoption and second copies
+
 **Found by** a model's long recorded run at 7fa9dcc3. The followed task ended, and its grandparent crashed. The retry adopted the result and read it, and the step raised `TaskFinished`, "dropped unread".
 
 **Cause.** The step was armed on the old caller's ref, and the adopter has another.

@@ -1,5 +1,7 @@
 # A follow waited a minute for a replaced parent
 
+Subject: Adoption and second copies
+
 **Found by** a model's recorded run at 7fa9dcc3. The job had long ended.
 
 **Cause.** The parent held the followed ref, and waited for an adoption to replace another ref that was lost. [1629](1629-a-step-waits-a-minute-for-an-adoption.md) shortens that wait only in the paused task itself.

@@ -1,5 +1,7 @@
 # Copies and adoptions that stay open
 
+Subject: Adoption and second copies
+
 A model went through these. Each has an expected failure. The arguments are from reading, and no fix was built for any.
 
 ## Wrong results

@@ -1,5 +1,7 @@
 # A count of seeds, and a stricter oracle
 
+Subject: Adoption and second copies
+
 A model traced these from their replays. A seed names a run only at one commit.
 
 ## At 7fa9dcc3

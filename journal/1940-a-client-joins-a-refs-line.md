@@ -1,5 +1,7 @@
 # A client lost a ref with another caller's node
 
+Subject: Refs and large values
+
 **Found by** models, and left in [1525](1525-a-second-callers-ref.md). A module kept a pending ref, and returned it to a task on another node and then to the client. That node was killed, and the client got `ObjectLostError`.
 
 **Cause.** A pending ref has one line of owners, so the client only borrowed it. A task that loses a loan is retried, and a client cannot be.

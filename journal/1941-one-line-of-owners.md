@@ -1,5 +1,7 @@
 # A ref with two owners at the end of its line
 
+Subject: Refs and large values
+
 **Found by** a model, in scenes ([106](106-receipts-for-returned-refs.md)). A ref that was returned a second time passed to that caller too, if the first was silent or evicted. Either could then run its call.
 
 **The earlier entries were wrong about the way in.** They name an adopted task that answers two callers. By reading, neither an adoption nor a saved job's next owner gets a second copy of a verdict with refs in it. The scene sends one by hand.

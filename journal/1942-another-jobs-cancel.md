@@ -1,5 +1,7 @@
 # A waiting job saved another job's cancel
 
+Subject: Refs and large values
+
 **Found by** a model, and left in [1717](1717-a-job-that-shares-a-cancelled-ref.md). A job's deadline did the same.
 
 **Cause.** A kept ref's task belongs to the job that launched it, whoever reads it.

@@ -1,5 +1,7 @@
 # A task with no retries failed for another job's node
 
+Subject: Refs and large values
+
 **Found by** a model, and left in [1508](1508-a-wait-for-a-lost-ref.md).
 
 **Cause.** A node borrows a ref from whoever first brings it, and named only that peer to its tasks' children. If that was lost, the node itself turned to the lender of a live attempt. A child's node knew of no other.

@@ -1,5 +1,7 @@
 # Bystanders' processes ended another task
 
+Subject: Memory
+
 **Found by** a model that reviewed a changed test ([1512](1512-six-more-testers.md)). [1656](1656-a-neighbours-crashes-used-up-retries.md) had caused it.
 
 **My first fix** let bystanders share a process while memory is short, whatever their jobs. The test still failed in 5 runs of 5: all twenty were crashed four times together, and then each ran alone.

@@ -1,5 +1,7 @@
 # A cancel from above bound a key to its error
 
+Subject: Refs and large values
+
 **Found by** a model that tested 7fa9dcc3 from outside. A child waited in `submit(total, [ref], key=...)`, and its parent was cancelled. Every later `submit` of the key got `TaskCancelledError`. A deadline above did that to 65 keys of 180.
 
 **Cause.** The ref's error reached the child's node before the child's own cancel did.

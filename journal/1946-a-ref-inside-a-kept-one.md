@@ -1,5 +1,7 @@
 # A ref inside a kept one spoilt later jobs
 
+Subject: Refs and large values
+
 **Found by** a model that tested 7fa9dcc3 from outside. A module kept a ref whose value was a list of pending refs. After that job's cancel or deadline, later jobs saved its error.
 
 **Cause.** [1711](1711-a-cancel-spoilt-later-jobs.md) retires a process that holds the failed task's own ref. This one held only the outer ref.

@@ -1,5 +1,7 @@
 # `cancel --user` missed a saved job
 
+Subject: Refs and large values
+
 **Found by** a model that tested 7fa9dcc3 from outside. The job had returned another job's pending ref, and its result was saved with that ref cancelled.
 
 **Cause.** A user's jobs were found by their owned tasks, and this one had none left.

@@ -1,5 +1,7 @@
 # Saved results ended another user's task
 
+Subject: Memory
+
 **Found by** a model that tested 7fa9dcc3 from outside. Six saved results of 100 MiB took a node of 1 GiB to 1,006 MiB of its own. A task within its `memory=` was ended.
 
 **Cause.** A node cannot [spill](1650-a-node-spills-before-it-ends-a-task.md) what is on its way to the store, and then ended whichever task was left.

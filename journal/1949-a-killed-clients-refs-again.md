@@ -1,5 +1,7 @@
 # A killed client's returned refs, tried again (open)
 
+Subject: Refs and large values
+
 [1716](1716-a-killed-clients-returned-refs.md) has the bug: a task that needs a ref which was returned to a killed client waits 75 s, and is then ended.
 
 **The attempt.** A client's lost channel counted as its receipt. That broke no further rule in 40,000 seeds, so the simulation does not guard this.

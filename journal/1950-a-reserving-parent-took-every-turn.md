@@ -1,5 +1,7 @@
 # A reserving parent's batch took every turn
 
+Subject: Memory
+
 **Found by** a model that tested 7fa9dcc3 from outside. A parent with `memory=` of 64 MiB ran children of 700 MiB. Another user's 1,400 MiB had not started on a node of 2 GiB after 170 of them.
 
 **Cause.** A child may pass the task whose turn it is if its job had a reservation earlier, as that one may be waiting for the child.

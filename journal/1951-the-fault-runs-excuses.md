@@ -1,5 +1,7 @@
 # The fault run's times and excuses
 
+Subject: Refs and large values
+
 A model compared `tests/promises` and the Kestrel workload with 0.5.0's. Nobody else has reviewed what it changed.
 
 | difference | verdict |

@@ -1,5 +1,7 @@
 # A rotating log lost records
 
+Subject: Code, files and packages
+
 **Found by** a model that compared ordinary programs with plain calls. A worker rolled a full log over after the client had, which deleted an archive. With a timed log and a gzip `rotator`, it wrote to the removed file.
 
 **Cause.** [1684](1684-the-second-rollover-deleted-the-archive.md) covered only the timed class, and looked only when this process was due.

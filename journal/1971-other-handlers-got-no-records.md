@@ -1,5 +1,7 @@
 # Handlers of other kinds got no records
 
+Subject: Code, files and packages
+
 **This fix was undone ([1977](1977-relayed-records-are-undone.md)). [2430](2430-records-reach-the-clients-handlers.md) mends the bug.**
 
 **Found by** a model that compared ordinary programs with plain calls. Beside a console, a `QueueHandler` got none of the tasks' records. A subclass of `StreamHandler` that hid a secret was replaced by a plain one, which printed it.

@@ -1,5 +1,7 @@
 # An import's console kept its first level
 
+Subject: Code, files and packages
+
 **Found by** a model that compared ordinary programs with plain calls. `m.console.setLevel("INFO")` in the script reached no task.
 
 **Cause.** A stand-in is silent once an import has made its twin. It passed on only a formatter of the program's class.

@@ -1,5 +1,7 @@
 # Handlers ran in another order
 
+Subject: Code, files and packages
+
 **Found by** a model that compared ordinary programs with plain calls. The console's filter hid a secret from the file after it, but not in tasks.
 
 **Cause.** A worker put files first, and an import's handlers last.

@@ -1,5 +1,7 @@
 # A record factory with no pickle was dropped
 
+Subject: Code, files and packages
+
 **Found by** a model that compared ordinary programs with plain calls. The factory hid a secret under a lock, and tasks logged the secret.
 
 **Cause.** If the factory had no pickle or raised, the worker made a plain record.

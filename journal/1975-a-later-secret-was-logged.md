@@ -1,5 +1,7 @@
 # A filter missed a secret that it was given later
 
+Subject: Code, files and packages
+
 **Found by** a model that compared ordinary programs with plain calls. After the first launch, the script added to a filter's list of secrets.
 
 **Cause.** The filter was sent once. [1851](1851-a-formatter-kept-its-first-values.md) watches what its code reads and does not write, and my first test passed with that alone. The script did not: its `__init__` assigns the list, which counted as a write.

@@ -1,5 +1,7 @@
 # A UTC log had local time
 
+Subject: Code, files and packages
+
 **Found by** a model that compared ordinary programs with plain calls. A formatter's `converter = time.gmtime` reached no task.
 
 **Cause.** Of a plain formatter that prints, only its texts travelled.

@@ -1,5 +1,7 @@
 # Relayed records are undone
 
+Subject: Code, files and packages
+
 [1971](1971-other-handlers-got-no-records.md) sent a task's records to any handler of the client's that a worker could not make. A model then broke programs that had been right:
 
 - [A relay ignored a task's filter](1978-a-relay-ignored-a-tasks-filter.md).

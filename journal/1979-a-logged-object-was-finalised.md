@@ -1,5 +1,7 @@
 # A logged object was finalised in the client
 
+Subject: Code, files and packages
+
 **Found by** a model that tried [1971](1971-other-handlers-got-no-records.md)'s fix. Its `__del__` removed a folder that the task still used.
 
 **Cause.** The client unpickled the record's arguments, and then dropped its copies.

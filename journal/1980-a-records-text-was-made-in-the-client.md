@@ -1,5 +1,7 @@
 # A record's text was made in the client
 
+Subject: Code, files and packages
+
 **Found by** a model that tried [1971](1971-other-handlers-got-no-records.md)'s fix. An argument's `__str__` read the task's data, and the record was lost.
 
 **Cause.** The client formatted the record, and did not have that data.

@@ -1,5 +1,7 @@
 # A large argument lost its record
 
+Subject: Code, files and packages
+
 **Found by** a model that tried [1971](1971-other-handlers-got-no-records.md)'s fix. A short record with an argument of 80 MB showed nowhere.
 
 **Cause.** The argument travelled whole, and the record was dropped on the way.

@@ -1,5 +1,7 @@
 # A filter had the client's context
 
+Subject: Code, files and packages
+
 **Found by** a model that tried [1971](1971-other-handlers-got-no-records.md)'s fix. A filter tagged records with a context variable's default, though the task had set it.
 
 **Cause.** The filter ran in the client.

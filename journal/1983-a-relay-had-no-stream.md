@@ -1,5 +1,7 @@
 # A relay had no stream
 
+Subject: Code, files and packages
+
 **Found by** a model that tried [1971](1971-other-handlers-got-no-records.md)'s fix. `logging.root.handlers[0].stream.flush()` raised in a task.
 
 **Cause.** The relay stood for a `StreamHandler` and was not one.

@@ -1,5 +1,7 @@
 # A rollover waited for our lock
 
+Subject: Code, files and packages
+
 **Found by** a model that tried [1970](1970-a-rotating-log-lost-records.md)'s fix. A handler that took `flock` on its log in `doRollover` hung, in the client too.
 
 **Cause.** We held that lock around `emit`, on another descriptor.

@@ -1,5 +1,7 @@
 # Rings or sockets between a node and its workers
 
+Subject: Workers and their processes
+
 ## The problem
 
 Every task crosses between a node and a worker twice, and once more for each launch and each `get`. Two needs pull

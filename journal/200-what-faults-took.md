@@ -1,5 +1,7 @@
 # What faults took
 
+Subject: Holds, timeouts and races
+
 ## The problem
 
 [A retry's clock](138-a-retrys-clock.md) left a flag: after a wait for a result that a fault might have delayed, no jump of a retried or adopted task's clock was charged.

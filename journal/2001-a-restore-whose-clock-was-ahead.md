@@ -1,5 +1,7 @@
 # A restore whose clock was ahead
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model: of two restores of one backup, the first ran with its clock an hour ahead. When it booted again, clients took it for the later one, and a key gave a second value. Once it also stopped the live cluster.
 
 **Cause.** Two restores share no log, so they are ordered by the wall clock. The second even saw the greater time in its cluster file, and lowered it so that clients would not refuse the new cluster.

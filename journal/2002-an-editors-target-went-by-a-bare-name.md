@@ -1,5 +1,7 @@
 # An editor's target went by a bare name
 
+Subject: Front ends and debugged scripts
+
 **Found by** a model: on a line that launched `price` and `sea_price`, an alias of another `price`, Step Into Target on the first landed in the second. The second matched nothing.
 
 **Cause.** The editor sent the last word of what the source calls, and that was compared with each launched function's own name.

@@ -1,5 +1,7 @@
 # A catch on a method
 
+Subject: Attach, catch and a session's life
+
 **Found by** a model: for a task that is a bound method, a condition never matched, and said "price has no parameter km".
 
 **Cause.** Arguments were bound only for plain functions.

@@ -1,5 +1,7 @@
 # `locals()` in an expression
 
+Subject: Looking at values
+
 **Found by** a model: `p locals()` showed the globals and built-ins too.
 
 **Cause.** An expression has all its names in one dict, so that a generator expression sees the frame's variables.

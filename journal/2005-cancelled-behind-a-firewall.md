@@ -1,5 +1,7 @@
 # "Cancelled" behind a firewall
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model: a node's firewall began to reject connections with resets. The node was evicted, and `cancel` succeeded, while the first attempt still wrote 7 s later. It had ended by 14 s.
 
 **Cause.** A refused port counts as a dead process, so that eviction does not note that [tasks may run on](1830-cancelled-under-an-evicted-node.md).

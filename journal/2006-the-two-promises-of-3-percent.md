@@ -1,6 +1,8 @@
 # The two promises of 3%
 
-[The manual](../docs/benchmarks.md#what-the-debugger-costs) has the figures of 842785cd, the first by the present method. Both promises are still missed. Nothing was tuned.
+Subject: Speed and its measurement
+
+[The manual](3100-the-manuals-figures-of-earlier-builds.md#what-the-debugger-costs) has the figures of 842785cd, the first by the present method. Both promises are still missed. Nothing was tuned.
 
 - A cluster that has had a session did 7.5% fewer empty tasks than one with no debugger, and one that never had did 3.5% fewer. The intervals overlap, and no cause was looked for.
 - Two copies of one build differed by 9 to 19% in p99, so 24 rounds cannot show 3% there.

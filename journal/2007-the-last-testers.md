@@ -1,5 +1,7 @@
 # The last testers
 
+Subject: Checks from outside, and users' trials
+
 Four models tested 842785cd, and three more tried the fixes from 2000 on. None wrote the code. The finds are model-made.
 
 | part | finds | what held |

@@ -1,5 +1,7 @@
 # No step goes first
 
+Subject: The marker, steps and `follow`
+
 ## The problem
 
 [A step went first](07-a-step-goes-first.md) when it was stuck behind a `wait` that a paused task could still win. The wait then took the slow result. So `next` or `follow`

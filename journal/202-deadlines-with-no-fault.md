@@ -1,5 +1,7 @@
 # Deadlines that a pause decided with no fault
 
+Subject: Holds, timeouts and races
+
 Six small programs got another answer under the debugger, with nothing killed. Each is now a test on real processes, and failed before its fix.
 The simulation showed only the last two, as its tasks have timeouts of 24 s and wait for both children at once.
 

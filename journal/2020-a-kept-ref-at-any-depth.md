@@ -1,5 +1,7 @@
 # A ref deep inside a kept value spoilt later jobs
 
+Subject: Refs and large values
+
 **Found by** a model, by reading ([1946](1946-a-ref-inside-a-kept-one.md)). A module kept `put([put([pending])])`. After that job's cancel, the next saved job got `TaskCancelledError`.
 Writing the test showed a plainer way in: one `put` that a child made and returned.
 

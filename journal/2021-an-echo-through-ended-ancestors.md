@@ -1,5 +1,7 @@
 # A cancel from above ended ancestors bound a key
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model, by reading ([1945](1945-a-cancel-from-above-bound-a-key.md)). The test freezes the node of an ended grandparent during the cancel. Every later `submit` of the key then got `TaskCancelledError`.
 
 **Cause.** The echo turned round at the first ancestor that had ended, and so came back ahead of the cancel.

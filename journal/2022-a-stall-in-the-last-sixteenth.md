@@ -1,5 +1,7 @@
 # A small job stalled on a nearly full node (open)
 
+Subject: Memory
+
 **Found by** the whole suite ([1807](1807-a-test-that-grew-with-its-neighbours.md)), and staged by a model. On a node of 1 GiB, a job of five tasks ended beside another client's 910 MiB.
 Beside 930 it had four tasks blocked and one queued after 12 s, with 56 MiB free.
 

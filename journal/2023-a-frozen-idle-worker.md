@@ -1,5 +1,7 @@
 # A task waited for a frozen idle worker (open)
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model ([1806](1806-a-third-six-testers.md)). An idle worker was stopped. The next task had no answer after 30 s.
 
 **Cause.** The worker starts each of a task's timers, once it has claimed the offer. The node took back only offers that were behind another task.

@@ -1,5 +1,7 @@
 # An error lost its `characters_written`
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model ([1806](1806-a-third-six-testers.md)). A task's `BlockingIOError` reached the client without it.
 
 **Cause.** A built-in error's members were copied, and this one is a property.

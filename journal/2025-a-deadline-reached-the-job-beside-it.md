@@ -1,5 +1,7 @@
 # A saved job got the deadline of a job beside it
 
+Subject: Refs and large values
+
 **Found by** a model, in a recorded run. Two jobs on one node waited for a ref that a module kept. The first missed its deadline, and the second saved that error under its key.
 
 **Cause.** [1942](1942-another-jobs-cancel.md) gives all readers the true error while a task of the ref's own job has it there.

@@ -1,5 +1,7 @@
 # A second cancel said only "not running"
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model. The first `hopstep cancel JOB` named a frozen, evicted node. The second did not, though the attempt ran on.
 
 **Cause.** Only a cancel that had ended something asked for [such nodes](1830-cancelled-under-an-evicted-node.md).

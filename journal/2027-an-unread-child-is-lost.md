@@ -1,5 +1,7 @@
 # An unread child is lost with its ended parent's machine (open)
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model, in a recorded run. A task launched a child and returned without its ref. The parent's node was killed. The child was ended on its own node, with no retry and no error.
 
 **Cause.** Only the parent's node owns the child. Its executor takes a lost owner's work to be retried from above, and nothing retries a parent that has returned.

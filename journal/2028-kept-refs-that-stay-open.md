@@ -1,5 +1,7 @@
 # Refs that modules keep: what stays open
 
+Subject: Refs and large values
+
 Models found these. No fix was built, and each verdict is by reading.
 
 | bug | cause | why it stays | test |

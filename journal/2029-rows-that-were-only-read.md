@@ -1,5 +1,7 @@
 # Four bugs that had only been read, and one that did not show
 
+Subject: Checks from outside, and users' trials
+
 A model staged each. The four are real, and are expected failures. No fix was built.
 
 | bug | why it stays | test |

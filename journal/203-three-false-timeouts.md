@@ -1,5 +1,7 @@
 # Three false timeouts
 
+Subject: Holds, timeouts and races
+
 ## The problem
 
 At 78f0b34, three of 150,000 storms fired a timeout that no undebugged run would have. I expected one cause, and each had its own.

@@ -1,5 +1,7 @@
 # Four panics
 
+Subject: The simulation and fuzzing
+
 | found by | broken invariant | cause | now |
 |---|---|---|---|
 | Storm 1001037581 at 78f0b34 | A launch that has asked its session is not sent before the answer. | The debugger's gates were checked only on the way into the backlog. | A task that the debugger has touched passes them on the way out too. |

@@ -1,5 +1,7 @@
 # A hold with no gap
 
+Subject: Holds, timeouts and races
+
 ## The problem
 
 [The last check](161-the-last-check.md) saw a `get` time out during a pause, as the machine of the paused task's parent was evicted.

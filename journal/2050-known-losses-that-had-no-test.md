@@ -1,5 +1,7 @@
 # Known losses that had no test (open)
 
+Subject: Code, files and packages
+
 **Found by** models, each once ([1806](1806-a-third-six-testers.md), [1873](1873-the-new-guards-disturbed-right-programs.md)). Two had only been read. Each now repeats in 20 runs of 20 on Python 3.11 and on 3.14, and has a strict expected failure.
 
 No fix was built for these. Most would be another guess about files, and such guards have bred losses three times. The last column is reasoned.

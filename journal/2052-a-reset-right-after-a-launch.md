@@ -1,5 +1,7 @@
 # Python 3.11 missed a reset right after a call that launches (open)
 
+Subject: Module state
+
 **Found by** a model that tested the client with ordinary programs. After `raise_rates(); _table = None; ask()`, tasks had the old rate.
 
 **Cause.** The assignment has no counter, so [a neighbour's](1885-an-old-table.md) stands for it. The one before it was chosen, and the launch inside that call took its tick.

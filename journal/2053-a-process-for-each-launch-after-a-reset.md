@@ -1,5 +1,7 @@
 # On Python 3.11, one reset costs a process for each launch of a loop (open)
 
+Subject: Module state
+
 **Found by** a model that tested the client with ordinary programs. A function reset a table and then launched 60 tasks in a loop. They had 60 processes.
 
 **Cause.** A line with no counter near it is watched by its function's count of calls, and Python adds each loop's turns to that.

@@ -1,5 +1,7 @@
 # Done-callbacks were dropped as the script ended
 
+Subject: Refs and large values
+
 **Found by** a model that tested the client with ordinary programs. A script waited for eight futures and ended. One of their eight callbacks had saved its row, and the exit code was 0.
 
 **Cause.** Callbacks run on a native thread, for which nothing waited.

@@ -1,5 +1,7 @@
 # A getter that takes a name put its level over the client's (open)
 
+Subject: Module state
+
 **Found by** a model that tested the client with ordinary programs. A lazy `log(name="app")` kept its logger in a global. After the client's `setLevel(DEBUG)`, tasks had `INFO`.
 
 **Cause.** A set-up that stores what comes from an argument was taken for a memo, which spared no logger. The first guess was only that a getter's global was not looked at. To mend that alone changed nothing.

@@ -1,5 +1,7 @@
 # psycopg2's `set_session` did not reach tasks
 
+Subject: Module state
+
 **Found by** a model that tested the client with ordinary programs. The script turned on autocommit by a method of an import's connection. Tasks' rows were never committed.
 
 **Cause.** A native property travelled only if the program assigned it by name. Even then, a change after the first launch went unseen.

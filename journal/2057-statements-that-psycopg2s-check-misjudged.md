@@ -1,5 +1,7 @@
 # Statements that the check of psycopg2 missed or refused
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs. An import's `copy_from` and `execute(query=...)` ran again in each worker. Its `PREPARE` and `COPY ... TO STDOUT` got `StateError`.
 
 **Cause.** `copy_from` was not wrapped, only an argument by position was read, and the two statements were not listed as harmless.

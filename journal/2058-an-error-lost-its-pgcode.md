@@ -1,5 +1,7 @@
 # An error of psycopg2 lost its `pgcode`
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model that tested the client with ordinary programs. After `get`, `pgcode` and `pgerror` were `None`, so a retry on `40001` never fired.
 
 **Cause.** They are native fields. psycopg2's own pickle leaves them out once the error's `__dict__` exists, and our `vars` made it.

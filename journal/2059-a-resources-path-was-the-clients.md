@@ -1,5 +1,7 @@
 # A path from `importlib.resources` was the client's on other machines (open)
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs. With `DATA = files("shop")` at a module's top, `DATA.glob` found nothing on a node that lacked the client's folder.
 
 **Cause.** A worker keeps its own path only if it has the client's class, and ours is a subclass.

@@ -1,5 +1,7 @@
 # Records are not withheld, and a factory gets new context variables
 
+Subject: Code, files and packages
+
 **Found by** a model ([1971](1971-other-handlers-got-no-records.md), [1974](1974-a-factory-with-no-pickle-was-dropped.md)). A task prints a secret that the client's own handler or record factory would hide.
 
 **What failed.** A rule that fails closed was built. A task printed only "withheld" if the program's class overrode `format`, `emit`, `handle` or `filter`, or if its factory could not run. These model-written programs ran once each.

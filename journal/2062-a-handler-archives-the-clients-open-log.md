@@ -1,5 +1,7 @@
 # A worker's exit handler archives the client's open log (open)
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs. With loguru's `compression`, a worker's end compressed and removed the log. The client's later rows went to the removed file.
 
 **Cause.** A handler may remove a file that it has read, as its rows would otherwise be saved twice.

@@ -1,5 +1,7 @@
 # More differences in shipping and logs (open)
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs. No fix was built, and the last column is reasoned. Each test is expected to fail.
 
 | how it shows | cause | test | why it is left |

@@ -1,5 +1,7 @@
 # Checks that were made strict again
 
+Subject: Tests and their reviews
+
 [1806](1806-a-third-six-testers.md#changed-checks) listed these. A model that had written none of them changed them. Each changed Python test then ran 20 times on 3.11 and on 3.14, at a load of 35 to 50.
 
 ## Passing tests that asserted a known difference

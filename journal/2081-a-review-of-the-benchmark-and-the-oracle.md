@@ -1,5 +1,7 @@
 # A review of the benchmark, the oracle and the store's tests
 
+Subject: Tests and their reviews
+
 A model that wrote none of it read the changes from 208998b0 to 842785cd. The verdicts are model-made, and from reading.
 
 | change | verdict |

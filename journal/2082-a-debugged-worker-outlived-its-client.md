@@ -1,5 +1,7 @@
 # A debugged task's worker outlived its client
 
+Subject: Attach, catch and a session's life
+
 **Found by** a model, testing from outside. A caught task had locked a file and written a row. Ten seconds after its client had ended the row was not there, and the next run, which nobody debugged, failed on the lock.
 
 **Cause.** A client's end drained only that client's lane. A marked or caught task's worker is in its session's.

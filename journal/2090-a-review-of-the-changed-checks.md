@@ -1,5 +1,7 @@
 # A review of the changed checks
 
+Subject: Tests and their reviews
+
 This is model-made, by a model that wrote none of the changes from 842785cd to 199bb4cd. It changed no test, and ran none against its old bug.
 
 ## Existing checks

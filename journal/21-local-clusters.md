@@ -1,5 +1,7 @@
 # How `hopstep up` finds ports, processes and readiness
 
+Subject: Operating and security
+
 `up` is run again and again on clusters in every state of harm, beside other clusters, and at 800 nodes. Each choice
 below was argued from a failure that the other options allow. Only the chosen one was built.
 

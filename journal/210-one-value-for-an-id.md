@@ -1,5 +1,7 @@
 # One value for an id
 
+Subject: Refs and large values
+
 ## The problem
 
 An adopted task [uses its adopter's refs](132-an-orphans-refs.md). Its node replaced their ids in all that the worker sent, and the worker never knew.

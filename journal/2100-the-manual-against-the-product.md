@@ -1,5 +1,7 @@
 # The manual against the product
 
+Subject: Checks from outside, and users' trials
+
 A model compared the manual with the code's constants, each command's help, the guards on files and SQL, and entries 1110 to 1984.
 It ran about 130 calls and commands on three nodes, a recovery and a restore among them, and 40 small programs for module state, once each. The debugger's rules for retries and clocks were compared only with the journal and the constants.
 

@@ -1,5 +1,7 @@
 # Three ways past the arbiter
 
+Subject: The marker, steps and `follow`
+
 A `follow` is exact because every read of an unread result asks its arbiter. A million seeds and 150,000 storms at a285c48 had three
 landings on a later reader, and two steps that stayed armed after their result was read. Each was a read that asked nobody.
 

@@ -1,5 +1,7 @@
 # Debugging ended a worker's subprocesses (open)
 
+Subject: Attach, catch and a session's life
+
 **Found by** a model, testing from outside. One task started a server and returned its port, and a later task was refused at that port. It showed in three ways:
 
 1. A catch took another job's running task in the server's worker.

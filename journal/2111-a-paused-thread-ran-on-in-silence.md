@@ -1,5 +1,7 @@
 # A paused thread ran on in silence
 
+Subject: The tracer and breakpoints
+
 **Found by** a model, testing from outside. A task's thread stood at a breakpoint, and the task returned without joining it. The stop vanished and the thread ran on, with no event.
 
 **Cause.** A stop belongs to an attempt, so the tracer resumes all of an attempt's threads as it ends.

@@ -1,5 +1,7 @@
 # A catch misses another session's tasks in silence
 
+Subject: Attach, catch and a session's life
+
 **Found by** a model, testing from outside. One session marked a task that matched another's catch. The second got no stop and no `breakpoints_dropped`.
 
 **Cause.** `catches_for` gives a task no catch of a session other than the one that has it. The event comes only for a match that is tested first, and then found to be in another session's job.

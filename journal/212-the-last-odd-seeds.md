@@ -1,5 +1,7 @@
 # The last odd seeds
 
+Subject: The simulation and fuzzing
+
 These are the failures of a million seeds from 5,000,000 at a285c48 that were no race, timeout or second copy, and no [wrong reader](211-first-readers.md).
 The storms, from 1,100,000,000, are of 200,000 that ran at ced5f90.
 

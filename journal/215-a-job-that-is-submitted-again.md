@@ -1,5 +1,7 @@
 # A job that is submitted again
 
+Subject: Adoption and second copies
+
 ## The problem
 
 A task calls `submit` with no key, and an engineer catches or attaches to that job. The submitter is production work, so nothing asks the session when it is retried.

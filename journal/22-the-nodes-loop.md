@@ -1,5 +1,7 @@
 # The node's loop and its processes
 
+Subject: Workers and their processes
+
 ## One turn is one poll
 
 The driver is a single function that tokio polls, not a `select!` over channels. A turn reads the control group, then

@@ -1,5 +1,7 @@
 # The second to come gives way
 
+Subject: Adoption and second copies
+
 ## The problem
 
 [The launch waits](130-the-launch-waits.md) covered one order of events: a task pauses, an ancestor is retried, and the retry launches the call again.

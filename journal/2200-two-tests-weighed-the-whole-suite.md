@@ -1,5 +1,7 @@
 # Two tests weighed the whole suite
 
+Subject: Tests and their reviews
+
 **Found by** CI. `test_a_backup_gets_through_a_slow_link` carried 5,323,811 bytes, where it allows 5 MiB. `test_a_full_store_refuses_jobs_and_loses_none_with_its_leaders_disk` had 18 jobs accepted, where it wants over 20. Both passed by themselves.
 
 **Cause.** A client sends all its loaded modules, and pytest loads every test file. A saved job stores that code. The tests' source had grown from 1.96 to 2.02 MB. The backup of a 3 MiB result then passed 5 MiB, and the code took half of a store of 4 MiB.

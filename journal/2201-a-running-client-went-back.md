@@ -1,5 +1,7 @@
 # A running client went back to the old nodes
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model, testing from outside. A client ran through a restore, reached the new cluster and saved a key. That cluster stopped and an old node booted. The key then gave a second value, though the client's file had `"replaces"` by then.
 
 **Cause.** A client reads its file once.

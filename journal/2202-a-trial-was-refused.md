@@ -1,5 +1,7 @@
 # A trial of a backup was refused for production's restore
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model, testing from outside. A trial had its own `--credential`, in a shell whose `HOPSTEP_CLUSTER` was production's. It did not start, and its error advised putting production's folders away.
 
 **Cause.** The new check for a later restore read any cluster file. Only the code that writes the file asked whose it was.

@@ -1,5 +1,7 @@
 # `up` counted a node that was leaving
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model, testing from outside. After `SIGTERM` to a busy node, `hopstep up` said "3 nodes serving". That node took no work, and soon ended.
 
 **Cause.** `up` counted each member that was up, and one that drains is.

@@ -1,5 +1,7 @@
 # An import's template string was not checked
 
+Subject: Code, files and packages
+
 **Found by** a model, testing from outside on Python 3.14. A module ran `execute(t"delete from t where a > {n}")` through psycopg 3.3. Each worker's import ran it again, and deleted the client's rows with no error.
 
 **Cause.** The check takes text, bytes or an object with `as_string`. A template is none of those, and what it cannot read it lets pass.

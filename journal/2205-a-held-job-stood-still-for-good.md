@@ -1,5 +1,7 @@
 # A held job stood still for good
 
+Subject: Adoption and second copies
+
 **Found by** CI: `test_a_job_that_is_still_loading_does_not_begin_in_a_pause` hung once after its detach. With 24 copies of it at once, 22 of 1,000 runs hung. The second job never ran its first line, and its caller's timeout stayed stopped.
 
 **Cause.** An order to stand still that comes while a task loads is kept, and the task's own thread delivers it. At a detach the node lets the load end, and then takes that order back. The first delivery in a process gives up Python's lock. So the word to go on could come first and find nothing to end, and the order then held for good.

@@ -1,5 +1,7 @@
 # A sibling needs evidence
 
+Subject: Adoption and second copies
+
 ## The problem
 
 [Telling a twin](131-telling-a-twin.md) had one guess. If the old parent's earlier calls were not known, a launch that came before the paused call's turn and differed in a plain value was taken for a sibling.

@@ -1,5 +1,7 @@
 # Two expected failures that were not strict
 
+Subject: Tests and their reviews
+
 **Found by** a model, on reading: the two tests of [a debugged worker's subprocesses](2110-debugging-ended-a-workers-subprocesses.md) could pass unnoticed, and had never been looped.
 
 **Cause.** On a shared cluster, the caught task might get another worker than the server's. Under load, the server might outlast the wait of 3 s. Neither happened in 20 runs on Python 3.11.

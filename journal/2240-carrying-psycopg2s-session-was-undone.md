@@ -1,5 +1,7 @@
 # Carrying psycopg2's session was undone
 
+Subject: Module state
+
 **Found by** two models that tested the narrowed fix of [2056](2056-psycopg2s-session-stayed-at-home.md). Each of these programs was right before it.
 
 | program | with that fix | test |

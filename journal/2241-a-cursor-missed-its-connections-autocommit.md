@@ -1,5 +1,7 @@
 # A cursor misses its connection's autocommit
 
+Subject: Module state
+
 **Found by** a model that tested the client with ordinary programs. A module has a connection and a cursor, the script turns autocommit on, and the task names only the cursor. Its rows are never committed, in SQLite and in psycopg 2 and 3.
 
 **Cause.** Only the attributes of the object that the task reaches travel, and not those of its connection.

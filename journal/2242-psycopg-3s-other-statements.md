@@ -1,5 +1,7 @@
 # psycopg 3's copy, stream and async statements ran again
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs. An import's `cursor.copy("COPY t FROM STDIN")` doubled the rows in each worker. Its `cursor.stream("DELETE ...")` or `AsyncConnection.execute("TRUNCATE t")` removed the client's.
 
 **Cause.** Only `execute` and `executemany` of the plain cursor were checked.

@@ -1,5 +1,7 @@
 # 225. The runtime's parts keep their own state
 
+Subject: The code's structure, and its reviews
+
 **The problem.** `Runtime` had 43 fields, and its methods were spread over 76 files. Any of them could change any table.
 The files were small, but a reader of one could not tell what it might touch. `workers.rs` changed attempts, `estate.rs` changed
 tasks, and `cancel.rs` changed both.

@@ -1,5 +1,7 @@
 # 226. The agent is a crate
 
+Subject: The code's structure, and its reviews
+
 **The problem.** The agent was 45 files of methods on `Runtime`. It could change anything, and did so in about 15 places outside its own
 records: an attempt's state and owner, a task's retries, an object's lender. The runtime reached it in two ways, by stubs in
 `no_agent.rs` and by `cfg`s, and only the stubs were listed anywhere.

@@ -1,5 +1,7 @@
 # Open bugs that had no test (open)
 
+Subject: Checks from outside, and users' trials
+
 **Found by** models, earlier. The known issues or the manual had each in words only, or it was a lead in [2007](2007-the-last-testers.md#leads). A model staged them, and each now has an expected failure, which failed 20 times in 20 on Python 3.11 and on 3.14.
 Each program also passes with its trigger left out. No fix was built, and only the last row's cause was traced.
 

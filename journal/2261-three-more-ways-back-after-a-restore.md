@@ -1,5 +1,7 @@
 # Three more ways in which abandoned nodes save again (open)
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model, as an operator. In each a confirmed key gave a second value to a client whose cluster file was as the manual asked. 842785cd has all three. Each passes with its trigger left out.
 
 No fix was built, and the last column is reasoned. The manual now gives the safe step, which is no fix.

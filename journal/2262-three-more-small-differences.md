@@ -1,5 +1,7 @@
 # A second cancel of a user, `tempdir` and a wrapped error's code (open)
 
+Subject: Checks from outside, and users' trials
+
 **Found by** models, as an operator and with ordinary programs. No fix was built, and each test is expected to fail.
 
 | how it shows | cause | test |

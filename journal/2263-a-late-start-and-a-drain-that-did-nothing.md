@@ -1,5 +1,7 @@
 # A late start after a stall, and a drain that did nothing (open)
 
+Subject: Checks from outside, and users' trials
+
 **Found by** models, in a recorded run and as an operator. No fix was built. Both tests are expected to fail, and neither is strict, as timing could hide either.
 
 | how it shows | cause | a fix, by reading | test |

@@ -1,5 +1,7 @@
 # 227. Invariants, times, and failures by type
 
+Subject: The code's structure, and its reviews
+
 **Invariants.** The simulation checked promises, which break long after the state does. The owner, the executor, the objects and the agent now each list
 what is true between turns, and the simulation checks that after every turn. 8,000 seeds took 82 core-seconds with the checks and 77 without, one run each
 on a busy machine. Production checks none, as each check visits every record.

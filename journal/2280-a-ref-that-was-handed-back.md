@@ -1,5 +1,7 @@
 # A crash lost the tasks that needed a ref which a child had handed back
 
+Subject: Refs and large values
+
 **Found by** a model. `order` launched `rate`, `invoice([rate])` and `book(rate)`, and returned. A child of `invoice`, on `order`'s node, returned the pending `rate` to it.
 Then `invoice`'s worker or node was killed. It was not retried, `book` never ran, and no error showed.
 

@@ -1,5 +1,7 @@
 # A drain lost a task that nobody waited for
 
+Subject: Refs and large values
+
 **Found by** a model. `quote` launched `rate` and `book(rate)`, and returned the pending `rate` to a task on another node, which dropped it and ended. That node was drained, and `book` never ran.
 
 **Cause.** The node stayed a later owner, whose receipt the value waits for. One that has gone counts as having lost the value, since it may have passed the ref on.

@@ -1,5 +1,7 @@
 # A saved job stored another job's deadline
 
+Subject: Refs and large values
+
 **Found by** a model. A module kept `load.options(deadline=3600).remote()`, launched in a job with `deadline=3`. A saved job with no deadline read it, and stored `DeadlineExceededError` under its key.
 
 **Cause.** [1942](1942-another-jobs-cancel.md) lets a kept ref's own deadline reach all its readers. It asked whether the task had one, and not whose had passed.

@@ -1,5 +1,7 @@
 # A task got the cancel or the deadline of another branch of its job
 
+Subject: Refs and large values
+
 **Found by** a model. One branch launched a ref that a module kept, and was cancelled or went late. A task in another branch had the ref from that module, and raised the first one's error.
 
 **Cause.** [1942](1942-another-jobs-cancel.md) retries only readers in other jobs. The ref's owner is not told which ancestor has ended, so it cannot ask whether a reader is below that.

@@ -1,5 +1,7 @@
 # A returned ref's retries begin again
 
+Subject: Refs and large values
+
 **Found by** a model. A task with `max_retries=1` had its ref returned while pending. Its worker crashed, and then its first owner's node was killed. It ran three times, as attempts 1, 2 and 2.
 The finder saw the same of a saved job after a crash and the loss of its owner.
 

@@ -1,5 +1,7 @@
 # An unread child is lost with the owner of a ref in its arguments
 
+Subject: Refs and large values
+
 **Found by** a model. A task passed on a `put` inside a list, and returned without waiting for its child. Then the client was killed, or the owner of the saved job. The child was ended at its `get`, and never retried, though its parent's node lived.
 
 **Cause.** Such a ref is only lent, so no node on the way has its value. `judge_lost_ref` leaves the retry to the parent, which has ended.

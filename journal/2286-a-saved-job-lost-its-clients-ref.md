@@ -1,5 +1,7 @@
 # A saved job failed when its client shut down
 
+Subject: Refs and large values
+
 **Found by** a model, first in a recorded run. A client gave one `put`, inside a list, to a plain job and to a saved job, and called `shutdown()`.
 The saved job had `max_retries=0`, and stored `WorkerCrashedError`, though the value was in the store. With retries it ran twice.
 

@@ -1,5 +1,7 @@
 # A task is ended where it would catch a late argument's error
 
+Subject: Refs and large values
+
 **Found by** a model, trying the fix in [2282](2282-whose-deadline-a-kept-ref-had.md). No module keeps a ref. A task is given a pending ref inside a list by a parent that then ends, and the ref's task goes late for an ancestor's sake.
 If the reader's process had the ref before, and has served another job since, the reader is ended at its `get`. If nobody waits for it, it is never retried.
 

@@ -1,5 +1,7 @@
 # A lock that was held at the fork
 
+Subject: Workers and their processes
+
 ## The problem
 
 In a fault run, one `next(numbers)` among tens of thousands of expressions timed out after 3 s on a healthy node

@@ -1,5 +1,7 @@
 # One import for a node
 
+Subject: Workers and their processes
+
 **Problem.** Beside a batch, 60 checkouts and a rate table, production's job p99 was 8 s, and 4 to 9% of the CPU was in task code. Each neighbour alone was harmless.
 
 CPU by kind of process, second by second, showed the first of two causes. Once the engineers started, workers took 8 to 12 cores for eight seconds, and 135 of them imported
@@ -42,4 +44,4 @@ An import cannot simply be niced: the server's forks would inherit that, and onl
 import of pandas then left that process 66% of the core in place of 50%, and 74% with two calls. It took 3.0 and 4.5 s in place of 2.1. That trades first steps for production's p99, and was not tried in a cluster.
 
 Debug workers were not niced either. A marked task that got a fiftieth of a busy core would meet timeouts that it does not meet undebugged, and its steps would crawl.
-With a checkout each, [sessions cost no throughput that three pairs could show](../docs/benchmarks.md#what-sessions-cost), as undebugged jobs fork workers too.
+With a checkout each, [sessions cost no throughput that three pairs could show](3100-the-manuals-figures-of-earlier-builds.md#what-sessions-cost), as undebugged jobs fork workers too.

@@ -1,5 +1,7 @@
 # A task's done-callbacks were dropped as its process ended
 
+Subject: Refs and large values
+
 **Found by** a model that tested the client with ordinary programs. A task waited for eight futures and returned, and the script ended. None of the eight callbacks had saved its row, and nothing said so.
 
 **Cause.** Only a client's exit waited for callbacks.

@@ -1,5 +1,7 @@
 # A script crashed if it ended while a done-callback ran
 
+Subject: Refs and large values
+
 **Found by** a model that tested the client with ordinary programs. On Python 3.11, a script with unfinished futures whose callbacks wrote to SQLite died of `SIGABRT` or `SIGSEGV` in 8 of 8 runs. A task's printing to a slow `sys.stdout` did the same.
 
 **Cause.** Before 3.14, an ending Python calls `pthread_exit` on any thread that wants its lock. That unwinds the stack, and Rust then drops Python's objects without the lock. [476](476-a-daemon-thread-aborted-a-debugged-script.md) had the same cause.

@@ -1,5 +1,7 @@
 # A removed variable stays in an embedded cluster's tasks (open)
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs. A script's first launch was inside `mock.patch.dict(os.environ, DRY_RUN="1")`. Every later task saw `DRY_RUN` too.
 
 **Cause.** The embedded node inherits the script's variables as they are when it starts. The client sends a removal only for a variable that it inherited itself.

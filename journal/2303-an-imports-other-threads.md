@@ -1,5 +1,7 @@
 # What an import does on other threads is not checked (open)
 
+Subject: Code, files and packages
+
 **Found by** a model that tested the client with ordinary programs. A module reset its tables and folders through a `ThreadPoolExecutor`. Each worker did so again, and the client's rows were gone. With a plain `map` the task raises `StateError`.
 
 **Cause.** The guards ask whether the calling thread is importing, and look only at its frames.

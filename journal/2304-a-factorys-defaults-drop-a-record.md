@@ -1,5 +1,7 @@
 # A filter can drop a record whose factory saw a default
 
+Subject: Code, files and packages
+
 **[2430](2430-records-reach-the-clients-handlers.md) mends this.**
 
 **Found by** a model that tested the client with ordinary programs. A record factory copies a request's id from a context variable, and a filter drops the records whose id is `None`. A task's record is lost.

@@ -1,5 +1,7 @@
 # Short tasks beside long ones
 
+Subject: Scheduling, retries and cancelling
+
 ## A busy client waited for a batch
 
 **Problem.** With [the imports mended](230-one-import-for-a-node.md), production was still 6 s behind, on 7 busy cores of 16. The batch of 50 ms sleeps held 89% of the slots, where its share was half.

@@ -1,5 +1,7 @@
 # A long time slice did not help
 
+Subject: Scheduling, retries and cancelling
+
 **Problem.** Beside a batch that computes on every core, a light client's job p99 is 9 to 11 ms, against 2 alone. The aim is about 9. Its tasks get a slot at once, so what is left is the kernel's:
 a job wakes a node or a worker about eight times, and each may wait for the batch's time slice of up to 3 ms.
 

@@ -1,5 +1,7 @@
 # A last review of the changed checks
 
+Subject: Tests and their reviews
+
 This is model-made, by a model that wrote none of the changes from 199bb4cd to 4d2bea98. Its own repairs, below, have had no review.
 
 ## Existing checks

@@ -1,5 +1,7 @@
 # Sessions take turns on debug workers
 
+Subject: Attach, catch and a session's life
+
 ## The problem
 
 Sixty sessions cost production 10 to 16% of its throughput on 16 cores, and doubled its p99. An engineer's round is six marked

@@ -1,5 +1,7 @@
 # Groups of neighbours
 
+Subject: Scheduling, retries and cancelling
+
 **Problem.** [128 machines](173-0.4.0-on-128-machines.md) did 1,000 short tasks a second each with a job p99 of about 200 ms. The busiest were clients' gateways.
 And neighbours were chosen at random, so three levels of tasks took every client's work to every node, which then kept processes and large values for all of them.
 

@@ -1,5 +1,7 @@
 # Bringing back c4ba149a, by one merge
 
+Subject: The code's structure, and its reviews
+
 **Problem.** [c4ba149a](1300-work-that-is-set-aside.md) had actors, records, the web view and a faster task path, and users could have none of it. Main had moved 317 commits since. This entry is model-made.
 
 | option | verdict |
@@ -51,7 +53,7 @@ A quiet host of 32 cores ran d0c4e142 and the merge, d3425d01, in turn. Both cam
 | A rush of five times saturation: work that ended in time | 92%, 96%, 97% | 94%, 98%, 98% |
 
 The pairs gave 1.09, 1.15 and 1.08. The rush was `--nodes 8 --workers 2 --sessions 0 --rush 5 --duration 10`.
-With a new profile, and the fence and the other new rules, [the ratio was 1.19](../docs/benchmarks.md#this-build) on another host. The profile's own gain was not measured apart.
+With a new profile, and the fence and the other new rules, [the ratio was 1.19](3100-the-manuals-figures-of-earlier-builds.md#a-build-of-070) on another host. The profile's own gain was not measured apart.
 That profile is from just before two small changes to Rust, so `make release-check` calls it outdated.
 
 ## The fault runs

@@ -1,5 +1,7 @@
 # Two failures by chance, both the product's
 
+Subject: Tests and their reviews
+
 Both came up once, with several test processes on each core. This entry is model-made.
 
 ## Tasks waited behind an actor while another node was free

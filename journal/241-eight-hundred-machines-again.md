@@ -1,5 +1,7 @@
 # Eight hundred machines again
 
+Subject: Scale
+
 The build is b1cd771. The machines were held for 35 minutes, of which 12 went on starting them and installing. [Entry 1223](1223-figures-of-0.4.0-at-scale.md) has the figures.
 The timetable was rehearsed in parts on 32 and 128 machines, with earlier commits, and passed every check there.
 

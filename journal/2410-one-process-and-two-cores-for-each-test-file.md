@@ -1,5 +1,7 @@
 # One process and two cores for each test file
 
+Subject: Tests and their reviews
+
 CI took 47 minutes on 32 cores, and a merge added 5,400 lines of tests. The aim is 25, with no failure by chance. The finds are model-made.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Figures of earlier builds
 
+Subject: Speed and its measurement
+
 What the manual's page on scale said up to 0.3.0, kept as it was. [Entry 104](104-eight-hundred-machines.md) names builds A to C, and [173](173-0.4.0-on-128-machines.md) has an early 0.4.0.
 
 ## Targets, up to 0.3.0

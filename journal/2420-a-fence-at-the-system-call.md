@@ -1,5 +1,7 @@
 # A fence at the system call
 
+Subject: Code, files and packages
+
 **Problem.** Each worker imports the program's modules again. The guards in Python see `open`, `os.remove` and some drivers' SQL, on the importing thread. They miss native code, commands and other threads, and each release added shapes. Of 15 programs that a model wrote afresh, eight lost rows, by `tar`, `find`, pyarrow, `mmap` and the like.
 
 **Decision.** The node traces a repeated import with ptrace, and a policy judges each system call (`crates/fence`). The guards stay above it, as they turn common cases into right answers where the fence could only refuse, and as some nodes may not trace.

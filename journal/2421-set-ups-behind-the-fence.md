@@ -1,5 +1,7 @@
 # Set-ups behind the fence
 
+Subject: Code, files and packages
+
 **Problem.** A lazy getter that the client has run runs again in each worker, in the middle of a task. Its native code and commands could destroy rows, and its appends were doubled. [The fence](2420-a-fence-at-the-system-call.md) needs a place to begin and to end, and the task round it must run untraced.
 
 | way to find those places | why not |

@@ -1,5 +1,7 @@
 # A task's removal waits for its client
 
+Subject: Code, files and packages
+
 **Problem.** A task makes a file, returns its name, and calls `atexit.register(os.remove, name)`. In a plain call the file lasts as long as the program. A worker can end at any time, and took the file with it.
 
 **Fix.** The guard passes over the removal, and gives it to the node (`fence/src/later.rs`), which waits on the client's pidfd. It needs no ptrace. A file that has been written since stays.

@@ -1,5 +1,7 @@
 # A record runs in its task for as long as it can, and the client does the rest
 
+Subject: Code, files and packages
+
 **The problem.** A handler that a worker could not make got none of the tasks' records, and a plain one printed them in its place, secrets and all ([1971](1971-other-handlers-got-no-records.md), [2061](2061-withheld-records.md)). Eight rows of the README came from that. Two relays had been built and dropped ([1260](1260-records-for-the-clients-handlers.md), [1977](1977-relayed-records-are-undone.md)).
 
 | option | verdict |

@@ -1,5 +1,7 @@
 # An enum may gain members, and six differences that stay
 
+Subject: Code, files and packages
+
 **The problem.** After a script added a member to its enum, the members in its earlier saved results equalled none of the new ones. [1896](1896-differences-that-stay.md) had matched classes by name alone, which changed what a saved object's methods gave.
 
 **Fix.** The reader takes the digest of its own enum as if that had only the saved one's members, in their order. If that is the saved digest, every old member has its value and its methods, so the reader's class serves. Nothing new is stored, so it holds for results that earlier releases saved. A member that has gone or has another value still makes another class.

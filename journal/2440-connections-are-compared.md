@@ -1,5 +1,7 @@
 # A connection's settings are compared, and not carried
 
+Subject: Module state
+
 **Found by** models, in [2056](2056-psycopg2s-session-stayed-at-home.md). Tasks lost their rows to an autocommit that the client had turned on by a method, after a launch, behind a cursor, or on a lazy or pooled connection. A read-only connection wrote.
 
 | option | result |

@@ -1,5 +1,7 @@
 # A repeated import still reached a server's rows
 
+Subject: Module state
+
 **Found by** models. An import ran its `DELETE` on a pool's thread, set a key in Redis, or dropped a view. An exit handler emptied a table. Each worker did so again, to the client's rows.
 
 A fence at the system call cannot help here, as a query and a deletion are the same `send`. A model's trial that refused all sends refused 7 of 26 ordinary programs. So the check of statements grew instead.

@@ -1,5 +1,7 @@
 # Done-callbacks were still lost at the very end
 
+Subject: Workers and their processes
+
 **Found by** models, as what [2054](2054-done-callbacks-were-dropped-at-the-exit.md) and [2300](2300-a-tasks-callbacks-were-dropped.md) left.
 
 **A future finishes a little after its ref.** A script that ended just after a `get` of 300 refs lost some of their callbacks. Now the client's exit, and `shutdown`, ask which of the refs with callbacks are ready, and wait until those futures have their results.

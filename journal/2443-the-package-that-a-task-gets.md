@@ -1,5 +1,7 @@
 # Three ways in which a task still had another package than its client
 
+Subject: Code, files and packages
+
 **Found by** models ([1886](1886-indirect-dependencies.md), [2260](2260-open-bugs-that-had-no-test.md)).
 
 **What a package requires** had to agree only in a major version below 20, so that two installs a month apart would not refuse each other. But numpy below pandas can change an answer in a minor version, and tzdata in any release. The manual has always asked for the same versions, so there is now one rule for every package: major and minor. Clusters that have drifted get `VersionMismatchError`, which names `allow_versions`. A test asked that another year's version with the same text refuse no task. Only a digest of every file could allow that, and a real release always changes one, so that test now allows the package. The list has a new mark in the bundle, so a job that 0.6.0 saved is compared as before.

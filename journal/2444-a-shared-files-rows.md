@@ -1,5 +1,7 @@
 # Three more ways to lose a shared file's rows
 
+Subject: Code, files and packages
+
 **Found by** models, as what earlier fixes left.
 
 ## Printed rows were torn

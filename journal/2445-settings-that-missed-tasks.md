@@ -1,5 +1,7 @@
 # Small differences from the plain call
 
+Subject: Module state
+
 **Found by** models, earlier. Each had an expected failure. An explicit error counts as a fix where the program is unlikely.
 
 | how it showed | now | what it cost, or what is left |

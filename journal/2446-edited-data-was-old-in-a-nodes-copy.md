@@ -1,5 +1,7 @@
 # Data that was edited after `init` was old in a node's copy
 
+Subject: Code, files and packages
+
 **Found by** models ([1881](1881-shipped-data-went-with-its-folder.md), [2050](2050-known-losses-that-had-no-test.md)). A table in a folder of `py_modules` was edited, and only tasks on the client's machine saw that. A database there lacked the client's rows. Those were listed apart, but both had the file as it was at `init`.
 
 | option | verdict |

@@ -1,5 +1,7 @@
 # A witness outside the cluster
 
+Subject: Restarts, backups and recovery
+
 This entry is model-made.
 
 **Problem.** Eleven known ways gave a key a second value: old nodes after a restore, abandoned restores, copies of a restored folder, tokens beside a majority that lived on, and rollbacks of whole machines.

@@ -1,5 +1,7 @@
 # An echo that was cut short bound a key
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model, which tested what [2021](2021-an-echo-through-ended-ancestors.md) had left by reading.
 
 **Wrong guess.** To lose the ended ancestor's node was not enough: 4 of 4 runs left the key free, as the cancel goes round that node at once, and the echo is sent again only after 2 s.

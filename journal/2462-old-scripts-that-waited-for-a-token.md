@@ -1,5 +1,7 @@
 # Five old scripts, and a ring that did not hang
 
+Subject: Restarts, backups and recovery
+
 This entry is model-made. Five scripts from outside checks of 0.4.0's store failed on 0.6.0 with no second value, and nobody had confirmed why. Each was run on 0.7.0, with no witness.
 
 | what the script does | what it was | then |

@@ -1,5 +1,7 @@
 # A result that waited for its reader
 
+Subject: Holds, timeouts and races
+
 ## The problem
 
 A model-made study found that a job which was only marked returned its fallback, where an undebugged one had the value.

@@ -1,5 +1,7 @@
 # A terminal for the script
 
+Subject: Front ends and debugged scripts
+
 ## The problem
 
 The prompt and the debugged script read one terminal, which gives a line to whichever reader came first.

@@ -1,5 +1,7 @@
 # A debugged worker's subprocesses
 
+Subject: Attach, catch and a session's life
+
 ## The problem
 
 A subprocess ends with its worker, and an unused worker lasts a minute. A detach ended the session's workers at once, and a catch ended the production worker that it had traced.

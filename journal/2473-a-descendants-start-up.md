@@ -1,5 +1,7 @@
 # A descendant's start-up and a timeout
 
+Subject: Scheduling, retries and cancelling
+
 ## The problem
 
 A parent with `timeout=2`, whose child's import took 3 s, failed for ever on an idle cluster. Each timeout also interrupted the importing process, so no retry found a warm one.

@@ -1,5 +1,7 @@
 # No stop beside a copy that cannot stand still
 
+Subject: Adoption and second copies
+
 ## The problem
 
 A failed attempt's child stands still while the retry's is paused. One that had a file lock, a connection, a pool or a shared process ran on beside the stop, with no event.

@@ -1,5 +1,7 @@
 # Adoption forges nothing
 
+Subject: Adoption and second copies
+
 ## The problem
 
 To save a second run, [a retry repeated](870-ids-that-a-retry-can-repeat.md) the text of the lost attempt's refs. One text then named two values, and a cache by `repr` gave the retry the old one.

@@ -1,5 +1,7 @@
 # The debugger's old leads
 
+Subject: Checks from outside, and users' trials
+
 A model ran these again. None led to a change.
 
 ## A caller that timed out after a cut of 19 s

@@ -1,5 +1,7 @@
 # A process carries only values from task to task
 
+Subject: Refs and large values
+
 **Problem.** A module could hand one job's pending ref to another job, which then got the first one's cancel or deadline. The owner guessed whose error each reader should get, from which processes held the ref and whom they had served.
 Models found five ways in which the guess was wrong ([2282](2282-whose-deadline-a-kept-ref-had.md), [2283](2283-another-branchs-end.md), [2287](2287-a-given-ref-was-taken-for-a-kept-one.md)), and two mends were undone. One of the five lost a task in a program where no module kept anything.
 

@@ -1,5 +1,7 @@
 # A saved job ends when its tasks have
 
+Subject: Refs and large values
+
 **Problem.** A parent that has returned is never retried, and only its node knows its children. So a child that nobody read was lost with that node, or with the owner of a ref in its arguments ([2285](2285-an-unread-childs-borrowed-ref.md)), while the job's saved result said that all was done.
 
 A model tried five designs as throwaway patches, on 219 existing tests.

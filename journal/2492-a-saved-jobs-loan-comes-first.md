@@ -1,5 +1,7 @@
 # A saved job's loan comes first
 
+Subject: Refs and large values
+
 **Problem.** A ref's owner on a node was whoever brought it first. If that stood in for a client, a saved job there needed the client. [2286](2286-a-saved-job-lost-its-clients-ref.md) turned to the saved job's owner once the ref was reported lost.
 That saw only live attempts' loans, and a suspended client reports nothing, so the job waited for 63 s.
 

@@ -1,5 +1,7 @@
 # A task's budget goes with it
 
+Subject: Refs and large values
+
 **Problem.** A task's deadline and retries were counted by whoever held it, and began again with the next. That gave three wrong effects.
 
 **A saved job's deadline** began again under its next owner. The store now keeps when a job with a deadline was saved, by the group's clock ([150](150-the-groups-clock.md)), and gives the next owner what is left.

@@ -1,5 +1,7 @@
 # A cancel names each node that was lately evicted
 
+Subject: Refs and large values
+
 **Problem.** An eviction does not end a frozen node's workers, so `cancel` names such a node. But only a task's owner noted that it had a task there. If that owner was lost too, the command said "Cancelled". A second `--user` had no jobs to ask about, and said that none ran.
 
 **Rule.** For five minutes, a node that was evicted in silence is named whatever the job. After that the owners' notes still count, so no older case is lost.

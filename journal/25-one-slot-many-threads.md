@@ -1,5 +1,7 @@
 # One slot, many threads
 
+Subject: Workers and their processes
+
 **Problem.** A worker must hold thousands of blocked tasks, run one at a time, and waste few wake-ups. A profile of
 the nested benchmark (17 tasks a job, no work) put 25% of all samples in the kernel under task threads, against 16% in
 CPython and pickle and 10% in our own code there. So wake-ups are the cost that matters.

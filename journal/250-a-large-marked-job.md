@@ -1,5 +1,7 @@
 # A large marked job, and the node's thread
 
+Subject: The marker, steps and `follow`
+
 **Problem.** In 0.3.0 a marked job of 190,000 tasks took production's p99 to 1.6 s. `benchmarks/large.py` runs that job on one node of two slots, while another client sends one empty task at a time.
 For each of those it notes the CPU time that the node's thread used meanwhile. That holds on a busy host, where wall time does not. All figures are single runs of the development build, on a host with a load of 50 to 240.
 

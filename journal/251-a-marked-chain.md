@@ -1,5 +1,7 @@
 # A marked chain's memory
 
+Subject: The marker, steps and `follow`
+
 **Problem.** A marker lists all its task's ancestors. Within a node they were shared, but each marker that came from another node was decoded into a list of its own. So a chain's memory was quadratic in its depth.
 
 | option | verdict |

@@ -1,5 +1,7 @@
 # Wills of detached actors, and kills that are confirmed
 
+Subject: Actors and resources
+
 This entry is model-made.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Names at a thaw
 
+Subject: Actors and resources
+
 This entry is model-made.
 
 ## The problem

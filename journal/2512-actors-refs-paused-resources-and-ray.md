@@ -1,5 +1,7 @@
 # Actors' refs, paused resources, and what Ray does
 
+Subject: Actors and resources
+
 This entry is model-made.
 
 ## A ref that a method returns

@@ -1,5 +1,7 @@
 # Values of 8 GiB, and code from node to node
 
+Subject: Refs and large values
+
 **Problem.** [129](129-large-values.md) left values at 256 MiB, as a message is put together in one buffer, and left code to come from its owner, one copy for each node.
 
 | option | verdict |

@@ -1,5 +1,7 @@
 # A review of the checks since 0.6.0
 
+Subject: Tests and their reviews
+
 This is model-made, by a model that wrote none of the changes from d0c4e142 to c67800ef. It only read them, and ran no test. The verdicts are of c67800ef.
 
 ## Existing checks

@@ -1,5 +1,7 @@
 # A count of seeds, beside 0.6.0
 
+Subject: Adoption and second copies
+
 Model-made: a model traced these from their replays. A seed names a run only at one commit.
 
 **7 of 100,000 fresh seeds broke a rule at e6ce7673, and 7 of the same 100,000 at 0.6.0 (d0c4e142).**

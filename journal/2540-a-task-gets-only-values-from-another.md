@@ -1,5 +1,7 @@
 # A task gets only values from another
 
+Subject: Refs and large values
+
 This entry is model-made.
 
 **Problem.** [Parking](2490-a-process-carries-only-values.md) left three ways for one task's end to reach another through a module: a ref in a shared process, an actor's handle, and a future. Each had a test that was expected to fail.

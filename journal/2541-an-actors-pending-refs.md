@@ -1,5 +1,7 @@
 # An actor's pending refs, and a retry that waited for a lost node
 
+Subject: Actors and resources
+
 This entry is model-made. In each table only the last option was built.
 
 ## A detached actor that awaits an argument

@@ -1,5 +1,7 @@
 # A saved job keeps its retries, and waits for its resources
 
+Subject: Refs and large values
+
 This entry is model-made.
 
 ## Retries

@@ -1,5 +1,7 @@
 # A saved job handles its own records when no client would
 
+Subject: Code, files and packages
+
 **Problem.** Since [2430](2430-records-reach-the-clients-handlers.md), a record that only the client can handle goes to the client. A saved job may have none, so the record was lost. 0.6.0 had printed it in the node's log, secrets and all. Two expected failures showed the loss: a stream on a file, and a filter with one of the script's context variables.
 
 | option | verdict |

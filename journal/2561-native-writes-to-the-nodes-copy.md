@@ -1,5 +1,7 @@
 # Native writes to the node's copy raise
 
+Subject: Code, files and packages
+
 **Problem.** [1550](1550-rows-went-to-the-nodes-cache.md) fails a task that leaves rows beside `__file__` in the node's copy, but hears only of Python's `open`. Native code's rows vanished with no error. [2446](2446-edited-data-was-old-in-a-nodes-copy.md) gave up on inotify, as workers share the copy and an event names no process.
 
 | option | verdict |

@@ -1,5 +1,7 @@
 # An import appends once, and a set-up within a task is fenced
 
+Subject: Code, files and packages
+
 ## Appends
 
 **Problem.** An import that appends a header did so again in each worker. [2420](2420-a-fence-at-the-system-call.md) let that pass: a line with a pid may be meant for each process, and a flush may carry a task's rows.

@@ -1,5 +1,7 @@
 # Exit handlers behind the fence
 
+Subject: Code, files and packages
+
 **Problem.** The guards in Python miss what an exit handler's native code and commands do. So a handler emptied the client's file in each worker. And as nothing told of a native read, the parts that polars had merged were spared, and the client merged them again. [2422](2422-a-tasks-removal-waits-for-its-client.md) did not fence the exit, for fear of `cat parts/* >> all; rm parts/*`, and of dropping a native save of tasks' rows.
 
 | option | result |

@@ -1,5 +1,7 @@
 # Every row on lost rows and differences, after a second pass
 
+Subject: Code, files and packages
+
 A second model read each row of the README's "Your own rows are lost" and "A task differs from the plain call", and the first pass's reasons ([2431](2431-a-grown-enum-and-differences-that-stay.md), [2445](2445-settings-that-missed-tasks.md)). **Built** means that code ran. **Reasoned** means that none was written. Nobody else has tried to break these fixes. Of a model's 90 programs on module state, 84 now give the right answer or an error that they allow, where 82 did.
 
 ## Your own rows are lost

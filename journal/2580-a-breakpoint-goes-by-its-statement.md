@@ -1,5 +1,7 @@
 # A breakpoint goes by its statement
 
+Subject: Front ends and debugged scripts
+
 ## The problem
 
 A model-made study attached an editor to production from a checkout. With the package in `src/`, a breakpoint was shown as verified and never stopped.

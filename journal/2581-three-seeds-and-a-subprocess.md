@@ -1,5 +1,7 @@
 # Three seeds, and a copy's subprocess
 
+Subject: Adoption and second copies
+
 A model traced these. [2531](2531-a-count-of-seeds.md) found the seeds. The first two still broke their rules at c660cc3e, and pass with these changes alone.
 
 | case | cause | change |

@@ -1,5 +1,7 @@
 # Logging a ref costs no adoption
 
+Subject: Adoption and second copies
+
 ## The problem
 
 Since [2475](2475-adoption-forges-nothing.md), a paused task that has kept a ref's text runs again after a retry above it. Much plain logging counted as keeping:

@@ -1,5 +1,7 @@
 # Interrupting one task in a shared process
 
+Subject: Scheduling, retries and cancelling
+
 **Problem.** A cancelled or timed-out attempt must end without harming its neighbours, or the next task on its thread.
 
 **Choice.** The control thread takes Python's lock, sets `KeyboardInterrupt` as the thread's asynchronous exception, and

@@ -1,5 +1,7 @@
 # A review of the checks that changed
 
+Subject: Tests and their reviews
+
 A fix can pass because its check was loosened. So a model that wrote none of the product read the changes to the simulation's oracle and to
 existing tests since a285c48, and held each against the promises' own words. The review is model-made, from diffs, with no simulation runs.
 In the scenes it read only the names and assertions that were removed.

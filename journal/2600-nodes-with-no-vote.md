@@ -1,5 +1,7 @@
 # Nodes with no vote
 
+Subject: Membership and draining
+
 **Problem.** A free vote went to the longest-lived node, which among spot machines is the next to go. On 24 nodes of one host, twelve were spot machines that had started first, and one was switched off and replaced every 2 s.
 Three voters went within 4 s, and saving stopped.
 

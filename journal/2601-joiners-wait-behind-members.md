@@ -1,5 +1,7 @@
 # Joiners wait behind members
 
+Subject: Membership and draining
+
 **Problem.** [Two thousand joiners](1222-two-thousand-joiners.md) got 226 live nodes evicted. On one host, five voters share a core with busy loops, and 245 nodes call at once. With 60 loops, that gave 25 evictions in an earlier build, and 7 just before this change.
 
 ## Causes

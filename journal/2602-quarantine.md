@@ -1,5 +1,7 @@
 # Quarantine
 
+Subject: Membership and draining
+
 **Problem.** A zone's uplink was down for 4 s in every 8. Its eight nodes were evicted and came back each time, took new tasks cold, and lost those too.
 
 | 24 nodes on one busy host, six flaps, one run each | before | with quarantine |

@@ -1,5 +1,7 @@
 # Counts, a deploy and spot machines in the benchmark
 
+Subject: Scale
+
 **Problem.** The targets for large clusters are partly counts: a client's nodes, the copies of a value, and new processes. Only scripts with traffic of their own measured them, and the benchmark's traffic must stay comparable with earlier releases'.
 
 | source of the counts | verdict |

@@ -1,5 +1,7 @@
 # Old programs, new parsers, and the architecture page
 
+Subject: The code's structure, and its reviews
+
 These checks are model-made, on debug builds of 0.4.0 before its last changes.
 
 ## Programs written for 0.3.0

@@ -1,5 +1,7 @@
 # The last check from outside
 
+Subject: Checks from outside, and users' trials
+
 This check is model-made, by a model that wrote none of the product. It follows [entry 161](161-the-last-check.md), which was not clean.
 
 ## The last runs

@@ -1,5 +1,7 @@
 # Cells
 
+Subject: Scale
+
 **Problem.** A cold process is dear, and placement kept making them. On 65 nodes, a client whose work filled 1.9 of them reached all 65, and 93 copies of each table were received.
 Each child went near its *parent*, so three levels and a few bounces led anywhere. [Groups](240-groups-of-neighbours.md), [far nodes](1221-far-neighbours-in-a-full-cluster.md), [the slow start](1150-a-slow-start-for-tables.md)
 and [the search for free slots](1060-tasks-that-wait-while-slots-are-free.md) each patched one result of that.

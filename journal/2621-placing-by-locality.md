@@ -1,5 +1,7 @@
 # Placing tasks where their processes and values already are
 
+Subject: Scale
+
 **Problem.** [Cells](2620-cells.md) need a keeper, reports and a rule for their size. Placement by locality needs none of those, and is what several other schedulers do. Is it as good?
 
 ## The design

@@ -1,5 +1,7 @@
 # What unmarked work remembers
 
+Subject: Attach, catch and a session's life
+
 ## The problem
 
 An attach cannot learn what a task did before it came. Two faults followed from that.

@@ -1,5 +1,7 @@
 # Three gaps, each from one run
 
+Subject: Checks from outside, and users' trials
+
 ## A timeout rings before the socket is read
 
 In a fault run, a client was frozen for 4 seconds, just before a hold came for its `get`. It timed out as it woke. That looked like a fault of the hold, or of a cut that began just then.

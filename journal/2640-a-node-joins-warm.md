@@ -1,5 +1,7 @@
 # A node gets warm before it takes a client's tasks
 
+Subject: Scale
+
 **Problem.** A task that is the first on its node waits for the code, for each table, for its libraries and for a fork. With pandas that is a second of CPU, and with a table several seconds.
 While it waits its parents do too, each in a process. So placement that keeps a client to a few nodes needs a way to add one at no task's cost.
 

@@ -1,5 +1,7 @@
 # A value comes once, and holds up no other client
 
+Subject: Scale
+
 **Problem.** On 65 nodes, 116 copies of each table were received, or about two for each node that used it. A client with no table waited seconds beside them.
 
 ## Where the copies came from

@@ -1,5 +1,7 @@
 # A bound on the tasks that wait
 
+Subject: Scale
+
 **Problem.** Each waiting task has a process, and past about twelve for a core every task slows. Four clients that each began to share a table made 1,862 processes on eight nodes of one slot, and a client with no table waited 3.8 s.
 
 **Cause.** [A busy node keeps to four young jobs](171-a-storm-of-forks.md), but a node whose tasks all wait for a value is idle. It started a job every 10 ms, and each job was 16 tasks that came to wait.

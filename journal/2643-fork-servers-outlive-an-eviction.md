@@ -1,5 +1,7 @@
 # Fork servers outlive an eviction
 
+Subject: Scale
+
 **Problem.** A node that has been evicted joins again as a new image of its process, and that ended its fork servers. So a zone that came back imported every library again on every node, just as work returned to it.
 
 I expected to have to make servers outlive a client too. They already did: a server belongs to a set of variables and libraries, and any version that names those libraries may use it. A new version's own modules are imported by its own workers.

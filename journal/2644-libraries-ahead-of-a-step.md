@@ -1,5 +1,7 @@
 # Libraries are imported ahead of a step
 
+Subject: Scale
+
 **Problem.** A first step onto a node that had never imported pandas took 578 to 852 ms, against 16 to 27 where it had. One node was made ready for the next step, on the guess that a child is placed as its parent was.
 A child with `node=`, or a spread child of a parent that is not, landed elsewhere.
 

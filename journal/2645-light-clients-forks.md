@@ -1,5 +1,7 @@
 # Why light clients kept forking
 
+Subject: Scale
+
 **Problem.** With 25 clients for each node, and a job of four tasks from each every 10 s, there was still a fork for every second job after 20 s. A client had 5.2 processes on two nodes, where a job needs three on one.
 
 I expected idle workers to be ending, or a fork to be too dear. Neither was so. No worker was idle for its minute. A fork takes 2 to 2.6 ms in the server and 6 to 7 ms in the worker, of which three fifths are the kernel's, so a cold job of three levels takes about 30 ms.

@@ -1,5 +1,7 @@
 # The second million
 
+Subject: The simulation and fuzzing
+
 The goal was that of [the first](148-the-million.md): no wrong or second value, no second copy, no hang and no silent breakpoint.
 It is met for values and hangs. **It is missed by 7 second copies and 1 breakpoint.**
 

@@ -1,5 +1,7 @@
 # Review of the last changed checks
 
+Subject: Tests and their reviews
+
 This review is model-made, by a model that wrote none of these commits. It compares their test and oracle diffs with
 the promises. Nothing was built or run.
 

@@ -1,5 +1,7 @@
 # Confining a copy
 
+Subject: Records and copies
+
 **Problem.** A caught call holds a customer, and a stop inside a transaction failed 18 of 20 other bookings in a model-made trial. A copy of the call holds nobody, but it repeats the call's writes.
 Reopened records had a seccomp filter that refused every write, so a task ended at its first log line or `sqlite3.connect`, and their workers' imports ran unconfined.
 Both need writes that seem to work and reach nobody, for native code and commands too, on nodes that have no privileges.

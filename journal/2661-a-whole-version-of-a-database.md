@@ -1,5 +1,7 @@
 # A whole version of a database
 
+Subject: Records and copies
+
 **Problem.** A copy must read a SQLite database that production is writing, and must hold none of its locks while it is paused. A plain copy of the file was torn [20 times in 20](2660-confining-a-copy.md#the-trial).
 Reading it in place is no better: a reader locks it, and in WAL mode writes to its index.
 

@@ -1,5 +1,7 @@
 # Labels go with a call, and nodes search their own records
 
+Subject: Operating and security
+
 **The problem.** A model played a user of 0.6.0 with a pricing service. Every incident began with an order's number, and no command took one.
 Listings showed `quote(<Order object>)`, as they must [hide what a repr might](820-secrets-that-a-repr-hides.md). Finding one order took a script that opened records one by one.
 

@@ -1,5 +1,7 @@
 # A slow call is found by its node, and looked at as it runs
 
+Subject: Attach, catch and a session's life
+
 **The problem.** In a model's trial of 0.6.0, one order in 400 was slow, and no command led to it. Another hung in a regular expression. `stack` named the line,
 but `pause` never landed, and nothing showed the order.
 

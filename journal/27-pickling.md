@@ -1,5 +1,7 @@
 # Pickling values, functions and exceptions
 
+Subject: Pickles, errors and a script's values
+
 **Values.** For a five-key dict as a call's arguments, C pickle takes 0.45 µs and cloudpickle 1.8 µs. So a walk of at
 most 256 objects looks for plain data first. With the walk switched off, the nested benchmark took 40.4 µs of CPU a
 task against 34.8 (medians of three noisy runs whose ranges overlap); two pickles a task predict 2.7 µs. An encoder of

@@ -1,5 +1,7 @@
 # A home core, and winning back the cost of a process
 
+Subject: Workers and their processes
+
 **Problem.** With [a process for each task](120-a-process-for-each-task.md) the Kestrel number was 0.78 to 0.84 of 0.3.0's, and empty tasks a third.
 
 All runs are on quiet 32-core AMD EPYC virtual machines, two clusters at a time on 16 cores each, and **one run of each variant**. Repeats differ by about 2%

@@ -1,5 +1,7 @@
 # An outside trial of five rules
 
+Subject: Checks from outside, and users' trials
+
 Model-made, by a model that wrote none of them, on c660cc3e and a busy host. Each case ran once, on a real cluster.
 
 | rule | what was tried | result |

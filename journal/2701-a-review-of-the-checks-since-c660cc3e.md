@@ -1,5 +1,7 @@
 # A review of the checks since c660cc3e
 
+Subject: Tests and their reviews
+
 This is model-made, by a model that wrote none of the changes from c660cc3e to 04057d5e. It only read them, and built and ran nothing. The verdicts are of 04057d5e.
 
 ## Looser

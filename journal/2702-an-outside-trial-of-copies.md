@@ -1,5 +1,7 @@
 # An outside trial of copies
 
+Subject: Checks from outside, and users' trials
+
 Model-made, by a model that wrote none of [the confinement](../docs/copies.md), on 755640c4 as root. Each case ran once, on a real cluster.
 
 | what the copy did | cases | result |

@@ -1,5 +1,7 @@
 # A count of seeds, with cells
 
+Subject: Adoption and second copies
+
 **2 of 100,000 seeds broke a rule at caff2a3e, against 7 at e6ce7673.** The ranges are those of [2531](2531-a-count-of-seeds.md).
 Three of its seeds [were mended](2581-three-seeds-and-a-subprocess.md). The other four pass as their runs have drifted, so their causes still stand. Counts so small show no trend.
 

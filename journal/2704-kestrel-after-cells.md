@@ -1,8 +1,10 @@
 # The Kestrel run after cells, labels, copies and the gate
 
+Subject: Speed and its measurement
+
 The runs of c2f59661 beside 0.6.0, which are at the end, came out worse than those of the build before these changes.
 
-A build of 0.7.0, bdb5778c, ran [the Kestrel run](../docs/benchmarks.md#the-kestrel-run) in turn with 0.6.0 (d0c4e142), with `--seed 8203`. Both came from `pip install .`.
+A build of 0.7.0, bdb5778c, ran [the Kestrel run](3100-the-manuals-figures-of-earlier-builds.md#the-kestrel-run) in turn with 0.6.0 (d0c4e142), with `--seed 8203`. Both came from `pip install .`.
 
 | each run | bdb5778c | 0.6.0 |
 |---|---|---|
@@ -22,7 +24,7 @@ The medians give 1.19 times the rate, and the pairs 1.05 to 1.29. The aim of 25 
 
 ## The runs of c2f59661
 
-A build of 0.7.0, c2f59661, ran [the Kestrel run](../docs/benchmarks.md#the-kestrel-run) in turn with 0.6.0 (d0c4e142), with `--seed 7101`. Both came from `pip install .`.
+A build of 0.7.0, c2f59661, ran [the Kestrel run](3100-the-manuals-figures-of-earlier-builds.md#the-kestrel-run) in turn with 0.6.0 (d0c4e142), with `--seed 7101`. Both came from `pip install .`.
 Its optimiser's profile was trained on earlier sources.
 
 | each run | c2f59661 | 0.6.0 |
@@ -41,4 +43,4 @@ Its first second and its slowest breakpoints are worse than 0.6.0's, and the aim
 
 ## Afterwards
 
-With a new profile, [2800](2800-sessions-started-fork-servers.md) and the other changes up to 9c5e75af, [the manual](../docs/benchmarks.md#this-build) has 1.21, and a first second near 0.6.0's. The profile's part was not timed alone.
+With a new profile, [2800](2800-sessions-started-fork-servers.md) and the other changes up to 9c5e75af, [the manual](3100-the-manuals-figures-of-earlier-builds.md#a-build-of-070) has 1.21, and a first second near 0.6.0's. The profile's part was not timed alone.

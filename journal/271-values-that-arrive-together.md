@@ -1,5 +1,7 @@
 # Values that arrive together
 
+Subject: Refs and large values
+
 **Problem.** On 800 machines of 4 GiB, 24 clients each sent every node a table of 100 MB at a cold start, and the kernel killed 8 nodes for memory.
 
 A node's budget counted a value only once it was whole. Each one that was still arriving was judged alone, and anything up to 256 MiB stayed on the heap.

@@ -1,5 +1,7 @@
 # One gate before the debugger
 
+Subject: Scale
+
 **Problem.** With no session the debugger cost 2.7% more instructions and 20% more simulated data misses, in builds with an optimiser's profile. A model-made study found why: code that never ran was inlined into a task's path, and its locals spread the others over more cache lines.
 The line tables of a release build showed 109 KB of it there. The frame of `close_request` had 5,152 bytes, against 112 with no debugger. So any fix in the agent could slow every task.
 

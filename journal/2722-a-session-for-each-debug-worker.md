@@ -1,5 +1,7 @@
 # A scheduling group for each debug worker: not kept
 
+Subject: Scale
+
 **Problem.** A debug worker queues for its core with all of production's runnable workers. Linux shares a core among sessions first, so `setsid` in place of `setpgid` gives a worker a group of its own, with no privilege.
 A model-made trial, of three rounds with 45 first steps each, cut the median first step from 23 to 14 ms, and its p90 from 31 to 23. Production's p99 stayed at 103 and 104 ms.
 

@@ -1,5 +1,7 @@
 # Listing a million saved jobs
 
+Subject: Saved jobs and their store
+
 **The problem.** In a model's trial of 0.6.0, `failures` was the only list of failed bookings, and two drains cut it from 32 rows to 14. The store had every result, but no key, function or labels of a job that had ended.
 Its one index is by a random id, and a result can be 896 MiB.
 

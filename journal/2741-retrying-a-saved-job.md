@@ -1,5 +1,7 @@
 # A retry is a new job, whose id follows from the old one's
 
+Subject: Saved jobs and their store
+
 **The problem.** In a model's trial of 0.6.0, bookings in one currency failed after the front had answered 200. With the bug fixed, the same key still gave the old `KeyError`,
 even after a cancel. The store had dropped each job's code and arguments as it ended.
 

@@ -1,5 +1,7 @@
 # A limit on pausing production
 
+Subject: Attach, catch and a session's life
+
 ## The problem
 
 In a model-made trial on a pricing service, two customers timed out while an engineer read a caught call. Nothing bounded a pause but the session's end, which takes 15 to 20 seconds of silence and never comes for an engineer who is only at lunch.

@@ -1,5 +1,7 @@
 # What a stop has locked
 
+Subject: Attach, catch and a session's life
+
 ## The problem
 
 In a model-made trial, one stop inside a SQLite transaction failed 18 of 20 other bookings, and the session said nothing.

@@ -1,5 +1,7 @@
 # `back` from a value that a `get` returned
 
+Subject: Records and copies
+
 ## The problem
 
 Most programs write `prices = get(refs)`, and often keep no name for the refs. `back prices[1]` was refused.

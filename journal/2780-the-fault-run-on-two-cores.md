@@ -1,5 +1,7 @@
 # The fault run on two cores
 
+Subject: Checks from outside, and users' trials
+
 The short fault run (seed 16) failed on crowded cores: stops that never came, saved results that never came, and pinned tasks that began elsewhere.
 Four recent changes could have done that: the bound on waiting tasks (ec4ef42c), cells (755640c4), the joiners' queue (d4c0165f), and storing a saved job's retry (e139e0aa).
 A model read the worst record, and ran builds from before and after them side by side (model-made). **The cause is too little CPU.** Nothing was changed.

@@ -1,5 +1,7 @@
 # Shipping code
 
+Subject: Code, files and packages
+
 **Problem.** A script's modules must reach the nodes with no packaging step, two versions of one module must never
 mix, and the debugger must show the text that really runs. Each new bundle costs new workers, so it should rarely change.
 

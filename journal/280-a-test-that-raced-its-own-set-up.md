@@ -1,5 +1,7 @@
 # A test that raced its own set-up
 
+Subject: Tests and their reviews
+
 **Found by** a model that ran CI on 0.4.0. `test_a_follow_decides_no_race_of_a_task_that_only_shares_its_readers_process` failed now and then:
 the race came out right, but the two `shares_process` tasks had different pids. It failed 12 times in 24, twelve at a time.
 

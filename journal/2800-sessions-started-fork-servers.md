@@ -1,5 +1,7 @@
 # Sessions started a fork server on every node
 
+Subject: Scale
+
 **Problem.** In the Kestrel run's first second, when 60 sessions begin, job p99 was 149 to 377 ms against 0.6.0's 69 to 98. The slowest breakpoints were three to five times as late ([2704](2704-kestrel-after-cells.md)).
 
 ## The cause

@@ -1,5 +1,7 @@
 # Where a step's time goes, and five crossings for `into`
 
+Subject: Scale
+
 **Problem.** On 32 real machines of one core, 20% busy and 2 ms apart, an expression took 4 ms, a `next` 12, an `into` 19 and a `follow` 20, at the median. `into` had a p99 of 55 ms, against an aim of 25.
 
 ## The account

@@ -1,5 +1,7 @@
 # No priority for debug workers
 
+Subject: Scale
+
 **Problem.** On a saturated host a step [mostly waits for cores](2801-five-crossings-for-into.md). A scheduling group for each debug worker had cut a first step from 23 to 14 ms, but [`setsid` changes what tasks do](2722-a-session-for-each-debug-worker.md).
 A second fork, or a cgroup, would give the group without that. Before building either, I measured what they could gain at most.
 

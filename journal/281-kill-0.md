@@ -1,5 +1,7 @@
 # One task's `kill 0` stopped its node
 
+Subject: Workers and their processes
+
 **Found by** a model, testing 0.4.0 from outside. A task ran a shell script with `trap 'kill 0' EXIT`. Its node took the signal for an order to leave, and each
 retry stopped another: four nodes of five. `os.killpg(os.getpgid(child.pid), SIGKILL)` did the same.
 

@@ -1,5 +1,7 @@
 # A minute's outage ended a client's refs
 
+Subject: Refs and large values
+
 **Found by** a model, testing 0.4.0 from outside. After 62 s with no node in reach, `get` of a value in the client's own memory raised `ConnectionError`, and still did
 once the nodes were back. Only `shutdown()` and `init()` helped, and they end every ref.
 

@@ -1,5 +1,7 @@
 # A table goes down a chain, and to a cell of the right size
 
+Subject: Scale
+
 **Problem.** On 476 real machines, 24 clients that each put 100 MB and offered 1,667 tasks a second had a job p50 of 15 s. There were 1,000 copies and 73,000 forks in 25 s, and cells grew from 8 nodes to 70.
 [The model](2620-cells.md#the-model) had shown only a p99 of 1.4 s, as its clients were light and its links cost no CPU.
 

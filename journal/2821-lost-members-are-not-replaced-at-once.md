@@ -1,5 +1,7 @@
 # Lost members are not replaced at once
 
+Subject: Scale
+
 **Problem.** On 32 real machines at 600 short tasks a second each, a zone's loss gave a job p99 of 702, 311 and 229 ms in the first three seconds. Then the eviction came, and it was 1 to 3.1 s for eight seconds.
 On 476 the second peak was 977 ms.
 

@@ -1,5 +1,7 @@
 # A busy node reuses its processes
 
+Subject: Scale
+
 **Problem.** On real machines a fork and its first task cost about 50 ms, as I reckon from the work that was lost, or as much as 70 short tasks. Any stall makes more parents wait, each in a new process. The forks slow the leaves, so yet more parents wait.
 [The bound on waiting tasks](2642-a-bound-on-waiting-tasks.md) holds back only whole jobs, and one job can have 64 parents. The older gap of 40 ms between forks is shorter than a fork there, so it held back nothing.
 

@@ -1,5 +1,7 @@
 # One outage used up all of a task's retries
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model, testing 0.4.0 from outside. Clients that reached no node for 22 s got "lost with machine n0" for tasks that had never run.
 
 **Cause.** Each of a client's channels ends 15 s after its own last ping, so they end one by one. The retry went to the next channel that was about to end, and each cost a retry.

@@ -1,5 +1,7 @@
 # A ref that a module had kept was lost
 
+Subject: Refs and large values
+
 **Found by** a model, testing 0.4.0 from outside, with `@functools.cache def rates(): return load.remote()`.
 
 1. A later task returned the pending ref, its node was killed, and the client's ref gave `ObjectLostError` with all retries unused.

@@ -1,5 +1,7 @@
 # A joiner waits in one line
 
+Subject: Membership and draining
+
 **Problem.** [Joiners queued at the leader](2601-joiners-wait-behind-members.md), but that had been measured only with stand-ins that skip the joiner's own code and most handshakes.
 `crates/control/src/storm.rs` runs each node's real listener and control thread. Five voters are processes that share one core, so each is about as slow as a real one-core machine. With 2,000 joiners the join did not end in 150 s, and each joiner opened 56 to 77 connections.
 

@@ -1,5 +1,7 @@
 # Saving stood still behind a leader's pinned tasks
 
+Subject: Membership and draining
+
 **Problem.** On 476 real one-core machines, a zone with two of the five voters was cut off. Saving stood still for 8.6 s, from 4 s into the cut. The promise is 5 s.
 
 ## What the machines' samples show

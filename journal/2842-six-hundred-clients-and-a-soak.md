@@ -1,5 +1,7 @@
 # 600 light clients, a soak, and a hang that was none
 
+Subject: Scale
+
 These are single runs of an optimised build of 3f245687, on a busy host.
 
 ## 600 clients

@@ -1,5 +1,7 @@
 # One unfit node failed tasks that the others could run
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** models, testing 0.4.0 from outside, in five forms.
 
 | the node | what happened |

@@ -1,5 +1,7 @@
 # A pinned task went to a dead node four times
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model, testing 0.4.0 from outside. In a cluster of two, a task with `node="n0"` failed 62 s after n0 was killed, while n1 ran other tasks.
 
 **Cause.** A pin held until an eviction, and with no majority none comes. Each new channel to the dead node ended after 15 s, and cost a retry.

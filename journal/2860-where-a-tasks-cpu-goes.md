@@ -1,5 +1,7 @@
 # Where a task's CPU goes, and messages that are coded in place
 
+Subject: Scale
+
 **Problem.** The aim for the Kestrel run is 1.35 times 0.6.0's rate for each core, which needs about 67% of all CPU in task code. It had 52 to 56%.
 
 ## The profile

@@ -1,5 +1,7 @@
 # A doze only under load
 
+Subject: Scale
+
 **Problem.** On real machines at the day's load, 50 typical tasks a second each, a task with 1.6 ms of its own code took 4.6 to 5.0 ms of its machine. The node had 0.6 of that, and packets 1.3. Nothing batches at that rate, so every wake-up is cold.
 
 A count of system calls showed one that did nothing. A node whose slots are busy *dozes*: it ignores its network for 0.5 ms, so that batches grow. A typical task outlasts that. So the node woke, took the core from its worker, and went back to sleep with nothing done.

@@ -1,5 +1,7 @@
 # The memory gauge measured what had not changed
 
+Subject: Scale
+
 **Problem.** It took [4% of a real machine](1220-five-hundred-machines.md#profiles), or 44 µs a task, and under 0.3% in profiles on one large host.
 
 **Cause.** A quick size counts shared pages in full. Once those sizes add up to what is left, the gauge walks page tables for exact ones. It gave that 20 ms of every look, whether or not anything had changed.

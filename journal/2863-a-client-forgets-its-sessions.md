@@ -1,5 +1,7 @@
 # A client forgets its sessions
 
+Subject: Scale
+
 **Problem.** After a session, an empty task took 3.1% more instructions than with no debugger, against 2.0% before one. Its median latency was [10% higher](2720-one-gate.md#in-time).
 
 **Cause.** Only the client that had held the session differed, in two ways. Its agent kept a record for the client's own code, so it never slept, and each launch and wait took the slow side of the hooks.

@@ -1,5 +1,7 @@
 # Deferred tasks waited for ever beside other work
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model, testing 0.4.0 from outside. Each took plain use.
 
 | what waited | cause | fix |

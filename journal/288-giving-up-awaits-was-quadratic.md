@@ -1,5 +1,7 @@
 # Giving up many awaits stalled a node
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model, testing 0.4.0 from outside. `asyncio.wait_for(gather(*refs))` timed out on 150,000 refs, and another client's empty task took 16.5 s.
 
 **Cause.** To withdraw one request, the node searched all that were open. The worker searched its task's list too.

@@ -1,5 +1,7 @@
 # In a rush, only jobs that can end in time
 
+Subject: Scheduling, retries and cancelling
+
 **Problem.** Twelve nodes on four busy cores ended 33% and 63% of saturation's work in time, against an aim of 80%. Cells and [the bound on waiting tasks](2642-a-bound-on-waiting-tasks.md) were the suspects.
 
 ## Where the work went

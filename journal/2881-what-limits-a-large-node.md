@@ -1,5 +1,7 @@
 # What limits a large node
 
+Subject: Speed and its measurement
+
 **Problem.** One node of 32 slots should do as much as 32 nodes of one. **It does 0.5 to 0.7 of that with short tasks, and nothing here mends it.**
 
 These are closed loops of Kestrel for 3 s, in an optimised build of 3f245687 with 16 code units. The machine had 32 EPYC cores, and lost 5 to 14% of its CPU time to its host. Each cell has three rounds, and every answer was right.

@@ -1,5 +1,7 @@
 # A process for each launch, and what else is slow
 
+Subject: Module state
+
 **Problem.** A front called a `@tenacity.retry` function that its tasks call too. Every launch then took a new process, at 35 ms in place of 0.5, and nothing said why. A model found it, writing a service as a user would.
 
 **Cause.** The decorator's wrapper empties its `statistics` at each call. [A clear counts as a reset](502-clearing-an-empty-container.md) unless it is in code that tasks run. That test looked at the program's innermost frame, which was the front's own.

@@ -1,5 +1,7 @@
 # A ref that several jobs shared was lost with one of them
 
+Subject: Refs and large values
+
 **Found by** a model, testing from outside, in two forms. Draining an idle node failed a task on another. And a client's exit ended its saved job's task, and stored the error, if the client had also given the ref to a plain task.
 
 **Cause.** A node has one record for a ref, with the owner that the first loan named. It kept one other name, the last that it had heard, which may have freed the ref long ago.

@@ -1,5 +1,7 @@
 # Pickling plain data ourselves
 
+Subject: Pickles, errors and a script's values
+
 **Problem.** [27](27-pickling.md) judged that an encoder of our own could save no more than the 0.45 µs that C pickle
 takes for a small call. That figure came from a hot loop. In a worker, each `dumps` and `loads` allocates a buffer and a
 memo table and frees them again, every key is made and hashed afresh, and a walk comes first to see whether the value is

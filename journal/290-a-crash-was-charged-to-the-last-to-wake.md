@@ -1,5 +1,7 @@
 # A shared process's crash was charged to the task that woke last
 
+Subject: Workers and their processes
+
 **Found by** a model, testing from outside. With `shares_process`, an innocent task lost its only retry, and `hopstep failures` named the wrong function.
 
 **Cause.** The node blamed the task that had the worker's slot. A task that wakes takes that, though another is still running.

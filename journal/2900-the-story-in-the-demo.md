@@ -1,5 +1,7 @@
 # The story in the demo, and in a guide that runs
 
+Subject: Operating and security
+
 **Problem.** Labels, copies, `rerun` and `retry` each had a page, and no program used them together. The demo's second story began from a job's id, which no customer has.
 
 **Decision.** The demo's desk has one planted bug, which both misprices a quote and fails some bookings. Each step checks what it shows, against a price list that the desk's code does not share.

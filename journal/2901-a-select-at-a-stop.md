@@ -1,5 +1,7 @@
 # A `SELECT` at a stop
 
+Subject: Looking at values
+
 **Problem.** In a model-made trial, `p rate(uri)` gave "access permission denied". An expression runs in a fork that may take no lock, and the task's own connection has dead descriptors there.
 
 | option | verdict |

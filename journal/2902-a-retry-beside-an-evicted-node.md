@@ -1,5 +1,7 @@
 # A retry beside an evicted node
 
+Subject: Saved jobs and their store
+
 **Problem.** A node that was evicted in silence may be only frozen, so a retry could run beside the old job's tasks. Owners note what they had there, but an owner may be lost too, and is often that very node.
 So [for five minutes it counted for every job](2741-retrying-a-saved-job.md#the-old-jobs-tasks). On spot machines that is always, and people would learn to give `--force`, which also passes the real cases.
 

@@ -1,5 +1,7 @@
 # The rest of the web view
 
+Subject: Operating and security
+
 **Problem.** In a model-made trial, the first page charted neither errors nor latency, a timeline had no axis, a stack had no text, and no page listed actors or sessions. A caller's count of failures led to "None are kept".
 
 | part | choice | passed over |

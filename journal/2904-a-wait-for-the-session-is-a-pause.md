@@ -1,5 +1,7 @@
 # A wait for the session is a pause
 
+Subject: Attach, catch and a session's life
+
 **Problem.** In [a model-made trial](2940-an-outside-trial-under-faults.md), three jobs with a limit of 2 s took 16 to 18 s. The node that [counted their pause](2760-a-limit-on-pausing-production.md) was lost,
 and each retry asked a frozen session, which had to expire first.
 

@@ -1,5 +1,7 @@
 # Only the submitter listens
 
+Subject: Code, files and packages
+
 **Problem.** A saved job [uses its copy of a handler](2560-a-saved-jobs-records.md) only if no client would get the record. [A model-made trial](2940-an-outside-trial-under-faults.md) lost records to two that would not:
 a submitter that had been killed, whose channel lasts 15 s more, and a program that only waited for the result, and had no such handler.
 

@@ -1,5 +1,7 @@
 # A retry beside a subprocess or a cancelled call
 
+Subject: Saved jobs and their store
+
 **Problem.** A retry waits for [the threads and calls that the old job has left](2941-what-outlives-a-job.md). It still ran beside a subprocess, and beside a call whose ref had failed, so a booking could be made twice.
 
 **The rule.** The node on which the work runs knows whose it is, until it has ended. The retry waits 10 s for that, and is then refused. Only the chosen designs were built.

@@ -1,5 +1,7 @@
 # `down` left a subprocess that had a session of its own
 
+Subject: Operating and security
+
 **Found by** a model, testing from outside. A task's `subprocess.run(..., start_new_session=True)` outlived `down`, and ran beside the job's next attempt after `up`.
 
 **Cause.** `down` found processes by the node's session. The fork server, which ends a worker's descendants, was killed first.

@@ -1,5 +1,7 @@
 # Tasks paid for machines that were dead before they were sent
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** models, testing from outside, in three forms.
 
 - After a plain `down` and `up`, up to 42 of 60 queued saved jobs with `max_retries=0` had `WorkerCrashedError` stored, and had never run. The first nodes to rejoin sent them to lives from before.

@@ -1,5 +1,7 @@
 # A task that raises passes its children up
 
+Subject: Refs and large values
+
 This entry is model-made.
 
 **Problem.** In a saved job a task that returns [waits for its unread children](2491-a-saved-job-ends-when-its-tasks-have.md), and one that raises does not. So after `audit.remote(); raise Declined`, a caller could catch the error and the job could succeed, while only the raiser's node knew of the audit. It was lost with that node.

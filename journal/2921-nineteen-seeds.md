@@ -1,5 +1,7 @@
 # Nineteen seeds, traced
 
+Subject: Adoption and second copies
+
 This entry is model-made. Each seed of [2703](2703-a-count-of-seeds-with-cells.md) was replayed with the build that found it.
 **Seven had five bugs, which are mended.** Six are limits that were listed already, one is a limit that was not, and in five the simulation asks for the wrong thing. No rule of the oracle was changed.
 

@@ -1,5 +1,7 @@
 # A queue's copy has its listener
 
+Subject: Code, files and packages
+
 This entry is model-made.
 
 **Problem.** A saved job with no client [uses copies of its handlers](2560-a-saved-jobs-records.md). A `QueueHandler`'s copy filled a queue that nobody read, so its records were lost. 0.6.0 had printed them, with any secret.

@@ -1,5 +1,7 @@
 # A detached actor's will as a saved job (open)
 
+Subject: Actors and resources
+
 This entry is model-made.
 
 **Problem.** [A will is only in memory](2510-wills-and-confirmed-kills.md), so a stop of every node ends each detached actor. Its state would be gone in any case. What is lost is the call of its constructor, and `get_actor` then raises.

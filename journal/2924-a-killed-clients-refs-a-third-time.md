@@ -1,5 +1,7 @@
 # A killed client's returned refs, a third time (open)
 
+Subject: Refs and large values
+
 This entry is model-made. [1716](1716-a-killed-clients-returned-refs.md) has the bug: a task that needs a ref which was returned to a killed client is ended. [1949](1949-a-killed-clients-refs-again.md) let the value be read, which gave a ref two values.
 
 **The attempt** adds the missing half, in [a patch](2924-a-client-gives-up-its-retry.patch). A node that loses a client's channel lets the value be read. A client that loses a node's channel gives up running the call again, unless that node was evicted while the client was in touch.

@@ -1,5 +1,7 @@
 # Old leads, tried again
 
+Subject: Checks from outside, and users' trials
+
 This entry is model-made. One lead is mended, and two could not be reproduced.
 
 ## A `follow` failed for a connection that was lost long before

@@ -1,5 +1,7 @@
 # Values used up descriptors, mappings and disk
 
+Subject: Refs and large values
+
 **Found by** a model, testing 0.4.0 from outside. Each took plain use. The budgets for values counted only bytes of memory.
 
 | what ran out | cause | fix |

@@ -1,5 +1,7 @@
 # Memory that `--memory` missed
 
+Subject: Memory
+
 **Found by** models, testing 0.4.0 from outside. Each took plain use.
 
 | what escaped | cause | fix |

@@ -1,5 +1,7 @@
 # An outside trial of 0.7.0's features under faults
 
+Subject: Checks from outside, and users' trials
+
 Model-made, by a model that had written none of them. It listed the promises from the manual, and read the source only to trace a find.
 The trials ran on an optimised build of 3f245687, on three busy cores of one host. A kill is `SIGKILL` of a node and its workers, a freeze is `SIGSTOP` for 3.5 to 6 s, and a blink is one of 0.5 to 2 s.
 

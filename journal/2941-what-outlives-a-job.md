@@ -1,5 +1,7 @@
 # What outlives a job
 
+Subject: Saved jobs and their store
+
 Model-made. [An outside trial](2940-an-outside-trial-under-faults.md) found one cause twice. A retry and a copy's end both went by a job's *tasks*. But a call of an actor is a job of its own, and a thread outlives its task.
 Only the chosen designs were built.
 

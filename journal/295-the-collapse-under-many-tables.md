@@ -1,5 +1,7 @@
 # Stalled nodes all asked the client for the whole value
 
+Subject: Refs and large values
+
 **Found by** a run on 800 machines, and reproduced on one host by a model: 12 nodes at 125 Mbit/s, and 8 clients at 20 Mbit/s that each share 40 MB under load.
 A minute after the load, half of the clients or more still lacked results, and each had sent its table about five times.
 

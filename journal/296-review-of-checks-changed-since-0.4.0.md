@@ -1,5 +1,7 @@
 # Review of the checks changed since 0.4.0
 
+Subject: Tests and their reviews
+
 This review is model-made, by a model that wrote none of these commits. It covers each line that was removed or changed in an existing
 check between 12a1053 and a2e303d, and four adapted scripts that first showed bugs. Nothing was built or run.
 

@@ -1,5 +1,7 @@
 # Real machines, with cells
 
+Subject: Scale
+
 ## The questions, each written before its machines were started
 
 Cells, the bound on waiting jobs and the joiners' queue have met only one host and a model. There a fork, a packet and a table's bytes do not share one slow core with the tasks.
@@ -24,7 +26,7 @@ The day collapsed, and its deploy's backlog spoiled the zone's phase, which was 
 
 ## Where the time goes
 
-This is **476 machines, and not 800,** at the whole day's 40,000 tasks a second. [The manual](../docs/scale.md#method) has the method. *Before* is 3f245687, and *after* has [2800](2800-sessions-started-fork-servers.md), [2820](2820-a-chain-for-tables.md) to [2822](2822-a-busy-node-reuses-its-processes.md), [2841](2841-a-leader-with-pinned-tasks.md), [2861](2861-a-doze-only-under-load.md) and [2961](2961-beside-a-batch.md).
+This is **476 machines, and not 800,** at the whole day's 40,000 tasks a second. [The manual](../docs/scale.md#method) has the method, though there every node could vote. *Before* is 3f245687, and *after* has [2800](2800-sessions-started-fork-servers.md), [2820](2820-a-chain-for-tables.md) to [2822](2822-a-busy-node-reuses-its-processes.md), [2841](2841-a-leader-with-pinned-tasks.md), [2861](2861-a-doze-only-under-load.md) and [2961](2961-beside-a-batch.md).
 Each is one run, on other machines. The host took 7% of their time in the first and 2% in the second, so **small gains are not shown.**
 
 | phase | the limit | before | after | why the last were last |

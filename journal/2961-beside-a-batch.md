@@ -1,5 +1,7 @@
 # Beside a batch
 
+Subject: Scale
+
 **Problem.** On [476 real machines](2960-real-machines-with-cells.md), a batch of 50 ms sleeps and the engineers' checkouts took production's job p99 from 147 ms to 1,287. Nine tenths of children changed node, where seven tenths had. The machines were half idle.
 
 **Causes.**

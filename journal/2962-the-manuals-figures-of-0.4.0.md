@@ -1,5 +1,7 @@
 # The manual's figures of 0.4.0 on 800 machines
 
+Subject: Scale
+
 The manual had these until [0.7.0 ran on real machines](2960-real-machines-with-cells.md).
 
 On **800 real machines**, 0.4.0 ran 40,000 typical tasks a second beside 60 sessions with a job p99 of 72 to 84 ms, and 800,000 short tasks a second with 76 ms.
@@ -17,7 +19,7 @@ The build is b1cd771. [A later build](#a-later-build) did worse under harder fau
 | The same with the 100 MB tables too | **missed**: [a collapse](#the-collapse) |
 | Step p99 at most 50 ms | met: 29 to 37 ms |
 | The same at high load; onto cold machines; with checkouts | **missed**: 73 ms; 64 to 68 ms; 1.3 to 3.9 s |
-| Job p99 within 3% with 60 sessions | met in three pairs: 0.4, -4.7 and 2.5%. A later build [missed it on one full host](../docs/benchmarks.md#what-sessions-cost) |
+| Job p99 within 3% with 60 sessions | met in three pairs: 0.4, -4.7 and 2.5%. A later build [missed it on one full host](3100-the-manuals-figures-of-earlier-builds.md#what-sessions-cost) |
 | 1,000 short tasks/s a machine, job p99 under 100 ms | met: 76 ms. The aim of 2,000 is **missed** |
 | A task paused for ten minutes through all outages runs once | met: 630 s, under 2 s timeouts |
 | No job over 1 s through a kill and a freeze at high load | met: 907 ms |
@@ -90,7 +92,7 @@ A minute later the cluster did a tenth of that. 85,595 jobs failed or had no res
 90 s after the load ended, and was started afresh for the remaining rows. Four such clients on 128 machines recovered, with a job p99 of 382 ms.
 
 That build sent a copy to every node that stalled, and hardly watched its memory beside many waiting tasks. [Both are mended](295-the-collapse-under-many-tables.md).
-da515c39 still collapsed so on 32 real machines, as each job that waited for its table took processes. A node now starts few such jobs, and a table goes only to its client's [cell](../docs/scale.md#cells).
+da515c39 still collapsed so on 32 real machines, as each job that waited for its table took processes. A node now starts few such jobs, and a table goes only to its client's [cell](3001-the-manuals-earlier-figures-of-scale.md#cells).
 On one host, 12 nodes at 125 Mbit/s and 8 clients at 20 Mbit/s, each with a 40 MB table, finished every job, in one run. A client with no table still waited up to 15 s for a job.
 With no limit on the links, 24 tables of 100 MB on four nodes [left no job late](1663-stalls-that-were-tried-again.md#tables), and a client with none waited 1.8 s at most.
 **800 machines were not run again.** Have a large value read once on the nodes before sending them work at full rate.

@@ -1,5 +1,7 @@
 # A count of seeds, after the nineteen
 
+Subject: Adoption and second copies
+
 **8 of 150,000 fresh seeds break a rule,** in 50,000 from each of 2,043, 3,043 and 4,043 million. The count before [five bugs were mended](2921-nineteen-seeds.md) was 19 of 440,000, so no gain is shown. I read only one.
 
 In 3043044127 a backup attempt had begun just before an attach reached its job. Its node said that it had dropped it as soon as it had told the worker to interrupt it, so the stop was shown, and the backup moved 21 ms later. The answer should wait for the worker. That is not mended.

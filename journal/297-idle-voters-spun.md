@@ -1,5 +1,7 @@
 # Idle voters each took a core
 
+Subject: Membership and draining
+
 **Found by** a model, from the load during a run of the tests. It was new, and never released. No test looked at an idle node's CPU.
 
 **Cause.** The loop that decides whether a replica may stand for election had begun to wake on Raft's metrics, and told Raft its decision each time round. Telling wakes Raft, which publishes its metrics.

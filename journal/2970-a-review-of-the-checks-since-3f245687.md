@@ -1,5 +1,7 @@
 # A review of the checks since 3f245687
 
+Subject: Tests and their reviews
+
 This is model-made, by a model that wrote none of the changes from 3f245687 to 561d4459. It only read them, and built and ran nothing. The verdicts are of a9005c8f, but for the last section.
 
 ## Bugs

@@ -1,5 +1,7 @@
 # Metrics that Prometheus can read, and rules that use them
 
+Subject: Operating and security
+
 **Problem.** A model-made review found that no histogram had a `+Inf` bucket. The last bound was `f64::MAX`, under a
 comment that said it was written as `+Inf`. The library does that only for `f64::INFINITY`. Our tests split the page's
 lines by hand, so they agreed with any page. No metric covered saved jobs, the store or the age of a pause.

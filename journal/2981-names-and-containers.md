@@ -1,5 +1,7 @@
 # A host name says how others reach a node, not where it listens
 
+Subject: Operating and security
+
 **Problem.** With `n0:7411` in the cluster file, a node bound the name's first address. Debian and Ubuntu give a machine's
 own name as 127.0.1.1, so no cluster formed, and the other nodes advised `--found`. `--listen n0:7411` was worse: it
 advertised 127.0.1.1 too.

@@ -1,5 +1,7 @@
 # Whose fault a silence is
 
+Subject: Links and clients
+
 Two messages sent their readers the wrong way, in a model-made trial.
 
 ## A refused client

@@ -1,5 +1,7 @@
 # Getting events from CPython without slowing the code
 
+Subject: The tracer and breakpoints
+
 Marked work must run at nearly its usual speed, or its timeouts and its races change. Figures are thread CPU time of a
 traced task over an untraced one, as **tight loop / recursive fib**, best of 125 runs of each, alternated, on a shared
 AMD EPYC virtual machine. The breakpoint's line never runs. They were taken with the tracer alone, under a stub host.

@@ -1,5 +1,7 @@
 # One stale voter took the cluster over, and the real voters deleted their stores
 
+Subject: Restarts, backups and recovery
+
 **Found by** models testing 0.4.0 from outside, in three separate ways. Ten nodes; one voter is off; the other first voters get a routine restart; then all restart, a
 little apart. Every saved result was gone, keys ran again, and the five real stores had been deleted. No disk was lost or changed.
 

@@ -1,5 +1,7 @@
 # Starting again from one store
 
+Subject: Restarts, backups and recovery
+
 **Found by** models testing 0.4.0. The manual's steps for a lost majority (start the missing names on empty folders) hung if the survivor had never stopped, and `up` then advised removing the
 folder. When they did work, they lost results with no word. After a restore of the voters, the nodes that had run on ignored all news, revocations included, until the log had grown past their own.
 

@@ -1,5 +1,7 @@
 # A store that was emptied under its node voted at once
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model, testing 0.4.0. A follower lagged. Another's write failed, and its store was removed, or restored, while the node ran on. With the leader away the two elected the lagging one, and a confirmed result was gone.
 
 **Cause.** A node's floor came with its joining, and served for its whole life. After a failure it reopened or created a store, and voted for any log as new as the day it had joined.

@@ -1,5 +1,7 @@
 # Copies of a folder, and disks that went back in time
 
+Subject: Restarts, backups and recovery
+
 **Found by** models testing 0.4.0. Three bugs, each of which lost results.
 
 **A copy that was started beside its original took it over.** It had the same id and credentials, and knew the original's addresses. Any node that asked for recovery was believed about where its name now lived, so Raft's

@@ -1,5 +1,7 @@
 # Founders, join lists and a folder's name
 
+Subject: Restarts, backups and recovery
+
 **Found by** models testing 0.4.0. Four small bugs in how a node finds its cluster.
 
 | how it showed | cause | fix |

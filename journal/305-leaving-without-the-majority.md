@@ -1,5 +1,7 @@
 # Drains took the majority, and stopping every node ran a job twice
 
+Subject: Membership and draining
+
 **Found by** models testing 0.4.0. Three of five nodes were drained, one after another; each drain succeeded, and nothing could be saved or read. And with `SIGTERM` to every node, as before an upgrade, the idle
 voters left after a second. The busy node could not save its job's result, waited out `--drain-for`, and ran the job again after the restart, with `max_retries=0` too.
 

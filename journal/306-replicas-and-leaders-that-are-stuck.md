@@ -1,5 +1,7 @@
 # Saving stopped for good beside a sound majority
 
+Subject: Saved jobs and their store
+
 **Found by** models testing 0.4.0. In each case every node showed as up.
 
 | how it showed | cause | fix |

@@ -1,5 +1,7 @@
 # Cut, idle, slow and one-way links stopped saving
 
+Subject: Saved jobs and their store
+
 **Found by** models, testing 0.4.0 and the work after it.
 
 | how it showed | cause | fix |

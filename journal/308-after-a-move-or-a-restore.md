@@ -1,5 +1,7 @@
 # Clients and commands after a move or a restore
 
+Subject: Restarts, backups and recovery
+
 **Found by** models, testing from outside.
 
 | how it showed | cause | fix | test |

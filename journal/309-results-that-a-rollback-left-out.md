@@ -1,5 +1,7 @@
 # A rollback of most voters overwrote the only copy of later results
 
+Subject: Restarts, backups and recovery
+
 **Found by** models testing 0.4.0, and left open in [303](303-copies-and-rollbacks.md). Two of three voters are rolled back in place, and restart while the third is off. They wait 15 s and go on. The
 third comes back with the later results, and Raft overwrites them with no word.
 

@@ -1,5 +1,7 @@
 # A stop is a record, and the thread only parks
 
+Subject: The marker, steps and `follow`
+
 Two rules need a thread to be shown as paused while it runs no Python: `into` must decide after a second even inside a
 long sleep, and `pause` should answer for a task that is blocked. These options were weighed, and only the last was built.
 

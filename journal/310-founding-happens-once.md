@@ -1,5 +1,7 @@
 # A founder that lost its disk started a second cluster
 
+Subject: Restarts, backups and recovery
+
 **Found by** models testing 0.4.0. The first fix made a node with `--found` and an empty folder wait 10 s for its join list. Peers that booted later than that met a new cluster, which ran confirmed keys again.
 
 **Cause.** To such a node, a lost disk and a first start look the same. Waiting for every listed node is right for the first. It hangs the second, wherever a script waits for the founder before it starts the rest.

@@ -1,5 +1,7 @@
 # One machine's backup passed for a restore of the whole cluster
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model, testing [301](301-starting-again-from-one-store.md). A folder was copied while its node was the only voter, and the cluster then grew. Restored with no join list while the others were down, it served as a cluster of its own.
 
 **Cause.** "Every voter answers with a copy" was taken for an operator's decision to go back. With one voter, that is also the routine repair of one machine.

@@ -1,5 +1,7 @@
 # A majority that was given up ran beside its successor for good
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model, testing [301](301-starting-again-from-one-store.md). After `--accept-data-loss`, the missing voters came back while the new cluster was down, and started the old one. When the new one returned, both served, and neither said so.
 
 **That they start cannot be prevented.** They were off when the operator gave them up, so their disks are those of a power cut, and the silent node may be dead. A majority must come back from that.

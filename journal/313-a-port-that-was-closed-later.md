@@ -1,5 +1,7 @@
 # A node whose port was closed stayed up, and its tasks failed
 
+Subject: Links and clients
+
 **Found by** a model, testing the check of a joining node's port. A firewall closed the port of a node that had already joined. Its own connections went on, so it stayed up for good, and tasks that were sent to it failed.
 
 **Cause.** Heartbeats go only outwards. Nothing tried a member's port while they came.

@@ -1,5 +1,7 @@
 # A single node stayed down after `chown -R`
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model, testing [311](311-one-machines-copy.md). A cluster of one `hopstep node` asked for `--accept-data-loss` after `chown -R`, `chmod -R` or `cp -al` of its stopped folder. Container entry points often run such a `chown` at every start. 0.4.0 served.
 
 **Cause.** Each changes the stamp's ctime, so the store counts as a copy, and 311 no longer let a lone copy go on. It had accepted that as a cost.

@@ -1,5 +1,7 @@
 # Looking at values without changing the job
 
+Subject: Looking at values
+
 Figures are medians with the tracer alone, on a shared AMD EPYC virtual machine, for Python 3.11 to 3.14.
 
 | | time |

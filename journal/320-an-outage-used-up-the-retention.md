@@ -1,5 +1,7 @@
 # An outage used up the retention
 
+Subject: Saved jobs and their store
+
 **Found by** a model, testing 0.4.0 from outside. Two of three voters were frozen, or dead, for longer than `--retention`. Nothing could be read meanwhile. When they
 came back every result was deleted, and its key ran again. With the default, an outage of a day did that, and a shorter one took its length off each result.
 

@@ -1,5 +1,7 @@
 # A drain gave up on values after 5 s
 
+Subject: Membership and draining
+
 **Found by** two models, testing 0.4.0 from outside. A 60 MB result on a slow link was cut off in mid-transfer, and the task failed or ran twice. A task that nobody waited for held a
 ref that was `put` on the drained node, and was ended at its `get` with no word. `drain` reported success each time.
 

@@ -1,5 +1,7 @@
 # A node deleted the operator's `files/`
 
+Subject: Operating and security
+
 **Found by** a model, testing 0.4.0 from outside, with a data folder that already held `files/rates.csv`.
 
 **Cause.** Workers keep their clients' files in the data folder, and each start empties that, as they are never synced. It was called `files`, and the manual did not name it.

@@ -1,5 +1,7 @@
 # Credentials that stayed valid
 
+Subject: Operating and security
+
 **Found by** a model, testing 0.4.0 from outside.
 
 *`credentials create` kept the old keys.* It refused a folder with a `cluster.json`. With that file removed it said that it had written the credentials, and the leaked `node.pem` still got in. It shared

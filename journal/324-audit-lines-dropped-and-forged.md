@@ -1,5 +1,7 @@
 # Audit lines could be dropped or forged, and the log had no bound
 
+Subject: Operating and security
+
 **Found by** models, testing 0.4.0 from outside.
 
 | what showed | cause | fix |

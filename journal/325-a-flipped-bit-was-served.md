@@ -1,5 +1,7 @@
 # A flipped bit was served, and spread
 
+Subject: Saved jobs and their store
+
 **Found by** a model, testing 0.4.0 from outside. It flipped one bit on one voter of three. Once that voter led, "1000 EUR" was read as "9000 EUR", and snapshots copied it to new voters. After a kill, damage in the
 log's last commit was accepted with no word, and a truncated state file gave a panic.
 

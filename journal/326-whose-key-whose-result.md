@@ -1,5 +1,7 @@
 # Two users with one key, and an engineer with another's id
 
+Subject: Operating and security
+
 **Found by** models, testing 0.4.0 from outside. Two engineers chose the key "order-17", and the second got the first's salary list. And `hopstep jobs` lists every id, while any id gave its result. The manual admitted both,
 beside its promise that an engineer never sees another's values.
 

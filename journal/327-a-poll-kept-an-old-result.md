@@ -1,5 +1,7 @@
 # A poll kept Monday's result for Tuesday's job
 
+Subject: Saved jobs and their store
+
 **Found by** a model, testing 0.4.0 from outside. A `Job` whose `result(timeout=)` had timed out held its result without limit. After the retention, and another client's `submit` with the key, even a new `Job` in that process gave the old one.
 
 **Cause.** [A poll's answer is kept](../docs/saved-jobs.md#guarantees) for the next call, and only the process's own `submit` dropped it.

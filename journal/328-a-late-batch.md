@@ -1,5 +1,7 @@
 # A late batch, and a refused job that was stored
 
+Subject: Saved jobs and their store
+
 **Found by** a model, testing 0.4.0 from outside.
 
 *An evicted owner's result landed on a new job.* It had waited in TCP through a cut that outlasted a short retention, and the key had been used again. The store checked neither who sent a result nor when.

@@ -1,5 +1,7 @@
 # `cancel` said too much, and reached too far or not far enough
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** models, testing 0.4.0 from outside.
 
 | what showed | cause | fix |

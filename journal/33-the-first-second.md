@@ -1,5 +1,7 @@
 # The first second of sixty sessions
 
+Subject: Speed and its measurement
+
 ## The problem
 
 With shared workers ([24](24-sessions-share-workers.md)), job p99 was near its undebugged value in every second but the first, where it

@@ -1,5 +1,7 @@
 # A takeover filled the disk, and expiry never emptied it
 
+Subject: Saved jobs and their store
+
 **Found by** a model, testing 0.4.0 from outside, on small disks.
 
 *One kill stopped every voter for good,* if the dead node's unfinished jobs were larger than the free disk. A job's body was keyed by its owner, so a takeover rewrote them all, in one committed entry that every reopening met again.

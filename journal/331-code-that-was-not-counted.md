@@ -1,5 +1,7 @@
 # One large job stopped all saving
 
+Subject: Saved jobs and their store
+
 **Found by** a model, testing 0.4.0 from outside. A job with 850 MB of arguments and a 230 MB function was within both limits, and made an entry that no follower would take. Twelve jobs that each captured 100 MB made such a batch.
 
 **Cause.** Code was counted neither in a job's size nor in a batch's.

@@ -1,5 +1,7 @@
 # The last node's drain hung, and a stalled node was said to have left
 
+Subject: Membership and draining
+
 **Found by** models, testing 0.4.0 from outside.
 
 *The only node waited for a task that its client would not send.* A running task held a ref to it, and clients send nothing to a draining node. When no other node is left, a task that a live task waits for now goes to a draining one.

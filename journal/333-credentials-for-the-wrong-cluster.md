@@ -1,5 +1,7 @@
 # Credentials for the wrong cluster
 
+Subject: Operating and security
+
 **Found by** a model, testing from outside.
 
 *`up` made a second authority* when `authority.pem` and `operator.pem` had been moved out of the tasks' reach, and the nodes refused all that it issued. It makes one only in a folder with no credential, and otherwise says which file to put back.

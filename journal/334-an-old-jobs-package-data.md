@@ -1,5 +1,7 @@
 # A job that 0.3.0 saved lost its package's data
 
+Subject: Saved jobs and their store
+
 **Found by** a model, testing the upgrade to 0.4.0. An unfinished job read a file with `importlib.resources`. The file was on the node at the client's path, as 0.3.0 asked, and the saved result was `FileNotFoundError`.
 
 **Cause.** 0.4.0 points resources at its copy of the bundle, which has a link for each file that stayed at home. A bundle of 0.3.0 lists no such files.

@@ -1,5 +1,7 @@
 # `top` left timeouts out of its percentiles
 
+Subject: Operating and security
+
 **Found by** a model, testing from outside. Half of a function's attempts ran into their timeout of 1 s, and its P99 was 12 ms.
 
 **Cause.** An attempt's time came only from its worker's report, and one that times out makes none.

@@ -1,5 +1,7 @@
 # `cancel(ref)` missed a grandchild
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model, testing 0.4.0 from outside. A cancelled task's grandchild ran to its end, because the task between them had returned.
 
 **Cause.** A cancel walks down through live attempts, and a task that had ended left no record.

@@ -1,5 +1,7 @@
 # A timeout that never began
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model, testing 0.4.0 from outside. An argument reconnected to a silent server as it was unpickled, and a task with `timeout=1` kept its slot for good.
 
 **Cause.** The timeout starts as the function is called, so that a cold import does not use it up.

@@ -1,5 +1,7 @@
 # A large argument ended its client's other tasks
 
+Subject: Refs and large values
+
 **Found by** a model, testing 0.4.0 from outside. On a node with 16 GiB of memory and little disk, a 300 MiB argument ended the channel four times, and a small task beside it failed as "lost with machine".
 It was also known that such an argument held up every other message between two nodes.
 

@@ -1,5 +1,7 @@
 # Memory that was counted as freed, or as the job's own
 
+Subject: Memory
+
 **Found by** a model, testing 0.4.0 from outside.
 
 *Twenty tasks each left a thread with 100 MiB,* and their processes held 2.2 GB under a limit of 256 MiB. A process that was ending counted as freed, though it may wait a minute for its threads. When no memory is left, those that have been

@@ -1,5 +1,7 @@
 # What a session still costs
 
+Subject: Speed and its measurement
+
 ## Idle sessions
 
 With the forks gone, the profile was led by `writev` and `epoll_wait`. Sixty sessions that did nothing used about 0.1 cores: each ticked every

@@ -1,5 +1,7 @@
 # Zombies, and a closed descriptor
 
+Subject: Workers and their processes
+
 **Found by** models, testing from outside.
 
 *300 tasks that ran `cmd &` left 300 zombies.* A worker adopts orphans, so that they end with it, and never reaped them. It cannot tell an orphan from a child whose `Popen` has yet to ask for its status, and Python reports 0 for a status that

@@ -1,5 +1,7 @@
 # `jobs` hid a suspended script's jobs
 
+Subject: Operating and security
+
 **Found by** a model, testing from outside. Three tasks ran on after Ctrl-Z, and `hopstep jobs` said that no job was running.
 
 **Cause.** Only owners listed jobs, and a silent one was passed over.

@@ -1,5 +1,7 @@
 # Memory that a subprocess shared was counted twice
 
+Subject: Memory
+
 **Found by** a model, testing the change that counts a task's subprocesses against `--memory`. A task with 600 MiB on a node with 1 GiB got `OutOfMemoryError ... which had 1216 MiB`
 if it ran `true` in a loop, or forked a pool that only slept. 0.4.0 ran both.
 

@@ -1,5 +1,7 @@
 # `down` missed a node whose folder is a link
 
+Subject: Operating and security
+
 **Found by** a model, testing the change that lets `down` find a folder that was moved. With `n0` a symbolic link to another disk, `down` said "0 nodes stopped.", and a second `up` wrote dead ports to `cluster.json`. 0.4.0 found such nodes.
 
 **Cause.** The node's lock file gave its folder's real path, which was not under `--dir`.

@@ -1,5 +1,7 @@
 # Small values took a node's memory
 
+Subject: Memory
+
 **Found by** a model, testing 0.4.0 from outside. A task put values of 250 KiB, and its node held 2 GiB under `--memory 256MiB`.
 
 **Cause.** Only values from 256 KiB, which get a file each, were counted or moved to disk.

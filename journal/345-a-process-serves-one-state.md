@@ -1,5 +1,7 @@
 # A process serves one state
 
+Subject: Module state
+
 **Found by** models, testing 0.4.0 from outside with plain programs: about forty silent wrong answers, most of them from one design.
 [That design](123-module-state.md) sent the client's *differences* from its imports, trusting that a worker's imports gave the same. A used worker undid them
 for the next state. What could not travel was dropped.

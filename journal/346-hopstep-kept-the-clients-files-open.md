@@ -1,5 +1,7 @@
 # Importing hopstep left a module's output file empty
 
+Subject: Code, files and packages
+
 **Found by** a model, testing 0.4.0 from outside. A module had `OUT = open(...)`, the script wrote 100 rows and exited with 0, and the file was empty. No task was needed.
 A replaced global was never closed either, and `resize` failed on a module's array.
 

@@ -1,5 +1,7 @@
 # A reset to an equal value never arrived
 
+Subject: Module state
+
 **Found by** a model, testing 0.4.0 from outside. `RNG.seed(42)` before each of three launches gave 654, 114 and 25. So with `SEEN = []`, if the task appends.
 
 **Cause.** The state's pickle was the same, so the worker kept its copy, which the last task had changed.

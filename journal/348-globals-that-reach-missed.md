@@ -1,5 +1,7 @@
 # Globals that reach missed
 
+Subject: Module state
+
 **Found by** models, testing 0.4.0 from outside. Only globals that the tasks' code mentions travel, and a miss was silent: a task charged though `DRY_RUN` was true.
 
 | missed | now |

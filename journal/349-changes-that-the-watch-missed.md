@@ -1,5 +1,7 @@
 # Changes that the watch missed
 
+Subject: Module state
+
 **Found by** models, testing 0.4.0 from outside. In each, later tasks got an old value.
 
 | change | cause | fix |

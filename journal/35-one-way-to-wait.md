@@ -1,5 +1,7 @@
 # The session has one way to wait
 
+Subject: The marker, steps and `follow`
+
 ## The problem
 
 "Nothing hangs" has to hold for every call, not only for steps. Listing what a session waits for gave eleven cases:

@@ -1,5 +1,7 @@
 # A process's settings stayed at home
 
+Subject: Module state
+
 **Found by** models. With `decimal`'s rounding set as money code does, a task rounded 10.125 the other way. The manual said so, which mended nothing. A variable whose name was
 not a string in the task's own code was lost too, and a module's `setLevel` undid the client's.
 

@@ -1,5 +1,7 @@
 # `from rates import NO_RATE` gave a task a copy
 
+Subject: Module state
+
 **Found by** a model, testing 0.4.0 from outside. In a script's function, `lookup(lane) is NO_RATE` was false, and what it put in an imported dict the module never saw.
 
 **Cause.** A script's function is pickled with its globals, by value.

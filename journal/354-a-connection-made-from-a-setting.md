@@ -1,5 +1,7 @@
 # A connection was made from the default, not from the program's setting
 
+Subject: Module state
+
 **Found by** a model, as a neighbour of a find in 0.4.0: `settings.URL = "live"` and then `import db`, which connects. With contents travelling, `db`'s other values were right, but its connection is the worker's own,
 and the worker's import had read the default.
 

@@ -1,5 +1,7 @@
 # A patched library was not patched in the task
 
+Subject: Module state
+
 **Found by** a model's table of plain calls: under `mock.patch("time.time", ...)` a task saw the real time.
 
 **Fix.** In a library's module that is in reach, each name that is in reach is watched. If it holds the program's own function, class or object, that travels. So does a constant that is put in `builtins`.

@@ -1,5 +1,7 @@
 # Variables that were set before `import hopstep` stayed at home
 
+Subject: Module state
+
 **Found by** a model, testing the debugger: a script that began with `load_dotenv()` gave its tasks the variables only under `hopstep debug`, which imports hopstep first.
 
 **Cause.** "Inherited" meant what the environment held as hopstep was imported.

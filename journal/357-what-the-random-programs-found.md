@@ -1,5 +1,7 @@
 # What more seeds found in the new state
 
+Subject: The simulation and fuzzing
+
 **Found by** `tests/promises/test_state_programs.py`. Its first 8 seeds passed at once, and 5 of the next 32 did not.
 
 - **A `dict` subclass that the client made after the import** went as a plain pickle, which puts each item through `__setitem__` again: 1 became 100. Such containers are now written as those of the import are,

@@ -1,5 +1,7 @@
 # Constants lost their identity
 
+Subject: Module state
+
 **Found by** two models, trying the [new state](345-a-process-serves-one-state.md). `mode is AUTO` turned false across modules, `math.nan in VALUES` too, and a module's `ArgumentParser` gave `help='==SUPPRESS=='`. 0.4.0 had this only for some.
 
 **Cause.** Strings, floats, tuples and Decimals went by value, once for each module's section.

@@ -1,5 +1,7 @@
 # Keys that could not be found
 
+Subject: Module state
+
 **Found by** two models, trying the new state. Look-ups missed in silence, or every task of the module failed.
 
 - **A graph whose nodes hash by name.** In a cycle, a key is hashed before it has its attributes. Such a container is now written again when its section has been loaded.

@@ -1,5 +1,7 @@
 # `StillWaiting` asks before it vouches
 
+Subject: The marker, steps and `follow`
+
 ## The problem
 
 `StillWaiting` promises that every machine that the step depends on answers. A machine is only suspected after 3 seconds

@@ -1,5 +1,7 @@
 # Modules that refused every launch
 
+Subject: Module state
+
 **Found by** a model, testing the new state from outside. All of these ran on 0.4.0.
 
 | module | cause | fix |

@@ -1,5 +1,7 @@
 # A worker finished the client's work
 
+Subject: Module state
+
 **Found by** a model, testing the new state from outside. A worker's `__del__` removed the client's scratch folder. Each worker's exit handler wrote the client's buffered rows again, and so did its writer thread, whose `join` then hung.
 
 **Cause.** Workers [end as a script does](121-how-a-task-ends.md), and by then hold the client's contents.

@@ -1,5 +1,7 @@
 # Imports that came too late
 
+Subject: Module state
+
 **Found by** a model, testing the new state from outside. A worker filled a module before it imported another that had changed it in the client. So a registry refused "a second" entry, a set-up that runs once never ran,
 and a pandas object got a change twice. The guard that undid such an import also undid other threads' work, and took 25 s for 100 plug-ins beside a table.
 

@@ -1,5 +1,7 @@
 # A counter cost a process for each launch
 
+Subject: Module state
+
 **Found by** a model, testing the new state from outside. A class counted its instances, and 1,000 launches took 8 to 13 s, for 0.1 s on 0.4.0.
 
 **Cause.** Each change makes a new state, [so that no cache outlives a reset](347-a-reset-to-an-equal-value.md).

@@ -1,5 +1,7 @@
 # Changes inside a connection were dropped
 
+Subject: Module state
+
 **Found by** models, in 0.4.0 and again in the new state. `ENGINE.echo = True`, a row factory, a new `bind`, an in-memory SQLite table, a weak set's members and a generator's position all stayed at home in silence.
 A connection made from an inherited variable led to the node's database, beside a URL that was the client's.
 

@@ -1,5 +1,7 @@
 # A module that is handed on
 
+Subject: Module state
+
 **Found by** models, testing the new state. `vars(module)[name]` in a helper gave the default in silence, and Flask's `config.from_object(settings)` raised.
 
 **Cause.** All of a module's globals came into reach only if one function both named it and used `vars` or `getattr`.

@@ -1,5 +1,7 @@
 # What libraries keep in their objects
 
+Subject: Module state
+
 **Found by** a model, testing the new state with real libraries.
 
 - **A function under pydantic's `validate_call` failed from the second state on.** Pickling gives an object the `__dict__` that it had done without, which looked like the program's change. So a copy was demanded, and that cannot be loaded.

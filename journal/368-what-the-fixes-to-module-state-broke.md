@@ -1,5 +1,7 @@
 # What the fixes to module state broke
 
+Subject: Module state
+
 **Found by** a model, trying to break journal entries 355 and 362 to 365 from outside.
 
 | it showed as | cause | fix |

@@ -1,5 +1,7 @@
 # What the first end-to-end debugger tests found
 
+Subject: The marker, steps and `follow`
+
 The session, the agent, the tracer and the worker were written apart, against the protocol alone. Of 150 tests on real
 processes, written before any could run, 146 passed at the first try. One failure was a wrong expectation: a backtrace
 under `marking()` ends at the top-level task, not in the client. The rest, and what later tests found:

@@ -1,5 +1,7 @@
 # `@remote` crashed Python 3.11
 
+Subject: Workers and their processes
+
 **Found by** a model, testing 0.4.0 from outside, by accident: a probe that made 100 closures died of `SIGSEGV`. About one definition in 700 did it.
 In a worker every retry is a fork of the same server, so it crashed at the same place, and the job failed.
 

@@ -1,5 +1,7 @@
 # Reading a value rewrote the script's class
 
+Subject: Pickles, errors and a script's values
+
 **Found by** four models, each testing another part of 0.4.0 from outside. After `get` of a result that held an instance of a script's class, the client's own class had the
 pickle's attributes, and methods with a frozen copy of the globals. Order ids went 1, 2, 3, 2. `stop.value` did the same, so looking changed the next job. In a worker an old ref turned a
 dry run off, and a setting that was switched back kept its last new value. Each load also ran `__init_subclass__` for a blank class, which took the real one's place in registries.

@@ -1,5 +1,7 @@
 # No value could hold a 0-d array
 
+Subject: Pickles, errors and a script's values
+
 **Found by** two models, testing 0.4.0 from outside. A result, a `put` or a saved job with `np.where` of scalars, or a spline's value, failed with "shape is null". 0.3.0 had no such fault.
 
 **Cause.** The callback that sets large buffers aside asked PyO3 for each one's size, and PyO3 refuses a buffer with no dimensions. The file that pickles are written to

@@ -1,5 +1,7 @@
 # A worker's end left zip and Parquet files unreadable
 
+Subject: Workers and their processes
+
 **Found by** a model, trying real libraries on 0.4.0. A task kept a `ZipFile` or a `ParquetWriter` in a global. A script that does so leaves a sound file. After the worker's normal end it had no directory, or no footer.
 
 **Cause.** A worker ends by `_exit`, to spare the pages that it shares with its fork server. Before that it closed `io` objects alone, *under* their writers, and ran no other `__del__`.

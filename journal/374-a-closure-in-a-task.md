@@ -1,5 +1,7 @@
 # A function that a task defined kept its first values
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, comparing programs with their plain calls on 0.4.0. A task launched its own nested function in a loop, over a local that changed. Every child had the first value: 20.0 for 7.75.
 The same code was right in a client, so moving a driver into `submit` changed its answer.
 

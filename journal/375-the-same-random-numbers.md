@@ -1,5 +1,7 @@
 # Every worker drew the same numbers
 
+Subject: Pickles, errors and a script's values
+
 **Found by** two models, testing 0.4.0 from outside. With `from random import uniform`, or `RNG = default_rng()` in a script, eight workers gave one sample eight times, and `random.seed` in the task had no effect on it.
 
 **Cause.** `uniform` is a method of a hidden generator, which the function's pickle copied. The rule that an unseeded generator stays at home was applied to modules' state alone.

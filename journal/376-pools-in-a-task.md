@@ -1,5 +1,7 @@
 # A task's pool ignored its initializer
 
+Subject: Workers and their processes
+
 **Found by** two models, testing 0.4.0 from outside. `Pool(2, set_rate, (10,))` with the script's functions gave 1, 2, 3 for 10, 20, 30, under every start method. Under spawn and forkserver a pool could not return or raise a script's class.
 
 **Cause.** A pool's process cannot import the script, so its functions go by value, and each pickle made globals of its own. And only the worker had the reducer, so a new interpreter could send no such class back.

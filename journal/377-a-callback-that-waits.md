@@ -1,5 +1,7 @@
 # A future's callback stopped every future
 
+Subject: Workers and their processes
+
 **Found by** two models, testing 0.4.0 from outside. A done-callback waited for another ref's future. That never ended, and nor did any later future or `await` of the client. A task had the same fault.
 
 **Cause.** One thread resolved futures and ran the program's callbacks.

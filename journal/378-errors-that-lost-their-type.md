@@ -1,5 +1,7 @@
 # Errors lost their type, their attributes or their text
 
+Subject: Pickles, errors and a script's values
+
 **Found by** three models, testing 0.4.0 from outside. All are in how an exception is taken apart and made again.
 
 | what showed | cause | fix |

@@ -1,5 +1,7 @@
 # An `async` task's second call, and printing behind a wrapper
 
+Subject: Workers and their processes
+
 **Found by** a model, trying patterns from other projects' bug reports on 0.4.0.
 
 **A module's `asyncio.Semaphore` failed in every call after a worker's first.** Each task had a new loop, and a semaphore, a lock or a client session keeps to its first. A worker now keeps one loop, and still cancels what a task leaves running on it.

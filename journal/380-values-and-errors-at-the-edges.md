@@ -1,5 +1,7 @@
 # Yielded values, false exceptions, and an alarm during pickling
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, testing the client from outside.
 
 **A generator with `num_returns=3` that refilled one buffer gave its last contents three times.** The worker made a tuple of the values, and pickled them afterwards. Each is now pickled as it is yielded, which also frees it.

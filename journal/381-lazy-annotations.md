@@ -1,5 +1,7 @@
 # Lazy annotations and `type` statements
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, writing programs as one would for Python 3.12 and 3.14.
 
 | what showed | cause | fix |

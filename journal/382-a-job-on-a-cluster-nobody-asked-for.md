@@ -1,5 +1,7 @@
 # A saved job was acknowledged by a cluster that nobody had asked for
 
+Subject: Saved jobs and their store
+
 **Found by** a model, testing the client from outside. After `init(address)`, a `submit` from a forked pool, or from an exit handler that ran after hopstep's, returned a job id. The job never ran.
 After `with init(address):`, `job.result()` said that a running job had never been submitted.
 

@@ -1,5 +1,7 @@
 # Every reply waited behind the client's `sys.stdout`
 
+Subject: Workers and their processes
+
 **Found by** a model, testing the client from outside. With stdout full, as under `| less`, no timeout fired and `timeout=0` blocked, once any task had printed. With stdout sent to a logger, a `get` under that logger's lock hung for good.
 
 **Cause.** A task's printing is shown before its result, so one thread did both, in order, and a write has no limit.

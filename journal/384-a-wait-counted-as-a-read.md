@@ -1,5 +1,7 @@
 # An error that another task only waited for was never reported
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, checking the manual's claims. A task failed, another task on another node only `wait`ed for it, and the error was never printed, though nobody had read it.
 
 **Cause.** A `wait` fetches the outcome, and the owner took each outcome that it sent to a borrower as read.

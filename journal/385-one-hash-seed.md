@@ -1,5 +1,7 @@
 # Tasks disagreed on a string's hash
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, trying other runtimes' bug reports on 0.4.0. A shuffle by `hash(key) % 4` counted about 230 customers for 100. One node disagreed with itself once it had a second fork server.
 
 **Cause.** Each fork server drew its own hash seed.

@@ -1,5 +1,7 @@
 # A class that only an older ref held was stale
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, as a variant of [371](371-get-rewrote-the-scripts-class.md). After `ref = put(Order())` and `RATE = 2`, a task that only calls `order.price()` used the old rate. Neither its function nor its arguments name the class, so the only copy that reaches it is the old one inside the value. The same went for `put(function)`.
 
 **Fix.** A client's `put` watches each of the script's classes in its value, and each global that a function there reads, for as long as its ref lives.

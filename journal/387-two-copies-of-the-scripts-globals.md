@@ -1,5 +1,7 @@
 # A task and its argument had two copies of the script's globals
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, while mending [pools](376-pools-in-a-task.md), which had the same fault. A task called `order.book()`, which appends to a global list, and then found that list empty. A global that the task set was not seen by a callback that it was given.
 
 **Cause.** Functions share their globals only within one pickle, and a function and its arguments are two.

@@ -1,5 +1,7 @@
 # `__init_subclass__` and metaclasses failed on an empty class
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, as what [371](371-get-rewrote-the-scripts-class.md) left. `class Fuel(Rule, name="fuel")` in a script failed in every task, as the hook got no `name`. A hook that checks for a method refused the class.
 
 **Cause.** A worker makes its copy empty and fills it afterwards, since methods can refer to their class. Making it runs the hooks. Python does not keep a class's keywords.

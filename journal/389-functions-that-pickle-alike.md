@@ -1,5 +1,7 @@
 # Functions that pickled alike shared their tasks' changes
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, with random programs. Two closures from one factory, each with an empty list, counted 1 and 2. So did one function after `SEEN = []`.
 
 **Cause.** A worker loads each distinct pickle once, and keeps it with what its tasks have changed.

@@ -1,5 +1,7 @@
 # A parent's `threading` and uvloop timeouts fired in its child's pause
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, testing 0.4.0 from outside. `pool.submit(hopstep.get, ref).result(timeout=2)`, `thread.join(2)`, `queue.get(timeout=2)` and `wait_for` on uvloop all gave the fallback price while the child stood at a breakpoint.
 
 **Cause.** Only asyncio's own loop and hopstep's futures went by the task's clock.

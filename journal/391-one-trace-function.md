@@ -1,5 +1,7 @@
 # On 3.11 the tracer and a task replaced each other's trace function
 
+Subject: The tracer and breakpoints
+
 **Found by** a model, testing 0.4.0 from outside. A task under coverage passed its breakpoints in silence. A new breakpoint removed the task's function, which changed its result.
 
 **Cause.** A thread has one.

@@ -1,5 +1,7 @@
 # Native code in an expression took a pipe's data
 
+Subject: Looking at values
+
 **Found by** a model, testing 0.4.0 from outside. `ssl.create_default_context(cafile=path)` at a stop read a named pipe, and the task then found it empty.
 
 **Cause.** The copy may open files for reading. An audit hook refused pipes, and only Python's own `open` raises that event.

@@ -1,5 +1,7 @@
 # On 3.11 a breakpoint that was never hit stretched timeouts
 
+Subject: Holds, timeouts and races
+
 **Found by** models, testing 0.4.0 and then 0.5.0 from outside. A task that hashes records was hardly slowed by tracing, yet its timeout ran eight times slower, so it returned where it should have timed out. In 0.5.0 a module's busy thread did the same to a task that only slept.
 
 **Cause.** A thread with many events had seven eighths of its time refunded, whatever they cost.

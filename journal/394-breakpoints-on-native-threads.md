@@ -1,5 +1,7 @@
 # Breakpoints were passed on a native library's threads
 
+Subject: The tracer and breakpoints
+
 **Found by** a model, testing 0.4.0 from outside. A function that polars calls for `map_elements` never stopped.
 
 **Cause.** The tracer knew only the threads that come from `threading`.

@@ -1,5 +1,7 @@
 # `into` and `follow` stopped other users' tasks
 
+Subject: The marker, steps and `follow`
+
 **Found by** two models, testing 0.4.0 from outside. An `engineer` passed another user's job id to `into`, and read that job's locals. It also happened by accident:
 her `follow` of her own saved job landed in the task of another user that was waiting for it.
 

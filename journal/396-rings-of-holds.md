@@ -1,5 +1,7 @@
 # A ring of waits spun a node, or stopped timeouts for ever
 
+Subject: Holds, timeouts and races
+
 **Found by** two models, testing 0.4.0 from outside; the noise test had hung on it before, and it was thought to need a faulty peer. Two saved jobs ask for each other's result, with a timeout and a fallback.
 Marking them spun a node for ever, and it grew by 20 MiB a second. Pausing one left both timeouts stopped, after the detach too.
 

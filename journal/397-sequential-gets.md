@@ -1,5 +1,7 @@
 # A pause timed out the caller of a parent that read its children one by one
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, testing 0.4.0 from outside with a checker of deadlines. A parent does `for ref in refs: get(ref)` on two children of 2 s, and its caller allows 3 s. A breakpoint in the second child
 made the caller time out, or lose a race, every time.
 

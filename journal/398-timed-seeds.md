@@ -1,5 +1,7 @@
 # Seeds whose every wait has a known outcome
 
+Subject: The simulation and fuzzing
+
 The simulation missed [sequential gets](397-sequential-gets.md) and [rings](396-rings-of-holds.md). Its work lasted 30 ms against deadlines of 24 s, its racers were leaves, and no job waited for an older one.
 
 Seeds from 5,000,000,000 are *timed*. All work takes whole seconds and no slot, so the generator works out when each result comes. It then writes `get`s that just meet or just miss their timeouts, task timeouts that just

@@ -1,5 +1,7 @@
 # A node whose loop was stuck went on looking alive
 
+Subject: Workers and their processes
+
 **Found by** a model, with [the rings of holds](396-rings-of-holds.md). The node ran no task again, but `status` said `up`, it was never evicted, and nobody took over its saved jobs.
 
 **Cause.** Heartbeats have a thread of their own, so that a busy loop cannot get a node evicted. Nothing tied them to the loop at all.

@@ -1,5 +1,7 @@
 # Both front ends run on one stream of events
 
+Subject: Front ends and debugged scripts
+
 **The problem.** A terminal must show a lost machine while the user is typing, and give the prompt back during a
 step that may wait for minutes. An editor sends `threads` and `setBreakpoints` while a step waits, and expects
 answers. The session offers two styles: blocking calls, and a stream of updates.

@@ -1,5 +1,7 @@
 # A pause timed out the caller of a saved job that returned refs
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, testing 0.4.0 from outside. A saved job returns two refs, and the one that is not last is paused. `result(timeout=3)` fired for 2 s of work. So did the `timeout` of a task in `submit(f, a, b)`.
 
 **Cause.** A job's owner gathers the values behind those refs before it saves the result. It waited for one ref at a time, so a pause behind any other held nothing. And a gathering had no clock, so the job's time stopped

@@ -1,5 +1,7 @@
 # A pause let slow work meet its deadline
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, testing 0.4.0 from outside. An unmarked task waits for a caught saved job, and then for its own child of 3 s, which has ended meanwhile. It met a deadline of 2 s. So did a task that waited for a caught child and then for a saved job.
 [The timed seeds](398-timed-seeds.md) found more of the kind: 69 of 3,000 failed before this fix and [the one before](400-a-job-that-returns-refs.md), and 6 after.
 

@@ -1,5 +1,7 @@
 # A pause in a retry ended unrelated work
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, testing 0.4.0 from outside. A task starts a background task, raises, and is retried. While the retry was paused in another function, and for a minute afterwards, everything that the background task launched was ended. No event said so.
 
 **Cause.** Work that a raised attempt leaves running might launch a copy of the paused task. The session ended every such launch in a job that had a stop, whatever its function.

@@ -1,5 +1,7 @@
 # A key that was used again had its new task killed at a breakpoint
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, testing 0.4.0 from outside. A session debugs a keyed job that is retried once. After the retention time the key names a new job, whose first attempt the session took for the replaced one, and ended.
 
 **Cause.** The session keeps failures by task id and attempt number. A key always gives the same id, and each job counts from 1.

@@ -1,5 +1,7 @@
 # A catch debugged the jobs that the rest of its job submitted
 
+Subject: Attach, catch and a session's life
+
 **Found by** a model, testing 0.4.0 from outside. After a catch of one task, every saved job that any other task of its job submitted stopped at the session's breakpoints, and at a stray `breakpoint()`.
 
 **Cause.** The rest of a caught job has a passive marker. A submitted job got a new marker for the same session, and a new marker is not passive.

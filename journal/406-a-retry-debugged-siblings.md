@@ -1,5 +1,7 @@
 # A retry debugged the siblings of a caught task
 
+Subject: Attach, catch and a session's life
+
 **Found by** a model, testing 0.4.0 from outside. A catch took one of four siblings with arguments of 5 KB. Their parent crashed, and the retry's other three stopped too.
 
 **Cause.** A launch stands for the caught task if it has its place or its digest. Past 4 KiB the digest was of the function's name alone.

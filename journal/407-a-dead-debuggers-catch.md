@@ -1,5 +1,7 @@
 # A dead debugger's catch held every call of its function
 
+Subject: Attach, catch and a session's life
+
 **Found by** a model, testing 0.4.0 from outside. A debugger that had set `catch(count=1)` was killed. Every matching call then waited 2 s, until the session expired 17 s later.
 
 **Cause.** A node that got no answer let that one attempt go, and offered the next.

@@ -1,5 +1,7 @@
 # An evicted node started a task whose retry was paused
 
+Subject: Adoption and second copies
+
 **Found by** a model, testing 0.4.0 from outside. A marked task was queued on a node that was then cut off and evicted. Its retry stopped at a breakpoint. Six seconds later a slot came free on the old node, which started the first attempt.
 
 **Cause.** Moving a paused thread took a lease or the session's word. Starting a marked attempt took neither.

@@ -1,5 +1,7 @@
 # The debugged script's process, and what leaving does to it
 
+Subject: Front ends and debugged scripts
+
 **Ctrl-C must not kill the script.** A process group of its own would do that, but a background group that reads the
 terminal is stopped by `SIGTTIN`, so `input()` would hang. The script stays in the debugger's group and starts with
 `SIGINT` ignored, which CPython leaves alone. A pty test covers both halves.

@@ -1,5 +1,7 @@
 # A stop was shown before every node had its guard
 
+Subject: Adoption and second copies
+
 **Found by** a model, tracing the simulation's second copies. A stop in a job that a task submitted needs a guard on every node, or a retry of the submitter starts the job again beside it. There were three ways round that.
 
 - The session waited half a second for the nodes, and then showed the stop whether or not they had answered.

@@ -1,5 +1,7 @@
 # A paused task kept its reserved memory from production
 
+Subject: Memory
+
 **Found by** a model, testing 0.4.0 from outside. A marked task with `memory=` of 60% of a node was paused. Production's calls of the same function then started one a second, and its `get` timed out.
 
 **Cause.** A pause gives back the task's slot, but its reservation stayed in the sum.

@@ -1,5 +1,7 @@
 # A caller timed out while the task between it and a pause was retried
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, testing 0.4.0 from outside. An undebugged task waited for a caught saved job, and its worker was killed. Its caller's `get` timed out during the pause, while the retry did its first seconds of work again.
 
 **Cause.** A marked retry whose last attempt was held begins, by its clock, where that attempt did. An unmarked one lost its hold just before it was sent, so it was dated as any retry.

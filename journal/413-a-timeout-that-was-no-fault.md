@@ -1,5 +1,7 @@
 # An adoption forgave a child's own timeout
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, testing 0.4.0 from outside. A child hung and timed out after 3 s, and its retry returned at once. Its parent was paused and adopted, and then met a deadline of 2.5 s.
 
 **Cause.** An adopted task is not charged for earlier faults, and each timeout that a retry then beat was put down to one: the attempt may have been waiting for a silent machine.

@@ -1,5 +1,7 @@
 # A caught task's grandparent timed out
 
+Subject: Attach, catch and a session's life
+
 **Found by** a model, testing 0.4.0 from outside. A task launched `export` and returned. A catch took `export`, and its grandparent's `timeout=` fired during the pause.
 
 **Cause.** Unmarked work keeps no list of its ancestors. An attach finds them on its way down, and that way ends at a task that has returned.

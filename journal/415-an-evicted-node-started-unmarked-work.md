@@ -1,5 +1,7 @@
 # An evicted node started a task whose retry had been caught
 
+Subject: Attach, catch and a session's life
+
 **Found by** a model, in the simulation and then on real processes. A task was queued on a node that was cut off and evicted. A catch took its retry. A slot came free on the old node, which started the first attempt.
 
 **Cause.** [The fence](409-a-marked-task-started-on-an-evicted-node.md) covered only marked attempts, and this one was sent before any debugger knew of it.

@@ -1,5 +1,7 @@
 # A session that had expired vouched for an evicted node
 
+Subject: Attach, catch and a session's life
+
 **Found by** a model, testing 0.4.0 from outside. The debugger and a paused task's node were cut off together. The session expired, and the retry ran. A resume then ran the old attempt too.
 
 **Cause.** A node with no lease moves a thread on its session's word, because a session holds back retries. An expired one does not, and this one could not hear that it had expired.

@@ -1,5 +1,7 @@
 # A task that held a future was taken to be waiting for it
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, testing 0.4.0 from outside. A task took a future of its child, worked for 4 s, and read it. With the child paused, it won a race against a task of 2.5 s.
 
 **Cause.** A task's clock stopped while any of its requests was held. The runtime could not see whether the task was blocked on the future, in `asyncio`, a callback's queue or a poll.

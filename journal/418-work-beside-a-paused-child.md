@@ -1,5 +1,7 @@
 # A parent that worked beside its paused child outlasted its timeout
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, testing 0.4.0 from outside. A task with `timeout=3` launched a child, worked for 4 s and read it. With the child paused, it returned a value.
 
 **The fix below was [undone](659-a-poll-that-gave-up-was-charged.md), and the bug is open.**

@@ -1,5 +1,7 @@
 # A step landed in a task whose copy had run
 
+Subject: The marker, steps and `follow`
+
 **Found by** a model, tracing the simulation's second copies. Most had this shape.
 
 An attempt raises, and leaves work running. Its retry has a task paused. The leftover work then launches its own copy of that task's *parent*. A `follow` lands in the real parent, beside the copy.

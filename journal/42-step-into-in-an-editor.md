@@ -1,5 +1,7 @@
 # One Step Into button, two meanings
 
+Subject: Front ends and debugged scripts
+
 **The problem.** DAP has one `stepIn`. It should enter the remote child on a launching line, and a local call elsewhere.
 The engine's `into` runs the whole line, and cannot be taken back when the line launches nothing.
 

@@ -1,5 +1,7 @@
 # Under a debugger, `init` and `shutdown` were not the real ones
 
+Subject: Front ends and debugged scripts
+
 **Found by** a model, testing 0.4.0 from outside. A launch with `BOOKING_DB=staging` booked to production. After `os.chdir` tasks read another rate file.
 `init(num_cpus=1)` was ignored, and `init("local")` ran on the shared cluster. `shutdown()` did nothing, so abandoned work ran on and the next `init` kept the last one's `env_vars`.
 

@@ -1,5 +1,7 @@
 # SIGINT went astray under `hopstep debug`
 
+Subject: Front ends and debugged scripts
+
 **Found by** a model, testing 0.4.0. Ctrl-C for the prompt ran the script's own handler, and its total was 600, not 2000. A script that stopped its helper with `SIGINT` hung.
 
 **Cause.** The script [stayed in the debugger's group, with the signal ignored](41-the-script-and-leaving.md). A handler undoes that, and children inherit it.

@@ -1,5 +1,7 @@
 # Work was marked for a session of another cluster
 
+Subject: Attach, catch and a session's life
+
 **Found by** a model, testing 0.4.0. With `Session(address)` and no `init`, a marked launch started an embedded cluster. It stalled for 17 s, and passed its breakpoint
 with no event. A pool that was forked inside `marking()` did the same.
 

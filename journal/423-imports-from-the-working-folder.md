@@ -1,5 +1,7 @@
 # `hopstep debug` imported from the working folder
 
+Subject: Front ends and debugged scripts
+
 **Found by** a model, testing 0.4.0. With a `functools.py` in the working folder, a script elsewhere did not start.
 
 **Cause.** `python -m hopstep._script` puts that folder first while hopstep is imported.

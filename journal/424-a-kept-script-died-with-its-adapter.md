@@ -1,5 +1,7 @@
 # A script that was kept died with its editor's adapter
 
+Subject: Front ends and debugged scripts
+
 **Found by** a model, testing 0.4.0. After `disconnect` with `terminateDebuggee: false` it ended the adapter, as an editor may, and the script never finished.
 
 **Cause.** The script writes to the adapter's pipes, and may use its cluster.

@@ -1,5 +1,7 @@
 # An expression in place had no limit
 
+Subject: Looking at values
+
 **Found by** a model, testing 0.4.0. `len([k for k in rates if rates[k] > 900])` froze its task for minutes, past the detach. As a catch's condition, the like made each production
 call take 12 s or more. `[text.upper() for line in lines]` built 2.5 GB in the job's process, and the node ended another job's task for it.
 

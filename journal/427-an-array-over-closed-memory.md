@@ -1,5 +1,7 @@
 # Reading an array's item crashed the paused task
 
+Subject: Looking at values
+
 **Found by** a model, testing 0.4.0. `prices[0]`, on an array over a `SharedMemory` that the task had closed, killed the worker with `SIGSEGV`.
 
 **Cause.** Any exact `ndarray` was read in place. numpy does not keep such a buffer from being closed.

@@ -1,5 +1,7 @@
 # The tracer swallowed signal handlers' exceptions, and cancels
 
+Subject: The tracer and breakpoints
+
 **Found by** a model, testing 0.4.0. With a log point, four of five searches ran on past their alarm, and cancelled tasks never ran `finally`. Marking alone did it too, at launches.
 
 **Cause.** Python runs pending handlers in every `repr`. The tracer took any error there for its own, and dropped it.

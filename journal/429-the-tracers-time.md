@@ -1,5 +1,7 @@
 # The tracer's own time was charged to the task's timeout
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, testing 0.4.0. A task of 0.06 s missed `timeout=3` under a condition that never held. Marking alone did it to a fan-out with pandas objects among its variables.
 
 **Cause.** The meter counted events, so a few slow ones never made a thread count as slowed. A launch's snapshot was not metered at all.

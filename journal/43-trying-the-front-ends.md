@@ -1,5 +1,7 @@
 # What a real editor found that the protocol tests did not
 
+Subject: Front ends and debugged scripts
+
 The first 47 tests of the front ends (pipes, a pty, DAP over stdio) and the story through
 `@vscode/debugadapter-testsupport` passed on their first run against the real runtime. Then Helix 25.07.1, driven in
 tmux, entered the remote child and did not show it: the variables were the child's, and the cursor stayed in the parent.

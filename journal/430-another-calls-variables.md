@@ -1,5 +1,7 @@
 # `up` showed another call's variables as live
 
+Subject: Looking at values
+
 **Found by** a model, testing 0.4.0. With four threads, three of four children showed another order above them. A plain loop showed the next call's.
 
 **Cause.** The launching frame was looked for by its function's name and its depth.

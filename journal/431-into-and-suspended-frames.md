@@ -1,5 +1,7 @@
 # `into` landed in a child that its line did not launch
 
+Subject: The marker, steps and `follow`
+
 **Found by** a model, testing 0.4.0. Under `gather` it landed in another coroutine's child. From a bare `yield` it landed in the consumer's.
 
 **Cause.** Every launch and wait on the thread counted, even while the line's frame was suspended.

@@ -1,5 +1,7 @@
 # A breakpoint in `finally` was passed when the `try` raised
 
+Subject: The tracer and breakpoints
+
 **Found by** a model, by counting the executions of generated statements on 0.4.0. It took a statement of two lines, or a `with`.
 
 **Cause.** Python compiles a `finally` block once for each way out. Copies that lay side by side were taken for one, and a `with` had only its first.

@@ -1,5 +1,7 @@
 # An editor's breakpoint missed its file, or took a namesake
 
+Subject: Front ends and debugged scripts
+
 **Found by** a model, testing 0.4.0. Through a symlink, breakpoints in modules were verified and never stopped. In an attach, one in `rates.py` stopped the job in `sea/rates.py`.
 
 **Cause.** Paths were compared as text, and by their last components alone.

@@ -1,5 +1,7 @@
 # Breakpoints were passed on a module's own threads
 
+Subject: The tracer and breakpoints
+
 **Found by** a model, testing 0.4.0. A marked task's function did not stop on a module's `ThreadPool` or its background event loop, and no event said so.
 
 **Cause.** Only the threads that a task had started were traced.

@@ -1,5 +1,7 @@
 # `into` and `catch` never landed behind some decorators
 
+Subject: The marker, steps and `follow`
+
 **Found by** a model, testing 0.4.0, with a timeout guard that runs the function on a thread, and with `singledispatch`.
 
 **Cause.** The entry waited for the innermost wrapped code, on the task's own thread.

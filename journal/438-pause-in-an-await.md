@@ -1,5 +1,7 @@
 # `pause` never stopped a task that hung in an `await`
 
+Subject: The tracer and breakpoints
+
 **Found by** a model, testing 0.4.0.
 
 **Cause.** A coroutine that awaits is on no thread's stack, so the tracer found no frame to show, and kept waiting for one.

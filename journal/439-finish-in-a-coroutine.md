@@ -1,5 +1,7 @@
 # `finish` in a coroutine landed in a sibling
 
+Subject: The marker, steps and `follow`
+
 **Found by** a model, testing 0.4.0, under `gather`. There was no `.retval` either.
 
 **Cause.** An asyncio task's caller is the event loop, so the step took the next line of any user code.

@@ -1,5 +1,7 @@
 # A function from the prompt showed old values
 
+Subject: Looking at values
+
 **Found by** a model, testing 0.4.0. After a step, a function that it had defined at the prompt still summed the list as it was before.
 
 **Cause.** The engineer's names are kept as pickles, and a function's pickle holds the globals that it uses, which here are the frame's variables.

@@ -1,5 +1,7 @@
 # The prompt showed -1 for `os.getgid()`
 
+Subject: Looking at values
+
 **Found by** a model, testing 0.4.0.
 
 **Cause.** The copy's filter refuses calls that it does not list, and Python does not check those that cannot fail.

@@ -1,5 +1,7 @@
 # An editor's hover could move a task
 
+Subject: Front ends and debugged scripts
+
 **Found by** a model, testing 0.4.0. A hover or a watch that began with `:` ran as a console command.
 
 **Cause.** The adapter looked only at the text.

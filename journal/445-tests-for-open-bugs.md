@@ -1,5 +1,7 @@
 # Tests for the bugs that stay open
 
+Subject: Tests and their reviews
+
 Models found these bugs by testing 0.4.0 from outside. `tests/known_issues/` has a test for each cause that nobody had time to mend. Each asserts the right
 behaviour, so a fix makes it pass, and its mark is then removed. Writing them involved no attempt at a fix.
 

@@ -1,5 +1,7 @@
 # A step says that a running task has finished, because another branch was retried
 
+Subject: The marker, steps and `follow`
+
 **Found** by a tester who read the code (model-made), on 0.4.0.
 
 **How it showed.** A task had outlived its parent. Another branch of the job had raised once, and its retry called the same function at the same depth.

@@ -1,5 +1,7 @@
 # A step fails because a node with no part in the job stalls
 
+Subject: The marker, steps and `follow`
+
 **Found** by a tester who read the code (model-made), on 0.4.0.
 
 **How it showed.** In a job that had had a retry, `pause` on a task whose parent had ended raised `MachineLost` while an unrelated node was frozen for 2.5 s.

@@ -1,5 +1,7 @@
 # `follow` passes a first reader on a node that has just joined
 
+Subject: The marker, steps and `follow`
+
 **Found** by a tester who read the code (model-made), on 0.4.0.
 
 **How it showed.** A `follow` waited for a reader of a saved result. A node joined, a task there read the result from the store, and the step landed in a later reader.

@@ -1,5 +1,7 @@
 # A step out goes with the result that is saved, and leaves the others
 
+Subject: The marker, steps and `follow`
+
 **Found** by a tester who read the code (model-made), on 0.4.0.
 
 **How it showed.** A task had two results. A saved job returned one, and a task read the other. `finish` passed that reader and raised `TaskFinished`.

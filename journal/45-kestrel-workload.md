@@ -1,5 +1,7 @@
 # The Kestrel workload: its shape, and a check that the generator can afford
 
+Subject: Speed and its measurement
+
 Figures are from one core of a shared AMD EPYC virtual machine, on Python 3.11.
 
 ## Checking every answer

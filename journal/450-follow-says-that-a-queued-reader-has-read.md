@@ -1,5 +1,7 @@
 # After an attach, `follow` says that a queued reader has read the result
 
+Subject: The marker, steps and `follow`
+
 **Found** by a tester who read the code (model-made), on 0.4.0.
 
 **How it showed.** A result had gone to a task as an argument before the attach, and that task was still queued. `follow` raised "has already been read".

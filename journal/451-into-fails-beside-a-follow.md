@@ -1,5 +1,7 @@
 # `into` fails if a `follow` is waiting for the same child
 
+Subject: The marker, steps and `follow`
+
 **Found** by a tester's load with a checker (model-made), on 0.4.0.
 
 **How it showed.** `ValueError: a later step is to stop the same task`, from the later step.

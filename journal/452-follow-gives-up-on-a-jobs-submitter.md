@@ -1,5 +1,7 @@
 # `follow` in a caught saved job gives up before its submitter asks
 
+Subject: The marker, steps and `follow`
+
 **Found** by a tester's load with a checker (model-made), on 0.4.0.
 
 **How it showed.** `follow` raised `TaskFinished` at once, and the task that had submitted the job read its result 2 s later.

@@ -1,5 +1,7 @@
 # A step in a frozen worker waits with no error
 
+Subject: The marker, steps and `follow`
+
 **Found** by a tester who read the code (model-made), on 0.4.0.
 
 **How it showed.** A paused task's worker got `SIGSTOP`. `next` said for ever that the task's own code was still running.

@@ -1,5 +1,7 @@
 # A debugged script's `shutdown` loses its unread errors, and its exit can abort
 
+Subject: Front ends and debugged scripts
+
 **Found** by a tester who read the change of journal 420 (model-made). It was new, and never released.
 
 **How it showed.** A script left `with hopstep.init():` holding an error that nobody had read. Under `hopstep debug` 22 of 30 runs never printed it, and 10 of 30 aborted at exit.

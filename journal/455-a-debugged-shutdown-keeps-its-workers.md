@@ -1,5 +1,7 @@
 # A debugged script's workers outlive its `shutdown`
 
+Subject: Front ends and debugged scripts
+
 **Found** by a tester who read the change of journal 420 (model-made). 0.4.0 has it too.
 
 **How it showed.** On a shared cluster, the tasks of a second `init` had the module globals that the first one's had left, and their open files were not flushed.

@@ -1,5 +1,7 @@
 # A debugged script's `os.setpgrp()` raises
 
+Subject: Front ends and debugged scripts
+
 **Found** by a tester who read the change of journal 421 (model-made). It was new, and never released.
 
 **Cause.** That change gave the script a session of its own, to keep Ctrl-C from it and still let it read the terminal. A session's leader may not call `setpgid`.

@@ -1,5 +1,7 @@
 # A step out of a coroutine skips its caller, or never lands
 
+Subject: The marker, steps and `follow`
+
 **Found** by a tester who read the search for a task's awaiter (model-made). Both forms were new, and never released.
 
 **How it showed.** Behind `asyncio.wait_for`, `next` off a coroutine's end skipped the rest of its caller. Behind `asyncio.shield`, or with a done-callback that holds the task, it never stopped again.

@@ -1,5 +1,7 @@
 # `into` misses a launch that an async generator's line makes
 
+Subject: The marker, steps and `follow`
+
 **Found** by a tester who read the code (model-made). It was new, and never released.
 
 **How it showed.** On `await gather(ask())` in an async generator, `into` said that the line launched no task.

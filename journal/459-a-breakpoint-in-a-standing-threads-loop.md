@@ -1,5 +1,7 @@
 # A breakpoint in the loop of a module's own thread is passed
 
+Subject: The tracer and breakpoints
+
 **Found** by a tester (model-made), on Python 3.12 and later. 0.4.0 has it too.
 
 **Cause.** Code gets line events once a start of it has been seen. Such a thread was in its loop before the task began, and the fix for a module's threads did not bind the frames that were already running.

@@ -1,5 +1,7 @@
 # Counting all the CPU, and timing steps honestly
 
+Subject: Speed and its measurement
+
 ## Whose CPU
 
 The headline divides by all the CPU that the runtime uses, on one shared host and on 800 machines alike.

@@ -1,5 +1,7 @@
 # An expression swallows a signal that came during the pause
 
+Subject: Looking at values
+
 **Found** by a tester (model-made), on Python 3.12 and later.
 
 **How it showed.** A task's alarm went off while it was paused, and the engineer evaluated something that needs the copy. The task then ran past its alarm, and gave another answer.

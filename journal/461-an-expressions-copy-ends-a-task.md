@@ -1,5 +1,7 @@
 # An expression's copy gets another job's task ended for memory
 
+Subject: Looking at values
+
 **Found** by a tester who reran the old scripts (model-made). It was new, and never released.
 
 **How it showed.** On a node with `--memory 1G`, an expression that allocated much in its copy got an unmarked task ended with `OutOfMemoryError`.

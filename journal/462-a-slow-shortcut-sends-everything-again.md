@@ -1,5 +1,7 @@
 # A client that fills its link sends its arguments again and again
 
+Subject: Links and clients
+
 **Found** by a tester with shaped links (model-made), on 0.4.0.
 
 **How it showed.** 30 MB of arguments at 20 Mbit/s took 69 to 127 MB to send. At 4 Mbit/s tasks were "lost with machine", which was up.

@@ -1,5 +1,7 @@
 # Results that come down a slow link start backups
 
+Subject: Scheduling, retries and cancelling
+
 **Found** by a tester with shaped links (model-made), on 0.4.0.
 
 **How it showed.** At 2 Mbit/s, ten results of 500 kB had their tasks run 49 to 60 times. At 1 Mbit/s some failed as "lost with machine".

@@ -1,5 +1,7 @@
 # A debugged script waits for ever when its embedded node dies
 
+Subject: Front ends and debugged scripts
+
 **Found** by a tester who read the change of journal 420 (model-made). It was new, and never released.
 
 **How it showed.** The node that a script's `init` had started was killed. Alone, `get` raises `ConnectionError` after a minute. Under `hopstep debug` it was still waiting after 100 s.

@@ -1,5 +1,7 @@
 # A step out of a coroutine skips the async generator that awaits it
 
+Subject: The marker, steps and `follow`
+
 **Found** by a tester who read the search for a task's awaiter (model-made).
 
 **How it showed.** `next` or `finish` off a coroutine that an async generator awaits through `gather` ran the rest of the generator's turn, and landed in its consumer.

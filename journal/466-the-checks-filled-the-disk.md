@@ -1,5 +1,7 @@
 # The checks filled the disk
 
+Subject: Tests and their reviews
+
 **Found by** CI.
 
 **How it showed.** `values_of_100_mb_evict_nobody` got a refusal for its job, and later every `hopstep up` failed at once, from the middle of the run on.

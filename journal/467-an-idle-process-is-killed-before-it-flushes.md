@@ -1,5 +1,7 @@
 # An idle process is killed before its exit handlers end
 
+Subject: Workers and their processes
+
 **Found** by a tester who read the fix for leftover threads (model-made). It was new, and never released.
 
 **How it showed.** Another client's task filled a node's memory. An idle process was told to exit, and was killed before its `atexit` flush of 0.4 s had ended, in 7 runs of 8.

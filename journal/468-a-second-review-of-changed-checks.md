@@ -1,5 +1,7 @@
 # A second review of changed checks
 
+Subject: Tests and their reviews
+
 A model that wrote none of them read the tests that had changed between 4ff37be and 4a53157 (model-made, by reading only). No rule of the simulation's oracle had changed. It found these weaker than what they replaced.
 
 | check | outcome |

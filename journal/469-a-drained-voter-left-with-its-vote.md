@@ -1,5 +1,7 @@
 # A drained voter left with its vote
 
+Subject: Membership and draining
+
 **Found by** a model, testing from outside. Three voters of eight nodes were drained while the store took over two minutes to reach the spares. All three commands succeeded, and the five nodes that stayed had no majority. With two nodes, the only copy left. 0.4.0 does the same.
 
 **Cause.** A drain is allowed if enough nodes *can become* voters. But the wait for that had a limit of 120 s, and ended at once if the node's lease lapsed.

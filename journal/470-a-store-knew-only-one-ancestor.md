@@ -1,5 +1,7 @@
 # A store knew only one ancestor
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model, testing from outside. A majority was given up with a token, and the new cluster's folders were later moved. The old voters then booted, took the live nodes for strangers, and served beside them: one key had two results.
 A node that was off through two restores was refused for the same reason.
 

@@ -1,5 +1,7 @@
 # Checking the seal stopped the store
 
+Subject: Saved jobs and their store
+
 **Found by** a model, testing the change of journal 314. 0.4.0 has neither case.
 
 - With no descriptor to spare, the store failed within a second, and `submit` was refused.

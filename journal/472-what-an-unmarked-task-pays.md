@@ -1,6 +1,8 @@
 # What an unmarked task pays
 
-With no session, empty tasks are 5 to 8% slower to answer than in the build with no debugger ([figures](../docs/benchmarks.md#with-no-session)). The question was whether some debugger code on their path could be removed.
+Subject: Speed and its measurement
+
+With no session, empty tasks are 5 to 8% slower to answer than in the build with no debugger ([figures](3100-the-manuals-figures-of-earlier-builds.md#with-no-session)). The question was whether some debugger code on their path could be removed.
 
 The 17% that one run had shown for 0.4.0, on a tree of 0.1 ms tasks, was not run again. In 96 rounds of the Kestrel run's short tasks, 0.4.0's p99 cost 1.6% (-1.6 to +4.9).
 

@@ -1,5 +1,7 @@
 # A half-made thread crashed a debugged worker
 
+Subject: The tracer and breakpoints
+
 **Found by** the test suite: in one full run, a worker died of SIGSEGV in `test_random_steps_leave_no_trace`, on Python 3.11. The kernel's log had over ten more crashes at the same address, from a day of tests. Their tasks had presumably been retried, and nothing had failed.
 
 **Cause.** The address is in `PyThreadState_GetFrame`, with a null `cframe`. As a marked task starts, the tracer walks the interpreter's threads under Python's lock. But a native thread makes its state without that lock, and 3.11 puts the state at the head of the list before it fills it in. The tracer's own threads are native, so this needs no library.

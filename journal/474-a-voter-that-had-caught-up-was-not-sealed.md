@@ -1,5 +1,7 @@
 # A voter that had caught up was not sealed
 
+Subject: Restarts, backups and recovery
+
 **Found by** repeating the test of deleted stores (journal 471) under load. In one run of six, a voter's new store never got its seal. Such a store is no witness, so after a power cut a sound majority could have needed a token. 0.4.0 has the same code.
 
 **Cause.** A replica waits to be sealed until it has applied its floor, and looked again only when the roster changed. A floor is a blank entry. If it was applied in a later batch than the last change to the roster, nothing woke the wait.

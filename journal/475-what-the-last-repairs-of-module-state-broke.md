@@ -1,5 +1,7 @@
 # What the last repairs of module state broke
 
+Subject: Module state
+
 **Found by** a model, testing bbe974f from outside. All are mended but the cached loader and the computed plugin, whose fixes were undone. The causes were read, and the commits named from runs on older builds, not by bisection.
 
 | case | worked on 0.4.0 | commit | cause, and a fix to try |

@@ -1,5 +1,7 @@
 # A daemon thread aborted a debugged script
 
+Subject: Front ends and debugged scripts
+
 **Found by** a model, testing from outside. On Python 3.11 and 3.12, a script with a heartbeat thread ended with code 134 under `hopstep debug`, with no breakpoint. 0.4.0 did too.
 
 **Cause.** Python ends a daemon thread that wakes at exit with `pthread_exit`, which unwinds its stack. Every thread of the script had a Rust function at its foot, and gdb showed PyO3's `catch_unwind` there aborting.

@@ -1,5 +1,7 @@
 # A rerun missed its own classes in a saved result
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, testing from outside. A script submitted keyed jobs, and was run again, as after a crash. The saved results then held look-alikes of its classes:
 `status == Status.PAID` was false, a dataclass was unequal, and `except NoRoute` caught nothing. 0.4.0 did the same.
 

@@ -1,5 +1,7 @@
 # First launches from several threads raised, or silenced the client's warnings
 
+Subject: Code, files and packages
+
 **Found by** CI, once, in `test_a_full_store_refuses_jobs_and_loses_none_with_its_leaders_disk`, whose six threads submit
 at once. The second half is a model-made find, from reading the line that had failed. 0.4.0 has neither, as it parses nothing in a client.
 

@@ -1,5 +1,7 @@
 # An answer that overtakes its poll
 
+Subject: The marker, steps and `follow`
+
 **Found by** CI on a loaded machine, once: in `test_polling_finds_a_result[finished-new]`, a poll found the result and the next, on a new `Job`, timed out.
 
 **Cause.** `result(timeout=0)` opens the job, and then asks for the value. A client keeps the answer for a minute only if a wait for it

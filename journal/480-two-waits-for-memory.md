@@ -1,5 +1,7 @@
 # Two waits for memory that stay open
 
+Subject: Memory
+
 **Found by** a model, testing the repairs of [735](735-a-step-took-productions-memory.md) from outside. Both fail on 0.4.0 too, and neither loses a result or changes a value.
 
 **A polling parent never gets its child.** Each reserves 600 MiB of 1 GiB. A node starts one task too many only for a job that is stalled, and a task that calls

@@ -1,5 +1,7 @@
 # The simulation, and what it found
 
+Subject: The simulation and fuzzing
+
 ## The problem
 
 The runtime and its agent were written in one go, and had only end-to-end tests. Those passed. But the promises are

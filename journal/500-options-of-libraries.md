@@ -1,5 +1,7 @@
 # A library's options stayed at home
 
+Subject: Module state
+
 **Found by** models, in 0.4.0. After `pandas.set_option(...)`, `mp.dps = 40` or `library.api_key = key` in the script, a task ran with the defaults, in silence.
 
 **Cause.** Nothing in a library's memory tells what the program has set from what the library sets itself ([355](355-patches-to-libraries.md)).

@@ -1,5 +1,7 @@
 # The locale stayed at home
 
+Subject: Module state
+
 **Found by** a model, reading the list of settings. After `locale.setlocale(LC_ALL, "de_DE.UTF-8")`, `locale.atof("1.500")` gave 1500 in the client and 1.5 in a task.
 
 **Fix.** The categories for sorting, money, numbers and time travel. Each module is imported in the locale that the client's import had, or a `strptime("March", "%B")` at its top level would fail.

@@ -1,5 +1,7 @@
 # Clearing an empty container never arrived
 
+Subject: Module state
+
 **Found by** a model ([347](347-a-reset-to-an-equal-value.md)). A program wrote a new file of rates, called `rate.cache_clear()`, and launched again. Only tasks had filled that cache, so nothing changed in the client, and they went on with the old rates.
 So with `SEEN.clear()`.
 

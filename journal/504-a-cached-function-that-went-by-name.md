@@ -1,5 +1,7 @@
 # A cached function that went by its name brought no state
 
+Subject: Module state
+
 **Found by** a model, testing from outside; 0.4.0 has it too. After `from config import get_settings`, a script's task had none of the client's changes to `config`.
 
 **Cause.** Reach starts from the functions, classes and modules that the pickler meets. `lru_cache`'s wrapper is none of those, and pickles itself as a name.

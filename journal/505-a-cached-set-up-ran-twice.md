@@ -1,5 +1,7 @@
 # A cached set-up ran twice
 
+Subject: Module state
+
 **Found by** a model, testing from outside. A `@cache def load_rules()` that appends to a list ran again in the worker, on top of the client's list, so a surcharge applied twice. One that made a table in memory failed on the table that had travelled, which was new in this release. And a cached predicate's `True` was computed again, from the node's variables.
 
 **Cause.** [Every `None` and `True` stayed at home](368-what-the-fixes-to-module-state-broke.md), so that a set-up of a library would run in each worker.

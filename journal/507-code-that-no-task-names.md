@@ -1,5 +1,7 @@
 # Code that no task names read the import's globals
 
+Subject: Module state
+
 **Found by** a model, testing from outside; 0.4.0 has it too. A logging filter, a pandas accessor and a SQLite function read a global's default. So did `import_module(name).charge()`, with the name an argument.
 
 **Cause.** Only globals that code in reach mentions travel. A library held the first three, and nothing named the module of the last.

@@ -1,5 +1,7 @@
 # A connection that opens on first use led elsewhere
 
+Subject: Module state
+
 **Found by** a model, testing from outside; 0.4.0 has it too. The client called `connect(LIVE)`, and tasks called `connect()`, which opened the default database. And a database in memory that a getter opens had none of the client's rows.
 
 **Cause.** Any function in reach that stores the name was taken to open the same thing in a worker.

@@ -1,5 +1,7 @@
 # A log format came without its filter
 
+Subject: Module state
+
 **Found by** a model, testing from outside; 0.4.0 has it too. With `%(run)s` in the client's format, each record of a task was lost, and a traceback was printed in its place.
 
 **Cause.** The handler's format travelled, and the filter that supplies the field did not.

@@ -1,5 +1,7 @@
 # The failure that was the model's, and the fault behind it
 
+Subject: The simulation and fuzzing
+
 ## The problem
 
 Seed 280232 broke "an evicted machine's paused attempt never moves", and nobody knew why. An earlier try, closing the fence

@@ -1,5 +1,7 @@
 # An import saw a later value of a variable
 
+Subject: Module state
+
 **Found by** a model, testing from outside. The client set `DB_PATH`, imported `db`, and set it again. The worker's `db` connected to the second path. In 0.4.0 that was an error.
 
 **Cause.** A worker set the launch's variables before any import.

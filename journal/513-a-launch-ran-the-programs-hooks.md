@@ -1,5 +1,7 @@
 # A launch ran the program's `__getattr__` and `__class__`
 
+Subject: Module state
+
 **Found by** a model, testing from outside. All four were new in this release.
 
 | it showed as | cause | fix |

@@ -1,5 +1,7 @@
 # A module with a class of its own was refused
 
+Subject: Module state
+
 **Found by** a model, testing from outside. It was new in this release. After `from pygments import lexers`, a task that used it was told that the client had changed it.
 
 **Cause.** Only a module of exactly `ModuleType` went by its name.

@@ -1,5 +1,7 @@
 # An object that delegates could not be loaded
 
+Subject: Module state
+
 **Found by** a model, testing from outside; 0.4.0 has it too. A `Config` whose `__getattr__` reads `self._data`, made after the import, failed every task of its module with a `RecursionError`. So did a FastAPI application, once the client had set its `state`.
 
 **Cause.** pickle asks the empty object for `__setstate__`, and `__getattr__` then looks for `_data` without end.

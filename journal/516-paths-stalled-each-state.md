@@ -1,5 +1,7 @@
 # Paths in a large program stalled each state
 
+Subject: Module state
+
 **Found by** a model, testing from outside. It was new in this release. With `path = "/v1/..."` in each of 150 classes, the first launch took 17 s, and each after a change 8 s.
 
 **Cause.** For each string that may be a path, the client asked whether the program's text leads from it to `mkdtemp` or the like. Each search walked the whole program, and scanned all modules at each step.

@@ -1,5 +1,7 @@
 # Many small objects of a library stalled each worker
 
+Subject: Module state
+
 **Found by** a model, testing from outside. With 20,000 `ip_network`s in a module, a worker used 15.7 s of CPU before its first task.
 
 **Cause.** Each is an island, and loading one looked through all the others for those that share something with it.

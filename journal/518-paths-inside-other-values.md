@@ -1,5 +1,7 @@
 # Paths inside other values kept the client's folder
 
+Subject: Module state
+
 **Found by** a model, testing from outside; 0.4.0 has it too. With `working_dir`, `HERE` is the node's copy. `f"sqlite:///{HERE}/x.db"`, a set of paths and a dict's keys had the client's.
 
 **Cause.** Only a string that began with `/`, and that steps lead to, was compared with the worker's.

@@ -1,5 +1,7 @@
 # A worker skipped set-ups that the client had made
 
+Subject: Module state
+
 **Found by** a model, testing from outside. Once the client had called a cached `get_logger()`, tasks' lines never reached its file, which was new in this release. And a `started` flag travelled without its thread, so tasks waited for ever.
 
 **Cause.** The mark that a set-up is done is module state, and travels. Its effect on the process does not.

@@ -1,5 +1,7 @@
 # When a returned ref gets two values
 
+Subject: Refs and large values
+
 ## The problem
 
 A task on M launches a child and returns its ref before the child ends. The ref and its call pass to the caller's owner H1, and from there to

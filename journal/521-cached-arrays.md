@@ -1,5 +1,7 @@
 # A cached array was computed afresh
 
+Subject: Module state
+
 **Found by** a model, in 0.4.0 ([365](365-cached-functions-with-parameters.md)). An array that the client had cached under an earlier rate, or had changed since, was made again in the task.
 
 **Tried, and undone.** Arrays, series and frames of up to 8,192 cells counted as data, and so travelled and were watched. A model's tests of that found four ordinary programs worse:

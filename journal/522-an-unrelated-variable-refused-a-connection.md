@@ -1,5 +1,7 @@
 # An unrelated variable refused a connection
 
+Subject: Module state
+
 **Found by** a model, testing [the check of a connection's variables](364-changes-inside-a-connection.md). With `ALL = {"path": ..., "level": getenv("LEVEL")}` and `connect(ALL["path"])`, a log level that only the client had refused the database.
 
 **Cause.** All the variables that one statement reads counted together.

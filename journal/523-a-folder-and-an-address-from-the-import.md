@@ -1,5 +1,7 @@
 # A folder and an address that the import noted
 
+Subject: Module state
+
 **Found by** a model, by reasoning, and then shown by these tests. Each is an object that is the worker's own, beside a plain value that was made from it and is the client's.
 
 | it showed as | fix |

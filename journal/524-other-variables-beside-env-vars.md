@@ -1,5 +1,7 @@
 # Beside `env_vars`, other variables were the node's
 
+Subject: Module state
+
 **Found by** a model. With `MODE` in `env_vars`, a module's `RATE = os.getenv("RATE")` had the node's value, though it has the client's in any other task.
 
 **Cause.** Once an import reads one of the `env_vars`, the worker keeps all that its imports made, as it cannot tell what that has changed.

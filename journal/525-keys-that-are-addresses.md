@@ -1,5 +1,7 @@
 # Keys that are addresses missed
 
+Subject: Module state
+
 **Found by** a model, in 0.4.0. `NAMES.get(id(ONE))` gave `None` in a task, as the key was the client's address.
 
 **Fix.** In a module's dict or set that the program's text looks up by `id(...)`, a key that is the address of an object in reach becomes that of the worker's object.

@@ -1,5 +1,7 @@
 # An object lived until the next launch
 
+Subject: Module state
+
 **Found by** a model, in 0.4.0. After `module.MODEL = None`, the object's `__del__` did not run, and its memory stayed taken, even after `gc.collect()`.
 
 **Cause.** The watch on a state holds what it compares by address, or another object could take that address.

@@ -1,5 +1,7 @@
 # A worker's import emptied the client's file
 
+Subject: Code, files and packages
+
 **Found by** a model, testing from outside; 0.4.0 has it too. A module had `OUT = open("rows.csv", "w")` at its top level. The client wrote rows, and lost them as a worker on its machine imported that module.
 
 **Cause.** A worker repeats the import, with its effects.

@@ -1,5 +1,7 @@
 # A late import undid another thread's work
 
+Subject: Module state
+
 **Found by** a model ([362](362-imports-that-came-too-late.md)). While a task imported a module, what its other threads put in modules was undone.
 
 **Cause.** The guard puts back all that has the client's contents, as those have the import's effects already. It cannot tell whose a change was.

@@ -1,5 +1,7 @@
 # Module state that stays open
 
+Subject: Module state
+
 Models found these. Each has an expected failure in `tests/known_issues/test_known_state.py`. The fixes below were reasoned, and **not built**.
 
 | what a task misses | the fix, and why it was not taken |

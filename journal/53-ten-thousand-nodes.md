@@ -1,5 +1,7 @@
 # What gives way first at 10,000 nodes
 
+Subject: Scale
+
 ## The problem
 
 One host runs about 1,000 real nodes. The guess from those was that heartbeats would fill a voter's one control thread at about 10,000.

@@ -1,5 +1,7 @@
 # A key outlived a debugged script's embedded cluster
 
+Subject: Front ends and debugged scripts
+
 **Found by** a model, as what [420](420-the-scripts-own-init.md) left. A script starts two embedded clusters in turn, and submits `key="today"` to each. Debugged, the second got the first one's result.
 
 **Cause.** The store is on the debugger's node, which lasts as long as the script.

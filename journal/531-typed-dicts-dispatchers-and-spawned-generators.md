@@ -1,5 +1,7 @@
 # Three things of a script's that did not travel rightly
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, trying ordinary programs on 0.5.0. 0.4.0 has the first two.
 
 | what | cause | fix |

@@ -1,5 +1,7 @@
 # A worker's copy of an object removed the client's file
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, trying ordinary programs on 0.5.0. A script's global removes its file in `__del__`. A task read that global, and the worker [finalised](373-writers-at-a-workers-end.md) its copy as it ended, while the client still used the file. In 0.4.0 an argument's copy did the same as its task ended.
 
 **Fix.** A worker notes what each copy of a client's object holds as it arrives, if the program's own class has a `__del__`. That is skipped while the copy still holds the same. One that a task has changed, such as a writer with new rows, is finalised.

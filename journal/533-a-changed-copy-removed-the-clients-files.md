@@ -1,5 +1,7 @@
 # A changed copy's `__del__` removed the client's files
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, as what [532](532-a-copy-was-finalised.md) left. A task appended a row to its argument, and the copy's `__del__` removed the folder that the client still used. So did any copy whose class has `__setstate__`.
 
 **Cause.** Such a copy is finalised, so that its rows are written, and its `__del__` does all its work.

@@ -1,5 +1,7 @@
 # Equal closures still shared their changes, if a task made them or they were large
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, as what [389](389-functions-that-pickle-alike.md) left. A task made four closures, each with an empty list, and they counted 1 to 4.
 
 **Cause.** Only a client numbered its functions, as a retry had to make the same pickles for its calls to be adopted. A pickle of over 1 MiB had no number.

@@ -1,5 +1,7 @@
 # Tasks drew the same numbers from an unseeded argument
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, as what [375](375-the-same-random-numbers.md) left. `[simulate.remote(rng) for _ in range(8)]` gave one sample eight times. So did a script's `random.Random()` that was made above `import hopstep`.
 
 **Cause.** An argument is a copy, and the client's generator never moves on. The older `Random` was seeded before hopstep could watch.

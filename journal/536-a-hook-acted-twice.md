@@ -1,5 +1,7 @@
 # `__init_subclass__` entered a script's class twice
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, as what [388](388-hooks-that-ran-again.md) left. A task found `["Fuel", "Fuel"]` in a list of rules. With `class Fuel(Rule, kind="cost")` it also found Fuel under the keyword's default.
 
 **Cause.** A worker runs the hooks as it makes its copy of the class, and the registry had come from the client with the class in it.

@@ -1,5 +1,7 @@
 # An expression ran a paused task's signal handler
 
+Subject: Looking at values
+
 **Found by** a model, as what [460](460-an-expression-swallows-a-signal.md) left. On Python 3.12 and later the handler ran during the pause, and one that waits kept the expression from an answer.
 
 **Cause.** `PyFrame_GetVar` words its error for an unbound variable with `repr`, which runs pending handlers.

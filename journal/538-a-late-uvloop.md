@@ -1,5 +1,7 @@
 # A uvloop that a task imported as it ran timed out in a pause
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, as what [390](390-thread-timeouts-in-a-pause.md) left.
 
 **Cause.** uvloop got the task's clock as the task started, or when the clock next changed. By then a timer had been set in real time.

@@ -1,5 +1,7 @@
 # A captured ref in an array of objects was never freed
 
+Subject: Refs and large values
+
 **Found by** a model, reading what [597](597-captured-refs-were-never-freed.md) left, and then shown by a loop: each round put a value, and ran a function that held its ref in a numpy array. After 100 rounds the node held all 100 values.
 
 **Cause.** The collector cannot look into an array, so the worker could not watch the ref, and kept it.

@@ -1,5 +1,7 @@
 # `Page[int]` was another class in a task
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, trying ordinary programs on 0.5.0. 0.4.0 has it. For a generic pydantic model, `isinstance(page, Page[int])` was false for an argument.
 
 **Cause.** pydantic makes a class for each subscript and keeps it in a cache. That class has no name to import, so it went by value, and the copy was not in the worker's cache.

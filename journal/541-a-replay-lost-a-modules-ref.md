@@ -1,5 +1,7 @@
 # A replay lost a ref that a module kept
 
+Subject: Module state
+
 **Found by** a model, testing 0.5.0 from outside. 0.4.0 passes. After `rates.TABLE = hopstep.put(...)`, the replay of a task that read it ended with "lost its worker, or a ref that it needed".
 
 **Cause.** A replay gives each ref a new id. It did that in the arguments and the function, where the state used to be. The state is now at the end of the code.

@@ -1,5 +1,7 @@
 # Setting a marked task's clock swallowed its alarm
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, when `test_a_signal_handlers_exception_reaches_the_task` failed once on 3.12. A marked task that launches in a loop ran on past its alarm, with no breakpoint.
 A script that notes where each lost handler ran lost 2 alarms of 1,200, twice, all in `_paced.install`.
 

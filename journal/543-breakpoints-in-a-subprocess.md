@@ -1,5 +1,7 @@
 # Breakpoints were passed in silence in a subprocess
 
+Subject: The tracer and breakpoints
+
 **Found by** a model, testing 0.4.0 from outside, and left by [394](394-breakpoints-on-native-threads.md). A function that a task's pool ran never stopped, and nothing said why.
 
 **Fix.** When debugged code forks, or starts a process of `multiprocessing`, while its session has breakpoints, the session gets `breakpoints_dropped`. It comes once, and again only after a new breakpoint.

@@ -1,5 +1,7 @@
 # A task's result had the script's old constants
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, as what [386](386-a-class-in-an-older-ref.md) left. After `model = fit.remote()`, a sweep set `THRESHOLD` and launched `score.remote(model)`. The model's method read the first threshold each time. So it did a class's attribute.
 
 **Cause.** `score` does not name the class, so its only copy is in the result. 386 tried to send the client's class, and that undid what the task had fitted.

@@ -1,5 +1,7 @@
 # A module's marker was another object when a task returned it
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, trying ordinary programs on 0.5.0. 0.4.0 has it. `get(find.remote(key)) is lookup.NOT_FOUND` was false.
 
 **Cause.** Only a client sent a module's bare `object()` by its name. It finds the name among the origins that it records, and a worker has none.

@@ -1,5 +1,7 @@
 # A task could not pickle an object of the script's
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, trying ordinary programs on 0.5.0. 0.4.0 has it. `pickle.dump(model, file)` failed in a one-file program, and so did loading that checkpoint.
 
 **Cause.** `pickle` looks a class up in `__main__`, which in a worker is hopstep's own module.

@@ -1,5 +1,7 @@
 # A script's cached settings were made afresh in a task
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, trying ordinary programs on 0.5.0. 0.4.0 has it. After `get_settings().dry_run = True`, a task found it false.
 
 **Cause.** A script's cached function travelled with an empty cache.

@@ -1,5 +1,7 @@
 # A check from outside
 
+Subject: Checks from outside, and users' trials
+
 This is a model-made check. Its author read the promises, the interface, the README and `docs/`, and none of the
 product's source or tests other than the shared fixtures. The promises that it listed are in
 [docs/promises.md](../docs/promises.md). All of it ran on one shared 32-core host, with development builds, at load

@@ -1,5 +1,7 @@
 # A condition in a generator expression stopped its task falsely
 
+Subject: The tracer and breakpoints
+
 **Found by** a model, testing 0.5.0 from outside. 0.4.0 has it. A breakpoint on the body's line, with a condition on its variable, first stopped on the statement's first line with `bad_condition`.
 
 **Cause.** A line with no instructions of the function's is moved to its statement's start. The expression's code has that line too, so there were two sites.

@@ -1,5 +1,7 @@
 # A stop on raise showed in the error's attributes
 
+Subject: The tracer and breakpoints
+
 **Found by** a model, testing 0.5.0 from outside. 0.4.0 passes. A parent that returned `vars(error)` had the session's id in its result.
 
 **Cause.** So that one error stops once on its way up, each reader's copy noted the session in an attribute.

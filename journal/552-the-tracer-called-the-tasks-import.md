@@ -1,5 +1,7 @@
 # The tracer called the task's `__import__`
 
+Subject: The tracer and breakpoints
+
 **Found by** a model, testing 0.5.0 from outside. Under `mock.patch("builtins.__import__")` an expression called the task's mock. In a frame with no builtins it failed with `KeyError: '__import__'`.
 
 **Cause.** `PyImport_Import` takes `__import__` from the running frame, which at a stop is the task's.

@@ -1,5 +1,7 @@
 # A result's method and its reader filled two lists
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, as what [387](387-two-copies-of-the-scripts-globals.md) left. `order.book()` appended to a global list, and the task that called it found the list empty, as the order was another task's result.
 
 **Cause.** A result's functions have their own globals, as its task may have changed them on purpose.

@@ -1,5 +1,7 @@
 # Four bugs in values and scripts that stay open
 
+Subject: Pickles, errors and a script's values
+
 All were found by models.
 
 ## The client's `hash()` of a string

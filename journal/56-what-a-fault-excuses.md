@@ -1,5 +1,7 @@
 # What a fault may excuse
 
+Subject: Checks from outside, and users' trials
+
 The [fault run's](55-independent-check.md) verdict must pass what a fault would have done to an undebugged run too. Its
 first rules took any fault, on any node, as that excuse. Some fault is under way for most of a run, so they excused nearly
 everything. This entry is model-made, by a model that read none of the product's source.

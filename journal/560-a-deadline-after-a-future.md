@@ -1,5 +1,7 @@
 # A wait for a future let the next result meet its deadline
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, testing from outside; 0.4.0 has it too. A task blocked on `ref.future().result()`, or on an `await`, for a paused child of 1 s. Its next `get(sibling, timeout=0.3)` returned the value of a sibling of 2 s.
 
 **Cause.** The runtime could not see whether the task's own thread was blocked while its future was held. So that lag was a guess, and a guess never makes a result too late.

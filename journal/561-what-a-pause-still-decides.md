@@ -1,5 +1,7 @@
 # What a pause still decides
 
+Subject: Holds, timeouts and races
+
 Models found these on 0.4.0, and each is a known issue with a test. The designs below were worked out against the code, and **none was built**.
 
 ## Two programs that look the same

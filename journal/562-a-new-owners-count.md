@@ -1,5 +1,7 @@
 # A saved job that changed owner in a pause missed its deadline
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, tracing the simulation's false timeouts. It came with [an earlier fix](401-results-that-end-during-a-pause.md), and was never released.
 
 A task submits a job, which is paused for 40 s. Their machine dies. The job is adopted, and stays paused for 80 s more while the task's retry waits for it. At the resume, that wait times out.

@@ -1,5 +1,7 @@
 # A pause in a client's `get` let the next meet its deadline
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, testing 0.4.0 from outside. A client that used `Session` waited for a paused task, and then gave a sibling of 2 s half a second. The sibling had ended meanwhile, so the `get` returned its value.
 
 **Cause.** A client has no clock, so each timeout counted from its call. [An earlier entry](561-what-a-pause-still-decides.md) took that for the only choice.

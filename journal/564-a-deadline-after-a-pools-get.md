@@ -1,5 +1,7 @@
 # A `get` on a pool's thread let the next result meet its deadline
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, testing from outside; 0.4.0 has it too. A task waited for a paused child through `pool.submit(get, ref).result()` or `asyncio.to_thread`. Its next `get(sibling, timeout=1)` returned the value of a sibling of 3 s.
 
 **Cause.** Lag from another thread's wait stayed [a guess](560-a-deadline-after-a-future.md), as the pool's other jobs might have worked through it.

@@ -1,5 +1,7 @@
 # Two tests of holds failed under load
 
+Subject: Tests and their reviews
+
 **Found by** a model, running the suite on a busy machine.
 
 **`test_a_task_whose_parent_has_ended_stops_and_holds_its_ancestors`.** With ten copies on one core, its unmarked cases failed in all of the first ten runs.

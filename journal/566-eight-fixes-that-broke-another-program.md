@@ -1,5 +1,7 @@
 # Eight fixes that each broke another program
 
+Subject: Holds, timeouts and races
+
 Models found these bugs on 0.4.0. [An earlier entry](561-what-a-pause-still-decides.md) argued that some have no safe fix, and built none. Here each was built as a prototype, and run on real processes
 against the bug's test and against a second, ordinary program. **None was kept.**
 

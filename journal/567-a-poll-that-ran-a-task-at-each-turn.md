@@ -1,5 +1,7 @@
 # A pause timed out a parent that ran a task at each turn of its poll
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, testing from outside; 0.4.0 has it too. A task with `timeout=3` polled its child with `wait(timeout=0)`, and waited for a short task at each turn. With the child paused for 6 s, it got `TaskTimeoutError`.
 
 **Cause.** A parent is charged for its waits on other tasks while its child is paused, as the pause does not delay those. But it does make such a loop take more turns.

@@ -1,5 +1,7 @@
 # The client wrote over its tasks' rows
 
+Subject: Code, files and packages
+
 **Found by** a model, testing from outside. The [fix for an emptied file](527-an-import-emptied-the-clients-file.md) broke three programs that worked on 0.4.0.
 
 | how it showed | cause | fix |

@@ -1,5 +1,7 @@
 # Settings were refused for a variable that they did not use
 
+Subject: Module state
+
 **Found by** a model, testing from outside. Both programs worked on 0.4.0.
 
 - With `STAGE` in `env_vars`, `TABLE = "orders_" + SETTINGS["stage"]` raised in a task, as the `load()` that made `SETTINGS` also read `AUTHOR`. So did `getenv("URL", getenv("OLD_URL"))`.

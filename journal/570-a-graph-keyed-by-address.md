@@ -1,5 +1,7 @@
 # A graph that was keyed by address lost its nodes
 
+Subject: Module state
+
 **Found by** a model, testing from outside. It worked on 0.4.0. A module kept `NODES[id(node)]`, and pairs of those ids in a list. A task got `KeyError`.
 
 **Cause.** [The dict's keys became the worker's addresses](525-keys-that-are-addresses.md), as the text had `id(node) not in NODES`. The list kept the client's.

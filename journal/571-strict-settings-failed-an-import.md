@@ -1,5 +1,7 @@
 # Strict settings failed a worker's import
 
+Subject: Module state
+
 **Found by** a model, testing from outside. It worked on 0.4.0. A script imported its modules, and then called `numpy.seterr(all="raise")`, made warnings errors, or set a `decimal` trap. Every task failed on what a module had computed at its top level. A low precision did the same, and so did a library that warns as it is imported.
 
 **Cause.** A worker applies the client's settings before it loads a task, and so before its imports.

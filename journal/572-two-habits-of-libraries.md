@@ -1,5 +1,7 @@
 # beartype's wrappers raised, and pyparsing gave stray tokens
 
+Subject: Module state
+
 **Found by** a model, testing from outside.
 
 | how it showed | on 0.4.0 | cause | fix |

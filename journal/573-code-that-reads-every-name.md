@@ -1,5 +1,7 @@
 # Code that reads all of a module's names was refused
 
+Subject: Module state
+
 **Found by** a model, testing from outside. All worked on 0.4.0. A task raised "the client has changed ..." if it used Django's settings, called Flask's `from_object("config")`, was the first to run `from consts import *`, or used freezegun.
 
 **Cause.** A changed global that no task's code mentions stays at home, and reading it raises. These read every name. Django itself changes `DATABASES` in the client, as it fills in defaults.

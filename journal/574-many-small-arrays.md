@@ -1,5 +1,7 @@
 # Many small arrays refused every launch
 
+Subject: Module state
+
 **Found by** a model, testing from outside. It worked on 0.4.0. A module loaded 300 MB as 75 arrays, and each launch raised, as the state was over 256 MiB.
 
 **Cause.** An unchanged array is only compared with the worker's if it is over 8 MiB, and each was weighed alone.

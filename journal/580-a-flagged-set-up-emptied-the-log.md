@@ -1,5 +1,7 @@
 # A flagged set-up emptied the client's log
 
+Subject: Code, files and packages
+
 **Found by** a model, [testing from outside](475-what-the-last-repairs-of-module-state-broke.md). 0.4.0 does not have it. `if not _ready: basicConfig(filemode="w")` ran again in the worker. So did one that read the client's file, variable or arguments, and it failed.
 
 **Cause.** [A flag stays at home](519-set-ups-that-a-worker-skipped.md) if its function sets a library up, and logging counted. A table that a helper filled through its parameter was not seen to change.

@@ -1,5 +1,7 @@
 # A cached loader doubled its rows
 
+Subject: Module state
+
 **Found by** a model, [testing from outside](475-what-the-last-repairs-of-module-state-broke.md). 0.4.0 has it too. A cached function that appended to a module's list ran again in the worker if it also edited a row, closed a file or skipped a header.
 
 **Cause.** Any statement on a local [passed for a library's set-up](505-a-cached-set-up-ran-twice.md).

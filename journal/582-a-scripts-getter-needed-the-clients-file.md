@@ -1,5 +1,7 @@
 # A script's getter needed the client's file
 
+Subject: Module state
+
 **Found by** a model, [testing from outside](475-what-the-last-repairs-of-module-state-broke.md). 0.4.0 has it too. `settings()` had the client's value in a task, but [ran there first](548-a-scripts-cached-settings.md), and failed on the client's file, variable or arguments.
 
 **Fix.** An error in that run is ignored, unless the getter plainly sets up a library other than logging: the task would then go on without that. It does not run if it would add rows or empty the client's log.

@@ -1,5 +1,7 @@
 # A thread that was kept beside its flag was not started
 
+Subject: Module state
+
 **Found by** a model, [testing from outside](475-what-the-last-repairs-of-module-state-broke.md). 0.4.0 has it too. After `self.thread = Thread(...)` and `self.started = True`, a task waited for ever.
 
 **Cause.** Before Python 3.13 a thread can be pickled. So it counted as state that travels, [and the flag went with it](519-set-ups-that-a-worker-skipped.md).

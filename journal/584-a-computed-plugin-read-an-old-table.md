@@ -1,5 +1,7 @@
 # A plugin that was found by two computed names read an old table
 
+Subject: Module state
+
 **Found by** a model, [testing from outside](475-what-the-last-repairs-of-module-state-broke.md). 0.4.0 has it too. Comparing with 0.4.0 showed a new one beside it: a `loaded` flag travelled without its rows, so the task found none.
 
 **Cause.** [Only constants were in reach](507-code-that-no-task-names.md), as a client's list of rows would cost a process at each launch.

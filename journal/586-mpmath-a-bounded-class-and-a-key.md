@@ -1,5 +1,7 @@
 # mpmath, a class that bounds itself, and a random key
 
+Subject: Module state
+
 **Found by** a model, testing from outside. All were reproduced.
 
 | report | cause | outcome |

@@ -1,5 +1,7 @@
 # A cached getter's value had no true copy
 
+Subject: Module state
+
 **Found by** a model, testing from outside. All five were new since 0.4.0, and showed once the client had called the getter.
 
 | its value | in a task |

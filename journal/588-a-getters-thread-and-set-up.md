@@ -1,5 +1,7 @@
 # A cached getter's value came without its thread or its set-up
 
+Subject: Module state
+
 **Found by** two models, trying real libraries against 0.4.0, which does not have it. After the client had called `batcher()`, a task waited for ever for its thread. After a `get_logger()` that configures structlog, tasks logged in the default format.
 
 **Cause.** A getter ran again only if it [gave `None`, `True` or a constant](505-a-cached-set-up-ran-twice.md).

@@ -1,5 +1,7 @@
 # A `closed` flag travelled without its connection
 
+Subject: Module state
+
 **Found by** a model, testing from outside; 0.4.0 has it too. After `if self.closed: self.open()` in the client, a task found `closed` false and the connection `None`. An expiry time did the same.
 
 **Cause.** Of what an opener sets [beside its connection](508-connections-that-open-on-first-use.md), only flags that become `True` stayed at home.

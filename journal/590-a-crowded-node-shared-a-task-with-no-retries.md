@@ -1,5 +1,7 @@
 # A crowded node shared a task that had no retries
 
+Subject: Workers and their processes
+
 **Found by** a model, testing from outside. With another task holding three quarters of the memory, a `shares_process` task with `max_retries=0` failed of its neighbour's crash.
 
 **Cause.** Such a task cannot be run again, so it had a process to itself, but only until the node was crowded, by whomever.

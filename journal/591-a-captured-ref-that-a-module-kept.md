@@ -1,5 +1,7 @@
 # A captured ref that a module kept was lost
 
+Subject: Refs and large values
+
 **Found by** a model, testing 0.4.0 from outside. A task stored a ref from its closure in a module. The next task's `get` of it was ended as if its worker had died, though the client held the ref.
 
 **Cause.** A captured ref had no grant. Each call held it, and nothing did between calls.

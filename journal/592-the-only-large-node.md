@@ -1,5 +1,7 @@
 # The only large node, away or draining
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** models: the first as a limit of an earlier fix, the second from outside, and the third seen once while testing drains.
 
 *A client that connected while the node was away had a task with `memory=` refused.* It could not tell that loss from one of months ago, and the roster has neither a time nor a size of memory. A node that declines such a task now says which

@@ -1,5 +1,7 @@
 # `cancel --user` missed jobs that were between owners
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model, testing from outside. Just after a node was stopped, the command said that the user had no running job, and that node's ten saved jobs ran to their results.
 
 **Cause.** It asks owners, and a leaver's jobs have none until the store's next sweep.

@@ -1,5 +1,7 @@
 # A client's shared table kept a draining node for ever
 
+Subject: Membership and draining
+
 **Found by** a model, testing the change that makes a drain wait for loans. Steady nested jobs read one value that their client had `put`, and about one drain in four never ended. 0.4.0 left after 5 s.
 
 **Cause.** A node lends a client's ref in its own name. A borrower keeps its first owner while any task there holds the ref, and tasks that overlap always do. It looked for another owner only once, as the news of the drain came.

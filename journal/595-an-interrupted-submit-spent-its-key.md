@@ -1,5 +1,7 @@
 # An interrupted `submit` spent its key
 
+Subject: Saved jobs and their store
+
 **Found by** a model, as a lead from reading. Ctrl-C ended a client's `submit` while it waited for an argument. The runtime went on waiting, so when the user cancelled that argument, the job was saved with the cancellation, and its key gave that error from then on.
 
 **Cause.** A withdrawn request closed a `get` or a `wait`, but not the gathering of a job's arguments.

@@ -1,5 +1,7 @@
 # `SIGTERM` with no leader, and output that missed the log
 
+Subject: Membership and draining
+
 **Found by** a model, testing from outside.
 
 *A node got `SIGTERM` while the voters had no leader for 6 s.* It tried for 5 s to say that it was draining, so nobody learnt it. It took new tasks until `--drain-for` ran out, and killed them. It now keeps trying for the rest of its life.

@@ -1,5 +1,7 @@
 # Captured refs were never freed
 
+Subject: Refs and large values
+
 **Found by** a model, testing the fix of journal 591 from outside. A loop put a value, ran a function that captured its ref, and dropped both. After 400 rounds the node held all 400 values
 if a method of a local class read the ref, and 373 with four calls at once in a shared process. 0.4.0 held none.
 

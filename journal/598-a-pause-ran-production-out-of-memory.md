@@ -1,5 +1,7 @@
 # A pause ran production out of memory
 
+Subject: Memory
+
 **Found by** a model, testing from outside. Two calls with `memory=` of 700 MiB take turns on a node of 1 GiB. With the first paused and using 650 MiB, the second started, and was ended until it had no retries.
 
 **Cause.** Production could borrow all of a paused task's reservation, used or not. By reading, the rules for a stalled node or job would start it too.

@@ -1,5 +1,7 @@
 # An earlier attempt's job repeated a paused task
 
+Subject: Adoption and second copies
+
 **Found by** a model, in the simulation (storm 1000070909 at 3ff62c0), and then shown on real processes. Two attempts of a task each submitted a job with no key. A task of the *later* attempt's job was paused, and the earlier job started the same call.
 
 **Cause.** A guard held an earlier attempt's job only if that had not been sent to a node. In the seed it had been sent 1 ms before.

@@ -1,5 +1,7 @@
 # A warm backbone
 
+Subject: Links and clients
+
 ## The problem
 
 A session's work lands on random nodes, and each must hear from the session through its gateway before the task starts.

@@ -1,5 +1,7 @@
 # A caught backup's original started the same call
 
+Subject: Adoption and second copies
+
 **Found by** a model, in the simulation (storm 1100015789 at 3ff62c0). A node was cut off, and its task got a backup. A catch took the backup's grandchild after half a second. The silent node still had its lease, and started its own copy at 2 s.
 
 **Cause.** An attach withdraws a backup, so no stop should have one above it. But a match's hold gets to the owner first, and makes the backup the only attempt. The order to end the original never arrived.

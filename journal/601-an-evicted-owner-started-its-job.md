@@ -1,5 +1,7 @@
 # An evicted node started a saved job of its own
 
+Subject: Adoption and second copies
+
 **Found by** a model, reading [the fence](415-an-evicted-node-started-unmarked-work.md), and then shown on real processes. A job was queued on the node that owned it. That node was cut off, the job got a new owner, and a catch took it. A slot came free on the old node, which started the job too.
 
 **Cause.** The fence asks the peer that would retry a task. For a saved job that is the voters, and nobody was asked.

@@ -1,5 +1,7 @@
 # A paused task that had printed a ref ran twice
 
+Subject: Adoption and second copies
+
 **Found by** a model, testing 0.4.0 from outside. A child did `print("pricing", refs)`, and was paused. Its parent's retry did not adopt it, so it booked twice.
 
 **Cause.** A retry's refs have other ids, so a task that has seen one [is not adopted](210-one-value-for-an-id.md). Any `repr` counted as seeing.

@@ -1,5 +1,7 @@
 # An adoption forgave a child's timeout in a wait, and charged one in a `submit`
 
+Subject: Holds, timeouts and races
+
 **Found by** a model. The first was [left open](413-a-timeout-that-was-no-fault.md), and is now shown on real processes: a child timed out waiting for a grandchild that hung, and its adopted parent then met a deadline that it would miss.
 The second is storm 1100140369 at 3ff62c0: a child timed out in a `submit` while the voters had no leader, and a later retry was charged those 24 s.
 

@@ -1,5 +1,7 @@
 # An adopted task whose ref had been dropped timed out
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, in the simulation (storm 1100108613 at 3ff62c0). A task was adopted after a pause of 29 s. Its child then read one of the retry's refs, which was ready, and got a timeout of 24 s.
 
 **Cause.** An owner keeps a task's time with its result. Nobody held this one's ref, so there was none, and the orphan was never told how much later its adopter was. By its old clock, the retry's ref came 29 s late.

@@ -1,5 +1,7 @@
 # An adopted task was charged for waiting on a frozen client
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, in the simulation (seed 18305 and storm 1100162889 at 3ff62c0). A task that had been paused asked its client for a value, and the client froze for over 30 s. On waking it retried the task, which adopted the old attempt.
 That attempt's `get` or `timeout=` then fired at once, and its callers' did too.
 

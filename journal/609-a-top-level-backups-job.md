@@ -1,5 +1,7 @@
 # A backup's job was paused, and the original's child submitted it again
 
+Subject: Adoption and second copies
+
 **Found by** a model, in the simulation (storms 1100262827 and 1100281342 at 3ff62c0). A job's node froze, and a backup of its top-level task had a child submit a saved job, which was paused. The node woke, and the first attempt's own child submitted the same job, which ran.
 
 **Cause.** A guard held an earlier attempt's job only if the very same task had submitted it. Here the two submitters were cousins.

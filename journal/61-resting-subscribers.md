@@ -1,5 +1,7 @@
 # Subscribers that rest
 
+Subject: Links and clients
+
 ## The problem
 
 A node subscribed to a session for the rest of that session's life. The benchmark's engineer touches nearly two nodes a second,

@@ -1,5 +1,7 @@
 # An adopted task is still charged for a stall of its machine
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, testing 0.4.0 from outside. A task's machine stalls for 2.3 s, the task is paused, and its parent's retry adopts it. The retry then misses a deadline of 2 s, which a new launch would meet. **Not mended** then: see [856](856-false-timeouts-at-one-remove.md).
 
 **Tried.** The agent's heartbeat already measures a stall. I counted that as lost time for every marked attempt that was not paused, so that an adoption leaves it out.

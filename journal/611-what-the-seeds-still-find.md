@@ -1,5 +1,7 @@
 # What the seeds still find
 
+Subject: The simulation and fuzzing
+
 A model ran these, and traced what it could. The aim was a million fresh seeds and 300,000 storms with nothing left untraced. **The numbers were reached, and most of what they found is not traced.**
 
 ## The last run

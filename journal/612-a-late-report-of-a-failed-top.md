@@ -1,5 +1,7 @@
 # A failed attempt's child stopped beside its copy
 
+Subject: Adoption and second copies
+
 **Found by** a model, in the simulation (seed 200042908 at 3ff62c0). A saved job's top-level task raised during an attach, and a second attach began. Then the first attach's report came, naming the failed attempt. Later that attempt's child was paused, beside the retry's.
 
 **Cause.** A report that comes after an attach began clears earlier failures, as a new owner can use a number again. The next report named attempt 2, which should have put the failure back. It went by the highest number that had ever failed, which was not cleared.

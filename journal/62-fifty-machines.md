@@ -1,5 +1,7 @@
 # Fifty machines, not eight hundred
 
+Subject: Scale
+
 The plan was 16 real machines, then 64, then 800. Four requests for 7 to 18 machines were refused in 45 minutes. The fifth was
 granted, and grew to 50 of the 64 asked for, with a quarter of an hour left. The script had been rehearsed on 80 loopback nodes,
 and every phase ran at the first try. Nothing could be fixed and run again, so these were first runs, misses included. The 800 came [later](104-eight-hundred-machines.md).

@@ -1,5 +1,7 @@
 # Tasks that needed a paused task's memory
 
+Subject: Memory
+
 **Found by** a model, testing [598](598-a-pause-ran-production-out-of-memory.md) from outside. A second marked task started in memory that a paused one used, and got `OutOfMemoryError`.
 And production that waited for such memory stayed on that node until the resume, beside an idle one. 0.4.0 ran it.
 

@@ -1,5 +1,7 @@
 # One dead name server stopped a cluster
 
+Subject: Links and clients
+
 **Found by** a model, testing from outside. Nodes advertised host names, and the first of two name servers was down, so each look-up took 5 s. After a leader's death or a power cut no saved result could be read,
 and after the power cut the nodes advised `--accept-data-loss`. And while names could not be looked up at all, `submit` hung on a node that had been idle for 5 s, as it drops such a connection to the leader. 0.4.0 kept that.
 

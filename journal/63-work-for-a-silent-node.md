@@ -1,5 +1,7 @@
 # Work for a silent node
 
+Subject: Scheduling, retries and cancelling
+
 ## The problem
 
 With one of 8 nodes frozen at 70% load, the jobs that needed no retry saw their p99 double. On 50 machines they did not. It could

@@ -1,5 +1,7 @@
 # Packets that carry no work, and no machines to try it on
 
+Subject: Links and clients
+
 ## The problem
 
 On [50 machines](62-fifty-machines.md) a short task cost about 900 µs, mostly in tunnels that are paid by the packet. With sessions,

@@ -1,5 +1,7 @@
 # A second attach undid a failure
 
+Subject: Attach, catch and a session's life
+
 **Found by** the simulation (seed 1300121351), and traced by a model. With no fault, a retry's launch ran beside the paused task that it repeated.
 
 **Cause.** A saved job's next owner can use an attempt's number again. So an attach marks the top task's known failures as old, and its report of the running attempt removes them.

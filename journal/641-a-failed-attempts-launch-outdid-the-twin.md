@@ -1,5 +1,7 @@
 # A failed attempt's launch outdid the twin
 
+Subject: Adoption and second copies
+
 **Found by** the simulation (seeds 1300114137 and 1300132317), and traced by a model. A second copy ran beside a paused task whose arguments held a random number.
 
 **Cause.** A launch is no twin of an orphan if another launch has lacked fewer of the orphan's values. A retry's launch came closer by chance, and then its parent raised.

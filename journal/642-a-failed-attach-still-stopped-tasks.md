@@ -1,5 +1,7 @@
 # An attach that had failed still stopped tasks
 
+Subject: Attach, catch and a session's life
+
 **Found by** the simulation (seed 1300149019), and traced by a model. An attach raised, as another session had the job. That session left, and the first was then shown a stop in the job, beside a copy of it.
 
 **Cause.** The job's top task had ended, so the attach was a sweep. The nodes that had nothing of the other session's went on looking for 5 s, and one marked the child of an attempt that raised.

@@ -1,5 +1,7 @@
 # Late word that a pause goes on lost a race
 
+Subject: Holds, timeouts and races
+
 **Found by** the simulation (seed 400067565), and traced by a model. A task of 20 ms was paused, and lost to one of 1 s.
 
 **Cause.** A `follow` made its node report the pause again, and a cut link held that report for 1.5 s. The owner dates a result by the report's arrival less its lag, so the delay was charged to a task that had not moved.

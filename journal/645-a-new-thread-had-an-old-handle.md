@@ -1,5 +1,7 @@
 # A new thread passed breakpoints after a module's thread had ended
 
+Subject: The tracer and breakpoints
+
 **Found by** a model, testing from outside on Python 3.11. It was new since 0.4.0.
 
 **Cause.** The tracer names a thread by the address of its state, and hears nothing when a module's own thread ends. The task's next thread could get that address, and then seemed to have the trace function already.

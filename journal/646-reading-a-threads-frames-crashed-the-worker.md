@@ -1,5 +1,7 @@
 # Reading another thread's frames crashed the worker
 
+Subject: The tracer and breakpoints
+
 **Found by** a model, testing from outside on Python 3.11. A marked task with no breakpoint died of SIGSEGV within a few hundred runs, beside a module's busy threads.
 
 **Cause.** As a marked task starts, the tracer walks the other threads' frames. On 3.11, making a frame object can start a collection. A finalizer that gave up Python's lock let the other thread return from the frame that was being read.

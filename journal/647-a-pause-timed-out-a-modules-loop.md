@@ -1,5 +1,7 @@
 # A pause on a module's event loop timed its waits out
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, testing from outside. A breakpoint stopped a coroutine on a loop that a module had started, and its `asyncio.wait_for` then raised. 0.4.0 passed that breakpoint.
 
 **Cause.** The thread belongs to no live task, so it had no clock.

@@ -1,5 +1,7 @@
 # Two open bugs on Python 3.11
 
+Subject: The tracer and breakpoints
+
 A model found both from outside. 0.4.0 has both, and neither showed on later Pythons. No fix was built.
 
 | bug | cause | why it is open | test |

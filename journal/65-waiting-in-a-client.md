@@ -1,5 +1,7 @@
 # Waiting in a client
 
+Subject: Scheduling, retries and cancelling
+
 **Problem.** The peer benchmark's flat workload never finished. Its open loop calls `wait` and `get` once for each
 result. Each call crossed to the client's thread and back, 85 µs even for a ready ref, so the loop fell behind its
 arrivals. Then `wait` cost more with every pending ref, and it fell further. Taking 10,000 refs one at a time took 4.5 s.

@@ -1,5 +1,7 @@
 # Queued module states filled the client
 
+Subject: Memory
+
 **Found by** a model, testing the new design of module state. A sweep set one global before each launch, beside a table of 5 MB. 300 launches took 1.9 GB in the client,
 against 38 MB on 0.4.0, and nothing blocked.
 

@@ -1,5 +1,7 @@
 # `stop_on_raise` passed a failure that had stopped nowhere
 
+Subject: The tracer and breakpoints
+
 **Found by** a model, testing 0.4.0. A marked task failed on the error of an unmarked one, or of a child whose result could not be pickled, and nothing stopped.
 
 **Cause.** The tracer passed every `TaskError`, taking it that the error had had its stop where it was raised.

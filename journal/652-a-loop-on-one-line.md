@@ -1,5 +1,7 @@
 # A breakpoint on a loop of one line was tested once
 
+Subject: The tracer and breakpoints
+
 **Found by** a model, testing 0.4.0. `for leg in legs: total += leg` never stopped for the condition `total == 3`.
 
 **Cause.** Breakpoints fired only on line events. From 3.12 a jump within a line is not one, and on 3.11 the tracer filters it out to match.

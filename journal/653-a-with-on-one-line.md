@@ -1,5 +1,7 @@
 # A breakpoint on a one-line `with` stopped twice
 
+Subject: The tracer and breakpoints
+
 **Found by** a model, on Python 3.12: `with suppress(ValueError): parse(text)` stopped twice each time that a Python function in its body raised.
 
 **Cause.** Statements that share a line are merged, and the merge kept the body's kind. So the line was no longer known as a `with`, and fired on every line event, of which 3.12 has one more for the handler.

@@ -1,5 +1,7 @@
 # An editor's breakpoint on the first line ignored its condition
 
+Subject: Front ends and debugged scripts
+
 **Found by** a model, testing 0.4.0. The script stopped there though the condition was false. Hit counts were ignored too.
 
 **Cause.** A script always stops on entry, where the tracer tested no breakpoint. The adapter showed that stop in place of any breakpoint on the line.

@@ -1,5 +1,7 @@
 # A condition's warning reached the task
 
+Subject: The tracer and breakpoints
+
 **Found by** a model, testing 0.4.0. A condition that was judged in place put its warning in the task's `catch_warnings(record=True)`, which can change the task's result.
 
 **Cause.** Only parsing and numpy's arithmetic were silenced. Other trusted calls warn too, such as `np.datetime64` of a time with a zone.

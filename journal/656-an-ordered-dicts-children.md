@@ -1,5 +1,7 @@
 # An `OrderedDict` was expanded in the wrong order
 
+Subject: Looking at values
+
 **Found by** a model, testing 0.4.0. `children` ignored `move_to_end`, so a cache's oldest entry was not the first shown.
 
 **Cause.** Items were listed with `dict.items`, to keep clear of a subclass's code. An `OrderedDict` has its order elsewhere.

@@ -1,5 +1,7 @@
 # Expanding a console's result failed, or showed another value
 
+Subject: Looking at values
+
 **Found by** a model, testing 0.4.0. In an editor, expanding the result of `a = [1]; a` gave a `SyntaxError`.
 
 **Cause.** A result does not outlive its copy, so expanding it runs its text again, and did so as one expression.

@@ -1,5 +1,7 @@
 # numba's `cache=True` failed on another machine, or ran old code
 
+Subject: Code, files and packages
+
 **Found by** a model, testing 0.4.0. Where a node lacked the client's folder, a module with `@njit(cache=True)` could not be imported: "no locator available".
 Reading numba showed a second form. Where the node has that path, workers shared a cache whose stamp is that file's. Compiled code holds the globals that it read,
 so a run that set `RATE = 4` got the results of an earlier run's `RATE = 3`.

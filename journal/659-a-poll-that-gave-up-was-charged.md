@@ -1,5 +1,7 @@
 # A poll that gave up in a pause timed out the paused task's ancestor
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, testing the fix of [entry 418](418-work-beside-a-paused-child.md). No release had it. A task with `timeout=3` gave its child up to 4 s to write a file, and then read its result.
 Undebugged, that takes milliseconds. With the child paused for 7 s, it raised `TaskTimeoutError`, against promise 3.
 

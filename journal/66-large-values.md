@@ -1,5 +1,7 @@
 # Large values
 
+Subject: Refs and large values
+
 ## A hang came first
 
 The first run of `benchmarks/wide.py` never finished 200 echoes of a 1 MB array, and one node grew to 7.7 GB. A busy

@@ -1,5 +1,7 @@
 # A task timed out while its argument's library was imported
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model, testing the fix of [337](337-a-timeout-that-never-began.md). A task with `timeout=1` got an object whose module took 18 s to import, and failed. 0.4.0 runs it.
 
 **Cause.** Arguments had the timeout and 15 s to load, imports included. Only the function's own imports had five minutes.

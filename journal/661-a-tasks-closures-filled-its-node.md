@@ -1,5 +1,7 @@
 # A task's closures filled its node
 
+Subject: Memory
+
 **Found by** a model, reading the fix of [650](650-queued-states-filled-the-client.md). A task that launched a new closure of 8 MiB in a loop was never blocked, and its node kept them all.
 
 **Cause.** A task's ration, and its node's limit of 512 MiB, counted only arguments.

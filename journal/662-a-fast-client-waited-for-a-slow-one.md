@@ -1,5 +1,7 @@
 # A fast client waited for a slow one's upload
 
+Subject: Links and clients
+
 **Found by** a model, testing from outside. Two clients shipped the same 5 MB of code, the first over 1 Mbit/s. The second one's task waited for that upload.
 
 **Cause.** A node asked for each blob once, at the owner of the first task to need it.

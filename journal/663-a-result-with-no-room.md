@@ -1,5 +1,7 @@
 # A result with no room failed other tasks
 
+Subject: Refs and large values
+
 **Found by** a model, reading the fix of [338](338-a-batch-of-unknown-size.md). A task returned 300 MiB to a caller whose node had 256 MiB of memory and 16 MiB of disk. A neighbour with no retries failed as "lost with machine".
 
 **Cause.** A verdict went as one message, and a batch that cannot be stored ends its channel.

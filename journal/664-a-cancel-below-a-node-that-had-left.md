@@ -1,5 +1,7 @@
 # A cancel stopped at a node that had left
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model, reading the fix of [336](336-cancel-missed-a-grandchild.md). A task's parent and grandparent had ended, and the grandparent's node was drained. A cancel of their ancestor missed the task.
 
 **Cause.** The trail that led to it went with that node.

@@ -1,5 +1,7 @@
 # A task outlived its client's shutdown
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model, testing from outside. A task launched a child and returned. The client shut down, and on a shared cluster the child ran on. So did the task of a returned ref.
 
 **Cause.** A client's end reaches only the attempts that it owns, and goes down through live tasks.

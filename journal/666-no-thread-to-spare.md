@@ -1,5 +1,7 @@
 # A node with no thread to spare crashed
 
+Subject: Workers and their processes
+
 **Found by** a model, testing from outside, first when its host ran out of process ids. Under a limit such as systemd's `TasksMax`, one task started threads until it got no more. The node's first large value then ended it with a panic.
 
 **Cause.** The thread that writes values to files was started at its first use, by a call that panics.

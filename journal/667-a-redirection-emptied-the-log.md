@@ -1,5 +1,7 @@
 # `> /dev/stderr` emptied the node's log
 
+Subject: Workers and their processes
+
 **Found by** a model, testing from outside. A task's shell step ran `echo careful > /dev/stderr`, and that word was all that `node.log` then held.
 
 **Cause.** Workers had the log's file as descriptors 1 and 2. On Linux, opening `/dev/stderr` opens that file afresh, and `>` truncates it.

@@ -1,5 +1,7 @@
 # A table of shards kept a draining node
 
+Subject: Membership and draining
+
 **Found by** a model, testing the fix of [594](594-a-shared-table-kept-a-draining-node.md). A client's `put` value held another ref, and overlapping tasks read both. An idle node that had once relayed them never finished its drain. 0.4.0 left after 6 s.
 
 **Cause.** A borrower turned from a draining node only for the refs that a new attempt was lent. The inner ref came with the value, in the relay's name, and lived as long as that did.

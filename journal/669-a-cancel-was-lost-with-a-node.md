@@ -1,5 +1,7 @@
 # A cancel was lost with its task's node
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model, testing from outside. A client cancelled a task whose node had just stalled, and which waited on a ref that its child had returned. `get` said cancelled, and that ref's task ran to its end on a sound node.
 
 **Cause.** The only way to the child's [trail](336-cancel-missed-a-grandchild.md) was on the evicted node.

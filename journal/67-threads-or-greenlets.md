@@ -1,5 +1,7 @@
 # Threads or greenlets for blocked tasks
 
+Subject: Workers and their processes
+
 **Problem.** With no work in its tasks, a third of a worker's samples are in the kernel, switching between task threads.
 Greenlets switch in under a microsecond.
 

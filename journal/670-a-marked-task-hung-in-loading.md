@@ -1,5 +1,7 @@
 # A marked task that hung in loading never timed out
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, testing the fix of [337](337-a-timeout-that-never-began.md). A task with `timeout=1` hung as its argument was unpickled. Unmarked, it timed out after 16 s. Marked, it never did.
 
 **Cause.** Every marked attempt was excused from the limits on loading, in case it had been stopped there.

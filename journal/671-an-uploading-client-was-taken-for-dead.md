@@ -1,5 +1,7 @@
 # An uploading client was taken for dead
 
+Subject: Links and clients
+
 **Found by** a model, testing from outside with shaped links. A client on 600 kbit/s submitted a job with an argument of 3 MB. Every node but its gateway gave it up after 15 s, and its tasks with no retries failed as "lost with machine".
 
 **Cause.** [463](463-backups-flood-a-slow-download.md) keeps a client that a node still hears. But its answers to the other nodes waited on the gateway's link, behind up to 2 MiB of the upload and the socket's buffer.

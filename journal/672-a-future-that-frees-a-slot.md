@@ -1,5 +1,7 @@
 # A future that frees a slot (open)
 
+Subject: Scheduling, retries and cancelling
+
 **Found by** a model, testing 0.4.0 from outside. Twenty tasks each kept `ref.future()` of a shared stop signal, and computed. Up to 15 ran at once on one slot, where the manual allows four.
 
 **Cause.** A future is a wait from when it is made, whatever its task then does.

@@ -1,5 +1,7 @@
 # Cold workers, and gaps that were left
 
+Subject: Workers and their processes
+
 ## numpy in the fork server
 
 A session's first stop on a node starts a worker, which imported numpy by itself. Importing it in every fork server

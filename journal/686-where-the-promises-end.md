@@ -1,5 +1,7 @@
 # Where the promises end
 
+Subject: Checks from outside, and users' trials
+
 A model read 0.4.0's manual, and found 31 places where it promised less than the project's first promises, and 24 where it disagreed with itself. Another followed each up.
 Each was to end as a **fix**, as a known issue with a **test**, or as a **limit** that no design can remove. **None** marks what has reached none of those ends: the README lists it as having no test.
 
@@ -10,7 +12,7 @@ A fix is named by its entry, which names its test. A limit with no entry is argu
 | what was weaker | how it ended |
 |---|---|
 | 3% with no session | **None.** It is a measurement, and no single cause was found ([472](472-what-an-unmarked-task-pays.md)) |
-| 3% beside sessions | **None.** It is a measurement, and [p99 doubled](../docs/benchmarks.md#what-sessions-cost) in the last. Nicer debug workers did not help ([112](112-when-sessions-leave.md)) |
+| 3% beside sessions | **None.** It is a measurement, and [p99 doubled](3100-the-manuals-figures-of-earlier-builds.md#what-sessions-cost) in the last. Nicer debug workers did not help ([112](112-when-sessions-leave.md)) |
 | A job that may repeat a paused one waits | **Limit:** the next order and the same order under a new key send the same messages ([561](561-what-a-pause-still-decides.md)). **Test:** `test_a_retrys_unrelated_job_is_not_held_by_a_pause` |
 | Errors after more than 5 s | `StillWaiting` is late only while a machine has been silent for under 5 s ([36](36-still-waiting.md)), and an attach is no step. **None** for the 8 s beside a lossy machine ([96](96-slow-links-and-a-fourth-check.md)) |
 | `StillWaiting` has no bound | **Limit.** A program may compute for an hour before it launches or reads, and none of the three errors would be true. The step says within 5 s what it waits for. To land past a race would change the answer ([201](201-no-step-goes-first.md)) |

@@ -1,5 +1,7 @@
 # A cache of a script's classes: ten times faster, and taken out
 
+Subject: Pickles, errors and a script's values
+
 **Problem.** People define dataclasses in the script that uses them. Such a class travels inside every value that holds an
 instance, and each echo pickled it twice and rebuilt it twice. That cost over 30 times an echo of an integer, and the manual could
 only say to move the class. Two earlier entries ([27](27-pickling.md), [68](68-cold-workers-and-what-was-left.md)) left it,

@@ -1,5 +1,7 @@
 # A new user's trial
 
+Subject: Checks from outside, and users' trials
+
 A model played the new user, so this is a model-made trial, not one with people. It read the README and `docs/` and no
 source until the trial was over.
 

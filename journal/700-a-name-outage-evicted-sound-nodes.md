@@ -1,5 +1,7 @@
 # A name outage evicted sound nodes
 
+Subject: Links and clients
+
 **Found by** a model, testing from outside. Five nodes were listed by address and two by host name. Names stopped resolving for 25 s, with every link and heartbeat sound.
 Both named nodes were evicted, and their tasks ended. It was never released.
 

@@ -1,5 +1,7 @@
 # Shrinking under load refused a node
 
+Subject: Membership and draining
+
 **Found by** a model that read the manual's steps; another then reproduced it. With eight chains of saved jobs running, the last `up` of [the steps](../docs/recovery.md#shrinking) was still waiting after 15 s in 2 runs of 4, and took under a second in the others.
 `n1` logged that the cluster "was started again from an older log", and stayed out. Nothing was lost. The steps were never released.
 

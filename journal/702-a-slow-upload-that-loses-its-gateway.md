@@ -1,5 +1,7 @@
 # A slow upload that loses its gateway is sent again and again (open)
 
+Subject: Links and clients
+
 **Found by** a model, testing from outside with shaped links; another reproduced it. A client on 600 kbit/s launches 60 tasks of 50 kB on five nodes, and its gateway freezes after 5 s.
 No task was lost or wrong, but the link stayed full of copies. It was not run on 0.4.0.
 

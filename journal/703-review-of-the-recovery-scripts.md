@@ -1,5 +1,7 @@
 # Review of four scripts that fail on 0.5.0
 
+Subject: Restarts, backups and recovery
+
 This review is model-made, by a model that wrote neither the scripts nor their adapted copies. The scripts first showed bugs in 0.4.0, and are not in the repository.
 [296](296-review-of-checks-changed-since-0.4.0.md) judged the copies by reading them. Here they were run too.
 

@@ -1,5 +1,7 @@
 # Saved jobs at 20,000 a second
 
+Subject: Saved jobs and their store
+
 **Problem.** The aim is 20,000 synced jobs a second on 16 cores. The only figure was 11,800 on 4, and it stopped the clock
 when the last job was submitted, not when its result was read. The benchmark now waits for the results.
 

@@ -1,5 +1,7 @@
 # Rows were lost beside `pwrite` and `tofile`
 
+Subject: Code, files and packages
+
 **Found by** models, testing from outside. All three are in [a module's file that the client and its tasks share](568-a-file-that-the-client-and-its-tasks-share.md).
 
 | how it showed | cause | fix |

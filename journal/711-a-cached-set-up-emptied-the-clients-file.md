@@ -1,5 +1,7 @@
 # A cached set-up emptied the client's file
 
+Subject: Code, files and packages
+
 **Found by** a model, [testing from outside](580-a-flagged-set-up-emptied-the-log.md). A cached function wrote a report's header with `"w"`, and the client added rows. The first task on its machine emptied the file.
 
 **Cause.** A set-up that calls a library runs again in each worker, as the file may be a download that each node needs.

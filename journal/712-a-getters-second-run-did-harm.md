@@ -1,5 +1,7 @@
 # A getter's second run dropped a table
 
+Subject: Module state
+
 **Found by** models, testing [the run that sets a getter's library up in a worker](588-a-getters-thread-and-set-up.md).
 
 | how it showed | fix |

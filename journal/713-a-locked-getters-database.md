@@ -1,5 +1,7 @@
 # A getter that takes a lock gave an empty database
 
+Subject: Module state
+
 **Found by** a model, testing from outside; 0.4.0 has it too. With `with _lock: ... return _db`, a task's SQLite database in memory lacked the client's rows.
 
 **Cause.** The worker opens it by a getter, which was known by the instruction before its return. In a `with` or a `try` that is the clean-up's.

@@ -1,5 +1,7 @@
 # Two more races of threads that launch
 
+Subject: Module state
+
 **Found by** a model, testing from outside, beside [the race in parsing](478-first-launches-from-threads.md).
 
 | how it showed | cause | fix |

@@ -1,5 +1,7 @@
 # Tasks from several threads drew the same numbers
 
+Subject: Pickles, errors and a script's values
+
 **Found by** a model, testing from outside. 0.4.0 does not have it for a module's `RNG = numpy.random.default_rng()`. After first launches from eight threads, 24 tasks could draw one number.
 
 **Cause.** A numpy generator counts as unseeded if nothing else holds its long seed. Another launching thread held it, in a local of that very check, or in the pickler of its arguments. Two threads could also both count as an argument's first launch.

@@ -1,5 +1,7 @@
 # State that another thread was using
 
+Subject: Module state
+
 **Found by** a model, testing from outside.
 
 | how it showed | cause | fix |

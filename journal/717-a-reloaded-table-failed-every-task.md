@@ -1,5 +1,7 @@
 # A table that the client loaded again failed every task
 
+Subject: Module state
+
 **Found by** a model, testing from outside. 0.4.0 does not have it. After `rates.TABLE = {...}` had replaced an import's table of lists or dicts, tasks raised errors such as `'int' object has no attribute 'startswith'`. 27 of 60 random shapes did on Python 3.11.
 
 **Cause.** An import's lists and dicts are known only by address and class. The program freed them, and the snapshot's own lists came to lie there. Those were then pickled as the import's rows, and could be filled too late.

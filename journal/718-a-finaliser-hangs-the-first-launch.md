@@ -1,5 +1,7 @@
 # A finaliser hangs the first launch (open)
 
+Subject: Module state
+
 **Found by** a model, testing from outside; 0.4.0 has it too. A `__del__` that launches a task hangs the process if the collector runs it inside the first launch, with no `init` before.
 
 **Cause.** Native code imports a module of hopstep's inside a cell that is set once. The finaliser's launch waits for that cell on the same thread.

@@ -1,5 +1,7 @@
 # An app factory's view read an old dict
 
+Subject: Module state
+
 **Found by** a model, testing from outside. 0.4.0 does not have it. After `app = create_app(RATES)`, a Flask view that closed over its parameter had the import's contents in a task, in silence. **It is open.**
 
 **Cause.** The app cannot be pickled, so it is the worker's own, and the program's containers inside it are filled. The search for those stops at functions, and no path leads to such a view.

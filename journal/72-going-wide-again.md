@@ -1,5 +1,7 @@
 # Going wide again
 
+Subject: Scale
+
 Forty small programs that nobody had tuned for were timed on 4 nodes of 3 slots, beside an echo of an integer at 5 µs. Options,
 `put`, ref arguments, returned refs, cancelling and recursion were within a few times that. The worst gaps were a script's
 classes ([69](69-script-classes.md)) and those below. The host was busy, and each figure is one run unless it has a range.

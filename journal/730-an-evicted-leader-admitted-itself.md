@@ -1,5 +1,7 @@
 # An evicted leader admitted itself
 
+Subject: Membership and draining
+
 **Found by** a model that repeated `test_a_node_whose_port_is_closed_later_is_evicted`, which failed in 7 of 40 runs under load. The leader was listed as up for about 7 s after its eviction.
 
 **Wrong guesses.** An earlier change took it that the followers only learnt late, and made the test wait for them. The next guess was that `status` waited 5 s for the lost node. Timing each call ruled that out, and the node's log showed it serving again 0.6 s after its eviction.

@@ -1,5 +1,7 @@
 # A backup that `rsync --inplace` wrote counted as the voter's own
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model, from outside. Two of three voters were restored with `rsync -a --inplace`, served with no token, and a confirmed key gave a second value. 0.4.0 does that too.
 
 **Cause.** `rsync` skips the stamp, which has not changed, and keeps the log's inode. The second mark was counted only for a store that was already known as a copy.

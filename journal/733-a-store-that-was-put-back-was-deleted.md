@@ -1,5 +1,7 @@
 # A store that was put back under a running node was deleted
 
+Subject: Restarts, backups and recovery
+
 **Found by** a model, from outside. Two voters started on empty folders, and their stores were then put back. Once the third had its token, both deleted them, with the only copies of a confirmed result.
 
 **Cause.** A node looks for its store once, and making a new one removes whatever has that name.

@@ -1,5 +1,7 @@
 # A step took production's memory
 
+Subject: Memory
+
 **Found by** a model, from outside. After `into`, a child started at once in memory that a production task had reserved, and that task was ended. So did a caught task. 0.4.0 has both.
 
 **Cause.** An attempt that an engineer waits for passed every test of admission.

@@ -1,5 +1,7 @@
 # A step hid a pause from other jobs
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, testing the last change in [620](620-waiting-for-a-paused-tasks-memory.md). While a parent stepped over the `get` of a paused child, another job's marked task started in its memory, and production made no detour.
 
 **Cause.** The exception for a stepping parent held against every task.

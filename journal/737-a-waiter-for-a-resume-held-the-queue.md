@@ -1,5 +1,7 @@
 # A task that waited for a resume held the queue
 
+Subject: Memory
+
 **Found by** a model, from outside, as a regression. A large marked task waited for a paused one's memory. Small production tasks that fitted waited behind it for the whole pause.
 
 **Cause.** Later tasks leave room for the oldest that waits, though here it could not start before the resume.

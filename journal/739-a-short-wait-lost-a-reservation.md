@@ -1,5 +1,7 @@
 # A short wait lost a reservation
 
+Subject: Memory
+
 **Found by** a model, from outside, with no debugger. A task waited 0.3 s for a child. Another job's task started in its `memory=`, and the first was ended. 0.4.0 does that too.
 
 **Cause.** A node counted as stalled if nothing ran at that moment, and nothing had *ended* for a second. It then started a task whatever was reserved.

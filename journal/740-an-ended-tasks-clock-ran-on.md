@@ -1,5 +1,7 @@
 # An ended task's clock ran on
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, testing [647](647-a-pause-timed-out-a-modules-loop.md). A module's event loop stayed 5 s behind after a paused task had ended. It leapt at the next task's first stop, and timed out a `wait_for`. 0.4.0 does that too.
 
 **Cause.** The loop's thread was started by that task's import, and still named it. The task's clock was dropped only at the next change of pace.

@@ -1,5 +1,7 @@
 # Three open bugs: idle nodes, a pool's race and a polled result
 
+Subject: Holds, timeouts and races
+
 A model found each from outside. 0.4.0 has all three, and no fix was built.
 
 | bug | cause | why it is open | test |

@@ -1,5 +1,7 @@
 # What the code assumes, held against the sources
 
+Subject: The code's structure, and its reviews
+
 A model-made audit, by a model that wrote none of the code. "Seen" means that a test or a probe failed before the fix. Times
 are from a development build on an overloaded machine, so they only tell seconds from minutes.
 

@@ -1,5 +1,7 @@
 # A pause times out the caller of a parent that polls (open)
 
+Subject: Holds, timeouts and races
+
 **Found by** a model, checking the manual from outside. 0.4.0 has it too. A task with `timeout=4` waits for a parent, which polls its child with `wait(timeout=0)` and a sleep, or looks for the child's file.
 With the child paused for 7 s, the first task raises `TaskTimeoutError`. It returns with no breakpoint, and also if the parent uses `get`.
 

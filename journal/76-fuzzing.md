@@ -1,5 +1,7 @@
 # Fuzzing the parsers and the state machines
 
+Subject: The simulation and fuzzing
+
 A model-made audit. `fuzz/run TARGET [SECONDS]` runs libFuzzer on the stable toolchain, with debug assertions and no sanitizer. An input may
 take 10 s and 1 GiB. No corpus is kept. All targets but `ring`, `pickle` and `expression` call the same function as a seeded property test.
 Those three have seeded tests of their own.

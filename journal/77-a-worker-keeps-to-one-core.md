@@ -1,5 +1,7 @@
 # A worker keeps to one core
 
+Subject: Workers and their processes
+
 **Problem.** A worker took 27,000 instructions for an empty task, and about 16 µs in user space. The same pickling code
 ran several times faster in a loop. The profile's hottest instructions were first loads: of a free block in `malloc`, of a
 cached string's count. The kernel moved a thread to another core 0.3 times a task. To see what that cost, we pinned each

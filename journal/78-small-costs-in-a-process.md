@@ -1,5 +1,7 @@
 # Small costs in a Python process
 
+Subject: Speed and its measurement
+
 After [29](29-plain-data.md) the profile was flat. This is what was tried on it, on 12 cores of a busy host. Rates there
 swung by a fifth between runs, but a library's share of all busy samples repeated to about half a point, so we compared shares.
 

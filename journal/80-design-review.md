@@ -1,5 +1,7 @@
 # A design review
 
+Subject: The code's structure, and its reviews
+
 A model-made review, by a model that wrote none of the product. It read most of the source that ships, and searched
 the tree for repeated lines, unused names and dependencies, long functions, and panics. It did not read `ring`, `pickled`, the
 links, mesh and peers of `net`, the simulation or the benchmark, and it measured no speed.

@@ -1,5 +1,7 @@
 # After every voter has stopped, saving waits for all of them
 
+Subject: Restarts, backups and recovery
+
 **Problem.** Three known losses had one cause, each with a test that was expected to fail. A majority of the voters went on 15 s after a power cut. But its disks may have been rolled back in place
 ([309](309-results-that-a-rollback-left-out.md)), or given up by an operator ([312](312-a-majority-that-was-given-up.md)), and a lone founder may have lost its disk ([310](310-founding-happens-once.md)).
 Those entries call this impossible to mend. They prove that only for a restart that needs no operator.

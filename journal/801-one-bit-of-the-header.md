@@ -1,5 +1,7 @@
 # One flipped bit undid the last commit
 
+Subject: Saved jobs and their store
+
 **Found by** a model, testing 0.5.0. Bit 0 of byte 9 of `log.redb` says which of redb's two commits counts, and has no checksum. With it flipped, a lone node opened the older commit as whole, and a confirmed key gave a second value.
 [325](325-a-flipped-bit-was-served.md) had brought that in: with a two-phase commit, redb does not look at the other slot.
 

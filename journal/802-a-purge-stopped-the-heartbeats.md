@@ -1,5 +1,7 @@
 # Dropping old entries stopped the leader's heartbeats
 
+Subject: Saved jobs and their store
+
 **Problem.** `values_of_100_mb_evict_nobody` failed now and then. [466](466-the-checks-filled-the-disk.md) put one failure down to a full disk, but there was a second cause.
 Alone it takes 7 s. Four copies on four cores, beside 12 busy loops and another test, took 56 to 122 s, and one of seven gave up on a request after a minute. Nobody had been evicted, but the leader had changed.
 

@@ -1,5 +1,7 @@
 # A second review
 
+Subject: The code's structure, and its reviews
+
 A model-made review, by a model that wrote none of the product. It covers the changes since 0.1.0, and the parts that
 [the first review](80-design-review.md) skipped.
 

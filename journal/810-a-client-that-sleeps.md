@@ -1,5 +1,7 @@
 # A client that slept for 20 s lost its running tasks
 
+Subject: Links and clients
+
 **Found by** a model, testing 0.5.0 from outside. After Ctrl-Z and `fg`, a task ran twice. With `max_retries=0` it was "lost with machine n0", which was sound.
 The manual gave a client a minute out of reach.
 

@@ -1,5 +1,7 @@
 # A backup needed every node stopped
 
+Subject: Restarts, backups and recovery
+
 **Problem.** Up to 0.5.0 a backup was a copy of the data folders, and a copy of a running node could be torn.
 
 ## Taking one

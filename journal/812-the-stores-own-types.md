@@ -1,5 +1,7 @@
 # The store's types were the wire's
 
+Subject: Saved jobs and their store
+
 **Problem.** A model's review found that `Call`, `Options`, `Outcome` and `Member` were both messages and the stored format. postcard has no field names, so one more field in a
 message would have made every saved job unreadable, and only the archives in `tests/stored` could have shown it. Every launch's options also went through the encoding that keeps format 1 readable.
 

@@ -1,5 +1,7 @@
 # A third review
 
+Subject: The code's structure, and its reviews
+
 A model-made review, by a model that wrote none of the product, of what the [first](80-design-review.md) and
 [second](81-second-review.md) skipped.
 

@@ -1,5 +1,7 @@
 # Listings printed secrets that a repr hides
 
+Subject: Operating and security
+
 **Found by** a model, testing 0.5.0 from outside. Four calls had a password as their argument: in a `repr=False` field, a `SecretStr`, a SQLAlchemy URL and a subclass of `str`. `jobs` and `failures` each printed all four. They now print none.
 
 **Cause.** A node has only the pickle, and runs no user code. It showed any object's state, which holds just what a `repr` leaves out.

@@ -1,5 +1,7 @@
 # A breakpoint that was set during a stall was passed
 
+Subject: The tracer and breakpoints
+
 **Found by** a model, testing 0.5.0 from outside. With the session's connection stalled, `break_at` returned after 3.8 s with no error. The client's own connection was sound, so its next marked task ran by the node's old breakpoints. No event came. It now stops.
 
 **Cause.** An edit waits 4 s for its acknowledgements, and then goes on without them. A new marker asked for no version, so any would do.

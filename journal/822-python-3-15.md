@@ -1,5 +1,7 @@
 # Function breakpoints were passed on Python 3.15
 
+Subject: The tracer and breakpoints
+
 **Found by** a model, testing 0.5.0 from outside. The wheel uses the stable ABI, so pip installs it on any later Python.
 
 **Cause.** From 3.15 `RESUME` has a cache entry, on the `def` line. The tracer took it for the first statement, and no event ever comes there. It now passes that entry.

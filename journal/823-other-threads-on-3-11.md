@@ -1,5 +1,7 @@
 # Python 3.11: threads with no events, and a crash beside tracemalloc
 
+Subject: The tracer and breakpoints
+
 All three were known issues of 0.5.0, with failing tests.
 
 ## Threads that no task started

@@ -1,5 +1,7 @@
 # Three known issues that stay
 
+Subject: The tracer and breakpoints
+
 Each was looked at again, and no fix was built. Each keeps its row and its failing test.
 
 ## Timeouts under a breakpoint on Python 3.11

@@ -1,5 +1,7 @@
 # A fourth review
 
+Subject: The code's structure, and its reviews
+
 A model-made review of the code that changed from 0.2.0 (f91593f) to 8cd202b, by a model that wrote none of it. The code was frozen,
 so this review changed only the manual. Paths are under `crates/`, and lines are as of 8cd202b.
 

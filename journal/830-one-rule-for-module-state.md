@@ -1,5 +1,7 @@
 # One rule for module state
 
+Subject: Module state
+
 ## The problem
 
 0.5.0 promised that a task computes what the plain call would. No design can keep that:

@@ -1,5 +1,7 @@
 # Following a task's code in Rust
 
+Subject: Module state
+
 ## The problem
 
 The first build of [the rule](830-one-rule-for-module-state.md) followed code in 1,750 lines of Python; commit 1ac9ba7a has them. Small programs hid its cost. To see it, real packages were copied into a script's folder, so that they count as the program's own.

@@ -1,5 +1,7 @@
 # What the rule left silent
 
+Subject: Module state
+
 ## The problem
 
 After [the rule for module state](830-one-rule-for-module-state.md) was built, a second model's check left programs that lost rows or a setting with no error. Two more kinds gave neither the plain call's answer nor Ray's: a cache that the client filled before it changed a setting, and a set-up that replaces its own function.

@@ -1,5 +1,7 @@
 # A fifth review
 
+Subject: The code's structure, and its reviews
+
 A model-made review of what changed from 0a84c82 to 060cff9, by a model that wrote none of it. Paths are under `crates/`.
 
 **Read:** the difference in the installed crates, with the code around it for refs, races and adoption. `noise`. Of `sim`: the world, its channels, faults and

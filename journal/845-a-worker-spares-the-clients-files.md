@@ -1,5 +1,7 @@
 # A worker spares the client's files
 
+Subject: Code, files and packages
+
 **The problem.** Each worker runs imports and set-ups again. On the client's machine, `open(PATH, "w")` there empties the client's rows. 0.5.0 spared only a file that an import had left open ([527](527-an-import-emptied-the-clients-file.md)), or a set-up that did nothing but write one ([711](711-a-cached-set-up-emptied-the-clients-file.md)). Two known issues lost rows.
 
 | option | verdict |

@@ -1,5 +1,7 @@
 # A task used another version of a package in silence
 
+Subject: Code, files and packages
+
 **The problem.** A model found that a function gave 250 with pandas 2 in the client, and 300 with pandas 3 on the nodes. Only Python's version was compared.
 
 The client now reads the version of each package that its code names, once, from the names of the `.dist-info` folders. The list follows the bundle behind a mark, so older bundles read as having none. A new worker compares it with one listing of `site-packages`. If all match, a task pays for one test of a flag.

@@ -1,5 +1,7 @@
 # A script's values: right, an error, or Ray's
 
+Subject: Pickles, errors and a script's values
+
 **The problem.** A dozen known issues were about a script's classes, closures, generators and finalisers. Each had to end as the plain call's answer, an error, or Ray's answer. The programs marked * were run on Ray 2.61.0 with one CPU.
 
 | difference | outcome |

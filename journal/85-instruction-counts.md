@@ -1,5 +1,7 @@
 # The debugger's cost in instructions
 
+Subject: Speed and its measurement
+
 **Problem.** With no session, the debugger should cost under 1%, and must cost under 3%. Timings on a shared host
 cannot resolve that, and this one has no hardware counters.
 

@@ -1,5 +1,7 @@
 # A clock below Python
 
+Subject: Holds, timeouts and races
+
 **Problem.** 0.5.0 put timeouts off by patching `threading`, `queue`, `concurrent.futures` and `asyncio`. Anything else gave up during a child's pause. Of the 15 waits in `test_a_parents_wait_ends_as_it_would_with_no_pause`, 0.5.0 gets all 15 wrong, and all 6 in an unmarked task. Now none is wrong, on 3.11 and 3.14.
 
 **Rule.** A timeout that may have waited on a pause is put off by all of that pause.

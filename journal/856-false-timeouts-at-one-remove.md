@@ -1,5 +1,7 @@
 # False timeouts that no clock in the worker mends
 
+Subject: Holds, timeouts and races
+
 Each was a known issue of 0.5.0 with a failing test. They follow the rule of [855](855-a-clock-below-python.md).
 
 | problem | chosen | not chosen |

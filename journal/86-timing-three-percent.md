@@ -1,5 +1,7 @@
 # Timing a cost of 3%
 
+Subject: Speed and its measurement
+
 ## The problem
 
 Twelve rounds of whole benchmark runs, in turn, gave intervals of about 4% either way on throughput and 20% on p99. By the square root, 1% on p99
@@ -14,7 +16,7 @@ would take 4,800 rounds. The noise had to be designed out.
 | Saturation differs from round to round | Each round finds its own 70% |
 
 A round takes 21 s, so 32 cores do 168 in 7.5 minutes. The intervals are now about 0.7% either way on throughput and 1% on a slice's p99. The figures are in
-[the benchmarks](../docs/benchmarks.md#with-no-session), from 545a640. The results below are from 068ef0c.
+[the benchmarks](3100-the-manuals-figures-of-earlier-builds.md#with-no-session), from 545a640. The results below are from 068ef0c.
 
 ## Pilots, on 975fec6
 

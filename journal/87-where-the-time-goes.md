@@ -1,5 +1,7 @@
 # Where a task's time goes in 0.2.0
 
+Subject: Speed and its measurement
+
 Empty tasks doubled their rate since 0.1.0, mostly through [plain data in Rust](29-plain-data.md) and [workers that keep their core](77-a-worker-keeps-to-one-core.md).
 Two aims are still missed: 75% of CPU in task code with short tasks, and a tenth of Ray's latency for one job.
 

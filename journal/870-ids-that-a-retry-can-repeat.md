@@ -1,5 +1,7 @@
 # What a retry repeats of an id
 
+Subject: Adoption and second copies
+
 ## The problem
 
 A retry's refs had other ids than the lost attempt's. So a paused task that had kept a ref's text could not be adopted, and ran twice. One that was adopted

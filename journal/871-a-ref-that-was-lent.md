@@ -1,5 +1,7 @@
 # A pending ref that a paused task has passed on
 
+Subject: Adoption and second copies
+
 ## The problem
 
 A paused task was given a ref with no value yet, and passed it to a child. When its parent was lost, so was the ref. The task's node could not know whether the child had read it,

@@ -1,5 +1,7 @@
 # No launch runs because another is closer
 
+Subject: Adoption and second copies
+
 ## The problem
 
 A retry's launch was let run beside a paused task if another launch [lacked fewer](131-telling-a-twin.md) of the paused call's numbers and strings. That is a guess, and it had

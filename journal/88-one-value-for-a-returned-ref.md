@@ -1,5 +1,7 @@
 # One value for a returned ref
 
+Subject: Refs and large values
+
 ## The problem
 
 A task returns the ref of a child that is still running. [Until now](52-two-copies-of-a-ref.md) the heir ran the call again whenever its channel to the maker

@@ -1,5 +1,7 @@
 # Tracing every seed
 
+Subject: The simulation and fuzzing
+
 At 0.5.0, 22 of 1,320,000 seeds broke a rule, and [most were not traced](611-what-the-seeds-still-find.md). The aim was 1,300,000 fresh seeds with no second copy, false timeout or wrong landing. A model did the tracing.
 
 **The aim was missed.** The old seeds are traced, but the last count has 8 failures in 618,000, and one is a second copy. That is 13 in a million against 17, which is no clear gain.

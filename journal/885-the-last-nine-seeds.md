@@ -1,5 +1,7 @@
 # The last nine seeds
 
+Subject: The simulation and fuzzing
+
 [The count at 00def2bf](880-tracing-every-seed.md) left nine seeds untraced. A model traced them at that commit. They have eight causes, of which five are mended. The oracle, the generator and the simulated worker are unchanged.
 
 The fixes were also applied to 00def2bf, where the six seeds below then passed and the other three failed as before. With only the finer heartbeat left out, its two seeds failed again. Each fix has a scene or an engine test, and all of these were seen to fail with the fixes taken out.

@@ -1,5 +1,7 @@
 # A full count after the fixes
 
+Subject: The simulation and fuzzing
+
 About thirty causes had been mended ([880](880-tracing-every-seed.md), [885](885-the-last-nine-seeds.md)). The aim was no second copy, false timeout or wrong landing in 1,320,000 fresh seeds.
 At a49dac31, **27 broke a rule, where 22 did on 0.5.0.** The oracle has six more excuses than it had then, so the count shows no gain. No landing was wrong.
 

@@ -1,5 +1,7 @@
 # What an adopted task has read
 
+Subject: Adoption and second copies
+
 ## The problem
 
 A parent launches `r = draw.remote()` and then `child.remote([r])`. The child pauses, the parent's machine dies, and the retry launches both again and adopts the child. Its `r` is new.

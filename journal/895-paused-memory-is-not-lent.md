@@ -1,5 +1,7 @@
 # A paused task's memory is not lent
 
+Subject: Memory
+
 ## The problem
 
 0.5.0 lent the unused part of a paused task's `memory=` to production, so that production would not wait. That was a guess

@@ -1,5 +1,7 @@
 # What the tests cost, and two that failed now and then
 
+Subject: Tests and their reviews
+
 CI took 29 minutes on 32 cores. The guess was that the tests only sleep, so that more test processes would be free.
 On four cores, eight of them kept all four full for 28 minutes: the Python suite took 105 core-minutes, and 58% of one sample of it was in CPython.
 

@@ -1,5 +1,7 @@
 # What the fixes since 0.5.0 cost
 
+Subject: Speed and its measurement
+
 No change since 0.5.0 was for speed, but several touch each task: the guard on files, the thread's seat for stacks, CPU sampling, and the flag for catches.
 So 208998b0 and 9bc14737 were timed alternately, as release builds on 16 cores of an idle EPYC machine with 32.
 

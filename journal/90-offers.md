@@ -1,5 +1,7 @@
 # One rule for twins
 
+Subject: Adoption and second copies
+
 ## The problem
 
 Each million seeds of the [simulation](50-simulation.md) found a paused task that ran twice, in a new order of retries. The

@@ -1,5 +1,7 @@
 # An outside check of the restart rule found four ways to lose a result
 
+Subject: Restarts, backups and recovery
+
 A model that had not written [800](800-saving-waits-for-every-voter.md) or the backups checked them. The finds, the fixes and this entry are model-made, and nobody else has reviewed the fixes.
 
 ## What is promised

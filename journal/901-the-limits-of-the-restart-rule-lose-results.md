@@ -1,5 +1,7 @@
 # Each limit of the restart rule loses a result when it is run
 
+Subject: Restarts, backups and recovery
+
 [900](900-an-outside-check-of-the-restart-rule.md) mended four losses, and left some limits that it had only read. A model that wrote none of that reviewed the fixes and ran the limits. The review, the finds and this entry are model-made.
 
 ## The limits

@@ -1,5 +1,7 @@
 # Storms: aiming the simulation
 
+Subject: The simulation and fuzzing
+
 ## The problem
 
 A twin turned up about once in a million seeds, which take four minutes, and any change in the messages draws other numbers. So a fix could not be told from luck.

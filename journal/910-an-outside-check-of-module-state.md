@@ -1,5 +1,7 @@
 # An outside check of module state, files and versions
 
+Subject: Module state
+
 A model that wrote none of the code made this check, its programs and its finds. All of it ran on Python 3.11, with a debug build on a busy host.
 
 **The promises.** A task gives the plain call's answer, or an error whose remedy works, or Ray's answer where the rule says "the worker's own". What was right on 0.5.0 stays right or raises. No row is lost. What no task names stays at home. `explain` tells the truth. No task uses another minor version of a package.

@@ -1,5 +1,7 @@
 # Module state, checked again
 
+Subject: Module state
+
 Only their author had checked [the last fixes](835-what-the-rule-left-silent.md), which raise in more places. A model that wrote none of them repeated [the outside check](910-an-outside-check-of-module-state.md) and wrote new programs. The finds are model-made. All of it ran once, on Python 3.11, with a debug build on a busy host. Ray was not run.
 
 ## The same check

@@ -1,5 +1,7 @@
 # What a race credits
 
+Subject: Holds, timeouts and races
+
 ## The problem
 
 [A race](03-holds.md#races-in-wait) is ordered by finishing time less *lag*. The waiter's node made up the lag by summing the pace

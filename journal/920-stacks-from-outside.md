@@ -1,5 +1,7 @@
 # Stacks from outside
 
+Subject: Operating and security
+
 ## The problem
 
 A segfault gave "killed by SIGSEGV", and a timeout "ran out of its 60 s". Neither named a line. For a task in a regular expression that holds the GIL, `pause` waited

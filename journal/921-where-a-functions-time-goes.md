@@ -1,5 +1,7 @@
 # Where a function's time goes
 
+Subject: Operating and security
+
 ## The problem
 
 `top` gave a function's median and tail, which are the same whether it computes, waits for a service or starts a worker for each call. The remedies differ.

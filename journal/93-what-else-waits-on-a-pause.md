@@ -1,5 +1,7 @@
 # What else waits on a pause
 
+Subject: Holds, timeouts and races
+
 [Holds](03-holds.md) follow waits and arguments. This went through the stated limits of "its callers wait", and asked of each whether
 the timer would have fired with no debugger too.
 

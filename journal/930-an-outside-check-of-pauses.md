@@ -1,5 +1,7 @@
 # An outside check of pauses
 
+Subject: Checks from outside, and users' trials
+
 A model that wrote none of [the clock](855-a-clock-below-python.md) or the new adoption checked them, so these finds are model-made. Runs were on Python 3.11, with a development build on three cores of a busy machine.
 
 **The promises checked:** no false timeout, no second copy, no changed answer, no missed stop, production is untouched, heartbeats go on, and unrelated timeouts fire.

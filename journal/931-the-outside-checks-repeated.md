@@ -1,5 +1,7 @@
 # The outside checks, repeated after the fixes
 
+Subject: Checks from outside, and users' trials
+
 A model that wrote none of the code ran these on cc82e530, a development build on a busy machine. None found a broken promise. The findings are model-made.
 
 | check | size |

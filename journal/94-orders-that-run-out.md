@@ -1,5 +1,7 @@
 # An order to move runs out
 
+Subject: The marker, steps and `follow`
+
 ## The problem
 
 A step or a resume that had raised `MachineLost` was still in a socket. If the machine woke before its eviction, it read the

@@ -1,5 +1,7 @@
 # A third review of changed checks
 
+Subject: Tests and their reviews
+
 A model that wrote none of them read the tests and oracle rules that were changed, moved or removed between 208998b0 and **4ada407f** (model-made). Where a test's program had changed, it ran
 the old one on the new build, which showed what reading had not. It found these weaker than what they replaced.
 

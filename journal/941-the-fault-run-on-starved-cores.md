@@ -1,5 +1,7 @@
 # The fault run on starved cores
 
+Subject: Checks from outside, and users' trials
+
 With seven test processes on four cores, both tests of the fault run failed. A model ran them on eed3c5b5 and on 0.5.0, all four at once on three cores, at a load average of up to 332 (model-made).
 Both failed on both builds.
 

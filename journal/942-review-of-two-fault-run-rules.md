@@ -1,5 +1,7 @@
 # Review of two rules of the fault run
 
+Subject: Tests and their reviews
+
 A model that did not write commit 12858628 checked the two rules that it replaced ([941](941-the-fault-run-on-starved-cores.md)). The findings are model-made.
 
 **The rule for pinned tasks is as strict.** The new excuse needs a fault that the list gives no `undone`, so only a run with faults from outside can have it.

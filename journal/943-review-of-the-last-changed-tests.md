@@ -1,5 +1,7 @@
 # Review of the last changed tests of 0.6.0
 
+Subject: Tests and their reviews
+
 A model that wrote none of these changes read every existing test or rule that was changed or removed after 4ada407f, up to and including 992e04ed. The findings are model-made.
 [942](942-review-of-two-fault-run-rules.md) covers 12858628.
 

@@ -1,5 +1,7 @@
 # Catching by line and by result, with no tracing of production
 
+Subject: Attach, catch and a session's life
+
 **Problem.** A model tried hopstep on a pricing service, and had no way to find one wrong price in 500. A catch saw only arguments and errors.
 A node cannot tell which tasks will come to a line of a helper, so any task may match. Whatever watches for the line is paid by all of production.
 
@@ -17,7 +19,7 @@ Python 3.11 has only a trace function, which slows each instruction of its threa
 It turns the trace function on in a frame that has the line, and off in what that calls. A result needs no tracing: the frame is still whole when it comes back
 to the evaluator, which makes it the innermost again for the test. Under an evaluator each call takes C stack. So 100 calls deep it steps aside, and that thread is traced instead.
 
-`benchmarks/catches.py`, CPU ns on 3.11 / 3.14. It was a development build, and the host's 32 cores had a load of 87. The [manual](../docs/benchmarks.md#catches-and-snapshots) has the rest.
+`benchmarks/catches.py`, CPU ns on 3.11 / 3.14. It was a development build, and the host's 32 cores had a load of 87. The [manual](3100-the-manuals-figures-of-earlier-builds.md#catches-and-snapshots) has the rest.
 
 | | a turn of arithmetic | a call elsewhere | a pass of the line | an empty task |
 |---|---|---|---|---|

@@ -1,5 +1,7 @@
 # Snapshots: who runs the reprs
 
+Subject: Attach, catch and a session's life
+
 **Problem.** A caught request keeps its customer waiting. A snapshot must show values as they were, hide what their reprs hide ([820](820-secrets-that-a-repr-hides.md)), change nothing, and hold the task only briefly.
 
 | option | verdict |

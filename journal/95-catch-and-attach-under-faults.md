@@ -1,5 +1,7 @@
 # `catch` and `attach` under faults
 
+Subject: Attach, catch and a session's life
+
 ## The problem
 
 The [fault run](55-independent-check.md#the-whole-check-again-on-bad3ea9) saw a match run on while a sibling's machine was silent. The session got

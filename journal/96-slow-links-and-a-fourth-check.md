@@ -1,5 +1,7 @@
 # Slow links, and a fourth check from outside
 
+Subject: Checks from outside, and users' trials
+
 This is a model-made check. Its author read the promises, the interface, `docs/`, entries [55](55-independent-check.md) and
 [56](56-what-a-fault-excuses.md) and the tests' shared fixtures, and none of the product's source. The product was being fixed meanwhile.
 A second model reviewed the changes of rule, and had three of them narrowed.

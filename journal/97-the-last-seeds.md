@@ -1,5 +1,7 @@
 # The seeds that were not twins
 
+Subject: The simulation and fuzzing
+
 ## The problem
 
 A few seeds in a million still broke a promise. This entry has those that were not about duplicates of a paused task. Storms found

@@ -1,5 +1,7 @@
 # A worker before the step
 
+Subject: The marker, steps and `follow`
+
 ## The problem
 
 On real machines `into` took 21 ms at the median with 62 nodes, and 45 with 800. Its p99 went from 53-78 to 207. `next` went only from 13 to 19.

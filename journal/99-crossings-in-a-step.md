@@ -1,5 +1,7 @@
 # The crossings in a step
 
+Subject: The marker, steps and `follow`
+
 ## The problem
 
 Between real machines a crossing takes about 1.2 ms, and each can meet a busy core. On 62 of them an expression took 5 ms and a `next`
