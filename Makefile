@@ -8,7 +8,7 @@ TOOLS := $(VENV)/.tools
 
 export VIRTUAL_ENV := $(abspath $(VENV))
 
-.PHONY: help demo test test-rust test-python matrix release-check bench overhead sessions instructions layout train lint format build release wheel tools clean
+.PHONY: help demo test test-rust test-python matrix release-check bench overhead sessions instructions layout train journal lint format build release wheel tools clean
 
 help: ## List the targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "make %-14s%s\n", $$1, $$2 }' Makefile
@@ -50,6 +50,9 @@ layout: tools ## List anew the functions that the linker puts together, with Val
 
 train: tools ## Count anew the branches by which a release build is optimised
 	$(BIN)/python benchmarks/train.py
+
+journal: ## Write the journal's index from its entries
+	$(PYTHON) journal/make_index.py
 
 lint: tools ## Check formatting, lints and types
 	cargo fmt --all --check

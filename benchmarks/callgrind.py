@@ -47,7 +47,10 @@ def _tell(processes: dict[str, list[int]], command: str) -> None:
     for pids in processes.values():
         for pid in pids:
             words = ["vgdb", f"--pid={pid}", *command.split()]
-            subprocess.run(words, check=True, capture_output=True, timeout=60)
+            told = subprocess.run(words, check=False, capture_output=True, timeout=60)
+            # A worker may just have left, and then the count is taken again.
+            if psutil.pid_exists(pid):
+                told.check_returncode()
 
 
 def _add(dump: str, jobs: int, profile: Profile) -> None:

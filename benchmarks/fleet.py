@@ -188,13 +188,16 @@ def saving(args: argparse.Namespace) -> Result:
 def verify(args: argparse.Namespace) -> Result:
     """Every job in FILE must have a result, and the very one that was acknowledged."""
     promised = {job: value for _, job, value in map(json.loads, args.file.read_text().splitlines())}
-    problems = []
-    for job, value in promised.items():
+
+    def problem(job: str) -> str | None:
         try:
-            if not hopstep.job(job).result(PATIENCE_S).startswith(value or ""):
-                problems.append(f"{job} has another result")
+            is_same = hopstep.job(job).result(PATIENCE_S).startswith(promised[job] or "")
         except Exception as error:
-            problems.append(f"{job}: {error!r}")
+            return f"{job}: {error!r}"
+        return None if is_same else f"{job} has another result"
+
+    with ThreadPoolExecutor(SUBMITTERS) as pool:
+        problems = list(filter(None, pool.map(problem, promised)))
     results = sum(value is not None for value in promised.values())
     return {"jobs": len(promised), "results": results, "problems": problems}
 

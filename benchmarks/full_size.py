@@ -4,8 +4,8 @@ The machines in --hosts run a node each, and harm it when the timetable says so.
 the load. They share nothing but the clock, and each leaves its part of the record in --out.
 `full_size_report.py` adds the parts up.
 
-With --zones it plays the loss of a zone, the day and a deploy instead. Whoever runs it cuts z2 off
-during the first of those.
+With --zones it plays the loss of a zone and of spot machines, the day, a deploy and many clients
+instead. Whoever runs it cuts z2 off during the first of those.
 """
 
 import argparse
@@ -43,6 +43,8 @@ VOTERS = range(5, 10)
 SETTLE_S, OUTAGE_S, DRAIN_EVERY_S = 2, 8, 4
 PAUSE_S = 630
 """Ten minutes, and enough more to outlast the outages."""
+LIGHT_CLIENTS = 25
+"""On each load machine, so that 24 make 600."""
 ZONES, CUT_ZONE = 3, 2
 """Nodes take the zones in turn. The one that is cut off has the founder, who is likely to lead."""
 
@@ -80,9 +82,12 @@ def phases(args: argparse.Namespace) -> Iterator[Phase]:
         options = f"{debugged} --outside-faults --size short"
         yield Phase("zone", 100, options, args.short[0], warm_up_s=15)
         yield Phase("closed", 8, alone, warm_up_s=10)
+        yield Phase("spot", 25, f"{debugged} --outside-faults", story, warm_up_s=10)
         yield Phase("tables", 25, f"{debugged} {tables}", story, warm_up_s=5)
         yield Phase("day", 25, day, story, warm_up_s=5)
+        yield Phase("settled-day", 25, day, story, warm_up_s=45)
         yield Phase("deploy", 35, f"{day} --deploy 5", story, warm_up_s=10)
+        yield Phase("clients", 20, f"{alone} --generators {LIGHT_CLIENTS}", story, warm_up_s=20)
         return
     # Each side leads in turn, as a phase leaves warm links to the next.
     for turn, order in zip("ab", (1, -1), strict=True):
@@ -107,6 +112,11 @@ def phases(args: argparse.Namespace) -> Iterator[Phase]:
     yield Phase("three-neighbours", 20, day, story, warm_up_s=50)
 
 
+def spot_machines(args: argparse.Namespace) -> range:
+    """They take no vote."""
+    return range(args.nodes // 2, args.nodes) if args.zones else range(0)
+
+
 def faults(phase: str, args: argparse.Namespace) -> list[Fault]:
     """The last node holds the long pause, and is harmed by nothing but a drain."""
     nodes = args.nodes
@@ -125,6 +135,7 @@ def faults(phase: str, args: argparse.Namespace) -> list[Fault]:
         ],
         "loss": [Fault(8, "kill", [nodes - 2]), Fault(24, "freeze", [nodes - 3])],
         "twentieth": twentieth(5),
+        "spot": [Fault(5, "kill", list(spot_machines(args)[:-1:5]))],
         "drain": [Fault(1 + DRAIN_EVERY_S * node, "drain", [node]) for node in range(args.drains)],
     }.get(phase, [])
 
@@ -173,6 +184,7 @@ class Server(Machine):
         command += ["--advertise", f"{args.hosts[args.index]}:{port}"]
         command += ["--metrics", f"127.0.0.1:{METRICS_PORT + args.index}"]
         command += ["--zone", f"z{args.index % ZONES}"] * args.zones
+        command += ["--no-vote"] * (args.index in spot_machines(args))
         founds = args.index == VOTERS[0] and not args.data.exists()
         return self.python("errors", *command, *["--found"] * founds).pid
 
@@ -336,7 +348,7 @@ def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("--index", type=int, required=True, help="of this machine")
-    add("--hosts", nargs="+", required=True, help="the addresses of 16 or more nodes' machines")
+    add("--hosts", nargs="+", required=True, help="the addresses of 20 or more nodes' machines")
     add("--loaders", type=int, default=1, help="how many machines make the load")
     add("--generators", type=int, default=3, help="processes on each of those")
     add("--tables", type=int, default=1, help="clients with a table on each of those")
@@ -360,6 +372,8 @@ def parse() -> argparse.Namespace:
     add("--steps-per-ms", type=int, default=6030)
     args = parser.parse_args()
     args.nodes = len(args.hosts)
+    if args.zones and args.pause_s and (args.nodes - 1) % ZONES == CUT_ZONE:
+        parser.error("the last node has the long pause, and would be cut off: add or drop a host")
     return args
 
 

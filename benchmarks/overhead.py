@@ -13,6 +13,7 @@ import json
 import math
 import os
 import random
+import shutil
 import statistics
 import subprocess
 import sys
@@ -27,7 +28,7 @@ import slices
 from costs import LOAD, cost, interval, table, through, verdict
 from slices import SIZES, Played, Player, Size, quantile
 
-SERIES = {"plain": "plain", "control": builds.CONTROL, "debugger": "debugger", "after": "debugger"}
+SERIES = {"plain": "plain", "control": "plain", "debugger": "debugger", "after": "debugger"}
 """Each one's build. In "after", a session has come and gone."""
 DOSED, EXTRA_LOAD = "dosed", 0.1
 """The cluster of "plain" again, with that much more load."""
@@ -46,16 +47,15 @@ def cores() -> int:
     return len(os.sched_getaffinity(0))
 
 
-def for_each(order: list[str], folder: str, *words: object) -> None:
+def for_each(homes: list[Path], *words: object) -> None:
     """Runs a `hopstep` command for all clusters at once."""
 
-    def run(series: str) -> None:
-        python = builds.program(SERIES[series], "python")
-        command = [python, "-m", "hopstep", *words, "--dir", f"{folder}/{series}"]
+    def run(home: Path) -> None:
+        command = [home / "bin/python", "-m", "hopstep", *words, "--dir", home / "cluster"]
         subprocess.run(list(map(str, command)), check=True, stdout=subprocess.DEVNULL)
 
     with ThreadPoolExecutor() as pool:
-        list(pool.map(run, order))
+        list(pool.map(run, homes))
 
 
 @contextlib.contextmanager
@@ -63,16 +63,22 @@ def fresh_clusters(size: Size, seed: int) -> Iterator[dict[str, list[Player]]]:
     order = random.Random(f"starts {seed}").sample(list(SERIES), len(SERIES))
     with contextlib.ExitStack() as stack:
         folder = stack.enter_context(tempfile.TemporaryDirectory(prefix="overhead-"))
-        stack.callback(for_each, order, folder, "down")
-        for_each(order, folder, "up", "--nodes", NODES, "--workers", max(1, cores() // NODES))
+        # A new copy for each, under a like name. Otherwise a build's path and the places of its
+        # pages are the same in every round, and no interval includes what they cost.
+        homes = {series: Path(folder, str(at)) for at, series in enumerate(order)}
+        for series, home in homes.items():
+            shutil.copytree(builds.FOLDER / SERIES[series], home, symlinks=True)
+        os.sync()
+        stack.callback(for_each, [*homes.values()], "down")
+        for_each([*homes.values()], "up", "--nodes", NODES, "--workers", max(1, cores() // NODES))
         count = math.ceil(cores() / CORES_PER_GENERATOR)
 
         def start(series: str, index: int) -> Player:
             return slices.hire(
                 stack,
-                builds.program(SERIES[series], "python"),
+                homes[series] / "bin/python",
                 "slice_generator.py",
-                cluster=f"{folder}/{series}/cluster.json",
+                cluster=str(homes[series] / "cluster/cluster.json"),
                 node=f"n{index % NODES}",
                 share=[index, count],
                 seed=seed,
@@ -145,6 +151,7 @@ def main() -> None:
     parser.add_argument("--sizes", nargs="+", choices=SIZES, default=["empty", "short"])
     parser.add_argument("--cores", type=int, default=4, help="in each track (default: 4)")
     parser.add_argument("--record", type=Path, help="a file of earlier rounds, to count and add to")
+    parser.add_argument("--seed", type=int, default=0, help="of the first round")
     parser.add_argument("--no-build", action="store_true", help="reuse the last builds")
     args = parser.parse_args()
     if args.rounds < LEAST_ROUNDS or not 1 <= args.cores <= cores():
@@ -161,7 +168,7 @@ def main() -> None:
         while len(rounds) < goal:
             print(f"{size}: {len(rounds)} of {goal} rounds", file=sys.stderr)
             with ThreadPoolExecutor(len(tracks)) as pool:
-                seeds = range(len(rounds), goal)
+                seeds = range(args.seed + len(rounds), args.seed + goal)
                 rounds += pool.map(partial(play_round, SIZES[size]), tracks, seeds)
             if args.record:
                 args.record.write_text(json.dumps(record))

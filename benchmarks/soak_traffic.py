@@ -3,9 +3,12 @@
 import hashlib
 import itertools
 import json
+import os
 import random
+import signal
 import subprocess
 import sys
+import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -57,6 +60,13 @@ def refuse(tag: str) -> None:
     raise KeyError(tag)
 
 
+@hopstep.remote(max_retries=20)
+def book(tag: str) -> str:
+    with tempfile.TemporaryFile("w+") as ledger:
+        ledger.write(tag)
+    return tag
+
+
 class Counter:
     def __init__(self) -> None:
         self.born, self.count = time.time(), 0
@@ -67,7 +77,8 @@ class Counter:
 
 
 def plain(tag: str) -> None:
-    assert hopstep.get(tree.remote(tag), timeout=PATIENCE) == right(tag)
+    ref = tree.options(labels={"order": tag}).remote(tag)
+    assert hopstep.get(ref, timeout=PATIENCE) == right(tag)
 
 
 def saved(tag: str) -> None:
@@ -121,6 +132,22 @@ def step(session: Session, tag: str) -> None:
     assert hopstep.get(ref) == tag + digest(b"")
 
 
+def copy(session: Session, tag: str) -> None:
+    catch = session.catch("book", f"tag == {tag!r}", copy=True)
+    try:
+        assert hopstep.get(book.options(node="n11").remote(tag), timeout=PATIENCE) == tag
+        assert session.wait(timeout=PATIENCE).next().eval("tag") == repr(tag)
+    finally:
+        catch.remove()
+        session.resume_all()
+
+
+def debug(session: Session, tag: str) -> None:
+    step(session, tag)
+    if random.Random(tag).random() < 0.2:
+        copy(session, tag)
+
+
 def note(folder: Path, kind: str, job: Job, due: float) -> None:
     row = {"kind": kind, "due": due, "error": None}
     try:
@@ -162,9 +189,15 @@ def main(folder: Path, role: str) -> None:
     with Session() as session:
         session.break_at("route")
         if role == "engineer":
-            offer(folder, role, partial(step, session), 1, 1)
-        else:
-            note(folder, role, partial(step, session), time.time())
+            offer(folder, role, partial(debug, session), 1, 1)
+            return
+        note(folder, "first", plain, time.time())
+        if role == "doomed":
+            with session.marking():
+                _paused = route.options(node="n1").remote(role)
+            session.wait(timeout=PATIENCE)
+            os.kill(os.getpid(), signal.SIGKILL)
+        note(folder, role, partial(debug, session), time.time())
 
 
 if __name__ == "__main__":

@@ -1,7 +1,9 @@
 """The examples in the README and the manual run as they are written, and their links are alive.
 
-Those that need more are run beside their subjects: the transcripts and the editor's settings in
-`front`, and the systemd unit in `cluster`.
+The known issues and the expected failures agree.
+
+Examples that need more are run beside their subjects: the transcripts and the editor's settings
+in `front`, and the systemd unit in `cluster`.
 """
 
 import os
@@ -96,3 +98,31 @@ def test_the_architecture_page_names_real_files_and_lists_every_crate_above_its_
         row = rows[manifest.parent.name]
         for needed in tomllib.loads(manifest.read_text())["dependencies"]:
             assert not needed.startswith("hopstep-") or rows[needed.partition("-")[2]] > row
+
+
+def names_in_known_issues():
+    page = (ROOT / "docs/known-issues.md").read_text()
+    rows = [line for line in page.splitlines() if line.startswith("| ")]
+    return {name for row in rows for name in re.findall(r"`(\w+_\w+)`", row.split(" | ")[-1])}
+
+
+def test_every_test_that_the_known_issues_name_exists():
+    files = [*ROOT.glob("tests/**/*.py"), *ROOT.glob("crates/**/*.rs")]
+    defined = {name for it in files for name in re.findall(r"(?:def|fn) (\w+)", it.read_text())}
+    assert names_in_known_issues()
+    assert names_in_known_issues() - defined == set()
+
+
+@pytest.mark.debugger
+def test_every_expected_failure_has_a_row_in_the_known_issues():
+    collected = subprocess.run(
+        [sys.executable, "-m", "pytest", "--collect-only", "-q", "-m", "xfail", "tests"],
+        cwd=ROOT,
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+    assert collected.returncode == 0, collected.stdout
+    expected_failures = set(re.findall(r"^tests/\S+?::(\w+)", collected.stdout, re.MULTILINE))
+    assert expected_failures
+    assert expected_failures - names_in_known_issues() == set()

@@ -24,20 +24,20 @@ def divide(by):
     return bytes(100_000 // by)
 
 
+def samples_of(url):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(url, timeout=PATIENCE) as response:
+        families = text_string_to_metric_families(response.read().decode())
+    return [sample for family in families for sample in family.samples]
+
+
 @pytest.fixture(scope="module")
 def scrape(tmp_path_factory):
     with contextlib.closing(Machines(tmp_path_factory.mktemp("metrics"), 1)) as machines:
         machines.found(options=("--metrics=127.0.0.1:0", f"--store-limit={LIMIT}"))
         url = machines.hear("n0", r"http://\S+")[0]
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         hopstep.init(machines.file)
-
-        def scrape():
-            with opener.open(url, timeout=PATIENCE) as response:
-                families = text_string_to_metric_families(response.read().decode())
-            return [sample for family in families for sample in family.samples]
-
-        yield scrape
+        yield lambda: samples_of(url)
 
 
 def values(samples):
@@ -110,6 +110,25 @@ def test_a_pause_shows_its_age(scrape):
         assert age() > 0
     hopstep.get(refs, timeout=PATIENCE)
     assert age() == 0
+
+
+def test_lost_voters_with_no_spare_node_leave_the_group_incomplete(tmp_path):
+    def state():
+        now = values(samples_of(url))
+        return now["nodes_up"], now["control_complete"]
+
+    with contextlib.closing(Machines(tmp_path, 5)) as machines:
+        machines.found(options=("--metrics=127.0.0.1:0",))
+        leader = machines.leader()
+        url = machines.hear(leader, r"http://\S+")[0]
+        eventually(lambda: state() == (5, 1), PATIENCE)
+        lost = [name for name in machines.names if name != leader][:2]
+        for left, name in zip((4, 3), lost, strict=True):
+            machines.kill(name)
+            eventually(lambda: state()[0] == left, PATIENCE)  # noqa: B023
+            assert state() == (left, 0)
+        machines.start(*lost)
+        eventually(lambda: state() == (5, 1), PATIENCE)
 
 
 def test_the_alert_rules_use_only_metrics_that_a_node_has(scrape):

@@ -138,6 +138,17 @@ def test_a_copy_has_the_refs_inside_its_arguments(s, copy_of):
     assert "returned [3, 1048576];" in ending(s)
 
 
+def test_the_result_of_an_original_that_ends_before_its_call_is_sent_is_shown(s, tmp_path):
+    gate = tmp_path / "gate"
+    late = call.options(node="n1").remote(until, gate.exists)
+    s.catch("only_copy", copy=True)
+    original = only_copy.options(node="n0").remote(tmp_path / "mark", len, [late])
+    assert result(original) is None
+    gate.touch()
+    s.wait(PATIENCE).resume()
+    assert ending(s).endswith(f"the original (task {hopstep.job(original).id}) returned None")
+
+
 def test_its_writes_seem_to_work_and_reach_nobody(s, copy_of, tmp_path):
     real, theirs = tmp_path / "real", tmp_path / "theirs"
     for folder in real, theirs:

@@ -2,6 +2,8 @@
 
 import contextlib
 import sqlite3
+import subprocess
+import sys
 import threading
 
 import pytest
@@ -107,3 +109,32 @@ def test_in_a_copy_it_sees_what_the_copy_has_written(s, ledger, tmp_path):
     stop = stop.until(stop.line + 3, PATIENCE)
     assert stop.value(f"{NEW}.{TOTAL}") == stop.value(f"db.{TOTAL}") == (14, 22)
     assert ledger.execute("select count(*) from account").fetchone() == (21,)
+
+
+# A cache of one page spills the transaction to the file.
+WRITER = """
+import sqlite3, sys
+db = sqlite3.connect(sys.argv[1])
+db.execute("pragma cache_size = 1")
+db.executescript("begin; update account set cents = 1, note = zeroblob(3001)")
+print(flush=True)
+input()
+"""
+
+
+@pytest.mark.parametrize("mode", ["delete"])
+def test_it_tells_a_writer_that_has_crashed_from_one_that_is_at_work(s, ledger, tmp_path):
+    def reason():
+        with pytest.raises(EvaluationError) as raised:
+            stop.eval(f"{NEW}.{TOTAL}")
+        return str(raised.value)
+
+    _ref, stop = stop_in(s, tmp_path)
+    command, pipe = [sys.executable, "-c", WRITER, tmp_path / "ledger.db"], subprocess.PIPE
+    with subprocess.Popen(command, stdin=pipe, stdout=pipe) as writer:
+        writer.stdout.readline()
+        assert "it was being written" in reason()
+        writer.kill()
+    assert "a writer ended in the middle of a transaction" in reason()
+    assert ledger.execute("select sum(cents) from account").fetchone() == (0,)
+    assert stop.value(f"{NEW}.{TOTAL}") == (0, 20)

@@ -165,7 +165,16 @@ def test_a_pause_of_the_quick_task_changes_no_answer(s, ending):
     assert outcomes(refs) == EXPECTED
 
 
-def test_a_caught_task_changes_no_answer(s):
+@hopstep.remote(num_cpus=0)
+def nest(depth):
+    if depth:
+        hopstep.get(nest.options(node=hopstep.current().node).remote(depth - 1))
+
+
+def test_a_caught_task_changes_no_answer(cluster, s):
+    # These tasks start as production's do. A new worker's import can outlast `TIMEOUT` on a busy
+    # machine, with no session too, so each node has a worker for each task that may run at once.
+    hopstep.get([nest.options(node=name).remote(11) for name in cluster.names])
     refs = {}
     for way in future_in_time, futures_as_completed, await_in_time, deadline_of_a_child:
         s.catch("quick")

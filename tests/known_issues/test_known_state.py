@@ -1,5 +1,7 @@
 """Open bugs: a task differs from the plain call, with no error."""
 
+import sys
+
 import pytest
 from open_bugs import expect, known
 
@@ -99,3 +101,11 @@ print(hopstep.submit(lambda: Quote(6), key=__file__).result() == Quote(6))
     for fee in 1, 2:
         done = run_script(write_script(script.format(fee)), cluster=shared_cluster)
     expect(done.stdout, "True\n")
+
+
+@pytest.mark.skipif(sys.version_info < (3, 15), reason="`lazy import` is new in 3.15")
+@known("a function that `lazy from` has bound, and that nothing has read yet, is not followed")
+def test_a_change_behind_a_lazy_import_reaches_a_task(compare, write_script):
+    write_script("RATE = 7\ndef rate(): return RATE\n", "rates.py")
+    module = "lazy from rates import rate\ndef price(km): return km * rate()"
+    compare("import rates\nrates.RATE = 9\nprint(call(m.price, 2))", module)

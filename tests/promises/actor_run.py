@@ -158,12 +158,8 @@ def harm(machines, log, rng, how):
         time.sleep(seconds)
         machines.signal(names, signal.SIGCONT)
     else:
-        outwards = list(itertools.product(names, {*machines.names, DESK, OFFICE} - set(names)))
-        links = outwards * (how != "deaf") + [link[::-1] for link in outwards] * (how != "mute")
-        for verb, pause in ("add", seconds), ("del", 0):
-            for link in links:
-                machines.network.drop(verb, *link)
-            time.sleep(pause)
+        with machines.cut_off(names, how):
+            time.sleep(seconds)
     for name, process in list(machines.processes.items()):
         if process.poll() is not None:
             start(machines, name)

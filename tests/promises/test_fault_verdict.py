@@ -372,6 +372,27 @@ def time_out_above_untidy_tasks(d, *waiting):
     d.add("timeout", d.during, role="client")
 
 
+def time_out_after_a_crash(d, node, after=0.5, mode="caught", waits_again=False):
+    """The timeout comes 2 s into the pause."""
+    time_out_above_untidy_tasks(d, "route", "leg")
+    d.find(op="open", label=d.pause.label).mode = mode
+    d.fault("crash", node, after=after, lasts=-0.9)
+    if waits_again:
+        retry = {"task": d.find(kind="task", role="route").task, "attempt": 2}
+        d.task_row(d.during - 1.2, role="route", mark="start", node="n0", **retry)
+        d.add("waits", d.during - 1, **retry)
+        d.add("event", d.during - 1, event="adopted", task=d.pause.task)
+
+
+def work_long_after_a_crash(d, node, attempt=2, retried=3):
+    """The top task began on n0. Its retry launches a child 6 s into the pause."""
+    top, at = d.find(kind="task", role="route").task, d.pause.begun
+    d.fault("crash", node, lasts=-0.9)
+    d.task_row(at + retried, role="route", mark="start", task=top, attempt=attempt, node="n0")
+    d.task_row(at - 0.05, role="broker", mark="start", task="the first")
+    launch(d, top, attempt, "the second", "broker", at + 6)
+
+
 def start_a_sibling(d, *attempts, parents_attempt=1):
     """Its role has started before, as below an attempt that timed out before the pause."""
     parent = d.find(kind="launch", role="route")
@@ -541,6 +562,13 @@ DOCTORINGS = {
         lambda d: restart_after_a_mishap(d, "route", before=6),
         lambda d: retry_long_after_a_failure(d, attempt=3),
         lambda d: time_out_above_untidy_tasks(d, "route", "leg"),
+        lambda d: time_out_after_a_crash(d, "n3"),
+        lambda d: time_out_after_a_crash(d, "n0", after=2.2),
+        lambda d: time_out_after_a_crash(d, "n0", mode="marked"),
+        lambda d: time_out_after_a_crash(d, "n0", waits_again=True),
+        lambda d: work_long_after_a_crash(d, "n3"),
+        lambda d: work_long_after_a_crash(d, "n0", attempt=3),
+        lambda d: work_long_after_a_crash(d, "n0", retried=5.9),
         lambda d: time_out_below_attempt(d, 1, how=None),
         lambda d: time_out_below_attempt(d, 3),
         lambda d: time_out_on_links(d, 2.1),
@@ -643,6 +671,8 @@ ALLOWED = [
     lambda d: back_up_the_top_task(d, "freeze", 3.5),
     lambda d: back_up_the_top_task(d, "kill", 1),
     lambda d: time_out_above_untidy_tasks(d, "route"),
+    lambda d: time_out_after_a_crash(d, "n0"),
+    lambda d: work_long_after_a_crash(d, "n0"),
     lambda d: (
         time_out_above_untidy_tasks(d, "route", "leg"),
         d.add("event", d.during - 0.1, event="retrying", task=d.pause.task),

@@ -1,6 +1,7 @@
 """A preloaded library is what the worker's own import would have given, or it is not used."""
 
 import site
+import time
 import venv
 
 import pytest
@@ -248,3 +249,11 @@ def test_a_far_version_of_a_namespaces_second_package_is_refused(
     module = "import cloud.{0}\ndef f(): return cloud.{0}.VERSION"
     assert wrong_answers(module.format("files")) == "[]"
     assert wrong_answers(module.format("queues")) == "[]"
+
+
+@known("the fork server has imported the library, and nothing says that its import read the clock")
+def test_a_preloaded_librarys_time_of_import_is_not_from_before_its_client(install, wrong_answers):
+    install({"uptime.py": SLOW + "BEGAN = time.time()"})
+    module = "import uptime\ndef f(): return uptime.BEGAN > {}"
+    assert wrong_answers(module.format(0)) == "[]"
+    expect(wrong_answers(module.format(time.time())), "[]")

@@ -58,7 +58,7 @@ def test_nested_reservations_go_on_beside_other_work(make_cluster, other_client)
     assert hopstep.get(nested.remote(2), timeout=PATIENCE) == 2
 
 
-TAKES_TURNS = f"""
+TURNS = """
     import time, hopstep
     @hopstep.remote
     def run(step, *args):
@@ -72,8 +72,8 @@ TAKES_TURNS = f"""
         return hopstep.get(run.remote(consume, box))
     def job():
         return hopstep.get(run.remote(report, [run.remote(produce)]))
-    print(hopstep.get(run.remote(job), timeout={PATIENCE}))
 """
+TAKES_TURNS = f"{TURNS}    print(hopstep.get(run.remote(job), timeout={PATIENCE}))"
 
 
 def test_a_job_that_takes_turns_with_itself_goes_on_beside_other_work(
@@ -85,20 +85,39 @@ def test_a_job_that_takes_turns_with_itself_goes_on_beside_other_work(
     assert run_script(write_script(TAKES_TURNS, "turns.py"), cluster=cluster).stdout == "42\n"
 
 
-@known("a node that is 15/16 full starts no process for a stalled job", always=False)
+FILLS_THE_NODE = """
+    import os, time, hopstep
+    def serve():
+        table = bytearray(b"x") * (1915 << 20)
+        print("ready", flush=True)
+        while not os.path.exists(GATE):
+            time.sleep(0.05)
+    hopstep.get(hopstep.remote(max_retries=0)(serve).remote())
+"""
+OPENS_THE_GATE_IF_STALLED = f"""
+    ref = run.remote(job)
+    if hopstep.wait([ref], timeout=20)[1]:
+        open(GATE, "w").close()
+    print(hopstep.get(ref, timeout={PATIENCE}))
+"""
+
+
+@known("a node that is 15/16 full starts no process for a stalled job")
 def test_a_small_job_goes_on_in_the_last_sixteenth_of_a_node(
-    make_cluster, other_client, write_script
+    make_cluster, other_client, write_script, tmp_path
 ):
+    """Only a stall that ends when the memory is freed, with no task failed, counts as the bug."""
+
     def usage():
         return json.loads(run_hopstep("top", "--json", cluster=cluster).stdout)["nodes"][0]
 
-    cluster = make_cluster(1, 4, memory="2GiB", connect=False)
-    other_client(cluster, ONE_LONG_TASK.replace("SIZE", "1915"))
+    cluster, gate = make_cluster(1, 4, memory="2GiB", connect=False), tmp_path / "gate"
+    other_client(cluster, FILLS_THE_NODE.replace("GATE", repr(str(gate))))
     eventually(lambda: 16 * (node := usage())["memory_used"] >= 15 * node["memory_total"])
-    script = write_script(TAKES_TURNS, "turns.py")
-    expect(
-        (run_script(script, cluster=cluster, check=False).stdout, usage()["failed"]), ("42\n", 0)
-    )
+    source = TURNS + OPENS_THE_GATE_IF_STALLED.replace("GATE", repr(str(gate)))
+    assert run_script(write_script(source, "turns.py"), cluster=cluster).stdout == "42\n"
+    assert usage()["failed"] == 0
+    expect(gate.exists(), False)
 
 
 @hopstep.remote

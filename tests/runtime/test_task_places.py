@@ -1,8 +1,12 @@
 """A task finds files, folders and modules where the plain call would."""
 
+import contextlib
+
 import pytest
 
+from known_issues.open_bugs import expect, known
 from support import run_script
+from support.untraceable import UnwatchedCluster
 
 HEAD = """
 import os, subprocess, sys, hopstep
@@ -14,11 +18,11 @@ def call(function): return hopstep.get(hopstep.remote(function).options(node="n0
 
 @pytest.fixture
 def run(shared_cluster, write_script):
-    def run(script, files):
+    def run(script, files, cluster=shared_cluster):
         for name, text in files.items():
             write_script(text, name)
         path = write_script(f"{HEAD}{script}\n", "main.py")
-        return run_script(path, cluster=shared_cluster, cwd=path.parent).stdout.split()
+        return run_script(path, cluster=cluster, cwd=path.parent).stdout.split()
 
     return run
 
@@ -285,6 +289,18 @@ def test_native_code_that_reads_an_outdated_copy_raises(run):
     script = TRIED + SHIPS + EDITS.format("abcd")
     said = run(script + FAR.format("shop.native"), FILES | {"shop/__init__.py": shop})
     assert said == ["0", "0", "0", "StateError"]
+
+
+@known("only fanotify sees what native code reads")
+def test_native_code_reads_no_outdated_copy_where_fanotify_is_refused(run, tmp_path_factory):
+    shop = SHOP + "import ctypes\ndef native():\n    libc = ctypes.CDLL(None)\n"
+    shop += "    with open(libc.open(bytes(RATES), 0)) as file: return file.read()"
+    script = TRIED + SHIPS + EDITS.format("abcd") + FAR.format("shop.native")
+    with contextlib.closing(UnwatchedCluster(tmp_path_factory.mktemp("bare"), 1, 2)) as cluster:
+        cluster.up()
+        *first, last = run(script, FILES | {"shop/__init__.py": shop}, cluster)
+    assert first == ["a", "b", "c"]
+    expect(last, "d", "StateError")
 
 
 def test_a_shipped_log_that_keeps_growing_fails_no_task_and_costs_few_workers(run):

@@ -4,6 +4,7 @@ import pytest
 import test_task_state_servers as servers
 from test_task_state_effects import TRIED
 
+import hopstep
 from known_issues.open_bugs import expect, known
 
 postgres, run = servers.postgres, servers.run
@@ -274,3 +275,19 @@ try: call(lambda: m.get().cursor().execute('insert into lazy values (2)'))
 except hopstep.exceptions.StateError: print('refused')
 else: print(m.apart('table lazy').fetchall())"""
     assert run(script, "", {"m": module}) == "refused\n"
+
+
+def test_a_subclass_of_its_error_with_two_arguments_is_matched(cluster):
+    psycopg2 = pytest.importorskip("psycopg2")
+
+    class OverdrawnError(psycopg2.DatabaseError):
+        def __init__(self, account, cents):
+            super().__init__(f"{account} lacks {cents}")
+            self.cents = cents
+
+    def pay():
+        raise OverdrawnError("A-1", 5)
+
+    with pytest.raises(OverdrawnError, match="A-1 lacks 5") as raised:
+        hopstep.get(hopstep.remote(pay).remote())
+    assert raised.value.cents == 5

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from .cluster import Cluster
 
-PTRACE, SECCOMP = 101, 317
+PTRACE, FANOTIFY_INIT, SECCOMP = 101, 300, 317
 PR_SET_SECCOMP, PR_SET_NO_NEW_PRIVS, SECCOMP_MODE_FILTER = 22, 38, 2
 LOAD_NUMBER, IF_EQUAL, RETURN = 0x20, 0x15, 0x06
 FAIL, ALLOW = 0x0005_0000, 0x7FFF_0000
@@ -38,3 +38,7 @@ class UntraceableCluster(Cluster):
 
 class UnconfinableCluster(UntraceableCluster):
     refused = SECCOMP
+
+
+class UnwatchedCluster(UntraceableCluster):
+    refused = FANOTIFY_INIT

@@ -6,7 +6,7 @@ use hopstep_runtime::Runtime;
 use hopstep_runtime::view::requests;
 
 use crate::actors::{self, release, sharing};
-use crate::adoption::{copies, launches, lent, newcomers, orphans, renaming, retries, twin_jobs};
+use crate::adoption::{copies, launches, lent, newcomers, orphans, renaming, retries, strays, twin_jobs};
 use crate::attach::{catch, copying, examinations, leave, limits, recall, reservations, slow, waits};
 use crate::credit::jobs::Submission;
 use crate::holds::{parentless, reports, showing, unheard};
@@ -240,6 +240,7 @@ pub(crate) fn ring_agent(rt: &mut Runtime<impl Host>, alarm: Alarm) {
         Alarm::Cancel(ticket) => orphans::cancel_when_sure(rt, ticket),
         Alarm::Orphan(ticket) => orphans::end_orphan(rt, ticket),
         Alarm::Kept(ticket) => adoption::drop_kept(rt, ticket),
+        Alarm::Strays => strays::answer_drops(rt),
         Alarm::Keys => adoption::renew_keys(rt),
         Alarm::NewsOfLoss(task, attempt, until) => lent::judge_unless_awaiting_news(rt, task, attempt, until),
         Alarm::LostArgument(task) => lent::fail_unless_put_off(rt, task),

@@ -75,6 +75,7 @@ pub struct Agent {
     actors: actors::Actors,
     adoptions: adoption::Adoptions,
     dropped: adoption::strays::Dropped,
+    stopping: adoption::strays::Stopping,
     catches: Vec<attach::catch::Catching>,
     limits: attach::limits::Limits,
     suspects: attach::slow::Suspects,
@@ -121,6 +122,7 @@ pub enum Alarm {
     Orphan(Ticket),
     Kept(Ticket),
     Keys,
+    Strays,
     LostReads(Ticket),
     LostArgument(TaskId),
     /// An attempt's `Verdict::LostRef` waits for news until this time.

@@ -18,6 +18,8 @@ const SMALLEST_PAGE: u64 = 512;
 const LOG_HEADER_BYTES: usize = 32;
 /// The bytes that SQLite's readers share, and that a writer locks before it changes the file.
 const SHARED_BYTES: (i64, i64) = (0x4000_0002, 510);
+/// A writer has this locked for as long as its journal is in use.
+const RESERVED_BYTE: (i64, i64) = (0x4000_0001, 1);
 /// In a log's index. While it is locked no page moves from the log to the database, and writers go on.
 const FIRST_READ_MARK: (i64, i64) = (123, 1);
 
@@ -49,6 +51,10 @@ fn lock(file: &File, command: i32, (start, length): (i64, i64)) -> io::Result<i3
         (range.l_type, range.l_start, range.l_len) = (libc::F_RDLCK as _, start, length);
         check(libc::fcntl(file.as_raw_fd(), command, &mut range).into()).map(|_| range.l_type.into())
     }
+}
+
+pub fn has_writer(path: &Path) -> io::Result<bool> {
+    Ok(lock(&File::open(path)?, libc::F_OFD_GETLK, RESERVED_BYTE)? != libc::F_UNLCK)
 }
 
 /// It changes whenever the log starts again.

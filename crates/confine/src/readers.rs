@@ -114,16 +114,23 @@ fn take(path: &Path) -> io::Result<(File, File)> {
         let mut first = [0];
         journal.read_at(&mut first, 0).is_err() || first != [0]
     };
+    let mut has_seen_writer = false;
     while began.elapsed() < GIVE_UP_AFTER {
         match databases::try_copy(path, false, in_memory)? {
             Some((database, Some(("-wal", log)))) => return Ok((database, log)),
             Some((database, journal)) if !journal.as_ref().is_some_and(|it| is_in_use(&it.1)) => {
                 return Ok((database, in_memory(0)?));
             }
-            _ => std::thread::sleep(databases::TRY_AGAIN_AFTER),
+            Some(_) => has_seen_writer |= databases::has_writer(path)?,
+            None => has_seen_writer = true,
         }
+        std::thread::sleep(databases::TRY_AGAIN_AFTER);
     }
-    Err(io::Error::other("it was being written for a whole second"))
+    Err(io::Error::other(if has_seen_writer {
+        "it was being written for a whole second"
+    } else {
+        "a writer ended in the middle of a transaction, which a query from outside the debugger will roll back"
+    }))
 }
 
 /// A connection that is inside a transaction goes on using the entries that it has.

@@ -260,7 +260,7 @@ impl Driver {
             control::Event::Forgotten { names, lives } => self.runtime.host.net.forget(&names, lives),
             control::Event::Dedicated(nodes) => {
                 self.runtime.host.net.set_dedicated(&nodes);
-                self.runtime.host.workers.set_yielding(nodes.contains(&self.runtime.me));
+                self.runtime.host.workers.yielding.set(nodes.contains(&self.runtime.me));
                 self.runtime.on_dedicated(nodes);
             }
             control::Event::Briefing(message) => self.runtime.on_message(self.runtime.me, *message),

@@ -18,6 +18,7 @@ mod revoked;
 mod rings;
 mod stacks;
 mod workers;
+mod yielding;
 
 pub use hopstep_control::{DEFAULT_RETENTION, DEFAULT_STORE_LIMIT_BYTES, NEEDS_OPERATOR, NEEDS_VOTERS};
 pub use hopstep_ring::share_heaps;

@@ -130,6 +130,9 @@ pub fn page(name: &str, runtime: &Runtime<NodeHost>) -> String {
     }
     let members_up = net.members().filter(|member| member.up).count() as u64;
     let is_voter = group.voters.iter().any(|voter| voter == name);
+    // A group with no spare node keeps a lost voter's place, and so has less to spare than its live nodes suggest.
+    let is_up = |voter: &String| net.members().any(|member| member.up && member.name == *voter);
+    let is_complete = group.complete && group.voters.iter().all(is_up);
     let gauges = [
         ("tasks_owned", "Unfinished tasks that were launched here", stats.tasks_owned),
         ("tasks_queued", "Tasks that wait here for a slot", stats.tasks_queued),
@@ -154,7 +157,7 @@ pub fn page(name: &str, runtime: &Runtime<NodeHost>) -> String {
             (group.leader.as_deref() == Some(name)).into(),
         ),
         ("control_voter", "1 if this node votes in the control group", is_voter.into()),
-        ("control_complete", "1 if the control group has all the voters it needs", group.complete.into()),
+        ("control_complete", "1 if the control group has all the voters it needs", is_complete.into()),
         ("control_lease", "1 if this node has lately heard from a majority", control.has_lease().into()),
         ("saved_jobs_running", "Unfinished saved jobs that this node owns", runtime.saved_jobs_running()),
         ("saving_waits", "1 if saved jobs wait for voters or for the witness", group.wait.is_some().into()),

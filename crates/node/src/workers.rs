@@ -14,7 +14,6 @@ use hopstep_protocol::worker::{CLEAN_UP_TIME, FromWorker, Profile, ToWorker};
 use hopstep_protocol::{Needs, PeerId, WorkerId};
 use hopstep_ring::{Doorbell, MAX_WORKERS, NodeEnd, Urgency, WorkerView};
 use rustc_hash::FxHashMap;
-use rustix::process::{Pid, getpriority_process, setpriority_process};
 use tokio::io::unix::AsyncFd;
 use tracing::{debug, warn};
 
@@ -22,14 +21,13 @@ use crate::fork_servers::{ForkServers, News, watch};
 use crate::memory::Pids;
 use crate::rings::{Order, Place, Ring, Rings};
 use crate::stacks::Target;
-
-/// Of a dedicated voter's workers. Ten of them then get no more of a core than one thread that answers heartbeats.
-const YIELDING_NICENESS: i32 = 10;
+use crate::yielding::Yielding;
 
 struct Worker {
     link: WorkerView,
     place: Place,
     is_shared: bool,
+    serves_session: bool,
 }
 
 /// Dropping this kills every worker.
@@ -43,7 +41,7 @@ pub struct Workers {
     /// Of workers that never had a ring.
     exits: Vec<(WorkerId, String)>,
     pids: Pids,
-    are_yielding: bool,
+    pub yielding: Yielding,
 }
 
 impl Workers {
@@ -55,7 +53,7 @@ impl Workers {
     ) -> io::Result<Self> {
         let (servers, doorbell) =
             (ForkServers::new(python, output, data_dir, credential)?, watch(Arc::new(Doorbell::new()?))?);
-        let (all, places, exits, pids) = Default::default();
+        let (all, places, exits, pids, yielding) = Default::default();
         Ok(Self {
             servers,
             rings: Rings::new(doorbell.get_ref().clone()),
@@ -64,7 +62,7 @@ impl Workers {
             places,
             exits,
             pids,
-            are_yielding: false,
+            yielding,
         })
     }
 
@@ -89,19 +87,14 @@ impl Workers {
         let (link, descriptors) = NodeEnd::new(self.doorbell(), place)?;
         self.places.resize(self.places.len().max(place + 1), None);
         self.places[place] = Some(worker);
-        self.all.insert(worker, Worker { link: link.view(), place, is_shared: profile.is_shared });
+        let (is_shared, serves_session) = (profile.is_shared, session.is_some());
+        self.all.insert(worker, Worker { link: link.view(), place, is_shared, serves_session });
         self.rings.order(place, Order::Add(Ring::new(worker, link)));
         self.servers.start(worker, session, profile, needs, descriptors)
     }
 
     pub fn kill(&mut self, worker: WorkerId) {
         self.servers.kill(worker);
-    }
-
-    /// A dedicated voter still runs pinned tasks, and those that it had. Every lease may depend on it (journal/2841).
-    pub fn set_yielding(&mut self, are_yielding: bool) {
-        self.are_yielding = are_yielding;
-        self.pids.lock().values().filter(|_| are_yielding).copied().for_each(make_yield);
     }
 
     pub fn link(&self, worker: WorkerId) -> Option<&WorkerView> {
@@ -225,21 +218,17 @@ impl Workers {
                 News::Started(worker, pid) => {
                     debug!("worker {} has pid {pid}", worker.0);
                     self.pids.lock().insert(worker, pid);
-                    self.are_yielding.then(|| make_yield(pid));
+                    let serves_session = self.all.get(&worker).is_some_and(|it| it.serves_session);
+                    self.yielding.note_start(worker, pid, serves_session);
                 }
                 News::Cold(worker) => messages.push_back((worker, FromWorker::Leaving)),
                 News::Exited(worker, how) => {
                     debug!("worker {} ended: {how}", worker.0);
                     self.pids.lock().remove(&worker);
+                    self.yielding.note_exit(worker);
                     self.note_exit(worker, how);
                 }
             }
         }
     }
-}
-
-/// It lasts for the process's life, as only root could undo it.
-fn make_yield(pid: i32) {
-    let own = getpriority_process(None).unwrap_or_default();
-    let _ = Pid::from_raw(pid).map(|pid| setpriority_process(Some(pid), own + YIELDING_NICENESS));
 }

@@ -76,14 +76,14 @@ fn kestrel_gets_its_answers_through_a_loss_on_a_hundred_nodes() {
     assert_eq!(hopstep_sim::fleet::run(100), None);
 }
 
-/// The expected failures of the README's known issue. Any change can give a seed another run.
+/// The expected failures of the known issue on the simulation. Any change can give a seed another run.
 #[test]
 fn known_seeds_still_break_a_rule() {
     for (seed, rule) in [
         (2043014988, "other timeouts fire"),
+        (3043029425, "other timeouts fire"),
+        (4043029008, "other timeouts fire"),
         (2043007648, "a wait's timeout stays stopped"),
-        (3043022566, "an ancestor's timeout stays stopped"),
-        (3043044127, "copy stands still"),
         (4043031000, "fails only for a reason"),
         (5042029113, "no wait time out"),
         (3042054368, "ends within 5 s"),

@@ -14,6 +14,7 @@ from typing import Any
 from hopstep._pickles import _pickler
 from hopstep._pickles._exception_parts import (
     assemble,
+    assemble_native,
     builtin_base,
     fill,
     has_own_pickle,
@@ -169,7 +170,7 @@ def _pickles_of(error: BaseException) -> list[bytes]:
     base = builtin_base(type(error))
     ways: list[object] = [_Copy(type(error), error)]
     if has_own_pickle(type(error)):
-        ways.insert(0, _OwnPickle(error))
+        ways = [_OwnPickle(error), *ways, _Copy(type(error), error, assemble_native)]
     if base is not type(error):
         ways.append(_Copy(base, error))
     pickles = []
@@ -190,8 +191,13 @@ def _restore(pickles: list[bytes]) -> BaseException | None:
 class _Copy:
     """Unpickles as a `kind` with the parts of `error`. One that has no pickle becomes its repr."""
 
-    def __init__(self, kind: type[BaseException], error: BaseException) -> None:
-        self._kind, self._error = kind, error
+    def __init__(
+        self,
+        kind: type[BaseException],
+        error: BaseException,
+        make: Callable[..., BaseException] = assemble,
+    ) -> None:
+        self._kind, self._error, self._make = kind, error, make
 
     def __reduce__(self) -> Reduced:
         args, state = parts(self._error)
@@ -199,7 +205,7 @@ class _Copy:
             args = self._error.message, [_Member(it) for it in self._error.exceptions]
         else:
             args = tuple(map(_picklable, args))
-        return assemble, (self._kind, args, {name: _picklable(it) for name, it in state.items()})
+        return self._make, (self._kind, args, {name: _picklable(it) for name, it in state.items()})
 
 
 class _Member:

@@ -59,6 +59,13 @@ def assemble(
     return fill(error, state)
 
 
+def assemble_native(
+    kind: type[BaseException], args: tuple[Any, ...], state: dict[str, Any]
+) -> BaseException:
+    """For a subclass of a native error, such as psycopg2's, which only that can allocate."""
+    return fill(kind.__new__(kind, *args), state)
+
+
 def fill(error: BaseException, state: dict[str, Any]) -> BaseException:
     for name, value in state.items():
         with contextlib.suppress(AttributeError):

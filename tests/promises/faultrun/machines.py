@@ -192,6 +192,17 @@ class Machines:
         for name in names:
             send(self.processes[name], number)
 
+    @contextlib.contextmanager
+    def cut_off(self, names: list[str], how: str):
+        """Both ways, unless `how` is "mute" or "deaf"."""
+        outwards = list(itertools.product(names, {*self.names, DESK, OFFICE} - set(names)))
+        links = outwards * (how != "deaf") + [link[::-1] for link in outwards] * (how != "mute")
+        for link in links:
+            self.network.drop("add", *link)
+        yield
+        for link in links:
+            self.network.drop("del", *link)
+
     def drain(self, name: str, patience: float) -> str | None:
         """Gives what went wrong, if anything did. The node is gone either way."""
         try:

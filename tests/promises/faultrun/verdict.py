@@ -525,6 +525,8 @@ def _waits_on_something_else(history: History, pause: Pause, timeout: Row) -> bo
         ends = [e.at for e in events if e.event == "retrying" and start and e.task == start.task]
         # A session hears nothing of a submitter that it does not debug.
         ends += [row.at for row in history.rows["lost"] if start and row.node == start.node]
+        if start and history.visit(label).mode == "caught":
+            ends += [f.begun for f in history.harms(begun, at, [start.node]) if f.how == "crash"]
         heard = begun + (RESEND if history.lossy else IN_FLIGHT) < at
         return heard and not any(begun < end < at + IN_FLIGHT for end in ends)
 
@@ -536,11 +538,19 @@ def _waits_on_something_else(history: History, pause: Pause, timeout: Row) -> bo
 
 
 def _follows_a_failure(history: History, start: Row) -> bool:
-    """Whether it is the one retry of an attempt that failed by itself, or that retry's new work."""
+    """Whether it is the one retry of an attempt that failed or crashed, or that retry's work.
+
+    A retry that starts long after a crash may be a timeout's, so that crash explains nothing.
+    """
     line = history.lineage(start.label, start.task, start.attempt)
     retry = next(((task, attempt) for task, attempt in line.items() if attempt > 1), None)
     failures = (row for row in history.of("mishap", start.label) if row.task)
-    return any((row.task, row.attempt + 1) == retry for row in failures)
+    if any((row.task, row.attempt + 1) == retry for row in failures):
+        return True
+    starts = {(row.task, row.attempt): row for row in history.of("task", start.label)[::-1]}
+    old = retry in starts and starts.get((retry[0], retry[1] - 1))
+    harms = history.harms(starts[retry].at - BOUND, starts[retry].at, [old.node]) if old else []
+    return any(fault.how == "crash" and old.at < fault.begun for fault in harms)
 
 
 @rule

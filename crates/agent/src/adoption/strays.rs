@@ -13,15 +13,22 @@ use hopstep_runtime::Runtime;
 use hopstep_runtime::view::{executor, owner};
 
 use crate::adoption::launches;
-use crate::listing;
 use crate::runtime::Host;
+use crate::send::{cancel_alarm, set_alarm};
+use crate::{Alarm, listing};
 
 /// Only the latest are kept, in a marker and on a node.
 const MAX_STRAYS: usize = 64;
+/// A stop is shown up to this much later than it could be.
+const LOOK_EVERY: Duration = Duration::from_millis(5);
 
 /// Those that were dropped before they had come, with the time and the session. Their owner's last words can be slower.
 #[derive(Default)]
 pub struct Dropped(VecDeque<(Duration, PeerId, Stray)>);
+
+/// Those whose sessions have yet to be answered, with their tickets if they are here.
+#[derive(Default)]
+pub struct Stopping(Vec<(Option<Ticket>, PeerId, Stray)>);
 
 pub(crate) fn withdrawn_backups(rt: &Runtime<impl Host>, task: TaskId) -> Vec<Stray> {
     let latest = owner::withdrawn_backups(rt, task).iter().rev().take(MAX_STRAYS);
@@ -44,7 +51,28 @@ pub(crate) fn drop_stray(rt: &mut Runtime<impl Host>, session: PeerId, stray: St
             rt.agent.dropped.0.push_front((rt.now, session, stray));
         }
     }
-    launches::tell_launch(rt, session, LaunchNotice::Dropped(stray));
+    // Its owner's word may have come first, which takes it off the list.
+    let mut attempts = rt.executor.iter();
+    let given_up =
+        attempts.find(|(_, it)| it.given_up && (it.owner, it.known_as) == (owner, (task, attempt)));
+    rt.agent.stopping.0.push((given_up.map(|(ticket, _)| *ticket), session, stray));
+    answer_drops(rt);
+}
+
+/// An attempt runs on until its worker has taken the interrupt.
+pub(crate) fn answer_drops(rt: &mut Runtime<impl Host>) {
+    for (ticket, session, stray) in std::mem::take(&mut rt.agent.stopping.0) {
+        let worker = ticket.and_then(|it| rt.workers.get(&rt.executor.get(&it)?.worker()?));
+        if worker.is_some_and(|it| it.is_unresponsive) {
+            rt.agent.stopping.0.push((ticket, session, stray));
+        } else {
+            launches::tell_launch(rt, session, LaunchNotice::Dropped(stray));
+        }
+    }
+    cancel_alarm(rt, Alarm::Strays);
+    if !rt.agent.stopping.0.is_empty() {
+        set_alarm(rt, Alarm::Strays, LOOK_EVERY);
+    }
 }
 
 /// For a marked attempt that has just come. One that was dropped waits for its owner's word, which is behind it.

@@ -29,6 +29,8 @@ pub struct Copying {
     /// Each is held until the call is sent.
     refs: Vec<ObjectId>,
     until: Duration,
+    /// It follows the call, as a session keeps an ending only for a copy that it knows of.
+    ending: Option<Ending>,
 }
 
 /// For a catch that copies.
@@ -61,9 +63,8 @@ fn begin(rt: &mut Runtime<impl Host>, ticket: Ticket, session: PeerId, purpose: 
         call.deps.iter().zip(&attempt.deps).filter_map(|(id, it)| Some((*id, it.as_ref()?.outcome.clone())));
     let call = FailedCall { objects: given.collect(), call, attempt: attempt.number, blobs };
     let id = rt.next_serial();
-    rt.agent
-        .copying
-        .insert(id, Copying { session, purpose, call, refs: Vec::new(), until: rt.now + VALUES_WITHIN });
+    let until = rt.now + VALUES_WITHIN;
+    rt.agent.copying.insert(id, Copying { session, purpose, call, refs: Vec::new(), until, ending: None });
     gather_values(rt, id);
 }
 
@@ -97,8 +98,10 @@ pub(crate) fn gather_values(rt: &mut Runtime<impl Host>, id: u64) {
     let sizes = values.iter().map(|it| it.1.size()).chain(blobs.iter().map(|it| it.bytes.len()));
     let fits = call.args.bytes.len() + sizes.sum::<usize>() <= MOST_BYTES;
     let too_large = || format!("its code and arguments are over the limit of {} MiB", MOST_BYTES >> 20);
+    let ended = copying.ending.map(|ending| Notice::OriginalEnded(call.task, ending));
     let call = if fits { Ok(Box::new(copying.call)) } else { Err(too_large()) };
     notify(rt, copying.session, Notice::Call(copying.purpose, call));
+    ended.into_iter().for_each(|notice| notify(rt, copying.session, notice));
     copying.refs.into_iter().for_each(|object| objects::release(rt, object));
 }
 
@@ -113,6 +116,10 @@ pub(crate) fn tell_of_end(rt: &mut Runtime<impl Host>, ticket: Ticket, verdict: 
             Some(Verdict::Failed(failure, why)) => ending_of(&Outcome::Failed(*failure, why.clone())),
             _ => only("was given up"),
         };
-        notify(rt, session, Notice::OriginalEnded(rt.executor[&ticket].spec.call.task, ending));
+        let task = rt.executor[&ticket].spec.call.task;
+        let unsent =
+            rt.agent.copying.values_mut().filter(|it| (it.session, it.call.call.task) == (session, task));
+        unsent.for_each(|it| it.ending = Some(ending.clone()));
+        notify(rt, session, Notice::OriginalEnded(task, ending));
     }
 }

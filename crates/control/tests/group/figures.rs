@@ -1,4 +1,4 @@
-//! The figures in docs/saved-jobs.md. Each prints its own, and is run by hand.
+//! The figures in journal 3087. Each prints its own, and is run by hand.
 
 use std::time::{Duration, Instant};
 

@@ -80,7 +80,7 @@ pub struct Worker {
     /// In a shared worker: a reply came for a task while another had the slot.
     pub(super) has_woken_tasks: bool,
     /// It has yet to answer an interrupt, so something may be stuck holding Python's lock.
-    pub(super) is_unresponsive: bool,
+    pub is_unresponsive: bool,
     pub idle_since: Duration,
     /// It is running its exit handlers, so a kill could lose what its tasks wrote.
     pub is_cleaning_up: bool,

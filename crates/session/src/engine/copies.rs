@@ -17,11 +17,11 @@ use crate::{Copy, Error, EventKind, Output, Result, Stop};
 #[derive(Default)]
 pub(crate) struct Copies {
     running: BTreeMap<JobId, Running>,
-    /// How many the driver has yet to launch.
-    ordered: usize,
+    /// The original of each copy that the driver has been given, until that copy ends.
+    ordered: Vec<TaskId>,
     /// The reruns that wait for their calls.
     asked: BTreeMap<StepId, Order>,
-    /// How each original has ended.
+    /// How each original has ended, while a copy of it is asked for or ordered.
     endings: BTreeMap<TaskId, Ending>,
 }
 
@@ -35,11 +35,23 @@ struct Running {
 
 impl Copies {
     pub fn any(&self) -> bool {
-        self.ordered > 0 || !self.running.is_empty()
+        !self.ordered.is_empty() || !self.running.is_empty()
     }
 
     pub fn of(&self, job: JobId) -> Option<Arc<Copy>> {
         self.running.get(&job).map(|it| it.copy.clone())
+    }
+
+    fn originals(&self) -> impl Iterator<Item = TaskId> {
+        self.ordered.iter().copied().chain(self.asked.values().map(|order| order.copy.of))
+    }
+
+    fn note_end(&mut self, original: TaskId) {
+        if let Some(index) = self.ordered.iter().position(|it| *it == original) {
+            self.ordered.swap_remove(index);
+        }
+        let wanted = BTreeSet::from_iter(self.originals());
+        self.endings.retain(|task, _| wanted.contains(task));
     }
 
     /// A pause has come from this job.
@@ -112,7 +124,9 @@ impl Engine {
     }
 
     pub(crate) fn on_original_ended(&mut self, task: TaskId, ending: Ending) {
-        self.copies.endings.insert(task, ending);
+        if self.copies.originals().any(|it| it == task) {
+            self.copies.endings.insert(task, ending);
+        }
     }
 
     pub(crate) fn ending_of_original(&self, task: TaskId) -> Option<Ending> {
@@ -120,7 +134,7 @@ impl Engine {
     }
 
     fn order_copy(&mut self, order: Order) {
-        self.copies.ordered += 1;
+        self.copies.ordered.push(order.copy.of);
         self.outputs.push_back(Output::Copy(order));
     }
 
@@ -139,7 +153,7 @@ impl Engine {
 
     /// Each order comes to this. `outcome` is a sentence on the end of its job, or why it had none.
     pub(crate) fn end_copy(&mut self, order: &Order, job: Option<JobId>, outcome: Result<String>) {
-        self.copies.ordered -= 1;
+        self.copies.note_end(order.copy.of);
         let has_stopped =
             job.and_then(|job| self.copies.running.remove(&job)).is_some_and(|it| it.has_stopped);
         let error = outcome.map_or_else(|error| error, Error::TaskFinished);
@@ -182,5 +196,60 @@ impl Engine {
         if matches!(stop.reason, Reason::Effect(_)) && (stop.past.is_some() || stop.copy.is_some()) {
             self.outputs.push_back(Output::EndRun(stop.job));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hopstep_protocol::{Identity, PeerId, Role};
+
+    use super::*;
+
+    fn engine() -> Engine {
+        Engine::new(PeerId::guest(1), Identity { user: "ada".into(), role: Role::Oncall }, PeerId::node(2))
+    }
+
+    fn task(serial: u64) -> TaskId {
+        TaskId { origin: 9, serial }
+    }
+
+    fn order(of: TaskId) -> Order {
+        let copy = Arc::new(Copy { of, function: "book".into(), is_caught: true });
+        Order { copy, call: None, code: None, step: None }
+    }
+
+    fn end_original(engine: &mut Engine, task: TaskId) {
+        engine.on_original_ended(task, Ending { words: "returned 3".into(), pickle: None });
+    }
+
+    fn end_copy(engine: &mut Engine, of: TaskId) {
+        engine.end_copy(&order(of), None, Ok("the copy returned 3".into()));
+    }
+
+    #[test]
+    fn no_ending_outlasts_its_copy_whichever_ends_first() {
+        let engine = &mut engine();
+        for (early, late) in (0..100).map(|it| (task(2 * it), task(2 * it + 1))) {
+            engine.order_copy(order(early));
+            engine.order_copy(order(late));
+            end_original(engine, early);
+            end_copy(engine, early);
+            end_copy(engine, late);
+            end_original(engine, late);
+        }
+        assert_eq!(engine.copies.endings.len(), 0);
+    }
+
+    #[test]
+    fn an_ending_stays_for_the_last_copy_of_its_task() {
+        let (engine, of) = (&mut engine(), task(1));
+        engine.order_copy(order(of));
+        engine.order_copy(order(of));
+        end_original(engine, of);
+        end_copy(engine, of);
+        assert!(engine.ending_of_original(of).is_some());
+        engine.copies.asked.insert(StepId(1), order(of));
+        end_copy(engine, of);
+        assert!(engine.ending_of_original(of).is_some());
     }
 }

@@ -212,7 +212,10 @@ impl Engine {
             }
             Notice::Resumed(stop) => self.on_resumed(from, stop),
             Notice::WorkerLost(ticket) => self.on_worker_lost(from, ticket),
-            Notice::LostTouch(peer) => self.fail_steps_between(from, peer),
+            Notice::LostTouch(peer) => {
+                self.note_lost_touch();
+                self.fail_steps_between(from, peer);
+            }
             Notice::Expired if from.is_guest() => {}
             Notice::Expired => self.expire(),
             Notice::Released(peer) => self.on_released(from, peer),

@@ -788,6 +788,17 @@ fn a_stop_holds_the_ancestors_above_a_parent_whose_machine_is_lost() {
     assert_eq!(last_above_stops(&mut bench), Some(vec![chain[0].at]));
 }
 
+/// With no leader among the voters, the eviction of an ended parent's machine can come much later.
+#[test]
+fn a_stop_holds_its_ancestors_from_a_lost_channel_until_it_resumes() {
+    let (mut bench, [top, _, paused]) = (Bench::new(), family());
+    let stop = bench.stop_at(&[top.clone(), paused]);
+    bench.tell(N1, Notice::LostTouch(N2));
+    assert_eq!(last_above_stops(&mut bench), Some(vec![top.at]));
+    bench.tell(N3, Notice::Resumed(stop.id()));
+    assert_eq!(last_above_stops(&mut bench), Some(Vec::new()));
+}
+
 /// A cancel can end the retry, whose hold would otherwise be the only one.
 #[test]
 fn a_stop_holds_the_ancestors_above_a_failed_parent_whatever_becomes_of_the_retry() {

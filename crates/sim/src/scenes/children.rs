@@ -692,3 +692,28 @@ fn a_timed_task_that_ends_above_a_pause_leaves_no_alarm() {
     scene.returns(parent, Vec::new());
     assert!(!scene.node.timers.is_set(alarm));
 }
+
+/// An expected failure. Their arguments do not fit in one message, so only this node knows of the children.
+#[test]
+fn a_raising_tasks_children_still_stay_behind_if_they_are_too_large() {
+    let passed_up = |bytes_each: usize| {
+        let mut scene = Scene::new();
+        let mut parent = call(TaskId { origin: 1 << 62 | 7, serial: 1 });
+        parent.options.tenant.joins = true;
+        scene.send_call(parent, Vec::new(), None);
+        let (worker, by) = scene.start();
+        // Nothing touches these pages.
+        let arguments = bytes::Bytes::from(vec![0; bytes_each]);
+        for _ in 0..10 {
+            let mut call = call(scene.mint.task(1));
+            (call.args.bytes, call.options.node) = (arguments.clone(), Some("other".into()));
+            scene.node.on_worker(worker, FromWorker::Launch(Launch { by, call, debug: None }));
+        }
+        let ending = Ending::Raised { error: Value::plain(0).pickle(Vec::new(), false), retry: false };
+        scene.node.on_worker(worker, FromWorker::Finished { ticket: by, ending, spent: Default::default() });
+        scene.node.settle();
+        scene.last_transfer().returned_refs.len()
+    };
+    assert_eq!(passed_up(1), 10);
+    assert!(passed_up(1 << 30) < 10, "this is mended: ask for all ten, and drop the issue");
+}

@@ -8,7 +8,9 @@ use hopstep_protocol::debug::{
 };
 use hopstep_protocol::peer::{Abort, Leeway, Loan, Message, Provenance, Run, Verdict};
 use hopstep_protocol::worker::{Ending, FromWorker, Launch, Reply, ToWorker, Waiting};
-use hopstep_protocol::{Blob, Call, Demand, JobId, Lapse, Member, Mint, PeerId, Spec, Ticket, WorkerId};
+use hopstep_protocol::{
+    Blob, Call, Demand, JobId, Lapse, Member, Mint, PeerId, Spec, TaskId, Ticket, WorkerId,
+};
 use hopstep_runtime::{Runtime, Settings};
 
 use super::{CLIENT, CODE, NODE, SECOND, SESSION, call, the_node};
@@ -59,10 +61,14 @@ impl Scene {
 
     pub fn send_with(&mut self, marker: Marker) {
         let task = self.tasks.task(1);
+        self.send_task(task, Some(marker));
+    }
+
+    fn send_task(&mut self, task: TaskId, marker: Option<Marker>) {
         let spec =
             Spec { call: call(task), job: JobId(task), depth: 0, callers: 0, lineage: Default::default() }
                 .into();
-        let marker = Some(Box::new(marker));
+        let marker = marker.map(Box::new);
         let run = Run {
             spec,
             attempt: 1,
@@ -744,5 +750,51 @@ fn an_attempt_that_was_cut_off_never_starts_once_its_node_has_dropped_it() {
         }
         scene.command(Command::Configure(Config { version: 1, ..Config::default() }));
         assert_eq!(scene.offers_a_task_by(1), !is_dropped);
+    }
+}
+
+#[test]
+fn a_running_attempt_is_dropped_only_once_its_worker_has_taken_the_interrupt() {
+    for is_owner_first in [false, true] {
+        let mut scene = Scene::new();
+        let task = scene.tasks.task(1);
+        scene.send_task(task, None);
+        scene.node.settle();
+        let (worker, ticket) = scene.offered();
+        scene.node.host.workers.values_mut().for_each(|worker| worker.cells.clear());
+        if is_owner_first {
+            scene.node.on_message(CLIENT, Message::Abort { task, why: Abort::Abandoned });
+        }
+        let stray = Stray { owner: CLIENT, node: NODE, task, attempt: 1 };
+        scene.command(Command::Launch(Box::new(LaunchCommand::Drop(stray))));
+        let is_answer =
+            |it: &Notice| matches!(it, Notice::Launch(it) if matches!(**it, LaunchNotice::Dropped(_)));
+        scene.pass(SECOND);
+        assert!(!scene.notices().any(is_answer));
+        scene.worker_says(worker, FromWorker::Interrupted(ticket));
+        scene.pass(2 * SECOND);
+        assert!(scene.notices().any(is_answer));
+    }
+}
+
+#[test]
+fn a_node_with_no_lease_takes_no_sessions_word_once_a_hold_may_have_run_out() {
+    // After 4 s of the pause with no lease, another node may have counted 8.
+    for (hold, moves) in [(9, true), (7, false)] {
+        let mut scene = Scene::new();
+        let (_, stop) = scene.pause_a_task();
+        let holds = [(scene.node.executor[&stop.ticket].spec.job, hold * SECOND)].into();
+        scene.command(Command::Configure(Config { version: 2, holds, ..Config::default() }));
+        scene.node.host.has_lease = false;
+        scene.pass(4 * SECOND);
+        scene.command(Command::Move { stop, motion: Motion::Next, step: StepId(1), by: None });
+        let asked = scene.notices().find_map(|it| match it {
+            Notice::Unsure(nonce) | Notice::Adrift(nonce) => Some(*nonce),
+            _ => None,
+        });
+        asked.into_iter().for_each(|nonce| scene.command(Command::Sure(nonce)));
+        let is_move =
+            |it: &ToWorker| matches!(it, ToWorker::Debug(it) if matches!(**it, ToTracer::Move { .. }));
+        assert_eq!(scene.orders().iter().any(is_move), moves);
     }
 }

@@ -20,6 +20,7 @@ mod lent_refs;
 mod light_clients;
 mod loans;
 mod lost_holds;
+mod lost_nodes;
 mod mailboxes;
 mod moves;
 mod names;

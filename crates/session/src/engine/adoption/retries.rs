@@ -45,6 +45,8 @@ pub(crate) struct Retries {
     pub above_stops: BTreeSet<AttemptAt>,
     /// The cancelled tasks that have a stop at or below them.
     pub cancelled: BTreeSet<TaskId>,
+    /// The attempts that were stopped when a peer lost a channel, and with it any hold that had come over that.
+    lost_touch: BTreeSet<AttemptAt>,
     /// Stops that have resumed, and when, oldest first.
     lately: VecDeque<(Duration, Arc<Stop>)>,
     /// The waiting launches are to be looked at again.
@@ -142,6 +144,12 @@ impl Engine {
         }
     }
 
+    /// It counts for every stop, as after an attach a stop's chain may lack the node that sends its hold.
+    pub(crate) fn note_lost_touch(&mut self) {
+        self.retries.lost_touch = self.guarded_stops().map(|stop| stop.at()).collect();
+        self.retries.note_change();
+    }
+
     /// A hold passes over an ended parent only to the ancestors that its task was launched with, and not over a lost, failed or cancelled one.
     pub(crate) fn publish_ancestors(&mut self) {
         let mut cancelled = std::mem::take(&mut self.retries.cancelled);
@@ -149,13 +157,14 @@ impl Engine {
             |stop: &Stop, task| self.retries.fates.ancestry(stop.chain()).any(|who| who.task == task);
         cancelled.retain(|task| self.guarded_stops().any(|stop| is_below(stop, *task)));
         self.retries.cancelled = cancelled;
-        let Retries { fates, orphans, cancelled, .. } = &self.retries;
+        let Retries { fates, orphans, cancelled, lost_touch, .. } = &self.retries;
         let is_gone = |who: &Who| {
             fates.of(who).is_some() || cancelled.contains(&who.task) || self.peers.is_evicted(who.at.peer)
         };
         let is_cut_off = |stop: &&Arc<Stop>| {
             stop.chain().any(|who| who.at != stop.at() && fates.is_adopted(who.at))
                 || fates.ancestry(stop.chain()).any(is_gone)
+                || lost_touch.contains(&stop.at())
                 || orphans.all.get(&stop.at()).is_some_and(|orphan| !orphan.awaited_by.is_empty())
         };
         let above =

@@ -1,0 +1,192 @@
+"""Open bugs: a saved job's work or records are lost, or its retry runs beside them."""
+
+import contextlib
+import subprocess
+import sys
+import threading
+
+import pytest
+from open_bugs import expect, first_line, known, outcome, result
+
+import hopstep
+from hopstep.exceptions import GetTimeoutError, RefusedError
+from support import PATIENCE, environment, suspend
+from support.machines import Machines, connected
+from traces import lines, note, until
+
+SUBMITTER = """
+    import logging, os, sys, time
+    import hopstep
+
+    def book(gate):
+        while not os.path.exists(gate):
+            time.sleep(0.02)
+        logging.warning("booked")
+
+    logging.basicConfig(stream=open(sys.argv[1], "a"), format="%(message)s")
+    print(hopstep.submit(book, sys.argv[2]).id, flush=True)
+    input()
+"""
+
+
+@known("a submitter whose connection is open is sent the record, and confirms nothing")
+def test_a_saved_jobs_record_outlives_a_submitter_that_vanishes(cluster, tmp_path, write_script):
+    log, gate = tmp_path / "log", tmp_path / "gate"
+    command, pipe = [sys.executable, write_script(SUBMITTER), log, gate], subprocess.PIPE
+    with subprocess.Popen(command, env=environment(cluster), stdin=pipe, stdout=pipe) as client:
+        try:
+            job = hopstep.job(client.stdout.readline().decode().strip())
+            suspend(client)
+            note(gate)
+            job.result(PATIENCE)
+        finally:
+            client.kill()
+    until(lambda: lines(log), 3)
+    expect(lines(log), ["booked"])
+
+
+def charge(folder):
+    note(folder / "charging")
+    until((folder / "answered").exists)
+
+
+@hopstep.remote
+class Till:
+    def charge_later(self, folder):
+        threading.Thread(target=charge, args=[folder]).start()
+
+    def spawn_charge(self, folder):
+        script = "echo > charging; until [ -e answered ]; do sleep 0.1; done"
+        subprocess.Popen(["sh", "-c", script], cwd=folder)
+
+
+def start_clerk(folder):
+    """Leaves a process that charges once it has an order."""
+    script = "until [ -e order ]; do sleep 0.1; done; echo > charging"
+    script += "; until [ -e answered ]; do sleep 0.1; done"
+    subprocess.Popen(["sh", "-c", script], cwd=folder)
+
+
+def give_up_on_a_charge(folder, name, method):
+    if method:
+        result(getattr(hopstep.get_actor(name), method).remote(folder))
+    else:
+        note(folder / "order")
+    until((folder / "charging").exists)
+    raise KeyError
+
+
+@known("a job is blamed only for its own tasks' new threads and processes, and for its calls")
+@pytest.mark.parametrize("method", [None, "charge_later", "spawn_charge"])
+def test_a_retry_waits_for_work_that_the_old_job_handed_on(make_cluster, tmp_path, method):
+    make_cluster(1, 1)
+    _till = Till.options(name="till").remote()
+    try:
+        if not method:
+            hopstep.submit(start_clerk, tmp_path).result(PATIENCE)
+        job = hopstep.submit(give_up_on_a_charge, tmp_path, "till", method)
+        with pytest.raises(KeyError):
+            job.result(PATIENCE)
+        assert lines(tmp_path / "charging")
+        expect(outcome(job.retry, RefusedError), "RefusedError")
+    finally:
+        note(tmp_path / "order")
+        note(tmp_path / "answered")
+
+
+@known("only an error that is final and has a caller carries the unread children up")
+@pytest.mark.parametrize("raiser", ["the top-level task", "an attempt that is retried"])
+def test_a_saved_jobs_unread_child_outlives_a_raisers_machine(make_cluster, tmp_path, raiser):
+    @hopstep.remote(node="n2", num_cpus=0)
+    def audit():
+        note(tmp_path / "began")
+        until(lambda: "n1" not in hopstep.nodes())
+        # Its node has heard of the loss, so an attempt that it has given up gets no answer.
+        hopstep.get(hopstep.remote(node="n2")(abs).remote(0))
+        note(tmp_path / "audited")
+
+    @hopstep.remote(node="n1", retry_exceptions=raiser != "the top-level task")
+    def refuse():
+        if hopstep.current().attempt == 1:
+            audit.remote()
+            raise KeyError
+        note(tmp_path / "retried")
+
+    cluster = make_cluster(3, 1, node="n0")
+    if raiser == "the top-level task":
+        with pytest.raises(KeyError):
+            hopstep.submit(refuse).result(PATIENCE)
+    else:
+        hopstep.submit(hopstep.remote(node="n0")(lambda: hopstep.get(refuse.remote())))
+        first_line(tmp_path / "retried")
+    first_line(tmp_path / "began")
+    cluster.kill("n1")
+    cluster.wait_for_state("n1", "lost")
+    expect(until((tmp_path / "audited").exists, 10), True)
+
+
+@known("the error carries the children as refs, and a saved result is stored with all its refs")
+def test_a_raisers_unread_children_are_no_part_of_a_saved_result(make_cluster, tmp_path):
+    @hopstep.remote
+    def scan():
+        until((tmp_path / "raised").exists)
+        return bytes(897 << 20)
+
+    @hopstep.remote
+    def refuse():
+        scan.remote()
+        raise KeyError
+
+    def order():
+        hopstep.wait([ref := refuse.remote()])
+        note(tmp_path / "raised")
+        return [ref]
+
+    make_cluster(1, 2)
+    job = hopstep.submit(order)
+    got = outcome(lambda: result(job.result(PATIENCE)[0]), KeyError, RefusedError)
+    expect(got, "KeyError")
+
+
+@known("the job has its result and the node is evicted, and only the command reports the doubt")
+def test_a_second_cancel_does_not_deny_an_attempt_on_a_frozen_node(make_cluster, tmp_path):
+    cluster = make_cluster(4, 1, node="n0")
+    job = hopstep.submit(hopstep.remote(node="n3")(charge), tmp_path)
+    first_line(tmp_path / "charging")
+    cluster.freeze("n3")
+    try:
+        assert job.cancel()
+        expect(outcome(job.cancel, ConnectionError), True, "ConnectionError")
+    finally:
+        note(tmp_path / "answered")
+
+
+@known("the store keeps a name's former size, but not its former resources")
+def test_a_saved_jobs_child_waits_for_a_resource_whichever_node_launches_it(tmp_path):
+    @hopstep.remote(node="n1", resources={"crane": 1})
+    def lift():
+        return "lifted"
+
+    @hopstep.remote(node="n0", num_cpus=0)
+    def order(node):
+        until((tmp_path / "go").exists)
+        return hopstep.get(hopstep.remote(node=node)(lambda: hopstep.get(lift.remote())).remote())
+
+    def start(name, *options):
+        machines.start(name, options=("--no-vote", *options))
+        machines.hear(name, "is serving")
+
+    with contextlib.closing(Machines(tmp_path, 3, listed=1)) as machines:
+        machines.found(1)
+        start("n1", crane := '--resources={"crane": 1}')
+        with connected(machines.file):
+            witnessed, job = (hopstep.submit(order, node) for node in ("n0", "n2"))
+            machines.kill("n1")
+            start("n1")
+            start("n2")
+            note(tmp_path / "go")
+            outcome(lambda: job.result(PATIENCE), GetTimeoutError, RefusedError)
+            machines.kill("n1")
+            start("n1", crane)
+            assert witnessed.result(PATIENCE) == "lifted"
+            expect(outcome(lambda: job.result(PATIENCE), RefusedError), "lifted")
